@@ -1,0 +1,21 @@
+//! What the engine and the simulated hosts share: the vocabulary of a run, and the layout of
+//! everything that crosses between them.
+
+#![no_std]
+#![forbid(unsafe_code)]
+#![deny(clippy::float_arithmetic)]
+
+extern crate alloc;
+
+pub mod call;
+
+pub mod layout;
+
+pub mod packet;
+
+pub mod random;
+
+pub mod time;
+
+pub use packet::{Envelope, HostId};
+pub use time::{Instant, Span};

@@ -1,0 +1,30 @@
+//! Random streams. Each is keyed by seed, owner and purpose, so that one more draw for one
+//! purpose, or one host fewer in the scenario, shifts no other stream.
+
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rand_xoshiro::rand_core::{RngCore, SeedableRng};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Clone, Debug)]
+pub struct Random(Xoshiro256PlusPlus);
+
+impl Random {
+    /// `owner` is usually a host's name.
+    pub fn new(seed: u64, owner: &str, purpose: &str) -> Self {
+        let key = xxh3_64_with_seed(purpose.as_bytes(), xxh3_64_with_seed(owner.as_bytes(), seed));
+        Self(Xoshiro256PlusPlus::seed_from_u64(key))
+    }
+
+    pub fn draw(&mut self) -> u64 {
+        self.0.next_u64()
+    }
+
+    /// A number in `0..bound`, or 0 if that range is empty.
+    pub fn below(&mut self, bound: u64) -> u64 {
+        ((u128::from(self.draw()) * u128::from(bound)) >> 64) as u64
+    }
+
+    pub fn fill(&mut self, bytes: &mut [u8]) {
+        self.0.fill_bytes(bytes);
+    }
+}

@@ -11,6 +11,8 @@ pub mod call;
 
 pub mod layout;
 
+pub mod lower;
+
 pub mod packet;
 
 pub mod random;

@@ -1,0 +1,141 @@
+//! Questions about the read-only lower layer of files, and their answers.
+//!
+//! Guests open no real file. Their kernel asks the engine, which copies what is asked for into one
+//! block of shared memory, the **inputs**, and answers with places in it. The kernel resolves
+//! symbolic links and `..` itself, a component at a time, so a question's path is absolute, has
+//! no `.`, `..` or empty component, and leads through real directories only.
+//!
+//! An answer holds nothing of the machine but names, kinds, bytes and the executable bit. Offsets
+//! in the inputs do vary, with the order in which hosts happen to ask: the kernel must never let
+//! one show, order anything by one, or compare two.
+
+mod catalog;
+mod listing;
+
+pub use catalog::Catalog;
+pub use listing::{Entries, Kind, push_entry};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Question {
+    /// What is there? `Missing`, `File`, `Directory` or `Symlink`.
+    Stat = 0,
+    /// What does this directory hold? `Listing`, `Denied`, or `Missing` if it is no directory.
+    List = 1,
+    /// What does this file hold? `Content`, `Denied`, or `Missing` if it is no file.
+    Content = 2,
+}
+
+impl Question {
+    /// The inverse of `question as u64`.
+    pub fn from_word(word: u64) -> Option<Self> {
+        [Self::Stat, Self::List, Self::Content].into_iter().find(|&known| known as u64 == word)
+    }
+}
+
+/// Bytes in the inputs. Those of a file start on a page, and zeros fill their last page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Nothing, or something that can't be an input: a socket, a pipe, a device.
+    Missing,
+    /// It is there, but whoever runs the simulator may not read it: `EACCES`.
+    Denied,
+    File {
+        size: u64,
+        executable: bool,
+    },
+    Directory,
+    Symlink {
+        target: Extent,
+    },
+    /// Read it with [`Entries`].
+    Listing {
+        entries: Extent,
+    },
+    Content(Content),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content {
+    /// For `read`, and for mappings that are not executable.
+    pub original: Extent,
+    /// For executable mappings, if this is an ELF file with code that needs changing.
+    pub patched: Option<Patched>,
+}
+
+/// Copies of an ELF file, as long as the original, that differ from it in their code alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patched {
+    /// The fast copy. It works only where its segments lie as the file asks, and `trampolines`
+    /// are mapped beside them.
+    pub image: Extent,
+    /// Whole pages, perhaps none, to be mapped readable and executable.
+    pub trampolines: Extent,
+    /// Where `trampolines` start, when added (wrapping) to the load bias. They end at the page
+    /// that holds the image's lowest address.
+    pub trampolines_address: u64,
+    /// A slower copy that works at any address, with no trampolines.
+    pub standalone: Extent,
+}
+
+impl Answer {
+    /// The length of [`Answer::to_words`].
+    pub const WORDS: usize = 10;
+
+    /// The form in which an answer crosses shared memory. Words that it doesn't need are zero.
+    pub fn to_words(self) -> [u64; Self::WORDS] {
+        let short = |tag, first, second| [tag, first, second, 0, 0, 0, 0, 0, 0, 0];
+        match self {
+            Self::Missing => short(0, 0, 0),
+            Self::Denied => short(1, 0, 0),
+            Self::File { size, executable } => short(2, size, executable.into()),
+            Self::Directory => short(3, 0, 0),
+            Self::Symlink { target } => short(4, target.offset, target.length),
+            Self::Listing { entries } => short(5, entries.offset, entries.length),
+            Self::Content(Content { original, patched: None }) => {
+                short(6, original.offset, original.length)
+            }
+            Self::Content(Content { original, patched: Some(patched) }) => [
+                7,
+                original.offset,
+                original.length,
+                patched.image.offset,
+                patched.image.length,
+                patched.trampolines.offset,
+                patched.trampolines.length,
+                patched.standalone.offset,
+                patched.standalone.length,
+                patched.trampolines_address,
+            ],
+        }
+    }
+
+    pub fn from_words(words: [u64; Self::WORDS]) -> Option<Self> {
+        let extent = |at: usize| Extent { offset: words[at], length: words[at + 1] };
+        let patched = Patched {
+            image: extent(3),
+            trampolines: extent(5),
+            standalone: extent(7),
+            trampolines_address: words[9],
+        };
+        Some(match words[0] {
+            0 => Self::Missing,
+            1 => Self::Denied,
+            2 => Self::File { size: words[1], executable: words[2] != 0 },
+            3 => Self::Directory,
+            4 => Self::Symlink { target: extent(1) },
+            5 => Self::Listing { entries: extent(1) },
+            6 => Self::Content(Content { original: extent(1), patched: None }),
+            7 => Self::Content(Content { original: extent(1), patched: Some(patched) }),
+            _ => return None,
+        })
+    }
+}

@@ -19,5 +19,7 @@ pub mod random;
 
 pub mod time;
 
+pub mod world;
+
 pub use packet::{Envelope, HostId};
 pub use time::{Instant, Span};

@@ -1,0 +1,127 @@
+//! Writes the table. The caller has validated what goes in: names and addresses are unique, and no
+//! path has a latency of zero.
+
+use alloc::vec;
+use alloc::vec::Vec;
+use core::net::Ipv4Addr;
+
+use zerocopy::IntoBytes;
+
+use super::{Conditions, Extent, Header, HostPlan, HostRow, Route, folded};
+use crate::{HostId, Instant, Span};
+
+pub struct HostEntry<'a> {
+    pub plan: &'a HostPlan,
+    pub address: Ipv4Addr,
+    /// The host's row and column in the matrix of routes; 0 if there is no graph.
+    pub node: u32,
+    /// In order of time, and the first at time zero.
+    pub timeline: &'a [Conditions],
+}
+
+pub struct WorldBuilder<'a> {
+    header: Header,
+    routes: &'a [Route],
+    hosts: Vec<HostRow>,
+    conditions: Vec<Conditions>,
+    blobs: Vec<u8>,
+}
+
+impl<'a> WorldBuilder<'a> {
+    /// A world with no graph: a path is just its two hosts' links.
+    pub fn new(seed: u64, stop_time: Instant) -> Self {
+        let lossless_until = Instant::ZERO;
+        Self {
+            header: Header { seed, stop_time, lossless_until, hosts: 0, nodes: 1, conditions: 0 },
+            routes: &[Route { latency: Span::ZERO, loss: super::Chance::NEVER }],
+            hosts: Vec::new(),
+            conditions: Vec::new(),
+            blobs: Vec::new(),
+        }
+    }
+
+    /// A square matrix with a row for each source node. Every node must get a host.
+    pub fn set_routes(&mut self, routes: &'a [Route]) {
+        self.header.nodes = routes.len().isqrt() as u32;
+        assert_eq!(routes.len(), (self.header.nodes as usize).pow(2));
+        self.routes = routes;
+    }
+
+    /// No packet is lost by chance before this time.
+    pub fn set_lossless_until(&mut self, time: Instant) {
+        self.header.lossless_until = time;
+    }
+
+    pub fn add_host(&mut self, host: HostEntry<'_>) -> HostId {
+        assert_eq!(host.timeline.first().map(|first| first.since), Some(Instant::ZERO));
+        let least = host.timeline.iter().map(|change| change.latency).min().unwrap_or_default();
+        let plan = postcard::to_allocvec(host.plan).expect("a plan is plain data");
+        self.hosts.push(HostRow {
+            least_latency_out: least,
+            least_latency_in: least,
+            name: append(&mut self.blobs, host.plan.name.as_bytes()),
+            plan: append(&mut self.blobs, &plan),
+            timeline: append(&mut self.conditions, host.timeline),
+            address: host.address.to_bits(),
+            node: host.node,
+        });
+        HostId(self.hosts.len() as u32 - 1)
+    }
+
+    pub fn build(mut self) -> Vec<u8> {
+        self.share_out_routes();
+        self.header.hosts = self.hosts.len() as u32;
+        self.header.conditions = self.conditions.len() as u64;
+
+        let name = |host: &HostId| {
+            let bytes = self.hosts[host.index()].name.of(&self.blobs);
+            folded(core::str::from_utf8(bytes).unwrap_or_default())
+        };
+        let mut by_name: Vec<HostId> = (0..self.header.hosts).map(HostId).collect();
+        let mut by_address = by_name.clone();
+        by_name.sort_by(|first, second| name(first).cmp(name(second)));
+        by_address.sort_by_key(|host| self.hosts[host.index()].address);
+        [
+            self.header.as_bytes(),
+            self.hosts.as_bytes(),
+            by_name.as_bytes(),
+            by_address.as_bytes(),
+            self.routes.as_bytes(),
+            self.conditions.as_bytes(),
+            &self.blobs,
+        ]
+        .concat()
+    }
+
+    /// Splits the latency of routes between their ends, for the hosts' least latencies: a node
+    /// takes half of its quickest way out, and whatever all ways in have left.
+    fn share_out_routes(&mut self) {
+        let nodes = self.header.nodes as usize;
+        let mut population = vec![0_u32; nodes];
+        self.hosts.iter().for_each(|host| population[host.node as usize] += 1);
+
+        let mut out = vec![Span::ZERO; nodes];
+        let mut into = vec![Span::MAX; nodes];
+        for (source, row) in self.routes.chunks(nodes).enumerate() {
+            // A host that has its node to itself never takes that node's loop.
+            let loop_counts = population[source] > 1 || nodes == 1;
+            let taken = row.iter().enumerate().filter(|&(to, _)| to != source || loop_counts);
+            let latencies = taken.map(|(destination, route)| (destination, route.latency));
+            out[source] = latencies.clone().map(|way| way.1).min().unwrap_or_default() / 2;
+            for (destination, latency) in latencies {
+                into[destination] = into[destination].min(latency - out[source]);
+            }
+        }
+        for host in &mut self.hosts {
+            host.least_latency_out += out[host.node as usize];
+            host.least_latency_in += into[host.node as usize];
+        }
+    }
+}
+
+fn append<T: Copy>(all: &mut Vec<T>, more: &[T]) -> Extent {
+    let place = |all: &[T]| u32::try_from(all.len()).expect("the scenario's size is bounded");
+    let start = place(all);
+    all.extend_from_slice(more);
+    Extent { start, end: place(all) }
+}

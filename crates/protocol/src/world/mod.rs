@@ -1,0 +1,204 @@
+//! The scenario, resolved for one seed, as one flat read-only table.
+//!
+//! The engine builds the table once and maps it into every guest, so no host holds a copy of
+//! anything global. All network faults are already in it, as a timeline of [`Conditions`] for each
+//! host: a host looks up what is in force, and nobody has to tell it when something changes.
+//!
+//! The table is a [`Header`] and then the slices of a [`World`], in the order of its fields.
+
+mod builder;
+mod conditions;
+mod plan;
+
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
+
+pub use self::builder::{HostEntry, WorldBuilder};
+pub use self::conditions::{Chance, Conditions, Link, Path, Route};
+pub use self::plan::{HostFault, HostPlan, ProcessPlan, Shutdown, TimedFault};
+use crate::{HostId, Instant, Span};
+
+/// Where guests see the folder that holds the scenario.
+pub const SCENARIO_FOLDER: &str = "/scenario";
+
+/// Where guests see the hosts' working directories, each named after its host.
+pub const HOSTS_FOLDER: &str = "/scenario/run/hosts";
+
+/// A host's IPv6 address is this 96-bit prefix, then its IPv4 address.
+pub const IPV6_PREFIX: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0);
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Header {
+    seed: u64,
+    stop_time: Instant,
+    lossless_until: Instant,
+    hosts: u32,
+    nodes: u32,
+    conditions: u64,
+}
+
+/// A part of one of the table's slices.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Extent {
+    start: u32,
+    end: u32,
+}
+
+impl Extent {
+    fn of<T>(self, slice: &[T]) -> &[T] {
+        &slice[self.start as usize..self.end as usize]
+    }
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct HostRow {
+    least_latency_out: Span,
+    least_latency_in: Span,
+    name: Extent,
+    plan: Extent,
+    timeline: Extent,
+    address: u32,
+    node: u32,
+}
+
+/// A view of the table. Passing a [`HostId`] from another world is a bug, and may panic.
+#[derive(Clone, Copy)]
+pub struct World<'a> {
+    header: Header,
+    hosts: &'a [Unalign<HostRow>],
+    by_name: &'a [Unalign<HostId>],
+    by_address: &'a [Unalign<HostId>],
+    routes: &'a [Unalign<Route>],
+    conditions: &'a [Unalign<Conditions>],
+    /// Names and encoded plans.
+    blobs: &'a [u8],
+}
+
+impl<'a> World<'a> {
+    /// Views what [`WorldBuilder::build`] made, at any alignment and with any padding after it.
+    pub fn new(bytes: &'a [u8]) -> Option<Self> {
+        fn take<'a, T: FromBytes + Immutable>(
+            bytes: &mut &'a [u8],
+            count: u64,
+        ) -> Option<&'a [Unalign<T>]> {
+            let (rows, rest) = FromBytes::ref_from_prefix_with_elems(bytes, count as usize).ok()?;
+            *bytes = rest;
+            Some(rows)
+        }
+
+        let (header, mut rest) = Header::read_from_prefix(bytes).ok()?;
+        Some(Self {
+            header,
+            hosts: take(&mut rest, header.hosts.into())?,
+            by_name: take(&mut rest, header.hosts.into())?,
+            by_address: take(&mut rest, header.hosts.into())?,
+            routes: take(&mut rest, u64::from(header.nodes).pow(2))?,
+            conditions: take(&mut rest, header.conditions)?,
+            blobs: rest,
+        })
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.header.seed
+    }
+
+    pub fn stop_time(&self) -> Instant {
+        self.header.stop_time
+    }
+
+    pub fn host_count(&self) -> usize {
+        self.hosts.len()
+    }
+
+    pub fn hosts(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {
+        (0..self.header.hosts).map(HostId)
+    }
+
+    pub fn name(&self, host: HostId) -> &'a str {
+        core::str::from_utf8(self.row(host).name.of(self.blobs)).unwrap_or_default()
+    }
+
+    pub fn ipv4(&self, host: HostId) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.row(host).address)
+    }
+
+    pub fn ipv6(&self, host: HostId) -> Ipv6Addr {
+        Ipv6Addr::from_bits(IPV6_PREFIX.to_bits() | u128::from(self.row(host).address))
+    }
+
+    /// The host of this name, in any case.
+    pub fn resolve(&self, name: &str) -> Option<HostId> {
+        let compare = |host: &Unalign<HostId>| folded(self.name(host.get())).cmp(folded(name));
+        self.by_name.binary_search_by(compare).ok().map(|place| self.by_name[place].get())
+    }
+
+    pub fn host_at(&self, address: IpAddr) -> Option<HostId> {
+        let wanted = match address.to_canonical() {
+            IpAddr::V4(address) => address.to_bits(),
+            IpAddr::V6(address) => u32::try_from(address.to_bits() ^ IPV6_PREFIX.to_bits()).ok()?,
+        };
+        // Addresses are usually handed out in a row, which saves the search on every packet.
+        let first = self.hosts.first()?.get().address;
+        let guess = HostId(wanted.wrapping_sub(first));
+        if self.hosts.get(guess.index()).is_some_and(|row| row.get().address == wanted) {
+            return Some(guess);
+        }
+        let place = self.by_address.binary_search_by_key(&wanted, |id| self.row(id.get()).address);
+        place.ok().map(|place| self.by_address[place].get())
+    }
+
+    /// What a packet meets if it leaves `source`'s uplink at `at`.
+    pub fn path(&self, source: HostId, destination: HostId, at: Instant) -> Path {
+        let nodes = self.header.nodes as usize;
+        let place = self.row(source).node as usize * nodes + self.row(destination).node as usize;
+        let (from, to) = (self.conditions(source, at), self.conditions(destination, at));
+        let path = Path::through(&from, &self.routes[place].get(), &to);
+        if at < self.header.lossless_until { Path { loss: Chance::NEVER, ..path } } else { path }
+    }
+
+    pub fn link(&self, host: HostId, at: Instant) -> Link {
+        self.conditions(host, at).link
+    }
+
+    pub fn dns_fails(&self, host: HostId, at: Instant) -> bool {
+        self.conditions(host, at).dns_faults > 0
+    }
+
+    /// Every change to `host`'s link, in order. The first is at time zero.
+    pub fn timeline(&self, host: HostId) -> impl Iterator<Item = Conditions> + use<'a> {
+        self.row(host).timeline.of(self.conditions).iter().map(Unalign::get)
+    }
+
+    /// For two different hosts, `least_latency_out(a) + least_latency_in(b)` is more than zero, and
+    /// at no time more than the latency of the path from `a` to `b`.
+    pub fn least_latency_out(&self, host: HostId) -> Span {
+        self.row(host).least_latency_out
+    }
+
+    /// See [`Self::least_latency_out`].
+    pub fn least_latency_in(&self, host: HostId) -> Span {
+        self.row(host).least_latency_in
+    }
+
+    /// Decodes the host's plan, so keep the result.
+    pub fn plan(&self, host: HostId) -> HostPlan {
+        postcard::from_bytes(self.row(host).plan.of(self.blobs)).expect("the builder encoded it")
+    }
+
+    fn row(&self, host: HostId) -> HostRow {
+        self.hosts[host.index()].get()
+    }
+
+    fn conditions(&self, host: HostId, at: Instant) -> Conditions {
+        let timeline = self.row(host).timeline.of(self.conditions);
+        timeline[timeline[1..].partition_point(|change| change.get().since <= at)].get()
+    }
+}
+
+fn folded(name: &str) -> impl Iterator<Item = u8> {
+    name.bytes().map(|byte| byte.to_ascii_lowercase())
+}

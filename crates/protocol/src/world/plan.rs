@@ -1,0 +1,85 @@
+//! A host's own part of the scenario. Every path is as guests see it.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostPlan {
+    pub name: String,
+    pub working_directory: String,
+    /// A folder of the lower layer. The working directory starts with its contents.
+    pub template: Option<String>,
+    pub cpus: u32,
+    /// Who owns the working directory.
+    pub uid: u32,
+    /// Features to report as missing, such as `io_uring_setup` or `setsockopt:TCP_FASTOPEN`.
+    pub absent: Vec<String>,
+    /// Places in loops that make no call, at which a thread gives way to others.
+    pub preemption_points: Vec<String>,
+    /// In the scenario's order, which is not always that of their start times.
+    pub processes: Vec<ProcessPlan>,
+    /// In order of time.
+    pub faults: Vec<TimedFault>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessPlan {
+    /// Absolute.
+    pub path: String,
+    /// The first is the program's name.
+    pub arguments: Vec<String>,
+    /// Each is `NAME=value`.
+    pub environment: Vec<String>,
+    /// The group has the same number.
+    pub uid: u32,
+    pub start: Instant,
+    pub shutdown: Option<Shutdown>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shutdown {
+    pub at: Instant,
+    pub signal: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimedFault {
+    pub at: Instant,
+    pub fault: HostFault,
+}
+
+/// `process` is a place in [`HostPlan::processes`]. A fault that finds nothing to act on, such as
+/// the killing of a process that has ended, does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostFault {
+    Kill {
+        process: u32,
+        signal: u8,
+    },
+    Pause {
+        process: u32,
+    },
+    Resume {
+        process: u32,
+    },
+    /// Starts the process again, killing it first if it still runs.
+    Restart {
+        process: u32,
+    },
+    /// All processes and connections vanish, unsynced writes are lost, and the host falls silent.
+    Crash,
+    /// A crashed host comes back, and starts the processes whose start time has passed.
+    Reboot,
+    /// Steps the calendar clock.
+    ClockJump {
+        by_ns: i64,
+    },
+    /// From now on the host's clocks run this much fast, or slow.
+    ClockSkew {
+        parts_per_billion: i64,
+    },
+}

@@ -1,0 +1,177 @@
+//! What a host tells the trace. A host's history is a sequence of timed [`Record`]s; an
+//! [`Encoder`] turns it into bytes inside the host, and a [`Decoder`] turns them back.
+//!
+//! The bytes are a pure function of the sequence. The encoder holds nothing back, so the stream
+//! can be cut after any record, and where it was cut can't be seen afterwards.
+
+mod decode;
+mod encode;
+mod model;
+mod packet;
+mod wire;
+
+use core::fmt;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+pub use self::decode::{Decoded, Decoder};
+pub use self::encode::Encoder;
+pub use self::packet::{Crossing, Dropped, Packet, Received, Sent};
+pub use self::wire::Malformed;
+use crate::Instant;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// Timed by the call's return.
+    Call(Call<'a>),
+    /// Clock reads that made no syscall, timed by the last of them, which gave `last`.
+    ClockReads { thread: u32, count: u64, last: u64 },
+    /// Timed by the moment when the packet was handed to the link.
+    Sent(Sent<'a>),
+    Received(Received),
+    Event(Event<'a>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call<'a> {
+    pub process: u32,
+    pub thread: u32,
+    pub number: u16,
+    /// Only as many as the call's signature has.
+    pub arguments: Arguments,
+    /// A call that blocks is recorded once, when it returns.
+    pub started: Instant,
+    pub blocked: bool,
+    pub result: Returned,
+    /// A hash of all the data that the call moved, if it moved any.
+    pub data_hash: Option<u32>,
+    /// The strings that the kernel read, each followed by a NUL: see [`crate::call::Kind::Text`].
+    pub text: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arguments {
+    count: u8,
+    values: [u64; Self::MAX],
+}
+
+impl Arguments {
+    pub const MAX: usize = 6;
+
+    /// Keeps the first [`Self::MAX`].
+    #[inline]
+    pub fn new(given: &[u64]) -> Self {
+        let values = core::array::from_fn(|index| given.get(index).copied().unwrap_or(0));
+        Self { count: given.len().min(Self::MAX) as u8, values }
+    }
+
+    pub fn as_slice(&self) -> &[u64] {
+        &self.values[..usize::from(self.count).min(Self::MAX)]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Returned {
+    Value(u64),
+    /// The positive number: 11 for `EAGAIN`.
+    Errno(u16),
+    /// The thread exited, or the call was interrupted and will be restarted.
+    Never,
+}
+
+/// Whatever is rare enough to be stored as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event<'a> {
+    /// Recorded again, with the new program, when the process execs.
+    ProcessStarted {
+        process: u32,
+        parent: u32,
+        /// The place in the host's list of processes, if the scenario started this one.
+        planned: Option<u32>,
+        program: &'a str,
+    },
+    ProcessEnded { process: u32, status: Status, backtrace: &'a str },
+    /// A signal was delivered.
+    Signal { process: u32, thread: u32, number: u8 },
+    /// `process` is the one that the scenario started, whichever of its descendants wrote.
+    Output {
+        process: u32,
+        stream: Stream,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
+    /// A fault of the scenario took effect.
+    Fault { text: &'a str },
+    /// A thread was found calling again and again with nothing changing.
+    Spinning { process: u32, thread: u32, number: Option<u16> },
+    /// A thread was still blocked when the run ended.
+    Waiting { process: u32, thread: u32, number: u16, arguments: Arguments, since: Instant },
+    /// The host stopped the run with a named error, such as `UnsupportedSyscall`.
+    Stopped {
+        name: &'a str,
+        feature: &'a str,
+        process: u32,
+        thread: u32,
+        number: Option<u16>,
+        arguments: Arguments,
+    },
+    /// A piece of the working directory at the end of the run. A folder comes before what it
+    /// holds, and a file's pieces come in order; what they skip is a hole. A link's `bytes` are
+    /// its target.
+    File {
+        #[serde(serialize_with = "in_bulk")]
+        path: &'a [u8],
+        kind: FileKind,
+        mode: u16,
+        offset: u64,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
+}
+
+fn in_bulk<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Exited(u8),
+    Signalled(u8),
+    /// It was still running when the run ended.
+    Running,
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Exited(code) => write!(f, "exited with {code}"),
+            Self::Signalled(number) => write!(f, "killed by signal {number}"),
+            Self::Running => f.write_str("still running"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stream {
+    Stdout,
+    Stderr,
+}
+
+impl Stream {
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Stdout => "stdout",
+            Self::Stderr => "stderr",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileKind {
+    Regular,
+    Directory,
+    Link,
+}

@@ -1,0 +1,141 @@
+//! The two records that a packet between hosts leaves: one at its source, and one at its
+//! destination if it gets there. Source and sequence number tie them together.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{HostId, Instant};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sent<'a> {
+    pub destination: HostId,
+    /// As in the envelope. A packet that is dropped takes a number too.
+    pub sequence: u64,
+    pub packet: Packet<'a>,
+    /// `None` if it was dropped before the uplink.
+    pub up: Option<Crossing>,
+    pub dropped: Option<Dropped>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Received {
+    pub source: HostId,
+    pub sequence: u64,
+    /// Of the whole IP packet.
+    pub length: u16,
+    /// When it reached the downlink's queue.
+    pub arrival: Instant,
+    /// `None` if it was dropped before the downlink.
+    pub down: Option<Crossing>,
+    pub dropped: Option<Dropped>,
+}
+
+/// When a packet's first bit went onto a link, and when its last had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Crossing {
+    pub start: Instant,
+    pub end: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dropped {
+    Loss,
+    QueueFull,
+    Partition,
+    HostDown,
+    NoRoute,
+}
+
+impl Dropped {
+    pub const ALL: [Self; 5] =
+        [Self::Loss, Self::QueueFull, Self::Partition, Self::HostDown, Self::NoRoute];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Loss => "loss",
+            Self::QueueFull => "queue_full",
+            Self::Partition => "partition",
+            Self::HostDown => "host_down",
+            Self::NoRoute => "no_route",
+        }
+    }
+}
+
+/// What the trace keeps of an IP packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packet<'a> {
+    /// The IP header and, where there is one, the TCP or UDP header: whole 32-bit words.
+    pub(super) headers: &'a [u8],
+    pub(super) payload_bytes: u16,
+    pub(super) payload_hash: u32,
+    pub(super) payload: Option<&'a [u8]>,
+}
+
+/// IPv6 and TCP with every option.
+pub(super) const MAX_HEADER_BYTES: usize = 100;
+
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+
+impl<'a> Packet<'a> {
+    /// `bytes` is the whole IP packet.
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        let header_bytes = header_bytes(bytes).unwrap_or(0).min(MAX_HEADER_BYTES).min(bytes.len());
+        let (headers, payload) = bytes.split_at(header_bytes & !3);
+        let payload = &payload[..payload.len().min(usize::from(u16::MAX))];
+        Self {
+            headers,
+            payload_bytes: payload.len() as u16,
+            payload_hash: if payload.is_empty() { 0 } else { xxh3_64(payload) as u32 },
+            payload: Some(payload),
+        }
+    }
+
+    pub const fn headers(&self) -> &'a [u8] {
+        self.headers
+    }
+
+    /// Of the whole IP packet.
+    pub const fn length(&self) -> usize {
+        self.headers.len() + self.payload_bytes as usize
+    }
+
+    pub const fn payload_bytes(&self) -> usize {
+        self.payload_bytes as usize
+    }
+
+    pub const fn payload_hash(&self) -> u32 {
+        self.payload_hash
+    }
+
+    /// `None` in a trace that was stored without payloads.
+    pub const fn payload(&self) -> Option<&'a [u8]> {
+        self.payload
+    }
+
+    /// Whether what follows the headers is the payload that was hashed.
+    pub fn payload_is_intact(&self) -> bool {
+        self.payload
+            .is_none_or(|bytes| bytes.is_empty() || xxh3_64(bytes) as u32 == self.payload_hash)
+    }
+}
+
+/// Where the transport header starts and which protocol it has, unless this is a later fragment.
+pub(super) fn transport(bytes: &[u8]) -> Option<(usize, Option<u8>)> {
+    let fixed: &[u8; 20] = bytes.first_chunk()?;
+    if fixed[0] >> 4 == 6 {
+        return Some((40, Some(fixed[6])));
+    }
+    let is_first_fragment = fixed[6] & 0x1f == 0 && fixed[7] == 0;
+    Some((usize::from(fixed[0] & 0xf) * 4, is_first_fragment.then_some(fixed[9])))
+}
+
+fn header_bytes(bytes: &[u8]) -> Option<usize> {
+    let (start, protocol) = transport(bytes)?;
+    Some(match protocol {
+        Some(TCP) => start + usize::from(bytes.get(start + 12)? >> 4) * 4,
+        // An ICMP header and an IPv6 fragment header are as long as UDP's.
+        Some(UDP | 1 | 58 | 44) => start + 8,
+        _ => start,
+    })
+}

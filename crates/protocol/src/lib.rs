@@ -17,6 +17,8 @@ pub mod packet;
 
 pub mod random;
 
+pub mod record;
+
 pub mod time;
 
 pub mod world;

@@ -26,7 +26,10 @@ pub struct Decoded<'a> {
 impl Decoder {
     /// Takes one record off the front of `bytes`.
     #[inline]
-    pub fn decode<'a, 'b: 'a>(&'a mut self, bytes: &mut &'b [u8]) -> Result<Decoded<'a>, Malformed> {
+    pub fn decode<'a, 'b: 'a>(
+        &'a mut self,
+        bytes: &mut &'b [u8],
+    ) -> Result<Decoded<'a>, Malformed> {
         let mut input = Input(bytes);
         let restarted = input.skip(tag::RESTART);
         if restarted {

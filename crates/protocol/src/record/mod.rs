@@ -25,7 +25,11 @@ pub enum Record<'a> {
     /// Timed by the call's return.
     Call(Call<'a>),
     /// Clock reads that made no syscall, timed by the last of them, which gave `last`.
-    ClockReads { thread: u32, count: u64, last: u64 },
+    ClockReads {
+        thread: u32,
+        count: u64,
+        last: u64,
+    },
     /// Timed by the moment when the packet was handed to the link.
     Sent(Sent<'a>),
     Received(Received),
@@ -90,9 +94,17 @@ pub enum Event<'a> {
         planned: Option<u32>,
         program: &'a str,
     },
-    ProcessEnded { process: u32, status: Status, backtrace: &'a str },
+    ProcessEnded {
+        process: u32,
+        status: Status,
+        backtrace: &'a str,
+    },
     /// A signal was delivered.
-    Signal { process: u32, thread: u32, number: u8 },
+    Signal {
+        process: u32,
+        thread: u32,
+        number: u8,
+    },
     /// `process` is the one that the scenario started, whichever of its descendants wrote.
     Output {
         process: u32,
@@ -101,11 +113,23 @@ pub enum Event<'a> {
         bytes: &'a [u8],
     },
     /// A fault of the scenario took effect.
-    Fault { text: &'a str },
+    Fault {
+        text: &'a str,
+    },
     /// A thread was found calling again and again with nothing changing.
-    Spinning { process: u32, thread: u32, number: Option<u16> },
+    Spinning {
+        process: u32,
+        thread: u32,
+        number: Option<u16>,
+    },
     /// A thread was still blocked when the run ended.
-    Waiting { process: u32, thread: u32, number: u16, arguments: Arguments, since: Instant },
+    Waiting {
+        process: u32,
+        thread: u32,
+        number: u16,
+        arguments: Arguments,
+        since: Instant,
+    },
     /// The host stopped the run with a named error, such as `UnsupportedSyscall`.
     Stopped {
         name: &'a str,

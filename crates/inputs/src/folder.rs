@@ -1,0 +1,145 @@
+//! A real folder or file as a tree, stripped of all that would tell one machine from another.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs::{self, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+
+use rustix::io::Errno;
+use tidelock_protocol::lower::Question;
+
+use crate::source::{Found, Tree};
+use crate::{Error, Fact, Result};
+
+/// Guests don't see a folder that holds a file of this name. Without that, a run stored beside its
+/// scenario would change the inputs of its own replay.
+pub const MARKER: &str = ".tidelock-run";
+
+/// Nor do they see a name that starts like this, which covers a folder not yet marked.
+const HIDDEN_PREFIX: &[u8] = b".tidelock-";
+
+#[derive(Clone, Debug)]
+pub(crate) struct Folder {
+    /// Canonical.
+    root: PathBuf,
+    links: Links,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Links {
+    /// The folder is the guests' root, where every link means what it says.
+    AsWritten,
+    /// Links were written for the folder's real place, and must lead to the same files from here.
+    MountedAt(PathBuf),
+}
+
+impl Folder {
+    pub fn machine() -> Self {
+        Self { root: PathBuf::from("/"), links: Links::AsWritten }
+    }
+
+    pub fn new(root: &Path, links: Links) -> Result<Self> {
+        Ok(Self { root: root.canonicalize().map_err(Error::reading(root))?, links })
+    }
+
+    fn stat(&self, real: &Path) -> io::Result<Fact> {
+        let mut metadata = real.symlink_metadata()?;
+        if real != self.root && real.file_name().is_some_and(is_hidden) {
+            return Ok(Fact::Missing);
+        }
+        if metadata.is_symlink() {
+            match self.guest_target(real)? {
+                Some(target) => return Ok(Fact::Symlink(target.as_path().into())),
+                None => metadata = real.metadata()?,
+            }
+        }
+        Ok(self.describe(real, &metadata))
+    }
+
+    fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
+        if metadata.is_file() {
+            Fact::File { size: metadata.len(), executable: metadata.mode() & 0o111 != 0 }
+        } else if metadata.is_dir() && (real == self.root || !real.join(MARKER).exists()) {
+            Fact::Directory
+        } else {
+            Fact::Missing
+        }
+    }
+
+    /// `None` for a relative link that leaves a mount. No target could lead there without showing
+    /// where the mount really is, so guests see what it points to in its place.
+    fn guest_target(&self, link: &Path) -> io::Result<Option<PathBuf>> {
+        let target = link.read_link()?;
+        let (Links::MountedAt(guest), Some(parent)) = (&self.links, link.parent()) else {
+            return Ok(Some(target));
+        };
+        if target.is_absolute() {
+            let inside = target.strip_prefix(&self.root).map(|rest| join(guest, rest));
+            return Ok(Some(inside.unwrap_or(target)));
+        }
+        let depth = match parent.strip_prefix(&self.root) {
+            Ok(rest) if parent.canonicalize()? == parent => rest.iter().count(),
+            _ => 0,
+        };
+        let stays = target.components().try_fold(depth, |depth, component| match component {
+            Component::ParentDir => depth.checked_sub(1),
+            Component::Normal(_) => Some(depth + 1),
+            _ => Some(depth),
+        });
+        Ok(stays.map(|_| target))
+    }
+
+    fn list(&self, real: &Path) -> io::Result<Fact> {
+        let mut entries = BTreeMap::new();
+        for entry in real.read_dir()? {
+            let entry = entry?;
+            let fact = self.stat(&entry.path()).or_else(absence)?;
+            if fact == Fact::Denied {
+                return Ok(fact);
+            }
+            entries.extend(fact.kind().map(|kind| (entry.file_name().as_os_str().into(), kind)));
+        }
+        Ok(Fact::Entries(entries))
+    }
+
+    fn answer(&self, question: Question, real: &Path) -> io::Result<Found> {
+        Ok(match (question, self.stat(real)?) {
+            (Question::Stat, fact) => fact.into(),
+            (Question::List, Fact::Directory) => self.list(real)?.into(),
+            (Question::Content, Fact::File { .. }) => Found::content(fs::read(real)?),
+            _ => Fact::Missing.into(),
+        })
+    }
+}
+
+impl Tree for Folder {
+    fn look(&self, question: Question, path: &Path) -> Result<Found> {
+        let real = join(&self.root, path);
+        let found = self.answer(question, &real).or_else(|error| absence(error).map(Found::from));
+        found.map_err(Error::reading(&real))
+    }
+}
+
+/// Unlike [`Path::join`], takes `rest` as relative and adds no trailing slash.
+fn join(base: &Path, rest: &Path) -> PathBuf {
+    base.components().chain(rest.components().filter(|&part| part != Component::RootDir)).collect()
+}
+
+fn is_hidden(name: &OsStr) -> bool {
+    name.as_bytes().starts_with(HIDDEN_PREFIX)
+}
+
+/// Tells the errors that describe the files from those that describe a failing machine.
+fn absence(error: io::Error) -> io::Result<Fact> {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::InvalidFilename => {
+            Ok(Fact::Missing)
+        }
+        ErrorKind::PermissionDenied => Ok(Fact::Denied),
+        _ if Errno::from_io_error(&error) == Some(Errno::LOOP) => Ok(Fact::Missing),
+        _ => Err(error),
+    }
+}

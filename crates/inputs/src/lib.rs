@@ -1,0 +1,25 @@
+//! The files that guests see, recorded by content.
+//!
+//! A [`Source`] says what lies at a guest's path. [`Inputs`] answers guests from a source, keeps
+//! the bytes in shared memory, and writes down every answer in a [`Listing`]. An answer once given
+//! never changes, so a listing and the contents that it names are a source again: that is what a
+//! bundle is, and what a sweep's workers run from.
+
+mod error;
+mod folder;
+mod hash;
+mod inputs;
+mod listing;
+mod memory;
+mod name;
+mod recorded;
+mod source;
+
+pub use error::{Error, Result};
+pub use folder::MARKER;
+pub use hash::Hash;
+pub use inputs::{Inputs, Options};
+pub use listing::{Change, Fact, Listing};
+pub use name::Name;
+pub use recorded::{ContentFolder, Contents};
+pub use source::Source;

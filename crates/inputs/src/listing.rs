@@ -1,0 +1,182 @@
+//! The record of every look at the lower layer, misses too, in an order that no run can change.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidelock_protocol::lower::{Kind, Question};
+
+use crate::{Error, Hash, Name, Result, Source};
+
+/// An answer, by content and not by place in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fact {
+    Missing,
+    Denied,
+    File { size: u64, executable: bool },
+    Directory,
+    Symlink(Name),
+    Entries(BTreeMap<Name, Kind>),
+    Blake3(Hash),
+}
+
+impl Fact {
+    /// What a directory's entry says of a path with this answer to [`Question::Stat`].
+    pub(crate) fn kind(&self) -> Option<Kind> {
+        match self {
+            Self::File { .. } => Some(Kind::File),
+            Self::Directory => Some(Kind::Directory),
+            Self::Symlink(_) => Some(Kind::Symlink),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Fact {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Missing => write!(formatter, "missing"),
+            Self::Denied => write!(formatter, "unreadable"),
+            Self::File { size, executable: true } => write!(formatter, "a program of {size} bytes"),
+            Self::File { size, executable: false } => write!(formatter, "a file of {size} bytes"),
+            Self::Directory | Self::Entries(_) => write!(formatter, "a folder"),
+            Self::Symlink(target) => write!(formatter, "a link to {target}"),
+            Self::Blake3(hash) => write!(formatter, "a file with hash {:.12}", hash.to_string()),
+        }
+    }
+}
+
+/// One path that has two answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub path: Name,
+    pub before: Fact,
+    pub now: Fact,
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { path, before, now } = self;
+        let (Fact::Entries(before), Fact::Entries(now)) = (before, now) else {
+            return write!(formatter, "{path} was {before}, and is now {now}");
+        };
+        write!(formatter, "the folder {path}")?;
+        let mut separator = "";
+        for (verb, these, those) in [("gained", now, before), ("lost", before, now)] {
+            for (name, _) in these.iter().filter(|&(name, kind)| those.get(name) != Some(kind)) {
+                write!(formatter, "{separator} has {verb} {name}")?;
+                separator = ",";
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<Change> for Error {
+    fn from(change: Change) -> Self {
+        Self::Changed(Box::new(change))
+    }
+}
+
+/// It may gain paths, but never changes an answer that it has given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing(BTreeMap<Name, BTreeMap<Question, Fact>>);
+
+impl Listing {
+    /// The recorded answer, or the one that follows from the recorded entries of the parent.
+    pub fn get(&self, question: Question, path: &Name) -> Option<&Fact> {
+        if let Some(fact) = self.0.get(path).and_then(|facts| facts.get(&question)) {
+            return Some(fact);
+        }
+        let (parent, name) = (path.as_path().parent()?, path.as_path().file_name()?);
+        match self.0.get(&parent.into())?.get(&Question::List)? {
+            Fact::Entries(entries) if !entries.contains_key(&name.into()) => Some(&Fact::Missing),
+            _ => None,
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Question, &Name, &Fact)> {
+        self.0.iter().flat_map(|(path, facts)| {
+            facts.iter().map(move |(&question, fact)| (question, path, fact))
+        })
+    }
+
+    /// Each content that was read, with one of the paths that hold it.
+    pub fn contents(&self) -> BTreeMap<Hash, &Name> {
+        let hashes = self.iter().filter_map(|(_, path, fact)| match fact {
+            Fact::Blake3(hash) => Some((*hash, path)),
+            _ => None,
+        });
+        hashes.collect()
+    }
+
+    /// The paths for which `source` now gives another answer, each once.
+    pub fn changes(&self, source: &Source) -> Result<Vec<Change>> {
+        let mut changes = Vec::<Change>::new();
+        for (question, path, before) in self.iter() {
+            if changes.last().is_none_or(|last| last.path != *path) {
+                let now = source.look(question, path)?.fact;
+                if now != *before {
+                    changes.push(Change { path: path.clone(), before: before.clone(), now });
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Adds all of `other`, or nothing if the two disagree.
+    pub fn merge(&mut self, other: &Self) -> Result<()> {
+        other.iter().try_for_each(|(question, path, fact)| self.admit(question, path, fact))?;
+        for (question, path, fact) in other.iter() {
+            self.0.entry(path.clone()).or_default().insert(question, fact.clone());
+        }
+        Ok(())
+    }
+
+    /// Adds what `source` says of one path, unless there is an answer already.
+    pub fn record(&mut self, source: &Source, question: Question, path: &Name) -> Result<Fact> {
+        if let Some(fact) = self.get(question, path) {
+            return Ok(fact.clone());
+        }
+        let fact = source.look(question, path)?.fact;
+        self.insert(question, path, fact.clone())?;
+        Ok(fact)
+    }
+
+    /// Adds everything at and below `path`, and the way to it. Links are recorded, not followed.
+    pub fn record_tree(&mut self, source: &Source, path: &Path) -> Result<()> {
+        for ancestor in path.ancestors().skip(1) {
+            self.record(source, Question::Stat, &ancestor.into())?;
+        }
+        let mut pending = vec![Name::from(path)];
+        while let Some(path) = pending.pop() {
+            let question = match self.record(source, Question::Stat, &path)? {
+                Fact::File { .. } => Question::Content,
+                Fact::Directory => Question::List,
+                _ => continue,
+            };
+            if let Fact::Entries(entries) = self.record(source, question, &path)? {
+                let children = entries.keys().map(|name| path.as_path().join(name.as_path()));
+                pending.extend(children.map(|child| Name::from(child.as_path())));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn insert(&mut self, question: Question, path: &Name, fact: Fact) -> Result<()> {
+        self.admit(question, path, &fact)?;
+        self.0.entry(path.clone()).or_default().insert(question, fact);
+        Ok(())
+    }
+
+    fn admit(&self, question: Question, path: &Name, now: &Fact) -> Result<()> {
+        match self.get(question, path) {
+            Some(before) if before != now => {
+                Err(Change { path: path.clone(), before: before.clone(), now: now.clone() }.into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

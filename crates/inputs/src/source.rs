@@ -1,0 +1,127 @@
+//! Where the lower layer comes from: one base, and real files and folders mounted over it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidelock_protocol::lower::{Kind, Question};
+
+use crate::folder::{Folder, Links};
+use crate::recorded::Recorded;
+use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result};
+
+/// An answer, with the bytes of the file if it is [`Fact::Blake3`].
+pub(crate) struct Found {
+    pub fact: Fact,
+    pub bytes: Vec<u8>,
+}
+
+impl Found {
+    pub fn content(bytes: Vec<u8>) -> Self {
+        Self { fact: Fact::Blake3(Hash::of(&bytes)), bytes }
+    }
+}
+
+impl From<Fact> for Found {
+    fn from(fact: Fact) -> Self {
+        Self { fact, bytes: Vec::new() }
+    }
+}
+
+/// A tree of files. Paths are absolute and normal, and start at the tree's own root.
+pub(crate) trait Tree: Send + Sync {
+    fn look(&self, question: Question, path: &Path) -> Result<Found>;
+}
+
+#[derive(Clone)]
+pub struct Source {
+    base: Arc<dyn Tree>,
+    /// By the guest's path, so that the deepest mount over a path is the last.
+    mounts: BTreeMap<PathBuf, Folder>,
+}
+
+impl Source {
+    /// This machine's own files.
+    pub fn machine() -> Self {
+        Self::over(Folder::machine())
+    }
+
+    /// A folder that guests see as `/`.
+    pub fn folder(root: &Path) -> Result<Self> {
+        Ok(Self::over(Folder::new(root, Links::AsWritten)?))
+    }
+
+    /// What `listing` recorded, and nothing else: any other look is [`Error::Unrecorded`].
+    pub fn recorded(listing: Listing, contents: impl Contents + 'static) -> Self {
+        Self::over(Recorded { listing, contents })
+    }
+
+    pub(crate) fn over(base: impl Tree + 'static) -> Self {
+        Self { base: Arc::new(base), mounts: BTreeMap::new() }
+    }
+
+    /// Shows a real file or folder at a guest's path, whose parents become folders.
+    pub fn mount(mut self, guest: impl AsRef<Path>, real: impl AsRef<Path>) -> Result<Self> {
+        let guest = guest.as_ref();
+        require_normal(&guest.into())?;
+        let folder = Folder::new(real.as_ref(), Links::MountedAt(guest.to_owned()))?;
+        self.mounts.insert(guest.to_owned(), folder);
+        Ok(self)
+    }
+
+    /// The bytes of a file, provided that they are still the ones that a listing names.
+    pub fn read(&self, path: &Name, hash: Hash) -> Result<Vec<u8>> {
+        match self.look(Question::Content, path)? {
+            Found { fact, bytes } if fact == Fact::Blake3(hash) => Ok(bytes),
+            Found { fact: now, .. } => {
+                Err(Change { path: path.clone(), before: Fact::Blake3(hash), now }.into())
+            }
+        }
+    }
+
+    pub(crate) fn look(&self, question: Question, path: &Name) -> Result<Found> {
+        require_normal(path)?;
+        let path = path.as_path();
+        let mut below = self.mounts.keys().filter_map(|guest| guest.strip_prefix(path).ok());
+        if !below.any(|rest| rest.iter().next().is_some()) {
+            return self.look_in_tree(question, path);
+        }
+        Ok(Found::from(match question {
+            Question::Stat => Fact::Directory,
+            Question::List => Fact::Entries(self.entries_above_mounts(path)?),
+            Question::Content => Fact::Missing,
+        }))
+    }
+
+    fn look_in_tree(&self, question: Question, path: &Path) -> Result<Found> {
+        for (guest, folder) in self.mounts.iter().rev() {
+            if let Ok(rest) = path.strip_prefix(guest) {
+                return folder.look(question, &Path::new("/").join(rest));
+            }
+        }
+        self.base.look(question, path)
+    }
+
+    fn entries_above_mounts(&self, path: &Path) -> Result<BTreeMap<Name, Kind>> {
+        let mut entries = match self.look_in_tree(Question::List, path)?.fact {
+            Fact::Entries(entries) => entries,
+            _ => BTreeMap::new(),
+        };
+        for name in self.mounts.keys().filter_map(|at| at.strip_prefix(path).ok()?.iter().next()) {
+            let child = self.look(Question::Stat, &path.join(name).as_path().into())?;
+            entries.extend(child.fact.kind().map(|kind| (name.into(), kind)));
+        }
+        Ok(entries)
+    }
+}
+
+impl fmt::Debug for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Source").field("mounts", &self.mounts).finish_non_exhaustive()
+    }
+}
+
+fn require_normal(path: &Name) -> Result<()> {
+    if path.is_normal_path() { Ok(()) } else { Err(Error::NotNormal(path.clone())) }
+}

@@ -1,0 +1,59 @@
+//! Inputs as a guest's kernel and the command line use them.
+
+mod sources;
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use tempfile::TempDir;
+use tidelock_inputs::{Inputs, Options, Source};
+use tidelock_protocol::lower::{Answer, Entries, Extent, Question};
+
+/// A folder of files, given as paths and contents.
+fn folder(files: &[(&str, &str)]) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    for (path, content) in files {
+        let path = folder.path().join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+    folder
+}
+
+struct Guest(Inputs);
+
+impl Guest {
+    fn new(source: Source) -> Self {
+        Self(Inputs::new(source, Options::default()).unwrap())
+    }
+
+    fn ask(&self, question: Question, path: &str) -> Answer {
+        self.0.answer(question, path.as_bytes()).unwrap()
+    }
+
+    fn text(&self, extent: Extent) -> String {
+        let memory = File::from(self.0.descriptor().try_clone_to_owned().unwrap());
+        let mut bytes = vec![0; extent.length as usize];
+        memory.read_exact_at(&mut bytes, extent.offset).unwrap();
+        String::from_utf8(bytes).unwrap()
+    }
+
+    /// A file's content, `-> target`, a folder's names in brackets, or `missing`.
+    fn show(&self, path: &str) -> String {
+        let answer = match self.ask(Question::Stat, path) {
+            Answer::File { .. } => self.ask(Question::Content, path),
+            Answer::Directory => self.ask(Question::List, path),
+            other => other,
+        };
+        match answer {
+            Answer::Content(content) => self.text(content.original),
+            Answer::Symlink { target } => format!("-> {}", self.text(target)),
+            Answer::Listing { entries } => {
+                let entries = self.text(entries);
+                let names = Entries::new(entries.as_bytes()).map(|(name, _)| name);
+                format!("[{}]", names.collect::<Vec<_>>().join(&b' ').escape_ascii())
+            }
+            other => format!("{other:?}").to_lowercase(),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What can be behind a descriptor. The defaults are Linux's answers for a file that lacks the
+//! operation.
+
+use core::any::Any;
+
+use crate::prelude::*;
+
+pub struct Transfer {
+    pub buffer: Buffer,
+    /// From `pread` and `pwrite`. Without it, a seekable object uses and moves the position.
+    pub offset: Option<u64>,
+    pub is_nonblocking: bool,
+}
+
+/// Methods get the whole kernel, so an object keeps its state in a cell, or in its subsystem.
+/// They block for themselves, like handlers.
+pub trait Object: Any {
+    /// What the link in `/proc/PID/fd` reads, such as `pipe:[12]` or `anon_inode:[eventfd]`.
+    fn describe(&self, kernel: &Kernel) -> Vec<u8>;
+
+    fn read(&self, _: &mut Kernel, _: FileId, _: &mut Transfer) -> Outcome {
+        Err(Errno::EINVAL.into())
+    }
+
+    fn write(&self, _: &mut Kernel, _: FileId, _: &mut Transfer) -> Outcome {
+        Err(Errno::EINVAL.into())
+    }
+
+    /// Whether `lseek`, `pread` and `pwrite` apply.
+    fn is_seekable(&self) -> bool {
+        false
+    }
+
+    fn seek(&self, _: &mut Kernel, _: FileId, _offset: i64, _whence: u32) -> Outcome {
+        Err(Errno::ESPIPE.into())
+    }
+
+    /// Where changes of readiness are announced. `None` for a file that is always ready, which
+    /// `epoll` refuses.
+    fn channel(&self) -> Option<Channel> {
+        None
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        Events::READABLE | Events::WRITABLE
+    }
+
+    fn ioctl(&self, _: &mut Kernel, _: FileId, _request: u32, _argument: u64) -> Outcome {
+        Err(Errno::ENOTTY.into())
+    }
+
+    /// The type and permissions, and the inode number, that `fstat` reports for an object that
+    /// is not in the file system.
+    fn mode_and_inode(&self) -> (u32, u64) {
+        (0o600, 1)
+    }
+
+    /// One of the process's descriptors for the file has been closed.
+    fn flush(&self, _: &mut Kernel, _: FileId, _: Pid) {}
+
+    /// The last reference to the open file is gone.
+    fn release(&self, _: &mut Kernel, _: FileId) {}
+}

@@ -1,0 +1,141 @@
+//! One simulated host's Linux.
+//!
+//! The kernel is a library that runs inside its guests, with its state on a heap that all of a
+//! host's processes share. It knows the machine only through [`Platform`]. Nothing in it is
+//! concurrent: one thread of a host runs at a time.
+//!
+//! [`Kernel`] is the state, divided among subsystems that refer to each other by id. `syscall`
+//! declares the calls, and `schedule` decides who runs and what time it is.
+
+#![no_std]
+#![forbid(unsafe_code)]
+#![deny(clippy::float_arithmetic)]
+#![allow(dead_code, unused_imports)] // Until every subsystem has its callers.
+
+extern crate alloc;
+
+mod cpu;
+
+mod error;
+
+mod file;
+
+mod filesystem;
+
+mod memory;
+
+mod network;
+
+pub mod platform;
+
+mod recorder;
+
+mod schedule;
+
+mod signal;
+
+mod slab;
+
+mod socket;
+
+mod store;
+
+pub mod syscall;
+
+mod task;
+
+mod time;
+
+mod user;
+
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::{HostPlan, World};
+use tidelock_protocol::{HostId, Instant};
+
+pub use platform::Platform;
+pub use schedule::{Next, SpaceId, Trap};
+
+/// What nearly every module of the kernel needs.
+mod prelude {
+    pub use alloc::boxed::Box;
+    pub use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+    pub use alloc::rc::Rc;
+    pub use alloc::string::String;
+    pub use alloc::vec::Vec;
+    pub use alloc::{format, vec};
+
+    pub use tidelock_protocol::{Instant, Span};
+    pub use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+
+    pub use crate::Kernel;
+    pub use crate::error::{Errno, Error, Interruption, Outcome, Result};
+    pub use crate::file::{Fd, FileId};
+    pub use crate::schedule::{Channel, Events};
+    pub use crate::task::{Pid, Tid};
+    pub use crate::user::{Buffer, Text, UserPtr};
+}
+
+pub struct Kernel {
+    platform: &'static dyn Platform,
+    world: World<'static>,
+    host: HostId,
+    plan: HostPlan,
+    /// Virtual time. Only the scheduler moves it.
+    now: Instant,
+    /// The bytes behind `getrandom`, `/dev/urandom`, `AT_RANDOM` and `rdrand`.
+    entropy: Random,
+
+    user: user::UserMemory,
+    store: store::Store,
+    recorder: recorder::Recorder,
+    scheduler: schedule::Scheduler,
+    timers: schedule::Timers,
+    waits: schedule::Waits,
+    spaces: schedule::Spaces,
+
+    tasks: task::Tasks,
+
+    files: file::OpenFiles,
+
+    filesystem: filesystem::Filesystem,
+
+    network: network::Network,
+
+    sockets: socket::Sockets,
+}
+
+impl Kernel {
+    /// Boots a host in the calling process, which becomes its first, empty address space.
+    pub fn boot(platform: &'static dyn Platform, world: World<'static>, host: HostId) -> Self {
+        let plan = world.plan(host);
+        let stream = |purpose| Random::new(world.seed(), &plan.name, purpose);
+        let mut kernel = Self {
+            platform,
+            world,
+            host,
+            now: Instant::ZERO,
+            entropy: stream("entropy"),
+            user: user::UserMemory::new(platform),
+            store: store::Store::new(platform),
+            recorder: recorder::Recorder::new(platform),
+            scheduler: schedule::Scheduler::new(stream("threads")),
+            timers: schedule::Timers::default(),
+            waits: schedule::Waits::default(),
+            spaces: schedule::Spaces::default(),
+
+            tasks: task::Tasks::default(),
+
+            files: file::OpenFiles::default(),
+
+            filesystem: filesystem::Filesystem::default(),
+
+            network: network::Network::new(world, host),
+
+            sockets: socket::Sockets::default(),
+
+            plan,
+        };
+        task::boot(&mut kernel);
+        kernel
+    }
+}

@@ -1,0 +1,147 @@
+//! All that the kernel may ask of the machine. The shim implements it.
+//!
+//! Memory, mappings and processor state are those of the calling process. A real failure, such
+//! as running out of memory, never comes back: it ends the attempt, so no guest can see it.
+
+use core::ops::Range;
+
+use tidelock_protocol::lower::{Answer, Question};
+use tidelock_protocol::{Envelope, Instant};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+pub trait Platform {
+    fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress>;
+    fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress>;
+
+    /// Replaces whatever is mapped at `pages`. Nothing is reserved: untouched pages are free.
+    fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing);
+    fn unmap(&self, pages: Range<u64>);
+    fn protect(&self, pages: Range<u64>, protection: Protection);
+    /// Moves `pages`, which one call of `map` made or which are part of such, with their
+    /// contents. Whatever was at the destination is replaced.
+    fn move_pages(&self, pages: Range<u64>, to: u64);
+    /// Drops private changes, so that the pages read as their backing again.
+    fn discard(&self, pages: Range<u64>);
+
+    /// Asks about the read-only lower layer of the file system.
+    fn ask(&self, question: Question, path: &[u8]) -> Answer;
+    fn read_input(&self, offset: u64, into: &mut [u8]);
+
+    /// The store is this host's sparse memory file. What was never written reads as zero.
+    fn read_store(&self, offset: u64, into: &mut [u8]);
+    fn write_store(&self, offset: u64, from: &[u8]);
+    fn erase_store(&self, bytes: Range<u64>);
+
+    fn save_cpu(&self, into: &mut CpuState);
+    /// The caller has checked that the state is one that the processor accepts.
+    fn load_cpu(&self, from: &CpuState);
+
+    /// When the next packet arrives; never, if none does before the horizon.
+    fn next_arrival(&self) -> Instant;
+    fn take_arrival(&self, receive: &mut dyn FnMut(Envelope, &[u8]));
+    fn send(&self, envelope: Envelope, packet: &[u8]);
+    /// Appends whole records to the host's trace.
+    fn record(&self, records: &[u8]);
+    fn wants_payloads(&self) -> bool;
+
+    /// Ends the attempt with no result.
+    fn give_up(&self, reason: &str) -> !;
+}
+
+/// Guest memory that isn't mapped, or not for that access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BadAddress;
+
+bitflags::bitflags! {
+    /// The bits are those of `PROT_*`.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Protection: u32 {
+        const READ = 1;
+        const WRITE = 2;
+        const EXECUTE = 4;
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backing {
+    Zero,
+    /// A private view of the inputs.
+    Input {
+        offset: u64,
+    },
+    Store {
+        offset: u64,
+        shared: bool,
+    },
+}
+
+/// The general registers, in the order of Linux's `struct sigcontext`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+// Copied as they are into signal frames.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Registers {
+    pub r8: u64,
+    pub r9: u64,
+    pub r10: u64,
+    pub r11: u64,
+    pub r12: u64,
+    pub r13: u64,
+    pub r14: u64,
+    pub r15: u64,
+    pub rdi: u64,
+    pub rsi: u64,
+    pub rbp: u64,
+    pub rbx: u64,
+    pub rdx: u64,
+    pub rax: u64,
+    pub rcx: u64,
+    pub rsp: u64,
+    pub rip: u64,
+    pub flags: u64,
+}
+
+/// The rest of a thread's processor state, which is only saved when threads switch.
+#[derive(Clone, Debug)]
+pub struct CpuState {
+    /// x87, SSE and AVX state in the standard format of `xsave`, with all three marked present
+    /// and nothing in it that depends on the real processor.
+    pub xsave: [u8; Self::XSAVE_BYTES],
+    pub fs_base: u64,
+    pub gs_base: u64,
+}
+
+impl CpuState {
+    pub const XSAVE_BYTES: usize = 832;
+    /// The bits of `XCR0` that the simulated processor has.
+    pub const COMPONENTS: u8 = 0b111;
+    pub const MXCSR_AT: usize = 24;
+    pub const MXCSR_MASK_AT: usize = 28;
+    pub const MXCSR_MASK: u32 = 0xffff;
+    pub const HEADER_AT: usize = 512;
+}
+
+impl Default for CpuState {
+    /// The state in which a program starts.
+    fn default() -> Self {
+        let mut xsave = [0; Self::XSAVE_BYTES];
+        xsave[..2].copy_from_slice(&0x037f_u16.to_le_bytes());
+        xsave[Self::MXCSR_AT..][..4].copy_from_slice(&0x1f80_u32.to_le_bytes());
+        xsave[Self::MXCSR_MASK_AT..][..4].copy_from_slice(&Self::MXCSR_MASK.to_le_bytes());
+        xsave[Self::HEADER_AT] = Self::COMPONENTS;
+        Self { xsave, fs_base: 0, gs_base: 0 }
+    }
+}
+
+/// An exception raised by a guest's instruction, as the real kernel described it.
+#[derive(Clone, Copy, Debug)]
+pub struct Exception {
+    pub signal: i32,
+    /// `si_code`.
+    pub code: i32,
+    /// `si_addr`.
+    pub address: u64,
+    pub trap_number: u64,
+    /// Of a page fault's error code, only the bits for "write", "user" and "fetch" are kept.
+    pub error_code: u64,
+}

@@ -1,0 +1,255 @@
+//! The life of a syscall: its cost is paid, it is attempted until it no longer blocks, and it is
+//! recorded once, when it returns.
+
+use syscalls::Sysno;
+use tidelock_protocol::record::{self, Arguments, Event, Record, Returned};
+
+use super::pace::{self, CALL_COST, CLOCK_READ_COST};
+use super::{Call, Watcher};
+use crate::error::Unsupported;
+use crate::prelude::*;
+use crate::signal::{self, Verdict};
+use crate::syscall::{self, Syscall};
+
+/// The length of the `syscall` instruction.
+const INSTRUCTION_BYTES: u64 = 2;
+
+impl Kernel {
+    pub(super) fn begin_call(&mut self) {
+        let call = Call::new(&self.context().registers);
+        let is_clock_read = syscall::find(call.number).is_some_and(is_clock_read);
+        let started = self.charge(if is_clock_read { CLOCK_READ_COST } else { CALL_COST });
+        self.context().call = Some(Call { started, ..call });
+    }
+
+    /// Keeps the host's processor busy. Returns until when.
+    pub(super) fn charge(&mut self, least: Span) -> Instant {
+        let context = self.scheduler.context_of(self.scheduler.current.1);
+        let cost = context.pace.charge(least);
+        if context.pace.take_report() {
+            let number = syscall::find(context.registers.rax).map(|call| call.number as u16);
+            let (process, thread) = (self.pid().0, self.tid().0);
+            self.record_event(Event::Spinning { process, thread, number });
+        }
+        self.scheduler.busy_until = self.now + cost;
+        self.scheduler.busy_until
+    }
+
+    /// For an emulated instruction, which a loop may spin on as well as on a call.
+    pub(crate) fn charge_call(&mut self) {
+        self.charge(CLOCK_READ_COST);
+        self.count_against_turn();
+    }
+
+    /// For an instruction that reads the clock.
+    pub(crate) fn read_clock(&mut self) -> Instant {
+        self.recorder.count_clock_reads(self.tid(), 1, self.now);
+        self.charge_call();
+        self.now
+    }
+
+    fn count_against_turn(&mut self) {
+        match self.context().pace.is_spinning() {
+            true => self.scheduler.end_turn(),
+            false => self.scheduler.count_call(),
+        }
+    }
+
+    /// The open file that `fd` names for the present call. A call that blocks keeps the first
+    /// file that it asked for, so it must not have closed that one itself.
+    pub(crate) fn file(&mut self, fd: Fd) -> Result<FileId, Errno> {
+        if let Some((_, file)) = self.scheduler.first_file.filter(|first| first.0 == fd) {
+            return Ok(file);
+        }
+        let file = self.process().descriptors.get(fd)?.file;
+        self.scheduler.first_file.get_or_insert((fd, file));
+        Ok(file)
+    }
+
+    pub(super) fn attempt_call(&mut self) {
+        let tid = self.tid();
+        self.stop_waiting(tid);
+        let call = self.call();
+        let pinned = call.pinned.take();
+        let call = *call;
+        self.user.begin_call(call.hash);
+        self.scheduler.wanted.clear();
+        self.scheduler.deadline = Instant::NEVER;
+        self.scheduler.first_file = pinned;
+
+        let outcome = match syscall::find(call.number) {
+            Some(syscall) if !self.is_absent(syscall.number.name()) => {
+                (syscall.run)(self, &call.arguments)
+            }
+            _ => Err(Error::unsupported(name_of(call.number), Errno::ENOSYS)),
+        };
+        match outcome {
+            Ok(value) => self.end_call(&call, Returned::Value(value)),
+            Err(Error::Errno(errno)) => self.fail_call(&call, errno),
+            Err(Error::NoReturn) => self.end_call(&call, Returned::Never),
+            Err(Error::Unsupported(unsupported)) => self.refuse_call(&call, &unsupported),
+            Err(Error::Block(interruption)) => match signal::interrupt(self, interruption) {
+                Verdict::Wait => self.block(),
+                Verdict::Fail => self.fail_call(&call, Errno::EINTR),
+                Verdict::Restart => {
+                    self.context().registers.rip -= INSTRUCTION_BYTES;
+                    self.end_call(&call, Returned::Never);
+                }
+            },
+        }
+        self.scheduler.first_file = None;
+        if let Some((_, file)) = pinned {
+            self.release_file(file);
+        }
+    }
+
+    fn block(&mut self) {
+        let tid = self.tid();
+        if self.scheduler.get(tid).is_none() {
+            return;
+        }
+        for &(channel, interest) in &self.scheduler.wanted {
+            self.waits.watch(channel, Watcher::Thread(tid), interest);
+        }
+        let deadline = self.scheduler.deadline;
+        let wake = |kernel: &mut Kernel, tid| kernel.wake(Tid(tid as u32));
+        let timer =
+            (deadline != Instant::NEVER).then(|| self.timers.arm(deadline, wake, tid.0.into()));
+        let pinned = self.scheduler.first_file;
+        if let Some((_, file)) = pinned {
+            self.files.retain(file);
+        }
+        let (mut channels, hash) = (core::mem::take(&mut self.scheduler.wanted), self.user.hash());
+        self.scheduler.change(tid, |context| {
+            core::mem::swap(&mut context.wait.channels, &mut channels);
+            context.wait.timer = timer;
+            context.is_blocked = true;
+            context.pace.rest();
+            context.call =
+                context.call.map(|call| Call { has_blocked: true, hash, pinned, ..call });
+        });
+        self.scheduler.wanted = channels;
+    }
+
+    fn fail_call(&mut self, call: &Call, errno: Errno) {
+        self.end_call(call, Returned::Errno(errno.into_raw() as u16));
+    }
+
+    fn end_call(&mut self, call: &Call, result: Returned) {
+        let (pid, tid) = self.scheduler.current;
+        let syscall = syscall::find(call.number);
+        if syscall.is_some_and(is_clock_read) && matches!(result, Returned::Value(_)) {
+            self.recorder.count_clock_reads(tid, 1, self.now);
+        } else {
+            let hash = self.user.hash();
+            let record = record::Call {
+                process: pid.0,
+                thread: tid.0,
+                number: call.short_number(),
+                arguments: call.declared_arguments(),
+                started: call.started,
+                blocked: call.has_blocked,
+                result,
+                data_hash: (hash != 0).then_some((hash ^ hash >> 32) as u32),
+                text: self.user.text(),
+            };
+            self.recorder.record(self.now, &Record::Call(record));
+        }
+
+        let Some(context) = self.scheduler.get_mut(tid) else { return };
+        context.call = None;
+        match result {
+            Returned::Value(value) => {
+                context.registers.rax = value;
+                if syscall.is_some_and(|syscall| pace::is_work(syscall.number, value)) {
+                    context.pace.rest();
+                }
+            }
+            Returned::Errno(errno) => context.registers.rax = u64::from(errno).wrapping_neg(),
+            Returned::Never => {}
+        }
+        if self.scheduler.running == Some(tid) {
+            self.count_against_turn();
+        }
+    }
+
+    /// Whether the scenario asks us to do without `feature`.
+    pub(crate) fn is_absent(&self, feature: &str) -> bool {
+        self.plan.absent.iter().any(|absent| absent == feature)
+    }
+
+    fn refuse_call(&mut self, call: &Call, unsupported: &Unsupported) {
+        match self.is_absent(&unsupported.feature) {
+            true => self.fail_call(call, unsupported.when_absent),
+            false => self.stop_in(Some(call), "UnsupportedSyscall", &unsupported.feature),
+        }
+    }
+
+    pub(super) fn refuse_32_bit_call(&mut self) {
+        const FEATURE: &str = "ia32";
+        if self.is_absent(FEATURE) {
+            self.context().registers.rax = (-Errno::ENOSYS.into_raw()) as u64;
+            self.charge_call();
+        } else {
+            self.stop_in(None, "UnsupportedSyscall", FEATURE);
+        }
+    }
+
+    /// Stops the run with a named error, such as `TooManyProcesses`, once the present step ends.
+    pub(crate) fn stop(&mut self, name: &str, detail: &str) {
+        let running = self.scheduler.running.and_then(|tid| self.scheduler.get(tid));
+        let call = running.and_then(|context| context.call);
+        self.stop_in(call.as_ref(), name, detail);
+    }
+
+    fn stop_in(&mut self, call: Option<&Call>, name: &str, feature: &str) {
+        if core::mem::replace(&mut self.scheduler.is_stopped, true) {
+            return;
+        }
+        self.record_event(Event::Stopped {
+            name,
+            feature,
+            process: self.pid().0,
+            thread: self.tid().0,
+            number: call.map(Call::short_number),
+            arguments: call.map(Call::declared_arguments).unwrap_or_default(),
+        });
+    }
+
+    pub(super) fn record_waiting_threads(&mut self) {
+        for tid in self.scheduler.tids() {
+            let context = self.scheduler.context_of(tid);
+            if let Some(call) = context.call.filter(|call| call.has_blocked) {
+                let process = context.pid.0;
+                self.record_event(Event::Waiting {
+                    process,
+                    thread: tid.0,
+                    number: call.short_number(),
+                    arguments: call.declared_arguments(),
+                    since: call.started,
+                });
+            }
+        }
+    }
+}
+
+impl Call {
+    fn short_number(&self) -> u16 {
+        self.number.try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Registers that the call doesn't use hold whatever the program left there.
+    fn declared_arguments(&self) -> Arguments {
+        let count = syscall::find(self.number).map_or(6, |syscall| syscall.arguments.len());
+        Arguments::new(&self.arguments[..count])
+    }
+}
+
+fn is_clock_read(syscall: &Syscall) -> bool {
+    pace::is_clock_read(syscall.number)
+}
+
+fn name_of(number: u64) -> String {
+    Sysno::new(number as usize)
+        .map_or_else(|| format!("syscall_{number}"), |call| call.name().into())
+}

@@ -1,0 +1,103 @@
+//! A thread as the scheduler sees it: registers, an address space, and the call it is in.
+//! What Linux attaches to a thread besides is in `task`.
+
+use super::pace::Pace;
+use super::{SpaceId, TimerId};
+use crate::platform::{CpuState, Registers};
+use crate::prelude::*;
+
+/// Work that must be done as a certain thread and in its address space, such as loading its
+/// program. It runs before anything else that the thread does.
+pub type Errand = Box<dyn FnOnce(&mut Kernel)>;
+
+pub struct Context {
+    /// During a call, `rip` is already past the instruction.
+    pub registers: Registers,
+    pub(super) cpu: CpuState,
+    pub(super) pid: Pid,
+    pub(super) space: SpaceId,
+    pub(super) call: Option<Call>,
+    pub(super) errand: Option<Errand>,
+    pub(super) wait: Wait,
+    pub(super) is_blocked: bool,
+    pub(super) is_suspended: bool,
+    pub(super) pace: Pace,
+}
+
+/// A syscall that has not returned. It outlives the attempts at it.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub number: u64,
+    pub arguments: [u64; 6],
+    /// A relative timeout counts from here, so that every attempt finds the same deadline.
+    pub started: Instant,
+    /// False in the first attempt.
+    pub has_blocked: bool,
+    /// Zero at first, and the handler's to keep: bytes already written, say.
+    pub progress: u64,
+    pub(super) hash: u64,
+    /// As on Linux, a blocked call keeps its file even if the descriptor is closed.
+    pub(super) pinned: Option<(Fd, FileId)>,
+}
+
+/// What a blocked thread has registered for.
+#[derive(Default)]
+pub(super) struct Wait {
+    pub channels: Vec<(Channel, Events)>,
+    pub timer: Option<TimerId>,
+}
+
+impl Context {
+    pub fn new(pid: Pid, space: SpaceId, registers: Registers, cpu: CpuState) -> Self {
+        Self {
+            registers,
+            cpu,
+            pid,
+            space,
+            call: None,
+            errand: None,
+            wait: Wait::default(),
+            is_blocked: false,
+            is_suspended: false,
+            pace: Pace::default(),
+        }
+    }
+
+    pub fn with_errand(mut self, errand: impl FnOnce(&mut Kernel) + 'static) -> Self {
+        self.errand = Some(Box::new(errand));
+        self
+    }
+
+    pub fn space(&self) -> SpaceId {
+        self.space
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    /// The virtual time that the thread's calls have cost, which stands in for its CPU time.
+    pub fn cpu_time(&self) -> Span {
+        self.pace.total()
+    }
+
+    pub(super) fn can_run(&self) -> bool {
+        !self.is_blocked && !self.is_suspended
+    }
+}
+
+impl Call {
+    pub(super) fn new(registers: &Registers) -> Self {
+        let Registers { rax, rdi, rsi, rdx, r10, r8, r9, .. } = *registers;
+        Self {
+            // Linux reads only the low half.
+            number: u64::from(rax as u32),
+            arguments: [rdi, rsi, rdx, r10, r8, r9],
+            started: Instant::NEVER,
+            has_blocked: false,
+            progress: 0,
+            hash: 0,
+            pinned: None,
+        }
+    }
+}

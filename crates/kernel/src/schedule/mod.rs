@@ -1,0 +1,143 @@
+//! The kernel's main loop: what happens next on this host, and at what time.
+//!
+//! The loop acts only at times before the horizon, and knows every packet that arrives before
+//! it. Stopping there changes no state, so the host does the same wherever the horizons fall.
+
+mod calls;
+mod context;
+mod pace;
+mod spaces;
+mod threads;
+mod timers;
+mod wait;
+
+use crate::platform::{Exception, Registers};
+use crate::prelude::*;
+use crate::{cpu, filesystem, network, signal, task};
+
+pub use context::{Call, Context};
+pub use spaces::{SpaceId, Spaces};
+pub use threads::Scheduler;
+pub use timers::{TimerId, Timers};
+pub use wait::{Channel, Events, Waits, Watcher};
+
+/// Why a guest has entered the kernel.
+#[derive(Clone, Copy, Debug)]
+pub enum Trap {
+    Syscall,
+    /// A syscall by one of the 32-bit entries.
+    Syscall32,
+    Exception(Exception),
+}
+
+/// What the shim is to do. After all but `Run` it calls [`Kernel::proceed`] again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Return to the guest with the registers that were filled in.
+    Run,
+    /// Go on in another real process of this host.
+    Switch(SpaceId),
+    /// Fork this real process. The child waits to be switched to.
+    Fork(SpaceId),
+    /// End this real process, and go on in another.
+    Exit { successor: SpaceId },
+    /// Nothing is due before the horizon. Wait for a new one.
+    Pause { next_event: Instant },
+    /// The host has met a named error at this time, and will do no more.
+    Stopped(Instant),
+}
+
+impl Kernel {
+    pub fn set_horizon(&mut self, horizon: Instant) {
+        self.scheduler.horizon = horizon;
+    }
+
+    /// Takes note of a trap by the thread that [`Next::Run`] last started.
+    pub fn enter(&mut self, trap: Trap, registers: &Registers) {
+        self.context().registers = *registers;
+        match trap {
+            Trap::Syscall => self.begin_call(),
+            Trap::Syscall32 => self.refuse_32_bit_call(),
+            Trap::Exception(exception) => {
+                self.user.begin_call(0);
+                if !cpu::emulate(self, &exception) {
+                    self.charge(pace::CALL_COST);
+                    signal::raise_exception(self, &exception);
+                    network::settle(self);
+                }
+            }
+        }
+    }
+
+    /// Runs the host, in the real process `here`, until the shim is needed.
+    pub fn proceed(&mut self, here: SpaceId, registers: &mut Registers) -> Next {
+        self.spaces.arrive(here);
+        loop {
+            if self.scheduler.is_stopped {
+                return Next::Stopped(self.now);
+            }
+            if let Some(next) = self.do_chores() {
+                return next;
+            }
+            let turn = match self.scheduler.has_work() {
+                true => self.scheduler.busy_until.max(self.now),
+                false => Instant::NEVER,
+            };
+            let timer = self.timers.next();
+            let network = network::next_event(self);
+            let arrival = self.platform.next_arrival();
+            let due = turn.min(timer).min(network).min(arrival);
+            if due >= self.scheduler.horizon {
+                return Next::Pause { next_event: due };
+            }
+            self.now = self.now.max(due);
+            if due == timer {
+                let (callback, argument) = self.timers.pop().expect("a timer is due");
+                callback(self, argument);
+            } else if due == network {
+                network::advance(self);
+            } else if due == arrival {
+                let platform = self.platform;
+                platform.take_arrival(&mut |envelope, packet| {
+                    network::receive(self, envelope, packet);
+                });
+            } else if let Some(next) = self.step_thread(registers) {
+                return next;
+            }
+            network::settle(self);
+        }
+    }
+
+    /// Does the next thing that the chosen thread needs of the kernel, or lets it run.
+    fn step_thread(&mut self, registers: &mut Registers) -> Option<Next> {
+        let tid = self.scheduler.choose();
+        let context = self.scheduler.context_of(tid);
+        if context.space != self.spaces.here() {
+            return Some(Next::Switch(context.space));
+        }
+        let (pid, errand, is_in_call) =
+            (context.pid, context.errand.take(), context.call.is_some());
+        self.scheduler.current = (pid, tid);
+        if let Some(errand) = errand {
+            errand(self);
+        } else if is_in_call {
+            self.attempt_call();
+        } else if !signal::deliver(self) {
+            self.load_cpu(tid);
+            *registers = self.context().registers;
+            return Some(Next::Run);
+        }
+        None
+    }
+
+    /// Writes the last records of a host, at the end of the run.
+    pub fn finish(&mut self, end: Instant) {
+        if !self.scheduler.is_stopped {
+            self.now = end;
+        }
+        self.record_waiting_threads();
+        task::finish(self);
+        filesystem::export(self);
+        self.recorder.flush();
+    }
+}

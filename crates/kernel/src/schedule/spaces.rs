@@ -1,0 +1,172 @@
+//! Address spaces. Each is one real process, and the kernel runs in one of them at a time.
+//!
+//! Real processes are made and ended by the shim, never under a kernel frame: a handler only
+//! leaves a chore, which is done before any thread runs again.
+
+use tidelock_protocol::layout::{SHIM, USER_END};
+
+use super::Next;
+use crate::memory::AddressSpace;
+use crate::platform::CpuState;
+use crate::prelude::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SpaceId(pub u32);
+
+impl SpaceId {
+    /// The process in which the host boots.
+    pub const FIRST: Self = Self(0);
+}
+
+#[derive(Default)]
+struct Space {
+    memory: AddressSpace,
+    /// The threads that run in it.
+    users: u32,
+    /// The thread whose [`CpuState`] is in the real process's registers.
+    loaded: Option<Tid>,
+}
+
+enum Chore {
+    Fork(SpaceId),
+    Clear,
+    Release,
+}
+
+pub struct Spaces {
+    all: BTreeMap<SpaceId, Space>,
+    here: SpaceId,
+    /// A host's last real process stays, empty, to run its kernel and its next program.
+    spare: Option<SpaceId>,
+    chores: VecDeque<(SpaceId, Chore)>,
+    last_id: u32,
+}
+
+impl Default for Spaces {
+    fn default() -> Self {
+        Self {
+            all: [(SpaceId::FIRST, Space::default())].into(),
+            here: SpaceId::FIRST,
+            spare: Some(SpaceId::FIRST),
+            chores: VecDeque::new(),
+            last_id: SpaceId::FIRST.0,
+        }
+    }
+}
+
+impl Spaces {
+    pub fn here(&self) -> SpaceId {
+        self.here
+    }
+
+    pub fn memory(&self, id: SpaceId) -> &AddressSpace {
+        &self.all[&id].memory
+    }
+
+    /// The mappings of the real process that is running, the only ones that can be changed.
+    pub fn memory_here(&mut self) -> &mut AddressSpace {
+        &mut self.space(self.here).memory
+    }
+
+    /// A copy of this address space as it will be when the handler returns. Give it a thread.
+    pub fn fork(&mut self) -> SpaceId {
+        let memory = self.memory_here().clone();
+        self.add(memory)
+    }
+
+    /// An address space with nothing in it. Give it a thread.
+    pub fn empty(&mut self) -> SpaceId {
+        self.spare.take().unwrap_or_else(|| {
+            let id = self.add(AddressSpace::default());
+            self.chores.push_back((id, Chore::Clear));
+            id
+        })
+    }
+
+    /// Whether other threads run in this address space too, as after `vfork`.
+    pub fn is_shared(&self) -> bool {
+        self.all[&self.here].users > 1
+    }
+
+    fn add(&mut self, memory: AddressSpace) -> SpaceId {
+        self.last_id += 1;
+        let id = SpaceId(self.last_id);
+        self.all.insert(id, Space { memory, ..Space::default() });
+        self.chores.push_front((self.here, Chore::Fork(id)));
+        id
+    }
+
+    fn space(&mut self, id: SpaceId) -> &mut Space {
+        self.all.get_mut(&id).expect("the address space is live")
+    }
+
+    pub(super) fn arrive(&mut self, id: SpaceId) {
+        self.here = id;
+    }
+
+    pub(super) fn join(&mut self, id: SpaceId) {
+        self.space(id).users += 1;
+    }
+
+    pub(super) fn leave(&mut self, id: SpaceId, tid: Tid) {
+        let space = self.space(id);
+        space.loaded.take_if(|loaded| *loaded == tid);
+        space.users -= 1;
+        if space.users == 0 {
+            self.chores.push_back((id, Chore::Release));
+        }
+    }
+}
+
+impl Kernel {
+    /// Unmaps everything in this address space.
+    pub(crate) fn clear_space(&mut self) {
+        self.platform.unmap(0..SHIM.start);
+        self.platform.unmap(SHIM.end..USER_END);
+        *self.spaces.memory_here() = AddressSpace::default();
+    }
+
+    pub(super) fn do_chores(&mut self) -> Option<Next> {
+        loop {
+            let here = self.spaces.here;
+            let &(place, _) = self.spaces.chores.front()?;
+            if place != here {
+                return Some(Next::Switch(place));
+            }
+            match self.spaces.chores.pop_front()?.1 {
+                Chore::Fork(child) => return Some(Next::Fork(child)),
+                Chore::Clear => self.clear_space(),
+                Chore::Release => match self.spaces.all.keys().find(|&&id| id != here) {
+                    Some(&successor) => {
+                        self.spaces.all.remove(&here);
+                        return Some(Next::Exit { successor });
+                    }
+                    None => {
+                        self.clear_space();
+                        self.spaces.spare = Some(here);
+                    }
+                },
+            }
+        }
+    }
+
+    /// The current thread's vector registers and segment bases, to read or to change.
+    pub(crate) fn cpu_state(&mut self) -> &mut CpuState {
+        self.unload_cpu();
+        &mut self.context().cpu
+    }
+
+    fn unload_cpu(&mut self) {
+        if let Some(tid) = self.spaces.space(self.spaces.here).loaded.take() {
+            self.platform.save_cpu(&mut self.scheduler.context_of(tid).cpu);
+        }
+    }
+
+    pub(super) fn load_cpu(&mut self, tid: Tid) {
+        if self.spaces.space(self.spaces.here).loaded != Some(tid) {
+            self.unload_cpu();
+            self.platform.load_cpu(&self.scheduler.context_of(tid).cpu);
+            self.spaces.space(self.spaces.here).loaded = Some(tid);
+        }
+    }
+}

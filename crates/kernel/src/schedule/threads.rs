@@ -1,0 +1,197 @@
+//! Which thread runs. The seed decides: a thread keeps the processor for a random number of
+//! calls, and its successor is drawn from those that are ready.
+
+use tidelock_protocol::random::Random;
+
+use super::{Call, Context, SpaceId, Watcher};
+use crate::platform::CpuState;
+use crate::prelude::*;
+
+/// A turn lasts 1, 2, 4, … calls, each of this many lengths being as likely as the others.
+const TURN_LENGTHS: u64 = 8;
+
+pub struct Scheduler {
+    contexts: BTreeMap<Tid, Box<Context>>,
+    /// Can run, and are not `running`.
+    ready: Vec<Tid>,
+    pub(super) running: Option<Tid>,
+    /// As whom the kernel acts. It stays when that thread blocks or ends during its own call.
+    pub(super) current: (Pid, Tid),
+    calls_left_in_turn: u64,
+    random: Random,
+    /// When the cost of the last call has been paid.
+    pub(super) busy_until: Instant,
+    pub(super) horizon: Instant,
+    pub(super) is_stopped: bool,
+
+    // What the present attempt at a call has asked for.
+    pub(super) wanted: Vec<(Channel, Events)>,
+    pub(super) deadline: Instant,
+    pub(super) first_file: Option<(Fd, FileId)>,
+}
+
+impl Scheduler {
+    pub fn new(random: Random) -> Self {
+        Self {
+            contexts: BTreeMap::new(),
+            ready: Vec::new(),
+            running: None,
+            current: (Pid(0), Tid(0)),
+            calls_left_in_turn: 0,
+            random,
+            busy_until: Instant::ZERO,
+            horizon: Instant::ZERO,
+            is_stopped: false,
+            wanted: Vec::new(),
+            deadline: Instant::NEVER,
+            first_file: None,
+        }
+    }
+
+    pub fn get(&self, tid: Tid) -> Option<&Context> {
+        self.contexts.get(&tid).map(|context| &**context)
+    }
+
+    pub(super) fn get_mut(&mut self, tid: Tid) -> Option<&mut Context> {
+        self.contexts.get_mut(&tid).map(|context| &mut **context)
+    }
+
+    pub(super) fn context_of(&mut self, tid: Tid) -> &mut Context {
+        self.get_mut(tid).expect("the thread is live")
+    }
+
+    pub(super) fn tids(&self) -> Vec<Tid> {
+        self.contexts.keys().copied().collect()
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        self.running.is_some() || !self.ready.is_empty()
+    }
+
+    /// Call only if there is work.
+    pub(super) fn choose(&mut self) -> Tid {
+        self.running.unwrap_or_else(|| self.start_turn())
+    }
+
+    fn start_turn(&mut self) -> Tid {
+        let choice = self.random.below(self.ready.len() as u64);
+        self.calls_left_in_turn = 1 << self.random.below(TURN_LENGTHS);
+        *self.running.insert(self.ready.swap_remove(choice as usize))
+    }
+
+    pub(super) fn count_call(&mut self) {
+        if !self.ready.is_empty() {
+            self.calls_left_in_turn -= 1;
+            if self.calls_left_in_turn == 0 {
+                self.end_turn();
+            }
+        }
+    }
+
+    /// Lets another thread go first, if any is ready.
+    pub fn end_turn(&mut self) {
+        if !self.ready.is_empty()
+            && let Some(tid) = self.running.take()
+        {
+            self.start_turn();
+            self.ready.push(tid);
+        }
+    }
+
+    /// Changes a thread, and moves it in or out of the run queue to match.
+    pub(super) fn change(&mut self, tid: Tid, change: impl FnOnce(&mut Context)) {
+        let Some(context) = self.get_mut(tid) else { return };
+        let could_run = context.can_run();
+        change(context);
+        match (could_run, context.can_run()) {
+            (false, true) => self.ready.push(tid),
+            (true, false) => self.withdraw(tid),
+            _ => {}
+        }
+    }
+
+    fn withdraw(&mut self, tid: Tid) {
+        if self.running.take_if(|running| *running == tid).is_none() {
+            self.ready.retain(|&ready| ready != tid);
+        }
+    }
+}
+
+impl Kernel {
+    /// The calling thread. Meaningless in a timer's callback.
+    pub(crate) fn tid(&self) -> Tid {
+        self.scheduler.current.1
+    }
+
+    pub(crate) fn pid(&self) -> Pid {
+        self.scheduler.current.0
+    }
+
+    pub(crate) fn context(&mut self) -> &mut Context {
+        self.scheduler.context_of(self.scheduler.current.1)
+    }
+
+    /// The call that is being handled.
+    pub(crate) fn call(&mut self) -> &mut Call {
+        self.context().call.as_mut().expect("a call is being handled")
+    }
+
+    /// Adds a thread that is ready to run.
+    pub(crate) fn add_context(&mut self, tid: Tid, context: Context) {
+        self.spaces.join(context.space);
+        self.scheduler.contexts.insert(tid, Box::new(context));
+        self.scheduler.ready.push(tid);
+    }
+
+    /// Removes a thread, whatever it is doing. An address space ends with its last thread. A
+    /// handler that removes its caller returns [`Error::NoReturn`].
+    pub(crate) fn remove_context(&mut self, tid: Tid) {
+        self.stop_waiting(tid);
+        let Some(context) = self.scheduler.contexts.remove(&tid) else { return };
+        if context.can_run() {
+            self.scheduler.withdraw(tid);
+        }
+        self.spaces.leave(context.space, tid);
+        if let Some((_, file)) = context.call.and_then(|call| call.pinned) {
+            self.release_file(file);
+        }
+    }
+
+    /// For `execve`: the caller becomes `tid`, with a fresh processor, in an address space with
+    /// nothing in it and no other user, and runs `errand` there. The handler returns
+    /// [`Error::NoReturn`].
+    pub(crate) fn replace_context(&mut self, tid: Tid, errand: impl FnOnce(&mut Kernel) + 'static) {
+        let space = if self.spaces.is_shared() {
+            self.spaces.empty()
+        } else {
+            self.clear_space();
+            self.spaces.here()
+        };
+        self.spaces.join(space);
+        let pace = core::mem::take(&mut self.context().pace);
+        self.remove_context(self.tid());
+        let context = Context::new(self.pid(), space, Default::default(), CpuState::default());
+        self.add_context(tid, Context { pace, ..context.with_errand(errand) });
+        self.spaces.leave(space, tid);
+    }
+
+    /// Has a blocked thread try its call again. Harmless for any other thread.
+    pub(crate) fn wake(&mut self, tid: Tid) {
+        self.scheduler.change(tid, |context| context.is_blocked = false);
+    }
+
+    /// A suspended thread doesn't run, even if it is woken. It keeps its place in its call.
+    pub(crate) fn set_suspended(&mut self, tid: Tid, is_suspended: bool) {
+        self.scheduler.change(tid, |context| context.is_suspended = is_suspended);
+    }
+
+    pub(super) fn stop_waiting(&mut self, tid: Tid) {
+        let Some(context) = self.scheduler.get_mut(tid) else { return };
+        if let Some(timer) = context.wait.timer.take() {
+            self.timers.cancel(timer);
+        }
+        for (channel, _) in context.wait.channels.drain(..) {
+            self.waits.unwatch(channel, Watcher::Thread(tid));
+        }
+    }
+}

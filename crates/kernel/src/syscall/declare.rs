@@ -1,0 +1,102 @@
+//! A syscall is declared once: by a handler with Linux's name for it and typed arguments, listed
+//! in its family's [`syscalls!`]. Its number, its dispatch, its decoding in the trace and its
+//! line in the documentation all follow from that.
+
+use syscalls::Sysno;
+use tidelock_protocol::call::Kind;
+
+use crate::prelude::*;
+
+#[derive(Clone, Copy)]
+pub struct Syscall {
+    pub number: Sysno,
+    pub arguments: &'static [Kind],
+    pub run: fn(&mut Kernel, &[u64; 6]) -> Outcome,
+}
+
+/// Declares a family's handlers, as the constant `SYSCALLS`.
+macro_rules! syscalls {
+    ($($name:ident),* $(,)?) => {
+        pub(super) const SYSCALLS: &[$crate::syscall::Syscall] = &[$(
+            $crate::syscall::Syscall {
+                number: ::syscalls::Sysno::$name,
+                arguments: $crate::syscall::kinds_of(&$name),
+                run: |kernel, arguments| $crate::syscall::Handler::run(&$name, kernel, arguments),
+            }
+        ),*];
+    };
+}
+
+/// A type that a handler may take in a register. Narrow types ignore the upper bits, as on Linux.
+pub trait Argument {
+    const KIND: Kind;
+
+    fn decode(register: u64) -> Self;
+}
+
+macro_rules! arguments {
+    ($($type:ty: $kind:ident = $decode:expr;)*) => {$(
+        impl Argument for $type {
+            const KIND: Kind = Kind::$kind;
+
+            fn decode(register: u64) -> Self {
+                $decode(register)
+            }
+        }
+    )*};
+}
+
+// By convention `u32` is for flags and `u64` for addresses, and `usize` is for counts.
+arguments! {
+    i32: Signed = |register| register as i32;
+    i64: Signed = |register| register as i64;
+    u32: Flags = |register| register as u32;
+    u64: Pointer = |register| register;
+    usize: Unsigned = |register| register as usize;
+    Fd: Descriptor = |register| Fd(register as i32);
+    Text: Text = Text;
+}
+
+impl<T> Argument for UserPtr<T> {
+    const KIND: Kind = Kind::Pointer;
+
+    fn decode(register: u64) -> Self {
+        Self::new(register)
+    }
+}
+
+/// A function of the kernel and up to six [`Argument`]s, whose types are `Arguments`.
+pub trait Handler<Arguments> {
+    const KINDS: &'static [Kind];
+
+    fn run(&self, kernel: &mut Kernel, registers: &[u64; 6]) -> Outcome;
+}
+
+macro_rules! handlers {
+    ($(($($type:ident $index:tt),*))*) => {$(
+        impl<Function, $($type: Argument),*> Handler<($($type,)*)> for Function
+        where
+            Function: Fn(&mut Kernel, $($type),*) -> Outcome,
+        {
+            const KINDS: &'static [Kind] = &[$($type::KIND),*];
+
+            fn run(&self, kernel: &mut Kernel, _registers: &[u64; 6]) -> Outcome {
+                self(kernel, $($type::decode(_registers[$index])),*)
+            }
+        }
+    )*};
+}
+
+handlers! {
+    ()
+    (A 0)
+    (A 0, B 1)
+    (A 0, B 1, C 2)
+    (A 0, B 1, C 2, D 3)
+    (A 0, B 1, C 2, D 3, E 4)
+    (A 0, B 1, C 2, D 3, E 4, F 5)
+}
+
+pub const fn kinds_of<Arguments, H: Handler<Arguments>>(_: &H) -> &'static [Kind] {
+    H::KINDS
+}

@@ -1,0 +1,60 @@
+//! The syscalls, a module for each family. Handlers decode arguments and check them as Linux
+//! does; the subsystems do the work.
+
+#[macro_use]
+mod declare;
+
+// Descriptors and memory.
+mod descriptor;
+
+// Paths and files.
+
+// Threads, processes, signals and time.
+
+// Sockets.
+
+use syscalls::Sysno;
+use tidelock_protocol::call::{Kind, Signature};
+
+pub(crate) use declare::{Argument, Handler, Syscall, kinds_of};
+
+const FAMILIES: &[&[Syscall]] = &[
+    // Descriptors and memory.
+    descriptor::SYSCALLS,
+    // Paths and files.
+
+    // Threads, processes, signals and time.
+
+    // Sockets.
+];
+
+static TABLE: [Option<Syscall>; 512] = {
+    let mut table = [None; 512];
+    let mut family = 0;
+    while family < FAMILIES.len() {
+        let mut index = 0;
+        while index < FAMILIES[family].len() {
+            let syscall = FAMILIES[family][index];
+            assert!(table[syscall.number as usize].is_none(), "a syscall is declared twice");
+            table[syscall.number as usize] = Some(syscall);
+            index += 1;
+        }
+        family += 1;
+    }
+    table
+};
+
+pub(crate) fn find(number: u64) -> Option<&'static Syscall> {
+    TABLE.get(number as usize)?.as_ref()
+}
+
+pub fn is_implemented(number: u16) -> bool {
+    find(number.into()).is_some()
+}
+
+/// `None` if Linux has no such call. One that we lack is shown with six raw arguments.
+pub fn signature(number: u16) -> Option<Signature> {
+    let name = Sysno::new(number.into())?.name();
+    let arguments = find(number.into()).map_or(&[Kind::Pointer; 6][..], |call| call.arguments);
+    Some(Signature { name, arguments })
+}

@@ -1,0 +1,115 @@
+//! The source or destination of a transfer, consumed from the front: one range of the caller's
+//! memory, an array of `iovec`, or, for `sendfile` and its kin, the kernel's own bytes.
+
+use super::UserMemory;
+use crate::platform::BadAddress;
+use crate::prelude::*;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct IoVec {
+    pub base: u64,
+    pub length: u64,
+}
+
+pub struct Buffer {
+    place: Place,
+    done: usize,
+    length: usize,
+}
+
+enum Place {
+    /// What is left of the present range, and the later ranges, last first.
+    User(IoVec, Vec<IoVec>),
+    Kernel(Vec<u8>),
+}
+
+impl Buffer {
+    /// Linux moves no more than this in one call.
+    const MOST_BYTES: usize = 0x7fff_f000;
+    const MOST_RANGES: usize = 1024;
+
+    pub fn new(start: UserPtr<u8>, length: usize) -> Self {
+        let range = IoVec { base: start.address(), length: length as u64 };
+        let place = Place::User(range, Vec::new());
+        Self { place, done: 0, length: length.min(Self::MOST_BYTES) }
+    }
+
+    pub fn gather(user: &UserMemory, ranges: UserPtr<IoVec>, count: usize) -> Result<Self> {
+        if count > Self::MOST_RANGES {
+            return Err(Errno::EINVAL.into());
+        }
+        let mut ranges = user.read_array(ranges, count)?;
+        let mut length = 0_usize;
+        for range in &ranges {
+            isize::try_from(range.length).map_err(|_| Errno::EINVAL)?;
+            length = length.saturating_add(range.length as usize);
+        }
+        ranges.reverse();
+        let place = Place::User(IoVec::new_zeroed(), ranges);
+        Ok(Self { place, done: 0, length: length.min(Self::MOST_BYTES) })
+    }
+
+    pub fn in_kernel(bytes: Vec<u8>) -> Self {
+        Self { done: 0, length: bytes.len(), place: Place::Kernel(bytes) }
+    }
+
+    /// The consumed part of a buffer made by [`Buffer::in_kernel`].
+    pub fn into_bytes(self) -> Vec<u8> {
+        let Place::Kernel(mut bytes) = self.place else { return Vec::new() };
+        bytes.truncate(self.done);
+        bytes
+    }
+
+    pub fn done(&self) -> usize {
+        self.done
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.length - self.done
+    }
+
+    /// Fills `into`, which is no longer than what remains, from the buffer.
+    pub fn take(&mut self, user: &UserMemory, into: &mut [u8]) -> Result<(), BadAddress> {
+        if let Place::Kernel(bytes) = &self.place {
+            into.copy_from_slice(&bytes[self.done..][..into.len()]);
+        }
+        self.advance(into.len(), |address, part| user.read_bytes(address, &mut into[part]))
+    }
+
+    /// Copies `from`, which is no longer than what remains, into the buffer.
+    pub fn put(&mut self, user: &UserMemory, from: &[u8]) -> Result<(), BadAddress> {
+        if let Place::Kernel(bytes) = &mut self.place {
+            bytes[self.done..][..from.len()].copy_from_slice(from);
+        }
+        self.advance(from.len(), |address, part| user.write_bytes(address, &from[part]))
+    }
+
+    pub fn skip(&mut self, bytes: usize) {
+        let _never_fails = self.advance(bytes.min(self.remaining()), |_, _| Ok(()));
+    }
+
+    /// Calls `visit` with the address and the place within `bytes` of each piece of user memory.
+    fn advance(
+        &mut self,
+        bytes: usize,
+        mut visit: impl FnMut(u64, core::ops::Range<usize>) -> Result<(), BadAddress>,
+    ) -> Result<(), BadAddress> {
+        assert!(bytes <= self.remaining());
+        if let Place::User(range, later) = &mut self.place {
+            let mut at = 0;
+            while at < bytes {
+                while range.length == 0 {
+                    *range = later.pop().ok_or(BadAddress)?;
+                }
+                let step = (bytes - at).min(range.length as usize);
+                visit(range.base, at..at + step)?;
+                range.base = range.base.wrapping_add(step as u64);
+                range.length -= step as u64;
+                at += step;
+            }
+        }
+        self.done += bytes;
+        Ok(())
+    }
+}

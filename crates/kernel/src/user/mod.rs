@@ -1,0 +1,193 @@
+//! The caller's memory. Every byte that passes through here goes into the hash in the call's
+//! record, so the trace covers all data without any handler's help.
+
+mod buffer;
+
+use core::cell::{Cell, RefCell};
+use core::marker::PhantomData;
+
+use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::platform::{BadAddress, Platform};
+use crate::prelude::*;
+
+pub use buffer::{Buffer, IoVec};
+
+/// An address in the caller's memory, not yet checked.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(transparent)]
+pub struct UserPtr<T>(u64, PhantomData<fn() -> T>);
+
+/// The address of a string that ends in a NUL.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(transparent)]
+pub struct Text(pub u64);
+
+impl<T> Clone for UserPtr<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for UserPtr<T> {}
+
+impl<T> UserPtr<T> {
+    pub const NULL: Self = Self::new(0);
+
+    pub const fn new(address: u64) -> Self {
+        Self(address, PhantomData)
+    }
+
+    pub const fn address(self) -> u64 {
+        self.0
+    }
+
+    pub const fn is_null(self) -> bool {
+        self.0 == 0
+    }
+
+    pub const fn cast<U>(self) -> UserPtr<U> {
+        UserPtr::new(self.0)
+    }
+
+    /// The element `index` places further on.
+    pub const fn at(self, index: usize) -> Self {
+        Self::new(self.0.wrapping_add(index.wrapping_mul(size_of::<T>()) as u64))
+    }
+}
+
+pub struct UserMemory {
+    platform: &'static dyn Platform,
+    /// The hash of all that the present call has read and written; zero if nothing.
+    hash: Cell<u64>,
+    /// The strings that it has read.
+    text: RefCell<Vec<u8>>,
+}
+
+impl UserMemory {
+    const PATH_BYTES: usize = 4096;
+    /// A record shows this much of a call's strings. The hash covers them all.
+    const RECORDED_TEXT_BYTES: usize = 2 * Self::PATH_BYTES;
+
+    pub fn new(platform: &'static dyn Platform) -> Self {
+        Self { platform, hash: Cell::new(0), text: RefCell::default() }
+    }
+
+    pub fn read<T: FromBytes + IntoBytes>(&self, pointer: UserPtr<T>) -> Result<T, BadAddress> {
+        let mut value = T::new_zeroed();
+        self.read_bytes(pointer.0, value.as_mut_bytes())?;
+        Ok(value)
+    }
+
+    pub fn read_optional<T: FromBytes + IntoBytes>(
+        &self,
+        pointer: UserPtr<T>,
+    ) -> Result<Option<T>, BadAddress> {
+        if pointer.is_null() { Ok(None) } else { self.read(pointer).map(Some) }
+    }
+
+    /// The caller bounds `count`.
+    pub fn read_array<T: FromBytes + IntoBytes>(
+        &self,
+        pointer: UserPtr<T>,
+        count: usize,
+    ) -> Result<Vec<T>, BadAddress> {
+        let mut values: Vec<T> = core::iter::repeat_with(T::new_zeroed).take(count).collect();
+        self.read_bytes(pointer.0, values.as_mut_slice().as_mut_bytes())?;
+        Ok(values)
+    }
+
+    /// `IntoBytes` rules out padding, so no stale byte of the kernel can reach a guest.
+    pub fn write<T: IntoBytes + Immutable>(
+        &self,
+        pointer: UserPtr<T>,
+        value: &T,
+    ) -> Result<(), BadAddress> {
+        self.write_bytes(pointer.0, value.as_bytes())
+    }
+
+    pub fn write_optional<T: IntoBytes + Immutable>(
+        &self,
+        pointer: UserPtr<T>,
+        value: &T,
+    ) -> Result<(), BadAddress> {
+        if pointer.is_null() { Ok(()) } else { self.write(pointer, value) }
+    }
+
+    pub fn read_bytes(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
+        self.peek(address, into)?;
+        self.absorb(into);
+        Ok(())
+    }
+
+    pub fn write_bytes(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
+        check(address, from.len())?;
+        self.platform.write(address, from)?;
+        self.absorb(from);
+        Ok(())
+    }
+
+    /// Reads without hashing: for instructions, and for structures with padding or with fields
+    /// that the call ignores.
+    pub fn peek(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
+        check(address, into.len())?;
+        self.platform.read(address, into)
+    }
+
+    pub fn read_path(&self, text: Text) -> Result<Vec<u8>> {
+        self.read_text(text, Self::PATH_BYTES)?.ok_or(Errno::ENAMETOOLONG.into())
+    }
+
+    /// The string without its NUL, or `None` if the first `limit` bytes hold no NUL.
+    pub fn read_text(&self, text: Text, limit: usize) -> Result<Option<Vec<u8>>, BadAddress> {
+        let mut bytes = Vec::new();
+        while bytes.len() < limit {
+            let start = bytes.len();
+            let address = text.0.wrapping_add(start as u64);
+            let left_in_page = (PAGE_BYTES - address % PAGE_BYTES) as usize;
+            bytes.resize(start + left_in_page.min(limit - start).min(start.max(128)), 0);
+            self.peek(address, &mut bytes[start..])?;
+            if let Some(end) = bytes[start..].iter().position(|&byte| byte == 0) {
+                bytes.truncate(start + end);
+                self.note_text(&bytes);
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+
+    fn note_text(&self, bytes: &[u8]) {
+        let mut text = self.text.borrow_mut();
+        if text.len() + bytes.len() < Self::RECORDED_TEXT_BYTES {
+            text.extend_from_slice(bytes);
+            text.push(0);
+        } else {
+            self.absorb(bytes);
+        }
+    }
+
+    fn absorb(&self, bytes: &[u8]) {
+        self.hash.set(xxh3_64_with_seed(bytes, 0) ^ self.hash.get().rotate_left(1));
+    }
+
+    /// Starts an attempt at a call whose earlier attempts came to `hash`.
+    pub fn begin_call(&mut self, hash: u64) {
+        self.hash.set(hash);
+        self.text.get_mut().clear();
+    }
+
+    pub fn hash(&self) -> u64 {
+        self.hash.get()
+    }
+
+    pub fn text(&mut self) -> &[u8] {
+        self.text.get_mut()
+    }
+}
+
+fn check(address: u64, length: usize) -> Result<(), BadAddress> {
+    let end = address.checked_add(length as u64).ok_or(BadAddress)?;
+    let is_guests = end <= USER_END && (end <= SHIM.start || address >= SHIM.end);
+    if is_guests || length == 0 { Ok(()) } else { Err(BadAddress) }
+}

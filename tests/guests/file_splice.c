@@ -1,0 +1,82 @@
+// Calls that move bytes from one descriptor to another.
+#include "guest.h"
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+static int source, first[2], second[2];
+
+static void drain(int fd) {
+    char text[64] = "";
+    SHOW(read(fd, text, sizeof text - 1));
+    printf("%s\n", text);
+}
+
+static void between_files(void) {
+    int target = MUST(open("target", O_RDWR | O_CREAT, 0600));
+    off_t from = 2, to = 1;
+    SHOW(sendfile(target, source, &from, 3));
+    SHOW(lseek(source, 0, SEEK_CUR));
+    SHOW(sendfile(target, source, NULL, 100));
+    SHOW(sendfile(target, source, NULL, 100));
+    SHOW(copy_file_range(source, &from, target, &to, 2, 0));
+    SHOW(from * 10 + to);
+    SHOW(copy_file_range(source, &from, target, NULL, 100, 0));
+    SHOW(copy_file_range(source, NULL, target, NULL, 1, 1));
+    SHOW(copy_file_range(source, &(off_t){0}, source, &(off_t){1}, 4, 0));
+    SHOW(copy_file_range(source, NULL, first[1], NULL, 1, 0));
+    SHOW(copy_file_range(source, NULL, open("target", O_WRONLY | O_APPEND), NULL, 1, 0));
+    SHOW(sendfile(open("target", O_WRONLY | O_APPEND), source, &(off_t){0}, 1));
+    SHOW(sendfile(target, first[0], NULL, 1));
+    SHOW(sendfile(first[0], source, NULL, 1));
+    SHOW(splice(source, NULL, target, NULL, 1, 0));
+    drain(open("target", O_RDONLY));
+}
+
+static void through_pipes(void) {
+    off_t from = 4;
+    SHOW(splice(first[0], NULL, second[1], NULL, 9, SPLICE_F_NONBLOCK));
+    SHOW(splice(first[0], &from, second[1], NULL, 9, 0));
+    SHOW(splice(source, &from, first[1], NULL, 3, 0));
+    SHOW(vmsplice(first[1], &(struct iovec){"xyz", 3}, 1, 0));
+    SHOW(splice(first[0], NULL, first[1], NULL, 1, 0));
+    SHOW(tee(first[0], second[1], 4, 0));
+    SHOW(tee(source, second[1], 4, 0));
+    SHOW(splice(first[0], NULL, second[1], NULL, 2, 0));
+    drain(second[0]);
+    SHOW(splice(first[0], NULL, source, &from, 100, 0));
+    close(first[1]);
+    SHOW(splice(first[0], NULL, second[1], NULL, 9, 0));
+    drain(open("source", O_RDONLY));
+}
+
+static void through_sockets(void) {
+    int pair[2];
+    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    SHOW(sendfile(pair[0], source, &(off_t){0}, 5));
+    SHOW(splice(pair[1], NULL, second[1], NULL, 100, 0));
+    SHOW(splice(second[0], NULL, pair[1], NULL, 100, 0));
+    drain(pair[0]);
+
+    MUST(ftruncate(source, 3 << 20));
+    if (fork() == 0) {
+        off_t offset = 0;
+        while (sendfile(pair[0], source, &offset, 4 << 20) > 0) {}
+        _exit(0);
+    }
+    close(pair[0]);
+    static char buffer[50000];
+    long total = 0, count;
+    while ((count = read(pair[1], buffer, sizeof buffer)) > 0) total += count;
+    SHOW(total);
+}
+
+int main(void) {
+    source = MUST(open("source", O_RDWR | O_CREAT, 0600));
+    MUST(pwrite(source, "0123456789", 10, 0));
+    MUST(pipe(first)), MUST(pipe(second));
+    between_files();
+    through_pipes();
+    through_sockets();
+    return 0;
+}

@@ -1,0 +1,88 @@
+// What a new program finds, and which files execve refuses while it can still return.
+#include "guest.h"
+#include <dlfcn.h>
+#include <elf.h>
+#include <sys/auxv.h>
+#include <time.h>
+
+extern const Elf64_Ehdr __ehdr_start;
+static char self[4096], image[1 << 20];
+
+static void run(const char *name, const void *bytes, size_t length) {
+    int fd = MUST(open(name, O_WRONLY | O_CREAT | O_TRUNC, 0700));
+    MUST(write(fd, bytes, length));
+    close(fd);
+    printf("%s\n", name);
+    IN_CHILD(SHOW(execl(name, "zero", "last", NULL)));
+}
+
+static void script(const char *name, const char *text) { run(name, text, strlen(text)); }
+
+static void scripts(void) {
+    MUST(symlink(self, "self"));
+    script("plain", "#!./self\n");
+    script("argument", "#! \t./self  one  two \t\nignored");
+    script("unended", "#!./self one");
+    script("nested", "#!argument three\n");
+    script("empty", "#!\n");
+    script("missing", "#!./nowhere\n");
+    script("loop", "#!loop\n");
+    script("text", "echo\n");
+    script("nothing", "");
+    char line[400] = "#!";
+    memset(line + 2, 'x', 390);
+    script("long", line);
+}
+
+static void damaged_programs(void) {
+    long bytes = MUST(read(MUST(open(self, O_RDONLY)), image, sizeof image));
+    Elf64_Ehdr *header = (Elf64_Ehdr *)image, intact = *header;
+    run("copy", image, bytes);
+    run("cut", image, 40);
+    header->e_type = ET_REL, run("object", image, bytes), *header = intact;
+    header->e_phnum = 0, run("headless", image, bytes), *header = intact;
+    header->e_phentsize = 55, run("odd", image, bytes), *header = intact;
+    header->e_phoff = -8, run("far", image, bytes), *header = intact;
+    char *linker = memmem(image, bytes, "/lib64/ld-", 10);
+    strcpy(linker, "./nowhere"), run("unlinked", image, bytes);
+    strcpy(linker, "./long"), run("mislinked", image, bytes);
+}
+
+static void auxiliary_vector(char **arguments) {
+    SHOW(getauxval(AT_PAGESZ));
+    SHOW(getauxval(AT_CLKTCK));
+    SHOW(getauxval(AT_SECURE));
+    SHOW(getauxval(AT_UID) == getuid() && getauxval(AT_EGID) == getegid());
+    SHOW(getauxval(AT_PHDR) == (uintptr_t)&__ehdr_start + __ehdr_start.e_phoff);
+    SHOW(getauxval(AT_PHNUM) == __ehdr_start.e_phnum);
+    SHOW(memcmp((void *)getauxval(AT_BASE), ELFMAG, SELFMAG));
+    SHOW(memcmp((void *)getauxval(AT_RANDOM), (char[16]){0}, 16) != 0);
+    SHOW(strcmp((char *)getauxval(AT_PLATFORM), "x86_64"));
+    SHOW((uintptr_t)arguments % 16);
+}
+
+static void vdso(void) {
+    void *library = dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD);
+    int (*read_clock)(clockid_t, struct timespec *) = dlvsym(library, "__vdso_clock_gettime", "LINUX_2.6");
+    struct timespec now;
+    SHOW(read_clock(CLOCK_REALTIME, &now));
+    SHOW(read_clock(1000, &now));
+    SHOW(dlvsym(library, "__vdso_time", "LINUX_2.6") != NULL);
+    SHOW(dlvsym(library, "__vdso_time", "LINUX_2.5") != NULL);
+}
+
+int main(int count, char **arguments) {
+    if (count > 1) {
+        for (int i = 0; i < count; i++) printf("[%s]", arguments[i]);
+        printf(" as %s\n", (char *)getauxval(AT_EXECFN));
+        return 0;
+    }
+    MUST(readlink("/proc/self/exe", self, sizeof self - 1));
+    auxiliary_vector(arguments);
+    vdso();
+    scripts();
+    damaged_programs();
+    memset(image, 'x', 200000), image[200000] = 0;
+    SHOW(execl(self, "zero", image, NULL));
+    return 0;
+}

@@ -17,13 +17,16 @@ pub struct Decoder {
 pub struct Decoded<'a> {
     pub at: Instant,
     pub record: Record<'a>,
-    /// A new decoder could have started with this record.
-    pub restarted: bool,
     /// The record's bytes that hold a payload, which the digest leaves out.
     pub payload_range: Range<usize>,
 }
 
 impl Decoder {
+    /// Whether `bytes`, which begin with a record, can be read without those before them.
+    pub fn can_start_at(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&tag::RESTART)
+    }
+
     /// Takes one record off the front of `bytes`.
     #[inline]
     pub fn decode<'a, 'b: 'a>(
@@ -47,7 +50,7 @@ impl Decoder {
             _ => return Err(Malformed),
         };
         *bytes = input.0;
-        Ok(Decoded { at, record, restarted, payload_range })
+        Ok(Decoded { at, record, payload_range })
     }
 }
 

@@ -102,6 +102,23 @@ impl<'a> World<'a> {
         })
     }
 
+    /// Whether everything but [`Self::plan`] is safe to ask of a table from an untrusted file.
+    pub fn is_sound(&self) -> bool {
+        let fits =
+            |extent: Extent, length| extent.start < extent.end && extent.end as usize <= length;
+        let row_is_sound = |row: HostRow| {
+            fits(row.name, self.blobs.len())
+                && fits(row.timeline, self.conditions.len())
+                && row.node < self.header.nodes
+        };
+        let conditions = self.conditions.iter().map(Unalign::get);
+        let chances = conditions.flat_map(|now| [now.loss, now.duplication, now.reordering]);
+        let mut chances = chances.chain(self.routes.iter().map(|route| route.get().loss));
+        self.hosts.iter().all(|row| row_is_sound(row.get()))
+            && self.by_name.iter().chain(self.by_address).all(|id| id.get().0 < self.header.hosts)
+            && chances.all(|chance| chance <= Chance::ALWAYS)
+    }
+
     pub fn seed(&self) -> u64 {
         self.header.seed
     }

@@ -1,0 +1,42 @@
+//! What can go wrong with a run folder.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} already exists", .0.display())]
+    Exists(PathBuf),
+    #[error("{} is not a finished run", .0.display())]
+    NotARun(PathBuf),
+    #[error("the run is stored in format {0}, which this version can't read")]
+    Format(u64),
+    #[error("the run has no {kind} named {name}")]
+    Unknown { kind: &'static str, name: String },
+    #[error("{what} is damaged: {problem}")]
+    Damaged { what: String, problem: String },
+    #[error("can't {action} {}", path.display())]
+    Io { action: &'static str, path: PathBuf, source: io::Error },
+    /// The place to which a trace was being printed failed.
+    #[error("can't write the output")]
+    Output(#[from] io::Error),
+}
+
+impl Error {
+    pub(crate) fn damaged(what: impl ToString, problem: impl ToString) -> Self {
+        Self::Damaged { what: what.to_string(), problem: problem.to_string() }
+    }
+}
+
+pub(crate) trait Context<T> {
+    /// `action` completes "can't … this path".
+    fn trying_to(self, action: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> Context<T> for std::result::Result<T, E> {
+    fn trying_to(self, action: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|source| Error::Io { action, path: path.into(), source: source.into() })
+    }
+}

@@ -1,0 +1,42 @@
+//! Where things are in a run folder, and the index of its blocks.
+
+use tidelock_protocol::{HostId, Instant};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+/// Written first. Guests are never shown a folder that has one.
+pub const MARKER: &str = ".tidelock-run";
+/// Written last.
+pub const MANIFEST: &str = "manifest.json";
+pub const STATS: &str = "stats.json";
+pub const HOSTS: &str = "hosts";
+
+pub(crate) const TRACE: &str = "trace";
+/// Zstandard frames, each a piece of one host's stream, in the order in which they filled up.
+pub(crate) const BLOCKS: &str = "trace/blocks";
+/// A [`Block`] for each of those frames.
+pub(crate) const INDEX: &str = "trace/index";
+/// The table of [`tidelock_protocol::world`], compressed.
+pub(crate) const WORLD: &str = "trace/world.zst";
+pub(crate) const ATTACHMENTS: &str = "trace/attachments";
+
+/// A bound on what a reader unpacks at once.
+pub(crate) const MAX_UNPACKED_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Block {
+    pub host: HostId,
+    /// Nonzero if a new decoder can start here.
+    pub restarts: u32,
+    pub packed_bytes: u32,
+    pub unpacked_bytes: u32,
+    /// How many records the host has before this block.
+    pub first_record: u64,
+    pub earliest: Instant,
+    pub latest: Instant,
+}
+
+/// Whether `path`, joined to a folder, names something below it and nothing else.
+pub fn stays_below(path: &str) -> bool {
+    path.split('/').all(|name| !matches!(name, "" | "." | "..") && !name.contains('\0'))
+}

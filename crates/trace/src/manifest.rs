@@ -1,0 +1,189 @@
+//! `manifest.json`: what a run was, how it came out, and a checksum of everything in its folder.
+//! Its last field is the checksum of all the bytes before that field, so it vouches for itself.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tidelock_protocol::Instant;
+use walkdir::{DirEntry, WalkDir};
+
+use crate::error::Context;
+use crate::layout::{self, MANIFEST};
+use crate::{Digest, Error, Result};
+
+/// Changes when an old reader would misread a new run.
+pub(crate) const FORMAT: u64 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub format: u64,
+    /// Of the simulator.
+    pub version: String,
+    pub digest: Digest,
+    pub seed: u64,
+    #[serde(flatten)]
+    pub verdict: Verdict,
+    /// When the run ended, in virtual time.
+    pub ended_ns: Instant,
+    pub payloads: bool,
+    /// Whatever else its maker needs to run it again.
+    pub settings: serde_json::Value,
+    /// What the guests read from outside.
+    pub inputs: serde_json::Value,
+    pub hosts: Vec<HostDigest>,
+    /// By path, everything but this file and the folders that hold something.
+    pub files: BTreeMap<String, Stored>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub outcome: Outcome,
+    /// The same for runs that failed in the same way.
+    pub signature: Option<String>,
+    pub failures: Vec<Failure>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    #[default]
+    Passed,
+    Failed,
+    /// By a named error.
+    Stopped,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Passed => "passed",
+            Self::Failed => "failed",
+            Self::Stopped => "stopped",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub host: Option<String>,
+    pub at_ns: Option<Instant>,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostDigest {
+    pub name: String,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+pub enum Stored {
+    File { bytes: u64, blake3: Digest },
+    Link { link: String },
+    EmptyFolder {},
+}
+
+fn seal(body: &[u8]) -> String {
+    format!(",\n  \"checksum\": \"{}\"\n}}\n", Digest::of(body))
+}
+
+impl Manifest {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let path = folder.join(MANIFEST);
+        match fs::read(&path) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Err(Error::NotARun(folder.into()))
+            }
+            read => Self::from_bytes(&read.trying_to("read", &path)?),
+        }
+    }
+
+    /// Checks the manifest's own checksum, and that no path in it leads out of a run's folder.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Format {
+            format: u64,
+        }
+        let damaged = |problem: &dyn fmt::Display| Error::damaged(MANIFEST, problem);
+
+        let (body, end) = bytes.split_at(bytes.len().saturating_sub(seal(&[]).len()));
+        if end != seal(body).as_bytes() {
+            return Err(damaged(&"it doesn't match its own checksum"));
+        }
+        let manifest: Self =
+            serde_json::from_slice(bytes).map_err(|error| match serde_json::from_slice(bytes) {
+                Ok(Format { format }) if format != FORMAT => Error::Format(format),
+                _ => damaged(&error),
+            })?;
+        if manifest.format != FORMAT {
+            return Err(Error::Format(manifest.format));
+        }
+        let leads_out = |(path, stored): &(&String, &Stored)| {
+            !layout::stays_below(path)
+                || matches!(stored, Stored::Link { link } if !layout::stays_below(link))
+        };
+        if let Some((path, _)) = manifest.files.iter().find(leads_out) {
+            return Err(damaged(&format_args!("{path:?} leads out of the folder")));
+        }
+        if manifest.digest != Digest::of_run(&manifest.hosts) {
+            return Err(damaged(&"the run's digest isn't that of its hosts"));
+        }
+        Ok(manifest)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = serde_json::to_vec_pretty(self).expect("a manifest is plain data");
+        bytes.truncate(bytes.len() - "\n}".len());
+        let end = seal(&bytes);
+        bytes.extend_from_slice(end.as_bytes());
+        bytes
+    }
+}
+
+/// Lists a run's folder as a manifest does. Files in `known` are not read.
+pub(crate) fn survey(
+    folder: &Path,
+    known: &BTreeMap<String, Stored>,
+) -> Result<BTreeMap<String, Stored>> {
+    let walk = WalkDir::new(folder).min_depth(1).into_iter();
+    let all = walk.collect::<walkdir::Result<Vec<_>>>().trying_to("list", folder)?;
+    // The walk is depth first, so a folder holds something just if the next entry is deeper.
+    let is_leaf =
+        |place: usize| all.get(place + 1).is_none_or(|it| it.depth() <= all[place].depth());
+    let leaves = all.par_iter().enumerate().filter(|&(place, _)| is_leaf(place));
+    let named = leaves.map(|(_, entry)| {
+        let relative = entry.path().strip_prefix(folder).unwrap_or(entry.path());
+        (relative.to_string_lossy().into_owned(), entry)
+    });
+    named
+        .filter(|(name, _)| name != MANIFEST)
+        .map(|(name, entry)| {
+            let stored = known.get(&name).cloned().map_or_else(|| examine(entry), Ok);
+            Ok((name, stored.trying_to("read", entry.path())?))
+        })
+        .collect()
+}
+
+fn examine(entry: &DirEntry) -> std::io::Result<Stored> {
+    let kind = entry.file_type();
+    if kind.is_dir() {
+        return Ok(Stored::EmptyFolder {});
+    }
+    if kind.is_symlink() {
+        return Ok(Stored::Link { link: fs::read_link(entry.path())?.to_string_lossy().into() });
+    }
+    if !kind.is_file() {
+        return Err(std::io::Error::other("it is no file, folder or link"));
+    }
+    let mut hasher = blake3::Hasher::new();
+    let bytes = std::io::copy(&mut File::open(entry.path())?, &mut hasher)?;
+    Ok(Stored::File { bytes, blake3: hasher.finalize().into() })
+}

@@ -1,0 +1,148 @@
+//! Reading a finished run. Nothing in its folder is trusted: any bytes give records or an error.
+
+mod cursor;
+mod merge;
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant};
+use zerocopy::FromBytes;
+
+pub use self::cursor::{Cursor, Entry};
+pub use self::merge::Merged;
+use crate::error::Context;
+use crate::layout::{self, Block};
+use crate::{Digest, Error, Manifest, Result, Stored};
+
+pub struct Run {
+    folder: PathBuf,
+    manifest: Manifest,
+    world: Vec<u8>,
+    blocks: File,
+    /// Each host's blocks in order, with their places in the file.
+    index: Vec<Vec<(Block, u64)>>,
+}
+
+impl Run {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let manifest = Manifest::read(folder)?;
+        let world = unpack_world(&read_checked(folder, &manifest, layout::WORLD)?, &manifest)?;
+        let index = sort_index(&read_checked(folder, &manifest, layout::INDEX)?, &manifest)?;
+        let blocks = File::open(folder.join(layout::BLOCKS));
+        let blocks = blocks.map_err(|error| Error::damaged(layout::BLOCKS, error))?;
+        Ok(Self { folder: folder.into(), manifest, world, blocks, index })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    pub fn world(&self) -> World<'_> {
+        World::new(&self.world).expect("it was checked when the run was opened")
+    }
+
+    /// The table as the hosts were given it.
+    pub fn world_bytes(&self) -> &[u8] {
+        &self.world
+    }
+
+    pub fn hosts(&self) -> Vec<HostId> {
+        self.world().hosts().collect()
+    }
+
+    pub fn host(&self, name: &str) -> Result<HostId> {
+        self.world().resolve(name).ok_or_else(|| Error::Unknown { kind: "host", name: name.into() })
+    }
+
+    pub fn name(&self, host: HostId) -> &str {
+        self.manifest.hosts.get(host.index()).map_or("?", |host| &host.name)
+    }
+
+    /// A file that the manifest lists, checked against it.
+    pub fn file(&self, path: &str) -> Result<Vec<u8>> {
+        read_checked(&self.folder, &self.manifest, path)
+    }
+
+    /// What was given to [`crate::Draft::attach`].
+    pub fn attachment(&self, name: &str) -> Result<Vec<u8>> {
+        self.file(&format!("{}/{name}", layout::ATTACHMENTS))
+    }
+
+    pub fn attachment_names(&self) -> impl Iterator<Item = &str> {
+        let paths = self.manifest.files.keys();
+        paths.filter_map(|path| path.strip_prefix(layout::ATTACHMENTS)?.strip_prefix('/'))
+    }
+
+    /// All of `host`'s records.
+    pub fn records(&self, host: HostId) -> Cursor<'_> {
+        self.records_between(host, Instant::ZERO, Instant::NEVER)
+    }
+
+    /// The records of `host` from `from` to `to`, and some on either side.
+    pub fn records_between(&self, host: HostId, from: Instant, to: Instant) -> Cursor<'_> {
+        let blocks = self.index.get(host.index()).map_or(&[][..], Vec::as_slice);
+        let matters = |(block, _): &(Block, u64)| block.latest >= from && block.earliest <= to;
+        let wanted = blocks.iter().position(matters).zip(blocks.iter().rposition(matters));
+        let range = wanted.map_or(0..0, |(first, last)| {
+            let start = blocks[..=first].iter().rposition(|(block, _)| block.restarts != 0);
+            start.unwrap_or(0)..last + 1
+        });
+        Cursor::new(&self.blocks, self.name(host), &blocks[range])
+    }
+
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
+        self.index.iter().flatten().map(|(block, _)| block)
+    }
+}
+
+fn read_checked(folder: &Path, manifest: &Manifest, name: &str) -> Result<Vec<u8>> {
+    let Some(Stored::File { blake3, .. }) = manifest.files.get(name) else {
+        return Err(Error::Unknown { kind: "file", name: name.into() });
+    };
+    let path = folder.join(name);
+    if !path.is_file() {
+        return Err(Error::damaged(name, "it is missing"));
+    }
+    let bytes = fs::read(&path).trying_to("read", &path)?;
+    if Digest::of(&bytes) != *blake3 {
+        return Err(Error::damaged(name, "it doesn't match its checksum"));
+    }
+    Ok(bytes)
+}
+
+fn unpack_world(packed: &[u8], manifest: &Manifest) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    zstd::Decoder::new(packed)
+        .and_then(|decoder| decoder.take(layout::MAX_UNPACKED_BYTES as u64).read_to_end(&mut bytes))
+        .map_err(|error| Error::damaged(layout::WORLD, error))?;
+    let fits = World::new(&bytes).filter(World::is_sound).is_some_and(|world| {
+        let names = world.hosts().map(|host| world.name(host));
+        names.eq(manifest.hosts.iter().map(|host| &host.name))
+    });
+    if fits { Ok(bytes) } else { Err(Error::damaged(layout::WORLD, "it is not this run's")) }
+}
+
+fn sort_index(bytes: &[u8], manifest: &Manifest) -> Result<Vec<Vec<(Block, u64)>>> {
+    let damaged = || Error::damaged(layout::INDEX, "it doesn't describe the blocks");
+    let mut index = vec![Vec::new(); manifest.hosts.len()];
+    let mut offset = 0;
+    for entry in bytes.chunks(size_of::<Block>()) {
+        let block = Block::read_from_bytes(entry).map_err(|_| damaged())?;
+        if block.packed_bytes.max(block.unpacked_bytes) as usize > layout::MAX_UNPACKED_BYTES {
+            return Err(damaged());
+        }
+        index.get_mut(block.host.index()).ok_or_else(damaged)?.push((block, offset));
+        offset += u64::from(block.packed_bytes);
+    }
+    match manifest.files.get(layout::BLOCKS) {
+        Some(&Stored::File { bytes, .. }) if bytes == offset => Ok(index),
+        _ => Err(damaged()),
+    }
+}

@@ -1,0 +1,167 @@
+//! The few facts about a host that a verdict needs, gathered as its records go by.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+use tidelock_protocol::Instant;
+use tidelock_protocol::record::{Arguments, Event, Record, Returned, Status};
+
+const EAGAIN: u16 = 11;
+
+/// Of each kind of thing that a guest can cause without end, the first so many are kept.
+const MAX_NOTES: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HostSummary {
+    pub counts: Counts,
+    /// Those that the scenario started, in the order in which they started.
+    pub processes: Vec<Process>,
+    /// Their descendants that ended with a backtrace.
+    pub crashes: Vec<(u32, End)>,
+    pub spinners: Vec<Spinner>,
+    pub stop: Option<Stop>,
+    /// The time of the latest record.
+    pub latest: Instant,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counts {
+    pub syscalls: u64,
+    /// Sent to other hosts.
+    pub packets: u64,
+    pub packets_dropped: u64,
+    pub blocking_returns: u64,
+    pub eagains: u64,
+    /// Those that made no syscall.
+    pub clock_reads: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Process {
+    pub id: u32,
+    /// The place in the host's plan. A restart gives one place several processes.
+    pub planned: u32,
+    /// The file name of the program that it started as.
+    pub program: String,
+    pub started: Instant,
+    pub end: Option<End>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct End {
+    pub at: Instant,
+    pub status: Status,
+    pub backtrace: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spinner {
+    pub since: Instant,
+    pub process: u32,
+    pub thread: u32,
+    pub number: Option<u16>,
+}
+
+/// A named error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stop {
+    pub at: Instant,
+    pub name: String,
+    pub feature: String,
+    pub process: u32,
+    pub thread: u32,
+    pub number: Option<u16>,
+    pub arguments: Arguments,
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.syscalls += other.syscalls;
+        self.packets += other.packets;
+        self.packets_dropped += other.packets_dropped;
+        self.blocking_returns += other.blocking_returns;
+        self.eagains += other.eagains;
+        self.clock_reads = self.clock_reads.saturating_add(other.clock_reads);
+    }
+}
+
+impl Process {
+    /// `PROGRAM.PID`, as its output files are named.
+    pub fn label(&self) -> String {
+        format!("{}.{}", self.program, self.id)
+    }
+}
+
+impl HostSummary {
+    #[inline]
+    pub fn observe(&mut self, at: Instant, record: &Record<'_>) {
+        self.latest = self.latest.max(at);
+        let counts = &mut self.counts;
+        match record {
+            Record::Call(call) => {
+                counts.syscalls += 1;
+                counts.blocking_returns += u64::from(call.blocked);
+                counts.eagains += u64::from(call.result == Returned::Errno(EAGAIN));
+            }
+            Record::ClockReads { count, .. } => {
+                counts.clock_reads = counts.clock_reads.saturating_add(*count);
+            }
+            Record::Sent(sent) => {
+                counts.packets += 1;
+                counts.packets_dropped += u64::from(sent.dropped.is_some());
+            }
+            Record::Received(received) => {
+                counts.packets_dropped += u64::from(received.dropped.is_some());
+            }
+            Record::Event(event) => self.observe_event(at, event),
+        }
+    }
+
+    /// The latest of the scenario's processes to have this id.
+    pub fn process(&self, id: u32) -> Option<&Process> {
+        self.processes.iter().rfind(|process| process.id == id)
+    }
+
+    /// `PROGRAM.PID`, or `process.PID` for one that the scenario didn't start.
+    pub fn label(&self, id: u32) -> String {
+        self.process(id).map_or_else(|| format!("process.{id}"), Process::label)
+    }
+
+    fn living(&mut self, id: u32) -> Option<&mut Process> {
+        self.processes.iter_mut().rfind(|process| process.id == id && process.end.is_none())
+    }
+
+    fn observe_event(&mut self, at: Instant, event: &Event<'_>) {
+        match *event {
+            Event::ProcessStarted { process: id, planned: Some(planned), program, .. }
+                if self.living(id).is_none() =>
+            {
+                let name = program.rsplit('/').next().unwrap_or(program);
+                let program = name[..name.floor_char_boundary(200)].replace('\0', "");
+                self.processes.push(Process { id, planned, program, started: at, end: None });
+            }
+            Event::ProcessEnded { process: id, status, backtrace } => {
+                let end = End { at, status, backtrace: backtrace.into() };
+                if let Some(process) = self.living(id) {
+                    process.end = Some(end);
+                } else if !backtrace.is_empty() && self.crashes.len() < MAX_NOTES {
+                    self.crashes.push((id, end));
+                }
+            }
+            Event::Spinning { process, thread, number } => {
+                let is_new = self.spinners.iter().all(|known| known.thread != thread);
+                if is_new && self.spinners.len() < MAX_NOTES {
+                    self.spinners.push(Spinner { since: at, process, thread, number });
+                }
+            }
+            Event::Stopped { name, feature, process, thread, number, arguments }
+                if self.stop.is_none() =>
+            {
+                let (name, feature) = (name.into(), feature.into());
+                self.stop = Some(Stop { at, name, feature, process, thread, number, arguments });
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The one file to which all workers add blocks, and its index. Only the write itself is under
+//! the lock.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+use zerocopy::IntoBytes;
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::CParameter;
+
+use crate::error::Context;
+use crate::layout::{self, Block};
+use crate::{Result, Stored};
+
+const LEVEL: i32 = 1;
+
+pub(super) struct BlockFile {
+    folder: PathBuf,
+    files: Mutex<Files>,
+}
+
+struct Files {
+    blocks: BufWriter<File>,
+    index: BufWriter<File>,
+    /// Of `blocks`, which is too big to read back.
+    hasher: blake3::Hasher,
+}
+
+impl BlockFile {
+    pub fn create(folder: &Path) -> Result<Self> {
+        let create = |name| {
+            let path = folder.join(name);
+            let file = File::create_new(&path).trying_to("create", &path);
+            file.map(|file| BufWriter::with_capacity(128 << 10, file))
+        };
+        let (blocks, index) = (create(layout::BLOCKS)?, create(layout::INDEX)?);
+        let files = Mutex::new(Files { blocks, index, hasher: blake3::Hasher::new() });
+        Ok(Self { folder: folder.into(), files })
+    }
+
+    /// Fills in the sizes of `block`.
+    pub fn add(&self, mut block: Block, records: &[u8]) -> Result<()> {
+        let mut add = || {
+            let packed = compress(records)?;
+            block.packed_bytes = packed.len() as u32;
+            block.unpacked_bytes = records.len() as u32;
+            let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
+            files.hasher.update(&packed);
+            files.blocks.write_all(&packed)?;
+            files.index.write_all(block.as_bytes())
+        };
+        add().trying_to("write the trace in", &self.folder)
+    }
+
+    /// Gives the checksums that are known already.
+    pub fn finish(self) -> Result<BTreeMap<String, Stored>> {
+        let mut files = self.files.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let flushed = files.blocks.flush().and_then(|()| files.index.flush());
+        flushed.trying_to("write the trace in", &self.folder)?;
+        let (bytes, blake3) = (files.hasher.count(), files.hasher.finalize().into());
+        Ok([(layout::BLOCKS.into(), Stored::File { bytes, blake3 })].into())
+    }
+}
+
+fn compress(records: &[u8]) -> io::Result<Vec<u8>> {
+    thread_local!(static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default());
+    COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor.set_parameter(CParameter::CompressionLevel(LEVEL))?;
+        // So that a reader notices damage without checking the whole run first.
+        compressor.set_parameter(CParameter::ChecksumFlag(true))?;
+        compressor.compress(records)
+    })
+}

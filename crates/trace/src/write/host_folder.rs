@@ -1,0 +1,149 @@
+//! `hosts/NAME/`: the output of a host's processes, and what they left in their working directory.
+//!
+//! Names, links and sizes here are a guest's, so none is trusted. A path must lead downwards, and
+//! so must a link's target: then no chain of them leads out. What can't be made under those rules
+//! is passed over, and stays in the trace.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use rustix::io::Errno;
+use tidelock_protocol::record::{Event, FileKind, Stream};
+
+use crate::error::Context;
+use crate::layout::stays_below;
+use crate::{HostSummary, Result};
+
+/// Holes cost a guest nothing, but have to be checksummed. A file is cut short where its holes
+/// would take the host's total past this.
+const MAX_HOLE_BYTES: u64 = 4 << 30;
+
+pub(super) struct HostFolder {
+    path: PathBuf,
+    exists: bool,
+    /// By file name. Gathered for a block, because no descriptor stays open.
+    output: BTreeMap<String, Vec<u8>>,
+    /// The file that is being exported, and its length so far.
+    exporting: Option<(PathBuf, u64)>,
+    hole_bytes: u64,
+}
+
+impl HostFolder {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, exists: false, output: BTreeMap::new(), exporting: None, hole_bytes: 0 }
+    }
+
+    pub fn observe(&mut self, event: &Event<'_>, summary: &HostSummary) -> Result<()> {
+        match *event {
+            Event::Output { process, stream, bytes } => {
+                self.output_of(&summary.label(process), stream).extend_from_slice(bytes);
+            }
+            Event::File { path, kind, mode, offset, bytes } => {
+                // Output has the first claim on a name.
+                self.flush()?;
+                let name = String::from_utf8_lossy(path);
+                if stays_below(&name) && !is_output(&name, summary) {
+                    let path = self.create()?.join(&*name);
+                    let exported = self.export(&path, kind, mode, offset, bytes);
+                    exported.or_else(pass_over_bad_names).trying_to("write", &path)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        for (name, bytes) in std::mem::take(&mut self.output) {
+            let path = self.create()?.join(name);
+            let file = File::options().create(true).append(true).open(&path);
+            file.and_then(|mut file| file.write_all(&bytes)).trying_to("write", &path)?;
+        }
+        Ok(())
+    }
+
+    /// Gives silent processes their files too.
+    pub fn finish(mut self, summary: &HostSummary) -> Result<()> {
+        self.create()?;
+        for process in &summary.processes {
+            self.output_of(&process.label(), Stream::Stdout);
+            self.output_of(&process.label(), Stream::Stderr);
+        }
+        self.flush()
+    }
+
+    fn output_of(&mut self, label: &str, stream: Stream) -> &mut Vec<u8> {
+        self.output.entry(format!("{label}.{}", stream.name())).or_default()
+    }
+
+    fn create(&mut self) -> Result<&Path> {
+        if !std::mem::replace(&mut self.exists, true) {
+            fs::create_dir(&self.path).trying_to("create", &self.path)?;
+        }
+        Ok(&self.path)
+    }
+
+    fn export(
+        &mut self,
+        path: &Path,
+        kind: FileKind,
+        mode: u16,
+        offset: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        if let Some(parent) = path.parent() {
+            fs::create_dir_all(parent)?;
+        }
+        match kind {
+            FileKind::Directory => fs::create_dir(path),
+            FileKind::Link => {
+                match std::str::from_utf8(bytes).map(|it| it.trim_start_matches("./")) {
+                    Ok(target) if stays_below(target) => symlink(target, path),
+                    _ => Ok(()),
+                }
+            }
+            FileKind::Regular => self.export_piece(path, mode, offset, bytes),
+        }
+    }
+
+    fn export_piece(
+        &mut self,
+        path: &Path,
+        mode: u16,
+        offset: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let length = self.exporting.take().filter(|(known, _)| known == path).map(|known| known.1);
+        let mode = u32::from(mode) & 0o755 | 0o600;
+        let file =
+            File::options().write(true).create_new(length.is_none()).mode(mode).open(path)?;
+        let length = length.unwrap_or(0);
+        let hole_bytes = self.hole_bytes.saturating_add(offset.saturating_sub(length));
+        if hole_bytes > MAX_HOLE_BYTES {
+            return Ok(());
+        }
+        self.hole_bytes = hole_bytes;
+        if offset > length {
+            file.set_len(offset)?;
+        }
+        self.exporting = Some((path.into(), length.max(offset + bytes.len() as u64)));
+        file.write_all_at(bytes, offset)
+    }
+}
+
+fn is_output(path: &str, summary: &HostSummary) -> bool {
+    let first = path.split('/').next().unwrap_or(path);
+    let label = first.strip_suffix(".stdout").or_else(|| first.strip_suffix(".stderr"));
+    label.is_some_and(|label| summary.processes.iter().any(|process| process.label() == label))
+}
+
+/// Forgives the errors that a guest's choice of names can cause, and not those of the disk.
+fn pass_over_bad_names(error: io::Error) -> io::Result<()> {
+    use ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory, NotFound};
+    let is_name =
+        matches!(error.kind(), AlreadyExists | InvalidFilename | NotADirectory | NotFound);
+    if is_name || Errno::from_io_error(&error) == Some(Errno::LOOP) { Ok(()) } else { Err(error) }
+}

@@ -5,7 +5,8 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidelock_protocol::lower::{Answer, Content, Question, push_entry};
+use tidelock_patch::{Calls, Edit};
+use tidelock_protocol::lower::{Answer, Content, Patched, Question, push_entry};
 
 use crate::memory::Memory;
 use crate::source::Found;
@@ -97,9 +98,24 @@ impl Inputs {
         })
     }
 
-    fn publish_file(&self, bytes: Vec<u8>) -> io::Result<Content> {
-        let _ = self.options;
-        Ok(Content { original: self.memory.append(&bytes)?, patched: None })
+    fn publish_file(&self, mut bytes: Vec<u8>) -> io::Result<Content> {
+        let original = self.memory.append(&bytes)?;
+        let calls = if self.options.fast_path { Calls::Direct } else { Calls::Trapped };
+        let Some(patch) = tidelock_patch::patch(&bytes, calls) else {
+            return Ok(Content { original, patched: None });
+        };
+        let mut edited = |edits: &[Edit], unedited| {
+            edits.iter().for_each(|edit| edit.apply(&mut bytes));
+            if edits.is_empty() { Ok(unedited) } else { self.memory.append(&bytes) }
+        };
+        let standalone = edited(&patch.traps, original)?;
+        let patched = Patched {
+            standalone,
+            image: edited(&patch.detours, standalone)?,
+            trampolines: self.memory.append(&patch.trampolines)?,
+            trampolines_address: patch.trampolines_address,
+        };
+        Ok(Content { original, patched: Some(patched) })
     }
 }
 

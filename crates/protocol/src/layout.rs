@@ -16,3 +16,7 @@ pub const SHIM: Range<u64> = 0x6f00_0000_0000..0x6f80_0000_0000;
 /// registers as for that instruction, and in `rcx` the address at which to go on. The shim
 /// touches neither the guest's stack nor its flags, and leaves the flags in `r11`.
 pub const SYSCALL_ENTRY: u64 = SHIM.start;
+
+/// What the patcher writes over the `0F` of an instruction that the kernel must emulate. It is
+/// invalid in 64-bit code, and the bytes around it still say what the instruction was.
+pub const TRAP_OPCODE: u8 = 0x06;

@@ -21,6 +21,8 @@ pub mod record;
 
 pub mod time;
 
+pub mod xsave;
+
 pub mod world;
 
 pub use packet::{Envelope, HostId};

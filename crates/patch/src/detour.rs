@@ -1,0 +1,124 @@
+//! Chooses the bytes before a site that become the jump to its trampoline.
+//!
+//! No branch may land inside that jump, and we can't know every branch. So it takes the place of
+//! one whole instruction of five bytes or more. The one exception is the start of a small function
+//! whose branches we do know, for Go's `Syscall6`, which has only short instructions.
+
+use iced_x86::{Code as Opcode, FlowControl, Instruction, Mnemonic, Register};
+use tidelock_protocol::xsave;
+
+use crate::elf::{Code, RegionKind};
+use crate::site::Site;
+use crate::sweep::{Sweep, jump_target};
+use crate::trampoline::JUMP_BYTES;
+
+const MOST_DISPLACED: usize = 16;
+
+/// `mov rax, 15`. Unwinders and debuggers recognise a signal frame by these very bytes.
+const BEFORE_SIGRETURN: &[u8] = &[0x48, 0xc7, 0xc0, 0x0f, 0, 0, 0];
+
+pub(crate) const VECTOR_COMPONENTS: u32 = (xsave::SSE | xsave::AVX) as u32;
+
+pub(crate) struct Detour<'a> {
+    pub code: Code<'a>,
+    /// From the one that the jump replaces, up to the site. Never empty.
+    pub displaced: Vec<Instruction>,
+    pub site: Instruction,
+    pub work: Work,
+}
+
+/// What the trampoline does in place of the site.
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    Syscall,
+    /// A dynamic linker saves and restores the vector registers around each symbol that it binds,
+    /// with a constant `mask` in `eax`, in an `area` at a fixed distance from `rsp`.
+    SaveVectors {
+        mask: u32,
+        area: u16,
+    },
+    RestoreVectors {
+        mask: u32,
+    },
+}
+
+impl<'a> Detour<'a> {
+    pub fn plan(sweep: &Sweep<'a>, index: usize, kind: Site) -> Option<Self> {
+        let site = sweep.instructions[index];
+        let movable = (0..index).rev().take(MOST_DISPLACED).take_while(|&before| {
+            sweep.plausible[before] && is_movable(&sweep.instructions[before])
+        });
+        let earliest = movable.last()?;
+        let before = &sweep.instructions[earliest..index];
+        let (first, work) = match kind {
+            Site::Syscall => (plan_syscall(sweep, earliest, before)?, Work::Syscall),
+            Site::Xsave | Site::Xrstor => plan_vectors(before, &site, kind)?,
+            Site::Revealing => return None,
+        };
+        let displaced = before[first..].to_vec();
+        sweep.is_code(earliest + first).then_some(Self { code: sweep.code, displaced, site, work })
+    }
+}
+
+fn plan_syscall(sweep: &Sweep, earliest: usize, before: &[Instruction]) -> Option<usize> {
+    let bytes = sweep.code.slice(before.first()?.ip()..before.last()?.next_ip());
+    if bytes.ends_with(BEFORE_SIGRETURN) {
+        return None;
+    }
+    // A branch may skip a `lock` prefix, and so land inside an instruction.
+    let long = before.iter().rposition(|each| each.len() >= JUMP_BYTES && !each.has_lock_prefix());
+    long.or_else(|| (bytes.len() >= JUMP_BYTES && is_sealed_entry(sweep, earliest)).then_some(0))
+}
+
+/// Whether a function starts here that keeps to itself, and never returns to its first bytes.
+fn is_sealed_entry(sweep: &Sweep, entry: usize) -> bool {
+    let is_entry = match entry.checked_sub(1) {
+        None => sweep.region.kind == RegionKind::Function,
+        // Only padding between functions is made of `int3`.
+        Some(previous) => {
+            sweep.instructions[previous].code() == Opcode::Int3
+                && sweep.instructions[entry].ip().is_multiple_of(16)
+        }
+    };
+    let start = sweep.instructions[entry].ip();
+    let inside_jump = start + 1..start + JUMP_BYTES as u64;
+    let body = start..sweep.region.addresses.end;
+    let sealed = |(instruction, reached): (&Instruction, bool)| match jump_target(instruction) {
+        _ if inside_jump.contains(&instruction.near_branch_target()) => false,
+        Some(target) => !reached || body.contains(&target),
+        None => !reached || instruction.flow_control() != FlowControl::IndirectBranch,
+    };
+    is_entry && sweep.instructions.iter().zip(sweep.reached_from(entry)).all(sealed)
+}
+
+/// Matches `mov eax, MASK; xor edx, edx`, any stores, and a site that addresses the stack.
+fn plan_vectors(before: &[Instruction], site: &Instruction, kind: Site) -> Option<(usize, Work)> {
+    let first = before.iter().rposition(|each| each.code() == Opcode::Mov_r32_imm32)?;
+    let [load, clear, stores @ ..] = &before[first..] else { return None };
+    let mask = load.immediate32();
+    let fits = load.op0_register() == Register::EAX
+        && mask & u32::from(xsave::COMPONENTS) == VECTOR_COMPONENTS
+        && clear.mnemonic() == Mnemonic::Xor
+        && [clear.op0_register(), clear.op1_register()] == [Register::EDX; 2]
+        && stores.iter().all(|store| store.code() == Opcode::Mov_rm64_r64 && is_on_stack(store))
+        && is_on_stack(site);
+    let area = u16::try_from(site.memory_displacement64()).ok().filter(|_| fits)?;
+    match kind {
+        Site::Xsave => Some((first, Work::SaveVectors { mask, area })),
+        _ => Some((first, Work::RestoreVectors { mask })),
+    }
+}
+
+fn is_on_stack(instruction: &Instruction) -> bool {
+    instruction.memory_base() == Register::RSP
+        && instruction.memory_index() == Register::None
+        && !instruction.has_segment_prefix()
+}
+
+/// Whether a copy elsewhere can do the same.
+fn is_movable(instruction: &Instruction) -> bool {
+    (instruction.flow_control() == FlowControl::Next || instruction.is_jcc_short_or_near())
+        && instruction.memory_base() != Register::EIP
+        && instruction.code() != Opcode::Hlt
+        && Site::of(instruction).is_none()
+}

@@ -1,0 +1,203 @@
+//! What an ELF file says about where its code and its functions are. Any of it may be a lie or
+//! absent: addresses are bounded here, so that the rest of the crate can do plain arithmetic.
+
+use std::ops::Range;
+
+use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
+use object::LittleEndian as Little;
+use object::elf::{self, FileHeader64, ProgramHeader64};
+use object::read::elf::{Dyn, FileHeader, ProgramHeader, SectionHeader, SectionTable, Sym};
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+
+use crate::Edit;
+
+type Sections<'a> = SectionTable<'a, FileHeader64<Little>>;
+
+/// Outside known functions, code is decoded in blocks of this size, and a margin around them.
+const BLOCK_BYTES: u64 = 4096;
+const MARGIN_BYTES: u64 = 1024;
+
+/// Linux maps nothing below this.
+const LOWEST_MAPPING: u64 = 0x1_0000;
+
+/// Executable bytes, in which data may be mixed.
+#[derive(Clone, Copy)]
+pub(crate) struct Code<'a> {
+    pub bytes: &'a [u8],
+    pub address: u64,
+    offset: usize,
+}
+
+impl<'a> Code<'a> {
+    pub fn addresses(&self) -> Range<u64> {
+        self.address..self.address + self.bytes.len() as u64
+    }
+
+    pub fn slice(&self, addresses: Range<u64>) -> &'a [u8] {
+        &self.bytes[(addresses.start - self.address) as usize..]
+            [..(addresses.end - addresses.start) as usize]
+    }
+
+    pub fn edit(&self, address: u64, bytes: Vec<u8>) -> Edit {
+        Edit { offset: self.offset + (address - self.address) as usize, address, bytes }
+    }
+
+    fn narrow(&self, address: u64, length: u64) -> Option<Self> {
+        let start = address.checked_sub(self.address)? as usize;
+        let bytes = self.bytes.get(start..)?.get(..length as usize)?;
+        Some(Self { bytes, address, offset: self.offset + start })
+    }
+}
+
+/// A stretch of code to decode in one go.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Region {
+    pub addresses: Range<u64>,
+    pub kind: RegionKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RegionKind {
+    Function,
+    /// Between functions. Each end is the gap's own, or a cut that may split an instruction.
+    Gap {
+        cut_start: bool,
+        cut_end: bool,
+    },
+}
+
+pub(crate) struct Image<'a> {
+    /// In order, and disjoint.
+    pub code: Vec<Code<'a>>,
+    /// From the page of the lowest address, to the highest.
+    pub addresses: Range<u64>,
+    /// How many bytes of trampolines there can be.
+    pub room_below: u64,
+    /// Ordered by their starts, which all differ.
+    functions: Vec<Range<u64>>,
+}
+
+impl<'a> Image<'a> {
+    pub fn parse(file: &'a [u8]) -> Option<Self> {
+        let header = FileHeader64::<Little>::parse(file).ok()?;
+        header.endian().ok().filter(|_| header.e_machine(Little) == elf::EM_X86_64)?;
+        let segments = header.program_headers(Little, file).ok()?;
+        let loads = || segments.iter().filter(|segment| segment.p_type(Little) == elf::PT_LOAD);
+        let lowest = loads().map(|load| load.p_vaddr(Little)).min()? / PAGE_BYTES * PAGE_BYTES;
+        let ends = loads().map(|load| load.p_vaddr(Little).saturating_add(load.p_memsz(Little)));
+        let highest = ends.max().filter(|&highest| highest <= USER_END)?;
+        let room_below = match header.e_type(Little) {
+            // The dynamic linker would change an instruction, and not its copy.
+            _ if relocates_code(segments, file) => 0,
+            elf::ET_EXEC => lowest.saturating_sub(LOWEST_MAPPING),
+            elf::ET_DYN => u64::MAX,
+            _ => return None,
+        };
+        let sections = header.sections(Little, file).unwrap_or_default();
+        let executable: Vec<_> = loads().filter_map(|load| executable_bytes(load, file)).collect();
+        Some(Self {
+            code: code_sections(executable, &sections),
+            addresses: lowest..highest,
+            room_below,
+            functions: functions(&sections, file),
+        })
+    }
+
+    pub fn holds_code(&self, address: u64) -> bool {
+        let next = self.code.partition_point(|code| code.address <= address);
+        self.code[..next].last().is_some_and(|code| code.addresses().contains(&address))
+    }
+
+    pub fn region_around(&self, code: &Code, address: u64) -> Region {
+        let bounds = code.addresses();
+        let next = self.functions.partition_point(|function| function.start <= address);
+        let end = self.functions.get(next).map_or(bounds.end, |next| next.start.min(bounds.end));
+        let start = match self.functions[..next].last().filter(|last| last.start >= bounds.start) {
+            Some(function) if address < function.end => {
+                let addresses = function.start..function.end.min(end);
+                return Region { addresses, kind: RegionKind::Function };
+            }
+            Some(function) => function.end,
+            None => bounds.start,
+        };
+        let block = address / BLOCK_BYTES * BLOCK_BYTES;
+        let addresses = start.max(block.saturating_sub(MARGIN_BYTES))
+            ..end.min(block + BLOCK_BYTES + MARGIN_BYTES);
+        let kind =
+            RegionKind::Gap { cut_start: addresses.start > start, cut_end: addresses.end < end };
+        Region { addresses, kind }
+    }
+}
+
+fn relocates_code(segments: &[ProgramHeader64<Little>], file: &[u8]) -> bool {
+    let dynamic = segments.iter().find_map(|segment| segment.dynamic(Little, file).ok()?);
+    dynamic.unwrap_or_default().iter().any(|entry| match entry.d_tag(Little) {
+        elf::DT_TEXTREL => true,
+        elf::DT_FLAGS => entry.d_val(Little) & elf::DF_TEXTREL.0 != 0,
+        _ => false,
+    })
+}
+
+fn executable_bytes<'a>(load: &ProgramHeader64<Little>, file: &'a [u8]) -> Option<Code<'a>> {
+    let bytes = load.data(Little, file).ok()?;
+    let sound = load.p_filesz(Little) <= load.p_memsz(Little) && !bytes.is_empty();
+    (sound && load.p_flags(Little).contains(elf::PF_X)).then(|| Code {
+        bytes,
+        address: load.p_vaddr(Little),
+        offset: load.p_offset(Little) as usize,
+    })
+}
+
+/// Older linkers put constants in the executable segment. Sections, if there are any, tell.
+fn code_sections<'a>(segments: Vec<Code<'a>>, sections: &Sections) -> Vec<Code<'a>> {
+    let mut code: Vec<_> = sections
+        .iter()
+        .filter(|section| section.sh_flags(Little).contains(elf::SHF_EXECINSTR))
+        .filter_map(|section| {
+            let (address, length) = (section.sh_addr(Little), section.sh_size(Little));
+            segments.iter().find_map(|segment| segment.narrow(address, length))
+        })
+        .collect();
+    if code.is_empty() {
+        code = segments;
+    }
+    code.sort_by_key(|code| code.address);
+    code.dedup_by(|next, kept| {
+        next.address < kept.addresses().end || next.offset < kept.offset + kept.bytes.len()
+    });
+    code
+}
+
+fn functions(sections: &Sections, file: &[u8]) -> Vec<Range<u64>> {
+    let mut functions = unwind_ranges(sections, file).unwrap_or_default();
+    for table in [elf::SHT_SYMTAB, elf::SHT_DYNSYM] {
+        for symbol in sections.symbols(Little, file, table).unwrap_or_default().iter() {
+            if symbol.st_type() == elf::STT_FUNC {
+                let start = symbol.st_value(Little);
+                functions.push(start..start.saturating_add(symbol.st_size(Little)));
+            }
+        }
+    }
+    functions.retain(|function| !function.is_empty());
+    functions.sort_unstable_by_key(|function| (function.start, function.end));
+    functions.dedup_by_key(|function| function.start);
+    functions
+}
+
+/// Stripped files keep their unwind tables, which name nearly every function that a compiler made.
+fn unwind_ranges(sections: &Sections, file: &[u8]) -> Option<Vec<Range<u64>>> {
+    let (_, section) = sections.section_by_name(Little, b".eh_frame")?;
+    let table = EhFrame::new(section.data(Little, file).ok()?, gimli::LittleEndian);
+    let bases = BaseAddresses::default().set_eh_frame(section.sh_addr(Little));
+    let (mut entries, mut ranges) = (table.entries(&bases), Vec::new());
+    while let Ok(Some(entry)) = entries.next() {
+        // A signal trampoline's entry starts a byte early, in the middle of another instruction.
+        if let CieOrFde::Fde(partial) = entry
+            && let Ok(entry) = partial.parse(EhFrame::cie_from_offset)
+            && !entry.is_signal_trampoline()
+        {
+            ranges.push(entry.initial_address()..entry.end_address());
+        }
+    }
+    Some(ranges)
+}

@@ -1,0 +1,96 @@
+//! Rewrites the code in an ELF file, as a pure function of its bytes. There are two changes.
+//!
+//! A **trap** makes an instruction that would show the real CPU invalid, so that the kernel can
+//! emulate it. It changes one byte, from which the kernel can tell what was there.
+//!
+//! A **detour** makes a hot instruction cheap. An instruction shortly before the site becomes a
+//! jump to a trampoline, which runs copies of the instructions up to the site, and then does the
+//! site's work: for `syscall`, a jump into the shim. The site itself stays as it was, so whatever
+//! reaches it another way (a branch, a restarted call) merely takes the slow path.
+//!
+//! A missed `syscall` costs a signal, and a missed trap is a leak, but a change to bytes that are
+//! no such instruction corrupts the program. So nothing is changed on a guess: see [`sweep`].
+
+mod detour;
+mod elf;
+mod site;
+mod sweep;
+mod trampoline;
+
+use tidelock_protocol::layout::TRAP_OPCODE;
+
+use crate::detour::Detour;
+use crate::elf::{Code, Image};
+use crate::site::Site;
+use crate::sweep::Sweep;
+
+/// Where a call site's trampoline ends. Nothing else differs between the two, not even a length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Calls {
+    /// In the shim.
+    Direct,
+    /// At the original `syscall`.
+    Trapped,
+}
+
+/// New bytes for one place in the file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Edit {
+    pub offset: usize,
+    pub address: u64,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Patch {
+    /// These work wherever the code is mapped.
+    pub traps: Vec<Edit>,
+    /// These need the trampolines.
+    pub detours: Vec<Edit>,
+    /// Whole pages, which end at the page of the image's lowest address.
+    pub trampolines: Vec<u8>,
+    /// In the file's own addresses, so below zero for most shared objects.
+    pub trampolines_address: u64,
+}
+
+impl Edit {
+    pub fn apply(&self, file: &mut [u8]) {
+        file[self.offset..][..self.bytes.len()].copy_from_slice(&self.bytes);
+    }
+}
+
+/// `None` if this is no x86-64 program or library, or nothing in it needs changing.
+pub fn patch(file: &[u8], calls: Calls) -> Option<Patch> {
+    let image = Image::parse(file)?;
+    let (mut patch, mut detours) = (Patch::default(), Vec::new());
+    for code in &image.code {
+        find_sites(&image, code, &mut patch.traps, &mut detours);
+    }
+    if let Some(trampolines) = trampoline::assemble(&image, &detours, calls) {
+        patch = Patch { traps: patch.traps, ..trampolines };
+    }
+    (!patch.traps.is_empty() || !patch.detours.is_empty()).then_some(patch)
+}
+
+fn find_sites<'a>(
+    image: &Image,
+    code: &Code<'a>,
+    traps: &mut Vec<Edit>,
+    detours: &mut Vec<Detour<'a>>,
+) {
+    let mut last: Option<Sweep> = None;
+    for address in site::candidates(code) {
+        let region = image.region_around(code, address);
+        let reused = last.take().filter(|sweep| sweep.region == region);
+        let sweep = last.insert(reused.unwrap_or_else(|| Sweep::new(image, *code, region)));
+        let Some(index) = sweep.index_of_opcode(address) else { continue };
+        let Some(site) = Site::of(&sweep.instructions[index]) else { continue };
+        if !sweep.is_code(index) {
+            continue;
+        }
+        if site != Site::Syscall {
+            traps.push(code.edit(address, vec![TRAP_OPCODE]));
+        }
+        detours.extend(Detour::plan(sweep, index, site));
+    }
+}

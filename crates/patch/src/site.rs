@@ -1,0 +1,55 @@
+//! The instructions that we look for. All start, after their prefixes, with the byte `0F`.
+
+use iced_x86::{Instruction, Mnemonic};
+
+use crate::elf::Code;
+
+pub(crate) const ESCAPE: u8 = 0x0f;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Site {
+    Syscall,
+    Xsave,
+    Xrstor,
+    /// Any other instruction whose result depends on the machine.
+    Revealing,
+}
+
+impl Site {
+    pub fn of(instruction: &Instruction) -> Option<Self> {
+        use Mnemonic::*;
+        match instruction.mnemonic() {
+            Syscall => Some(Self::Syscall),
+            Xsave | Xsave64 => Some(Self::Xsave),
+            Xrstor | Xrstor64 => Some(Self::Xrstor),
+            Cpuid | Xgetbv | Rdtsc | Rdtscp | Rdrand | Rdseed | Rdpid | Rdpru | Rdpkru | Wrpkru
+            | Lsl | Sgdt | Sidt | Fxsave | Fxsave64 | Xsaveopt | Xsaveopt64 | Xsavec | Xsavec64 => {
+                Some(Self::Revealing)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The address of every `0F` that could be a site's. Most are parts of other instructions, but
+/// they are few enough that the rest of a big file is never decoded.
+pub(crate) fn candidates<'a>(code: &Code<'a>) -> impl Iterator<Item = u64> + 'a {
+    let Code { bytes, address, .. } = *code;
+    memchr::memchr_iter(ESCAPE, bytes)
+        .filter(move |&at| could_be_site(&bytes[at + 1..]))
+        .map(move |at| address + at as u64)
+}
+
+fn could_be_site(after_escape: &[u8]) -> bool {
+    let in_memory = |modrm: u8| modrm < 0xc0;
+    let group = |modrm: u8| modrm >> 3 & 7;
+    match *after_escape {
+        [0x05 | 0xa2 | 0x31 | 0x03, ..] => true, // syscall, cpuid, rdtsc, lsl
+        [0x01, 0xd0 | 0xee | 0xef | 0xf9 | 0xfd, ..] => true, // xgetbv, *pkru, rdtscp, rdpru
+        [0x01, modrm, ..] => in_memory(modrm) && group(modrm) < 2, // sgdt, sidt
+        [0xae, modrm, ..] => in_memory(modrm) && matches!(group(modrm), 0 | 4..=6), // the saves
+        [0xc7, modrm, ..] if in_memory(modrm) => group(modrm) == 4, // xsavec
+        [0xc7, modrm, ..] => group(modrm) >= 6,  // rdrand, rdseed, rdpid
+        _ => false,
+    }
+}

@@ -1,0 +1,120 @@
+//! Decodes a region from its start, and judges which of the results are really instructions.
+//!
+//! Code holds data (OpenSSL's tables, V8's), and data decodes too. We accept an instruction on one
+//! of two grounds. Either control reaches it from the start of a function that the file names. Or,
+//! for the rest (cases of a `switch`, musl, Go), it lies deep in a run of instructions that a
+//! program could hold. About one in five decoded from random bytes could not, so data passes that
+//! test less than once in a billion tries.
+
+use std::collections::BTreeSet;
+
+use iced_x86::{Code as Opcode, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+
+use crate::elf::{Code, Image, Region, RegionKind};
+use crate::site::ESCAPE;
+
+/// How many plausible instructions must lie on each side, unless the region itself ends.
+const CONTEXT: usize = 48;
+
+pub(crate) struct Sweep<'a> {
+    pub code: Code<'a>,
+    pub region: Region,
+    pub instructions: Vec<Instruction>,
+    pub plausible: Vec<bool>,
+    reached: Vec<bool>,
+}
+
+impl<'a> Sweep<'a> {
+    pub fn new(image: &Image, code: Code<'a>, region: Region) -> Self {
+        let bytes = code.slice(region.addresses.clone());
+        let decoder = Decoder::with_ip(64, bytes, region.addresses.start, DecoderOptions::NONE);
+        let instructions: Vec<_> = decoder.into_iter().collect();
+        let plausible = instructions.iter().map(|each| is_plausible(image, &code, each)).collect();
+        let mut sweep = Self { code, region, instructions, plausible, reached: Vec::new() };
+        if sweep.region.kind == RegionKind::Function {
+            sweep.reached = sweep.reached_from(0);
+        }
+        sweep
+    }
+
+    /// The instruction whose first `0F` is at `address`.
+    pub fn index_of_opcode(&self, address: u64) -> Option<usize> {
+        let index = self.instructions.partition_point(|each| each.next_ip() <= address);
+        let before = self.code.slice(self.instructions.get(index)?.ip()..address);
+        (!before.contains(&ESCAPE)).then_some(index)
+    }
+
+    pub fn is_code(&self, index: usize) -> bool {
+        self.reached.get(index) == Some(&true) || self.is_deep_in_plausible_code(index)
+    }
+
+    /// For each instruction, whether falling through and forward branches lead there from `entry`.
+    pub fn reached_from(&self, entry: usize) -> Vec<bool> {
+        let mut reached = vec![false; self.instructions.len()];
+        let (mut targets, mut falls) = (BTreeSet::new(), true);
+        for (index, instruction) in self.instructions.iter().enumerate().skip(entry) {
+            reached[index] = (falls || targets.remove(&instruction.ip())) && self.plausible[index];
+            falls = reached[index] && !ends_flow(instruction);
+            if reached[index] {
+                targets.extend(jump_target(instruction));
+            }
+        }
+        reached
+    }
+
+    fn is_deep_in_plausible_code(&self, index: usize) -> bool {
+        let (cut_start, cut_end) = match self.region.kind {
+            RegionKind::Function => (false, false),
+            RegionKind::Gap { cut_start, cut_end } => (cut_start, cut_end),
+        };
+        let (first, end) = (index.saturating_sub(CONTEXT), index + 1 + CONTEXT);
+        if (cut_start && first == 0) || (cut_end && end >= self.instructions.len()) {
+            return false;
+        }
+        let context = first..end.min(self.instructions.len());
+        // A table that repeats a few bytes may be plausible throughout, but goes nowhere.
+        self.plausible[context.clone()].iter().all(|&plausible| plausible)
+            && self.instructions[context].iter().any(|each| ends_flow(each) || each.is_call_near())
+    }
+}
+
+pub(crate) fn jump_target(instruction: &Instruction) -> Option<u64> {
+    let jumps = matches!(
+        instruction.flow_control(),
+        FlowControl::ConditionalBranch | FlowControl::UnconditionalBranch
+    );
+    jumps.then(|| instruction.near_branch_target())
+}
+
+fn ends_flow(instruction: &Instruction) -> bool {
+    use FlowControl::*;
+    matches!(instruction.flow_control(), UnconditionalBranch | IndirectBranch | Return | Exception)
+        || matches!(instruction.code(), Opcode::Hlt | Opcode::Int3)
+}
+
+fn is_plausible(image: &Image, code: &Code, instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    match instruction.code() {
+        Opcode::INVALID => return false,
+        // Zeros.
+        Opcode::Add_rm8_r8 => return code.slice(instruction.ip()..instruction.next_ip()) != [0, 0],
+        Opcode::Mov_AL_moffs8 | Opcode::Mov_EAX_moffs32 => return false,
+        Opcode::Mov_moffs8_AL | Opcode::Mov_moffs32_EAX => return false,
+        Opcode::Mov_r32m16_Sreg | Opcode::Mov_Sreg_r32m16 => return false,
+        Opcode::Int_imm8 => return matches!(instruction.immediate8(), 3 | 0x80),
+        _ => {}
+    }
+    match instruction.mnemonic() {
+        In | Insb | Insw | Insd | Out | Outsb | Outsw | Outsd | Cli | Sti | Int1 => false,
+        Retf | Iret | Iretd | Enter | Xlatb => false,
+        _ if instruction.is_call_far_indirect() || instruction.is_jmp_far_indirect() => false,
+        _ if instruction.is_ip_rel_memory_operand() => (image.addresses.start
+            ..=image.addresses.end)
+            .contains(&instruction.ip_rel_memory_address()),
+        // Zero is no branch, or a call to a weak symbol that nothing defined.
+        _ => match instruction.near_branch_target() {
+            0 => true,
+            target => image.holds_code(target),
+        },
+    }
+}

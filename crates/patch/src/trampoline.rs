@@ -1,0 +1,133 @@
+//! Writes the trampolines' machine code. It holds no address but the shim's, so one copy serves
+//! every process, and it leaves the flags and the stack alone.
+
+use iced_x86::{Decoder, DecoderOptions, Instruction};
+use tidelock_protocol::layout::{PAGE_BYTES, SYSCALL_ENTRY};
+use tidelock_protocol::xsave;
+
+use crate::detour::{Detour, VECTOR_COMPONENTS, Work};
+use crate::elf::{Code, Image};
+use crate::{Calls, Patch};
+
+pub(crate) const JUMP_BYTES: usize = 5;
+
+const JUMP: &[u8] = &[0xe9];
+const LOAD_EAX: &[u8] = &[0xb8];
+const LOAD_ADDRESS_RCX: &[u8] = &[0x48, 0x8d, 0x0d];
+const JUMP_THROUGH_NEXT_WORD: &[u8] = &[0xff, 0x25, 0, 0, 0, 0];
+const BREAKPOINT: u8 = 0xcc;
+
+/// Every trampoline has this much room after its copies to make a call, however it does that.
+const CALL_BYTES: usize = 21;
+
+/// `None` if there is no room for them within a jump's reach.
+pub(crate) fn assemble(image: &Image, detours: &[Detour], calls: Calls) -> Option<Patch> {
+    let end = image.addresses.start;
+    // Lengths don't depend on the place, so a first pass anywhere near gives the size.
+    let length = assemble_at(end, detours, calls)?.trampolines.len() as u64;
+    assemble_at(end.wrapping_sub(length), detours, calls).filter(|_| length <= image.room_below)
+}
+
+fn assemble_at(start: u64, detours: &[Detour], calls: Calls) -> Option<Patch> {
+    let mut output = Assembler { start, bytes: Vec::new() };
+    let mut edits = Vec::new();
+    for detour in detours {
+        let mut jump = Assembler { start: detour.displaced[0].ip(), bytes: Vec::new() };
+        jump.relative(JUMP, output.address())?;
+        edits.push(detour.code.edit(jump.start, jump.bytes));
+        output.trampoline(detour, calls)?;
+    }
+    let mut trampolines = output.bytes;
+    trampolines.resize(trampolines.len().next_multiple_of(PAGE_BYTES as usize), BREAKPOINT);
+    Some(Patch { traps: Vec::new(), detours: edits, trampolines, trampolines_address: start })
+}
+
+struct Assembler {
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl Assembler {
+    fn trampoline(&mut self, detour: &Detour, calls: Calls) -> Option<()> {
+        let Detour { code, displaced, site, work } = detour;
+        displaced.iter().try_for_each(|instruction| self.copy(code, instruction))?;
+        let (mask, saved_area) = match *work {
+            Work::Syscall => return self.call(site, calls),
+            Work::SaveVectors { mask, area } => (mask, Some(area)),
+            Work::RestoreVectors { mask } => (mask, None),
+        };
+        self.with_word(LOAD_EAX, VECTOR_COMPONENTS);
+        self.copy(code, site)?;
+        if let Some(area) = saved_area {
+            self.hide_cpu_in(area.into());
+        }
+        self.with_word(LOAD_EAX, mask);
+        self.relative(JUMP, site.next_ip())
+    }
+
+    fn call(&mut self, site: &Instruction, calls: Calls) -> Option<()> {
+        let end = self.bytes.len() + CALL_BYTES;
+        match calls {
+            Calls::Direct => {
+                self.relative(LOAD_ADDRESS_RCX, site.next_ip())?;
+                self.bytes.extend(JUMP_THROUGH_NEXT_WORD);
+                self.bytes.extend(SYSCALL_ENTRY.to_le_bytes());
+            }
+            Calls::Trapped => self.relative(JUMP, site.ip())?,
+        }
+        self.bytes.resize(end, BREAKPOINT);
+        Some(())
+    }
+
+    /// A real XSAVE shows the CPU's MXCSR mask, and which registers it believes are still zero.
+    fn hide_cpu_in(&mut self, area: u32) {
+        let (mask, in_use) = (area + xsave::MXCSR_MASK_AT as u32, area + xsave::IN_USE_AT as u32);
+        self.with_word(&[0xc7, 0x84, 0x24], mask); // mov dword [rsp + mask], …
+        self.bytes.extend(xsave::MXCSR_MASK.to_le_bytes());
+        // `or byte [rsp + in_use], 0b110`, but for the flags.
+        self.with_word(&[0x0f, 0xb6, 0x84, 0x24], in_use); // movzx eax, byte [rsp + in_use]
+        self.bytes.extend([0xc4, 0xe3, 0x7b, 0xf0, 0xc0, 1]); // rorx eax, eax, 1
+        self.bytes.extend([0xb0, 0b11]); // mov al, 0b11
+        self.bytes.extend([0xc4, 0xe3, 0x7b, 0xf0, 0xc0, 31]); // rorx eax, eax, 31
+        self.with_word(&[0x88, 0x84, 0x24], in_use); // mov [rsp + in_use], al
+    }
+
+    fn copy(&mut self, code: &Code, instruction: &Instruction) -> Option<()> {
+        if instruction.is_jcc_short_or_near() {
+            // The library numbers conditions in the hardware's order, but from one.
+            let opcode = 0x80 + instruction.condition_code() as u8 - 1;
+            return self.relative(&[0x0f, opcode], instruction.near_branch_target());
+        }
+        let original = code.slice(instruction.ip()..instruction.next_ip());
+        let start = self.bytes.len();
+        self.bytes.extend(original);
+        if instruction.is_ip_rel_memory_operand() {
+            let mut decoder = Decoder::new(64, original, DecoderOptions::NONE);
+            let again = decoder.decode();
+            let at = start + decoder.get_constant_offsets(&again).displacement_offset();
+            let distance = distance(self.address(), instruction.ip_rel_memory_address())?;
+            self.bytes[at..at + 4].copy_from_slice(&distance.to_le_bytes());
+        }
+        Some(())
+    }
+
+    /// An instruction that ends with the distance to `target`.
+    fn relative(&mut self, opcode: &[u8], target: u64) -> Option<()> {
+        let end = self.address().wrapping_add(opcode.len() as u64 + 4);
+        self.with_word(opcode, distance(end, target)?.cast_unsigned());
+        Some(())
+    }
+
+    fn with_word(&mut self, opcode: &[u8], word: u32) {
+        self.bytes.extend(opcode);
+        self.bytes.extend(word.to_le_bytes());
+    }
+
+    fn address(&self) -> u64 {
+        self.start.wrapping_add(self.bytes.len() as u64)
+    }
+}
+
+fn distance(from: u64, to: u64) -> Option<i32> {
+    to.wrapping_sub(from).cast_signed().try_into().ok()
+}

@@ -1,0 +1,19 @@
+//! The XSAVE area of the CPU model that guests see: x87, SSE and AVX, in the standard layout.
+
+pub const X87: u8 = 1;
+pub const SSE: u8 = 2;
+pub const AVX: u8 = 4;
+/// What `xgetbv` gives.
+pub const COMPONENTS: u8 = X87 | SSE | AVX;
+
+pub const MXCSR_AT: usize = 24;
+pub const MXCSR_MASK_AT: usize = 28;
+pub const X87_REGISTERS_AT: usize = 32;
+pub const SSE_AT: usize = 160;
+/// The header's first word: the components that are not in their initial state.
+pub const IN_USE_AT: usize = 512;
+pub const AVX_AT: usize = 576;
+pub const AREA_BYTES: usize = 832;
+
+/// The bits of MXCSR that exist. Real AMD processors have one more.
+pub const MXCSR_MASK: u32 = 0xffff;

@@ -52,6 +52,7 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{HostPlan, World};
 use tidelock_protocol::{HostId, Instant};
 
+pub use cpu::missing_features;
 pub use platform::Platform;
 pub use schedule::{Next, SpaceId, Trap};
 

@@ -4,7 +4,7 @@
 //! of two grounds. Either control reaches it from the start of a function that the file names. Or,
 //! for the rest (cases of a `switch`, musl, Go), it lies deep in a run of instructions that a
 //! program could hold. About one in five decoded from random bytes could not, so data passes that
-//! test less than once in a billion tries.
+//! test once in 100,000 tries at the very start of a table, and once in billions within one.
 
 use std::collections::BTreeSet;
 
@@ -71,10 +71,20 @@ impl<'a> Sweep<'a> {
         if (cut_start && first == 0) || (cut_end && end >= self.instructions.len()) {
             return false;
         }
-        let context = first..end.min(self.instructions.len());
+        let start = (first + 1..=index).rfind(|&start| self.follows_padding(start));
+        let context = match start {
+            // Hand-written code may come right after a table or a string.
+            Some(start) if end <= self.instructions.len() => start..end,
+            _ => first..end.min(self.instructions.len()),
+        };
         // A table that repeats a few bytes may be plausible throughout, but goes nowhere.
         self.plausible[context.clone()].iter().all(|&plausible| plausible)
             && self.instructions[context].iter().any(|each| ends_flow(each) || each.is_call_near())
+    }
+
+    fn follows_padding(&self, index: usize) -> bool {
+        self.instructions[index - 1].mnemonic() == Mnemonic::Nop
+            && self.instructions[index].ip().is_multiple_of(16)
     }
 }
 

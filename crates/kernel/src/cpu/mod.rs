@@ -1,10 +1,166 @@
-//! The simulated processor.
+//! The simulated processor: one fixed model, and the instructions that would show the real one.
+//!
+//! Those instructions fault, because the patcher made them invalid or because the real kernel was
+//! asked to trap them. Either way we carry them out here, and the guest can't tell which it was.
 
+mod decode;
+mod model;
+mod save;
+
+use linux_raw_sys::general::{SEGV_ACCERR, SEGV_MAPERR, SI_KERNEL, SIGILL, SIGSEGV};
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::xsave;
+
+use self::decode::{Instruction, LONGEST_BYTES, Memory, Operation, Register, Segment};
 use crate::platform::Exception;
 use crate::prelude::*;
+use crate::signal;
 
-/// Carries out the current thread's faulting instruction, if it is one that is trapped on
-/// purpose. `rdtsc` calls `Kernel::read_clock`, and `rdrand` calls `Kernel::charge_call`.
-pub fn emulate(_kernel: &mut Kernel, _exception: &Exception) -> bool {
-    false
+pub use model::{HWCAP, HWCAP2, cpuinfo, missing_features};
+
+const CARRY: u64 = 1;
+const ZERO: u64 = 1 << 6;
+const ARITHMETIC_FLAGS: u64 = 0x8d5;
+
+const GENERAL_PROTECTION: u64 = 13;
+const PAGE_FAULT: u64 = 14;
+
+/// Why an emulated instruction fails, as the real one would.
+enum Fault {
+    Protection,
+    Page { address: u64, is_write: bool },
+}
+
+/// Carries out the current thread's faulting instruction, if it is one that is trapped on purpose.
+pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> bool {
+    if exception.signal != SIGILL as i32 && exception.trap_number != GENERAL_PROTECTION {
+        return false;
+    }
+    let Some(instruction) = fetch(kernel) else { return false };
+    match execute(kernel, instruction.operation) {
+        Ok(()) => kernel.context().registers.rip += instruction.length,
+        Err(fault) => {
+            let exception = fault.exception(kernel);
+            signal::raise_exception(kernel, &exception);
+        }
+    }
+    true
+}
+
+fn fetch(kernel: &mut Kernel) -> Option<Instruction> {
+    let registers = kernel.context().registers;
+    let mut bytes = [0; LONGEST_BYTES];
+    let in_page = LONGEST_BYTES.min((PAGE_BYTES - registers.rip % PAGE_BYTES) as usize);
+    let length = [LONGEST_BYTES, in_page]
+        .into_iter()
+        .find(|&length| kernel.user.peek(registers.rip, &mut bytes[..length]).is_ok())?;
+    decode::decode(&bytes[..length], &registers)
+}
+
+fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
+    let now = match operation {
+        Operation::ReadTime { .. } => kernel.read_clock(),
+        _ => {
+            kernel.charge_call();
+            kernel.now
+        }
+    };
+    let cpus = kernel.plan.cpus;
+    let registers = &mut kernel.context().registers;
+    match operation {
+        Operation::Identify => {
+            let words = model::cpuid(registers.rax as u32, registers.rcx as u32, cpus);
+            [registers.rax, registers.rbx, registers.rcx, registers.rdx] = words.map(u64::from);
+        }
+        Operation::ReadControl if registers.rcx as u32 != 0 => return Err(Fault::Protection),
+        Operation::ReadControl => (registers.rax, registers.rdx) = (xsave::COMPONENTS.into(), 0),
+        Operation::ReadTime { with_processor } => {
+            let ticks = now.as_nanos().wrapping_mul(model::TICKS_PER_NANOSECOND);
+            (registers.rax, registers.rdx) = (u64::from(ticks as u32), ticks >> 32);
+            if with_processor {
+                registers.rcx = 0;
+            }
+        }
+        Operation::ReadProcessor(into) => into.set(registers, 0),
+        Operation::Random(into) => {
+            let value = kernel.entropy.draw();
+            let registers = &mut kernel.context().registers;
+            into.set(registers, value);
+            registers.flags = registers.flags & !ARITHMETIC_FLAGS | CARRY;
+        }
+        Operation::SegmentLimit { into, selector } => segment_limit(kernel, into, selector)?,
+        Operation::StoreTable { into, base } => {
+            let address = locate(kernel, into);
+            write(kernel, address, (u128::from(base) << 16).to_le_bytes().split_at(10).0)?;
+        }
+        Operation::Save { into, format } => {
+            let address = locate(kernel, into);
+            save::save(kernel, address, format)?;
+        }
+        Operation::Restore(from) => {
+            let address = locate(kernel, from);
+            save::restore(kernel, address)?;
+        }
+    }
+    Ok(())
+}
+
+/// Linux keeps the number of the current processor in the limit of one segment.
+fn segment_limit(
+    kernel: &mut Kernel,
+    into: Register,
+    selector: decode::Operand,
+) -> Result<(), Fault> {
+    let selector = match selector {
+        decode::Operand::Register(from) => from.get(&kernel.context().registers) as u16,
+        decode::Operand::Memory(from) => {
+            let (address, mut bytes) = (locate(kernel, from), [0; 2]);
+            read(kernel, address, &mut bytes)?;
+            u16::from_le_bytes(bytes)
+        }
+    };
+    let limit = match selector | 3 {
+        0x23 | 0x2b | 0x33 => Some(u32::MAX),
+        0x7b => Some(0),
+        _ => None,
+    };
+    let registers = &mut kernel.context().registers;
+    registers.flags &= !ZERO;
+    if let Some(limit) = limit {
+        into.set(registers, limit.into());
+        registers.flags |= ZERO;
+    }
+    Ok(())
+}
+
+fn locate(kernel: &mut Kernel, memory: Memory) -> u64 {
+    memory.offset.wrapping_add(match memory.segment {
+        Segment::Flat => 0,
+        Segment::Fs => kernel.cpu_state().fs_base,
+        Segment::Gs => kernel.cpu_state().gs_base,
+    })
+}
+
+fn read(kernel: &Kernel, address: u64, into: &mut [u8]) -> Result<(), Fault> {
+    kernel.user.peek(address, into).map_err(|_| Fault::Page { address, is_write: false })
+}
+
+fn write(kernel: &Kernel, address: u64, from: &[u8]) -> Result<(), Fault> {
+    kernel.user.write_bytes(address, from).map_err(|_| Fault::Page { address, is_write: true })
+}
+
+impl Fault {
+    fn exception(self, kernel: &Kernel) -> Exception {
+        const WRITE: u64 = 2;
+        const USER: u64 = 4;
+        let (code, address, trap_number, error_code) = match self {
+            Self::Protection => (SI_KERNEL, 0, GENERAL_PROTECTION, 0),
+            Self::Page { address, is_write } => {
+                let is_mapped = kernel.user.peek(address, &mut [0]).is_ok();
+                let code = if is_mapped { SEGV_ACCERR } else { SEGV_MAPERR };
+                (code, address, PAGE_FAULT, if is_write { USER | WRITE } else { USER })
+            }
+        };
+        Exception { signal: SIGSEGV as i32, code: code as i32, address, trap_number, error_code }
+    }
 }

@@ -1,0 +1,284 @@
+//! Decodes the few instructions that we emulate, as they were or as the patcher left them.
+
+use tidelock_protocol::layout::TRAP_OPCODE;
+
+use super::save::Format;
+use crate::platform::Registers;
+
+pub const LONGEST_BYTES: usize = 15;
+
+/// What `sgdt` and `sidt` store where the processor leaves them to Linux.
+const GLOBAL_TABLE: u64 = 0xffff_ffff_fffe_0000;
+const INTERRUPT_TABLE: u64 = 0xffff_ffff_ffff_0000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Instruction {
+    pub operation: Operation,
+    pub length: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// `cpuid`
+    Identify,
+    /// `xgetbv`
+    ReadControl,
+    /// `rdtsc` and `rdtscp`
+    ReadTime { with_processor: bool },
+    /// `rdpid`
+    ReadProcessor(Register),
+    /// `rdrand` and `rdseed`
+    Random(Register),
+    /// `lsl`
+    SegmentLimit { into: Register, selector: Operand },
+    /// `sgdt` and `sidt`
+    StoreTable { into: Memory, base: u64 },
+    /// `fxsave`, and `xsave` with its variants
+    Save { into: Memory, format: Format },
+    /// `xrstor`
+    Restore(Memory),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operand {
+    Register(Register),
+    Memory(Memory),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Memory {
+    pub segment: Segment,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Segment {
+    #[default]
+    Flat,
+    Fs,
+    Gs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Register {
+    number: u8,
+    bits: u32,
+}
+
+impl Register {
+    /// All 64 bits.
+    pub fn get(self, registers: &Registers) -> u64 {
+        *slot(&mut { *registers }, self.number)
+    }
+
+    pub fn set(self, registers: &mut Registers, value: u64) {
+        let slot = slot(registers, self.number);
+        *slot = match self.bits {
+            16 => *slot & !0xffff | value & 0xffff,
+            32 => value & 0xffff_ffff,
+            _ => value,
+        };
+    }
+}
+
+fn slot(registers: &mut Registers, number: u8) -> &mut u64 {
+    let Registers {
+        rax,
+        rcx,
+        rdx,
+        rbx,
+        rsp,
+        rbp,
+        rsi,
+        rdi,
+        r8,
+        r9,
+        r10,
+        r11,
+        r12,
+        r13,
+        r14,
+        r15,
+        ..
+    } = registers;
+    let slots = [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15];
+    slots.into_iter().nth(number.into()).expect("a register's number has four bits")
+}
+
+/// `bytes` are those at `registers.rip`. Addresses are worked out from `registers`.
+pub fn decode(bytes: &[u8], registers: &Registers) -> Option<Instruction> {
+    let mut decoder = Decoder { bytes, registers, at: 0, prefixes: Prefixes::default() };
+    decoder.prefixes()?;
+    Some(Instruction { operation: decoder.operation()?, length: decoder.at as u64 })
+}
+
+#[derive(Default)]
+struct Prefixes {
+    short_operand: bool,
+    short_address: bool,
+    repeat: Option<u8>,
+    segment: Segment,
+    rex: u8,
+}
+
+/// Bits of the REX prefix.
+const WIDE: u8 = 8;
+const HIGH_REGISTER: u8 = 4;
+const HIGH_INDEX: u8 = 2;
+const HIGH_BASE: u8 = 1;
+
+struct Decoder<'a> {
+    bytes: &'a [u8],
+    registers: &'a Registers,
+    at: usize,
+    prefixes: Prefixes,
+}
+
+impl Decoder<'_> {
+    /// Reads up to and including the escape byte.
+    fn prefixes(&mut self) -> Option<()> {
+        loop {
+            let [byte] = self.take()?;
+            match byte {
+                0x0f | TRAP_OPCODE => return Some(()),
+                0x66 => self.prefixes.short_operand = true,
+                0x67 => self.prefixes.short_address = true,
+                0xf2 | 0xf3 => self.prefixes.repeat = Some(byte),
+                0x64 => self.prefixes.segment = Segment::Fs,
+                0x65 => self.prefixes.segment = Segment::Gs,
+                0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f => {}
+                _ => return None,
+            }
+            // REX counts only as the last prefix.
+            self.prefixes.rex = if byte & 0xf0 == 0x40 { byte } else { 0 };
+        }
+    }
+
+    fn operation(&mut self) -> Option<Operation> {
+        let opcode = match self.take()? {
+            [0xa2] => return Some(Operation::Identify),
+            [0x31] => return Some(Operation::ReadTime { with_processor: false }),
+            [opcode] => opcode,
+        };
+        let [modrm] = self.take()?;
+        let (group, operand) = (modrm >> 3 & 7, self.operand(modrm)?);
+        let repeat = self.prefixes.repeat;
+        let is_plain = repeat.is_none() && !self.prefixes.short_operand;
+        Some(match (opcode, group, operand) {
+            (0x01, ..) if modrm == 0xd0 => Operation::ReadControl,
+            (0x01, ..) if modrm == 0xf9 => Operation::ReadTime { with_processor: true },
+            (0x01, 0 | 1, Operand::Memory(into)) => {
+                let base = if group == 0 { GLOBAL_TABLE } else { INTERRUPT_TABLE };
+                Operation::StoreTable { into, base }
+            }
+            (0x03, _, selector) => {
+                Operation::SegmentLimit { into: self.register(group, HIGH_REGISTER), selector }
+            }
+            (0xc7, 6 | 7, Operand::Register(into)) if repeat.is_none() => Operation::Random(into),
+            (0xc7, 7, Operand::Register(into)) if repeat == Some(0xf3) => {
+                Operation::ReadProcessor(Register { bits: 64, ..into })
+            }
+            (_, _, Operand::Memory(into)) if is_plain => match (opcode, group) {
+                (0xae, 0) => Operation::Save { into, format: Format::Legacy },
+                (0xae, 4 | 6) => Operation::Save { into, format: Format::Standard },
+                (0xc7, 4) => Operation::Save { into, format: Format::Compact },
+                (0xae, 5) => Operation::Restore(into),
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
+
+    /// The operand that a ModRM byte names, which is the last thing in all of our instructions.
+    fn operand(&mut self, modrm: u8) -> Option<Operand> {
+        let (mode, mut base) = (modrm >> 6, modrm & 7);
+        if mode == 3 {
+            return Some(Operand::Register(self.register(base, HIGH_BASE)));
+        }
+        let (has_scale, mut scaled) = (base == 4, 0);
+        if has_scale {
+            let [sib] = self.take()?;
+            base = sib & 7;
+            let index = self.register(sib >> 3 & 7, HIGH_INDEX);
+            if index.number != 4 {
+                scaled = index.get(self.registers) << (sib >> 6);
+            }
+        }
+        let has_base = mode != 0 || base != 5;
+        let displacement = match mode {
+            0 if has_base => 0,
+            1 => i8::from_le_bytes(self.take()?).into(),
+            _ => i32::from_le_bytes(self.take()?).into(),
+        };
+        let start = match (has_base, has_scale) {
+            (true, _) => self.register(base, HIGH_BASE).get(self.registers),
+            (false, true) => 0,
+            (false, false) => self.registers.rip + self.at as u64,
+        };
+        let offset = start.wrapping_add(scaled).wrapping_add_signed(displacement);
+        let offset = if self.prefixes.short_address { offset & 0xffff_ffff } else { offset };
+        Some(Operand::Memory(Memory { segment: self.prefixes.segment, offset }))
+    }
+
+    fn register(&self, low_bits: u8, high_bit: u8) -> Register {
+        let Prefixes { rex, short_operand, .. } = self.prefixes;
+        let bits = match (rex & WIDE != 0, short_operand) {
+            (true, _) => 64,
+            (false, true) => 16,
+            (false, false) => 32,
+        };
+        Register { number: low_bits + if rex & high_bit != 0 { 8 } else { 0 }, bits }
+    }
+
+    fn take<const COUNT: usize>(&mut self) -> Option<[u8; COUNT]> {
+        let bytes = *self.bytes.get(self.at..)?.first_chunk()?;
+        self.at += COUNT;
+        Some(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn registers() -> Registers {
+        Registers {
+            rax: 1 << 32 | 1,
+            rsp: 0x1000,
+            r12: 0x20,
+            r13: 0x300,
+            rip: 0x5000,
+            ..Registers::default()
+        }
+    }
+
+    #[test]
+    fn finds_the_address_in_every_form() {
+        let cases: [(&[u8], u64); 7] = [
+            (&[0x06, 0xae, 0x6c, 0x24, 0xc0], 0x1000 - 0x40), // [rsp - 0x40]
+            (&[0x0f, 0xae, 0x2d, 0x10, 0, 0, 0], 0x5017),     // [rip + 0x10]
+            (&[0x41, 0x06, 0xae, 0x6d, 0], 0x300),            // [r13]
+            (&[0x43, 0x06, 0xae, 0x6c, 0xa5, 1], 0x381),      // [r13 + r12 * 4 + 1]
+            (&[0x06, 0xae, 0x2c, 0x25, 0, 1, 0, 0], 0x100),   // [0x100]
+            (&[0x67, 0x06, 0xae, 0x28], 1),                   // [eax]
+            (&[0x41, 0x3e, 0x06, 0xae, 0x28], 1 << 32 | 1),   // [rax], and a REX too early
+        ];
+        for (bytes, offset) in cases {
+            let operation = Operation::Restore(Memory { segment: Segment::Flat, offset });
+            let expected = Instruction { operation, length: bytes.len() as u64 };
+            assert_eq!(decode(bytes, &registers()), Some(expected), "{bytes:x?}");
+            assert_eq!(decode(&bytes[..bytes.len() - 1], &registers()), None);
+        }
+    }
+
+    #[test]
+    fn leaves_neighbours_alone() {
+        let ud2: &[u8] = &[0x0f, 0x0b, 0x90];
+        let cmpxchg16b = &[0x48, 0x0f, 0xc7, 0x08];
+        let clwb = &[0x66, 0x0f, 0xae, 0x30];
+        let rdpkru = &[0x06, 0x01, 0xee];
+        for bytes in [ud2, cmpxchg16b, clwb, rdpkru] {
+            assert_eq!(decode(bytes, &registers()), None, "{bytes:x?}");
+        }
+    }
+}

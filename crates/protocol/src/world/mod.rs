@@ -158,9 +158,10 @@ impl<'a> World<'a> {
             IpAddr::V4(address) => address.to_bits(),
             IpAddr::V6(address) => u32::try_from(address.to_bits() ^ IPV6_PREFIX.to_bits()).ok()?,
         };
-        // Addresses are usually handed out in a row, which saves the search on every packet.
+        // Addresses are usually handed out in a row, but for those that end in 0 or 255.
         let first = self.hosts.first()?.get().address;
-        let guess = HostId(wanted.wrapping_sub(first));
+        let ordinal = |address: u32| (address >> 8) * 254 + (address & 255);
+        let guess = HostId(ordinal(wanted).wrapping_sub(ordinal(first)));
         if self.hosts.get(guess.index()).is_some_and(|row| row.get().address == wanted) {
             return Some(guess);
         }

@@ -1,0 +1,97 @@
+//! A fault as it is written. A fault that was drawn has the same type, with every range narrowed
+//! to one value, so that it can be written back into a scenario as it is.
+
+use std::fmt;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::units::{Bandwidth, Drawn, Fraction, Signed, Time};
+use super::values::{Located, Signal, Words};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// Drops packets between `hosts` and `peers`.
+    Partition,
+    /// Changes the hosts' links.
+    Link,
+    /// Makes the hosts' name look-ups fail.
+    DnsFailure,
+    /// Signals processes. Undone by starting them again.
+    Kill,
+    /// Freezes processes.
+    Pause,
+    /// Kills processes and starts them again at once.
+    Restart,
+    /// Cuts the hosts' power. Undone by a reboot.
+    Crash,
+    /// Steps the calendar clock.
+    ClockJump,
+    /// Makes clocks run fast or slow.
+    ClockSkew,
+}
+
+macro_rules! fault {
+    ($($(#[$about:meta])* $key:ident: $value:ty,)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+        #[serde(deny_unknown_fields)]
+        pub struct Fault {
+            #[serde(rename = "do")]
+            pub kind: FaultKind,
+            $($(#[$about])* #[serde(skip_serializing_if = "Option::is_none")]
+            pub $key: Option<$value>,)*
+        }
+    };
+}
+
+fault! {
+    /// When it happens, once.
+    at: Drawn<Time>,
+    /// It happens again and again, at random times with this mean gap.
+    every: Time,
+    /// With `every`: only within this range of times.
+    between: Drawn<Time>,
+    /// It is undone after this long. Otherwise it lasts.
+    #[serde(rename = "for")]
+    lasts: Drawn<Time>,
+    /// Hosts or groups. All by default.
+    hosts: Located<Words>,
+    /// Only this many of the hosts, chosen anew each time.
+    pick: u32,
+    /// The other side of a partition. All other hosts by default.
+    peers: Located<Words>,
+    /// A partition drops only what `hosts` send.
+    one_way: bool,
+    latency: Drawn<Time>,
+    jitter: Drawn<Time>,
+    bandwidth: Drawn<Bandwidth>,
+    bandwidth_up: Drawn<Bandwidth>,
+    bandwidth_down: Drawn<Bandwidth>,
+    loss: Drawn<Fraction>,
+    duplication: Drawn<Fraction>,
+    reordering: Drawn<Fraction>,
+    /// A program's file name, or its place in the host's list, from 0. All by default.
+    process: Located<String>,
+    /// SIGKILL by default.
+    signal: Signal,
+    /// How far the clock jumps: `-30s`.
+    by: Drawn<Signed<Time>>,
+    /// How much too fast the clock runs: `-200ppm`.
+    rate: Drawn<Signed<Fraction>>,
+}
+
+impl Fault {
+    /// The keys that are set, as they are written.
+    pub(crate) fn keys(&self) -> Vec<String> {
+        let value = serde_json::to_value(self).unwrap_or_default();
+        value.as_object().map(|map| map.keys().cloned().collect()).unwrap_or_default()
+    }
+}
+
+/// One line that a scenario's `faults` list accepts.
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}

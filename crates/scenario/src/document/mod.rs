@@ -1,0 +1,255 @@
+//! The scenario as it is written. These types are the format: the parser, the suggestions for a
+//! misspelt key and the JSON schema all come from them.
+
+mod fault;
+mod shadow;
+pub mod units;
+pub mod values;
+mod yaml;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use tidelock_protocol::Instant;
+
+pub use self::fault::{Fault, FaultKind};
+use self::units::{Bandwidth, Drawn, Fraction, Time};
+use self::values::{Address, Entries, Ignored, Located, Nodes, User, Words};
+pub use self::values::{FinalState, Signal};
+
+/// The format as a JSON schema, for editors.
+pub fn json_schema() -> serde_json::Value {
+    schemars::schema_for!(Document).to_value()
+}
+
+/// A network of hosts, and the programs that they run.
+#[derive(JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(title = "Tidelock scenario", extend("patternProperties" = { "^x-": true }))]
+pub struct Document {
+    pub general: General,
+    pub network: Option<Network>,
+    /// Settings for every host that doesn't have its own.
+    pub host_option_defaults: Option<HostOptions>,
+    /// Each key is a host's name, or with `count` the name of a group.
+    #[schemars(with = "BTreeMap<String, Host>")]
+    pub hosts: Entries<Host>,
+    #[schemars(with = "Option<Vec<Fault>>")]
+    pub faults: Vec<Located<Fault>>,
+    #[schemars(with = "Option<Vec<Check>>")]
+    pub checks: Vec<Located<Check>>,
+    /// Tunes Shadow. Accepted, and ignored.
+    #[schemars(with = "Option<BTreeMap<String, Ignored>>")]
+    pub experimental: Entries<Ignored>,
+}
+
+impl Document {
+    pub fn stop_time(&self) -> Instant {
+        self.general.stop_time.instant()
+    }
+
+    /// The host's own value for a setting, or else the default for all hosts.
+    pub fn setting<'a, T>(
+        &'a self,
+        host: &'a Host,
+        pick: impl Fn(Settings<'a>) -> Option<T>,
+    ) -> Option<T> {
+        self.layers(host).find_map(pick)
+    }
+
+    /// All the settings that apply to a host, its own first.
+    pub fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> {
+        let options = [&host.host_options, &self.host_option_defaults];
+        let inherited = options.into_iter().flatten().map(|options| options.settings());
+        std::iter::once(host.settings()).chain(inherited)
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct General {
+    /// The virtual time at which the run ends.
+    pub stop_time: Located<Time>,
+    /// Decides every draw, unless the command line gives a seed.
+    #[serde(default = "first_seed")]
+    pub seed: u64,
+    /// A host's working directory starts with the contents of `hosts/NAME` in this folder.
+    pub template_directory: Option<Located<String>>,
+    /// A folder or an OCI image archive that guests see as `/`, in place of the machine's files.
+    pub root: Option<Located<String>>,
+    /// Folders that a bundle holds whole, though no run has read them yet.
+    #[serde(default)]
+    pub include: Vec<String>,
+    /// How much real CPU time a thread may use without making a call.
+    pub cpu_budget: Option<Time>,
+    /// For this long before the stop time no fault begins, and those with a `for` are over.
+    #[serde(default)]
+    pub quiet_period: Time,
+    /// No packet is lost by chance before this time.
+    #[serde(default)]
+    pub bootstrap_end_time: Time,
+    data_directory: Ignored,
+    heartbeat_interval: Ignored,
+    log_level: Ignored,
+    model_unblocked_syscall_latency: Ignored,
+    parallelism: Ignored,
+    progress: Ignored,
+}
+
+fn first_seed() -> u64 {
+    1
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub graph: Located<Graph>,
+    /// If false, a packet takes the one edge between its two nodes. True by default.
+    pub use_shortest_path: Option<bool>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Graph {
+    #[serde(rename = "type")]
+    pub kind: GraphKind,
+    /// The graph, in GML.
+    pub inline: Option<Located<String>>,
+    pub file: Option<GraphFile>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+pub enum GraphKind {
+    #[serde(rename = "gml")]
+    Gml,
+    /// One node, with 1 ms between any two hosts.
+    #[serde(rename = "1_gbit_switch")]
+    Switch,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GraphFile {
+    pub path: Located<String>,
+    pub compression: Option<Compression>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Compression {
+    Xz,
+}
+
+/// Declares structs that begin with the same fields. Serde's `flatten` would do that too, but
+/// would lose both the places of values and the check for unknown keys.
+macro_rules! with_settings {
+    (settings $settings:tt $(struct $name:ident $fields:tt)*) => {
+        with_settings!(@view $settings);
+        $(with_settings!(@struct $name $settings $fields);)*
+    };
+    (@view { $($(#[$about:meta])* $key:ident: $value:ty,)* }) => {
+        pub struct Settings<'a> {
+            $(pub $key: Option<&'a $value>,)*
+        }
+    };
+    (@struct $name:ident { $($(#[$about:meta])* $key:ident: $value:ty,)* } { $($own:tt)* }) => {
+        #[derive(Deserialize, JsonSchema)]
+        #[serde(deny_unknown_fields)]
+        pub struct $name {
+            $($(#[$about])* $key: Option<$value>,)*
+            $($own)*
+        }
+
+        impl $name {
+            fn settings(&self) -> Settings<'_> {
+                Settings { $($key: self.$key.as_ref(),)* }
+            }
+        }
+    };
+}
+
+with_settings! {
+    settings {
+        /// One way, between the host and the network. A value, or a range to draw from.
+        latency: Located<Drawn<Time>>,
+        /// Both up and down. A value, or a range to draw from.
+        bandwidth: Drawn<Bandwidth>,
+        bandwidth_up: Drawn<Bandwidth>,
+        bandwidth_down: Drawn<Bandwidth>,
+        /// The chance that the link loses a packet, in each direction.
+        loss: Drawn<Fraction>,
+        /// Each packet takes up to this much longer on the link.
+        jitter: Drawn<Time>,
+        /// How many CPUs the host reports.
+        cpus: Located<NonZeroU32>,
+        /// Who runs the host's processes: `root`, `nobody` or a number.
+        user: User,
+        /// Features to report as missing, as an older Linux would.
+        absent: Vec<String>,
+        /// Places in loops that make no call, at which a thread gives way to others.
+        preemption_points: Vec<String>,
+    }
+
+    struct Host {
+        /// Makes this many hosts, named NAME0, NAME1 and so on.
+        pub count: Option<u32>,
+        /// With `count`, the first host's.
+        pub ip_addr: Option<Located<Address>>,
+        /// The host's node in the graph. The hosts of a group take turns over a range.
+        pub network_node_id: Option<Located<Nodes>>,
+        host_options: Option<HostOptions>,
+        pub processes: Vec<Process>,
+    }
+
+    struct HostOptions {
+        log_level: Ignored,
+        pcap_enabled: Ignored,
+        pcap_capture_size: Ignored,
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Process {
+    /// Absolute, relative to the scenario, or a bare name to look for in the usual folders.
+    pub path: Located<String>,
+    /// In a group, `{index}` and `{name}` stand for the host's.
+    #[serde(default)]
+    pub args: Words,
+    /// The whole environment. Nothing is inherited.
+    #[serde(default)]
+    #[schemars(with = "Option<BTreeMap<String, serde_json::Value>>")]
+    pub environment: Entries<String>,
+    /// A value, or a range to draw from.
+    pub start_time: Option<Located<Drawn<Time>>>,
+    /// When to send the shutdown signal.
+    pub shutdown_time: Option<Located<Time>>,
+    /// SIGTERM by default.
+    pub shutdown_signal: Option<Signal>,
+    /// `{exited: 0}` by default.
+    pub expected_final_state: Option<FinalState>,
+    /// `root`, `nobody` or a number.
+    pub user: Option<User>,
+}
+
+/// Has one of `must_print`, `must_not_print`, `deadline` and `run`.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Check {
+    /// What a failure is called.
+    pub name: Option<String>,
+    /// Hosts or groups. All by default.
+    pub hosts: Option<Located<Words>>,
+    /// A regular expression that a line of each host's output must match.
+    pub must_print: Option<Located<String>>,
+    /// With `must_print`: by this time.
+    pub by: Option<Located<Time>>,
+    /// A regular expression that no line of output may match.
+    pub must_not_print: Option<Located<String>>,
+    /// Every process that is expected to end must have ended by this time.
+    pub deadline: Option<Time>,
+    /// A command to run on the outputs, outside the simulation. It must exit with 0.
+    pub run: Option<Located<Words>>,
+}

@@ -1,0 +1,291 @@
+//! Values that YAML can spell in more than one way. A value that is wrong fails with a message of
+//! the form "what is wrong; what to do".
+
+use std::borrow::Cow;
+use std::fmt;
+use std::net::Ipv4Addr;
+use std::ops::{Deref, Range, RangeInclusive};
+use std::str::FromStr;
+
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::de::{self, Error as _, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::units::Time;
+use crate::error::{Mistake, suggest};
+
+/// A value that remembers where it was written, for mistakes that are found after parsing.
+#[derive(Clone, Debug, Default, Serialize, JsonSchema)]
+#[serde(transparent)]
+#[schemars(inline)]
+pub struct Located<T> {
+    pub value: T,
+    #[serde(skip)]
+    pub bytes: Range<usize>,
+}
+
+impl<T> Located<T> {
+    pub(crate) fn mistake(&self, message: impl Into<String>, help: impl Into<String>) -> Mistake {
+        Mistake::new(self.bytes.clone(), message, help)
+    }
+}
+
+impl<T> Deref for Located<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Located<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let spanned = serde_saphyr::Spanned::deserialize(deserializer)?;
+        Ok(Self { value: spanned.value, bytes: bytes_at(spanned.defined) })
+    }
+}
+
+pub(super) fn bytes_at(location: serde_saphyr::Location) -> Range<usize> {
+    let start = location.span().byte_offset().unwrap_or(0) as usize;
+    start..start + location.span().byte_len().unwrap_or(0) as usize
+}
+
+/// Parses the text of a scalar, whatever type YAML would give it.
+pub(super) fn from_scalar<'de, D: Deserializer<'de>, T: FromStr<Err = String>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+}
+
+macro_rules! schema {
+    ($name:ident, $schema:tt) => {
+        impl JsonSchema for $name {
+            fn schema_name() -> Cow<'static, str> {
+                stringify!($name).into()
+            }
+
+            fn json_schema(_: &mut SchemaGenerator) -> Schema {
+                json_schema!($schema)
+            }
+        }
+    };
+}
+
+macro_rules! scalars {
+    ($($name:ident: $example:literal),*) => {$(
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                from_scalar(deserializer)
+            }
+        }
+
+        schema!($name, { "type": ["string", "number"], "examples": [$example] });
+    )*};
+}
+
+scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "11.0.0.1");
+
+/// One of Shadow's tuning options, which may be anything.
+pub type Ignored = Option<Anything>;
+
+#[derive(Deserialize)]
+pub struct Anything(IgnoredAny);
+
+schema!(Anything, { "description": "Tunes Shadow. Accepted, and ignored." });
+
+/// A signal's number on x86-64 Linux.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signal(pub u8);
+
+#[rustfmt::skip]
+const SIGNAL_NAMES: [&str; 31] = [
+    "SIGHUP", "SIGINT", "SIGQUIT", "SIGILL", "SIGTRAP", "SIGABRT", "SIGBUS", "SIGFPE", "SIGKILL",
+    "SIGUSR1", "SIGSEGV", "SIGUSR2", "SIGPIPE", "SIGALRM", "SIGTERM", "SIGSTKFLT", "SIGCHLD",
+    "SIGCONT", "SIGSTOP", "SIGTSTP", "SIGTTIN", "SIGTTOU", "SIGURG", "SIGXCPU", "SIGXFSZ",
+    "SIGVTALRM", "SIGPROF", "SIGWINCH", "SIGIO", "SIGPWR", "SIGSYS",
+];
+
+impl Signal {
+    pub const KILL: Self = Self(9);
+    pub const TERMINATE: Self = Self(15);
+}
+
+impl FromStr for Signal {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let named = SIGNAL_NAMES.iter().position(|name| *name == text).map(|place| place as u8 + 1);
+        let number = named.or(text.parse().ok()).filter(|number| (1..=64).contains(number));
+        number.map(Self).ok_or_else(|| {
+            let name = format!("SIG{}", text.to_uppercase().trim_start_matches("SIG"));
+            format!("`{text}` is not a signal; {}", suggest(&name, SIGNAL_NAMES))
+        })
+    }
+}
+
+impl fmt::Display for Signal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match SIGNAL_NAMES.get(usize::from(self.0).wrapping_sub(1)) {
+            Some(name) => f.write_str(name),
+            None => self.0.fmt(f),
+        }
+    }
+}
+
+impl Serialize for Signal {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// The state of a process at the end of the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FinalState {
+    Exited(u8),
+    Signaled(Signal),
+    Running,
+}
+
+impl fmt::Display for FinalState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Exited(code) => write!(f, "exited with {code}"),
+            Self::Signaled(signal) => write!(f, "killed by {signal}"),
+            Self::Running => f.write_str("running"),
+        }
+    }
+}
+
+/// A user's number.
+#[derive(Clone, Copy)]
+pub struct User(pub u32);
+
+impl FromStr for User {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match (text, text.parse()) {
+            ("root", _) => Ok(Self(0)),
+            ("nobody", _) => Ok(Self(65534)),
+            (_, Ok(uid)) if uid != u32::MAX => Ok(Self(uid)),
+            _ => Err(format!("`{text}` is not a user; write `root`, `nobody` or a number")),
+        }
+    }
+}
+
+/// A node's id, or a range of them.
+pub struct Nodes(pub RangeInclusive<u32>);
+
+impl FromStr for Nodes {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (low, high) = text.split_once("..").unwrap_or((text, text));
+        match (low.trim().parse(), high.trim().parse()) {
+            (Ok(low), Ok(high)) if low <= high => Ok(Self(low..=high)),
+            _ => Err(format!("`{text}` is not a node's id; write a number, or a range: `0..11`")),
+        }
+    }
+}
+
+/// An address that a host can have.
+pub struct Address(pub Ipv4Addr);
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.parse::<Ipv4Addr>() {
+            Ok(address) if matches!(address.octets()[0], 1..=126 | 128..=223) => Ok(Self(address)),
+            Ok(_) => Err(format!("a host can't have {text}; choose a unicast address: `11.0.0.1`")),
+            Err(_) => {
+                Err(format!("`{text}` is not an IPv4 address; write four numbers: `11.0.0.1`"))
+            }
+        }
+    }
+}
+
+/// A list of strings, or one string that is split as a shell would split it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Words(pub Vec<String>);
+
+schema!(Words, {
+    "type": ["string", "number", "array"],
+    "items": { "type": ["string", "number", "boolean"] }
+});
+
+impl<'de> Deserialize<'de> for Words {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let words = deserializer.deserialize_any(WordsVisitor)?;
+        if words.iter().any(|word| word.contains('\0')) {
+            return Err(D::Error::custom("this holds a NUL character; remove it"));
+        }
+        Ok(Self(words))
+    }
+}
+
+struct WordsVisitor;
+
+impl<'de> Visitor<'de> for WordsVisitor {
+    type Value = Vec<String>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string or a list of strings")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        shlex::split(text)
+            .ok_or_else(|| E::custom("a quote is left open; close it, or write a list of words"))
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<Self::Value, E> {
+        Ok(vec![number.to_string()])
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<Self::Value, E> {
+        Ok(vec![number.to_string()])
+    }
+
+    fn visit_f64<E>(self, number: f64) -> Result<Self::Value, E> {
+        Ok(vec![format!("{number:?}")])
+    }
+
+    fn visit_unit<E>(self) -> Result<Self::Value, E> {
+        Ok(Vec::new())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, words: A) -> Result<Self::Value, A::Error> {
+        Vec::deserialize(de::value::SeqAccessDeserializer::new(words))
+    }
+}
+
+/// A mapping as a list, so that its keys can be [`Located`].
+pub struct Entries<T>(pub Vec<(Located<String>, T)>);
+
+impl<T> Default for Entries<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Entries<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Entries<T> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a mapping")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(entry) = map.next_entry()? {
+            self.0.push(entry);
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,113 @@
+//! From text to a [`Document`], and from the YAML parser's errors to ours.
+
+use std::fmt;
+
+use serde::de::{Error as _, IgnoredAny, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_saphyr::{Error, MessageFormatter, UserMessageFormatter};
+
+use super::values::bytes_at;
+use super::{Document, shadow};
+use crate::error::{Mistake, Result};
+
+/// Room for hundreds of thousands of hosts, but not for aliases that expand without end.
+const MOST_EVENTS: usize = 20_000_000;
+
+const SECTIONS: &[&str] =
+    &["general", "network", "host_option_defaults", "hosts", "faults", "checks", "experimental"];
+
+impl Document {
+    pub fn parse(text: &str) -> Result<Self> {
+        let options = serde_saphyr::options! {
+            with_snippet: false,
+            strict_booleans: true,
+            budget: serde_saphyr::budget! {
+                max_events: MOST_EVENTS,
+                max_nodes: MOST_EVENTS,
+                max_aliases: MOST_EVENTS,
+                max_anchors: MOST_EVENTS,
+                max_merge_keys: MOST_EVENTS,
+                max_recorded_anchor_events: MOST_EVENTS,
+                max_total_scalar_bytes: 1 << 30,
+                enforce_alias_anchor_ratio: false,
+            },
+            alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: MOST_EVENTS },
+        };
+        let document: Self =
+            serde_saphyr::from_str_with_options(text, options).map_err(|error| explain(&error))?;
+        document.check_experimental()?;
+        Ok(document)
+    }
+}
+
+fn explain(error: &Error) -> Mistake {
+    let bytes = error.locations().map_or(0..0, |both| bytes_at(both.defined_location));
+    match error.original_error() {
+        Error::SerdeUnknownField { field, expected, .. } => {
+            match shadow::successor(field).filter(|key| expected.contains(key)) {
+                Some(key) => Mistake::new(
+                    bytes,
+                    format!("unknown key `{field}`"),
+                    format!("that was Shadow 2's name: use `{key}`"),
+                ),
+                None => Mistake::unknown(bytes, "key", field, expected.iter().copied()),
+            }
+        }
+        Error::SerdeUnknownVariant { variant, expected, .. } => {
+            Mistake::unknown(bytes, "value", variant, expected.iter().copied())
+        }
+        Error::SerdeMissingField { field, .. } => {
+            Mistake::new(bytes, format!("`{field}` is missing"), format!("add `{field}: …` here"))
+        }
+        other => {
+            let message = UserMessageFormatter.format_message(other);
+            let general_help = "check the indentation, and the kind of value that belongs here";
+            let (message, help) = message.split_once("; ").unwrap_or((&message, general_help));
+            Mistake::new(bytes, message, help)
+        }
+    }
+}
+
+/// By hand, because keys that begin with `x-` are the user's own, to hold anchors.
+impl<'de> Deserialize<'de> for Document {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Sections)
+    }
+}
+
+struct Sections;
+
+impl<'de> Visitor<'de> for Sections {
+    type Value = Document;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a mapping with `general` and `hosts`")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Document, A::Error> {
+        let (mut general, mut network, mut host_option_defaults) = (None, None, None);
+        let (mut hosts, mut faults, mut checks, mut experimental) = (None, None, None, None);
+        while let Some(key) = map.next_key::<String>()? {
+            match key.as_str() {
+                "general" => general = map.next_value()?,
+                "network" => network = map.next_value()?,
+                "host_option_defaults" => host_option_defaults = map.next_value()?,
+                "hosts" => hosts = map.next_value()?,
+                "faults" => faults = map.next_value()?,
+                "checks" => checks = map.next_value()?,
+                "experimental" => experimental = map.next_value()?,
+                own if own.starts_with("x-") => _ = map.next_value::<IgnoredAny>()?,
+                unknown => return Err(A::Error::unknown_field(unknown, SECTIONS)),
+            }
+        }
+        Ok(Document {
+            general: general.ok_or_else(|| A::Error::missing_field("general"))?,
+            network,
+            host_option_defaults,
+            hosts: hosts.ok_or_else(|| A::Error::missing_field("hosts"))?,
+            faults: faults.unwrap_or_default(),
+            checks: checks.unwrap_or_default(),
+            experimental: experimental.unwrap_or_default(),
+        })
+    }
+}

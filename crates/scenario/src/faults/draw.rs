@@ -1,0 +1,102 @@
+//! Draws the faults for one seed. Each entry of the list has a random stream of its own.
+
+use tidelock_protocol::random::Random;
+
+use super::quiet_start;
+use crate::document::units::{Drawn, Quantity, Time};
+use crate::document::values::{Located, Words};
+use crate::document::{Document, Fault};
+use crate::error::Result;
+use crate::hosts::Hosts;
+
+const MOST_OCCURRENCES: usize = 100_000;
+
+/// In order of time.
+pub fn draw(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<Located<Fault>>> {
+    let quiet = quiet_start(document);
+    let mut drawn = Vec::new();
+    for (place, fault) in document.faults.iter().enumerate() {
+        let random = &mut Random::new(seed, "", &format!("fault {place}"));
+        for at in times(fault, quiet, random)? {
+            let mut value = narrow(fault, at, quiet, random);
+            if let Some(count) = fault.pick {
+                value.hosts = Some(pick(hosts, fault, count as usize, random)?);
+            }
+            drawn.push(Located { value, bytes: fault.bytes.clone() });
+        }
+    }
+    drawn.sort_by_key(|fault| fault.start());
+    Ok(drawn)
+}
+
+fn times(fault: &Located<Fault>, quiet: Time, random: &mut Random) -> Result<Vec<Time>> {
+    let Some(mean_gap) = fault.every else {
+        return Ok(Vec::from_iter(fault.at.map(|at| at.draw(random))));
+    };
+    let Drawn { low: mut time, high } =
+        fault.between.unwrap_or(Drawn { low: Time(0), high: quiet });
+    let mut times = Vec::new();
+    while times.len() < MOST_OCCURRENCES {
+        time.0 = time.0.saturating_add(exponential(mean_gap.0, random));
+        if time >= high.min(quiet) {
+            return Ok(times);
+        }
+        times.push(time);
+    }
+    let message = format!("this fault would happen more than {MOST_OCCURRENCES} times");
+    Err(fault.mistake(message, "make `every` longer"))
+}
+
+/// By von Neumann's method, which only compares draws. A logarithm could round differently on
+/// another machine.
+fn exponential(mean: u64, random: &mut Random) -> u64 {
+    let mut whole_means = 0_u64;
+    loop {
+        let first = random.draw();
+        let (mut previous, mut accepted) = (first, true);
+        while let Some(next) = Some(random.draw()).filter(|&next| next < previous) {
+            (previous, accepted) = (next, !accepted);
+        }
+        if accepted {
+            let fraction = ((u128::from(first) * u128::from(mean)) >> 64) as u64;
+            return whole_means.saturating_mul(mean).saturating_add(fraction);
+        }
+        whole_means += 1;
+    }
+}
+
+/// One occurrence, with a value drawn from each range.
+fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
+    fn one<T: Quantity>(range: Option<Drawn<T>>, random: &mut Random) -> Option<Drawn<T>> {
+        range.map(|range| Drawn::exactly(range.draw(random)))
+    }
+
+    let time_left = Time(quiet.0 - at.0);
+    Fault {
+        at: Some(Drawn::exactly(at)),
+        every: None,
+        between: None,
+        pick: None,
+        lasts: fault.lasts.map(|lasts| Drawn::exactly(lasts.draw(random).min(time_left))),
+        latency: one(fault.latency, random),
+        jitter: one(fault.jitter, random),
+        bandwidth: one(fault.bandwidth, random),
+        bandwidth_up: one(fault.bandwidth_up, random),
+        bandwidth_down: one(fault.bandwidth_down, random),
+        loss: one(fault.loss, random),
+        duplication: one(fault.duplication, random),
+        reordering: one(fault.reordering, random),
+        by: one(fault.by, random),
+        rate: one(fault.rate, random),
+        ..fault.clone()
+    }
+}
+
+fn pick(hosts: &Hosts, fault: &Fault, count: usize, random: &mut Random) -> Result<Located<Words>> {
+    let mut candidates = hosts.select(fault.hosts.as_ref())?;
+    let mut next = || candidates.swap_remove(random.below(candidates.len() as u64) as usize);
+    let mut chosen: Vec<_> = (0..count).map(|_| next()).collect();
+    chosen.sort_unstable();
+    let names = chosen.iter().map(|host| hosts.all[host.index()].name.clone());
+    Ok(Located { value: Words(names.collect()), bytes: 0..0 })
+}

@@ -1,0 +1,147 @@
+//! Faults go through three stages. They are validated once. For each seed they are drawn, which
+//! leaves a list of faults with fixed times, hosts and values. That list is then laid out as
+//! timelines of link conditions, and as events for each host's kernel.
+
+mod draw;
+mod events;
+mod timelines;
+
+use std::path::Path;
+
+use tidelock_protocol::Instant;
+
+pub use self::draw::draw;
+pub use self::events::host_events;
+pub use self::timelines::Timelines;
+use crate::document::units::Time;
+use crate::document::values::Located;
+use crate::document::{Document, Fault, FaultKind, Process};
+use crate::error::{Mistake, Result};
+use crate::hosts::Hosts;
+
+const COMMON_KEYS: [&str; 6] = ["do", "at", "every", "between", "hosts", "pick"];
+
+#[rustfmt::skip]
+const LINK_KEYS: &[&str] = &[
+    "for", "latency", "jitter", "bandwidth", "bandwidth_up", "bandwidth_down", "loss",
+    "duplication", "reordering",
+];
+
+/// The other keys that a kind of fault takes, and those of which it needs at least one.
+fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str]) {
+    match kind {
+        FaultKind::Partition => (&["for", "peers", "one_way"], &["hosts", "pick"]),
+        FaultKind::Link => (LINK_KEYS, &LINK_KEYS[1..]),
+        FaultKind::DnsFailure | FaultKind::Crash => (&["for"], &[]),
+        FaultKind::Kill => (&["for", "process", "signal"], &[]),
+        FaultKind::Pause => (&["for", "process"], &[]),
+        FaultKind::Restart => (&["process"], &[]),
+        FaultKind::ClockJump => (&["for", "by"], &["by"]),
+        FaultKind::ClockSkew => (&["for", "rate"], &["rate"]),
+    }
+}
+
+pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
+    document.faults.iter().try_for_each(|fault| {
+        check_keys(fault)?;
+        check_values(document, fault)?;
+        check_targets(document, hosts, fault)
+    })
+}
+
+fn check_keys(fault: &Located<Fault>) -> Result<()> {
+    let (allowed, needed) = own_keys(fault.kind);
+    let keys = fault.keys();
+    let mut keys = keys.iter().map(String::as_str);
+    let is_stray = |key: &&str| !COMMON_KEYS.contains(key) && !allowed.contains(key);
+    if let Some(stray) = keys.clone().find(is_stray) {
+        let help = format!("remove it: this kind takes {}", allowed.join(", "));
+        return Err(fault.mistake(format!("`{stray}` doesn't go with this kind of fault"), help));
+    }
+    if !needed.is_empty() && !keys.any(|key| needed.contains(&key)) {
+        return Err(
+            fault.mistake("this fault is incomplete", format!("add {}", needed.join(" or ")))
+        );
+    }
+    Ok(())
+}
+
+fn check_values(document: &Document, fault: &Located<Fault>) -> Result<()> {
+    let (message, help) = match (fault.at, fault.every, fault.between) {
+        (Some(at), None, None) if at.high >= quiet_start(document) => (
+            "this fault comes too late".to_owned(),
+            format!(
+                "set it before {}: the stop time, less the quiet period",
+                quiet_start(document)
+            ),
+        ),
+        (None, Some(Time(0)), _) => ("`every` can't be zero".into(), "give the mean gap".into()),
+        (None, Some(_), Some(between)) if between.low == between.high => {
+            ("`between` needs two times".into(), "write a range, such as `10s..60s`".into())
+        }
+        (Some(_), None, None) | (None, Some(_), _) => {
+            let no_latency = fault.latency.is_some_and(|latency| latency.low.0 == 0);
+            if no_latency && document.network.is_none() {
+                return Err(fault.mistake("a latency can't be zero", "use at least `1us`"));
+            }
+            return Ok(());
+        }
+        _ => (
+            "it isn't clear when this fault happens".into(),
+            "give it either `at`, or `every` with an optional `between`".into(),
+        ),
+    };
+    Err(fault.mistake(message, help))
+}
+
+fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Result<()> {
+    let targets = hosts.select(fault.hosts.as_ref())?;
+    hosts.select(fault.peers.as_ref())?;
+    if fault.pick.is_some_and(|pick| pick as usize > targets.len()) {
+        let help = format!("pick at most {}", targets.len());
+        return Err(fault.mistake("there aren't that many hosts to pick from", help));
+    }
+    let Some(wanted) = &fault.process else { return Ok(()) };
+    let lists = targets.iter().map(|host| &hosts.all[host.index()].written(document).processes);
+    if lists.clone().all(|processes| matching(processes, Some(wanted)).next().is_none()) {
+        let mut known: Vec<&str> = lists.flatten().map(file_name).collect();
+        known.dedup();
+        return Err(Mistake::unknown(wanted.bytes.clone(), "process", wanted, known));
+    }
+    Ok(())
+}
+
+fn quiet_start(document: &Document) -> Time {
+    Time(document.general.stop_time.0.saturating_sub(document.general.quiet_period.0))
+}
+
+/// The places of the processes that a fault's `process` names.
+fn matching<'a>(
+    processes: &'a [Process],
+    wanted: Option<&'a Located<String>>,
+) -> impl Iterator<Item = u32> + 'a {
+    let is_wanted = move |place: u32, process: &Process| {
+        wanted
+            .is_none_or(|wanted| wanted.value == file_name(process) || wanted.parse() == Ok(place))
+    };
+    (0..)
+        .zip(processes)
+        .filter(move |&(place, process)| is_wanted(place, process))
+        .map(|pair| pair.0)
+}
+
+fn file_name(process: &Process) -> &str {
+    Path::new(process.path.as_str()).file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
+impl Fault {
+    /// When a drawn fault begins.
+    pub fn start(&self) -> Instant {
+        self.at.map_or(Instant::ZERO, |at| at.low.instant())
+    }
+
+    /// When a drawn fault is undone, if it is.
+    pub fn end(&self) -> Option<Instant> {
+        self.lasts.map(|lasts| self.start() + lasts.low.span())
+    }
+}

@@ -1,0 +1,178 @@
+//! Expands groups into hosts, and gives each a name, an id and an address.
+//!
+//! Ids and addresses follow the alphabetical order of the keys, as Shadow's do, so that the order
+//! in which a file lists its hosts changes nothing.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::Ipv4Addr;
+use std::ops::Range;
+
+use tidelock_protocol::HostId;
+
+use crate::document::values::{Located, Words};
+use crate::document::{self, Document, Process};
+use crate::error::{Mistake, Result};
+
+const MOST_HOSTS: u64 = 1_000_000;
+const MOST_CPUS: u32 = 1024;
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(11, 0, 0, 1);
+
+pub struct Host {
+    pub name: String,
+    pub address: Ipv4Addr,
+    /// Its place in the document's `hosts`.
+    entry: usize,
+    /// Its place in its group, if it is in one.
+    pub index: Option<u32>,
+}
+
+impl Host {
+    pub fn key<'a>(&self, document: &'a Document) -> &'a Located<String> {
+        &document.hosts.0[self.entry].0
+    }
+
+    pub fn written<'a>(&self, document: &'a Document) -> &'a document::Host {
+        &document.hosts.0[self.entry].1
+    }
+}
+
+pub struct Hosts {
+    pub all: Vec<Host>,
+    /// The ids that each name of a host or a group stands for, by that name in lower case.
+    named: HashMap<String, Range<u32>>,
+}
+
+impl Hosts {
+    pub fn expand(document: &Document) -> Result<Self> {
+        let mut entries: Vec<_> = document.hosts.0.iter().enumerate().collect();
+        entries.sort_by_key(|(_, (key, _))| key.as_str());
+
+        let mut hosts = Self { all: Vec::new(), named: HashMap::new() };
+        for (entry, (key, written)) in entries {
+            check_entry(document, key, written)?;
+            hosts.add(entry, key, written.count)?;
+        }
+        if hosts.all.is_empty() {
+            let help = "add one under `hosts`, with the processes that it runs";
+            return Err(Mistake::new(0..0, "the scenario has no hosts", help));
+        }
+        hosts.assign_addresses(document)?;
+        Ok(hosts)
+    }
+
+    fn add(&mut self, entry: usize, key: &Located<String>, count: Option<u32>) -> Result<()> {
+        let first = self.all.len() as u32;
+        if u64::from(first) + u64::from(count.unwrap_or(1)) > MOST_HOSTS {
+            return Err(key.mistake(format!("more than {MOST_HOSTS} hosts"), "lower the `count`"));
+        }
+        let host = |name, index| Host { name, address: Ipv4Addr::UNSPECIFIED, entry, index };
+        self.claim(key, key, first..first + count.unwrap_or(1))?;
+        let Some(count) = count else {
+            self.all.push(host(key.value.clone(), None));
+            return Ok(());
+        };
+        for index in 0..count {
+            let name = format!("{}{index}", key.value);
+            self.claim(key, &name, first + index..first + index + 1)?;
+            self.all.push(host(name, Some(index)));
+        }
+        Ok(())
+    }
+
+    fn claim(&mut self, key: &Located<String>, name: &str, ids: Range<u32>) -> Result<()> {
+        match self.named.insert(name.to_ascii_lowercase(), ids) {
+            None => Ok(()),
+            Some(_) => Err(key.mistake(
+                format!("the name `{name}` is used twice"),
+                "rename one: a group takes its own name, and that name with each index",
+            )),
+        }
+    }
+
+    fn assign_addresses(&mut self, document: &Document) -> Result<()> {
+        let mut taken = BTreeMap::new();
+        for host in &mut self.all {
+            let Some(given) = &host.written(document).ip_addr else { continue };
+            host.address = Ipv4Addr::from_bits(given.0.to_bits() + host.index.unwrap_or(0));
+            if let Some(other) = taken.insert(host.address, host.name.clone()) {
+                let message = format!("{other} and {} both have {}", host.name, host.address);
+                return Err(given.mistake(message, "change one, or leave `ip_addr` out"));
+            }
+        }
+        let free = (FIRST_ADDRESS.to_bits()..)
+            .map(Ipv4Addr::from_bits)
+            .filter(|address| !matches!(address.octets()[3], 0 | 255))
+            .filter(|address| !taken.contains_key(address));
+        let waiting = self.all.iter_mut().filter(|host| host.address.is_unspecified());
+        waiting.zip(free).for_each(|(host, address)| host.address = address);
+        Ok(())
+    }
+
+    /// The hosts that a list of hosts and groups names, in order of id. No list means all.
+    pub fn select(&self, names: Option<&Located<Words>>) -> Result<Vec<HostId>> {
+        let Some(names) = names else {
+            return Ok((0..self.all.len() as u32).map(HostId).collect());
+        };
+        let mut ids = Vec::new();
+        for name in &names.0 {
+            let named = self.named.get(&name.to_ascii_lowercase()).ok_or_else(|| {
+                let mut known: Vec<&str> = self.named.keys().map(String::as_str).collect();
+                known.sort_unstable();
+                Mistake::unknown(names.bytes.clone(), "host", name, known)
+            })?;
+            ids.extend(named.clone().map(HostId));
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        Ok(ids)
+    }
+}
+
+fn check_entry(document: &Document, key: &Located<String>, host: &document::Host) -> Result<()> {
+    // The name is also a folder's, and goes into DNS messages with an index on its end.
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    let longest_label = if host.count.is_some() { 57 } else { 63 };
+    let is_label =
+        |part: &str| (1..=longest_label).contains(&part.len()) && part.bytes().all(allowed);
+    if key.len() > 247 || key.starts_with('-') || !key.split('.').all(is_label) {
+        let help = "use letters, digits, `-` and `.`, as in a DNS name";
+        return Err(key.mistake(format!("`{}` can't be a host's name", key.value), help));
+    }
+    if key.eq_ignore_ascii_case("localhost") {
+        return Err(key.mistake("`localhost` is each host's name for itself", "choose another"));
+    }
+    let latency = document.setting(host, |settings| settings.latency);
+    if let Some(latency) = latency.filter(|given| given.low.0 == 0 && document.network.is_none()) {
+        let help = "hosts advance in steps of the least latency: give it some, such as `1ms`";
+        return Err(latency.mistake("a latency can't be zero", help));
+    }
+    let cpus = document.setting(host, |settings| settings.cpus);
+    if let Some(cpus) = cpus.filter(|cpus| cpus.get() > MOST_CPUS) {
+        return Err(cpus.mistake("too many CPUs", format!("use at most {MOST_CPUS}")));
+    }
+    host.processes.iter().try_for_each(|process| check_process(document, process))
+}
+
+fn check_process(document: &Document, process: &Process) -> Result<()> {
+    let stop = &document.general.stop_time;
+    if stop.0 == 0 {
+        return Err(stop.mistake("the run would be empty", "give it a length, such as `10 s`"));
+    }
+    let start = process.start_time.as_ref();
+    if let Some(start) = start.filter(|start| start.high >= stop.value) {
+        let help = format!("start it before the stop time, {}", stop.value);
+        return Err(start.mistake("the process would never start", help));
+    }
+    let latest_start = start.map(|start| start.high).unwrap_or_default();
+    if let Some(shutdown) = process.shutdown_time.as_ref().filter(|at| at.value <= latest_start) {
+        let help = format!("shut it down after its start time, {latest_start}");
+        return Err(shutdown.mistake("the process wouldn't have started yet", help));
+    }
+    for (name, value) in &process.environment.0 {
+        if name.is_empty() || name.contains(['=', '\0']) || value.contains('\0') {
+            let help = "write `NAME: value`, with no `=` in the name and no NUL in either";
+            return Err(name.mistake("this can't be an environment variable", help));
+        }
+    }
+    Ok(())
+}

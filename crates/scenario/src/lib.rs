@@ -1,0 +1,158 @@
+//! From a YAML file to the world that a run takes place in, in two steps.
+//!
+//! [`Scenario::parse`] does all that doesn't depend on the seed: it checks the document, names the
+//! hosts and finds the routes. [`Scenario::resolve`] then makes every draw, so that nothing about
+//! the network or the faults is left to decide while hosts run.
+
+mod checks;
+mod document;
+mod error;
+mod faults;
+mod hosts;
+mod network;
+mod places;
+mod resolve;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use tidelock_protocol::Instant;
+
+pub use crate::checks::{Check, Requirement};
+use crate::document::Document;
+pub use crate::document::{Fault, FaultKind, FinalState, Signal, json_schema};
+pub use crate::error::Error;
+use crate::error::{Mistake, Result};
+use crate::hosts::Hosts;
+use crate::network::Network;
+use crate::places::Places;
+pub use crate::places::{Found, Mount};
+pub use crate::resolve::Resolved;
+
+/// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
+/// that folder exists, and its contents are empty.
+type ReadSideFile<'a> = dyn FnMut(&str) -> io::Result<Vec<u8>> + 'a;
+
+pub struct Scenario {
+    path: PathBuf,
+    text: String,
+    side_files: BTreeMap<String, Vec<u8>>,
+    document: Document,
+    hosts: Hosts,
+    network: Network,
+    places: Places,
+    checks: Vec<Check>,
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
+        let folder = places::folder_of(path);
+        Self::build(text, path, &mut |name| places::read_side_file(&folder, name))
+    }
+
+    /// Makes the scenario again from its [`text`](Self::text) and its
+    /// [`side_files`](Self::side_files), reading nothing. `path` is where the file was: it is shown
+    /// in errors, and the real side of each mount is relative to it.
+    pub fn parse(
+        text: &str,
+        path: &Path,
+        side_files: &BTreeMap<String, Vec<u8>>,
+    ) -> Result<Self, Error> {
+        let mut read =
+            |name: &str| Ok(side_files.get(name).ok_or(io::ErrorKind::NotFound)?.clone());
+        Self::build(text.to_owned(), path, &mut read)
+    }
+
+    fn build(text: String, path: &Path, read: &mut ReadSideFile<'_>) -> Result<Self, Error> {
+        let mut side_files = BTreeMap::new();
+        let mut read_and_keep = |name: &str| {
+            let bytes = read(name)?;
+            side_files.insert(name.to_owned(), bytes.clone());
+            Ok(bytes)
+        };
+        let mut check = || -> Result<_> {
+            let document = Document::parse(&text)?;
+            let hosts = Hosts::expand(&document)?;
+            let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
+            let places = Places::of(&document, places::folder_of(path), &mut read_and_keep)?;
+            faults::validate(&document, &hosts)?;
+            let checks = checks::read(&document, &hosts, &places)?;
+            Ok((document, hosts, network, places, checks))
+        };
+        let (document, hosts, network, places, checks) =
+            check().map_err(|mistake| mistake.in_file(path, &text))?;
+        let path = path.to_owned();
+        Ok(Self { path, text, side_files, document, hosts, network, places, checks })
+    }
+
+    /// Makes every draw for `seed`, and looks for the programs among this machine's files.
+    pub fn resolve(&self, seed: u64) -> Result<Resolved, Error> {
+        self.resolve_with(seed, |guest_path| self.places.look_on_machine(guest_path))
+    }
+
+    /// As [`resolve`](Self::resolve), but `look` says what guests will find at a path. Use it when
+    /// their files come from an image or a bundle.
+    pub fn resolve_with(
+        &self,
+        seed: u64,
+        mut look: impl FnMut(&str) -> Found,
+    ) -> Result<Resolved, Error> {
+        resolve::resolve(self, seed, &mut look)
+            .map_err(|mistake: Mistake| mistake.in_file(&self.path, &self.text))
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// What else was read, such as a graph, by the name that the scenario gives it.
+    pub fn side_files(&self) -> &BTreeMap<String, Vec<u8>> {
+        &self.side_files
+    }
+
+    /// The real folder that holds the scenario, as an absolute path.
+    pub fn folder(&self) -> &Path {
+        &self.places.folder
+    }
+
+    /// The seed to use if the command line gives none.
+    pub fn seed(&self) -> u64 {
+        self.document.general.seed
+    }
+
+    pub fn stop_time(&self) -> Instant {
+        self.document.stop_time()
+    }
+
+    /// The folder or OCI image archive that guests see as `/`, if it isn't the machine's own.
+    pub fn root(&self) -> Option<&Path> {
+        self.places.root.as_deref()
+    }
+
+    /// Real folders to lay over the root, outer ones first.
+    pub fn mounts(&self) -> &[Mount] {
+        &self.places.mounts
+    }
+
+    /// Folders, as guests see them, that a bundle holds whole.
+    pub fn included_folders(&self) -> &[String] {
+        &self.places.included
+    }
+
+    /// How much real CPU time a thread may use without making a call, if the scenario says.
+    pub fn cpu_budget(&self) -> Option<Duration> {
+        self.document.general.cpu_budget.map(|budget| Duration::from_nanos(budget.0))
+    }
+
+    pub fn checks(&self) -> &[Check] {
+        &self.checks
+    }
+
+    /// What the user should be told once, before the run.
+    pub fn notices(&self) -> Vec<String> {
+        self.document.notices().into_iter().chain(self.places.notice.clone()).collect()
+    }
+}

@@ -1,0 +1,210 @@
+//! Reads a graph in GML, with the attributes that Shadow gives meaning to. Others are skipped.
+//! Graphs of the Internet have millions of edges, so this reads in one pass and builds no tree.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::str::FromStr;
+
+use tidelock_protocol::world::{Chance, Route};
+
+use crate::document::units::{Bandwidth, Fraction, Time};
+use crate::error::{Mistake, Result};
+
+#[derive(Default)]
+pub struct Graph {
+    pub nodes: Vec<Node>,
+    /// The place in `nodes` of each id.
+    pub places: HashMap<u32, u32>,
+    /// For each node, the edges that leave it: the place of the other end, and the way there.
+    pub edges: Vec<Vec<(u32, Route)>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Node {
+    pub id: u32,
+    pub bandwidth_up: Option<Bandwidth>,
+    pub bandwidth_down: Option<Bandwidth>,
+}
+
+struct Edge {
+    ends: [u32; 2],
+    route: Route,
+    start: usize,
+}
+
+pub fn parse(text: &str) -> Result<Graph> {
+    let mut reader = Reader { text, at: 0 };
+    loop {
+        let key = reader.token()?;
+        if key.text == "graph" {
+            return reader.graph();
+        }
+        reader.skip_value()?;
+    }
+}
+
+#[derive(Clone)]
+struct Token<'a> {
+    /// With its quotes, if it has them.
+    text: &'a str,
+    bytes: Range<usize>,
+}
+
+impl Token<'_> {
+    fn mistake(&self, message: impl Into<String>, help: impl Into<String>) -> Mistake {
+        Mistake::new(self.bytes.clone(), message, help)
+    }
+
+    fn missing(&self, key: &str) -> Mistake {
+        self.mistake(format!("this {} has no `{key}`", self.text), "add one")
+    }
+}
+
+struct Reader<'a> {
+    text: &'a str,
+    at: usize,
+}
+
+impl<'a> Reader<'a> {
+    fn graph(&mut self) -> Result<Graph> {
+        let (mut graph, mut edges, mut directed) = (Graph::default(), Vec::new(), false);
+        self.list(|reader, key| {
+            match key.text {
+                "directed" => directed = reader.number()? != 0,
+                "edge" => edges.push(reader.edge(key)?),
+                "node" => {
+                    let node = reader.node(key)?;
+                    if graph.places.insert(node.id, graph.nodes.len() as u32).is_some() {
+                        let message = format!("two nodes have the id {}", node.id);
+                        return Err(key.mistake(message, "give each its own"));
+                    }
+                    graph.nodes.push(node);
+                }
+                _ => reader.skip_value()?,
+            }
+            Ok(())
+        })?;
+
+        graph.edges = vec![Vec::new(); graph.nodes.len()];
+        for Edge { ends, route, start } in edges {
+            let [source, target] = ends.map(|id| {
+                graph.places.get(&id).copied().ok_or_else(|| {
+                    let message = format!("this edge names node {id}, which isn't in the graph");
+                    Mistake::new(start..start + "edge".len(), message, "add that node")
+                })
+            });
+            let (source, target) = (source?, target?);
+            graph.edges[source as usize].push((target, route));
+            if !directed && source != target {
+                graph.edges[target as usize].push((source, route));
+            }
+        }
+        Ok(graph)
+    }
+
+    fn node(&mut self, heading: &Token<'_>) -> Result<Node> {
+        let (mut id, mut node) = (None, Node::default());
+        self.list(|reader, key| {
+            match key.text {
+                "id" => id = Some(reader.number()?),
+                "host_bandwidth_up" => node.bandwidth_up = Some(reader.quantity()?),
+                "host_bandwidth_down" => node.bandwidth_down = Some(reader.quantity()?),
+                _ => reader.skip_value()?,
+            }
+            Ok(())
+        })?;
+        Ok(Node { id: id.ok_or_else(|| heading.missing("id"))?, ..node })
+    }
+
+    fn edge(&mut self, heading: &Token<'_>) -> Result<Edge> {
+        let (mut source, mut target, mut latency, mut loss) = (None, None, None, Chance::NEVER);
+        self.list(|reader, key| {
+            match key.text {
+                "source" => source = Some(reader.number()?),
+                "target" => target = Some(reader.number()?),
+                "latency" => latency = Some(reader.quantity::<Time>()?),
+                "packet_loss" => loss = reader.quantity::<Fraction>()?.chance(),
+                _ => reader.skip_value()?,
+            }
+            Ok(())
+        })?;
+        let latency = latency.ok_or_else(|| heading.missing("latency"))?;
+        if latency.0 == 0 {
+            return Err(heading.mistake("a latency can't be zero", "use at least \"1 us\""));
+        }
+        let source = source.ok_or_else(|| heading.missing("source"))?;
+        let target = target.ok_or_else(|| heading.missing("target"))?;
+        let route = Route { latency: latency.span(), loss };
+        Ok(Edge { ends: [source, target], route, start: heading.bytes.start })
+    }
+
+    /// Reads `[ key value … ]`. `entry` reads each value.
+    fn list(&mut self, mut entry: impl FnMut(&mut Self, &Token<'a>) -> Result<()>) -> Result<()> {
+        let open = self.token()?;
+        if open.text != "[" {
+            return Err(open.mistake("a list belongs here", "begin it with `[`"));
+        }
+        loop {
+            let key = self.token()?;
+            match key.text.as_bytes()[0] {
+                b']' => return Ok(()),
+                b'a'..=b'z' | b'A'..=b'Z' | b'_' => entry(self, &key)?,
+                _ => {
+                    return Err(key.mistake("a key belongs here", "quote a value that has a space"));
+                }
+            }
+        }
+    }
+
+    fn skip_value(&mut self) -> Result<()> {
+        let mut depth = 0_usize;
+        loop {
+            let token = self.token()?;
+            match token.text {
+                "[" => depth += 1,
+                "]" if depth == 0 => return Err(token.mistake("a key has no value", "add one")),
+                "]" => depth -= 1,
+                _ => {}
+            }
+            if depth == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn number(&mut self) -> Result<u32> {
+        let token = self.token()?;
+        let wrong = |_| token.mistake("a whole number belongs here", "write one, with no quotes");
+        token.text.parse().map_err(wrong)
+    }
+
+    fn quantity<T: FromStr<Err = String>>(&mut self) -> Result<T> {
+        let token = self.token()?;
+        token.text.trim_matches('"').parse().map_err(|problem: String| {
+            let (message, help) = problem.rsplit_once("; ").unwrap_or((&problem, ""));
+            token.mistake(message, help)
+        })
+    }
+
+    /// Never empty.
+    fn token(&mut self) -> Result<Token<'a>> {
+        let mut rest = self.text[self.at..].trim_ascii_start();
+        while rest.starts_with('#') {
+            rest = rest.split_once('\n').unwrap_or_default().1.trim_ascii_start();
+        }
+        let start = self.text.len() - rest.len();
+        let ends_word = |byte: u8| byte.is_ascii_whitespace() || b"[]".contains(&byte);
+        let length = match rest.as_bytes().first() {
+            Some(b'[' | b']') => Some(1),
+            Some(b'"') => rest[1..].find('"').map(|inside| inside + 2),
+            Some(_) => Some(rest.bytes().position(ends_word).unwrap_or(rest.len())),
+            None => None,
+        };
+        let length = length.ok_or_else(|| {
+            let help = "it should be `graph [ … ]`, with every `[` and `\"` closed";
+            Mistake::new(self.at..self.at, "the graph ends too soon", help)
+        })?;
+        self.at = start + length;
+        Ok(Token { text: &rest[..length], bytes: start..self.at })
+    }
+}

@@ -1,0 +1,176 @@
+//! Puts each host on a node of the graph, and keeps routes only among the nodes that have hosts.
+
+mod gml;
+mod routes;
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::ops::Range;
+use std::path::Path;
+
+use tidelock_protocol::HostId;
+use tidelock_protocol::world::Route;
+
+use self::gml::{Graph, Node};
+use crate::ReadSideFile;
+use crate::document::values::Located;
+use crate::document::{self, Compression, Document, GraphFile, GraphKind};
+use crate::error::{Mistake, Result};
+use crate::hosts::{Host, Hosts};
+
+const SWITCH: &str = r#"graph [ node [ id 0 ] edge [ source 0 target 0 latency "1 ms" ] ]"#;
+
+/// The matrix of routes takes 12 bytes for each pair.
+const MOST_NODES_IN_USE: usize = 10_000;
+const LONGEST_GRAPH_BYTES: u64 = 4 << 30;
+
+pub struct Network {
+    /// The nodes that have hosts. With no graph, there is one.
+    nodes: Vec<Node>,
+    /// For each host, a place in `nodes`.
+    node_of_host: Vec<u32>,
+    /// A row for each of `nodes`.
+    pub routes: Vec<Route>,
+}
+
+impl Network {
+    pub fn read(
+        document: &Document,
+        hosts: &Hosts,
+        text: &str,
+        read: &mut ReadSideFile<'_>,
+    ) -> Result<Self> {
+        let Some(section) = &document.network else {
+            return Self::without_graph(document, hosts);
+        };
+        let graph = read_graph(&section.graph, text, read)?;
+        let places = hosts.all.iter().map(|host| place(document, &graph, host));
+        let places: Vec<u32> = places.collect::<Result<_>>()?;
+        let mut population = BTreeMap::<u32, usize>::new();
+        places.iter().for_each(|&place| *population.entry(place).or_default() += 1);
+
+        let in_use: Vec<u32> = population.keys().copied().collect();
+        Ok(Self {
+            routes: matrix(section, &graph, &population)?,
+            nodes: in_use.iter().map(|&place| graph.nodes[place as usize]).collect(),
+            node_of_host: (places.iter())
+                .map(|place| in_use.partition_point(|other| other < place) as u32)
+                .collect(),
+        })
+    }
+
+    fn without_graph(document: &Document, hosts: &Hosts) -> Result<Self> {
+        let mut placed =
+            document.hosts.0.iter().filter_map(|(_, host)| host.network_node_id.as_ref());
+        if let Some(node) = placed.find(|node| node.0 != (0..=0)) {
+            return Err(node.mistake("there is no graph", "add `network.graph`, or remove this"));
+        }
+        let node_of_host = vec![0; hosts.all.len()];
+        Ok(Self { nodes: vec![Node::default()], node_of_host, routes: vec![Route::default()] })
+    }
+
+    /// The host's row in the matrix, and its node.
+    pub fn node_of(&self, host: HostId) -> (u32, Node) {
+        let row = self.node_of_host[host.index()];
+        (row, self.nodes[row as usize])
+    }
+}
+
+/// The place in the graph of the host's node.
+fn place(document: &Document, graph: &Graph, host: &Host) -> Result<u32> {
+    let Some(given) = &host.written(document).network_node_id else {
+        let problem = format!("{} is on no node of the graph", host.name);
+        return match graph.nodes.len() {
+            1 => Ok(0),
+            _ => Err(host.key(document).mistake(problem, "give it a `network_node_id`")),
+        };
+    };
+    let (first, last) = (*given.0.start(), *given.0.end());
+    let id = first + host.index.unwrap_or(0) % (last - first).saturating_add(1);
+    graph.places.get(&id).copied().ok_or_else(|| {
+        let ids: Vec<String> = graph.nodes.iter().map(|node| node.id.to_string()).collect();
+        Mistake::unknown(given.bytes.clone(), "node", &id.to_string(), ids.iter().map(|id| &**id))
+    })
+}
+
+fn matrix(
+    section: &document::Network,
+    graph: &Graph,
+    population: &BTreeMap<u32, usize>,
+) -> Result<Vec<Route>> {
+    if population.len() > MOST_NODES_IN_USE {
+        let help = format!("use at most {MOST_NODES_IN_USE}, or give hosts a `latency` instead");
+        return Err(section.graph.mistake("too many nodes have hosts", help));
+    }
+    let shortest = section.use_shortest_path.unwrap_or(true);
+    let mut matrix = Vec::with_capacity(population.len().pow(2));
+    for (&source, &hosts) in population {
+        let ways = routes::ways_from(graph, source, shortest);
+        for &target in population.keys() {
+            let never_taken = (source == target && hosts == 1).then(Route::default);
+            matrix.push(ways[target as usize].or(never_taken).ok_or_else(|| {
+                let [from, to] = [source, target].map(|place| graph.nodes[place as usize].id);
+                let message = format!("there is no way from node {from} to node {to}");
+                let help = format!("add `edge [ source {from} target {to} latency \"10 ms\" ]`");
+                section.graph.mistake(message, help)
+            })?);
+        }
+    }
+    Ok(matrix)
+}
+
+fn read_graph(
+    graph: &Located<document::Graph>,
+    text: &str,
+    read: &mut ReadSideFile<'_>,
+) -> Result<Graph> {
+    match (&graph.kind, &graph.inline, &graph.file) {
+        (GraphKind::Switch, None, None) => gml::parse(SWITCH),
+        (GraphKind::Gml, Some(inline), None) => {
+            gml::parse(inline).map_err(|mistake| match mistake {
+                Mistake::InText { bytes, message, help } => {
+                    Mistake::new(within_scenario(bytes, inline, text), message, help)
+                }
+                placed => placed,
+            })
+        }
+        (GraphKind::Gml, None, Some(file)) => {
+            let gml = read_file(file, read).map_err(|error| {
+                let help = "give its path from the scenario, and `compression: xz` if it is packed";
+                file.path.mistake(format!("can't read `{}`: {error}", file.path.value), help)
+            })?;
+            let path = Path::new(file.path.as_str());
+            gml::parse(&gml).map_err(|mistake| Mistake::Elsewhere(mistake.in_file(path, &gml)))
+        }
+        _ => Err(graph.mistake(
+            "it isn't clear which graph to use",
+            "`type: gml` takes either `inline` or `file`, and `1_gbit_switch` takes neither",
+        )),
+    }
+}
+
+fn read_file(file: &GraphFile, read: &mut ReadSideFile<'_>) -> std::io::Result<String> {
+    let bytes = read(&file.path)?;
+    let reader: Box<dyn Read> = match file.compression {
+        Some(Compression::Xz) => Box::new(lzma_rust2::XzReader::new(&bytes[..], true)),
+        None => Box::new(&bytes[..]),
+    };
+    std::io::read_to_string(reader.take(LONGEST_GRAPH_BYTES))
+}
+
+/// Where some bytes of an inline graph are in the scenario. YAML has taken the indentation off a
+/// block, but has left all else, so count the bytes that aren't white space.
+fn within_scenario(bytes: Range<usize>, inline: &Located<String>, text: &str) -> Range<usize> {
+    let visible = |byte: &u8| !byte.is_ascii_whitespace();
+    let written = text.get(inline.bytes.start..).unwrap_or_default();
+    let first = inline.trim_start().chars().next().and_then(|first| written.find(first));
+    let before = inline.bytes().take(bytes.start).filter(visible).count();
+    let places = (inline.bytes.start..).zip(written.bytes()).skip(first.unwrap_or(0));
+    match places
+        .filter(|(_, byte)| visible(byte))
+        .nth(before.saturating_sub(bytes.is_empty().into()))
+    {
+        Some((start, _)) => start..start + bytes.len(),
+        None => inline.bytes.clone(),
+    }
+}

@@ -1,0 +1,209 @@
+//! Where guests see the real folders that a scenario names.
+//!
+//! A guest's path depends only on what the scenario says, never on where its file happens to be:
+//! `./a` is `/scenario/a`, `../../a` is `/outside/2/a` and `~/a` is `/outside/home/a`. The whole
+//! folder is mounted, not just the file, so that a program still finds its neighbours.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use tidelock_protocol::world::SCENARIO_FOLDER;
+
+use crate::ReadSideFile;
+use crate::document::Document;
+use crate::document::values::Located;
+use crate::error::Result;
+
+const SEARCH_PATH: [&str; 6] =
+    ["/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin", "/sbin", "/bin"];
+
+/// Holds the hosts' working directories, and like Shadow's data directory starts as the template.
+const RUN_FOLDER: &str = "/scenario/run";
+
+/// tornettools leaves its template here, and names it only on Shadow's command line.
+const CUSTOMARY_TEMPLATE: &str = "shadow.data.template";
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mount {
+    pub guest: String,
+    pub real: PathBuf,
+}
+
+/// What is at a path, after following links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Nothing,
+    Folder,
+    File { executable: bool },
+}
+
+pub struct Places {
+    pub folder: PathBuf,
+    pub root: Option<PathBuf>,
+    pub mounts: Vec<Mount>,
+    pub included: Vec<String>,
+    pub notice: Option<String>,
+    has_template: bool,
+}
+
+impl Places {
+    pub fn of(document: &Document, folder: PathBuf, read: &mut ReadSideFile<'_>) -> Result<Self> {
+        let general = &document.general;
+        let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
+        let named = processes.map(|process| &process.path.value).chain(&general.include);
+        let named: BTreeSet<&str> = named.map(String::as_str).chain(["."]).collect();
+        let mut mounts: BTreeSet<Mount> =
+            named.into_iter().filter_map(|path| Base::of(path).0.mount(&folder)).collect();
+
+        let template = find_template(document, read)?;
+        let notice = (template.is_some() && general.template_directory.is_none())
+            .then(|| format!("using {CUSTOMARY_TEMPLATE} as the template_directory"));
+        let guest = RUN_FOLDER.to_owned();
+        mounts.extend(template.map(|path| Mount { guest, real: real_path(&folder, path) }));
+        Ok(Self {
+            root: general.root.as_ref().map(|root| real_path(&folder, root)),
+            mounts: mounts.into_iter().collect(),
+            included: general.include.iter().map(|path| guest_path(path)).collect(),
+            has_template: template.is_some(),
+            notice,
+            folder,
+        })
+    }
+
+    /// The lower folder that a working directory starts with, if there is one.
+    pub fn template_for(
+        &self,
+        working_directory: &str,
+        look: &mut dyn FnMut(&str) -> Found,
+    ) -> Option<String> {
+        (self.has_template && look(working_directory) == Found::Folder)
+            .then(|| working_directory.to_owned())
+    }
+
+    pub fn look_on_machine(&self, guest_path: &str) -> Found {
+        let guest_path = Path::new(guest_path);
+        let root = Mount { guest: "/".to_owned(), real: self.root.clone().unwrap_or("/".into()) };
+        let inside =
+            |mount: &Mount| Some(mount.real.join(guest_path.strip_prefix(&mount.guest).ok()?));
+        match self.mounts.iter().rev().chain([&root]).find_map(inside).map(fs::metadata) {
+            Some(Ok(found)) if found.is_dir() => Found::Folder,
+            Some(Ok(found)) => Found::File { executable: found.permissions().mode() & 0o111 != 0 },
+            _ => Found::Nothing,
+        }
+    }
+
+    /// The guest's path of the program that a process's `path` names.
+    pub fn find_program(
+        &self,
+        path: &Located<String>,
+        look: &mut dyn FnMut(&str) -> Found,
+    ) -> Result<String> {
+        const PROGRAM: Found = Found::File { executable: true };
+        let name = &path.value;
+        let guest = guest_path(name);
+        if name.contains('/') {
+            let real = real_path(&self.folder, name);
+            let (problem, help) = match look(&guest) {
+                PROGRAM => return Ok(guest),
+                Found::Nothing => ("doesn't exist", "build or install it, or correct the path"),
+                Found::Folder => ("is a folder", "name the program inside it"),
+                Found::File { .. } => ("isn't executable", "run `chmod +x` on it"),
+            };
+            let help = format!("{help} (looked for {})", real.display());
+            return Err(path.mistake(format!("the program `{name}` {problem}"), help));
+        }
+        let mut candidates = SEARCH_PATH.iter().map(|folder| format!("{folder}/{name}"));
+        candidates.find(|candidate| look(candidate) == PROGRAM).ok_or_else(|| {
+            let help = match look(&guest) {
+                PROGRAM => format!("write `./{name}` for the one beside the scenario"),
+                _ => format!("install it, or give its path (looked in {})", SEARCH_PATH.join(":")),
+            };
+            path.mistake(format!("the program `{name}` wasn't found"), help)
+        })
+    }
+}
+
+fn find_template<'a>(
+    document: &'a Document,
+    read: &mut ReadSideFile<'_>,
+) -> Result<Option<&'a str>> {
+    let Some(given) = &document.general.template_directory else {
+        return Ok(read(&format!("{CUSTOMARY_TEMPLATE}/")).ok().map(|_| CUSTOMARY_TEMPLATE));
+    };
+    read(&format!("{}/", given.value)).map(|_| Some(given.as_str())).map_err(|error| {
+        let help = "name a folder, relative to the scenario, that holds hosts/NAME/…";
+        given.mistake(format!("can't read the folder `{}`: {error}", given.value), help)
+    })
+}
+
+/// The folder that a path starts from.
+enum Base {
+    Root,
+    Home,
+    /// This many levels above the scenario's folder.
+    Above(usize),
+}
+
+impl Base {
+    /// Also gives the rest of the path, with `.` and `..` worked out.
+    fn of(path: &str) -> (Self, Vec<&str>) {
+        let (mut base, rest) = match (path.strip_prefix("~/"), path.strip_prefix('/')) {
+            (Some(rest), _) => (Self::Home, rest),
+            (_, Some(rest)) => (Self::Root, rest),
+            _ => (Self::Above(0), path),
+        };
+        let mut parts = Vec::new();
+        for part in rest.split('/').filter(|part| !matches!(*part, "" | ".")) {
+            match (&mut base, part) {
+                (Self::Above(levels), "..") => *levels += usize::from(parts.pop().is_none()),
+                _ => parts.push(part),
+            }
+        }
+        (base, parts)
+    }
+
+    fn guest(&self) -> String {
+        match self {
+            Self::Root => String::new(),
+            Self::Home => "/outside/home".to_owned(),
+            Self::Above(0) => SCENARIO_FOLDER.to_owned(),
+            Self::Above(levels) => format!("/outside/{levels}"),
+        }
+    }
+
+    fn real(&self, folder: &Path) -> PathBuf {
+        match self {
+            Self::Root => "/".into(),
+            Self::Home => env::home_dir().unwrap_or("/".into()),
+            Self::Above(levels) => folder.ancestors().nth(*levels).unwrap_or("/".as_ref()).into(),
+        }
+    }
+
+    fn mount(&self, folder: &Path) -> Option<Mount> {
+        (!matches!(self, Self::Root))
+            .then(|| Mount { guest: self.guest(), real: self.real(folder) })
+    }
+}
+
+fn guest_path(path: &str) -> String {
+    let (base, parts) = Base::of(path);
+    parts.iter().fold(base.guest(), |path, part| path + "/" + part)
+}
+
+pub fn real_path(folder: &Path, path: &str) -> PathBuf {
+    let (base, parts) = Base::of(path);
+    parts.iter().fold(base.real(folder), |path, part| path.join(part))
+}
+
+pub fn folder_of(scenario: &Path) -> PathBuf {
+    let folder = scenario.parent().filter(|folder| *folder != Path::new(""));
+    let folder = folder.unwrap_or(".".as_ref());
+    folder.canonicalize().or_else(|_| std::path::absolute(folder)).unwrap_or(folder.to_owned())
+}
+
+pub fn read_side_file(folder: &Path, name: &str) -> io::Result<Vec<u8>> {
+    let path = real_path(folder, name);
+    if name.ends_with('/') { fs::read_dir(path).map(|_| Vec::new()) } else { fs::read(path) }
+}

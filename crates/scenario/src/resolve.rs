@@ -1,0 +1,198 @@
+//! Makes the draws for one seed, and writes the world's table. Each draw is keyed by the host's
+//! name and its purpose, so a host keeps its values when others are added or taken away.
+
+use std::collections::HashMap;
+
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::{
+    Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan, Shutdown, World,
+    WorldBuilder,
+};
+use tidelock_protocol::{HostId, Instant, Span};
+
+use crate::document::units::{Bandwidth, Drawn, Quantity, Time};
+use crate::document::{Fault, FinalState, Process, Settings, Signal};
+use crate::error::Result;
+use crate::faults::{self, Timelines};
+use crate::hosts::Host;
+use crate::{Found, Scenario};
+
+/// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
+const DEFAULT_LATENCY: Span = Span::from_micros(500);
+const DEFAULT_BANDWIDTH: Bandwidth = Bandwidth(1_000_000_000);
+/// Not root, because many daemons refuse to run as root.
+const DEFAULT_UID: u32 = 1000;
+
+/// A scenario with every draw made.
+pub struct Resolved {
+    /// The bytes of the [`World`].
+    pub table: Vec<u8>,
+    /// For each host, and each process in its plan.
+    pub expected_final_states: Vec<Vec<FinalState>>,
+    /// In order of time, each with a fixed time, hosts and values. They are all in the table too.
+    pub faults: Vec<Fault>,
+}
+
+impl Resolved {
+    pub fn world(&self) -> World<'_> {
+        World::new(&self.table).expect("the builder wrote it")
+    }
+}
+
+pub fn resolve(
+    scenario: &Scenario,
+    seed: u64,
+    look: &mut dyn FnMut(&str) -> Found,
+) -> Result<Resolved> {
+    let Scenario { document, hosts, network, .. } = scenario;
+    let drawn = faults::draw(document, hosts, seed)?;
+    let timelines = Timelines::new(hosts, &drawn)?;
+    let events = faults::host_events(document, hosts, &drawn)?;
+
+    let mut builder = WorldBuilder::new(seed, document.stop_time());
+    builder.set_routes(&network.routes);
+    builder.set_lossless_until(document.general.bootstrap_end_time.instant());
+    let mut resolver = Resolver { scenario, seed, look, programs: HashMap::new() };
+    for ((id, host), faults) in (0..).map(HostId).zip(&hosts.all).zip(events) {
+        builder.add_host(HostEntry {
+            plan: &HostPlan { faults, ..resolver.plan(host)? },
+            address: host.address,
+            node: network.node_of(id).0,
+            timeline: &timelines.of(id, resolver.conditions(id, host)),
+        });
+    }
+
+    let expected =
+        |process: &Process| process.expected_final_state.unwrap_or(FinalState::Exited(0));
+    let of_host = |host: &Host| host.written(document).processes.iter().map(expected).collect();
+    Ok(Resolved {
+        table: builder.build(),
+        expected_final_states: hosts.all.iter().map(of_host).collect(),
+        faults: drawn.into_iter().map(|fault| fault.value).collect(),
+    })
+}
+
+struct Resolver<'a> {
+    scenario: &'a Scenario,
+    seed: u64,
+    look: &'a mut dyn FnMut(&str) -> Found,
+    /// The guest's path for each `path` that was looked for.
+    programs: HashMap<&'a str, String>,
+}
+
+impl<'a> Resolver<'a> {
+    fn setting<T>(&self, host: &Host, pick: impl Fn(Settings<'a>) -> Option<T>) -> Option<T> {
+        let document = &self.scenario.document;
+        document.setting(host.written(document), pick)
+    }
+
+    fn draw<T: Quantity>(&self, host: &Host, purpose: &str, range: Drawn<T>) -> T {
+        range.draw(&mut Random::new(self.seed, &host.name, purpose))
+    }
+
+    fn conditions(&self, id: HostId, host: &Host) -> Conditions {
+        let node = self.scenario.network.node_of(id).1;
+        // Both directions use one stream, so `bandwidth` gives both the same value.
+        let bandwidth = |range: Option<&Drawn<Bandwidth>>, of_node: Option<Bandwidth>| {
+            let drawn = range.map(|&range| self.draw(host, "bandwidth", range));
+            drawn.or(of_node).unwrap_or(DEFAULT_BANDWIDTH).0
+        };
+        let up = self.setting(host, |given| given.bandwidth_up.or(given.bandwidth));
+        let down = self.setting(host, |given| given.bandwidth_down.or(given.bandwidth));
+        let link = Link {
+            up_bits_per_second: bandwidth(up, node.bandwidth_up),
+            down_bits_per_second: bandwidth(down, node.bandwidth_down),
+        };
+
+        let span = |purpose, range: &Drawn<Time>| self.draw(host, purpose, *range).span();
+        let latency = match self.setting(host, |given| given.latency) {
+            Some(range) => span("latency", range),
+            None if self.scenario.document.network.is_some() => Span::ZERO,
+            None => DEFAULT_LATENCY,
+        };
+        let jitter = self.setting(host, |given| given.jitter);
+        let loss = self.setting(host, |given| given.loss);
+        Conditions {
+            jitter: jitter.map_or(Span::ZERO, |range| span("jitter", range)),
+            loss: loss.map_or(Chance::NEVER, |&range| self.draw(host, "loss rate", range).chance()),
+            ..Conditions::clean(latency, link)
+        }
+    }
+
+    fn plan(&mut self, host: &Host) -> Result<HostPlan> {
+        let scenario = self.scenario;
+        let uid = self.setting(host, |given| given.user).map_or(DEFAULT_UID, |user| user.0);
+        let working_directory = format!("{HOSTS_FOLDER}/{}", host.name);
+        let processes = host.written(&scenario.document).processes.iter().enumerate();
+        let processes = processes.map(|(place, process)| self.process(host, place, process, uid));
+        Ok(HostPlan {
+            processes: processes.collect::<Result<_>>()?,
+            name: host.name.clone(),
+            template: scenario.places.template_for(&working_directory, self.look),
+            working_directory,
+            cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
+            uid,
+            absent: self.all_of(host, |given| given.absent),
+            preemption_points: self.all_of(host, |given| given.preemption_points),
+            faults: Vec::new(),
+        })
+    }
+
+    /// A list setting adds to the default, so that one more line never takes another away.
+    fn all_of(
+        &self,
+        host: &Host,
+        pick: fn(Settings<'a>) -> Option<&'a Vec<String>>,
+    ) -> Vec<String> {
+        let document = &self.scenario.document;
+        document.layers(host.written(document)).filter_map(pick).flatten().cloned().collect()
+    }
+
+    fn process(
+        &mut self,
+        host: &Host,
+        place: usize,
+        process: &'a Process,
+        host_uid: u32,
+    ) -> Result<ProcessPlan> {
+        if !self.programs.contains_key(process.path.as_str()) {
+            let found = self.scenario.places.find_program(&process.path, self.look)?;
+            self.programs.insert(&process.path, found);
+        }
+        let path = self.programs[process.path.as_str()].clone();
+        let arguments = process.args.0.iter().map(|argument| fill_in(argument, host));
+        let variables = process.environment.0.iter();
+        let mut environment: Vec<String> = variables
+            .map(|(name, value)| format!("{}={}", name.value, fill_in(value, host)))
+            .collect();
+        environment.sort_unstable();
+        let start = process.start_time.as_ref().map_or(Instant::ZERO, |range| {
+            self.draw(host, &format!("start of process {place}"), range.value).instant()
+        });
+        let signal = process.shutdown_signal.unwrap_or(Signal::TERMINATE).0;
+        Ok(ProcessPlan {
+            arguments: [path.clone()].into_iter().chain(arguments).collect(),
+            path,
+            environment,
+            uid: process.user.map_or(host_uid, |user| user.0),
+            start,
+            shutdown: process
+                .shutdown_time
+                .as_ref()
+                .map(|at| Shutdown { at: at.instant(), signal }),
+        })
+    }
+}
+
+/// Replaces `{index}` and `{name}`, and takes one pair of braces off `{{index}}` and `{{name}}`.
+/// Only in a group, because a scenario for Shadow may hold `{name}` for reasons of its own.
+fn fill_in(text: &str, host: &Host) -> String {
+    let Some(index) = host.index.filter(|_| text.contains('{')) else { return text.to_owned() };
+    let replace = |text: &str, marker: &str, value: &str| {
+        let escaped = format!("{{{marker}}}");
+        let pieces: Vec<_> =
+            text.split(&escaped).map(|piece| piece.replace(marker, value)).collect();
+        pieces.join(marker)
+    };
+    replace(&replace(text, "{index}", &index.to_string()), "{name}", &host.name)
+}

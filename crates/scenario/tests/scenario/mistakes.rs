@@ -1,0 +1,112 @@
+use crate::try_resolve;
+
+/// Its lines begin at 4.
+fn with_host(lines: &str) -> String {
+    format!("general: {{ stop_time: 10s }}\nhosts:\n  peer:\n{lines}\n")
+}
+
+/// Its entry is on line 6.
+fn with_entry(section: &str, entry: &str) -> String {
+    with_host(&format!("    processes: [{{ path: ./a }}]\n{section}:\n  - {entry}"))
+}
+
+#[track_caller]
+pub fn assert_reported(text: &str, line: u32, phrases: &[&str]) {
+    let report = try_resolve(text, 1).err().expect("it should be refused").to_string();
+    assert!(report.contains(&format!("test.yaml:{line}:")), "not line {line}:\n{report}");
+    assert!(report.contains("help: "), "no help:\n{report}");
+    for phrase in phrases {
+        assert!(report.contains(phrase), "no `{phrase}`:\n{report}");
+    }
+}
+
+#[test]
+fn a_report_has_file_line_snippet_and_suggestion() {
+    let report = try_resolve(&with_host("    latncy: 5ms"), 1).err().unwrap().to_string();
+    let expected = "\
+/real/folder/test.yaml:4: unknown key `latncy`
+   ╭─[/real/folder/test.yaml:4:5]
+ 3 │   peer:
+ 4 │     latncy: 5ms
+   ·     ──────
+   ╰────
+  help: did you mean `latency`?";
+    assert_eq!(report, expected);
+}
+
+#[test]
+fn mistakes_in_a_host() {
+    for (line, phrase) in [
+        ("latency: 5 parsecs", "is not a time"),
+        ("latency: -5ms", "is not a time"),
+        ("latency: 0ms", "can't be zero"),
+        ("latency: 5..300ms", "write `5ms..300ms`"),
+        ("latency: 9ms..5ms", "runs backwards"),
+        ("bandwidth: 10 MB", "is not a bandwidth"),
+        ("bandwidth: 0 Mbit", "can't be zero"),
+        ("loss: 1.5", "is not a fraction"),
+        ("ip_addr: 127.0.0.1", "unicast"),
+        ("quantity: 3", "use `count`"),
+        ("network_node_id: 3", "there is no graph"),
+        ("count: many", "many"),
+        ("cpus: 0", "zero"),
+        ("processes: []", "duplicate"),
+    ] {
+        assert_reported(&with_host(&format!("    processes: []\n    {line}")), 5, &[phrase]);
+    }
+}
+
+#[test]
+fn mistakes_in_a_process() {
+    for (line, phrase) in [
+        ("start_time: 10s", "never start"),
+        ("shutdown_time: 0", "started yet"),
+        ("shutdown_signal: TERM", "did you mean `SIGTERM`?"),
+        ("expected_final_state: runing", "did you mean `running`?"),
+        ("args: don't", "quote is left open"),
+        ("environment: A=1", "mapping"),
+        ("stop_time: 5", "use `shutdown_time`"),
+    ] {
+        let text = with_host(&format!("    processes:\n    - path: a\n      {line}"));
+        assert_reported(&text, 6, &[phrase]);
+    }
+}
+
+#[test]
+fn mistakes_in_faults_and_checks() {
+    for (section, entry, phrase) in [
+        ("faults", "{ do: crush, at: 1s }", "did you mean `crash`?"),
+        ("faults", "{ do: crash }", "when this fault happens"),
+        ("faults", "{ do: crash, at: 10s }", "too late"),
+        ("faults", "{ do: crash, at: 1s, loss: 1 }", "`loss` doesn't go with"),
+        ("faults", "{ do: link, at: 1s }", "incomplete"),
+        ("faults", "{ do: crash, at: 1s, hosts: pear }", "did you mean `peer`?"),
+        ("faults", "{ do: crash, at: 1s, pick: 2 }", "pick at most 1"),
+        ("faults", "{ do: kill, at: 1s, process: b }", "unknown process"),
+        ("faults", "{ do: kill, every: 1ns }", "make `every` longer"),
+        ("faults", "{ do: partition, hosts: peer, every: 1ms }", "32 partitions"),
+        ("checks", "{ must_print: '(' }", "unclosed group"),
+        ("checks", "{ must_print: a, deadline: 1s }", "exactly one"),
+    ] {
+        assert_reported(&with_entry(section, entry), 6, &[phrase]);
+    }
+}
+
+#[test]
+fn mistakes_in_the_whole() {
+    let idle = "{ processes: [] }";
+    let hosts = |more: &str| with_host(&format!("    count: 2\n    processes: []\n{more}"));
+    assert_reported("", 1, &[]);
+    assert_reported("general: {}\nhosts: {}", 1, &["`stop_time` is missing"]);
+    assert_reported("general: { stop_time: 1 }\nhosts: {}", 1, &["no hosts"]);
+    assert_reported(&hosts("falts: []"), 6, &["did you mean `faults`?"]);
+    assert_reported(&hosts("experimental: { run_ahead: 1 }"), 6, &["did you mean `runahead`?"]);
+    assert_reported(&hosts("  other: *nowhere"), 6, &["anchor"]);
+    assert_reported(&hosts(&format!("  peer1: {idle}")), 6, &["`peer1` is used twice"]);
+    assert_reported(&hosts(&format!("  ../up: {idle}")), 6, &["can't be a host's name"]);
+    assert_reported(&hosts("  x: { count: 4000000000, processes: [] }"), 6, &["more than"]);
+    let twins = "  x: &x { ip_addr: 1.2.3.4, processes: [] }\n  y: *x";
+    assert_reported(&hosts(twins), 6, &["x and y both have 1.2.3.4"]);
+    let inherited = "x-base: &base\n  latncy: 1ms\ngeneral: { stop_time: 1 }\nhosts: { a: *base }";
+    assert_reported(inherited, 2, &["did you mean `latency`?"]);
+}

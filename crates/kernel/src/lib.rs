@@ -95,6 +95,8 @@ pub struct Kernel {
     spaces: schedule::Spaces,
 
     tasks: task::Tasks,
+    signals: signal::Signals,
+    clocks: time::Clocks,
 
     files: file::OpenFiles,
 
@@ -124,7 +126,9 @@ impl Kernel {
             waits: schedule::Waits::default(),
             spaces: schedule::Spaces::default(),
 
-            tasks: task::Tasks::default(),
+            tasks: task::Tasks::new(&plan.name),
+            signals: signal::Signals::default(),
+            clocks: time::Clocks::default(),
 
             files: file::OpenFiles::default(),
 

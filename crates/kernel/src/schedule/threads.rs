@@ -175,6 +175,14 @@ impl Kernel {
         self.spaces.leave(space, tid);
     }
 
+    /// Has a thread run `errand` next, even if it is blocked or suspended.
+    pub(crate) fn divert(&mut self, tid: Tid, errand: impl FnOnce(&mut Kernel) + 'static) {
+        self.scheduler.change(tid, |context| {
+            context.errand = Some(Box::new(errand));
+            (context.is_blocked, context.is_suspended) = (false, false);
+        });
+    }
+
     /// Has a blocked thread try its call again. Harmless for any other thread.
     pub(crate) fn wake(&mut self, tid: Tid) {
         self.scheduler.change(tid, |context| context.is_blocked = false);

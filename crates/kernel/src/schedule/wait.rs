@@ -9,6 +9,11 @@ use crate::prelude::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Channel(u64);
 
+impl Channel {
+    /// Announces every signal that becomes pending on the host.
+    pub const SIGNALS: Self = Self(0);
+}
+
 bitflags::bitflags! {
     /// The bits are those of `POLL*` and `EPOLL*`.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,28 +1,175 @@
 //! Signals.
+//!
+//! Sending a signal queues it and *alerts* a thread that can take it. Only alerted threads look
+//! for signals, at the two points where the scheduler asks: when a call would block, and before a
+//! return to the guest. With no thread alerted, both cost one comparison.
+
+mod deliver;
+pub mod file;
+mod frame;
+mod info;
+mod number;
+mod pending;
+mod send;
+mod stack;
+
+use linux_raw_sys::general::SA_NOCLDWAIT;
 
 use crate::platform::Exception;
 use crate::prelude::*;
 
-/// What becomes of a call that would block.
-pub enum Verdict {
-    Wait,
-    /// It returns `EINTR`.
-    Fail,
-    /// The thread goes back to before its `syscall` instruction.
-    Restart,
+pub use deliver::{Verdict, deliver, interrupt, is_interrupted, raise_exception, take};
+pub use frame::pop_frame;
+pub use info::Info;
+pub use number::{DefaultAction, Signal, SignalSet};
+use pending::Pending;
+pub use send::{
+    Target, alert, hand_over, raise, send, send_from_timer, send_to_group, send_to_process,
+    withdraw_timer_signal,
+};
+pub use stack::AlternateStack;
+
+/// What is common to the host.
+#[derive(Default)]
+pub struct Signals {
+    alerted: BTreeSet<Tid>,
 }
 
-/// Asked whenever the current thread's call would block. Whoever makes a signal pending for a
-/// blocked thread calls `wake`, so that it is asked again.
-pub fn interrupt(_kernel: &mut Kernel, _interruption: Interruption) -> Verdict {
-    Verdict::Wait
+impl Signals {
+    pub fn forget(&mut self, tid: Tid) {
+        self.alerted.remove(&tid);
+    }
 }
 
-/// Called before every return to the guest, so it must be quick when there is nothing to do.
-/// If it acts (pushes a frame, suspends or ends the thread) it returns true, and is asked again.
-pub fn deliver(_kernel: &mut Kernel) -> bool {
-    false
+/// The kernel's `struct sigaction`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Action {
+    pub handler: u64,
+    pub flags: u64,
+    pub restorer: u64,
+    pub mask: SignalSet,
 }
 
-/// An instruction of the current thread has faulted.
-pub fn raise_exception(_kernel: &mut Kernel, _exception: &Exception) {}
+impl Action {
+    const DEFAULT: u64 = 0;
+    const IGNORE: u64 = 1;
+
+    pub fn has(&self, flag: u32) -> bool {
+        self.flags & u64::from(flag) != 0
+    }
+}
+
+#[derive(Default)]
+pub struct ProcessSignals {
+    actions: BTreeMap<Signal, Action>,
+    pub pending: Pending,
+}
+
+impl ProcessSignals {
+    pub fn action(&self, signal: Signal) -> Action {
+        self.actions.get(&signal).copied().unwrap_or_default()
+    }
+
+    /// What the kernel itself does with `signal`; `None` if the program has a handler.
+    pub fn fate(&self, signal: Signal) -> Option<DefaultAction> {
+        match self.action(signal).handler {
+            Action::DEFAULT => Some(signal.default_action()),
+            Action::IGNORE => Some(DefaultAction::Ignore),
+            _ => None,
+        }
+    }
+
+    /// Whether the program has asked for that, as opposed to leaving the default.
+    pub fn ignores(&self, signal: Signal) -> bool {
+        self.action(signal).handler == Action::IGNORE
+    }
+
+    pub fn wants_no_zombies(&self) -> bool {
+        self.ignores(Signal::SIGCHLD) || self.action(Signal::SIGCHLD).has(SA_NOCLDWAIT)
+    }
+
+    pub fn inherit(&self) -> Self {
+        Self { actions: self.actions.clone(), pending: Pending::default() }
+    }
+
+    /// The handlers' code is gone, but what is ignored stays so.
+    pub fn clear_handlers(&mut self) {
+        self.actions.retain(|_, action| {
+            *action = Action { handler: action.handler, ..Action::default() };
+            action.handler == Action::IGNORE
+        });
+    }
+}
+
+#[derive(Default)]
+pub struct ThreadSignals {
+    pub mask: SignalSet,
+    pub pending: Pending,
+    pub alternate: AlternateStack,
+    /// The mask to go back to after a call that has its own.
+    saved_mask: Option<SignalSet>,
+    /// The signal for which a call was cut short. It is off the queues, so that no other thread
+    /// takes it and leaves the `EINTR` without a cause.
+    claimed: Option<(Info, Action)>,
+    /// Every later signal frame shows it, as on Linux.
+    last_exception: Option<Exception>,
+}
+
+impl ThreadSignals {
+    pub fn inherit(&self, keeps_stack: bool) -> Self {
+        let alternate = if keeps_stack { self.alternate } else { AlternateStack::default() };
+        Self { mask: self.mask, alternate, ..Self::default() }
+    }
+}
+
+pub fn set_action(kernel: &mut Kernel, signal: Signal, action: Action) {
+    let signals = &mut kernel.process().signals;
+    signals.actions.insert(signal, action);
+    if signals.fate(signal) == Some(DefaultAction::Ignore) {
+        send::discard(kernel, kernel.pid(), signal.into());
+    }
+}
+
+/// Of the caller: its own and its process's.
+pub fn pending(kernel: &Kernel) -> SignalSet {
+    let Some(thread) = kernel.tasks.thread(kernel.tid()) else { return SignalSet::EMPTY };
+    let process = kernel.tasks.process(thread.pid).map(|process| process.signals.pending.set());
+    thread.signals.pending.set() | process.unwrap_or_default()
+}
+
+pub fn set_mask(kernel: &mut Kernel, mask: SignalSet) {
+    let mask = mask - SignalSet::UNCATCHABLE;
+    let before = core::mem::replace(&mut kernel.thread().signals.mask, mask);
+    let pending = pending(kernel);
+    if !(pending - mask).is_empty() {
+        alert(kernel, kernel.tid());
+    }
+    if !(pending & (mask - before)).is_empty() {
+        hand_over(kernel, kernel.pid());
+    }
+}
+
+pub fn read_set(kernel: &Kernel, set: UserPtr<SignalSet>, bytes: usize) -> Result<SignalSet> {
+    if bytes != size_of::<SignalSet>() {
+        return Err(Errno::EINVAL.into());
+    }
+    Ok(kernel.user.read(set)?)
+}
+
+/// For `ppoll` and its kin: unless `mask` is null, it is in force until the call has returned and
+/// the handler that interrupted it, if any, has been entered.
+pub fn mask_during_call(kernel: &mut Kernel, mask: UserPtr<SignalSet>, bytes: usize) -> Result<()> {
+    if !mask.is_null() && !kernel.call().has_blocked {
+        let mask = read_set(kernel, mask, bytes)?;
+        replace_mask_during_call(kernel, mask);
+    }
+    Ok(())
+}
+
+fn replace_mask_during_call(kernel: &mut Kernel, mask: SignalSet) {
+    let signals = &mut kernel.thread().signals;
+    signals.saved_mask.get_or_insert(signals.mask);
+    set_mask(kernel, mask);
+    alert(kernel, kernel.tid());
+}

@@ -1,7 +1,31 @@
 //! Threads and processes.
+//!
+//! A [`Thread`] is what Linux attaches to the scheduler's saved registers; a [`Process`] is what
+//! its threads share. Process 1 is built in and has no entry here: it is the parent of what the
+//! scenario starts and of orphans, and it reaps them at once.
 
-use crate::file::Descriptors;
+mod backtrace;
+pub mod create;
+mod credentials;
+pub mod exec;
+mod exit;
+pub mod futex;
+pub mod job;
+mod launch;
+mod limits;
+pub mod pidfd;
+mod process;
+pub mod rseq;
+mod thread;
+
 use crate::prelude::*;
+
+pub use credentials::{Capabilities, Credentials, Ids};
+pub use exit::{end_process, end_thread, kill, reap};
+pub use launch::{boot, finish};
+pub use limits::{Limit, Limits};
+pub use process::{Change, Life, Process};
+pub use thread::{Name, Scheduling, Thread};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pid(pub u32);
@@ -9,35 +33,122 @@ pub struct Pid(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tid(pub u32);
 
-pub struct Process {
-    pub descriptors: Descriptors,
-    /// The working directory, root and umask.
-    pub place: crate::filesystem::Place,
+impl Pid {
+    pub const INIT: Self = Self(1);
+    /// As in Shadow, where users' scripts expect it in the names of output files.
+    const FIRST: u32 = 1000;
+    pub const END: u32 = 1 << 22;
 }
 
-impl Process {
-    pub fn descriptor_limit(&self) -> usize {
-        1024
+pub struct Tasks {
+    processes: BTreeMap<Pid, Box<Process>>,
+    threads: BTreeMap<Tid, Box<Thread>>,
+    last_id: u32,
+    /// The latest process for each of the plan's.
+    planned: Vec<Option<Pid>>,
+    futexes: futex::Futexes,
+    pub host_name: Vec<u8>,
+    pub domain_name: Vec<u8>,
+}
+
+impl Tasks {
+    pub fn new(host_name: &str) -> Self {
+        Self {
+            processes: BTreeMap::new(),
+            threads: BTreeMap::new(),
+            last_id: Pid::FIRST - 1,
+            planned: Vec::new(),
+            futexes: futex::Futexes::default(),
+            host_name: host_name.into(),
+            domain_name: b"(none)".into(),
+        }
+    }
+
+    /// Zombies too.
+    pub fn process(&self, pid: Pid) -> Option<&Process> {
+        self.processes.get(&pid).map(|process| &**process)
+    }
+
+    pub fn process_mut(&mut self, pid: Pid) -> Option<&mut Process> {
+        self.processes.get_mut(&pid).map(|process| &mut **process)
+    }
+
+    pub fn thread(&self, tid: Tid) -> Option<&Thread> {
+        self.threads.get(&tid).map(|thread| &**thread)
+    }
+
+    pub fn thread_mut(&mut self, tid: Tid) -> Option<&mut Thread> {
+        self.threads.get_mut(&tid).map(|thread| &mut **thread)
+    }
+
+    pub fn processes(&self) -> impl ExactSizeIterator<Item = (Pid, &Process)> {
+        self.processes.iter().map(|(&pid, process)| (pid, &**process))
+    }
+
+    pub fn threads(&self) -> impl ExactSizeIterator<Item = (Tid, &Thread)> {
+        self.threads.iter().map(|(&tid, thread)| (tid, &**thread))
+    }
+
+    /// A host has few processes, so children and groups are found by search, not kept in lists.
+    pub fn select(&self, is_wanted: impl Fn(&Process) -> bool) -> Vec<Pid> {
+        self.processes().filter(|(_, process)| is_wanted(process)).map(|(pid, _)| pid).collect()
+    }
+
+    fn unused_id(&mut self) -> u32 {
+        loop {
+            self.last_id = if self.last_id + 1 < Pid::END { self.last_id + 1 } else { Pid::FIRST };
+            let id = Pid(self.last_id);
+            let names = |(pid, process): (Pid, &Process)| [pid, process.group, process.session];
+            if self.thread(Tid(id.0)).is_none()
+                && !self.processes().any(|it| names(it).contains(&id))
+            {
+                return id.0;
+            }
+        }
     }
 }
 
-#[derive(Default)]
-pub struct Tasks {
-    processes: BTreeMap<Pid, Box<Process>>,
-}
-
 impl Kernel {
+    /// The caller's.
     pub(crate) fn process(&mut self) -> &mut Process {
         self.process_of(self.pid())
     }
 
     pub(crate) fn process_of(&mut self, pid: Pid) -> &mut Process {
-        self.tasks.processes.get_mut(&pid).expect("the process is live")
+        self.tasks.process_mut(pid).expect("the process is live")
+    }
+
+    /// The caller.
+    pub(crate) fn thread(&mut self) -> &mut Thread {
+        self.thread_of(self.tid())
+    }
+
+    pub(crate) fn thread_of(&mut self, tid: Tid) -> &mut Thread {
+        self.tasks.thread_mut(tid).expect("the thread is live")
+    }
+
+    /// The caller's.
+    pub(crate) fn credentials(&self) -> &Credentials {
+        &self.tasks.thread(self.tid()).expect("the thread is live").credentials
+    }
+
+    pub(crate) fn set_credentials(&mut self, credentials: Credentials) {
+        let credentials = Rc::new(credentials);
+        self.process().credentials = credentials.clone();
+        self.thread().credentials = credentials;
+    }
+
+    /// The thread that a call names, where 0 is the caller.
+    pub(crate) fn find_thread(&self, id: i32) -> Result<Tid, Errno> {
+        let tid = if id == 0 { self.tid() } else { Tid(id as u32) };
+        self.tasks.thread(tid).map(|_| tid).ok_or(Errno::ESRCH)
+    }
+
+    /// The process that a call names, by its own id or a thread's, where 0 is the caller's.
+    pub(crate) fn find_process(&self, id: i32) -> Result<Pid, Errno> {
+        match self.tasks.process(Pid(id as u32)) {
+            Some(_) => Ok(Pid(id as u32)),
+            None => self.find_thread(id).map(|tid| self.tasks.threads[&tid].pid),
+        }
     }
 }
-
-/// Arms the timers that start and stop the plan's processes.
-pub fn boot(_kernel: &mut Kernel) {}
-
-/// Records the processes that are still running at the end of the run.
-pub fn finish(_kernel: &mut Kernel) {}

@@ -1,1 +1,11 @@
 //! Clocks, and the timers that programs set.
+//!
+//! The scheduler's virtual time is the truth, and no guest sees it directly. Guests read a host's
+//! [`Clock`]s, which faults may skew and step, and every wait is converted back to virtual time.
+
+mod clock;
+pub mod timer;
+mod values;
+
+pub use clock::{Clock, Clocks, set_calendar, set_skew};
+pub use values::{TimerSetting, Timespec, Timeval, ticks};

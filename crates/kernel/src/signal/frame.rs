@@ -1,0 +1,190 @@
+//! The frame that a handler finds on its stack, laid out as on x86-64 Linux. Runtimes read and
+//! edit it, so every field is exact, and every byte that Linux leaves alone is zero.
+
+use core::ops::Range;
+
+use linux_raw_sys::general::{SA_ONSTACK, SA_RESTORER};
+use tidelock_protocol::layout::{SHIM, USER_END};
+
+use super::info::PaddedInfo;
+use super::{Action, AlternateStack, Info, Signal, SignalSet};
+use crate::platform::{BadAddress, CpuState, Registers};
+use crate::prelude::*;
+
+const RED_ZONE_BYTES: u64 = 128;
+
+const TRAP_FLAG: u64 = 1 << 8;
+const DIRECTION_FLAG: u64 = 1 << 10;
+const RESUME_FLAG: u64 = 1 << 16;
+/// Carry, parity, adjust, zero, sign, direction, overflow and alignment check.
+const RESTORED_FLAGS: u64 = 0x4_0cd5;
+
+/// `UC_FP_XSTATE | UC_SIGCONTEXT_SS | UC_STRICT_RESTORE_SS`.
+const CONTEXT_FLAGS: u64 = 7;
+/// `cs`, `gs`, `fs` and `ss`.
+const SELECTORS: [u16; 4] = [0x33, 0, 0, 0x2b];
+const PAGE_FAULT: u64 = 14;
+
+/// The part of the `xsave` area in which Linux says that more than the legacy part follows.
+const DESCRIPTION: Range<usize> = 464..512;
+const FIRST_MAGIC: u32 = 0x4650_5853;
+const LAST_MAGIC: u32 = 0x4650_5845;
+const VECTORS_BYTES: usize = CpuState::XSAVE_BYTES + size_of::<u32>();
+/// Each component's bit, and its bytes. `mxcsr` is loaded whichever are present.
+const COMPONENTS: [(u8, Range<usize>); 4] =
+    [(1, 0..24), (1, 32..160), (2, 160..416), (4, 576..832)];
+
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct Frame {
+    return_address: u64,
+    context: UserContext,
+    info: PaddedInfo,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct UserContext {
+    flags: u64,
+    link: u64,
+    stack: AlternateStack,
+    registers: Registers,
+    selectors: [u16; 4],
+    error_code: u64,
+    trap_number: u64,
+    old_mask: SignalSet,
+    fault_address: u64,
+    vectors: u64,
+    reserved: [u64; 8],
+    mask: SignalSet,
+}
+
+/// Makes the current thread enter a handler, from which it comes back with `mask`.
+pub(super) fn push(
+    kernel: &mut Kernel,
+    info: Info,
+    action: Action,
+    mask: SignalSet,
+) -> Result<(), BadAddress> {
+    let registers = kernel.context().registers;
+    let signals = &kernel.thread().signals;
+    let (stack, exception) = (signals.alternate, signals.last_exception);
+    let (frame_at, vectors_at) = place(&stack, &action, registers.rsp)?;
+    if !action.has(SA_RESTORER) || !is_guests(action.handler) {
+        return Err(BadAddress);
+    }
+    let page_fault = exception.filter(|exception| exception.trap_number == PAGE_FAULT);
+    let context = UserContext {
+        flags: CONTEXT_FLAGS,
+        link: 0,
+        stack,
+        registers,
+        selectors: SELECTORS,
+        error_code: exception.map_or(0, |exception| exception.error_code),
+        trap_number: exception.map_or(0, |exception| exception.trap_number),
+        old_mask: mask,
+        fault_address: page_fault.map_or(0, |exception| exception.address),
+        vectors: vectors_at,
+        reserved: [0; 8],
+        mask,
+    };
+    let frame = Frame { return_address: action.restorer, context, info: info.padded() };
+    let vectors = describe(&kernel.cpu_state().xsave);
+    kernel.user.write_bytes(vectors_at, &vectors)?;
+    kernel.user.write(UserPtr::new(frame_at), &frame)?;
+
+    if stack.disarms_itself() {
+        kernel.thread().signals.alternate = AlternateStack::default();
+    }
+    kernel.cpu_state().xsave = CpuState::default().xsave;
+    kernel.context().registers = Registers {
+        rdi: info.signal().number().into(),
+        rsi: frame_at + core::mem::offset_of!(Frame, info) as u64,
+        rdx: frame_at + core::mem::offset_of!(Frame, context) as u64,
+        rax: 0,
+        rsp: frame_at,
+        rip: action.handler,
+        flags: registers.flags & !(TRAP_FLAG | DIRECTION_FLAG | RESUME_FLAG),
+        ..registers
+    };
+    Ok(())
+}
+
+/// The addresses of the frame and of the vector registers.
+fn place(stack: &AlternateStack, action: &Action, from: u64) -> Result<(u64, u64), BadAddress> {
+    let below_red_zone = from.wrapping_sub(RED_ZONE_BYTES);
+    let entry = stack.entry(below_red_zone).filter(|_| action.has(SA_ONSTACK));
+    let vectors = entry.unwrap_or(below_red_zone).wrapping_sub(VECTORS_BYTES as u64) & !63;
+    // As if by a call: the stack is aligned above the return address.
+    let frame = (vectors.wrapping_sub(size_of::<Frame>() as u64) & !15).wrapping_sub(8);
+    let overflows = (entry.is_some() || stack.is_in_use(from)) && !stack.holds(frame);
+    if overflows { Err(BadAddress) } else { Ok((frame, vectors)) }
+}
+
+fn describe(xsave: &[u8; CpuState::XSAVE_BYTES]) -> [u8; VECTORS_BYTES] {
+    let (components, bytes) = (CpuState::COMPONENTS.into(), xsave.len() as u32);
+    let description =
+        [FIRST_MAGIC, VECTORS_BYTES as u32, components, 0, bytes, 0, 0, 0, 0, 0, 0, 0];
+    let mut vectors = [0; VECTORS_BYTES];
+    vectors[..xsave.len()].copy_from_slice(xsave);
+    vectors[DESCRIPTION].copy_from_slice(description.as_bytes());
+    vectors[xsave.len()..].copy_from_slice(LAST_MAGIC.as_bytes());
+    vectors
+}
+
+/// `rt_sigreturn`. The error is the call's: it never has a result.
+pub fn pop_frame(kernel: &mut Kernel) -> Error {
+    match restore(kernel) {
+        Ok(()) => {}
+        Err(Error::Errno(_)) => super::deliver::force(kernel, Info::kernel(Signal::SIGSEGV)),
+        Err(error) => return error,
+    }
+    Error::NoReturn
+}
+
+fn restore(kernel: &mut Kernel) -> Result<()> {
+    let now = kernel.context().registers;
+    let context: UserContext = kernel.user.read(UserPtr::new(now.rsp))?;
+    if context.registers.flags & TRAP_FLAG != 0 {
+        return Err(Error::unsupported("rt_sigreturn:single_step", Errno::EINVAL));
+    }
+    if !is_guests(context.registers.rip) {
+        return Err(BadAddress.into());
+    }
+    kernel.cpu_state().xsave = read_vectors(kernel, context.vectors)?;
+    let flags = now.flags & !RESTORED_FLAGS | context.registers.flags & RESTORED_FLAGS;
+    kernel.context().registers = Registers { flags, ..context.registers };
+    super::set_mask(kernel, context.mask);
+    let _linux_ignores_it = kernel.thread().signals.alternate.replace(context.stack, now.rsp);
+    Ok(())
+}
+
+/// Does what `xrstor` would, so that the processor is only ever given a state that it accepts.
+fn read_vectors(kernel: &Kernel, address: u64) -> Result<[u8; CpuState::XSAVE_BYTES], BadAddress> {
+    let mut state = CpuState::default().xsave;
+    if address == 0 {
+        return Ok(state);
+    }
+    let mut saved = [0; CpuState::XSAVE_BYTES];
+    let (legacy, extended) = saved.split_at_mut(CpuState::HEADER_AT);
+    kernel.user.read_bytes(address, legacy)?;
+    let mut present = 0b11;
+    if legacy[DESCRIPTION].starts_with(FIRST_MAGIC.as_bytes()) {
+        kernel.user.read_bytes(address + legacy.len() as u64, extended)?;
+        present = extended[0];
+    }
+    for (_, bytes) in COMPONENTS.into_iter().filter(|(bit, _)| present & bit != 0) {
+        state[bytes.clone()].copy_from_slice(&saved[bytes]);
+    }
+    let mxcsr = CpuState::MXCSR_AT..CpuState::MXCSR_MASK_AT;
+    state[mxcsr.clone()].copy_from_slice(&saved[mxcsr.clone()]);
+    match u32::read_from_bytes(&saved[mxcsr]) {
+        Ok(bits) if bits & !CpuState::MXCSR_MASK == 0 => Ok(state),
+        _ => Err(BadAddress),
+    }
+}
+
+/// A jump to anywhere else would fault in the shim, not in the guest.
+fn is_guests(address: u64) -> bool {
+    address < USER_END && !SHIM.contains(&address)
+}

@@ -1,0 +1,74 @@
+//! Why a signal was sent: the part of `siginfo_t` that Linux keeps.
+
+use linux_raw_sys::general::{SI_KERNEL, SI_TIMER};
+
+use super::Signal;
+use crate::prelude::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Info {
+    number: i32,
+    pub errno: i32,
+    pub code: i32,
+    padding: u32,
+    /// A union, of which `code` and the signal select the member.
+    pub words: [u64; 4],
+}
+
+/// The whole of `siginfo_t`.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct PaddedInfo(Info, [u64; 10]);
+
+fn pair(low: u32, high: u32) -> u64 {
+    u64::from(low) | u64::from(high) << 32
+}
+
+impl Info {
+    pub fn new(signal: Signal, code: i32, words: [u64; 4]) -> Self {
+        Self { number: signal.number().into(), errno: 0, code, padding: 0, words }
+    }
+
+    pub fn kernel(signal: Signal) -> Self {
+        Self::new(signal, SI_KERNEL as i32, [0; 4])
+    }
+
+    pub fn from_process(signal: Signal, code: i32, sender: Pid, uid: u32, value: u64) -> Self {
+        Self::new(signal, code, [pair(sender.0, uid), value, 0, 0])
+    }
+
+    pub fn from_caller(kernel: &Kernel, signal: Signal, code: i32) -> Self {
+        Self::from_process(signal, code, kernel.pid(), kernel.credentials().uid.real, 0)
+    }
+
+    pub fn from_timer(signal: Signal, id: i32, value: u64) -> Self {
+        Self::new(signal, SI_TIMER, [pair(id as u32, 0), value, 0, 0])
+    }
+
+    /// What a guest wrote, as the cause of `signal`.
+    pub fn with_signal(self, signal: Signal) -> Self {
+        Self { number: signal.number().into(), ..self }
+    }
+
+    pub fn number(&self) -> i32 {
+        self.number
+    }
+
+    pub fn signal(&self) -> Signal {
+        Signal::new(self.number).expect("what a guest wrote has been through `with_signal`")
+    }
+
+    /// The id of the POSIX timer that sent this.
+    pub fn timer(&self) -> Option<i32> {
+        (self.code == SI_TIMER).then_some(self.words[0] as i32)
+    }
+
+    pub(super) fn set_overruns(&mut self, overruns: i32) {
+        self.words[0] = pair(self.words[0] as u32, overruns as u32);
+    }
+
+    pub fn padded(self) -> PaddedInfo {
+        PaddedInfo(self, [0; 10])
+    }
+}

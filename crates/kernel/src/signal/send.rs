@@ -1,0 +1,134 @@
+//! Making a signal pending, and choosing the thread that takes it. None of this touches user
+//! memory or needs a current thread, so timers may do it too.
+
+use linux_raw_sys::general::{RLIMIT_SIGPENDING, SI_USER};
+
+use super::{DefaultAction, Info, Pending, Signal, SignalSet};
+use crate::prelude::*;
+use crate::task;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Process(Pid),
+    Thread(Tid),
+}
+
+/// Sends the caller a signal that its own call has earned, such as `SIGPIPE`.
+pub fn raise(kernel: &mut Kernel, signal: Signal) {
+    let info = Info::from_caller(kernel, signal, SI_USER as i32);
+    let _only_real_time_signals_overflow = send(kernel, Target::Thread(kernel.tid()), info);
+}
+
+/// Harmless if the process is gone.
+pub fn send_to_process(kernel: &mut Kernel, pid: Pid, info: Info) {
+    let _nobody_to_tell_of_overflow = send(kernel, Target::Process(pid), info);
+}
+
+pub fn send_to_group(kernel: &mut Kernel, group: Pid, info: Info) {
+    for pid in kernel.tasks.select(|process| process.group == group) {
+        send_to_process(kernel, pid, info);
+    }
+}
+
+/// Returns whether the signal was queued. A timer has at most one in a queue.
+pub fn send_from_timer(kernel: &mut Kernel, target: Target, info: Info) -> bool {
+    let is_waiting = |queue: &mut Pending| info.timer().is_some_and(|id| queue.has_timer(id));
+    !queue_of(kernel, target).is_some_and(is_waiting) && send(kernel, target, info) == Ok(true)
+}
+
+pub fn withdraw_timer_signal(kernel: &mut Kernel, target: Target, id: i32) {
+    if let Some(queue) = queue_of(kernel, target) {
+        queue.discard(|info| info.timer() == Some(id));
+    }
+}
+
+/// Returns whether the signal was queued, as opposed to being dropped or acted on at once.
+pub fn send(kernel: &mut Kernel, target: Target, info: Info) -> Result<bool, Errno> {
+    let signal = info.signal();
+    let Some(pid) = living_process(kernel, target) else { return Ok(false) };
+    if signal == Signal::SIGCONT {
+        discard(kernel, pid, SignalSet::STOPS);
+        task::job::resume(kernel, pid);
+    } else if SignalSet::STOPS.contains(signal) {
+        discard(kernel, pid, Signal::SIGCONT.into());
+    }
+
+    let taker = choose_taker(kernel, target, signal);
+    let process = kernel.process_of(pid);
+    let limit = process.limits.current(RLIMIT_SIGPENDING);
+    let can_act = (taker.is_some() && !process.is_suspended()) || signal == Signal::SIGKILL;
+    match process.signals.fate(signal) {
+        Some(DefaultAction::Ignore) if taker.is_some() => return Ok(false),
+        // No thread may run another instruction, so this doesn't wait for one to take the signal.
+        Some(DefaultAction::Terminate) if can_act => {
+            task::kill(kernel, pid, signal);
+            return Ok(false);
+        }
+        _ => {}
+    }
+
+    let Some(queue) = queue_of(kernel, target) else { return Ok(false) };
+    let is_full = queue.count() as u64 >= limit;
+    if is_full && signal.is_real_time() && info.code != SI_USER as i32 {
+        return Err(Errno::EAGAIN);
+    }
+    if queue.set().contains(signal) && (is_full || !signal.is_real_time()) {
+        return Ok(false);
+    }
+    queue.push(info);
+    kernel.notify(Channel::SIGNALS, Events::READABLE);
+    if let Some(tid) = taker {
+        alert(kernel, tid);
+    }
+    Ok(true)
+}
+
+/// Has a thread look for signals before it next blocks or runs.
+pub fn alert(kernel: &mut Kernel, tid: Tid) {
+    kernel.signals.alerted.insert(tid);
+    kernel.wake(tid);
+}
+
+/// Finds new takers for a process's signals, when the chosen one has blocked them or ended.
+pub fn hand_over(kernel: &mut Kernel, pid: Pid) {
+    for signal in kernel.process_of(pid).signals.pending.set().members() {
+        if let Some(tid) = choose_taker(kernel, Target::Process(pid), signal) {
+            alert(kernel, tid);
+        }
+    }
+}
+
+pub(super) fn discard(kernel: &mut Kernel, pid: Pid, signals: SignalSet) {
+    let threads = kernel.process_of(pid).threads.clone();
+    for target in threads.into_iter().map(Target::Thread).chain([Target::Process(pid)]) {
+        if let Some(queue) = queue_of(kernel, target) {
+            queue.discard(|info| signals.contains(info.signal()));
+        }
+    }
+}
+
+fn living_process(kernel: &Kernel, target: Target) -> Option<Pid> {
+    let pid = match target {
+        Target::Process(pid) => pid,
+        Target::Thread(tid) => kernel.tasks.thread(tid)?.pid,
+    };
+    kernel.tasks.process(pid)?.is_alive().then_some(pid)
+}
+
+fn queue_of(kernel: &mut Kernel, target: Target) -> Option<&mut Pending> {
+    Some(match target {
+        Target::Process(pid) => &mut kernel.tasks.process_mut(pid)?.signals.pending,
+        Target::Thread(tid) => &mut kernel.tasks.thread_mut(tid)?.signals.pending,
+    })
+}
+
+/// Like Linux, prefers the main thread.
+fn choose_taker(kernel: &Kernel, target: Target, signal: Signal) -> Option<Tid> {
+    let accepts = |tid: &Tid| {
+        kernel.tasks.thread(*tid).is_some_and(|thread| !thread.signals.mask.contains(signal))
+    };
+    match target {
+        Target::Thread(tid) => Some(tid).filter(accepts),
+        Target::Process(pid) => kernel.tasks.process(pid)?.threads.iter().copied().find(accepts),
+    }
+}

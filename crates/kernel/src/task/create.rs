@@ -1,0 +1,173 @@
+//! New threads and processes. Every way of making one comes down to a [`Request`].
+
+use linux_raw_sys::general::{self as linux, CAP_SYS_ADMIN, CAP_SYS_RESOURCE, RLIMIT_NPROC};
+use tidelock_protocol::record::Event;
+
+use super::pidfd::PidFile;
+use super::{Process, Thread};
+use crate::platform::Registers;
+use crate::prelude::*;
+use crate::schedule::Context;
+use crate::signal::Signal;
+
+/// Each address space is a real process, so a fork bomb must end here, not in the real kernel.
+const MOST_PROCESSES: usize = 2_048;
+const MOST_THREADS: usize = 32_768;
+
+pub struct Request {
+    /// `CLONE_*`, checked by the caller.
+    pub flags: u64,
+    pub exit_signal: Option<Signal>,
+    /// Zero to keep the caller's.
+    pub stack_pointer: u64,
+    pub tid_in_parent: UserPtr<u32>,
+    pub tid_in_child: UserPtr<u32>,
+    pub pidfd: UserPtr<u32>,
+    pub tls: u64,
+}
+
+impl Request {
+    pub fn has(&self, flag: impl Into<u64>) -> bool {
+        self.flags & flag.into() != 0
+    }
+}
+
+/// Returns the new id; with `CLONE_VFORK`, only once the child has execed or ended.
+pub fn create(kernel: &mut Kernel, request: &Request) -> Outcome {
+    if !kernel.call().has_blocked {
+        kernel.call().progress = add_task(kernel, request)?.0.into();
+    }
+    let child = Tid(kernel.call().progress as u32);
+    match kernel.tasks.thread(child).and_then(|thread| thread.vfork_parent) {
+        Some(_) => Err(Error::Block(Interruption::Killable)),
+        None => Ok(child.0.into()),
+    }
+}
+
+fn add_task(kernel: &mut Kernel, request: &Request) -> Result<Tid> {
+    check_room(kernel, request)?;
+    let tid = Tid(kernel.tasks.unused_id());
+    let pid = if request.has(linux::CLONE_THREAD) { kernel.pid() } else { Pid(tid.0) };
+    if pid != kernel.pid() {
+        add_process(kernel, pid, request)?;
+    }
+    let thread = inherit_thread(kernel, pid, request);
+    kernel.tasks.threads.insert(tid, Box::new(thread));
+    kernel.process_of(pid).threads.push(tid);
+    let context = inherit_context(kernel, pid, request);
+    kernel.add_context(tid, context);
+    if request.has(linux::CLONE_PARENT_SETTID) {
+        let _linux_ignores_it = kernel.user.write(request.tid_in_parent, &tid.0);
+    }
+    Ok(tid)
+}
+
+fn check_room(kernel: &mut Kernel, request: &Request) -> Result<()> {
+    let limit = kernel.process().limits.current(RLIMIT_NPROC);
+    let (tasks, caller) = (&kernel.tasks, kernel.credentials());
+    let is_exempt =
+        caller.uid.real == 0 || caller.can(CAP_SYS_RESOURCE) || caller.can(CAP_SYS_ADMIN);
+    let of_user =
+        || tasks.threads().filter(|(_, it)| it.credentials.uid.real == caller.uid.real).count();
+    if !is_exempt && limit <= tasks.threads.len() as u64 && limit <= of_user() as u64 {
+        return Err(Errno::EAGAIN.into());
+    }
+    let (name, most, what) = if tasks.threads.len() >= MOST_THREADS {
+        ("TooManyThreads", MOST_THREADS, "threads")
+    } else if tasks.processes.len() >= MOST_PROCESSES && !request.has(linux::CLONE_THREAD) {
+        ("TooManyProcesses", MOST_PROCESSES, "processes, zombies included")
+    } else {
+        return Ok(());
+    };
+    kernel.stop(name, &format!("a host can have at most {most} {what}"));
+    Err(Errno::EAGAIN.into())
+}
+
+fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
+    if request.has(linux::CLONE_PIDFD) {
+        // The child must not inherit it, so it is opened last, when nothing may fail any more.
+        let fd = kernel.free_descriptor(0)?;
+        kernel.user.write(request.pidfd, &(fd.0 as u32))?;
+    }
+    let child = inherit_process(kernel, pid, request);
+    let (program, parent) = (child.program.clone(), child.parent.0);
+    kernel.tasks.processes.insert(pid, Box::new(child));
+    kernel.record_event(Event::ProcessStarted {
+        process: pid.0,
+        parent,
+        planned: None,
+        program: &program,
+    });
+    if request.has(linux::CLONE_PIDFD) {
+        PidFile::open(kernel, pid, 0)?;
+    }
+    Ok(())
+}
+
+fn inherit_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Process {
+    let (caller_pid, caller_tid) = (kernel.pid(), kernel.tid());
+    let credentials = kernel.thread().credentials.clone();
+    let (origin, place) = (kernel.process().origin, kernel.process().place.clone());
+    let fresh = Process::new(kernel, pid, origin, place, credentials);
+    let caller = &kernel.tasks.processes[&caller_pid];
+    let (parent, parent_thread, exit_signal) = match request.has(linux::CLONE_PARENT) {
+        true => (caller.parent, caller.parent_thread, caller.exit_signal),
+        false => (caller_pid, caller_tid, request.exit_signal),
+    };
+    let mut signals = caller.signals.inherit();
+    if request.has(linux::CLONE_CLEAR_SIGHAND) {
+        signals.clear_handlers();
+    }
+    Process {
+        descriptors: caller.descriptors.inherit(&mut kernel.files),
+        limits: caller.limits.clone(),
+        signals,
+        parent,
+        parent_thread,
+        exit_signal,
+        group: caller.group,
+        session: caller.session,
+        program: caller.program.clone(),
+        is_dumpable: caller.is_dumpable,
+        are_huge_pages_off: caller.are_huge_pages_off,
+        personality: caller.personality,
+        barriers: caller.barriers,
+        ..fresh
+    }
+}
+
+fn inherit_thread(kernel: &mut Kernel, pid: Pid, request: &Request) -> Thread {
+    let (is_vfork, shares_memory) = (request.has(linux::CLONE_VFORK), request.has(linux::CLONE_VM));
+    let vfork_parent = is_vfork.then_some(kernel.tid());
+    let clears = request.has(linux::CLONE_CHILD_CLEARTID);
+    let caller = kernel.thread();
+    Thread {
+        signals: caller.signals.inherit(is_vfork || !shares_memory),
+        scheduling: caller.scheduling.inherit(),
+        clear_on_exit: if clears { request.tid_in_child } else { UserPtr::NULL },
+        rseq: caller.rseq.filter(|_| !shares_memory),
+        vfork_parent,
+        ..Thread::new(pid, caller.name, caller.credentials.clone())
+    }
+}
+
+fn inherit_context(kernel: &mut Kernel, pid: Pid, request: &Request) -> Context {
+    let mut registers = Registers { rax: 0, ..kernel.context().registers };
+    if request.stack_pointer != 0 {
+        registers.rsp = request.stack_pointer;
+    }
+    let mut cpu = kernel.cpu_state().clone();
+    if request.has(linux::CLONE_SETTLS) {
+        cpu.fs_base = request.tls;
+    }
+    let space =
+        if request.has(linux::CLONE_VM) { kernel.spaces.here() } else { kernel.spaces.fork() };
+    let context = Context::new(pid, space, registers, cpu);
+    if !request.has(linux::CLONE_CHILD_SETTID) {
+        return context;
+    }
+    let word = request.tid_in_child;
+    context.with_errand(move |kernel| {
+        let _linux_ignores_it = kernel.user.write(word, &kernel.tid().0);
+    })
+}

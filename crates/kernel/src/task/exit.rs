@@ -1,0 +1,153 @@
+//! How threads and processes end.
+//!
+//! Ending touches the process's memory (robust mutexes, `pthread_join`), so it is always done as
+//! one of the process's own threads. [`kill`] arranges that from outside.
+
+use tidelock_protocol::record::{Event, Status};
+
+use super::{Change, Life, backtrace, futex, job};
+use crate::prelude::*;
+use crate::signal::{self, DefaultAction, Info, Signal};
+use crate::time::{Clock, timer};
+
+/// Has a living process end before any more of its code runs.
+pub fn kill(kernel: &mut Kernel, pid: Pid, signal: Signal) {
+    let process = kernel.process_of(pid);
+    process.life = Life::Dying;
+    let threads = process.threads.clone();
+    for &tid in &threads {
+        kernel.set_suspended(tid, true);
+        signal::alert(kernel, tid);
+    }
+    kernel.divert(threads[0], move |kernel| end_process(kernel, Change::Killed(signal)));
+}
+
+/// Ends the caller, and with the last thread, its process.
+pub fn end_thread(kernel: &mut Kernel, code: u8) {
+    if kernel.process().threads.len() == 1 {
+        return end_process(kernel, Change::Exited(code));
+    }
+    remove_thread(kernel, kernel.tid());
+    signal::hand_over(kernel, kernel.pid());
+}
+
+/// Ends the caller's process. `ending` is an exit or a kill.
+pub fn end_process(kernel: &mut Kernel, ending: Change) {
+    let pid = kernel.pid();
+    record_ending(kernel, ending);
+    kernel.process().life = Life::Dying;
+    timer::delete(kernel, ..);
+    close_descriptors(kernel, |_| true);
+    for tid in kernel.process().threads.clone() {
+        remove_thread(kernel, tid);
+    }
+
+    let anchored = anchored_groups(kernel, pid);
+    let process = kernel.process();
+    (process.life, process.is_stopped, process.unreported) = (Life::Zombie(ending), false, None);
+    pass_on_children(kernel, pid);
+    anchored.into_iter().for_each(|group| job::hang_up_if_orphaned(kernel, group));
+    tell_parent(kernel, pid);
+}
+
+fn record_ending(kernel: &mut Kernel, ending: Change) {
+    let (status, backtrace) = match ending {
+        Change::Killed(signal) => {
+            let is_crash = signal.default_action() == DefaultAction::Crash;
+            (Status::Signalled(signal.number()), is_crash.then(|| backtrace::capture(kernel)))
+        }
+        _ => (Status::Exited((ending.status_word() >> 8) as u8), None),
+    };
+    let backtrace = backtrace.as_deref().unwrap_or_default();
+    kernel.record_event(Event::ProcessEnded { process: kernel.pid().0, status, backtrace });
+}
+
+/// Closes those of the caller's descriptors that are chosen by their close-on-exec flag.
+pub(super) fn close_descriptors(kernel: &mut Kernel, is_doomed: impl Fn(bool) -> bool) {
+    let doomed = kernel.process().descriptors.iter().filter(|(_, it)| is_doomed(it.close_on_exec));
+    for fd in doomed.map(|(fd, _)| fd).collect::<Vec<_>>() {
+        let _it_was_open = kernel.close(fd);
+    }
+}
+
+/// `tid` is one of the caller's process.
+pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
+    leave_address_space(kernel, tid);
+    let (pid, time) = (kernel.pid(), kernel.clock(Clock::ThreadCpu(tid)));
+    let process = kernel.process();
+    process.ended_threads_time += time;
+    process.threads.retain(|&other| other != tid);
+    let heir = process.threads.first().copied().unwrap_or(tid);
+    kernel.tasks.threads.remove(&tid);
+    kernel.signals.forget(tid);
+    kernel.remove_context(tid);
+
+    for child in kernel.tasks.select(|child| child.parent == pid && child.parent_thread == tid) {
+        let process = kernel.process_of(child);
+        process.parent_thread = heir;
+        if let Some(signal) = process.parent_death_signal {
+            let uid = kernel.process().credentials.uid.real;
+            signal::send_to_process(kernel, child, Info::from_process(signal, 0, pid, uid, 0));
+        }
+    }
+}
+
+/// Tells whoever shares this memory that `tid` is done with it, by ending or by exec.
+pub(super) fn leave_address_space(kernel: &mut Kernel, tid: Tid) {
+    futex::abandon(kernel, tid);
+    let thread = kernel.thread_of(tid);
+    let word = core::mem::replace(&mut thread.clear_on_exit, UserPtr::NULL);
+    thread.rseq = None;
+    if let Some(parent) = thread.vfork_parent.take() {
+        kernel.wake(parent);
+    }
+    if !word.is_null() && kernel.spaces.is_shared() && kernel.user.write(word, &0).is_ok() {
+        futex::wake_one_shared(kernel, word);
+    }
+}
+
+/// The groups that may be orphaned when `pid` ends.
+fn anchored_groups(kernel: &Kernel, pid: Pid) -> BTreeSet<Pid> {
+    let family = kernel.tasks.processes().filter(|&(id, it)| id == pid || it.parent == pid);
+    family.filter(|(_, it)| job::anchors_group(kernel, it)).map(|(_, it)| it.group).collect()
+}
+
+fn pass_on_children(kernel: &mut Kernel, pid: Pid) {
+    let mut heir = pid;
+    while let Some(ancestor) = kernel.tasks.process(heir)
+        && !(ancestor.is_subreaper && ancestor.is_alive())
+    {
+        heir = ancestor.parent;
+    }
+    for child in kernel.tasks.select(|child| child.parent == pid) {
+        let Some(process) = kernel.tasks.process_mut(child) else { continue };
+        (process.parent, process.parent_thread) = (heir, Tid(heir.0));
+        process.exit_signal = Some(Signal::SIGCHLD);
+        tell_parent(kernel, child);
+    }
+}
+
+/// Does nothing unless `pid` is a zombie.
+fn tell_parent(kernel: &mut Kernel, pid: Pid) {
+    let process = kernel.process_of(pid);
+    let Life::Zombie(ending) = process.life else { return };
+    let (parent_pid, channel, exit_signal) = (process.parent, process.channel, process.exit_signal);
+    kernel.notify(channel, Events::READABLE);
+    let Some(parent) = kernel.tasks.process(parent_pid) else { return reap(kernel, pid) };
+    let is_ordinary = exit_signal == Some(Signal::SIGCHLD);
+    let is_unwanted = is_ordinary && parent.signals.wants_no_zombies();
+    let is_silent = is_ordinary && parent.signals.ignores(Signal::SIGCHLD);
+    kernel.notify(parent.channel, Events::PRI);
+    if let Some(signal) = exit_signal.filter(|_| !is_silent) {
+        let info = ending.info(kernel, pid, signal);
+        signal::send_to_process(kernel, parent_pid, info);
+    }
+    if is_unwanted {
+        reap(kernel, pid);
+    }
+}
+
+/// Forgets a zombie.
+pub fn reap(kernel: &mut Kernel, pid: Pid) {
+    kernel.tasks.processes.remove(&pid);
+}

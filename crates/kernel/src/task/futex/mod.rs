@@ -1,0 +1,226 @@
+//! Futexes: one ordered map of all the host's waiters, by word and then by age.
+//!
+//! A waiter stays in the map across the attempts at its call. Whoever takes it out leaves it the
+//! call's result, so a wake-up is never lost and never invented.
+
+pub mod inherit;
+pub mod robust;
+
+use smallvec::SmallVec;
+
+use crate::prelude::*;
+use crate::schedule::SpaceId;
+use crate::signal;
+use crate::time::Clock;
+
+mod memory {
+    pub fn shared_location(_: &crate::Kernel, _: u64) -> Option<(u64, u64)> {
+        None
+    }
+}
+
+pub const ANY_BITS: u32 = u32::MAX;
+
+/// What makes two addresses the same word.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Key {
+    /// As on Linux, a private operation never meets one that could have been shared.
+    Local {
+        address: u64,
+        space: SpaceId,
+        is_private: bool,
+    },
+    Shared {
+        extent: u64,
+        offset: u64,
+    },
+}
+
+/// A futex word of the caller's.
+#[derive(Clone, Copy)]
+pub struct Word {
+    pub pointer: UserPtr<u32>,
+    key: Key,
+}
+
+impl Word {
+    pub fn new(kernel: &mut Kernel, pointer: UserPtr<u32>, is_private: bool) -> Result<Self> {
+        let address = pointer.address();
+        if !address.is_multiple_of(4) {
+            return Err(Errno::EINVAL.into());
+        }
+        let mut key = Key::Local { address, space: kernel.spaces.here(), is_private };
+        if !is_private {
+            kernel.user.peek(address, &mut [0; 4])?;
+            if let Some((extent, offset)) = memory::shared_location(kernel, address) {
+                key = Key::Shared { extent, offset };
+            }
+        }
+        Ok(Self { pointer, key })
+    }
+
+    pub fn expect(&self, kernel: &Kernel, value: u32) -> Result<()> {
+        if kernel.user.read(self.pointer)? == value { Ok(()) } else { Err(Errno::EAGAIN.into()) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wish {
+    /// To be woken by any of `bits`, and then to return `index`.
+    Wake { bits: u32, index: u8 },
+    /// To own this priority-inheriting lock.
+    Lock,
+    /// To be moved to the queue of that lock.
+    Requeue(Key),
+}
+
+type Ticket = (Key, u64);
+
+#[derive(Default)]
+pub struct Futexes {
+    waiters: BTreeMap<Ticket, (Tid, Wish)>,
+    serial: u64,
+}
+
+/// A thread's side of its wait.
+#[derive(Default)]
+pub struct Waiting {
+    tickets: SmallVec<[Ticket; 1]>,
+    result: Option<u8>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Timeout {
+    None,
+    After(Span),
+    At(Clock, Span),
+}
+
+/// Waits on all of `words`, if each has its value. Returns the index of the one that was woken.
+pub fn wait(
+    kernel: &mut Kernel,
+    words: &[(Word, u32)],
+    bits: u32,
+    timeout: Timeout,
+    interruption: Interruption,
+) -> Outcome {
+    if !kernel.call().has_blocked {
+        words.iter().try_for_each(|(word, value)| word.expect(kernel, *value))?;
+        for (index, (word, _)) in (0..).zip(words) {
+            enqueue(kernel, kernel.tid(), word.key, Wish::Wake { bits, index });
+        }
+    }
+    sleep(kernel, timeout, interruption)
+}
+
+/// Wakes up to `most` waiters, and at least one if there is any. Returns how many.
+pub fn wake(kernel: &mut Kernel, word: Word, bits: u32, most: i32) -> Outcome {
+    let mut woken = 0;
+    let listens = |wish| !matches!(wish, Wish::Wake { bits: own, .. } if own & bits == 0);
+    while woken < most.max(1)
+        && let Some((_, tid, wish)) = first_waiter(kernel, word.key, listens)
+    {
+        let Wish::Wake { index, .. } = wish else { return Err(Errno::EINVAL.into()) };
+        grant(kernel, tid, index);
+        woken += 1;
+    }
+    Ok(woken as u64)
+}
+
+/// What the kernel does on behalf of a thread that has ended.
+pub(super) fn wake_one_shared(kernel: &mut Kernel, pointer: UserPtr<u32>) {
+    let word = Word::new(kernel, pointer, false);
+    let _nobody_to_tell = word.and_then(|word| wake(kernel, word, ANY_BITS, 1));
+}
+
+/// Wakes some waiters, and moves some more to another word. Returns how many in all.
+pub fn requeue(
+    kernel: &mut Kernel,
+    from: Word,
+    to: Word,
+    most_woken: i32,
+    most_moved: i32,
+) -> Outcome {
+    let woken = if most_woken > 0 { wake(kernel, from, ANY_BITS, most_woken)? } else { 0 };
+    let moved: Vec<_> = waiters(kernel, from.key).take(most_moved as usize).collect();
+    if moved.iter().any(|(_, _, wish)| !matches!(wish, Wish::Wake { .. })) {
+        return Err(Errno::EINVAL.into());
+    }
+    for &(ticket, tid, wish) in &moved {
+        kernel.tasks.futexes.waiters.remove(&ticket);
+        kernel.thread_of(tid).futex.tickets.retain(|held| *held != ticket);
+        enqueue(kernel, tid, to.key, wish);
+    }
+    Ok(woken + moved.len() as u64)
+}
+
+/// `tid`, a thread in this address space, is ending or execing.
+pub(super) fn abandon(kernel: &mut Kernel, tid: Tid) {
+    dequeue(kernel, tid);
+    robust::release_all(kernel, tid);
+    inherit::wake_all_lockers(kernel);
+}
+
+/// Forgets what is left of a wait whose call has failed, as when its word was unmapped.
+pub fn cancel(kernel: &mut Kernel) {
+    dequeue(kernel, kernel.tid()).result = None;
+}
+
+fn waiters(kernel: &Kernel, key: Key) -> impl Iterator<Item = (Ticket, Tid, Wish)> {
+    let from_key = kernel.tasks.futexes.waiters.range((key, 0)..);
+    let at_key = from_key.take_while(move |(ticket, _)| ticket.0 == key);
+    at_key.map(|(&ticket, &(tid, wish))| (ticket, tid, wish))
+}
+
+fn first_waiter(
+    kernel: &Kernel,
+    key: Key,
+    is_wanted: impl Fn(Wish) -> bool,
+) -> Option<(Ticket, Tid, Wish)> {
+    waiters(kernel, key).find(|&(_, _, wish)| is_wanted(wish))
+}
+
+fn enqueue(kernel: &mut Kernel, tid: Tid, key: Key, wish: Wish) {
+    let futexes = &mut kernel.tasks.futexes;
+    futexes.serial += 1;
+    let ticket = (key, futexes.serial);
+    futexes.waiters.insert(ticket, (tid, wish));
+    kernel.thread_of(tid).futex.tickets.push(ticket);
+}
+
+fn dequeue(kernel: &mut Kernel, tid: Tid) -> &mut Waiting {
+    let tasks = &mut kernel.tasks;
+    let waiting = &mut tasks.threads.get_mut(&tid).expect("the thread is live").futex;
+    while let Some(ticket) = waiting.tickets.pop() {
+        tasks.futexes.waiters.remove(&ticket);
+    }
+    waiting
+}
+
+fn grant(kernel: &mut Kernel, tid: Tid, result: u8) {
+    dequeue(kernel, tid).result = Some(result);
+    kernel.wake(tid);
+}
+
+/// The result that a waker has left for the caller. Once woken, a call must not look at its
+/// arguments again: the waker may have freed them.
+pub fn take_result(kernel: &mut Kernel) -> Option<u64> {
+    kernel.thread().futex.result.take().map(u64::from)
+}
+
+/// The caller is in the map, and has not been woken.
+fn sleep(kernel: &mut Kernel, timeout: Timeout, interruption: Interruption) -> Outcome {
+    let deadline = match timeout {
+        Timeout::None => Instant::NEVER,
+        Timeout::After(span) => kernel.deadline_after(span),
+        Timeout::At(clock, reading) => kernel.instant_of(clock, reading),
+    };
+    if deadline <= kernel.now {
+        return Err(Errno::ETIMEDOUT.into());
+    }
+    if signal::is_interrupted(kernel) {
+        cancel(kernel);
+    }
+    kernel.wake_at(deadline);
+    Err(Error::Block(interruption))
+}

@@ -1,0 +1,45 @@
+//! A descriptor that names one process, even after its id has been reused.
+
+use linux_raw_sys::general::{O_CLOEXEC, O_RDWR};
+
+use crate::file::Object;
+use crate::prelude::*;
+
+pub struct PidFile {
+    pid: Pid,
+    /// No other process ever has the same.
+    channel: Channel,
+}
+
+impl PidFile {
+    pub fn open(kernel: &mut Kernel, pid: Pid, flags: u32) -> Outcome {
+        let channel = kernel.process_of(pid).channel;
+        kernel.open_object(Rc::new(Self { pid, channel }), flags | O_RDWR | O_CLOEXEC)
+    }
+
+    /// The process that `fd` names, unless it has been reaped.
+    pub fn target(kernel: &mut Kernel, fd: Fd) -> Result<Option<Pid>, Errno> {
+        let file = kernel.file(fd)?;
+        let this = kernel.files[file].object_as::<Self>().ok_or(Errno::EBADF)?;
+        Ok(this.process(kernel).map(|_| this.pid))
+    }
+
+    fn process<'a>(&self, kernel: &'a Kernel) -> Option<&'a super::Process> {
+        kernel.tasks.process(self.pid).filter(|process| process.channel == self.channel)
+    }
+}
+
+impl Object for PidFile {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        b"anon_inode:[pidfd]".into()
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
+        let has_ended = self.process(kernel).is_none_or(super::Process::is_zombie);
+        if has_ended { Events::READABLE } else { Events::empty() }
+    }
+}

@@ -1,0 +1,161 @@
+//! What the threads of a process share.
+
+use linux_raw_sys::general as linux;
+
+use super::{Credentials, Limits};
+use crate::file::Descriptors;
+use crate::filesystem::Place;
+use crate::prelude::*;
+use crate::signal::{Info, ProcessSignals, Signal};
+use crate::time::{self, Clock};
+
+pub struct Process {
+    pub descriptors: Descriptors,
+    /// The working directory, root and umask.
+    pub place: Place,
+    pub limits: Limits,
+    pub signals: ProcessSignals,
+    pub timers: time::timer::Timers,
+    /// Oldest first.
+    pub threads: Vec<Tid>,
+    /// Those that one of its threads last set. They decide who may send it signals.
+    pub credentials: Rc<Credentials>,
+
+    pub parent: Pid,
+    pub parent_thread: Tid,
+    pub group: Pid,
+    pub session: Pid,
+    /// The place in the plan of the process from which this one descends.
+    pub origin: u32,
+    /// What the parent gets when this process ends.
+    pub exit_signal: Option<Signal>,
+    /// What this process gets when `parent_thread` ends.
+    pub parent_death_signal: Option<Signal>,
+    /// Announces changes in this process and in its children.
+    pub channel: Channel,
+
+    pub life: Life,
+    /// By a signal.
+    pub is_stopped: bool,
+    /// By a fault, which no program can see or undo.
+    pub is_paused: bool,
+    /// A stop or a continuation that the parent has not yet waited for.
+    pub unreported: Option<Change>,
+
+    /// The path by which the program was started.
+    pub program: Rc<str>,
+    /// On the monotonic clock.
+    pub started: Span,
+    pub ended_threads_time: Span,
+    /// The CPU time of the children that it has waited for.
+    pub children_time: Span,
+    pub has_execed: bool,
+    pub is_subreaper: bool,
+    pub is_dumpable: bool,
+    pub are_huge_pages_off: bool,
+    pub personality: u32,
+    /// The `membarrier` commands for which it has registered.
+    pub barriers: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Life {
+    Alive,
+    /// It will run no more of its own code, but has yet to be taken apart.
+    Dying,
+    Zombie(Change),
+}
+
+/// What a parent can learn by waiting.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    Exited(u8),
+    Killed(Signal),
+    Stopped(Signal),
+    Continued,
+}
+
+impl Process {
+    /// A child of `init` with no threads, in a session of its own, as a service manager starts it.
+    pub(super) fn new(
+        kernel: &mut Kernel,
+        pid: Pid,
+        origin: u32,
+        place: Place,
+        credentials: Rc<Credentials>,
+    ) -> Self {
+        Self {
+            descriptors: Descriptors::default(),
+            place,
+            limits: Limits::default(),
+            signals: ProcessSignals::default(),
+            timers: time::timer::Timers::default(),
+            threads: Vec::new(),
+            credentials,
+            parent: Pid::INIT,
+            parent_thread: Tid(Pid::INIT.0),
+            group: pid,
+            session: pid,
+            origin,
+            exit_signal: Some(Signal::SIGCHLD),
+            parent_death_signal: None,
+            channel: kernel.waits.channel(),
+            life: Life::Alive,
+            is_stopped: false,
+            is_paused: false,
+            unreported: None,
+            program: Rc::default(),
+            started: kernel.clock(Clock::Monotonic),
+            ended_threads_time: Span::ZERO,
+            children_time: Span::ZERO,
+            has_execed: false,
+            is_subreaper: false,
+            is_dumpable: true,
+            are_huge_pages_off: false,
+            personality: 0,
+            barriers: 0,
+        }
+    }
+
+    pub fn descriptor_limit(&self) -> usize {
+        self.limits.current(linux::RLIMIT_NOFILE) as usize
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.life == Life::Alive
+    }
+
+    pub fn is_zombie(&self) -> bool {
+        matches!(self.life, Life::Zombie(_))
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.is_stopped || self.is_paused
+    }
+}
+
+impl Change {
+    /// As `wait4` reports it. No core is ever dumped.
+    pub fn status_word(self) -> u32 {
+        match self {
+            Self::Exited(code) => u32::from(code) << 8,
+            Self::Killed(signal) => signal.number().into(),
+            Self::Stopped(signal) => u32::from(signal.number()) << 8 | 0x7f,
+            Self::Continued => 0xffff,
+        }
+    }
+
+    /// As `waitid` and the parent's handler see it.
+    pub fn info(self, kernel: &mut Kernel, child: Pid, signal: Signal) -> Info {
+        let (code, status) = match self {
+            Self::Exited(code) => (linux::CLD_EXITED, code),
+            Self::Killed(signal) => (linux::CLD_KILLED, signal.number()),
+            Self::Stopped(signal) => (linux::CLD_STOPPED, signal.number()),
+            Self::Continued => (linux::CLD_CONTINUED, Signal::SIGCONT.number()),
+        };
+        let uid = kernel.process_of(child).credentials.uid.real;
+        let mut info = Info::from_process(signal, code as i32, child, uid, status.into());
+        info.words[2] = time::ticks(kernel.clock(Clock::ProcessCpu(child)));
+        info
+    }
+}

@@ -1,0 +1,105 @@
+//! What Linux keeps for a thread, besides its registers.
+
+use super::{Credentials, futex, rseq};
+use crate::prelude::*;
+use crate::signal::ThreadSignals;
+
+pub struct Thread {
+    pub pid: Pid,
+    pub name: Name,
+    pub credentials: Rc<Credentials>,
+    pub signals: ThreadSignals,
+    pub scheduling: Scheduling,
+    /// Cleared and woken when the thread ends.
+    pub clear_on_exit: UserPtr<u32>,
+    pub robust_list: UserPtr<futex::robust::Head>,
+    pub(super) futex: futex::Waiting,
+    pub rseq: Option<rseq::Registration>,
+    /// The thread that waits in `vfork` until this one execs or ends.
+    pub vfork_parent: Option<Tid>,
+}
+
+impl Thread {
+    pub(super) fn new(pid: Pid, name: Name, credentials: Rc<Credentials>) -> Self {
+        Self {
+            pid,
+            name,
+            credentials,
+            signals: ThreadSignals::default(),
+            scheduling: Scheduling::default(),
+            clear_on_exit: UserPtr::NULL,
+            robust_list: UserPtr::NULL,
+            futex: futex::Waiting::default(),
+            rseq: None,
+            vfork_parent: None,
+        }
+    }
+}
+
+/// At most fifteen bytes, padded with NULs.
+#[derive(Clone, Copy, IntoBytes, Immutable)]
+#[repr(transparent)]
+pub struct Name([u8; 16]);
+
+impl Name {
+    pub fn new(text: &[u8]) -> Self {
+        let mut name = [0; 16];
+        let bytes = text.iter().take(15).take_while(|&&byte| byte != 0);
+        name.iter_mut().zip(bytes).for_each(|(into, from)| *into = *from);
+        Self(name)
+    }
+
+    pub fn of_program(path: &[u8]) -> Self {
+        Self::new(path.rsplit(|&byte| byte == b'/').next().unwrap_or(path))
+    }
+
+    pub fn text(&self) -> &[u8] {
+        self.0.split(|&byte| byte == 0).next().unwrap_or_default()
+    }
+}
+
+/// Kept, inherited and reported, but only the seed decides which thread runs.
+#[derive(Clone)]
+pub struct Scheduling {
+    pub policy: u32,
+    pub priority: u32,
+    pub nice: i32,
+    pub resets_on_fork: bool,
+    pub io_priority: u32,
+    pub timer_slack_ns: u64,
+    /// A bit for each processor that it may use; `None` for all.
+    pub affinity: Option<Rc<[u8]>>,
+}
+
+impl Default for Scheduling {
+    fn default() -> Self {
+        Self {
+            policy: linux_raw_sys::general::SCHED_NORMAL,
+            priority: 0,
+            nice: 0,
+            resets_on_fork: false,
+            io_priority: 0,
+            timer_slack_ns: 50_000,
+            affinity: None,
+        }
+    }
+}
+
+impl Scheduling {
+    /// The processor that the thread is told it is on: the first that it may use.
+    pub fn cpu(&self) -> u32 {
+        let mut bytes = (0..).zip(self.affinity.as_deref().unwrap_or_default());
+        bytes.find(|(_, byte)| **byte != 0).map_or(0, |(at, byte)| at * 8 + byte.trailing_zeros())
+    }
+
+    pub(super) fn inherit(&self) -> Self {
+        let mut child = Self { resets_on_fork: false, ..self.clone() };
+        if self.resets_on_fork {
+            child.nice = child.nice.max(0);
+            if child.priority != 0 {
+                (child.policy, child.priority) = (Self::default().policy, 0);
+            }
+        }
+        child
+    }
+}

@@ -1,0 +1,180 @@
+//! What each of a host's clocks reads, and when it will read something else.
+
+use linux_raw_sys::general as linux;
+use tidelock_protocol::time::START_OF_RUN;
+
+use crate::prelude::*;
+
+const BILLION: u128 = 1_000_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clock {
+    Calendar,
+    /// The host never sleeps, so this is the time since boot too.
+    Monotonic,
+    ProcessCpu(Pid),
+    ThreadCpu(Tid),
+}
+
+/// The readings at the last change of any clock, and the rate since.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    since: Instant,
+    monotonic: Span,
+    calendar: Span,
+    /// How many of the host's nanoseconds pass in a true second.
+    rate: u64,
+}
+
+impl Clocks {
+    /// A host has been up for a while when its programs start, because many of them take a
+    /// monotonic time of zero to mean "long ago".
+    pub const UPTIME_AT_START: Span = Span::from_secs(24 * 60 * 60);
+
+    fn elapsed(&self, now: Instant) -> Span {
+        match u128::from(self.rate) {
+            BILLION => now - self.since,
+            rate => saturated(u128::from((now - self.since).as_nanos()) * rate / BILLION),
+        }
+    }
+
+    /// The least true time in which the host's clocks advance by `span`.
+    fn true_span(&self, span: Span) -> Span {
+        match u128::from(self.rate) {
+            BILLION => span,
+            rate => saturated((u128::from(span.as_nanos()) * BILLION).div_ceil(rate)),
+        }
+    }
+
+    fn anchored_at(self, now: Instant) -> Self {
+        let elapsed = self.elapsed(now);
+        let (monotonic, calendar) = (self.monotonic + elapsed, self.calendar + elapsed);
+        Self { since: now, monotonic, calendar, ..self }
+    }
+
+    /// The calendar keeps its error, as a battery-backed clock would.
+    pub fn reboot(&mut self, now: Instant) {
+        *self = Self { monotonic: Self::UPTIME_AT_START, ..self.anchored_at(now) };
+    }
+}
+
+impl Default for Clocks {
+    fn default() -> Self {
+        let monotonic = Self::UPTIME_AT_START;
+        Self { since: Instant::ZERO, monotonic, calendar: START_OF_RUN, rate: BILLION as u64 }
+    }
+}
+
+fn saturated(nanos: u128) -> Span {
+    nanos.try_into().map_or(Span::MAX, Span::from_nanos)
+}
+
+impl Clock {
+    /// The clock that the caller means by a `clockid_t`.
+    pub fn from_id(kernel: &Kernel, id: i32) -> Result<Self, Errno> {
+        match id as u32 {
+            linux::CLOCK_MONOTONIC
+            | linux::CLOCK_MONOTONIC_RAW
+            | linux::CLOCK_MONOTONIC_COARSE
+            | linux::CLOCK_BOOTTIME
+            | linux::CLOCK_BOOTTIME_ALARM => Ok(Self::Monotonic),
+            linux::CLOCK_REALTIME
+            | linux::CLOCK_REALTIME_COARSE
+            | linux::CLOCK_REALTIME_ALARM
+            | linux::CLOCK_TAI => Ok(Self::Calendar),
+            linux::CLOCK_PROCESS_CPUTIME_ID => Ok(Self::ProcessCpu(kernel.pid())),
+            linux::CLOCK_THREAD_CPUTIME_ID => Ok(Self::ThreadCpu(kernel.tid())),
+            _ if id < 0 && id & 3 != 3 => Self::of_task(kernel, id).ok_or(Errno::EINVAL),
+            _ => Err(Errno::EINVAL),
+        }
+    }
+
+    /// The same, for a clock that one wants to wait for.
+    pub fn for_waiting(kernel: &Kernel, id: i32) -> Result<Self, Errno> {
+        match id as u32 {
+            linux::CLOCK_MONOTONIC_RAW
+            | linux::CLOCK_MONOTONIC_COARSE
+            | linux::CLOCK_REALTIME_COARSE => Err(Errno::EOPNOTSUPP),
+            _ => Self::from_id(kernel, id),
+        }
+    }
+
+    /// A negative id holds the complement of a task's id, and a bit that marks a thread.
+    fn of_task(kernel: &Kernel, id: i32) -> Option<Self> {
+        let task = !(id >> 3) as u32;
+        if id & 4 != 0 {
+            let tid = if task == 0 { kernel.tid() } else { Tid(task) };
+            (kernel.tasks.thread(tid)?.pid == kernel.pid()).then_some(Self::ThreadCpu(tid))
+        } else {
+            let pid = if task == 0 { kernel.pid() } else { Pid(task) };
+            kernel.tasks.process(pid).map(|_| Self::ProcessCpu(pid))
+        }
+    }
+
+    /// The clock on which a relative time is measured: steps of the calendar don't count.
+    pub fn steady(self) -> Self {
+        if self == Self::Calendar { Self::Monotonic } else { self }
+    }
+}
+
+impl Kernel {
+    /// The CPU clock of a task that is gone reads zero.
+    pub(crate) fn clock(&self, clock: Clock) -> Span {
+        match clock {
+            Clock::Calendar => self.calendar(),
+            Clock::Monotonic => self.clocks.monotonic + self.clocks.elapsed(self.now),
+            Clock::ThreadCpu(tid) => {
+                self.scheduler.get(tid).map_or(Span::ZERO, |context| context.cpu_time())
+            }
+            Clock::ProcessCpu(pid) => self.tasks.process(pid).map_or(Span::ZERO, |process| {
+                let live = process.threads.iter().map(|&tid| self.clock(Clock::ThreadCpu(tid)));
+                live.fold(process.ended_threads_time, |sum, time| sum + time)
+            }),
+        }
+    }
+
+    /// The time since the Unix epoch.
+    pub(crate) fn calendar(&self) -> Span {
+        self.clocks.calendar + self.clocks.elapsed(self.now)
+    }
+
+    /// When `clock` will have reached `reading`, unless the clocks are changed first; now, if it
+    /// already has. For a CPU clock this is only the time at which to look again.
+    pub(crate) fn instant_of(&self, clock: Clock, reading: Span) -> Instant {
+        /// Linux, too, looks at CPU timers only once a tick.
+        const TICK: Span = Span::from_millis(4);
+        let left = reading - self.clock(clock);
+        let clocks = &self.clocks;
+        match clock {
+            _ if left == Span::ZERO => self.now,
+            _ if reading == Span::MAX => Instant::NEVER,
+            Clock::Calendar => clocks.since + clocks.true_span(reading - clocks.calendar),
+            Clock::Monotonic => clocks.since + clocks.true_span(reading - clocks.monotonic),
+            Clock::ProcessCpu(_) | Clock::ThreadCpu(_) => self.now + left.max(TICK),
+        }
+    }
+
+    /// When a timeout that the present call was given ends.
+    pub(crate) fn deadline_after(&mut self, timeout: Span) -> Instant {
+        self.call().started + self.clocks.true_span(timeout)
+    }
+}
+
+pub fn set_calendar(kernel: &mut Kernel, calendar: Span) {
+    change(kernel, Clocks { calendar, ..kernel.clocks.anchored_at(kernel.now) });
+}
+
+/// The clocks never stand still or run backwards, whatever is asked.
+pub fn set_skew(kernel: &mut Kernel, parts_per_billion: i64) {
+    let rate = (BILLION as u64).saturating_add_signed(parts_per_billion).max(1);
+    change(kernel, Clocks { rate, ..kernel.clocks.anchored_at(kernel.now) });
+}
+
+/// Has all who wait for a time work out again when it comes.
+fn change(kernel: &mut Kernel, clocks: Clocks) {
+    kernel.clocks = clocks;
+    super::timer::rearm_all(kernel);
+    for tid in kernel.tasks.threads().map(|(tid, _)| tid).collect::<Vec<_>>() {
+        kernel.wake(tid);
+    }
+}

@@ -1,0 +1,165 @@
+//! A process's interval timers and POSIX timers, which differ only in the signal that they send.
+//!
+//! A timer's expiry is a reading of its own clock. The scheduler's timer merely says when to look,
+//! which serves skewed clocks and CPU clocks alike.
+
+use super::Clock;
+use crate::prelude::*;
+use crate::schedule::TimerId;
+use crate::signal::{self, Info, Target};
+
+/// While a timer's signal is pending or ignored its expiries are only counted, no more often than
+/// this, so that a tiny interval costs little.
+const COUNTING_PERIOD: Span = Span::from_millis(1);
+
+/// POSIX timers have their ids, from zero; interval timers have negative keys.
+pub type Key = i32;
+
+#[derive(Default)]
+pub struct Timers {
+    all: BTreeMap<Key, Timer>,
+    next_id: Key,
+}
+
+pub struct Timer {
+    pub clock: Clock,
+    notice: Option<(Target, Info)>,
+    /// The clock that `reading` is on, which for a relative time is a steady one.
+    expiry: Option<(Clock, Span)>,
+    interval: Span,
+    look: Option<TimerId>,
+    overruns: u64,
+    /// Of the signal that was last delivered.
+    pub reported_overruns: i32,
+}
+
+impl Timer {
+    pub fn new(clock: Clock, notice: Option<(Target, Info)>) -> Self {
+        let interval = Span::ZERO;
+        Self {
+            clock,
+            notice,
+            expiry: None,
+            interval,
+            look: None,
+            overruns: 0,
+            reported_overruns: 0,
+        }
+    }
+}
+
+impl Timers {
+    pub fn get(&mut self, key: Key) -> Option<&mut Timer> {
+        self.all.get_mut(&key)
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn unused_id(&mut self) -> Key {
+        loop {
+            let id = self.next_id;
+            self.next_id = id.checked_add(1).unwrap_or(0);
+            if !self.all.contains_key(&id) {
+                return id;
+            }
+        }
+    }
+
+    pub fn add(&mut self, key: Key, timer: Timer) {
+        self.all.entry(key).or_insert(timer);
+    }
+
+    /// The signal of the POSIX timer `id` is being delivered.
+    pub fn take_overruns(&mut self, id: Key) -> Option<i32> {
+        let timer = self.get(id)?;
+        timer.reported_overruns =
+            core::mem::take(&mut timer.overruns).try_into().unwrap_or(i32::MAX);
+        Some(timer.reported_overruns)
+    }
+}
+
+/// The time left and the interval of one of the caller's timers; zeros if it isn't running.
+pub fn setting(kernel: &mut Kernel, key: Key) -> (Span, Span) {
+    let Some(&mut Timer { expiry: Some((clock, reading)), interval, .. }) =
+        kernel.process().timers.get(key)
+    else {
+        return (Span::ZERO, Span::ZERO);
+    };
+    let now = kernel.clock(clock);
+    let (_, next) = catch_up(reading, interval, now);
+    ((next - now).max(Span::from_nanos(1)), interval)
+}
+
+/// Starts or stops one of the caller's timers.
+pub fn set(kernel: &mut Kernel, key: Key, expiry: Option<(Clock, Span)>, interval: Span) {
+    let Some(timer) = kernel.process().timers.get(key) else { return };
+    (timer.expiry, timer.interval) = (expiry, interval);
+    (timer.overruns, timer.reported_overruns) = (0, 0);
+    if let Some((target, _)) = timer.notice {
+        signal::withdraw_timer_signal(kernel, target, key);
+    }
+    arm(kernel, kernel.pid(), key, Span::ZERO);
+}
+
+/// Deletes those of the caller's timers whose keys lie in `keys`.
+pub fn delete(kernel: &mut Kernel, keys: impl core::ops::RangeBounds<Key>) {
+    let doomed: Vec<Key> = kernel.process().timers.all.range(keys).map(|(&key, _)| key).collect();
+    for key in doomed {
+        set(kernel, key, None, Span::ZERO);
+        kernel.process().timers.all.remove(&key);
+    }
+}
+
+pub(super) fn rearm_all(kernel: &mut Kernel) {
+    let timers = kernel.tasks.processes();
+    let timers =
+        timers.flat_map(|(pid, process)| process.timers.all.keys().map(move |&key| (pid, key)));
+    for (pid, key) in timers.collect::<Vec<_>>() {
+        arm(kernel, pid, key, Span::ZERO);
+    }
+}
+
+fn timer_of(kernel: &mut Kernel, pid: Pid, key: Key) -> &mut Timer {
+    kernel.process_of(pid).timers.get(key).expect("a timer is disarmed before it is deleted")
+}
+
+fn arm(kernel: &mut Kernel, pid: Pid, key: Key, least_delay: Span) {
+    let timer = timer_of(kernel, pid, key);
+    let expiry = timer.expiry;
+    if let Some(look) = timer.look.take() {
+        kernel.timers.cancel(look);
+    }
+    if let Some((clock, reading)) = expiry {
+        let at = kernel.instant_of(clock, reading).max(kernel.now + least_delay);
+        let both = u64::from(pid.0) << 32 | u64::from(key as u32);
+        let callback =
+            |kernel: &mut Kernel, both| look(kernel, Pid((both >> 32) as u32), both as Key);
+        timer_of(kernel, pid, key).look = Some(kernel.timers.arm(at, callback, both));
+    }
+}
+
+fn look(kernel: &mut Kernel, pid: Pid, key: Key) {
+    let &mut Timer { expiry, interval, notice, .. } = timer_of(kernel, pid, key);
+    let Some((clock, reading)) = expiry else { return };
+    let (expiries, next) = catch_up(reading, interval, kernel.clock(clock));
+    if expiries == 0 {
+        return arm(kernel, pid, key, Span::ZERO);
+    }
+    let is_queued =
+        notice.is_some_and(|(target, info)| signal::send_from_timer(kernel, target, info));
+    let timer = timer_of(kernel, pid, key);
+    timer.overruns = timer.overruns.saturating_add(expiries - u64::from(is_queued));
+    timer.expiry = (interval != Span::ZERO).then_some((clock, next));
+    arm(kernel, pid, key, if is_queued { Span::ZERO } else { COUNTING_PERIOD });
+}
+
+/// How many times a timer has expired by `now`, and when it next does.
+pub fn catch_up(expiry: Span, interval: Span, now: Span) -> (u64, Span) {
+    if now < expiry {
+        return (0, expiry);
+    }
+    let expiries = 1 + (now - expiry).as_nanos().checked_div(interval.as_nanos()).unwrap_or(0);
+    (expiries, expiry + interval * expiries)
+}

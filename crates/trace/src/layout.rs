@@ -15,6 +15,9 @@ pub(crate) const TRACE: &str = "trace";
 pub(crate) const BLOCKS: &str = "trace/blocks";
 /// A [`Block`] for each of those frames.
 pub(crate) const INDEX: &str = "trace/index";
+/// Every pair of hosts, source and destination, between which a packet was sent, compressed. A
+/// lost packet leaves no sign at its destination, so nothing else says where to look for it.
+pub(crate) const TALKS: &str = "trace/talks.zst";
 /// The table of [`tidelock_protocol::world`], compressed.
 pub(crate) const WORLD: &str = "trace/world.zst";
 pub(crate) const ATTACHMENTS: &str = "trace/attachments";

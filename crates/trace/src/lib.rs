@@ -1,16 +1,22 @@
 //! The run folder: writing one, checking it, and reading it back. `docs/trace.md` has the format.
 
+mod diff;
 mod digest;
 mod error;
+pub mod headers;
 pub mod layout;
 mod manifest;
 mod read;
+pub mod show;
 pub mod summary;
+mod verify;
 mod write;
 
+pub use diff::{Difference, Parting, diff};
 pub use digest::Digest;
 pub use error::{Error, Result};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
-pub use read::{Cursor, Entry, Merged, Run};
+pub use read::{Connection, Cursor, Endpoint, Entry, Filter, Journey, Run};
 pub use summary::{Counts, HostSummary};
+pub use verify::{Problem, Verification, verify, verify_files};
 pub use write::{Draft, Durability, Publication, Writer};

@@ -1,9 +1,10 @@
 //! The few facts about a host that a verdict needs, gathered as its records go by.
 
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::Instant;
+use tidelock_protocol::{HostId, Instant};
 use tidelock_protocol::record::{Arguments, Event, Record, Returned, Status};
 
 const EAGAIN: u16 = 11;
@@ -20,6 +21,8 @@ pub struct HostSummary {
     pub crashes: Vec<(u32, End)>,
     pub spinners: Vec<Spinner>,
     pub stop: Option<Stop>,
+    /// Whom it sent packets to.
+    pub destinations: BTreeSet<HostId>,
     /// The time of the latest record.
     pub latest: Instant,
 }
@@ -109,6 +112,7 @@ impl HostSummary {
             }
             Record::Sent(sent) => {
                 counts.packets += 1;
+                self.destinations.insert(sent.destination);
                 counts.packets_dropped += u64::from(sent.dropped.is_some());
             }
             Record::Received(received) => {

@@ -9,7 +9,7 @@ use super::{Cursor, Entry};
 use crate::Result;
 
 /// Yields what `pick` makes of the records. Those that it passes over cost no sorting.
-pub struct Merged<'run, T, F> {
+pub(super) struct Merged<'run, T, F> {
     hosts: Vec<(HostId, Cursor<'run>, Option<T>)>,
     /// The time and place of each host that has an item waiting.
     order: BinaryHeap<Reverse<(Instant, usize)>>,

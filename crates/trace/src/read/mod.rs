@@ -1,6 +1,8 @@
 //! Reading a finished run. Nothing in its folder is trusted: any bytes give records or an error.
 
 mod cursor;
+mod filter;
+mod journeys;
 mod merge;
 
 use std::fs::{self, File};
@@ -12,7 +14,9 @@ use tidelock_protocol::{HostId, Instant};
 use zerocopy::FromBytes;
 
 pub use self::cursor::{Cursor, Entry};
-pub use self::merge::Merged;
+pub use self::filter::{Connection, Endpoint, Filter};
+pub use self::journeys::Journey;
+use self::merge::Merged;
 use crate::error::Context;
 use crate::layout::{self, Block};
 use crate::{Digest, Error, Manifest, Result, Stored};
@@ -29,7 +33,7 @@ pub struct Run {
 impl Run {
     pub fn open(folder: &Path) -> Result<Self> {
         let manifest = Manifest::read(folder)?;
-        let world = unpack_world(&read_checked(folder, &manifest, layout::WORLD)?, &manifest)?;
+        let world = read_world(folder, &manifest)?;
         let index = sort_index(&read_checked(folder, &manifest, layout::INDEX)?, &manifest)?;
         let blocks = File::open(folder.join(layout::BLOCKS));
         let blocks = blocks.map_err(|error| Error::damaged(layout::BLOCKS, error))?;
@@ -97,6 +101,12 @@ impl Run {
         Cursor::new(&self.blocks, self.name(host), &blocks[range])
     }
 
+    fn talks(&self) -> Result<Vec<[HostId; 2]>> {
+        let bytes = read_packed(&self.folder, &self.manifest, layout::TALKS)?;
+        let pairs = bytes.chunks(size_of::<[HostId; 2]>());
+        Ok(pairs.filter_map(|pair| FromBytes::read_from_bytes(pair).ok()).collect())
+    }
+
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
         self.index.iter().flatten().map(|(block, _)| block)
     }
@@ -117,11 +127,16 @@ fn read_checked(folder: &Path, manifest: &Manifest, name: &str) -> Result<Vec<u8
     Ok(bytes)
 }
 
-fn unpack_world(packed: &[u8], manifest: &Manifest) -> Result<Vec<u8>> {
+fn read_packed(folder: &Path, manifest: &Manifest, name: &str) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    zstd::Decoder::new(packed)
+    zstd::Decoder::new(&read_checked(folder, manifest, name)?[..])
         .and_then(|decoder| decoder.take(layout::MAX_UNPACKED_BYTES as u64).read_to_end(&mut bytes))
-        .map_err(|error| Error::damaged(layout::WORLD, error))?;
+        .map_err(|error| Error::damaged(name, error))?;
+    Ok(bytes)
+}
+
+fn read_world(folder: &Path, manifest: &Manifest) -> Result<Vec<u8>> {
+    let bytes = read_packed(folder, manifest, layout::WORLD)?;
     let fits = World::new(&bytes).filter(World::is_sound).is_some_and(|world| {
         let names = world.hosts().map(|host| world.name(host));
         names.eq(manifest.hosts.iter().map(|host| &host.name))

@@ -19,13 +19,14 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::World;
+use zerocopy::IntoBytes;
 
 use self::blocks::BlockFile;
 pub use self::draft::{Draft, Durability, Publication};
 use self::host::HostWriter;
 use crate::error::Context;
 use crate::manifest::HostDigest;
-use crate::{Error, Result, layout};
+use crate::{Error, HostSummary, Result, layout};
 
 /// What all hosts' unfinished blocks may take together, short of the least size of a block.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -51,9 +52,7 @@ impl Writer {
         for name in [layout::HOSTS, layout::TRACE] {
             fs::create_dir(path(name)).trying_to("create", &path(name))?;
         }
-        zstd::bulk::compress(world, 1)
-            .and_then(|packed| fs::write(path(layout::WORLD), packed))
-            .trying_to("write", &path(layout::WORLD))?;
+        write_packed(&path(layout::WORLD), world)?;
 
         let hosts = table.hosts().map(|host| {
             HostWriter::new(host, table.name(host), &path(layout::HOSTS)).map(Mutex::new)
@@ -80,7 +79,11 @@ impl Writer {
         let finished = self.hosts.into_par_iter().map(|host| {
             host.into_inner().unwrap_or_else(PoisonError::into_inner).finish(&self.blocks)
         });
-        let (digests, hosts): (Vec<HostDigest>, _) = finished.collect::<Result<_>>()?;
+        let (digests, hosts): (Vec<HostDigest>, Vec<HostSummary>) = finished.collect::<Result<_>>()?;
+        let talks = (0..).zip(&hosts).flat_map(|(source, host)| {
+            host.destinations.iter().map(move |&destination| [HostId(source), destination])
+        });
+        write_packed(&self.folder.path().join(layout::TALKS), talks.collect::<Vec<_>>().as_bytes())?;
         Ok(Draft {
             files: self.blocks.finish()?,
             folder: self.folder,
@@ -90,6 +93,10 @@ impl Writer {
             hosts,
         })
     }
+}
+
+fn write_packed(path: &Path, bytes: &[u8]) -> Result<()> {
+    zstd::bulk::compress(bytes, 1).and_then(|packed| fs::write(path, packed)).trying_to("write", path)
 }
 
 /// Makes a hidden folder beside `destination`, and gives that an absolute path.

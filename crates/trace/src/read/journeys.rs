@@ -1,0 +1,131 @@
+//! Packets from end to end: each one's record at its source joined with the one at its
+//! destination. They come in the order in which they were sent, so memory holds only those sent
+//! since the oldest that is still in flight.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidelock_protocol::record::{Crossing, Dropped, Received, Record, Sent};
+use tidelock_protocol::{HostId, Instant};
+
+use super::{Entry, Filter, Merged, Run};
+use crate::Result;
+use crate::headers::Headers;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Journey {
+    pub source: HostId,
+    pub destination: HostId,
+    pub sequence: u64,
+    pub sent: Instant,
+    /// Of the whole IP packet.
+    pub length: usize,
+    /// The headers, and the payload if the run kept it.
+    pub captured: Vec<u8>,
+    pub payload_bytes: usize,
+    pub payload_hash: u32,
+    pub up: Option<Crossing>,
+    pub arrival: Option<Instant>,
+    pub down: Option<Crossing>,
+    pub dropped: Option<Dropped>,
+}
+
+enum Half {
+    Sent(Journey),
+    Received(Received),
+    /// A sign that no more packets of interest will be sent.
+    Late,
+}
+
+impl Journey {
+    fn begin(source: HostId, at: Instant, sent: &Sent<'_>) -> Self {
+        let Sent { destination, sequence, packet, up, dropped } = *sent;
+        Self {
+            source,
+            destination,
+            sequence,
+            sent: at,
+            length: packet.length(),
+            captured: [packet.headers(), packet.payload().unwrap_or_default()].concat(),
+            payload_bytes: packet.payload_bytes(),
+            payload_hash: packet.payload_hash(),
+            up,
+            arrival: None,
+            down: None,
+            dropped,
+        }
+    }
+
+    pub fn headers(&self) -> Option<Headers> {
+        Headers::parse(&self.captured)
+    }
+
+    fn is_over(&self) -> bool {
+        self.arrival.is_some() || self.dropped.is_some()
+    }
+}
+
+impl Run {
+    /// Gives `take` each packet that was sent in the filter's time, to or from one of its hosts,
+    /// on its connection. A packet that was in flight when the run ended has no arrival.
+    pub fn journeys(
+        &self,
+        filter: &Filter,
+        mut take: impl FnMut(Journey) -> Result<()>,
+    ) -> Result<()> {
+        let chosen: BTreeSet<HostId> = filter.hosts.iter().copied().collect();
+        let touches = |a, b| chosen.is_empty() || chosen.contains(&a) || chosen.contains(&b);
+        let pick = |host, entry: &Entry<'_>| match entry.record {
+            Record::Sent(_) if entry.at > filter.to => Some(Half::Late),
+            Record::Sent(sent) if entry.at >= filter.from && touches(host, sent.destination) => {
+                let on_connection = filter.connection.is_none_or(|connection| {
+                    let headers = Headers::parse(sent.packet.headers());
+                    headers.is_some_and(|it| connection.has(host, sent.destination, &it))
+                });
+                on_connection.then(|| Half::Sent(Journey::begin(host, entry.at, &sent)))
+            }
+            Record::Received(it) if touches(host, it.source) => Some(Half::Received(it)),
+            _ => None,
+        };
+        let hosts = self.involved(filter)?;
+        let reach = Filter { hosts, from: filter.from, ..Filter::default() };
+
+        let mut waiting = VecDeque::new();
+        let mut places = BTreeMap::new();
+        let mut taken = 0;
+        for half in Merged::new(self.cursors(&reach), pick)? {
+            match half? {
+                Half::Sent(journey) => {
+                    if !journey.is_over() {
+                        places.insert((journey.source, journey.sequence), taken + waiting.len());
+                    }
+                    waiting.push_back(journey);
+                }
+                Half::Received(Received { source, sequence, arrival, down, dropped, .. }) => {
+                    let Some(place) = places.remove(&(source, sequence)) else { continue };
+                    let journey: &mut Journey = &mut waiting[place - taken];
+                    (journey.arrival, journey.down, journey.dropped) = (Some(arrival), down, dropped);
+                }
+                Half::Late if waiting.is_empty() => break,
+                Half::Late => {}
+            }
+            while let Some(journey) = waiting.pop_front_if(|journey| journey.is_over()) {
+                taken += 1;
+                take(journey)?;
+            }
+        }
+        waiting.into_iter().try_for_each(take)
+    }
+
+    /// The hosts that may hold half of a packet that the filter lets through; empty for all.
+    fn involved(&self, filter: &Filter) -> Result<Vec<HostId>> {
+        let ends = filter.connection.iter().flat_map(|connection| connection.0);
+        let mut hosts: BTreeSet<HostId> = ends.filter_map(|end| end.host).collect();
+        if hosts.len() < 2 {
+            hosts.extend(&filter.hosts);
+            let talks = self.talks()?.into_iter();
+            let talks = talks.filter(|talk| talk.iter().any(|host| hosts.contains(host)));
+            hosts.extend(talks.flatten().collect::<Vec<_>>());
+        }
+        Ok(hosts.into_iter().collect())
+    }
+}

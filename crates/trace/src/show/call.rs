@@ -1,0 +1,121 @@
+//! A syscall as strace would write it.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use ::syscalls::{Errno, Sysno};
+use tidelock_protocol::call::{Kind, Signature};
+use tidelock_protocol::record::{Arguments, Call, Returned};
+
+/// The kernel's declarations, by number.
+pub type Signatures = fn(u16) -> Option<Signature>;
+
+const AT_FDCWD: i32 = -100;
+
+/// Linux's name, whether or not the kernel has the call.
+pub fn call_name(number: u16) -> Cow<'static, str> {
+    Sysno::new(number.into()).map_or_else(|| format!("syscall_{number}").into(), |it| it.name().into())
+}
+
+pub fn call_number(name: &str) -> Option<u16> {
+    name.parse::<Sysno>().ok().map(|call| call.id() as u16)
+}
+
+pub(super) fn errno_name(errno: u16) -> Cow<'static, str> {
+    Errno::new(errno.into()).name().map_or_else(|| format!("errno {errno}").into(), Cow::from)
+}
+
+/// Displays as `name(arguments)`.
+#[derive(Clone, Copy)]
+pub struct Invocation<'a> {
+    pub signatures: Signatures,
+    pub number: u16,
+    pub arguments: Arguments,
+    /// As in [`Call::text`].
+    pub text: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Argument<'a> {
+    Signed(i64),
+    Unsigned(u64),
+    Bits(u64),
+    Descriptor(i32),
+    Pointer(u64),
+    Text(&'a [u8]),
+}
+
+impl<'a> Invocation<'a> {
+    pub fn of(signatures: Signatures, call: &Call<'a>) -> Self {
+        Self { signatures, number: call.number, arguments: call.arguments, text: call.text }
+    }
+
+    pub(super) fn arguments(&self) -> impl Iterator<Item = Argument<'a>> {
+        let kinds = (self.signatures)(self.number).map_or(&[][..], |known| known.arguments);
+        let mut strings = self.text.split_inclusive(|&byte| byte == 0);
+        let values = self.arguments.as_slice().iter().enumerate();
+        values.map(move |(place, &value)| match kinds.get(place) {
+            // An `int` leaves the upper half of its register clear.
+            Some(Kind::Signed) if (0xffff_0000..=0xffff_ffff).contains(&value) => {
+                Argument::Signed((value as i32).into())
+            }
+            Some(Kind::Signed) => Argument::Signed(value as i64),
+            Some(Kind::Unsigned) => Argument::Unsigned(value),
+            Some(Kind::Descriptor) => Argument::Descriptor(value as i32),
+            Some(Kind::Text) if value != 0 && let Some(string) = strings.next() => {
+                Argument::Text(string.strip_suffix(&[0]).unwrap_or(string))
+            }
+            Some(Kind::Text | Kind::Pointer) => Argument::Pointer(value),
+            Some(Kind::Flags) | None => Argument::Bits(value),
+        })
+    }
+}
+
+impl fmt::Display for Invocation<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}(", call_name(self.number))?;
+        for (place, argument) in self.arguments().enumerate() {
+            write!(f, "{}{argument}", if place == 0 { "" } else { ", " })?;
+        }
+        f.write_str(")")
+    }
+}
+
+impl fmt::Display for Argument<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Signed(value) => write!(f, "{value}"),
+            Self::Unsigned(value) | Self::Bits(value @ 0) => write!(f, "{value}"),
+            Self::Descriptor(AT_FDCWD) => f.write_str("AT_FDCWD"),
+            Self::Descriptor(value) => write!(f, "{value}"),
+            Self::Pointer(0) => f.write_str("NULL"),
+            Self::Bits(value) | Self::Pointer(value) => write!(f, "{value:#x}"),
+            Self::Text(bytes) => write!(f, "\"{}\"", bytes.escape_ascii()),
+        }
+    }
+}
+
+impl serde::Serialize for Argument<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match *self {
+            Self::Signed(value) => serializer.serialize_i64(value),
+            Self::Descriptor(value) => serializer.serialize_i32(value),
+            Self::Unsigned(it) | Self::Bits(it) | Self::Pointer(it) => serializer.serialize_u64(it),
+            Self::Text(bytes) => serializer.serialize_str(&String::from_utf8_lossy(bytes)),
+        }
+    }
+}
+
+/// Displays as what follows the `=`.
+pub(super) struct Answer(pub Returned);
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Returned::Value(address @ 0x1_0000_0000..) => write!(f, "{address:#x}"),
+            Returned::Value(value) => write!(f, "{value}"),
+            Returned::Errno(errno) => write!(f, "-1 {}", errno_name(errno)),
+            Returned::Never => f.write_str("?"),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Any record as one line of text. What a guest chose is escaped.
+
+use std::fmt;
+
+use tidelock_protocol::record::{Call, Crossing, Dropped, Event, Received, Record, Sent};
+use tidelock_protocol::HostId;
+
+use super::call::{Answer, Invocation, Signatures, call_name};
+use crate::headers::Headers;
+use crate::{Digest, Entry, Run};
+
+/// How much of a program's output a line quotes.
+const QUOTED_BYTES: usize = 120;
+
+/// Displays as time, host, and what happened; with `{:#}`, only as what happened.
+pub struct Line<'a> {
+    pub run: &'a Run,
+    pub signatures: Signatures,
+    pub host: HostId,
+    pub entry: &'a Entry<'a>,
+}
+
+impl fmt::Display for Line<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !f.alternate() {
+            write!(f, "{} {} ", self.entry.at, self.run.name(self.host))?;
+        }
+        match &self.entry.record {
+            Record::Call(call) => self.call(f, call),
+            Record::ClockReads { thread, count, last } => {
+                write!(f, "[{thread}] --- read the clock {count} times, last {last} ---")
+            }
+            Record::Sent(sent) => self.sent(f, sent),
+            Record::Received(Received { source, sequence, length, arrival, down, dropped }) => {
+                let source = self.run.name(*source);
+                write!(f, "packet {sequence} from {source}, {length} bytes, arrived {arrival}")?;
+                write!(f, "{}", Fate { link: "down", crossing: *down, dropped: *dropped })
+            }
+            Record::Event(event) => self.event(f, event),
+        }
+    }
+}
+
+impl Line<'_> {
+    fn call(&self, f: &mut fmt::Formatter<'_>, call: &Call<'_>) -> fmt::Result {
+        let invocation = Invocation::of(self.signatures, call);
+        write!(f, "{} {invocation} = {}", Who(call.process, call.thread), Answer(call.result))?;
+        if let Some(hash) = call.data_hash {
+            write!(f, " #{hash:08x}")?;
+        }
+        if call.blocked {
+            write!(f, " <{}>", self.entry.at - call.started)?;
+        }
+        Ok(())
+    }
+
+    fn sent(&self, f: &mut fmt::Formatter<'_>, sent: &Sent<'_>) -> fmt::Result {
+        let Sent { destination, sequence, packet, up, dropped } = *sent;
+        write!(f, "packet {sequence} to {}, {} bytes", self.run.name(destination), packet.length())?;
+        if let Some(Headers { source, destination, transport }) = Headers::parse(packet.headers()) {
+            write!(f, ", {source} > {destination} {transport}")?;
+        }
+        write!(f, " #{:08x}{}", packet.payload_hash(), Fate { link: "up", crossing: up, dropped })
+    }
+
+    fn event(&self, f: &mut fmt::Formatter<'_>, event: &Event<'_>) -> fmt::Result {
+        let signatures = self.signatures;
+        let invocation = |number, arguments| Invocation { signatures, number, arguments, text: &[] };
+        match *event {
+            Event::ProcessStarted { process, parent, program, .. } => {
+                write!(f, "[{process}] +++ runs {}, child of {parent} +++", program.escape_debug())
+            }
+            Event::ProcessEnded { process, status, .. } => write!(f, "[{process}] +++ {status} +++"),
+            Event::Signal { process, thread, number } => {
+                write!(f, "{} --- signal {number} ---", Who(process, thread))
+            }
+            Event::Output { process, stream, bytes } => {
+                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{process}] {}: \"{quoted}\" {}", stream.name(), Extent(bytes))
+            }
+            Event::Fault { text } => write!(f, "*** fault: {} ***", text.escape_debug()),
+            Event::Spinning { process, thread, number } => {
+                write!(f, "{} --- spinning", Who(process, thread))?;
+                number.iter().try_for_each(|&number| write!(f, " on {}", call_name(number)))?;
+                f.write_str(" ---")
+            }
+            Event::Waiting { process, thread, number, arguments, since } => {
+                let (who, call) = (Who(process, thread), invocation(number, arguments));
+                write!(f, "{who} {call} <still waiting, since {since}>")
+            }
+            Event::Stopped { name, feature, process, thread, number, arguments } => {
+                let (name, feature) = (name.escape_debug(), feature.escape_debug());
+                write!(f, "{} *** {name}: {feature}", Who(process, thread))?;
+                number.iter().try_for_each(|&it| write!(f, ", in {}", invocation(it, arguments)))?;
+                f.write_str(" ***")
+            }
+            Event::File { path, kind, mode, offset, bytes } => {
+                let path = path.escape_ascii();
+                write!(f, "left \"{path}\": {kind:?} {mode:04o}, at {offset} {}", Extent(bytes))
+            }
+        }
+    }
+}
+
+/// A process and one of its threads.
+struct Who(u32, u32);
+
+impl fmt::Display for Who {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self(process, thread) if process == thread => write!(f, "[{process}]"),
+            Self(process, thread) => write!(f, "[{process}/{thread}]"),
+        }
+    }
+}
+
+/// Enough of some bytes to tell them from others.
+struct Extent<'a>(&'a [u8]);
+
+impl fmt::Display for Extent<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "({} bytes #{:.8})", self.0.len(), Digest::of(self.0))
+    }
+}
+
+/// What became of a packet at one link.
+pub(super) struct Fate {
+    pub link: &'static str,
+    pub crossing: Option<Crossing>,
+    pub dropped: Option<Dropped>,
+}
+
+impl fmt::Display for Fate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(Crossing { start, end }) = self.crossing {
+            write!(f, ", {} {start}..{end}", self.link)?;
+        }
+        self.dropped.iter().try_for_each(|reason| write!(f, ", dropped: {}", reason.name()))
+    }
+}

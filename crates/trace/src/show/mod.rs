@@ -1,0 +1,33 @@
+//! A trace in the forms that people and other tools read.
+
+mod call;
+mod line;
+mod output;
+mod packets;
+mod pcap;
+mod perfetto;
+mod syscalls;
+
+use std::io::Write;
+
+use serde::Serialize;
+
+pub use self::call::{Invocation, Signatures, call_name, call_number};
+pub use self::line::Line;
+pub use self::output::output;
+pub use self::packets::packets;
+pub use self::pcap::pcap;
+pub use self::perfetto::perfetto;
+pub use self::syscalls::syscalls;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Style {
+    Text,
+    /// An object on each line.
+    Json,
+}
+
+fn write_json_line(out: &mut dyn Write, value: &impl Serialize) -> std::io::Result<()> {
+    serde_json::to_writer(&mut *out, value)?;
+    out.write_all(b"\n")
+}

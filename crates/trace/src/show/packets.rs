@@ -1,0 +1,105 @@
+//! A line for each packet between two hosts, in the order in which they were sent.
+
+use std::io::{self, Write};
+use std::net::IpAddr;
+
+use serde::Serialize;
+use tidelock_protocol::Instant;
+use tidelock_protocol::record::Dropped;
+
+use super::line::Fate;
+use super::{Style, write_json_line};
+use crate::headers::Transport;
+use crate::{Filter, Journey, Result, Run};
+
+#[derive(Serialize)]
+struct Row<'a> {
+    src: &'a str,
+    dst: &'a str,
+    bytes: usize,
+    sent_ns: Instant,
+    up_start_ns: Option<Instant>,
+    up_end_ns: Option<Instant>,
+    arrival_ns: Option<Instant>,
+    down_start_ns: Option<Instant>,
+    down_end_ns: Option<Instant>,
+    dropped: Option<&'static str>,
+    /// Among the packets of its source.
+    number: u64,
+    protocol: Option<&'static str>,
+    src_ip: Option<IpAddr>,
+    dst_ip: Option<IpAddr>,
+    src_port: Option<u16>,
+    dst_port: Option<u16>,
+    payload_bytes: usize,
+    payload_hash: String,
+    #[serde(flatten)]
+    tcp: Option<TcpRow>,
+}
+
+#[derive(Serialize)]
+struct TcpRow {
+    flags: String,
+    seq: u32,
+    ack: Option<u32>,
+    window: u16,
+}
+
+pub fn packets(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
+    run.journeys(filter, |journey| {
+        match style {
+            Style::Text => write_text(run, &journey, out)?,
+            Style::Json => write_json_line(out, &row(run, &journey))?,
+        }
+        Ok(())
+    })
+}
+
+fn write_text(run: &Run, journey: &Journey, out: &mut dyn Write) -> io::Result<()> {
+    let Journey { sent, length, payload_bytes, up, down, dropped, .. } = *journey;
+    let (source, destination) = (run.name(journey.source), run.name(journey.destination));
+    match journey.headers() {
+        Some(headers) => {
+            let (from, to) = (headers.source.port(), headers.destination.port());
+            write!(out, "{sent} {source}:{from} > {destination}:{to} {}", headers.transport)?;
+        }
+        None => write!(out, "{sent} {source} > {destination}")?,
+    }
+    let up = Fate { link: "up", crossing: up, dropped: None };
+    let down = Fate { link: "down", crossing: down, dropped };
+    writeln!(out, " length {payload_bytes} of {length}{up}{down}")
+}
+
+fn row<'a>(run: &'a Run, journey: &Journey) -> Row<'a> {
+    let headers = journey.headers();
+    let has_ports = headers.filter(|it| matches!(it.transport, Transport::Tcp(_) | Transport::Udp));
+    Row {
+        src: run.name(journey.source),
+        dst: run.name(journey.destination),
+        bytes: journey.length,
+        sent_ns: journey.sent,
+        up_start_ns: journey.up.map(|up| up.start),
+        up_end_ns: journey.up.map(|up| up.end),
+        arrival_ns: journey.arrival,
+        down_start_ns: journey.down.map(|down| down.start),
+        down_end_ns: journey.down.map(|down| down.end),
+        dropped: journey.dropped.map(Dropped::name),
+        number: journey.sequence,
+        protocol: headers.map(|it| it.transport.name()),
+        src_ip: headers.map(|it| it.source.ip()),
+        dst_ip: headers.map(|it| it.destination.ip()),
+        src_port: has_ports.map(|it| it.source.port()),
+        dst_port: has_ports.map(|it| it.destination.port()),
+        payload_bytes: journey.payload_bytes,
+        payload_hash: format!("{:08x}", journey.payload_hash),
+        tcp: match headers.map(|it| it.transport) {
+            Some(Transport::Tcp(tcp)) => Some(TcpRow {
+                flags: tcp.flags(),
+                seq: tcp.sequence,
+                ack: tcp.acknowledgment,
+                window: tcp.window,
+            }),
+            _ => None,
+        },
+    }
+}

@@ -1,0 +1,51 @@
+//! A capture for Wireshark. For one host it is what a tap on that host's link would have seen;
+//! otherwise each packet appears as it goes onto its source's uplink. A run without payloads gives
+//! a capture that is cut after the headers, like one made with a small snap length.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+use tidelock_protocol::Instant;
+use tidelock_protocol::time::START_OF_RUN;
+
+use crate::{Filter, Journey, Result, Run};
+
+const MAGIC_FOR_NANOSECONDS: u32 = 0xa1b2_3c4d;
+const VERSION_2_4: u32 = 4 << 16 | 2;
+const SNAP_LENGTH: u32 = 1 << 18;
+const LINKTYPE_RAW: u32 = 101;
+
+pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
+    write_words(out, &[MAGIC_FOR_NANOSECONDS, VERSION_2_4, 0, 0, SNAP_LENGTH, LINKTYPE_RAW])?;
+    // Journeys come in the order of sending, and none is seen before it was sent.
+    let mut held = BTreeMap::new();
+    run.journeys(filter, |journey| {
+        let now = journey.sent;
+        let seen = match filter.hosts[..] {
+            [host] if host == journey.destination => journey.down.map(|down| down.end),
+            _ => journey.up.map(|up| up.start),
+        };
+        if let Some(seen) = seen {
+            held.insert((seen, journey.source, journey.sequence), journey);
+        }
+        while let Some(first) = held.first_entry().filter(|first| first.key().0 < now) {
+            write_packet(out, first.key().0, first.remove())?;
+        }
+        Ok(())
+    })?;
+    Ok(held.into_iter().try_for_each(|((seen, ..), journey)| write_packet(out, seen, journey))?)
+}
+
+fn write_packet(out: &mut dyn Write, seen: Instant, journey: Journey) -> io::Result<()> {
+    let Journey { mut captured, length, .. } = journey;
+    let captured_bytes = captured.len();
+    captured.resize(length, 0);
+    let time = START_OF_RUN + (seen - Instant::ZERO);
+    let (seconds, nanos) = (time.as_secs() as u32, time.subsec_nanos() as u32);
+    write_words(out, &[seconds, nanos, captured_bytes as u32, length as u32])?;
+    out.write_all(&captured[..captured_bytes])
+}
+
+fn write_words(out: &mut dyn Write, words: &[u32]) -> io::Result<()> {
+    words.iter().try_for_each(|word| out.write_all(&word.to_le_bytes()))
+}

@@ -1,0 +1,134 @@
+//! A trace for <https://ui.perfetto.dev>, in the Trace Event format. Each host is shown as a
+//! process, with a track for each of its threads and for each direction of its link. An arrow
+//! joins a packet's two crossings.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+
+use serde_json::{Value, json};
+use tidelock_protocol::record::{Crossing, Dropped, Event, Record};
+use tidelock_protocol::{HostId, Instant};
+
+use super::syscalls::is_wanted;
+use super::{Line, Signatures, call_name};
+use crate::{Filter, Result, Run};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Track {
+    Events,
+    Uplink,
+    Downlink,
+    Thread(u32),
+}
+
+struct Timeline<'a> {
+    run: &'a Run,
+    out: &'a mut dyn Write,
+    is_empty: bool,
+    /// The present host's tracks, in the order of their numbers.
+    tracks: Vec<Track>,
+    /// Tracks are numbered across all hosts, as real threads would be.
+    earlier_tracks: usize,
+}
+
+pub fn perfetto(run: &Run, filter: &Filter, signatures: Signatures, out: &mut dyn Write) -> Result<()> {
+    out.write_all(br#"{"displayTimeUnit":"ns","traceEvents":["#)?;
+    let mut timeline = Timeline { run, out, is_empty: true, tracks: Vec::new(), earlier_tracks: 0 };
+    let hosts: BTreeSet<HostId> = run.cursors(filter).map(|(host, _)| host).collect();
+    for (host, mut cursor) in run.cursors(filter) {
+        timeline.begin_host(host)?;
+        while let Some(entry) = cursor.read()? {
+            let wanted = match entry.record {
+                Record::Sent(_) | Record::Received(_) => true,
+                Record::Event(Event::Output { process, .. }) => filter.has_process(process),
+                Record::ClockReads { .. } => false,
+                ref record => is_wanted(filter, signatures, record),
+            };
+            if wanted && filter.covers(entry.at) {
+                timeline.add(&Line { run, signatures, host, entry: &entry }, &hosts)?;
+            }
+        }
+    }
+    Ok(timeline.out.write_all(b"\n]}\n")?)
+}
+
+fn microseconds(nanos: u64) -> f64 {
+    nanos as f64 / 1000.0
+}
+
+fn slice(name: &str, start: Instant, end: Instant) -> Value {
+    let (ts, dur) = (microseconds(start.as_nanos()), microseconds((end - start).as_nanos()));
+    json!({"ph": "X", "name": name, "ts": ts, "dur": dur})
+}
+
+fn instant(name: &str, at: Instant) -> Value {
+    json!({"ph": "i", "s": "t", "name": name, "ts": microseconds(at.as_nanos())})
+}
+
+impl Timeline<'_> {
+    fn begin_host(&mut self, host: HostId) -> io::Result<()> {
+        self.earlier_tracks += std::mem::take(&mut self.tracks).len();
+        let name = self.run.name(host);
+        self.write(host, json!({"ph": "M", "name": "process_name", "args": {"name": name}}))
+    }
+
+    fn add(&mut self, line: &Line<'_>, hosts: &BTreeSet<HostId>) -> io::Result<()> {
+        let (host, at, text) = (line.host, line.entry.at, format!("{line:#}"));
+        let packet = |peer: HostId, crossing: Option<Crossing>, dropped: Option<Dropped>| {
+            let name = dropped.map_or(line.run.name(peer), |reason| reason.name());
+            crossing.map_or_else(|| instant(name, at), |it| slice(name, it.start, it.end))
+        };
+        let (track, mut event) = match line.entry.record {
+            Record::Call(call) => {
+                (Track::Thread(call.thread), slice(&call_name(call.number), call.started, at))
+            }
+            Record::Event(Event::Waiting { thread, number, since, .. }) => {
+                (Track::Thread(thread), slice(&call_name(number), since, at))
+            }
+            Record::Sent(it) => (Track::Uplink, packet(it.destination, it.up, it.dropped)),
+            Record::Received(it) => (Track::Downlink, packet(it.source, it.down, it.dropped)),
+            _ => (Track::Events, instant(&text, at)),
+        };
+        let arrow = match line.entry.record {
+            Record::Sent(it) if it.dropped.is_none() && hosts.contains(&it.destination) => {
+                Some(("flow_out", host, it.sequence))
+            }
+            Record::Received(it) if it.down.is_some() && hosts.contains(&it.source) => {
+                Some(("flow_in", it.source, it.sequence))
+            }
+            _ => None,
+        };
+        if let Some((end, source, sequence)) = arrow {
+            event["bind_id"] = format!("{:#x}", (u64::from(source.0) + 1) << 40 ^ sequence).into();
+            event[end] = true.into();
+        }
+        event["args"] = json!({"detail": text, "record": line.entry.number});
+        event["tid"] = self.number(host, track)?.into();
+        self.write(host, event)
+    }
+
+    /// Names the track if it is new.
+    fn number(&mut self, host: HostId, track: Track) -> io::Result<usize> {
+        let known = self.tracks.iter().rposition(|&it| it == track);
+        let before = self.run.manifest().hosts.len() + self.earlier_tracks;
+        let number = before + known.unwrap_or(self.tracks.len()) + 1;
+        if known.is_none() {
+            self.tracks.push(track);
+            let name = match track {
+                Track::Events => "events".into(),
+                Track::Uplink => "uplink".into(),
+                Track::Downlink => "downlink".into(),
+                Track::Thread(thread) => format!("thread {thread}"),
+            };
+            let args = json!({"name": name});
+            self.write(host, json!({"ph": "M", "name": "thread_name", "tid": number, "args": args}))?;
+        }
+        Ok(number)
+    }
+
+    fn write(&mut self, host: HostId, mut event: Value) -> io::Result<()> {
+        event["pid"] = (host.index() + 1).into();
+        let separator = if std::mem::take(&mut self.is_empty) { "" } else { "," };
+        write!(self.out, "{separator}\n{event}")
+    }
+}

@@ -1,0 +1,107 @@
+//! The calls of the chosen hosts, in order of their returns. Text has what happened between the
+//! calls too; JSON has one line for each call and no others.
+
+use std::borrow::Cow;
+use std::io::Write;
+
+use serde::Serialize;
+use tidelock_protocol::Instant;
+use tidelock_protocol::record::{Call, Event, Record, Returned};
+
+use super::call::{Argument, Invocation, Signatures, call_name, errno_name};
+use super::{Line, Style};
+use crate::{Filter, Result, Run};
+
+#[derive(Serialize)]
+struct Row<'a> {
+    time_ns: Instant,
+    host: &'a str,
+    /// The record's place in the host's stream.
+    record: u64,
+    pid: u32,
+    tid: u32,
+    name: Cow<'static, str>,
+    number: u16,
+    args: Vec<Argument<'a>>,
+    /// -1 with an errno, and null if the call never returned.
+    result: Option<i64>,
+    errno: Option<Cow<'static, str>>,
+    started_ns: Instant,
+    blocked: bool,
+    data_hash: Option<String>,
+}
+
+pub fn syscalls(
+    run: &Run,
+    filter: &Filter,
+    signatures: Signatures,
+    style: Style,
+    out: &mut dyn Write,
+) -> Result<()> {
+    let lines = run.merged(filter, |host, entry| match (style, &entry.record) {
+        (_, record) if !is_wanted(filter, signatures, record) => None,
+        (Style::Text, _) => Some(Line { run, signatures, host, entry }.to_string()),
+        (Style::Json, Record::Call(call)) => {
+            let (result, errno) = match call.result {
+                Returned::Value(value) => (Some(value as i64), None),
+                Returned::Errno(errno) => (Some(-1), Some(errno_name(errno))),
+                Returned::Never => (None, None),
+            };
+            let row = Row {
+                time_ns: entry.at,
+                host: run.name(host),
+                record: entry.number,
+                pid: call.process,
+                tid: call.thread,
+                name: call_name(call.number),
+                number: call.number,
+                args: Invocation::of(signatures, call).arguments().collect(),
+                result,
+                errno,
+                started_ns: call.started,
+                blocked: call.blocked,
+                data_hash: call.data_hash.map(|hash| format!("{hash:08x}")),
+            };
+            Some(serde_json::to_string(&row).expect("a row is plain data"))
+        }
+        (Style::Json, _) => None,
+    })?;
+    for line in lines {
+        writeln!(out, "{}", line?)?;
+    }
+    Ok(())
+}
+
+/// Whether a list of calls shows `record`.
+pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record<'_>) -> bool {
+    let has_call = |invocation: Invocation<'_>| {
+        let names = |wanted| {
+            invocation.arguments().any(|it| matches!(it, Argument::Descriptor(fd) if fd == wanted))
+        };
+        (filter.calls.is_empty() || filter.calls.contains(&invocation.number))
+            && filter.descriptor.is_none_or(names)
+    };
+    let shows_events = filter.calls.is_empty() && filter.descriptor.is_none();
+    match *record {
+        Record::Call(ref call @ Call { process, .. }) => {
+            filter.has_process(process) && has_call(Invocation::of(signatures, call))
+        }
+        Record::Event(Event::Waiting { process, number, arguments, .. }) => {
+            let invocation = Invocation { signatures, number, arguments, text: &[] };
+            filter.has_process(process) && has_call(invocation)
+        }
+        Record::Event(
+            Event::ProcessStarted { process, .. }
+            | Event::ProcessEnded { process, .. }
+            | Event::Signal { process, .. }
+            | Event::Spinning { process, .. }
+            | Event::Stopped { process, .. },
+        ) => shows_events && filter.has_process(process),
+        Record::Event(Event::Fault { .. }) => shows_events,
+        // These name only a thread, and a process's first thread has the process's number.
+        Record::ClockReads { thread, .. } => shows_events && filter.has_process(thread),
+        Record::Event(Event::Output { .. } | Event::File { .. })
+        | Record::Sent(_)
+        | Record::Received(_) => false,
+    }
+}

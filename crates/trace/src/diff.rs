@@ -15,7 +15,10 @@ const CONTEXT_RECORDS: u64 = 5;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Difference {
     /// The hosts at this place in the two scenarios have different names, or one is missing.
-    Hosts { place: usize, names: [Option<String>; 2] },
+    Hosts {
+        place: usize,
+        names: [Option<String>; 2],
+    },
     Record(Parting),
 }
 
@@ -77,7 +80,8 @@ fn part(runs: [&Run; 2], host: HostId) -> Result<(Instant, HostId, u64)> {
             let what = format!("the digest of {}", runs[0].name(host));
             return Err(Error::damaged(what, "it differs between runs with equal records"));
         };
-        if !matches!(pair, [Some(Entry { encoded: a, .. }), Some(Entry { encoded: b, .. })] if a == b) {
+        if !matches!(pair, [Some(Entry { encoded: a, .. }), Some(Entry { encoded: b, .. })] if a == b)
+        {
             return Ok((at, host, number));
         }
         number += 1;

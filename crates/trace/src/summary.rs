@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::{HostId, Instant};
 use tidelock_protocol::record::{Arguments, Event, Record, Returned, Status};
+use tidelock_protocol::{HostId, Instant};
 
 const EAGAIN: u16 = 11;
 

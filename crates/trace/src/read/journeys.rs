@@ -103,7 +103,8 @@ impl Run {
                 Half::Received(Received { source, sequence, arrival, down, dropped, .. }) => {
                     let Some(place) = places.remove(&(source, sequence)) else { continue };
                     let journey: &mut Journey = &mut waiting[place - taken];
-                    (journey.arrival, journey.down, journey.dropped) = (Some(arrival), down, dropped);
+                    (journey.arrival, journey.down, journey.dropped) =
+                        (Some(arrival), down, dropped);
                 }
                 Half::Late if waiting.is_empty() => break,
                 Half::Late => {}

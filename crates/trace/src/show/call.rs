@@ -14,7 +14,8 @@ const AT_FDCWD: i32 = -100;
 
 /// Linux's name, whether or not the kernel has the call.
 pub fn call_name(number: u16) -> Cow<'static, str> {
-    Sysno::new(number.into()).map_or_else(|| format!("syscall_{number}").into(), |it| it.name().into())
+    Sysno::new(number.into())
+        .map_or_else(|| format!("syscall_{number}").into(), |it| it.name().into())
 }
 
 pub fn call_number(name: &str) -> Option<u16> {
@@ -62,7 +63,10 @@ impl<'a> Invocation<'a> {
             Some(Kind::Signed) => Argument::Signed(value as i64),
             Some(Kind::Unsigned) => Argument::Unsigned(value),
             Some(Kind::Descriptor) => Argument::Descriptor(value as i32),
-            Some(Kind::Text) if value != 0 && let Some(string) = strings.next() => {
+            Some(Kind::Text)
+                if value != 0
+                    && let Some(string) = strings.next() =>
+            {
                 Argument::Text(string.strip_suffix(&[0]).unwrap_or(string))
             }
             Some(Kind::Text | Kind::Pointer) => Argument::Pointer(value),

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use tidelock_protocol::record::{Call, Crossing, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::HostId;
+use tidelock_protocol::record::{Call, Crossing, Dropped, Event, Received, Record, Sent};
 
 use super::call::{Answer, Invocation, Signatures, call_name};
 use crate::headers::Headers;
@@ -56,7 +56,12 @@ impl Line<'_> {
 
     fn sent(&self, f: &mut fmt::Formatter<'_>, sent: &Sent<'_>) -> fmt::Result {
         let Sent { destination, sequence, packet, up, dropped } = *sent;
-        write!(f, "packet {sequence} to {}, {} bytes", self.run.name(destination), packet.length())?;
+        write!(
+            f,
+            "packet {sequence} to {}, {} bytes",
+            self.run.name(destination),
+            packet.length()
+        )?;
         if let Some(Headers { source, destination, transport }) = Headers::parse(packet.headers()) {
             write!(f, ", {source} > {destination} {transport}")?;
         }
@@ -65,12 +70,15 @@ impl Line<'_> {
 
     fn event(&self, f: &mut fmt::Formatter<'_>, event: &Event<'_>) -> fmt::Result {
         let signatures = self.signatures;
-        let invocation = |number, arguments| Invocation { signatures, number, arguments, text: &[] };
+        let invocation =
+            |number, arguments| Invocation { signatures, number, arguments, text: &[] };
         match *event {
             Event::ProcessStarted { process, parent, program, .. } => {
                 write!(f, "[{process}] +++ runs {}, child of {parent} +++", program.escape_debug())
             }
-            Event::ProcessEnded { process, status, .. } => write!(f, "[{process}] +++ {status} +++"),
+            Event::ProcessEnded { process, status, .. } => {
+                write!(f, "[{process}] +++ {status} +++")
+            }
             Event::Signal { process, thread, number } => {
                 write!(f, "{} --- signal {number} ---", Who(process, thread))
             }
@@ -91,7 +99,9 @@ impl Line<'_> {
             Event::Stopped { name, feature, process, thread, number, arguments } => {
                 let (name, feature) = (name.escape_debug(), feature.escape_debug());
                 write!(f, "{} *** {name}: {feature}", Who(process, thread))?;
-                number.iter().try_for_each(|&it| write!(f, ", in {}", invocation(it, arguments)))?;
+                number
+                    .iter()
+                    .try_for_each(|&it| write!(f, ", in {}", invocation(it, arguments)))?;
                 f.write_str(" ***")
             }
             Event::File { path, kind, mode, offset, bytes } => {

@@ -24,14 +24,15 @@ struct Row<'a> {
 }
 
 pub fn output(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
-    let mut write = |(host, pid, stream): (HostId, u32, Stream), at, line: &[u8]| -> io::Result<()> {
-        let host = run.name(host);
-        let text = &String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line));
-        match style {
-            Style::Text => writeln!(out, "{at} {host} [{pid}] {}: {text}", stream.name()),
-            Style::Json => write_json_line(out, &Row { time_ns: at, host, pid, stream, text }),
-        }
-    };
+    let mut write =
+        |(host, pid, stream): (HostId, u32, Stream), at, line: &[u8]| -> io::Result<()> {
+            let host = run.name(host);
+            let text = &String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line));
+            match style {
+                Style::Text => writeln!(out, "{at} {host} [{pid}] {}: {text}", stream.name()),
+                Style::Json => write_json_line(out, &Row { time_ns: at, host, pid, stream, text }),
+            }
+        };
     let pieces = run.merged(filter, |host, entry| match entry.record {
         Record::Event(Event::Output { process, stream, bytes }) if filter.has_process(process) => {
             Some(((host, process, stream), entry.at, bytes.to_vec()))

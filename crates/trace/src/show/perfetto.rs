@@ -31,7 +31,12 @@ struct Timeline<'a> {
     earlier_tracks: usize,
 }
 
-pub fn perfetto(run: &Run, filter: &Filter, signatures: Signatures, out: &mut dyn Write) -> Result<()> {
+pub fn perfetto(
+    run: &Run,
+    filter: &Filter,
+    signatures: Signatures,
+    out: &mut dyn Write,
+) -> Result<()> {
     out.write_all(br#"{"displayTimeUnit":"ns","traceEvents":["#)?;
     let mut timeline = Timeline { run, out, is_empty: true, tracks: Vec::new(), earlier_tracks: 0 };
     let hosts: BTreeSet<HostId> = run.cursors(filter).map(|(host, _)| host).collect();
@@ -121,7 +126,10 @@ impl Timeline<'_> {
                 Track::Thread(thread) => format!("thread {thread}"),
             };
             let args = json!({"name": name});
-            self.write(host, json!({"ph": "M", "name": "thread_name", "tid": number, "args": args}))?;
+            self.write(
+                host,
+                json!({"ph": "M", "name": "thread_name", "tid": number, "args": args}),
+            )?;
         }
         Ok(number)
     }

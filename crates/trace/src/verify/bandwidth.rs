@@ -36,7 +36,10 @@ struct Burden {
 pub(super) enum Breach {
     /// A packet took no time, or started before the last had ended.
     Overlap,
-    Overload { window_start: Instant, parts_per_million: u128 },
+    Overload {
+        window_start: Instant,
+        parts_per_million: u128,
+    },
 }
 
 impl Burden {
@@ -48,7 +51,12 @@ impl Burden {
 }
 
 impl Meter {
-    pub fn add(&mut self, crossing: Crossing, bytes: usize, bits_per_second: u64) -> Result<(), Breach> {
+    pub fn add(
+        &mut self,
+        crossing: Crossing,
+        bytes: usize,
+        bits_per_second: u64,
+    ) -> Result<(), Breach> {
         let (start, end) = (crossing.start.as_nanos(), crossing.end.as_nanos());
         if end <= start || self.recent.back().is_some_and(|last| start < last.end) {
             return Err(Breach::Overlap);

@@ -75,7 +75,9 @@ pub fn verify_files(folder: &Path, manifest: &Manifest) -> Result<Vec<Problem>> 
         let problem = match (stored, present.remove(path)) {
             (_, None) => "is missing".into(),
             (_, Some(found)) if found == *stored => continue,
-            (Stored::File { bytes, .. }, Some(Stored::File { bytes: now, .. })) if now != *bytes => {
+            (Stored::File { bytes, .. }, Some(Stored::File { bytes: now, .. }))
+                if now != *bytes =>
+            {
                 format!("has {now} bytes, and had {bytes}")
             }
             _ => "doesn't match its checksum".into(),

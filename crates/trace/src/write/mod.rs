@@ -79,11 +79,15 @@ impl Writer {
         let finished = self.hosts.into_par_iter().map(|host| {
             host.into_inner().unwrap_or_else(PoisonError::into_inner).finish(&self.blocks)
         });
-        let (digests, hosts): (Vec<HostDigest>, Vec<HostSummary>) = finished.collect::<Result<_>>()?;
+        let (digests, hosts): (Vec<HostDigest>, Vec<HostSummary>) =
+            finished.collect::<Result<_>>()?;
         let talks = (0..).zip(&hosts).flat_map(|(source, host)| {
             host.destinations.iter().map(move |&destination| [HostId(source), destination])
         });
-        write_packed(&self.folder.path().join(layout::TALKS), talks.collect::<Vec<_>>().as_bytes())?;
+        write_packed(
+            &self.folder.path().join(layout::TALKS),
+            talks.collect::<Vec<_>>().as_bytes(),
+        )?;
         Ok(Draft {
             files: self.blocks.finish()?,
             folder: self.folder,
@@ -96,7 +100,9 @@ impl Writer {
 }
 
 fn write_packed(path: &Path, bytes: &[u8]) -> Result<()> {
-    zstd::bulk::compress(bytes, 1).and_then(|packed| fs::write(path, packed)).trying_to("write", path)
+    zstd::bulk::compress(bytes, 1)
+        .and_then(|packed| fs::write(path, packed))
+        .trying_to("write", path)
 }
 
 /// Makes a hidden folder beside `destination`, and gives that an absolute path.

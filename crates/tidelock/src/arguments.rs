@@ -1,0 +1,20 @@
+//! Kinds of argument that several commands take.
+
+use tidelock_protocol::Instant;
+
+/// A virtual time, such as `90s`, `1.5min` or `12.000340000s`. A bare number is in seconds.
+pub fn instant(text: &str) -> Result<Instant, String> {
+    let unit = if text.ends_with(|last: char| last.is_ascii_digit()) { "s" } else { "" };
+    let duration = humantime::parse_duration(&format!("{text}{unit}"))
+        .map_err(|error| format!("{error}; write a time like 1.5s, 250ms or 2min"))?;
+    Ok(u64::try_from(duration.as_nanos()).map_or(Instant::NEVER, Instant::from_nanos))
+}
+
+#[test]
+fn a_time_reads_back_as_it_is_printed() {
+    for nanos in [0, 1, 12_000_340_007, 86_400_000_000_001] {
+        let time = Instant::from_nanos(nanos);
+        assert_eq!(instant(&time.to_string()), Ok(time));
+    }
+    assert_eq!(instant("1.5"), instant("1500 ms"));
+}

@@ -1,0 +1,9 @@
+//! A module for each command: its arguments, with its help, and an `execute` method.
+
+pub mod completions;
+
+pub mod diff;
+
+pub mod trace;
+
+pub mod verify;

@@ -1,0 +1,159 @@
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use tidelock_kernel::syscall::signature;
+use tidelock_protocol::Instant;
+use tidelock_trace::show::{self, Style};
+use tidelock_trace::{Connection, Filter, Run};
+
+use crate::error::{Exit, Result};
+use crate::{arguments, output};
+
+/// Read a run's calls, packets or output
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  tidelock trace syscalls run41 --host relay7 --from 12s --to 13s --call read,write
+  tidelock trace packets run41 --connection client3,relay7:9001 --json
+  tidelock trace packets run41 --host relay7 --pcap relay7.pcap
+  tidelock trace output run41 --host 'relay*' --host client3
+  tidelock trace perfetto run41 --host relay7 --to 5s --out relay7.json")]
+pub struct Trace {
+    #[command(subcommand)]
+    view: View,
+}
+
+#[derive(clap::Subcommand)]
+enum View {
+    /// List syscalls, like strace
+    Syscalls {
+        #[command(flatten)]
+        part: Part,
+        #[command(flatten)]
+        calls: Calls,
+        /// Print a JSON object on each line
+        #[arg(long)]
+        json: bool,
+    },
+    /// List the packets between hosts, like tcpdump
+    Packets {
+        #[command(flatten)]
+        part: Part,
+        /// Only between these ends, each HOST, HOST:PORT or :PORT; one end is enough
+        #[arg(long, value_name = "END,END")]
+        connection: Option<String>,
+        /// Print a JSON object on each line
+        #[arg(long, conflicts_with = "pcap")]
+        json: bool,
+        /// Write a capture for Wireshark; - is stdout
+        #[arg(long, value_name = "FILE")]
+        pcap: Option<PathBuf>,
+    },
+    /// Merge what programs printed, by virtual time
+    Output {
+        #[command(flatten)]
+        part: Part,
+        /// Only the scenario's process with this id
+        #[arg(long, value_name = "PID")]
+        process: Option<u32>,
+        /// Print a JSON object on each line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Export calls and packets for ui.perfetto.dev
+    Perfetto {
+        #[command(flatten)]
+        part: Part,
+        #[command(flatten)]
+        calls: Calls,
+        /// Write here and not to stdout
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Part {
+    /// A run's folder
+    run: PathBuf,
+    /// Only these hosts; NAME* stands for all that start so
+    #[arg(long = "host", value_name = "NAME", value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// Only from this virtual time on, such as 1.5s
+    #[arg(long, value_name = "TIME", value_parser = arguments::instant)]
+    from: Option<Instant>,
+    /// Only up to this virtual time
+    #[arg(long, value_name = "TIME", value_parser = arguments::instant)]
+    to: Option<Instant>,
+}
+
+#[derive(clap::Args)]
+struct Calls {
+    /// Only this process
+    #[arg(long, value_name = "PID")]
+    process: Option<u32>,
+    /// Only these syscalls
+    #[arg(long = "call", value_name = "NAME", value_delimiter = ',', value_parser = call_number)]
+    calls: Vec<u16>,
+    /// Only calls on this descriptor
+    #[arg(long, value_name = "N")]
+    fd: Option<i32>,
+}
+
+impl Trace {
+    pub fn execute(self) -> Result<Exit> {
+        match self.view {
+            View::Syscalls { part, calls, json } => part.show(None, |run, filter, out| {
+                show::syscalls(run, &calls.narrow(filter), signature, style(json), out)
+            }),
+            View::Packets { part, connection, json, pcap } => {
+                part.show(pcap.as_deref(), |run, filter, out| {
+                    let connection = connection.map(|text| Connection::parse(run, &text));
+                    let filter = Filter { connection: connection.transpose()?, ..filter };
+                    match pcap {
+                        Some(_) => show::pcap(run, &filter, out),
+                        None => show::packets(run, &filter, style(json), out),
+                    }
+                })
+            }
+            View::Output { part, process, json } => part.show(None, |run, filter, out| {
+                show::output(run, &Filter { process, ..filter }, style(json), out)
+            }),
+            View::Perfetto { part, calls, out } => part.show(out.as_deref(), |run, filter, out| {
+                show::perfetto(run, &calls.narrow(filter), signature, out)
+            }),
+        }
+    }
+}
+
+impl Part {
+    fn show(
+        self,
+        path: Option<&Path>,
+        show: impl FnOnce(&Run, Filter, &mut dyn Write) -> tidelock_trace::Result<()>,
+    ) -> Result<Exit> {
+        let run = Run::open(&self.run)?;
+        let filter = Filter {
+            hosts: run.hosts_named(&self.hosts)?,
+            from: self.from.unwrap_or(Instant::ZERO),
+            to: self.to.unwrap_or(Instant::NEVER),
+            ..Filter::default()
+        };
+        output::write_to(path, |out| Ok(show(&run, filter, out)?))?;
+        Ok(Exit::Passed)
+    }
+}
+
+impl Calls {
+    fn narrow(self, filter: Filter) -> Filter {
+        Filter { process: self.process, calls: self.calls, descriptor: self.fd, ..filter }
+    }
+}
+
+fn style(json: bool) -> Style {
+    if json { Style::Json } else { Style::Text }
+}
+
+fn call_number(name: &str) -> std::result::Result<u16, &'static str> {
+    show::call_number(name).ok_or("Linux on x86-64 has no such syscall")
+}

@@ -1,0 +1,82 @@
+//! How a command ends. One that reaches an answer returns its [`Exit`], even if the answer is bad
+//! news. One that can't returns an [`Error`], which says why and what to do.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use anstyle::{AnsiColor, Style};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Passed = 0,
+    /// A final state, a check, a seed, a comparison or a checksum.
+    Failed = 1,
+    /// Nothing was run or overwritten.
+    BadInput = 2,
+    /// This machine failed, or we gave up.
+    NoResult = 4,
+}
+
+#[derive(Debug)]
+pub struct Error {
+    exit: Exit,
+    message: String,
+    help: Option<String>,
+}
+
+impl Error {
+    pub fn new(exit: Exit, message: impl Display) -> Self {
+        Self { exit, message: message.to_string(), help: None }
+    }
+
+    /// With all its causes.
+    pub fn caused_by(exit: Exit, error: &dyn std::error::Error) -> Self {
+        let chain = std::iter::successors(Some(error), |error| error.source());
+        Self::new(exit, chain.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    }
+
+    pub fn help(self, help: impl Display) -> Self {
+        Self { help: Some(help.to_string()), ..self }
+    }
+
+    /// Prints it to stderr.
+    pub fn report(self) -> Exit {
+        const ERROR: Style = AnsiColor::Red.on_default().bold();
+        const HELP: Style = AnsiColor::Cyan.on_default().bold();
+        if self.exit != Exit::Passed {
+            let help = self.help.map(|help| format!("  {HELP}help:{HELP:#} {help}\n"));
+            let (message, help) = (self.message, help.unwrap_or_default());
+            // With stderr gone, the exit status is all that can be said.
+            write!(anstream::stderr(), "{ERROR}error:{ERROR:#} {message}\n{help}").ok();
+        }
+        self.exit
+    }
+}
+
+/// For writing the command's output. A reader that has seen enough, such as `head`, is no failure.
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::BrokenPipe => Self::new(Exit::Passed, error),
+            _ => Self::new(Exit::NoResult, format_args!("can't write the output: {error}")),
+        }
+    }
+}
+
+impl From<tidelock_trace::Error> for Error {
+    fn from(error: tidelock_trace::Error) -> Self {
+        use tidelock_trace::Error as Trace;
+        let (exit, help) = match error {
+            Trace::Output(error) => return error.into(),
+            Trace::Io { .. } => return Self::caused_by(Exit::NoResult, &error),
+            Trace::Damaged { .. } => return Self::caused_by(Exit::Failed, &error),
+            Trace::Exists(_) => (Exit::BadInput, "a run never overwrites; choose another --out"),
+            Trace::NotARun(_) => (Exit::BadInput, "give the folder that holds manifest.json"),
+            Trace::Format(_) => (Exit::BadInput, "use the version that its manifest.json names"),
+            Trace::Unknown { .. } => (Exit::BadInput, "its manifest.json lists hosts and files"),
+        };
+        Self::caused_by(exit, &error).help(help)
+    }
+}

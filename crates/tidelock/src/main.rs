@@ -1,0 +1,69 @@
+//! The command line. Each command is a module of `commands` that parses, calls and prints. Data
+//! goes to stdout; progress and diagnostics go to stderr.
+
+mod arguments;
+mod commands;
+mod error;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::error::{Exit, Result};
+
+const AFTER_HELP: &str = "\
+Examples:
+  tidelock run scenario.yaml --seed 41 --out run41
+  tidelock trace syscalls run41 --host relay7
+  tidelock replay run41
+
+Exit status:
+  0  finished, and everything expected held
+  1  finished and stored, and something failed
+  2  bad input; nothing was run or overwritten
+  3  stopped by a named error, such as UnsupportedSyscall
+  4  no result: this machine failed, or we gave up";
+
+#[derive(Parser)]
+#[command(version, about, after_help = AFTER_HELP, max_term_width = 100)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// A command's help is on its own arguments.
+#[derive(Subcommand)]
+enum Command {
+    Verify(commands::verify::Verify),
+
+    Diff(commands::diff::Diff),
+
+    Trace(commands::trace::Trace),
+
+    Completions(commands::completions::Completions),
+}
+
+impl Command {
+    fn execute(self) -> Result<Exit> {
+        match self {
+            Self::Verify(command) => command.execute(),
+
+            Self::Diff(command) => command.execute(),
+
+            Self::Trace(command) => command.execute(),
+
+            Self::Completions(command) => command.execute(),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let exit = Arguments::parse().command.execute().unwrap_or_else(|error| error.report());
+    ExitCode::from(exit as u8)
+}
+
+#[test]
+fn the_commands_are_declared_consistently() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
+}

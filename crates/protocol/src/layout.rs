@@ -20,3 +20,41 @@ pub const SYSCALL_ENTRY: u64 = SHIM.start;
 /// What the patcher writes over the `0F` of an instruction that the kernel must emulate. It is
 /// invalid in 64-bit code, and the bytes around it still say what the instruction was.
 pub const TRAP_OPCODE: u8 = 0x06;
+
+/// A part of the run's memory file, which the engine fills and every guest maps.
+#[derive(Clone, Copy)]
+pub struct Region {
+    pub offset: u64,
+    pub bytes: u64,
+}
+
+impl Region {
+    const fn after(self, bytes: u64) -> Self {
+        Self { offset: self.offset + self.bytes, bytes }
+    }
+
+    /// Where guests map it. What all of them touch lies close together, to share page tables.
+    pub const fn address(self) -> u64 {
+        SHIM.start + IMAGE_BYTES + self.offset
+    }
+}
+
+const MIB: u64 = 1 << 20;
+
+/// The shim's own code, data and stack come first.
+const IMAGE_BYTES: u64 = 3 * MIB;
+pub const SWITCHBOARD: Region = Region { offset: 0, bytes: MIB / 2 };
+pub const CATALOG: Region = SWITCHBOARD.after(60 * MIB + MIB / 2);
+pub const WORLD: Region = CATALOG.after(896 * MIB);
+/// The file has one for each host from here on. A guest maps only its own, at this one's address.
+pub const MAILBOX: Region = WORLD.after(MIB);
+
+/// The kernel's heap, which is the start of the host's store.
+pub const HEAP: Range<u64> = {
+    let start = MAILBOX.address() + MAILBOX.bytes;
+    start..start + (1 << 36)
+};
+
+/// The descriptors with which the shim starts. It writes why it fails to standard error.
+pub const RUN_FD: i32 = 0;
+pub const INPUTS_FD: i32 = 1;

@@ -13,6 +13,8 @@ pub mod layout;
 
 pub mod lower;
 
+pub mod mailbox;
+
 pub mod packet;
 
 pub mod random;

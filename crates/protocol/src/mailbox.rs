@@ -1,0 +1,155 @@
+//! How the engine and the hosts take turns.
+//!
+//! Every host and every worker has a bell, which is a futex. A worker fills the [`Mailbox`]es of
+//! several hosts and rings the first. Each host rings the next when it has reached its horizon,
+//! and the last rings the worker. A mailbox belongs to its host from the ring of its bell until
+//! it rings another, and to the worker otherwise.
+
+use core::sync::atomic::AtomicU32;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::layout::{MAILBOX, SWITCHBOARD};
+use crate::lower::Answer;
+use crate::{Envelope, HostId, Instant};
+
+/// The part of the run's memory that all parties write.
+#[repr(C)]
+pub struct Switchboard {
+    pub setup: Setup,
+    /// How many hosts have a process that waits for its bell. The last to start wakes the engine.
+    pub hosts_started: AtomicU32,
+    /// Those of the hosts, then those of the workers. Silent at zero, else [`Bell::ring`].
+    pub bells: [AtomicU32; Switchboard::BELLS],
+}
+
+/// Written once, before the first guest process starts.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Setup {
+    pub world_bytes: u64,
+    pub hosts: u32,
+    pub engine_pid: u32,
+    pub keeps_payloads: bool,
+    pub uses_cpuid_faulting: bool,
+}
+
+impl Switchboard {
+    pub const BELLS: usize = 130_000;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(transparent)]
+pub struct Bell(pub u32);
+
+impl Bell {
+    pub const fn of(host: HostId) -> Self {
+        Self(host.0)
+    }
+
+    /// What this bell's owner puts into the bells that it rings.
+    pub const fn ring(self) -> u32 {
+        self.0 + 1
+    }
+}
+
+/// Any bytes are a valid mailbox, because a guest's wild write can put any there.
+#[repr(C)]
+pub struct Mailbox {
+    pub order: Order,
+    pub report: Report,
+    /// The packets that arrive before the horizon, in order.
+    pub inbox: Queue<{ 256 << 10 }>,
+    pub outbox: Queue<{ 256 << 10 }>,
+    pub records: Queue<{ 256 << 10 }>,
+    pub path: Queue<{ 64 << 10 }>,
+    pub answer: [u64; Answer::WORDS],
+}
+
+const _: () = assert!(size_of::<Mailbox>() as u64 <= MAILBOX.bytes);
+const _: () = assert!(size_of::<Switchboard>() as u64 <= SWITCHBOARD.bytes);
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Order {
+    pub horizon: Instant,
+    /// Nonzero if the run ends at the horizon, and the host is only to write its last records.
+    pub is_last: u32,
+    /// Nonzero if the inbox was too small for all that arrives before the horizon.
+    pub has_more_packets: u32,
+    pub next: Bell,
+    pub worker: Bell,
+    /// The processor on which all of the worker's hosts run.
+    pub cpu: u32,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Report {
+    /// One of the constants below.
+    pub status: u32,
+    /// The real process that listens for the host's bell.
+    pub pid: u32,
+    pub time: Instant,
+    pub question: u64,
+}
+
+impl Report {
+    /// The host has reached its horizon, and its next event is at `time`.
+    pub const PAUSED: u32 = 1;
+    /// The host met a named error at `time`.
+    pub const STOPPED: u32 = 2;
+    /// The worker is to empty the outbox and the records, refill an empty inbox, and ring back.
+    pub const NEEDS_EXCHANGE: u32 = 3;
+    /// The worker is to answer `question` about `path`, and ring back.
+    pub const NEEDS_ANSWER: u32 = 4;
+}
+
+/// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so
+/// that a quiet host only ever touches its first page.
+#[repr(C)]
+pub struct Queue<const BYTES: usize> {
+    start: u32,
+    end: u32,
+    bytes: [u8; BYTES],
+}
+
+impl<const BYTES: usize> Queue<BYTES> {
+    pub fn contents(&self) -> &[u8] {
+        self.bytes.get(self.start as usize..self.end as usize).unwrap_or_default()
+    }
+
+    pub fn clear(&mut self) {
+        (self.start, self.end) = (0, 0);
+    }
+
+    /// Appends all the parts, or none if there is no room.
+    #[must_use]
+    pub fn push(&mut self, parts: &[&[u8]]) -> bool {
+        let mut end = self.end as usize;
+        for part in parts {
+            let Some(room) = self.bytes.get_mut(end..end + part.len()) else { return false };
+            room.copy_from_slice(part);
+            end += part.len();
+        }
+        self.end = end as u32;
+        true
+    }
+
+    #[must_use]
+    pub fn push_packet(&mut self, envelope: Envelope, packet: &[u8]) -> bool {
+        self.push(&[envelope.as_bytes(), (packet.len() as u32).as_bytes(), packet])
+    }
+
+    pub fn first_packet(&self) -> Option<(Envelope, &[u8])> {
+        let (envelope, rest) = Envelope::read_from_prefix(self.contents()).ok()?;
+        let (length, rest) = u32::read_from_prefix(rest).ok()?;
+        Some((envelope, rest.get(..length as usize)?))
+    }
+
+    pub fn drop_packet(&mut self) {
+        if let Some((envelope, packet)) = self.first_packet() {
+            self.start += (size_of_val(&envelope) + size_of::<u32>() + packet.len()) as u32;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The way between a guest and the shim.
+//!
+//! Going in saves the general registers and `xmm0` to `xmm15` in the [`Frame`] above the shim's
+//! stack, and coming out loads them from there. Nothing stays on the stack between two visits,
+//! and the guest's own stack is never touched. The rest of the processor's state is left where it
+//! is, because the shim doesn't use it, until the kernel wants another thread's.
+
+use core::arch::{asm, global_asm};
+use core::mem::offset_of;
+
+use tidelock_kernel::platform::{CpuState, Registers};
+
+pub const STACK_BYTES: usize = 512 << 10;
+
+/// The flags that a program controls and that are harmless to the shim.
+const OWN_FLAGS: u64 = 0x20_0cd5;
+const FIXED_FLAGS: u64 = 0x202;
+
+#[repr(C, align(64))]
+pub struct Frame {
+    xmm: [u8; 256],
+    pub registers: Registers,
+    /// Scratch space for the two words that can't be kept in a register on the way.
+    guest_rsp: u64,
+    target: u64,
+}
+
+#[repr(C, align(4096))]
+struct Stack {
+    /// Short of a whole page, so that the frame and the busy end of the stack share one.
+    bytes: [u8; STACK_BYTES - 512],
+    frame: Frame,
+}
+
+#[unsafe(link_section = ".bss.stack")]
+// SAFETY: it is all integers.
+static mut STACK: Stack = unsafe { core::mem::zeroed() };
+
+global_asm!(
+    ".set FRAME, {stack} + {frame}",
+    ".set REGISTERS, FRAME + {registers}",
+    ".section .text.entry, \"ax\"",
+    ".globl syscall_entry, enter_from_signal, leave_to_guest, _start",
+    //
+    "syscall_entry:",
+    "    mov [rip + FRAME + {guest_rsp}], rsp",
+    "    lea rsp, [rip + REGISTERS + {registers_bytes}]",
+    "    pushfq",
+    "    mov r11, [rsp]",
+    "    push rcx",
+    "    push qword ptr [rip + FRAME + {guest_rsp}]",
+    "    .irp register, rcx, rax, rdx, rbx, rbp, rsi, rdi, r15, r14, r13, r12, r11, r10, r9, r8",
+    "    push \\register",
+    "    .endr",
+    "    lea rbx, [rip + {on_syscall}]",
+    "    cld",
+    "2:  lea rsp, [rip + FRAME]",
+    "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+    "    movaps [rsp + 16 * \\n], xmm\\n",
+    "    .endr",
+    "    call rbx",
+    "leave_to_guest:",
+    "    lea rsp, [rip + FRAME]",
+    "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+    "    movaps xmm\\n, [rsp + 16 * \\n]",
+    "    .endr",
+    "    mov rax, [rip + REGISTERS + {rip_at}]",
+    "    mov [rip + FRAME + {target}], rax",
+    "    mov rax, [rip + REGISTERS + {flags_at}]",
+    "    and eax, {own_flags}",
+    "    push rax",
+    "    popfq",
+    "    lea rsp, [rip + REGISTERS]",
+    "    .irp register, r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp",
+    "    pop \\register",
+    "    .endr",
+    "    jmp [rip + FRAME + {target}]",
+    //
+    // Takes the saved vector state and the function to call. It abandons the signal's frame,
+    // which is cheaper than `sigreturn`, and sound because no signal was masked.
+    "enter_from_signal:",
+    "    mov rbx, rsi",
+    "    mov eax, [rdi + {saved_components}]",
+    "    xor edx, edx",
+    "    xrstor64 [rdi]",
+    "    jmp 2b",
+    //
+    "_start:",
+    "    lea rsp, [rip + FRAME]",
+    "    call {launch}",
+    "    jmp leave_to_guest",
+    stack = sym STACK,
+    frame = const offset_of!(Stack, frame),
+    registers = const offset_of!(Frame, registers),
+    registers_bytes = const size_of::<Registers>(),
+    guest_rsp = const offset_of!(Frame, guest_rsp),
+    target = const offset_of!(Frame, target),
+    rip_at = const offset_of!(Registers, rip),
+    flags_at = const offset_of!(Registers, flags),
+    own_flags = const OWN_FLAGS,
+    // `_fpx_sw_bytes.xfeatures`, which Linux puts in the unused end of the legacy area.
+    saved_components = const 472,
+    on_syscall = sym crate::host::on_syscall,
+    launch = sym crate::launch::launch,
+);
+
+unsafe extern "C" {
+    pub fn syscall_entry();
+    pub fn enter_from_signal(vector_state: *const u8, handler: extern "C" fn()) -> !;
+}
+
+pub fn stack() -> *mut [u8] {
+    // SAFETY: it only takes an address.
+    unsafe { &raw mut STACK.bytes }
+}
+
+/// The guest's registers, from going in until coming out.
+pub fn registers() -> *mut Registers {
+    // SAFETY: it only takes an address.
+    unsafe { &raw mut STACK.frame.registers }
+}
+
+/// Drops what tells a trap from a jump, such as the resume flag.
+pub fn normal_flags(flags: u64) -> u64 {
+    flags & OWN_FLAGS | FIXED_FLAGS
+}
+
+#[repr(C, align(64))]
+struct XsaveArea([u8; CpuState::XSAVE_BYTES]);
+
+const X87_REGISTERS: core::ops::Range<usize> = 32..160;
+const XMM: core::ops::Range<usize> = 160..416;
+const YMM_HIGH: core::ops::Range<usize> = 576..832;
+
+pub fn save_cpu(state: &mut CpuState) {
+    let mut area = XsaveArea([0; CpuState::XSAVE_BYTES]);
+    *state = CpuState::default();
+    // SAFETY: the area is aligned, and holds the components asked for. The frame is ours.
+    unsafe {
+        asm!("xsave64 [{}]", in(reg) &raw mut area, in("eax") u32::from(CpuState::COMPONENTS), in("edx") 0);
+        asm!("rdfsbase {}", "rdgsbase {}", out(reg) state.fs_base, out(reg) state.gs_base);
+        state.xsave[XMM].copy_from_slice(&*(&raw const STACK.frame.xmm));
+    }
+    // Copy only what means something: not the pointers to the last x87 instruction, which some
+    // processors leave out, and no component that is marked as being in its initial state.
+    let in_use = area.0[CpuState::HEADER_AT];
+    let mut keep = |part: core::ops::Range<usize>| {
+        state.xsave[part.clone()].copy_from_slice(&area.0[part]);
+    };
+    keep(CpuState::MXCSR_AT..CpuState::MXCSR_AT + 2);
+    if in_use & 0b001 != 0 {
+        keep(0..5);
+        X87_REGISTERS.step_by(16).for_each(|register| keep(register..register + 10));
+    }
+    if in_use & 0b100 != 0 {
+        keep(YMM_HIGH);
+    }
+}
+
+pub fn load_cpu(state: &CpuState) {
+    let mut area = XsaveArea(state.xsave);
+    // Upper halves that count as in use slow SSE code down on some processors.
+    if area.0[YMM_HIGH].iter().fold(0, |all, byte| all | byte) == 0 {
+        area.0[CpuState::HEADER_AT] &= !0b100;
+    }
+    // SAFETY: the kernel has checked the state. The shim uses neither x87, floating point nor
+    // the segment bases, and the vector registers are declared clobbered. The frame is ours.
+    unsafe {
+        asm!(
+            "xrstor64 [{}]", in(reg) &raw const area,
+            in("eax") u32::from(CpuState::COMPONENTS), in("edx") 0, clobber_abi("C"),
+        );
+        asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
+        (*(&raw mut STACK.frame.xmm)).copy_from_slice(&state.xsave[XMM]);
+    }
+}

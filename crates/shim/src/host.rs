@@ -1,0 +1,150 @@
+//! Does what the kernel says is next, until that is to run a guest in this process.
+
+use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
+use core::fmt;
+use core::sync::atomic::AtomicU32;
+
+use tidelock_kernel::{Kernel, Next, SpaceId, Trap};
+use tidelock_protocol::HostId;
+use tidelock_protocol::mailbox::Report;
+use tidelock_protocol::world::World;
+
+use crate::platform::Machine;
+use crate::{bell, gate, linux, post};
+
+/// What all of a host's processes share.
+struct Host {
+    kernel: Kernel,
+    /// Boxed, because a process sleeps on its bell while others change the map.
+    processes: BTreeMap<SpaceId, Box<RealProcess>>,
+}
+
+struct RealProcess {
+    bell: AtomicU32,
+    pid: u32,
+    cpu: u32,
+}
+
+static mut HOST: *mut Host = core::ptr::null_mut();
+static mut NAME: Option<&str> = None;
+/// The address space that this process is.
+static mut HERE: SpaceId = SpaceId::FIRST;
+
+/// The host, to be let go of before any bell is rung.
+fn host() -> &'static mut Host {
+    // SAFETY: `boot` has set it, it is this process's turn, and no two uses overlap.
+    unsafe { &mut *HOST }
+}
+
+fn here() -> SpaceId {
+    // SAFETY: the process has one thread.
+    unsafe { HERE }
+}
+
+pub fn boot(world: World<'static>, id: HostId) {
+    // SAFETY: the process has one thread.
+    unsafe {
+        NAME = Some(world.name(id));
+        let kernel = Kernel::boot(&Machine, world, id);
+        HOST = Box::into_raw(Box::new(Host { kernel, processes: BTreeMap::new() }));
+    }
+    add_process(SpaceId::FIRST, linux::own_pid());
+    take_order();
+    run();
+}
+
+pub extern "C" fn on_syscall() {
+    serve(Trap::Syscall);
+}
+
+pub fn serve(trap: Trap) {
+    // SAFETY: the gate has just filled the frame.
+    host().kernel.enter(trap, unsafe { &*gate::registers() });
+    run();
+}
+
+fn run() {
+    loop {
+        // SAFETY: the frame is ours until we return to the gate.
+        match host().kernel.proceed(here(), unsafe { &mut *gate::registers() }) {
+            Next::Run => return,
+            Next::Switch(space) => {
+                let own = &raw const process(here()).bell;
+                hand_over(space);
+                // SAFETY: only this process removes its own entry.
+                bell::wait(unsafe { &*own });
+                post::listen_as(process(here()).pid);
+            }
+            Next::Fork(child) => fork(child),
+            Next::Exit { successor } => {
+                host().processes.remove(&here());
+                hand_over(successor);
+                linux::exit(0);
+            }
+            Next::Pause { next_event } => {
+                post::end_turn(Report::PAUSED, next_event);
+                take_order();
+            }
+            Next::Stopped(at) => {
+                post::end_turn(Report::STOPPED, at);
+                take_order();
+            }
+        }
+    }
+}
+
+fn take_order() {
+    let order = post::order();
+    if order.is_last != 0 {
+        host().kernel.finish(order.horizon);
+        post::end_turn(Report::PAUSED, order.horizon);
+        unreachable!("an order after the last");
+    }
+    // The engine has moved this process there.
+    process(here()).cpu = order.cpu;
+    host().kernel.set_horizon(order.horizon);
+}
+
+fn process(space: SpaceId) -> &'static mut RealProcess {
+    host().processes.get_mut(&space).expect("every address space has a process")
+}
+
+fn add_process(space: SpaceId, pid: u32) {
+    let process = RealProcess { bell: AtomicU32::new(0), pid, cpu: post::order().cpu };
+    host().processes.insert(space, Box::new(process));
+}
+
+fn fork(child: SpaceId) {
+    add_process(child, 0);
+    let bell = &raw const process(child).bell;
+    match linux::fork() {
+        Some(pid) => process(child).pid = pid,
+        None => {
+            // SAFETY: the process has one thread, and only it removes its own entry.
+            unsafe {
+                HERE = child;
+                bell::wait(&*bell);
+            }
+            post::listen_as(process(child).pid);
+        }
+    }
+}
+
+fn hand_over(space: SpaceId) {
+    let (next, cpu) = (process(space), post::order().cpu);
+    if core::mem::replace(&mut next.cpu, cpu) != cpu {
+        linux::pin(next.pid, cpu);
+    }
+    bell::ring(&next.bell, 1);
+}
+
+/// Shows whose message follows.
+pub struct Label;
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // SAFETY: the process has one thread.
+        unsafe { NAME }.map_or(Ok(()), |name| write!(f, "host {name}: "))
+    }
+}

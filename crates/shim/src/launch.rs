@@ -1,0 +1,107 @@
+//! From the one process that the engine starts to a process for each host.
+//!
+//! The first process rids itself of all that the real kernel gave it, arms the traps, and forks
+//! as a binary tree. Forking is cheaper than `execve`, and keeps the traps and the filter.
+
+use core::sync::atomic::Ordering::AcqRel;
+
+use linux_raw_sys::general::*;
+use linux_raw_sys::prctl::{PR_SET_NAME, PR_SET_THP_DISABLE, PR_SET_TSC, PR_TSC_SIGSEGV};
+use tidelock_protocol::HostId;
+use tidelock_protocol::layout::*;
+use tidelock_protocol::world::World;
+
+use crate::bell::{self, switchboard};
+use crate::linux::{self, attempt, real};
+use crate::{filter, gate, heap, host, platform, post, trap};
+
+const ARCH_SET_CPUID: u32 = 0x1012;
+
+unsafe extern "C" {
+    static image_end: u8;
+}
+
+/// Returns, in each of the processes, when a guest is to run.
+pub extern "C" fn launch() {
+    assert_eq!(gate::syscall_entry as *const () as u64, SYSCALL_ENTRY);
+    assert!(&raw const image_end as u64 <= SWITCHBOARD.address());
+    leave_the_machine_behind();
+    map(SWITCHBOARD, SWITCHBOARD.offset, PROT_READ | PROT_WRITE);
+    map(CATALOG, CATALOG.offset, PROT_READ);
+    map(WORLD, WORLD.offset, PROT_READ);
+    linux::die_with_engine();
+    arm_traps();
+
+    let setup = switchboard().setup;
+    let host = fork_for_each(setup.hosts);
+    map(MAILBOX, MAILBOX.offset + u64::from(host.0) * MAILBOX.bytes, PROT_READ | PROT_WRITE);
+    post::introduce(host);
+    if switchboard().hosts_started.fetch_add(1, AcqRel) + 1 == setup.hosts {
+        bell::wake(&switchboard().hosts_started);
+    }
+    post::wait_for_turn();
+
+    create_store();
+    // SAFETY: the engine wrote the world before it started us, and never changes it.
+    let world = unsafe { core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize) };
+    host::boot(World::new(world).expect("the engine has checked the world"), host);
+}
+
+/// Afterwards nothing is mapped but the shim: no stack, no environment, no vDSO.
+fn leave_the_machine_behind() {
+    let no_core_files = rlimit64 { rlim_cur: 0, rlim_max: 0 };
+    let priority = 0_i32;
+    // SAFETY: the shim is on its own stack, and the calls read only their arguments.
+    unsafe {
+        real!(munmap, 0, SHIM.start);
+        real!(munmap, SHIM.end, USER_END - SHIM.end);
+        real!(prlimit64, 0, RLIMIT_CORE, &raw const no_core_files);
+        real!(prctl, PR_SET_NAME, c"tidelock-guest".as_ptr());
+        // Huge pages would cost each of thousands of stacks two megabytes.
+        real!(prctl, PR_SET_THP_DISABLE, 1);
+        // A process that is woken then waits for its waker, which is about to sleep.
+        let _only_costs_speed = attempt!(sched_setscheduler, 0, SCHED_BATCH, &raw const priority);
+    }
+}
+
+fn arm_traps() {
+    trap::install();
+    // SAFETY: they touch no memory, and the shim runs neither instruction.
+    unsafe {
+        real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
+        if switchboard().setup.uses_cpuid_faulting {
+            // Where the processor can't, patching alone catches `cpuid`.
+            let _optional = attempt!(arch_prctl, ARCH_SET_CPUID, 0);
+        }
+    }
+    filter::install();
+}
+
+fn map(region: Region, offset: u64, protection: u32) {
+    let pages = region.address()..region.address() + region.bytes;
+    // SAFETY: each region has its own place, and is mapped once.
+    unsafe { linux::map(pages, protection, MAP_SHARED, RUN_FD, offset) };
+}
+
+fn fork_for_each(hosts: u32) -> HostId {
+    let mut share = 0..hosts;
+    while share.len() > 1 {
+        let middle = share.start.midpoint(share.end);
+        match linux::fork() {
+            Some(_) => share.end = middle,
+            None => share.start = middle,
+        }
+    }
+    HostId(share.start)
+}
+
+fn create_store() {
+    // SAFETY: the heap's range is free, and nothing has been allocated yet.
+    unsafe {
+        let store = real!(memfd_create, c"tidelock-store".as_ptr(), 0) as i32;
+        real!(ftruncate, store, 1_u64 << 62);
+        linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_SHARED, store, 0);
+        heap::create();
+        platform::STORE_FD = store;
+    }
+}

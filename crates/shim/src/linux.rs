@@ -1,0 +1,114 @@
+//! The real kernel. A real call that fails ends the attempt: no guest ever learns of it.
+
+use core::fmt::{self, Write};
+use core::ops::Range;
+
+use linux_raw_sys::general::{CLONE_PARENT, MAP_FIXED, MAP_NORESERVE, SIGKILL};
+use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
+use syscalls::{Errno, Sysno};
+
+/// Makes a real syscall, and gives up if it fails. Unsafe, as the call may be.
+macro_rules! real {
+    ($name:ident $(, $argument:expr)* $(,)?) => {
+        $crate::linux::must(syscalls::Sysno::$name, $crate::linux::attempt!($name $(, $argument)*))
+    };
+}
+
+/// Makes a real syscall, with zeros for the arguments that are left out.
+macro_rules! attempt {
+    ($name:ident $(, $argument:expr)*) => {
+        $crate::linux::call(syscalls::Sysno::$name, &[$($argument as usize),*])
+    };
+}
+
+pub(crate) use {attempt, real};
+
+#[inline(always)]
+pub unsafe fn call(number: Sysno, given: &[usize]) -> Result<usize, Errno> {
+    let [a, b, c, d, e, f] = core::array::from_fn(|index| given.get(index).copied().unwrap_or(0));
+    // SAFETY: the caller answers for the call.
+    unsafe { syscalls::syscall6(number, a, b, c, d, e, f) }
+}
+
+pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
+    result.unwrap_or_else(|errno| {
+        let advice = match (number, errno) {
+            (Sysno::clone, Errno::EAGAIN) => "; raise `ulimit -u` or kernel.pid_max",
+            (_, Errno::ENOMEM) => "; free memory, or raise `ulimit -v` or vm.max_map_count",
+            _ => "",
+        };
+        fail(format_args!("this machine refused `{}`: {errno}{advice}", number.name()))
+    })
+}
+
+/// Ends this process with a message for the engine, which then ends the attempt.
+#[cold]
+pub fn fail(message: fmt::Arguments<'_>) -> ! {
+    /// Not on the heap, which may be what is broken. One write, so that messages don't mix.
+    struct Line([u8; 1024], usize);
+
+    impl Write for Line {
+        fn write_str(&mut self, text: &str) -> fmt::Result {
+            let room = self.0.get_mut(self.1..self.1 + text.len()).ok_or(fmt::Error)?;
+            room.copy_from_slice(text.as_bytes());
+            self.1 += text.len();
+            Ok(())
+        }
+    }
+
+    let mut line = Line([0; 1024], 0);
+    let _what_fits = write!(line, "{}{message}\0", crate::host::Label);
+    // SAFETY: it reads only the line.
+    let _nobody_to_tell = unsafe { attempt!(write, 2, line.0.as_ptr(), line.1) };
+    exit(1)
+}
+
+pub fn exit(code: i32) -> ! {
+    loop {
+        // SAFETY: it touches no memory.
+        let _never = unsafe { attempt!(exit_group, code) };
+    }
+}
+
+/// # Safety
+/// Nothing of the shim's may be in use at `pages`.
+pub unsafe fn map(pages: Range<u64>, protection: u32, flags: u32, fd: i32, offset: u64) {
+    let flags = flags | MAP_FIXED | MAP_NORESERVE;
+    // SAFETY: the caller gives up the range.
+    unsafe { real!(mmap, pages.start, pages.end - pages.start, protection, flags, fd, offset) };
+}
+
+/// Returns the child's pid, or `None` in the child. The child's parent is the engine, which thus
+/// hears of every death.
+pub fn fork() -> Option<u32> {
+    // SAFETY: the child has a copy of all private memory, and its caller waits for its turn.
+    let pid = unsafe { real!(clone, CLONE_PARENT) };
+    if pid == 0 {
+        die_with_engine();
+        return None;
+    }
+    Some(pid as u32)
+}
+
+pub fn die_with_engine() {
+    // SAFETY: neither call touches memory.
+    let parent = unsafe {
+        real!(prctl, PR_SET_PDEATHSIG, SIGKILL);
+        real!(getppid)
+    };
+    if parent != crate::bell::switchboard().setup.engine_pid as usize {
+        exit(1);
+    }
+}
+
+pub fn own_pid() -> u32 {
+    // SAFETY: it touches no memory.
+    unsafe { real!(getpid) as u32 }
+}
+
+pub fn pin(pid: u32, cpu: u32) {
+    let mut mask = [0_u64; 16];
+    mask[cpu as usize / 64 % mask.len()] = 1 << (cpu % 64);
+    // SAFETY: it reads only the mask.
+    let _only_costs_speed = unsafe { attempt!(sched_setaffinity, pid, size_of_val(&mask), &raw const mask) };
+}

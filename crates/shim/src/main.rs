@@ -1,0 +1,36 @@
+//! The program that every guest process starts as, with the kernel linked into it.
+//!
+//! The shim decides nothing. It takes the processor from a guest ([`gate`], [`trap`]), asks the
+//! kernel what is next, and does that ([`host`]); and it gives the kernel real memory and a way
+//! to the engine ([`platform`]). A process has one real thread, and only one process of a host
+//! runs at a time: that is why the `static mut`s and raw pointers here never race.
+
+#![no_std]
+#![no_main]
+#![allow(unsafe_code)]
+
+extern crate alloc;
+
+mod bell;
+mod bytes;
+mod filter;
+mod gate;
+mod heap;
+mod host;
+mod launch;
+mod linux;
+mod platform;
+mod post;
+mod trap;
+
+#[panic_handler]
+fn panic(info: &core::panic::PanicInfo<'_>) -> ! {
+    linux::fail(format_args!("a bug in Tidelock, or a guest's wild write: {info}"))
+}
+
+/// The precompiled `alloc` refers to these. Nothing here unwinds.
+#[unsafe(no_mangle)]
+extern "C" fn rust_eh_personality() {}
+
+#[unsafe(export_name = "_Unwind_Resume")]
+extern "C" fn unwind_resume() {}

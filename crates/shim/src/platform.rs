@@ -1,0 +1,161 @@
+//! The machine, as the kernel may use it.
+
+use core::ops::Range;
+use core::sync::atomic::AtomicU64;
+
+use linux_raw_sys::general::*;
+use tidelock_kernel::Platform;
+use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Protection};
+use tidelock_protocol::layout::{CATALOG, INPUTS_FD, SHIM};
+use tidelock_protocol::lower::{Answer, Catalog, Question};
+use tidelock_protocol::{Envelope, Instant};
+
+use crate::linux::{self, real};
+use crate::{bell, bytes, gate, post};
+
+/// Set once, when the host boots.
+pub static mut STORE_FD: i32 = -1;
+
+pub struct Machine;
+
+fn store() -> i32 {
+    // SAFETY: it doesn't change once the kernel runs.
+    unsafe { STORE_FD }
+}
+
+/// The length of a range that the shim has no use for, which makes it safe to change.
+fn guest_bytes(pages: &Range<u64>) -> u64 {
+    assert!(pages.end <= SHIM.start || pages.start >= SHIM.end, "{pages:x?} is the shim's");
+    pages.end - pages.start
+}
+
+/// Only some processors can forbid reading a page that may be executed, so none does.
+fn real_protection(protection: Protection) -> u32 {
+    if protection.is_empty() { PROT_NONE } else { protection.bits() | PROT_READ }
+}
+
+fn copy(to: *mut u8, from: *const u8, bytes: usize) -> Result<(), BadAddress> {
+    // SAFETY: one side is a slice. The other, the kernel has checked, is not the shim's memory,
+    // and a fault there is caught.
+    let is_done = bytes == 0 || !unsafe { bytes::guest_copy(to, from, bytes) }.is_null();
+    if is_done { Ok(()) } else { Err(BadAddress) }
+}
+
+fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
+    let mut done = 0;
+    while let rest @ [_, ..] = &mut into[done..] {
+        // SAFETY: it writes only the slice.
+        let read = unsafe { real!(pread64, fd, rest.as_mut_ptr(), rest.len(), offset + done as u64) };
+        assert!(read > 0, "a read past the end of a memory file");
+        done += read;
+    }
+}
+
+impl Platform for Machine {
+    fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
+        copy(into.as_mut_ptr(), address as *const u8, into.len())
+    }
+
+    fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
+        copy(address as *mut u8, from.as_ptr(), from.len())
+    }
+
+    fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing) {
+        let (flags, fd, offset) = match backing {
+            Backing::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+            Backing::Input { offset } => (MAP_PRIVATE, INPUTS_FD, offset),
+            Backing::Store { offset, shared: false } => (MAP_PRIVATE, store(), offset),
+            Backing::Store { offset, shared: true } => (MAP_SHARED, store(), offset),
+        };
+        if guest_bytes(&pages) > 0 {
+            // SAFETY: the pages are the guest's.
+            unsafe { linux::map(pages, real_protection(protection), flags, fd, offset) };
+        }
+    }
+
+    fn unmap(&self, pages: Range<u64>) {
+        if let bytes @ 1.. = guest_bytes(&pages) {
+            // SAFETY: the pages are the guest's.
+            unsafe { real!(munmap, pages.start, bytes) };
+        }
+    }
+
+    fn protect(&self, pages: Range<u64>, protection: Protection) {
+        // SAFETY: the pages are the guest's.
+        unsafe { real!(mprotect, pages.start, guest_bytes(&pages), real_protection(protection)) };
+    }
+
+    fn move_pages(&self, pages: Range<u64>, to: u64) {
+        let bytes = guest_bytes(&(to..to + guest_bytes(&pages)));
+        // SAFETY: both ranges are the guest's.
+        unsafe { real!(mremap, pages.start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) };
+    }
+
+    fn discard(&self, pages: Range<u64>) {
+        // SAFETY: the pages are the guest's.
+        unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
+    }
+
+    fn ask(&self, question: Question, path: &[u8]) -> Answer {
+        let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
+        // SAFETY: the catalog is mapped for good, and only ever read here.
+        let words = unsafe { core::slice::from_raw_parts(CATALOG.address() as *const AtomicU64, words) };
+        Catalog::new(words).get(question, path).unwrap_or_else(|| post::ask(question, path))
+    }
+
+    fn read_input(&self, offset: u64, into: &mut [u8]) {
+        read_file(INPUTS_FD, offset, into);
+    }
+
+    fn read_store(&self, offset: u64, into: &mut [u8]) {
+        read_file(store(), offset, into);
+    }
+
+    fn write_store(&self, offset: u64, from: &[u8]) {
+        let mut done = 0;
+        while let rest @ [_, ..] = &from[done..] {
+            // SAFETY: it reads only the slice, and the kernel's extents lie beyond the heap.
+            done += unsafe { real!(pwrite64, store(), rest.as_ptr(), rest.len(), offset + done as u64) };
+        }
+    }
+
+    fn erase_store(&self, bytes: Range<u64>) {
+        if !bytes.is_empty() {
+            let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+            // SAFETY: the kernel's extents lie beyond the heap.
+            unsafe { real!(fallocate, store(), punch, bytes.start, bytes.end - bytes.start) };
+        }
+    }
+
+    fn save_cpu(&self, into: &mut CpuState) {
+        gate::save_cpu(into);
+    }
+
+    fn load_cpu(&self, from: &CpuState) {
+        gate::load_cpu(from);
+    }
+
+    fn next_arrival(&self) -> Instant {
+        post::next_arrival()
+    }
+
+    fn take_arrival(&self, receive: &mut dyn FnMut(Envelope, &[u8])) {
+        post::take_arrival(receive);
+    }
+
+    fn send(&self, envelope: Envelope, packet: &[u8]) {
+        post::send(envelope, packet);
+    }
+
+    fn record(&self, records: &[u8]) {
+        post::record(records);
+    }
+
+    fn wants_payloads(&self) -> bool {
+        bell::switchboard().setup.keeps_payloads
+    }
+
+    fn give_up(&self, reason: &str) -> ! {
+        linux::fail(format_args!("{reason}"))
+    }
+}

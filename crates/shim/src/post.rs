@@ -1,0 +1,103 @@
+//! The host's end of its mailbox.
+
+use tidelock_protocol::layout::MAILBOX;
+use tidelock_protocol::lower::{Answer, Question};
+use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
+use tidelock_protocol::{Envelope, HostId, Instant};
+
+use crate::{bell, linux};
+
+const MAIL: *mut Mailbox = MAILBOX.address() as *mut Mailbox;
+
+static mut OWN_BELL: Bell = Bell(0);
+
+/// A part of the mailbox, to be let go of before any bell is rung.
+macro_rules! mail {
+    ($part:ident) => {
+        // SAFETY: the mailbox is the host's during its turn, and no two uses of a part overlap.
+        unsafe { &mut (*MAIL).$part }
+    };
+}
+
+fn own_bell() -> Bell {
+    // SAFETY: it is set once, before the first use.
+    unsafe { OWN_BELL }
+}
+
+pub fn introduce(host: HostId) {
+    // SAFETY: the process has one thread.
+    unsafe { OWN_BELL = Bell::of(host) };
+    listen_as(linux::own_pid());
+}
+
+/// Tells the engine which real process to move when it wants the host on another processor.
+pub fn listen_as(pid: u32) {
+    mail!(report).pid = pid;
+}
+
+pub fn order() -> Order {
+    *mail!(order)
+}
+
+pub fn wait_for_turn() {
+    bell::wait(bell::shared(own_bell()));
+}
+
+fn pass_turn(to: Bell, status: u32) {
+    mail!(report).status = status;
+    bell::ring(bell::shared(to), own_bell().ring());
+    wait_for_turn();
+}
+
+/// Returns when there is a new order.
+pub fn end_turn(status: u32, time: Instant) {
+    mail!(report).time = time;
+    pass_turn(order().next, status);
+}
+
+#[cold]
+fn exchange() {
+    pass_turn(order().worker, Report::NEEDS_EXCHANGE);
+}
+
+pub fn ask(question: Question, path: &[u8]) -> Answer {
+    mail!(path).clear();
+    if !mail!(path).push(&[path]) {
+        return Answer::Missing;
+    }
+    mail!(report).question = question as u64;
+    pass_turn(order().worker, Report::NEEDS_ANSWER);
+    Answer::from_words(*mail!(answer)).expect("the engine has answered")
+}
+
+pub fn next_arrival() -> Instant {
+    loop {
+        match mail!(inbox).first_packet() {
+            Some((envelope, _)) => return envelope.arrival,
+            None if order().has_more_packets == 0 => return Instant::NEVER,
+            None => exchange(),
+        }
+    }
+}
+
+/// `receive` may cause an exchange, so the packet leaves the inbox only afterwards: the worker
+/// doesn't touch an inbox that isn't empty.
+pub fn take_arrival(receive: &mut dyn FnMut(Envelope, &[u8])) {
+    let (envelope, packet) = mail!(inbox).first_packet().expect("a packet is due");
+    receive(envelope, packet);
+    mail!(inbox).drop_packet();
+}
+
+pub fn send(envelope: Envelope, packet: &[u8]) {
+    if !mail!(outbox).push_packet(envelope, packet) {
+        exchange();
+        assert!(mail!(outbox).push_packet(envelope, packet), "a packet fits an empty outbox");
+    }
+}
+
+pub fn record(records: &[u8]) {
+    if !mail!(records).push(&[records]) {
+        exchange();
+        assert!(mail!(records).push(&[records]), "a record fits an empty queue");
+    }
+}

@@ -1,0 +1,111 @@
+//! The safety net: real signals. A syscall from code that wasn't patched arrives as `SIGSYS`, and
+//! a guest's faults and trapped instructions as the signals that they are.
+
+use core::ffi::c_void;
+
+use linux_raw_sys::general::*;
+use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
+use tidelock_kernel::Trap;
+use tidelock_kernel::platform::{Exception, Registers};
+use tidelock_protocol::layout::SHIM;
+
+use crate::linux::{fail, real};
+use crate::{bytes, gate, host};
+
+/// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
+#[repr(C)]
+struct SignalInfo {
+    signal: i32,
+    errno: i32,
+    code: i32,
+    address: u64,
+    syscall: i32,
+    architecture: u32,
+}
+
+/// The start of `ucontext_t`.
+#[repr(C)]
+struct SignalContext {
+    flags_link_and_stack: [u64; 5],
+    registers: Registers,
+    segments: u64,
+    error_code: u64,
+    trap_number: u64,
+    old_mask_and_cr2: [u64; 2],
+    vector_state: *const u8,
+}
+
+/// Carries the cause past `enter_from_signal`, which resets the stack.
+static mut CAUSE: Trap = Trap::Syscall;
+
+pub fn install() {
+    let stack = gate::stack();
+    let stack = stack_t { ss_sp: stack.cast::<c_void>(), ss_flags: 0, ss_size: stack.len() as u64 };
+    let flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTORER;
+    let action = [on_signal as *const () as u64, flags.into(), sigreturn as *const () as u64, 0];
+    let no_signals = 0_u64;
+    // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
+    // stack below the stack pointer, or at its top when the shim isn't using it.
+    unsafe {
+        real!(sigaltstack, &raw const stack);
+        for signal in [SIGSYS, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP] {
+            real!(rt_sigaction, signal, &raw const action, 0, size_of_val(&no_signals));
+        }
+        real!(rt_sigprocmask, SIG_SETMASK, &raw const no_signals, 0, size_of_val(&no_signals));
+    }
+}
+
+#[unsafe(naked)]
+extern "C" fn sigreturn() {
+    core::arch::naked_asm!("mov eax, {}", "syscall", const __NR_rt_sigreturn);
+}
+
+extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalContext) {
+    if info.code <= 0 {
+        fail(format_args!("a guest was sent signal {signal} from outside"));
+    }
+    let rip = context.registers.rip;
+    if let Some(recovery) = bytes::recovery_from(rip) {
+        context.registers.rip = recovery;
+        return;
+    }
+    if SHIM.contains(&rip) {
+        panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
+    }
+    let cause = match signal as u32 {
+        SIGSYS if info.architecture == AUDIT_ARCH_X86_64 => Trap::Syscall,
+        SIGSYS => Trap::Syscall32,
+        _ => Trap::Exception(exception(info, context)),
+    };
+    let mut registers = context.registers;
+    registers.flags = gate::normal_flags(registers.flags);
+    if signal as u32 == SIGSYS {
+        // A call through the vsyscall page leaves its number nowhere else.
+        registers.rax = info.syscall as u32 as u64;
+    }
+    // SAFETY: a guest was running, so the shim is using neither the frame nor its stack.
+    unsafe {
+        gate::registers().write(registers);
+        CAUSE = cause;
+        gate::enter_from_signal(context.vector_state, on_trap)
+    }
+}
+
+extern "C" fn on_trap() {
+    // SAFETY: `on_signal` has just set it.
+    host::serve(unsafe { CAUSE });
+}
+
+fn exception(info: &SignalInfo, context: &SignalContext) -> Exception {
+    // Whether a page was present depends on the real kernel's paging.
+    const PAGE_FAULT: u64 = 14;
+    const WRITE_USER_FETCH: u64 = 0b1_0110;
+    let kept = if context.trap_number == PAGE_FAULT { WRITE_USER_FETCH } else { u64::MAX };
+    Exception {
+        signal: info.signal,
+        code: info.code,
+        address: info.address,
+        trap_number: context.trap_number,
+        error_code: context.error_code & kept,
+    }
+}

@@ -13,9 +13,25 @@ use crate::linux::real;
 const ALLOWED: [Sysno; 19] = {
     use Sysno::*;
     [
-        futex, pread64, pwrite64, mmap, munmap, mprotect, madvise, mremap, fallocate,
-        rt_sigreturn, sched_setaffinity, clone, prctl, getppid, getpid, exit_group, write,
-        memfd_create, ftruncate,
+        futex,
+        pread64,
+        pwrite64,
+        mmap,
+        munmap,
+        mprotect,
+        madvise,
+        mremap,
+        fallocate,
+        rt_sigreturn,
+        sched_setaffinity,
+        clone,
+        prctl,
+        getppid,
+        getpid,
+        exit_group,
+        write,
+        memfd_create,
+        ftruncate,
     ]
 };
 

@@ -43,7 +43,9 @@ pub extern "C" fn launch() {
 
     create_store();
     // SAFETY: the engine wrote the world before it started us, and never changes it.
-    let world = unsafe { core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize) };
+    let world = unsafe {
+        core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize)
+    };
     host::boot(World::new(world).expect("the engine has checked the world"), host);
 }
 

@@ -110,5 +110,6 @@ pub fn pin(pid: u32, cpu: u32) {
     let mut mask = [0_u64; 16];
     mask[cpu as usize / 64 % mask.len()] = 1 << (cpu % 64);
     // SAFETY: it reads only the mask.
-    let _only_costs_speed = unsafe { attempt!(sched_setaffinity, pid, size_of_val(&mask), &raw const mask) };
+    let _only_costs_speed =
+        unsafe { attempt!(sched_setaffinity, pid, size_of_val(&mask), &raw const mask) };
 }

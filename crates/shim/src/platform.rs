@@ -45,7 +45,8 @@ fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
     let mut done = 0;
     while let rest @ [_, ..] = &mut into[done..] {
         // SAFETY: it writes only the slice.
-        let read = unsafe { real!(pread64, fd, rest.as_mut_ptr(), rest.len(), offset + done as u64) };
+        let read =
+            unsafe { real!(pread64, fd, rest.as_mut_ptr(), rest.len(), offset + done as u64) };
         assert!(read > 0, "a read past the end of a memory file");
         done += read;
     }
@@ -99,7 +100,8 @@ impl Platform for Machine {
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
         // SAFETY: the catalog is mapped for good, and only ever read here.
-        let words = unsafe { core::slice::from_raw_parts(CATALOG.address() as *const AtomicU64, words) };
+        let words =
+            unsafe { core::slice::from_raw_parts(CATALOG.address() as *const AtomicU64, words) };
         Catalog::new(words).get(question, path).unwrap_or_else(|| post::ask(question, path))
     }
 
@@ -115,7 +117,9 @@ impl Platform for Machine {
         let mut done = 0;
         while let rest @ [_, ..] = &from[done..] {
             // SAFETY: it reads only the slice, and the kernel's extents lie beyond the heap.
-            done += unsafe { real!(pwrite64, store(), rest.as_ptr(), rest.len(), offset + done as u64) };
+            done += unsafe {
+                real!(pwrite64, store(), rest.as_ptr(), rest.len(), offset + done as u64)
+            };
         }
     }
 

@@ -1,0 +1,30 @@
+//! Builds the shim, which the engine embeds. That takes a Cargo of its own: the shim needs another
+//! profile, and must not share `std` features with the rest of the workspace.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+fn main() {
+    let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    for input in ["crates/shim", "crates/kernel", "crates/net", "crates/protocol", "Cargo.toml"] {
+        println!("cargo::rerun-if-changed={}", workspace.join(input).display());
+    }
+    // `OUT_DIR` is TARGET/PROFILE/build/PACKAGE/out. One shim serves every profile.
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
+    let target = out.ancestors().nth(4).expect("Cargo's layout").join("freestanding");
+
+    let status = Command::new(env::var_os("CARGO").expect("Cargo sets it"))
+        .args(["build", "--package=tidelock-shim", "--features=freestanding", "--profile=shim"])
+        .arg("--target-dir")
+        .arg(&target)
+        .current_dir(&workspace)
+        // Flags such as `target-cpu=native` would have the shim use a guest's vector registers.
+        .env("CARGO_ENCODED_RUSTFLAGS", "")
+        .env_remove("CARGO_BUILD_TARGET")
+        .env_remove("RUSTC_WORKSPACE_WRAPPER")
+        .status()
+        .expect("Cargo runs");
+    assert!(status.success(), "the shim did not build");
+    std::fs::copy(target.join("shim/tidelock-shim"), out.join("shim")).expect("the shim is there");
+}

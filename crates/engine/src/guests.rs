@@ -1,0 +1,140 @@
+//! The real processes. All are children of the engine, in one process group, and die with it.
+//! One that ends in any way but the shim's own has cost its host's state, and so the attempt.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io::{self, PipeReader, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Pid, Signal, kill_process_group};
+use tidelock_inputs::Inputs;
+use tidelock_protocol::layout::{INPUTS_FD, RUN_FD};
+
+use crate::cores::{self, Cores};
+use crate::shared::Shared;
+use crate::{Error, cannot};
+
+static SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim"));
+
+pub struct Guests {
+    group: Pid,
+    /// Where the shim says why it fails.
+    messages: PipeReader,
+    /// Set once deaths are expected, or the group is empty and its number may be reused.
+    is_ending: Mutex<bool>,
+}
+
+pub struct KillOnDrop<'a>(&'a Guests);
+
+impl Guests {
+    /// The calling thread must outlive the guests: they die with it.
+    pub fn launch(shared: &Shared, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
+        let (group, messages) =
+            spawn(shared, inputs, cores.all().to_vec()).map_err(cannot("start the shim"))?;
+        Ok(Self { group, messages, is_ending: Mutex::new(false) })
+    }
+
+    pub fn kill_on_drop(&self) -> KillOnDrop<'_> {
+        KillOnDrop(self)
+    }
+
+    /// Waits until no guest is left, and returns the processor time that they used.
+    pub fn reap(&self, abort: &dyn Fn(Error)) -> Duration {
+        let mut cpu = Duration::ZERO;
+        loop {
+            match wait_for_any(self.group) {
+                Ok((status, used)) => {
+                    cpu += used;
+                    if !status.success() && !*self.is_ending.lock() {
+                        abort(Error::Guest(self.cause_of(status)));
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(_) => break,
+            }
+        }
+        if !std::mem::replace(&mut self.is_ending.lock(), true) {
+            abort(Error::Guest("every guest process has gone".into()));
+        }
+        cpu
+    }
+
+    fn cause_of(&self, status: ExitStatus) -> String {
+        let mut message = [0; 1024];
+        match (status.signal(), (&self.messages).read(&mut message)) {
+            (None, Ok(1..)) => {
+                let first = message.split(|&byte| byte == 0).next().unwrap_or_default();
+                String::from_utf8_lossy(first).into_owned()
+            }
+            _ => {
+                format!("a guest process was killed from outside, or for lack of memory ({status})")
+            }
+        }
+    }
+}
+
+impl Drop for KillOnDrop<'_> {
+    fn drop(&mut self) {
+        let mut is_ending = self.0.is_ending.lock();
+        if !std::mem::replace(&mut *is_ending, true) {
+            let _already_gone = kill_process_group(self.0.group, Signal::KILL);
+        }
+    }
+}
+
+fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid, PipeReader)> {
+    let mut writable = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
+    writable.write_all(loaded_part(SHIM))?;
+    let (messages, messenger) = io::pipe()?;
+    rustix::io::ioctl_fionbio(&messages, true)?;
+    rustix::io::ioctl_fionbio(&messenger, true)?;
+
+    const { assert!(RUN_FD == 0 && INPUTS_FD == 1) };
+    let mut command = Command::new(format!("/proc/self/fd/{}", writable.as_raw_fd()));
+    command.arg0("tidelock-guest").env_clear().process_group(0).stderr(messenger);
+    command
+        .stdin(shared.file().try_clone_to_owned()?)
+        .stdout(inputs.descriptor().try_clone_to_owned()?);
+    let prepare = move || {
+        cores::pin(None, &cpus);
+        // SAFETY: it touches no memory. An inherited personality would change what is executable.
+        unsafe { libc::personality(0) };
+        Ok(())
+    };
+    // SAFETY: these make only syscalls, which is safe after `fork`. Were SIGCHLD ignored, as it
+    // can be by inheritance, no death would be reported.
+    unsafe {
+        command.pre_exec(prepare);
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+    }
+    Ok((Pid::from_child(&command.spawn()?), messages))
+}
+
+/// The shim without its debugging information, which follows its last segment.
+fn loaded_part(elf: &[u8]) -> &[u8] {
+    let word =
+        |at: usize| usize::from_le_bytes(*elf[at..].first_chunk().expect("the shim is whole"));
+    let (headers, count) = (word(32), usize::from(elf[56]));
+    let ends = (0..count).map(|index| headers + index * 56).map(|at| word(at + 8) + word(at + 32));
+    &elf[..ends.max().expect("the shim has segments")]
+}
+
+fn wait_for_any(group: Pid) -> io::Result<(ExitStatus, Duration)> {
+    let mut status = 0;
+    // SAFETY: `rusage` is all integers, and the call writes only to these two.
+    let (pid, usage) = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        (libc::wait4(-group.as_raw_pid(), &mut status, libc::__WALL, &mut usage), usage)
+    };
+    if pid < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let time = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    Ok((ExitStatus::from_raw(status), time(usage.ru_utime) + time(usage.ru_stime)))
+}

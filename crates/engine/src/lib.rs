@@ -1,0 +1,119 @@
+//! Runs a world: starts a real process for each host, gives the hosts their turns on parallel
+//! workers, and carries packets between them. It never looks inside a packet or a call, and
+//! nothing that it decides can change what a host does.
+
+mod agenda;
+mod cores;
+mod guests;
+pub mod machine;
+mod shared;
+mod transit;
+mod worker;
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use tidelock_inputs::Inputs;
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant};
+
+use crate::cores::Cores;
+use crate::guests::Guests;
+use crate::shared::Shared;
+use crate::worker::Crew;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub workers: usize,
+    /// All hosts advance together, in windows no longer than the smallest latency.
+    pub strict_lockstep: bool,
+    pub keeps_payloads: bool,
+    pub uses_cpuid_faulting: bool,
+}
+
+/// Takes a host's next records. Calls for one host never overlap.
+pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> io::Result<()> + Sync + 'a;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    /// The stop time, or sooner after a named error.
+    pub end: Instant,
+    /// The host with the earliest named error.
+    pub stopped_by: Option<HostId>,
+    pub wakeups: u64,
+    pub guests_cpu: Duration,
+}
+
+/// Why an attempt has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("interrupted")]
+    Interrupted,
+    #[error("{0}")]
+    Machine(String),
+    #[error("{0}")]
+    Guest(String),
+    #[error(transparent)]
+    Input(#[from] tidelock_inputs::Error),
+    #[error("can't store the trace: {0}")]
+    Trace(io::Error),
+    #[error("can't {what}: {cause}")]
+    System { what: &'static str, cause: io::Error },
+}
+
+fn cannot<E: Into<io::Error>>(what: &'static str) -> impl FnOnce(E) -> Error {
+    move |cause| Error::System { what, cause: cause.into() }
+}
+
+/// How often `watch` is called.
+const WATCH_PERIOD: Duration = Duration::from_millis(50);
+
+/// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
+/// reached, and may interrupt the run. No guest is left when this returns.
+pub fn run(
+    table: &[u8],
+    inputs: &Inputs,
+    sink: &Sink<'_>,
+    options: Options,
+    watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
+) -> Result<Summary, Error> {
+    let world = World::new(table).ok_or(Error::Machine("the world's table is damaged".into()))?;
+    machine::make_room_for(world.host_count())?;
+    let cores = Cores::claim(options.workers)?;
+    let shared = Shared::new(table, world.host_count(), options)?;
+    let guests = Guests::launch(&shared, inputs, &cores)?;
+    let crew = Crew::new(world, &shared, inputs, sink, options, &cores);
+
+    let guests_cpu = thread::scope(|scope| {
+        // Whatever ends this closure, the reaper must then find no guest left.
+        let _kill = guests.kill_on_drop();
+        let reaper = scope.spawn(|| guests.reap(&|error| crew.abort(error)));
+        let supervisor = thread::current();
+        for worker in 0..options.workers {
+            let (crew, supervisor) = (&crew, supervisor.clone());
+            let work = move || {
+                crew.work(worker);
+                supervisor.unpark();
+            };
+            if let Err(cause) =
+                thread::Builder::new().name("worker".into()).spawn_scoped(scope, work)
+            {
+                crew.abort(cannot("start a worker")(cause));
+            }
+        }
+        while !crew.is_over() {
+            if watch(crew.time()).is_break() {
+                crew.abort(Error::Interrupted);
+            }
+            thread::park_timeout(WATCH_PERIOD);
+        }
+        drop(_kill);
+        reaper.join().expect("the reaper doesn't panic")
+    });
+    let wakeups = crew.wakeups.load(Relaxed);
+    let (end, stopped_by) = crew.into_result()?;
+    Ok(Summary { end, stopped_by, wakeups, guests_cpu })
+}

@@ -1,0 +1,128 @@
+//! The run's memory file: the bells, the catalog, the world, and a mailbox for each host. It is
+//! sparse, and costs the engine one descriptor and one mapping however many hosts there are.
+
+#![allow(unsafe_code)]
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::thread::futex;
+use tidelock_protocol::HostId;
+use tidelock_protocol::layout::{CATALOG, MAILBOX, SWITCHBOARD, WORLD};
+use tidelock_protocol::lower::Catalog;
+use tidelock_protocol::mailbox::{Bell, Mailbox, Setup, Switchboard};
+
+use crate::{Error, Options, cannot};
+
+pub struct Shared {
+    file: OwnedFd,
+    start: NonNull<u8>,
+    bytes: usize,
+    hosts: usize,
+}
+
+// SAFETY: it hands out atomics, and mailboxes only against their keys.
+unsafe impl Sync for Shared {}
+
+/// The right to use a host's mailbox, and to give the host a turn. There is one for each host.
+pub struct Key(HostId);
+
+impl Shared {
+    pub fn new(world: &[u8], hosts: usize, options: Options) -> Result<Self, Error> {
+        if hosts + options.workers > Switchboard::BELLS || world.len() as u64 > WORLD.bytes {
+            let (most, mib) = (Switchboard::BELLS, WORLD.bytes >> 20);
+            let limit =
+                format!("a run has at most {most} hosts and workers, and {mib} MiB of routes");
+            return Err(Error::Machine(limit));
+        }
+        let bytes = (MAILBOX.offset + hosts as u64 * MAILBOX.bytes) as usize;
+        let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
+            .map_err(cannot("make shared memory"))?;
+        ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
+        let (access, flags) =
+            (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
+        // SAFETY: a new mapping, at an address of the kernel's choosing.
+        let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
+        let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
+        let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
+        let shared = Self { file, start, bytes, hosts };
+        let setup = Setup {
+            world_bytes: world.len() as u64,
+            hosts: hosts as u32,
+            engine_pid: std::process::id(),
+            keeps_payloads: options.keeps_payloads,
+            uses_cpuid_faulting: options.uses_cpuid_faulting,
+        };
+        // SAFETY: both fit their regions, which nobody else has seen yet.
+        unsafe {
+            (*shared.at::<Switchboard>(SWITCHBOARD.offset)).setup = setup;
+            shared.at::<u8>(WORLD.offset).copy_from_nonoverlapping(world.as_ptr(), world.len());
+        }
+        Ok(shared)
+    }
+
+    fn at<T>(&self, offset: u64) -> *mut T {
+        self.start.as_ptr().wrapping_add(offset as usize).cast()
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+
+    pub fn switchboard(&self) -> &Switchboard {
+        // SAFETY: it is in the mapping, and what changes in it is atomic.
+        unsafe { &*self.at(SWITCHBOARD.offset) }
+    }
+
+    pub fn catalog(&self) -> Catalog<'_> {
+        let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
+        // SAFETY: it is in the mapping, and all atomics.
+        Catalog::new(unsafe { std::slice::from_raw_parts(self.at(CATALOG.offset), words) })
+    }
+
+    /// Call it once.
+    pub fn keys(&self) -> impl Iterator<Item = Key> + use<> {
+        (0..self.hosts as u32).map(|host| Key(HostId(host)))
+    }
+
+    /// Only while it is not the host's turn, and to be let go of before any bell is rung.
+    pub fn mailbox<'a>(&'a self, key: &'a mut Key) -> &'a mut Mailbox {
+        // SAFETY: it is in the mapping, and any bytes are a mailbox. The key keeps other workers
+        // out, and the host sleeps.
+        unsafe { &mut *self.at(MAILBOX.offset + u64::from(key.0.0) * MAILBOX.bytes) }
+    }
+
+    pub fn bell_of_worker(&self, worker: usize) -> Bell {
+        Bell((self.hosts + worker) as u32)
+    }
+
+    fn word(&self, bell: Bell) -> &AtomicU32 {
+        &self.switchboard().bells[bell.0 as usize]
+    }
+
+    pub fn ring(&self, bell: Bell, by: Bell) {
+        self.word(bell).swap(by.ring(), AcqRel);
+        futex::wake(self.word(bell), futex::Flags::empty(), 1).expect("the bell is mapped");
+    }
+
+    /// Returns who rang.
+    pub fn wait(&self, bell: Bell) -> Bell {
+        loop {
+            if let Some(ringer) = self.word(bell).swap(0, Acquire).checked_sub(1) {
+                return Bell(ringer);
+            }
+            let _look_again = futex::wait(self.word(bell), futex::Flags::empty(), 0, None);
+        }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        // SAFETY: every borrow of the mapping has ended.
+        let _already_gone = unsafe { munmap(self.start.as_ptr().cast(), self.bytes) };
+    }
+}

@@ -1,0 +1,313 @@
+//! A worker takes some hosts from the agenda, lets them run one after another on its processor,
+//! and passes on the packets and records that they leave.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::process::Pid;
+use rustix::thread::futex;
+use tidelock_inputs::Inputs;
+use tidelock_protocol::lower::Question;
+use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant};
+
+use crate::agenda::{Agenda, Latency, Turn};
+use crate::cores::{self, Cores};
+use crate::shared::{Key, Shared};
+use crate::transit::Transit;
+use crate::{Error, Options, Sink};
+
+/// What the workers share.
+pub struct Crew<'a> {
+    world: World<'a>,
+    shared: &'a Shared,
+    inputs: &'a Inputs,
+    sink: &'a Sink<'a>,
+    cores: &'a Cores,
+    hosts: Vec<Host>,
+    agenda: Mutex<Agenda>,
+    /// Tells idle workers to look at the agenda: the count if they spin, the other if they sleep.
+    calls: AtomicU64,
+    call: Condvar,
+    catalog_writer: Mutex<()>,
+    error: Mutex<Option<Error>>,
+    is_aborted: AtomicBool,
+    workers_left: AtomicUsize,
+    pub wakeups: AtomicU64,
+}
+
+struct Host {
+    /// Never contended: the agenda gives a host to one worker at a time.
+    seat: Mutex<Seat>,
+    transit: Mutex<Transit>,
+}
+
+struct Seat {
+    key: Key,
+    cpu: Option<usize>,
+}
+
+struct Worker<'a> {
+    crew: &'a Crew<'a>,
+    index: usize,
+    bell: Bell,
+    turns: Vec<Turn>,
+    /// What to tell the agenda when the turns are over.
+    expected: Vec<(HostId, Instant)>,
+    stopped: Vec<(HostId, Instant)>,
+}
+
+/// An idle worker looks out this long before it sleeps: about what being woken would cost.
+const SPIN: Duration = Duration::from_micros(50);
+
+impl<'a> Crew<'a> {
+    pub fn new(
+        world: World<'a>,
+        shared: &'a Shared,
+        inputs: &'a Inputs,
+        sink: &'a Sink<'a>,
+        options: Options,
+        cores: &'a Cores,
+    ) -> Self {
+        let latency = |host| Latency {
+            out: world.least_latency_out(host),
+            back: world.least_latency_in(host),
+        };
+        let latencies: Vec<_> = world.hosts().map(latency).collect();
+        let agenda =
+            Agenda::new(&latencies, world.stop_time(), options.workers, options.strict_lockstep);
+        let host =
+            |key| Host { seat: Mutex::new(Seat { key, cpu: None }), transit: Mutex::default() };
+        Self {
+            world,
+            shared,
+            inputs,
+            sink,
+            cores,
+            hosts: shared.keys().map(host).collect(),
+            agenda: Mutex::new(agenda),
+            calls: AtomicU64::new(0),
+            call: Condvar::new(),
+            catalog_writer: Mutex::new(()),
+            error: Mutex::new(None),
+            is_aborted: AtomicBool::new(false),
+            workers_left: AtomicUsize::new(options.workers),
+            wakeups: AtomicU64::new(0),
+        }
+    }
+
+    pub fn work(&self, index: usize) {
+        cores::pin(None, &[self.cores.of(index)]);
+        let bell = self.shared.bell_of_worker(index);
+        let (turns, expected, stopped) = Default::default();
+        let mut worker = Worker { crew: self, index, bell, turns, expected, stopped };
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| worker.run())) {
+            Ok(Ok(())) => drop(self.workers_left.fetch_sub(1, Release)),
+            Ok(Err(error)) => self.abort(error),
+            Err(_) => {
+                self.abort(Error::Machine("a worker panicked, which is a bug in Tidelock".into()))
+            }
+        }
+    }
+
+    /// Ends the attempt. The first cause is the one reported.
+    pub fn abort(&self, error: Error) {
+        self.error.lock().get_or_insert(error);
+        self.is_aborted.store(true, SeqCst);
+        for worker in 0..self.cores.all().len() {
+            let bell = self.shared.bell_of_worker(worker);
+            self.shared.ring(bell, bell);
+        }
+        let _no_worker_is_about_to_sleep = self.agenda.lock();
+        self.call.notify_all();
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_aborted.load(SeqCst) || self.workers_left.load(Acquire) == 0
+    }
+
+    pub fn time(&self) -> Instant {
+        let agenda = self.agenda.lock();
+        agenda.front().min(agenda.end())
+    }
+
+    pub fn into_result(self) -> Result<(Instant, Option<HostId>), Error> {
+        let agenda = self.agenda.into_inner();
+        self.error.into_inner().map_or(Ok((agenda.end(), agenda.stopped_by())), Err)
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        // The real cause is already stored.
+        if self.is_aborted.load(SeqCst) { Err(Error::Interrupted) } else { Ok(()) }
+    }
+
+    fn damaged(&self, host: HostId) -> Error {
+        Error::Guest(format!(
+            "host {}: a wild write has damaged its mailbox",
+            self.world.name(host)
+        ))
+    }
+}
+
+impl Worker<'_> {
+    fn run(&mut self) -> Result<(), Error> {
+        self.wait_for_hosts_to_start()?;
+        while self.next_turns()? {
+            self.crew.wakeups.fetch_add(self.turns.len() as u64, Relaxed);
+            self.take_turns(false)?;
+        }
+        let horizon = self.crew.agenda.lock().end();
+        let own = self.crew.world.hosts().skip(self.index).step_by(self.crew.cores.all().len());
+        self.turns.extend(own.map(|host| Turn { host, horizon }));
+        if self.turns.is_empty() { Ok(()) } else { self.take_turns(true) }
+    }
+
+    fn wait_for_hosts_to_start(&self) -> Result<(), Error> {
+        let started = &self.crew.shared.switchboard().hosts_started;
+        let look_for_abort = futex::Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+        loop {
+            let count = started.load(Acquire);
+            if count as usize == self.crew.hosts.len() {
+                let _pass_it_on = futex::wake(started, futex::Flags::empty(), i32::MAX as u32);
+                return Ok(());
+            }
+            let _look_again =
+                futex::wait(started, futex::Flags::empty(), count, Some(&look_for_abort));
+            self.crew.check()?;
+        }
+    }
+
+    /// Reports on the last turns, and waits for new ones. False when the run is at its end.
+    fn next_turns(&mut self) -> Result<bool, Error> {
+        let crew = self.crew;
+        let mut agenda = crew.agenda.lock();
+        self.stopped.drain(..).for_each(|(host, at)| agenda.stop(host, at));
+        self.expected.drain(..).for_each(|(host, at)| agenda.expect(host, at));
+        agenda.release(self.index, self.turns.drain(..));
+        loop {
+            crew.check()?;
+            if agenda.is_done() {
+                crew.call.notify_all();
+                return Ok(false);
+            }
+            if agenda.claim(self.index, &mut self.turns) {
+                crew.calls.fetch_add(1, Relaxed);
+                crew.call.notify_one();
+            }
+            if !self.turns.is_empty() {
+                return Ok(true);
+            }
+            let calls = crew.calls.load(Relaxed);
+            if !crew.cores.is_crowded() {
+                MutexGuard::unlocked(&mut agenda, || {
+                    let start = std::time::Instant::now();
+                    while crew.calls.load(Relaxed) == calls && start.elapsed() < SPIN {
+                        std::hint::spin_loop();
+                    }
+                });
+            }
+            if crew.calls.load(Relaxed) == calls && !agenda.is_done() {
+                crew.check()?;
+                crew.call.wait(&mut agenda);
+            }
+        }
+    }
+
+    fn take_turns(&mut self, is_last: bool) -> Result<(), Error> {
+        let turns = std::mem::take(&mut self.turns);
+        for (index, &turn) in turns.iter().enumerate() {
+            let next = turns.get(index + 1).map_or(self.bell, |next| Bell::of(next.host));
+            self.give_order(turn, next, is_last);
+        }
+        let mut holder = 0;
+        loop {
+            self.crew.shared.ring(Bell::of(turns[holder].host), self.bell);
+            let ringer = self.crew.shared.wait(self.bell);
+            self.crew.check()?;
+            let passed = turns[holder..].iter().position(|turn| Bell::of(turn.host) == ringer);
+            holder += passed.ok_or_else(|| self.crew.damaged(turns[holder].host))?;
+            if !self.serve(turns[holder].host)? {
+                break;
+            }
+        }
+        turns.iter().try_for_each(|turn| self.hear_report(turn.host))?;
+        self.turns = turns;
+        Ok(())
+    }
+
+    fn give_order(&self, Turn { host, horizon }: Turn, next: Bell, is_last: bool) {
+        let crew = self.crew;
+        let cpu = crew.cores.of(self.index);
+        let Seat { key, cpu: host_cpu } = &mut *crew.hosts[host.index()].seat.lock();
+        let mailbox = crew.shared.mailbox(key);
+        if host_cpu.replace(cpu) != Some(cpu) {
+            cores::pin(Pid::from_raw(mailbox.report.pid as i32), &[cpu]);
+        }
+        let (is_last, worker, cpu) = (is_last.into(), self.bell, cpu as u32);
+        mailbox.order = Order { horizon, is_last, has_more_packets: 0, next, worker, cpu };
+        crew.hosts[host.index()].transit.lock().deliver(mailbox);
+    }
+
+    /// Does what a host asks for in the middle of its turn. False if its turn is over.
+    fn serve(&mut self, host: HostId) -> Result<bool, Error> {
+        let crew = self.crew;
+        let mut seat = crew.hosts[host.index()].seat.lock();
+        let mailbox = crew.shared.mailbox(&mut seat.key);
+        match mailbox.report.status {
+            Report::NEEDS_EXCHANGE => {
+                self.collect(host, mailbox)?;
+                if mailbox.inbox.contents().is_empty() {
+                    crew.hosts[host.index()].transit.lock().deliver(mailbox);
+                }
+            }
+            Report::NEEDS_ANSWER => {
+                let question = Question::from_word(mailbox.report.question);
+                let question = question.ok_or_else(|| crew.damaged(host))?;
+                let answer = crew.inputs.answer(question, mailbox.path.contents())?;
+                let _one_at_a_time = crew.catalog_writer.lock();
+                crew.shared.catalog().insert(question, mailbox.path.contents(), answer);
+                mailbox.answer = answer.to_words();
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn hear_report(&mut self, host: HostId) -> Result<(), Error> {
+        let crew = self.crew;
+        let mut seat = crew.hosts[host.index()].seat.lock();
+        let mailbox = crew.shared.mailbox(&mut seat.key);
+        self.collect(host, mailbox)?;
+        let Report { status, time, .. } = mailbox.report;
+        match status {
+            Report::PAUSED if time >= mailbox.order.horizon => {
+                let arrival = crew.hosts[host.index()].transit.lock().next_arrival();
+                self.expected.push((host, time.min(arrival)));
+            }
+            Report::STOPPED => self.stopped.push((host, time)),
+            _ => return Err(crew.damaged(host)),
+        }
+        Ok(())
+    }
+
+    /// Empties a host's outbox and records.
+    fn collect(&mut self, host: HostId, mailbox: &mut Mailbox) -> Result<(), Error> {
+        let crew = self.crew;
+        while let Some((envelope, packet)) = mailbox.outbox.first_packet() {
+            let destination = crew.hosts.get(envelope.destination.index());
+            let destination = destination.ok_or_else(|| crew.damaged(host))?;
+            destination.transit.lock().add(envelope, packet);
+            self.expected.push((envelope.destination, envelope.arrival));
+            mailbox.outbox.drop_packet();
+        }
+        mailbox.outbox.clear();
+        if let records @ [_, ..] = mailbox.records.contents() {
+            (crew.sink)(host, records).map_err(Error::Trace)?;
+            mailbox.records.clear();
+        }
+        Ok(())
+    }
+}

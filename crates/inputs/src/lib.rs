@@ -5,9 +5,12 @@
 //! never changes, so a listing and the contents that it names are a source again: that is what a
 //! bundle is, and what a sweep's workers run from.
 
+mod archive;
+mod bundle;
 mod error;
 mod folder;
 mod hash;
+mod image;
 mod inputs;
 mod listing;
 mod memory;
@@ -15,6 +18,7 @@ mod name;
 mod recorded;
 mod source;
 
+pub use bundle::Bundle;
 pub use error::{Error, Result};
 pub use folder::MARKER;
 pub use hash::Hash;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tidelock_protocol::lower::{Kind, Question};
 
 use crate::folder::{Folder, Links};
+use crate::image::Image;
 use crate::recorded::Recorded;
 use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result};
 
@@ -52,12 +53,17 @@ impl Source {
         Ok(Self::over(Folder::new(root, Links::AsWritten)?))
     }
 
+    /// A folder, or the archive of a container image, that guests see as `/`.
+    pub fn root(root: &Path) -> Result<Self> {
+        if root.is_file() { Image::open(root).map(Self::over) } else { Self::folder(root) }
+    }
+
     /// What `listing` recorded, and nothing else: any other look is [`Error::Unrecorded`].
     pub fn recorded(listing: Listing, contents: impl Contents + 'static) -> Self {
         Self::over(Recorded { listing, contents })
     }
 
-    pub(crate) fn over(base: impl Tree + 'static) -> Self {
+    fn over(base: impl Tree + 'static) -> Self {
         Self { base: Arc::new(base), mounts: BTreeMap::new() }
     }
 

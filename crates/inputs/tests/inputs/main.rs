@@ -1,10 +1,14 @@
 //! Inputs as a guest's kernel and the command line use them.
 
+mod bundles;
+mod images;
 mod sources;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use proptest::prelude::{Strategy, any};
+use proptest::sample::Index;
 use tempfile::TempDir;
 use tidelock_inputs::{Inputs, Options, Source};
 use tidelock_protocol::lower::{Answer, Entries, Extent, Question};
@@ -18,6 +22,22 @@ fn folder(files: &[(&str, &str)]) -> TempDir {
         fs::write(path, content).unwrap();
     }
     folder
+}
+
+/// Bytes to overwrite, and where to cut the file off if at all.
+type Damage = (Vec<(Index, u8)>, Option<Index>);
+
+fn damage() -> impl Strategy<Value = Damage> {
+    (proptest::collection::vec(any::<(Index, u8)>(), 0..6), proptest::option::weighted(0.2, any::<Index>()))
+}
+
+/// Most of a small tar file is zeros that nothing reads, so the damage goes elsewhere.
+fn spoil(bytes: &mut Vec<u8>, (changes, cut): Damage) {
+    let used: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
+    for (index, byte) in changes {
+        bytes[*index.get(&used)] = byte;
+    }
+    bytes.truncate(cut.map_or(usize::MAX, |cut| cut.index(bytes.len())));
 }
 
 struct Guest(Inputs);

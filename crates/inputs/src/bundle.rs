@@ -1,0 +1,162 @@
+//! One file that holds all that a run read, so that it replays where nothing is installed.
+//!
+//! It is a plain tar file of zstd members, each named by the hash of what it holds, and an index
+//! that names them. Every byte that is used is checked, and the same inputs give the same file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, BufWriter, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{Archive, invalid};
+use crate::{Contents, Error, Hash, Listing, Result, Source};
+
+/// The member that says what the file is, and holds the hash of the index.
+const HEAD: &str = "tidelock-bundle.json";
+const FORMAT: u64 = 1;
+const COMPRESSION_LEVEL: i32 = 3;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u64,
+    index: Hash,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Index {
+    attachments: BTreeMap<String, Hash>,
+    listing: Listing,
+}
+
+#[derive(Debug)]
+pub struct Bundle {
+    members: Members,
+    index: Index,
+}
+
+#[derive(Clone, Debug)]
+struct Members {
+    path: PathBuf,
+    archive: Arc<Archive>,
+}
+
+impl Bundle {
+    /// Stores what `listing` names, from a source in which it must not have changed, and the
+    /// caller's own `attachments`. The file appears whole or not at all, and replaces nothing.
+    pub fn write(
+        path: &Path,
+        listing: &Listing,
+        source: &Source,
+        attachments: &BTreeMap<String, Vec<u8>>,
+    ) -> Result<()> {
+        let failed = Error::writing(path);
+        let folder = path.parent().filter(|folder| *folder != Path::new(""));
+        let file = tempfile::Builder::new()
+            .prefix(".tidelock-bundle-")
+            .permissions(PermissionsExt::from_mode(0o666))
+            .tempfile_in(folder.unwrap_or(Path::new(".")))
+            .map_err(&failed)?;
+        let mut writer = Writer::new(BufWriter::new(file.as_file()));
+        let hashes = attachments.iter().map(|(name, bytes)| (name.clone(), Hash::of(bytes)));
+        let index = Index { attachments: hashes.collect(), listing: listing.clone() };
+        writer.index(&index).map_err(&failed)?;
+        for bytes in attachments.values() {
+            writer.content(bytes).map_err(&failed)?;
+        }
+        for (hash, name) in listing.contents() {
+            writer.content(&source.read(name, hash)?).map_err(&failed)?;
+        }
+        writer.finish().and_then(|()| file.as_file().sync_all()).map_err(&failed)?;
+        file.persist_noclobber(path).map(drop).map_err(|refusal| failed(refusal.error))
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let failed = Error::reading(path);
+        let archive = Archive::open(path).map_err(|error| match error.raw_os_error() {
+            Some(_) => failed(error),
+            None => failed(invalid(format!("it is no bundle, or a damaged one ({error})"))),
+        })?;
+        if !archive.contains(HEAD) {
+            return Err(failed(invalid("it is no bundle; `tidelock bundle RUN` makes one")));
+        }
+        let head: Head = archive.read_json(HEAD).map_err(&failed)?;
+        if head.format != FORMAT {
+            return Err(failed(invalid("another version of Tidelock made it")));
+        }
+        let members = Members { path: path.to_owned(), archive: Arc::new(archive) };
+        let index = serde_json::from_slice(&members.read_checked(head.index)?);
+        Ok(Self { members, index: index.map_err(|error| failed(error.into()))? })
+    }
+
+    pub fn listing(&self) -> &Listing {
+        &self.index.listing
+    }
+
+    pub fn attachment(&self, name: &str) -> Result<Vec<u8>> {
+        let missing = || Error::reading(&self.members.path)(invalid(format!("it has no {name}")));
+        self.members.read_checked(*self.index.attachments.get(name).ok_or_else(missing)?)
+    }
+
+    pub fn source(&self) -> Source {
+        Source::recorded(self.index.listing.clone(), self.members.clone())
+    }
+}
+
+impl Members {
+    fn read_checked(&self, hash: Hash) -> Result<Vec<u8>> {
+        Some(self.read(hash)?).filter(|bytes| Hash::of(bytes) == hash).ok_or(Error::Damaged(hash))
+    }
+}
+
+impl Contents for Members {
+    fn read(&self, hash: Hash) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let member = self.archive.read(&member_name(hash));
+        let read = member.and_then(|mut member| member.read_to_end(&mut bytes));
+        read.map(|_| bytes).map_err(Error::reading(&self.path))
+    }
+}
+
+struct Writer<W: Write> {
+    tar: tar::Builder<W>,
+    stored: BTreeSet<Hash>,
+}
+
+impl<W: Write> Writer<W> {
+    fn new(file: W) -> Self {
+        Self { tar: tar::Builder::new(file), stored: BTreeSet::new() }
+    }
+
+    fn index(&mut self, index: &Index) -> io::Result<()> {
+        let index = serde_json::to_vec_pretty(index)?;
+        let head = Head { format: FORMAT, index: Hash::of(&index) };
+        self.member(HEAD, &serde_json::to_vec_pretty(&head)?)?;
+        self.content(&index)
+    }
+
+    fn content(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let hash = Hash::of(bytes);
+        if self.stored.insert(hash) {
+            self.member(&member_name(hash), &zstd::encode_all(bytes, COMPRESSION_LEVEL)?)?;
+        }
+        Ok(())
+    }
+
+    fn member(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(bytes.len() as u64);
+        header.set_mode(0o644);
+        self.tar.append_data(&mut header, name, bytes)
+    }
+
+    fn finish(self) -> io::Result<()> {
+        self.tar.into_inner()?.flush()
+    }
+}
+
+fn member_name(hash: Hash) -> String {
+    format!("contents/{hash}.zst")
+}

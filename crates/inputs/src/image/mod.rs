@@ -1,0 +1,192 @@
+//! A container image as a tree: an OCI archive, or what `docker save` writes.
+//!
+//! Its layers are applied once, to a tree of names in memory. The files' bytes go end to end into
+//! one nameless temporary file.
+
+mod manifest;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use tar::EntryType;
+use tidelock_protocol::lower::Question;
+
+use crate::archive::{Archive, Part, invalid, normalise};
+use crate::source::{Found, Tree};
+use crate::{Error, Fact, Name, Result};
+
+const WHITEOUT: &[u8] = b".wh.";
+const OPAQUE: &[u8] = b".wh..wh..opq";
+/// Linux's own limits.
+const MOST_LINKS: usize = 40;
+const LONGEST_PATH: usize = 4096;
+
+pub(crate) struct Image {
+    path: PathBuf,
+    nodes: Nodes,
+    bytes: File,
+}
+
+/// Every path but `/`. A folder's descendants follow it directly in this order.
+#[derive(Default)]
+struct Nodes(BTreeMap<PathBuf, Node>);
+
+#[derive(Clone)]
+struct Node {
+    /// The answer to [`Question::Stat`].
+    fact: Fact,
+    bytes: Range<u64>,
+    /// The last layer to write this path or one below it. Whiteouts spare their own layer.
+    layer: usize,
+}
+
+impl Image {
+    pub fn open(path: &Path) -> Result<Self> {
+        let unpack = || {
+            let (archive, bytes) = (Archive::open(path)?, tempfile::tempfile()?);
+            let output = BufWriter::with_capacity(1 << 20, &bytes);
+            let mut unpacker = Unpacker { nodes: Nodes::default(), output, length: 0, layer: 0 };
+            for name in manifest::layers(&archive)? {
+                let mut layer = tar::Archive::new(archive.read(&name)?);
+                layer.entries()?.try_for_each(|entry| unpacker.apply(entry?))?;
+                // A compressed layer's checksum comes last.
+                io::copy(&mut layer.into_inner(), &mut io::sink())?;
+                unpacker.layer += 1;
+            }
+            let nodes = unpacker.finish()?;
+            Ok(Self { path: path.to_owned(), nodes, bytes })
+        };
+        unpack().map_err(Error::reading(path))
+    }
+}
+
+impl Tree for Image {
+    fn look(&self, question: Question, path: &Path) -> Result<Found> {
+        let node = self.nodes.0.get(path);
+        let absent = if path == Path::new("/") { &Fact::Directory } else { &Fact::Missing };
+        Ok(match (question, node.map_or(absent, |node| &node.fact), node) {
+            (Question::Stat, fact, _) => fact.clone().into(),
+            (Question::List, Fact::Directory, _) => {
+                let children = self.nodes.below(path).filter(|(at, _)| at.parent() == Some(path));
+                let entries =
+                    children.filter_map(|(at, node)| Some((at.file_name()?.into(), node.fact.kind()?)));
+                Fact::Entries(entries.collect()).into()
+            }
+            (Question::Content, Fact::File { .. }, Some(node)) => {
+                let mut bytes = Vec::new();
+                let mut part = Part { file: &self.bytes, bytes: node.bytes.clone() };
+                part.read_to_end(&mut bytes).map_err(Error::reading(&self.path))?;
+                Found::content(bytes)
+            }
+            _ => Fact::Missing.into(),
+        })
+    }
+}
+
+impl Nodes {
+    /// `path` and all that it holds.
+    fn below(&self, path: &Path) -> impl Iterator<Item = (&PathBuf, &Node)> {
+        self.0.range(path.to_owned()..).take_while(move |(at, _)| at.starts_with(path))
+    }
+
+    fn remove(&mut self, path: &Path, is_doomed: impl Fn(&Node) -> bool) {
+        let doomed = self.below(path).filter(|(_, node)| is_doomed(node));
+        for path in doomed.map(|(path, _)| path.clone()).collect::<Vec<_>>() {
+            self.0.remove(&path);
+        }
+    }
+
+    /// Follows links in all but the last name: a layer may write `lib/x` where `lib` is a link.
+    fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
+        let path = normalise(path);
+        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(path) };
+        let mut folder = PathBuf::from("/");
+        self.walk(&mut folder, parent, &mut 0)?;
+        Ok(folder.join(name))
+    }
+
+    fn walk(&self, folder: &mut PathBuf, path: &Path, links: &mut usize) -> io::Result<()> {
+        for component in path.components() {
+            match component {
+                Component::ParentDir => _ = folder.pop(),
+                Component::CurDir => {}
+                _ => folder.push(component),
+            }
+            if *links > MOST_LINKS || folder.as_os_str().len() > LONGEST_PATH {
+                return Err(invalid("a layer has a path that is too long, or links in a loop"));
+            }
+            if let Some(Node { fact: Fact::Symlink(target), .. }) = self.0.get(folder) {
+                *links += 1;
+                folder.pop();
+                self.walk(folder, target.as_path(), links)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Unpacker<'a> {
+    nodes: Nodes,
+    output: BufWriter<&'a File>,
+    length: u64,
+    layer: usize,
+}
+
+impl Unpacker<'_> {
+    fn apply(&mut self, mut entry: tar::Entry<impl Read>) -> io::Result<()> {
+        let path = self.nodes.resolve(&entry.path()?)?;
+        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(()) };
+        let layer = self.layer;
+        parent.ancestors().for_each(|folder| self.make_folder(folder));
+        if let Some(hidden) = name.as_bytes().strip_prefix(WHITEOUT) {
+            let hidden = if name.as_bytes() == OPAQUE { b"" } else { hidden };
+            let hidden = parent.join(Name::from(hidden).as_path());
+            self.nodes.remove(&hidden, |node| node.layer < layer);
+        } else if entry.header().entry_type().is_dir() {
+            self.make_folder(&path);
+        } else {
+            let node = self.leaf(&mut entry)?;
+            self.nodes.remove(&path, |_| true);
+            self.nodes.0.extend(node.map(|node| (path, Node { layer, ..node })));
+        }
+        Ok(())
+    }
+
+    fn make_folder(&mut self, path: &Path) {
+        if path.parent().is_some() {
+            let node = Node { fact: Fact::Directory, bytes: 0..0, layer: self.layer };
+            self.nodes.0.insert(path.to_owned(), node);
+        }
+    }
+
+    /// `None` for a device or a pipe.
+    fn leaf(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<Option<Node>> {
+        let start = self.length;
+        let target = Name::from(&*entry.link_name_bytes().unwrap_or_default());
+        let fact = match entry.header().entry_type() {
+            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+                let size = io::copy(entry, &mut self.output)?;
+                if size != entry.size() {
+                    return Err(invalid("a layer is cut short"));
+                }
+                self.length += size;
+                Fact::File { size, executable: entry.header().mode()? & 0o111 != 0 }
+            }
+            EntryType::Symlink => Fact::Symlink(target),
+            EntryType::Link => {
+                return Ok(self.nodes.0.get(&self.nodes.resolve(target.as_path())?).cloned());
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Node { fact, bytes: start..self.length, layer: self.layer }))
+    }
+
+    fn finish(mut self) -> io::Result<Nodes> {
+        self.output.flush()?;
+        Ok(self.nodes)
+    }
+}

@@ -1,0 +1,136 @@
+//! Container images as the root.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use proptest::collection::vec;
+use serde_json::json;
+use tar::EntryType::{self, Char, Directory, Link, Regular, Symlink};
+use tidelock_inputs::{Listing, Result, Source};
+
+use crate::{Guest, damage, spoil};
+
+/// A member's content, or its target if it is a link. Paths are stored unchecked.
+fn tar(members: &[(EntryType, impl AsRef<str>, impl AsRef<[u8]>)]) -> Vec<u8> {
+    let mut builder = tar::Builder::new(Vec::new());
+    for (kind, path, content) in members {
+        let (mut header, mut content) = (tar::Header::new_gnu(), content.as_ref());
+        let path = path.as_ref().as_bytes();
+        header.as_old_mut().name[..path.len()].copy_from_slice(path);
+        if *kind != Regular {
+            header.set_link_name_literal(std::mem::take(&mut content)).unwrap();
+        }
+        header.set_entry_type(*kind);
+        header.set_mode(0o755);
+        header.set_size(content.len() as u64);
+        header.set_cksum();
+        builder.append(&header, content).unwrap();
+    }
+    builder.into_inner().unwrap()
+}
+
+fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn oci([lower, upper]: [Vec<u8>; 2]) -> Vec<u8> {
+    let bytes = |value: serde_json::Value| value.to_string().into_bytes();
+    let image = |name, architecture| {
+        json!({ "digest": name, "platform": { "os": "linux", "architecture": architecture } })
+    };
+    let images = [image("sha256:arm", "arm64"), image("sha256:ours", "amd64")];
+    let layers = json!({ "layers": [{ "digest": "sha256:0" }, { "digest": "sha256:1" }] });
+    tar(&[
+        (Regular, "./index.json", bytes(json!({ "manifests": [{ "digest": "sha256:all" }] }))),
+        (Regular, "blobs/sha256/all", bytes(json!({ "manifests": images }))),
+        (Regular, "blobs/sha256/arm", bytes(json!({ "layers": [] }))),
+        (Regular, "blobs/sha256/ours", bytes(layers)),
+        (Regular, "blobs/sha256/0", lower),
+        (Regular, "blobs/sha256/1", upper),
+    ])
+}
+
+fn layers() -> [Vec<u8>; 2] {
+    let lower = tar(&[
+        (Regular, "usr/lib/a", "a"),
+        (Symlink, "lib", "usr/lib"),
+        (Regular, "gone/deep/x", ""),
+        (Regular, "opaque/old", ""),
+        (Regular, "opaque/kept/old", ""),
+        (Regular, "replaced/x", ""),
+        (Char, "null", ""),
+    ]);
+    let upper = tar(&[
+        (Regular, ".wh.gone", ""),
+        (Regular, "opaque/kept/new", ""),
+        (Regular, "opaque/.wh..wh..opq", ""),
+        (Regular, "lib/b", "b"),
+        (Link, "usr/lib/c", "lib/a"),
+        (Regular, "replaced", "file"),
+        (Regular, "../../climber", "inside"),
+    ]);
+    [lower, upper]
+}
+
+fn open(archive: &[u8]) -> Result<Source> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, archive).unwrap();
+    Source::root(file.path())
+}
+
+#[test]
+fn layers_apply_in_every_packing() {
+    let [lower, upper] = layers();
+    let docker = tar(&[
+        (Regular, "manifest.json", &br#"[{"Layers": ["a/layer.tar", "b/layer.tar"]}]"#[..]),
+        (Regular, "a/layer.tar", &lower),
+        (Symlink, "b/layer.tar", b"../upper.tar"),
+        (Regular, "upper.tar", &upper),
+    ]);
+    for archive in [oci([gzip(&lower), zstd::encode_all(&*upper, 1).unwrap()]), gzip(&docker)] {
+        let guest = Guest::new(open(&archive).unwrap());
+        assert_eq!(guest.show("/"), "[climber lib opaque replaced usr]");
+        assert_eq!(guest.show("/gone/deep"), "missing");
+        assert_eq!(guest.show("/opaque"), "[kept]");
+        assert_eq!(guest.show("/opaque/kept"), "[new]");
+        assert_eq!(guest.show("/lib"), "-> usr/lib");
+        assert_eq!(["a", "b", "c"].map(|name| guest.show(&format!("/usr/lib/{name}"))), ["a", "b", "a"]);
+        assert_eq!(guest.show("/replaced"), "file");
+        assert_eq!(guest.show("/replaced/x"), "missing");
+    }
+}
+
+#[test]
+fn a_plain_archive_is_told_apart() {
+    let error = open(&layers()[0]).unwrap_err().to_string();
+    assert!(error.contains("it is no image"), "{error}");
+}
+
+/// An image that opens can be walked to its end, and has no file that can't be read.
+fn walk(archive: &[u8]) {
+    if let Ok(source) = open(archive) {
+        Listing::default().record_tree(&source, Path::new("/")).unwrap();
+    }
+}
+
+fn hostile_layer() -> impl proptest::strategy::Strategy<Value = Vec<(EntryType, String, String)>> {
+    const PATH: &str = r"/?((a|b|\.\.|\.|\.wh\.a|\.wh\.\.\.|\.wh\.|\.wh\.\.wh\.\.opq)/?){1,4}";
+    vec((proptest::sample::select(&[Regular, Directory, Symlink, Link]), PATH, PATH), 0..8)
+}
+
+proptest::proptest! {
+    #[test]
+    fn damaged_archives_do_no_harm(damage in damage()) {
+        let mut archive = oci(layers());
+        spoil(&mut archive, damage);
+        walk(&archive);
+    }
+
+    #[test]
+    fn hostile_paths_do_no_harm(lower in hostile_layer(), upper in hostile_layer()) {
+        walk(&oci([tar(&lower), tar(&upper)]));
+    }
+}

@@ -72,8 +72,8 @@ impl Tree for Image {
             (Question::Stat, fact, _) => fact.clone().into(),
             (Question::List, Fact::Directory, _) => {
                 let children = self.nodes.below(path).filter(|(at, _)| at.parent() == Some(path));
-                let entries =
-                    children.filter_map(|(at, node)| Some((at.file_name()?.into(), node.fact.kind()?)));
+                let entries = children
+                    .filter_map(|(at, node)| Some((at.file_name()?.into(), node.fact.kind()?)));
                 Fact::Entries(entries.collect()).into()
             }
             (Question::Content, Fact::File { .. }, Some(node)) => {

@@ -38,9 +38,7 @@ fn gzip(bytes: &[u8]) -> Vec<u8> {
 
 fn oci([lower, upper]: [Vec<u8>; 2]) -> Vec<u8> {
     let bytes = |value: serde_json::Value| value.to_string().into_bytes();
-    let image = |name, architecture| {
-        json!({ "digest": name, "platform": { "os": "linux", "architecture": architecture } })
-    };
+    let image = |name, architecture| json!({ "digest": name, "platform": { "os": "linux", "architecture": architecture } });
     let images = [image("sha256:arm", "arm64"), image("sha256:ours", "amd64")];
     let layers = json!({ "layers": [{ "digest": "sha256:0" }, { "digest": "sha256:1" }] });
     tar(&[
@@ -97,7 +95,10 @@ fn layers_apply_in_every_packing() {
         assert_eq!(guest.show("/opaque"), "[kept]");
         assert_eq!(guest.show("/opaque/kept"), "[new]");
         assert_eq!(guest.show("/lib"), "-> usr/lib");
-        assert_eq!(["a", "b", "c"].map(|name| guest.show(&format!("/usr/lib/{name}"))), ["a", "b", "a"]);
+        assert_eq!(
+            ["a", "b", "c"].map(|name| guest.show(&format!("/usr/lib/{name}"))),
+            ["a", "b", "a"]
+        );
         assert_eq!(guest.show("/replaced"), "file");
         assert_eq!(guest.show("/replaced/x"), "missing");
     }

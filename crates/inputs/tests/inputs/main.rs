@@ -28,7 +28,10 @@ fn folder(files: &[(&str, &str)]) -> TempDir {
 type Damage = (Vec<(Index, u8)>, Option<Index>);
 
 fn damage() -> impl Strategy<Value = Damage> {
-    (proptest::collection::vec(any::<(Index, u8)>(), 0..6), proptest::option::weighted(0.2, any::<Index>()))
+    (
+        proptest::collection::vec(any::<(Index, u8)>(), 0..6),
+        proptest::option::weighted(0.2, any::<Index>()),
+    )
 }
 
 /// Most of a small tar file is zeros that nothing reads, so the damage goes elsewhere.

@@ -1,0 +1,106 @@
+//! The patcher against code written to mislead it, against real libraries, and against damage.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::LazyLock;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidelock_patch::{Calls, Edit, Patch, patch};
+
+fn output(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn addresses(edits: &[Edit]) -> BTreeSet<u64> {
+    edits.iter().map(|edit| edit.address).collect()
+}
+
+/// `sites.s`, linked and stripped, and where its labels say that the edits belong.
+struct Sample {
+    file: Vec<u8>,
+    traps: BTreeSet<u64>,
+    detours: BTreeSet<u64>,
+}
+
+impl Sample {
+    fn link(kind: &str) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (source, path) = (folder.path().join("sites.s"), folder.path().join("sites"));
+        fs::write(&source, include_str!("sites.s")).unwrap();
+        output(Command::new("cc").args(["-nostdlib", kind, "-o"]).args([&path, &source]));
+        let symbols = output(Command::new("nm").arg(&path));
+        let labelled = |label| {
+            let lines = symbols.lines().filter(|line| line.contains(label));
+            lines.map(|line| u64::from_str_radix(&line[..16], 16).unwrap()).collect()
+        };
+        output(Command::new("strip").arg(&path));
+        Self {
+            file: fs::read(path).unwrap(),
+            traps: labelled(" trap"),
+            detours: labelled(" detour"),
+        }
+    }
+}
+
+static LIBRARY: LazyLock<Sample> = LazyLock::new(|| Sample::link("-shared"));
+
+#[test]
+fn edits_go_where_the_labels_are_and_nowhere_else() {
+    for sample in [&*LIBRARY, &Sample::link("-static")] {
+        let patch = patch(&sample.file, Calls::Direct).unwrap();
+        assert_eq!(addresses(&patch.traps), sample.traps);
+        assert_eq!(addresses(&patch.detours), sample.detours);
+    }
+}
+
+#[test]
+fn the_slow_variant_differs_only_inside_the_trampolines() {
+    let [fast, slow] = [Calls::Direct, Calls::Trapped].map(|it| patch(&LIBRARY.file, it).unwrap());
+    assert_ne!(fast.trampolines, slow.trampolines);
+    assert_eq!(fast.trampolines_address.wrapping_add(fast.trampolines.len() as u64), 0);
+    assert_eq!(Patch { trampolines: fast.trampolines.clone(), ..slow }, fast);
+}
+
+/// A second opinion. These two hold no data in their code, so a disassembler gets them right.
+#[test]
+fn agrees_with_objdump_on_the_c_library() {
+    let loader = "/lib64/ld-linux-x86-64.so.2".to_owned();
+    for path in [output(Command::new("cc").arg("-print-file-name=libc.so.6")), loader] {
+        let path = Path::new(path.trim());
+        let text = output(Command::new("objdump").args(["-d", "--no-show-raw-insn"]).arg(path));
+        let instructions: Vec<_> = (text.lines())
+            .filter_map(|line| line.trim().split_once(":\t"))
+            .filter_map(|(address, text)| Some((u64::from_str_radix(address, 16).ok()?, text)))
+            .collect();
+        let named = |names: &[&str]| -> BTreeSet<u64> {
+            let matches = |text: &str| names.iter().any(|name| text.starts_with(name));
+            instructions.iter().filter(|(_, text)| matches(text)).map(|(at, _)| *at).collect()
+        };
+        let patch = patch(&fs::read(path).unwrap(), Calls::Direct).unwrap();
+        let revealing =
+            ["cpuid", "xgetbv", "rdtsc", "rdpkru", "wrpkru", "fxsave", "xsave", "xrstor"];
+        assert_eq!(addresses(&patch.traps), named(&revealing));
+        assert!(addresses(&patch.detours).is_subset(&named(&[""])));
+        assert!(patch.detours.len() * 10 >= named(&["syscall"]).len() * 9);
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_edit_of_a_damaged_file_lies_within_it(
+        changes in prop::collection::vec((any::<Index>(), any::<u8>(), 1..9_usize), 1..8),
+    ) {
+        let mut file = LIBRARY.file.clone();
+        let used: Vec<_> = (0..file.len() - 8).filter(|&at| file[at] != 0).collect();
+        for (index, byte, count) in changes {
+            file[*index.get(&used)..][..count].fill(byte);
+        }
+        let patch = patch(&file, Calls::Direct).unwrap_or_default();
+        patch.traps.iter().chain(&patch.detours).for_each(|edit| edit.apply(&mut file));
+    }
+}

@@ -85,6 +85,7 @@ impl Kernel {
         let file = descriptors.get(fd)?.file;
         descriptors.set(fd, None);
         self.files[file].object.clone().flush(self, file, pid);
+        crate::filesystem::locks::on_close(self, file, pid);
         self.release_file(file);
         Ok(())
     }

@@ -7,6 +7,7 @@ mod object;
 use core::any::Any;
 use core::ops::{Index, IndexMut};
 
+use crate::filesystem;
 use crate::prelude::*;
 use crate::slab::Slab;
 
@@ -25,6 +26,8 @@ pub struct OpenFile {
     /// The access mode and status flags, as `F_GETFL` reports them.
     pub flags: u32,
     pub position: u64,
+    /// Where it was opened, if that was in the file system.
+    pub node: Option<filesystem::Node>,
     references: u32,
 }
 
@@ -45,7 +48,7 @@ pub struct OpenFiles(Slab<OpenFile>);
 impl OpenFiles {
     /// The caller holds the one reference, and passes it to a descriptor or releases it.
     pub fn open(&mut self, object: Rc<dyn Object>, flags: u32) -> FileId {
-        FileId(self.0.insert(OpenFile { object, flags, position: 0, references: 1 }))
+        FileId(self.0.insert(OpenFile { object, flags, position: 0, node: None, references: 1 }))
     }
 
     pub fn retain(&mut self, file: FileId) {
@@ -72,6 +75,7 @@ impl Kernel {
         self.files[file].references -= 1;
         if self.files[file].references == 0 {
             self.files[file].object.clone().release(self, file);
+            filesystem::on_release(self, file);
             self.files.0.remove(file.0);
         }
     }

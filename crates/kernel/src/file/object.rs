@@ -55,6 +55,11 @@ pub trait Object: Any {
         (0o600, 1)
     }
 
+    /// Opens it anew, through `/proc/PID/fd`.
+    fn reopen(self: Rc<Self>, _: &mut Kernel, _flags: u32) -> Result<FileId> {
+        Err(Errno::ENXIO.into())
+    }
+
     /// One of the process's descriptors for the file has been closed.
     fn flush(&self, _: &mut Kernel, _: FileId, _: Pid) {}
 

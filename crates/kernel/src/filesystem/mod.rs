@@ -1,13 +1,123 @@
-//! The file system.
+//! A host's file system: one tree, which fills itself from the read-only lower layer as paths are
+//! looked up, and keeps every change to itself.
+//!
+//! A [`Node`] is a name in the tree and an [`Inode`] is what it names. Both are counted references,
+//! so a file lives on while anything has it open or mapped. Only names, bytes and the executable
+//! bit come from the machine; every number, time, owner and order is made here.
+
+mod content;
+mod device;
+mod etc;
+mod folder;
+mod handle;
+mod image;
+mod inode;
+pub mod inotify;
+mod layout;
+pub mod locks;
+mod lower;
+mod made;
+pub mod names;
+mod node;
+mod open;
+mod persistence;
+pub mod status;
+mod walk;
+
+use core::cell::Cell;
 
 use crate::prelude::*;
 
+pub use content::{Pages, Regular};
+pub use folder::Listed;
+pub use handle::FolderHandle;
+pub use inode::{Access, Attributes, Body, Inode, Stamp, Volume};
+pub use names::{bind_socket, find_socket};
+pub use node::Node;
+pub use open::{Opening, open_executable};
+pub use persistence::{crash, export, sync_all};
+pub use walk::{Last, Walk};
+
 #[derive(Default)]
-pub struct Filesystem {}
+pub struct Filesystem {
+    /// The root, and the working directory of the scenario's processes, from their first use on.
+    top: Option<(Node, Node)>,
+    inodes_created: u64,
+    /// What written files take up, against [`image::QUOTA_BYTES`].
+    used_bytes: Rc<Cell<u64>>,
+    /// Targets of the lower layer's links that lead into a scratch folder such as `/tmp`.
+    scratch_targets: BTreeSet<Vec<u8>>,
+    /// What was written to the made-up files that only remember it, by inode number.
+    settings: BTreeMap<u64, Vec<u8>>,
+    locks: locks::Locks,
+    watches: inotify::Watches,
+}
 
 /// A process's working directory, root and umask.
-#[derive(Clone, Default)]
-pub struct Place {}
+#[derive(Clone)]
+pub struct Place {
+    pub root: Node,
+    pub directory: Node,
+    pub umask: u32,
+}
 
-/// Records what the host wrote in its working directory, at the end of the run.
-pub fn export(_kernel: &mut Kernel) {}
+impl Place {
+    /// Where the scenario's processes start.
+    pub fn new(kernel: &mut Kernel) -> Self {
+        let (root, directory) =
+            kernel.filesystem.top.take().unwrap_or_else(|| layout::plant(kernel));
+        kernel.filesystem.top = Some((root.clone(), directory.clone()));
+        Self { root, directory, umask: 0o022 }
+    }
+}
+
+/// The node behind an open file. One is made up for an object outside the tree, such as a pipe.
+pub fn node_of(kernel: &Kernel, file: FileId) -> Node {
+    let file = &kernel.files[file];
+    file.node.clone().unwrap_or_else(|| Node::foreign(kernel, file.object.clone()))
+}
+
+/// The open file behind a descriptor, for the many calls that refuse `O_PATH`.
+pub fn usable_file(kernel: &mut Kernel, fd: Fd) -> Result<FileId> {
+    let file = kernel.process().descriptors.get(fd)?.file;
+    if kernel.files[file].flags & linux_raw_sys::general::O_PATH != 0 {
+        return Err(Errno::EBADF.into());
+    }
+    Ok(file)
+}
+
+pub fn usable_node(kernel: &mut Kernel, fd: Fd) -> Result<Node> {
+    let file = usable_file(kernel, fd)?;
+    Ok(node_of(kernel, file))
+}
+
+/// The commands of `fcntl` that concern the file rather than the descriptor.
+pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outcome {
+    use linux_raw_sys::general::*;
+    let file = usable_file(kernel, fd)?;
+    match command {
+        F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
+            locks::control(kernel, file, command, UserPtr::new(argument))
+        }
+        F_GET_SEALS => Ok(node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seals()?.into()),
+        F_ADD_SEALS if !Access::of_flags(kernel.files[file].flags).contains(Access::WRITE) => {
+            Err(Errno::EPERM.into())
+        }
+        F_ADD_SEALS => {
+            node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seal(argument as u32)?;
+            Ok(0)
+        }
+        F_GETLEASE => Ok(F_UNLCK.into()),
+        F_SETLEASE => Err(Error::unsupported("fcntl:F_SETLEASE", Errno::EINVAL)),
+        F_NOTIFY => Err(Error::unsupported("fcntl:F_NOTIFY", Errno::EINVAL)),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+/// The last reference to an open file is gone.
+pub fn on_release(kernel: &mut Kernel, file: FileId) {
+    locks::on_release(kernel, file);
+    if let Some(node) = kernel.files[file].node.clone() {
+        inotify::closed(kernel, &node, kernel.files[file].flags);
+    }
+}

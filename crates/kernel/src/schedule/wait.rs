@@ -64,6 +64,10 @@ impl Waits {
         self.watchers.remove(&(channel, watcher));
     }
 
+    pub fn is_waiting(&self, channel: Channel, tid: Tid) -> bool {
+        self.watchers.contains_key(&(channel, Watcher::Thread(tid)))
+    }
+
     fn all_of(channel: Channel) -> RangeInclusive<(Channel, Watcher)> {
         (channel, Watcher::Thread(Tid(0)))..=(channel, Watcher::File(FileId::MAX, u64::MAX))
     }

@@ -8,6 +8,12 @@ mod declare;
 mod descriptor;
 
 // Paths and files.
+mod attribute;
+mod content;
+mod extended_attribute;
+mod inotify;
+mod name;
+mod path;
 
 // Threads, processes, signals and time.
 
@@ -22,7 +28,12 @@ const FAMILIES: &[&[Syscall]] = &[
     // Descriptors and memory.
     descriptor::SYSCALLS,
     // Paths and files.
-
+    attribute::SYSCALLS,
+    content::SYSCALLS,
+    extended_attribute::SYSCALLS,
+    inotify::SYSCALLS,
+    name::SYSCALLS,
+    path::SYSCALLS,
     // Threads, processes, signals and time.
 
     // Sockets.
@@ -57,4 +68,9 @@ pub fn signature(number: u16) -> Option<Signature> {
     let name = Sysno::new(number.into())?.name();
     let arguments = find(number.into()).map_or(&[Kind::Pointer; 6][..], |call| call.arguments);
     Some(Signature { name, arguments })
+}
+
+/// `EINVAL` if any other flag is set.
+fn allow_only(flags: u32, allowed: u32) -> Result<(), syscalls::Errno> {
+    if flags & !allowed == 0 { Ok(()) } else { Err(syscalls::Errno::EINVAL) }
 }

@@ -1,0 +1,82 @@
+//! Character devices. A number is the major one times 256, plus the minor one.
+
+use super::handle::in_pieces;
+use super::node::Node;
+use crate::file::{Object, Transfer};
+use crate::prelude::*;
+
+pub const NULL: u32 = 0x103;
+pub const ZERO: u32 = 0x105;
+pub const FULL: u32 = 0x107;
+pub const RANDOM: u32 = 0x108;
+pub const URANDOM: u32 = 0x109;
+pub const OWN_TERMINAL: u32 = 0x500;
+pub const TERMINAL_MULTIPLEXER: u32 = 0x502;
+/// That of `/dev/pts/0`. The others follow.
+pub const FIRST_TERMINAL: u32 = 0x8800;
+
+/// One of those that Linux calls memory devices.
+struct Device {
+    node: Node,
+    number: u32,
+}
+
+pub fn open(kernel: &mut Kernel, node: &Node, number: u32, flags: u32) -> Result<FileId> {
+    match number {
+        NULL | ZERO | FULL | RANDOM | URANDOM => {
+            Ok(kernel.files.open(Rc::new(Device { node: node.clone(), number }), flags))
+        }
+        TERMINAL_MULTIPLEXER => Err(Error::unsupported("open:/dev/ptmx", Errno::ENOENT)),
+        _ => Err(Errno::ENXIO.into()),
+    }
+}
+
+impl Device {
+    fn is_random(&self) -> bool {
+        matches!(self.number, RANDOM | URANDOM)
+    }
+}
+
+impl Object for Device {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        self.node.path()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let length = if self.number == NULL { 0 } else { transfer.buffer.remaining() };
+        in_pieces(length as u64, |_, piece| {
+            if self.is_random() {
+                kernel.entropy.fill(piece);
+            }
+            Ok(transfer.buffer.put(&kernel.user, piece)?)
+        })
+    }
+
+    fn write(&self, _: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        if self.number == FULL {
+            return Err(Errno::ENOSPC.into());
+        }
+        let length = transfer.buffer.remaining();
+        transfer.buffer.skip(length);
+        Ok(length as u64)
+    }
+
+    fn is_seekable(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, _: &mut Kernel, _: FileId, _offset: i64, _whence: u32) -> Outcome {
+        Ok(0)
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {
+        if !self.is_random() {
+            return Err(Errno::ENOTTY.into());
+        }
+        if request != linux_raw_sys::ioctl::RNDGETENTCNT {
+            return Err(Errno::EINVAL.into());
+        }
+        kernel.user.write(UserPtr::new(argument), &256_u32)?;
+        Ok(0)
+    }
+}

@@ -1,0 +1,76 @@
+//! The files in `/etc` that tell one machine from another. They are ordinary files once made.
+
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::layout::Seed;
+use crate::prelude::*;
+
+pub const ENTRIES: &[(&str, Seed)] = &[
+    ("fstab", Seed::Fixed(b"")),
+    ("gai.conf", Seed::Absent),
+    ("group", Seed::Text(groups)),
+    ("gshadow", Seed::Absent),
+    ("host.conf", Seed::Fixed(b"multi on\n")),
+    ("hostid", Seed::Absent),
+    ("hostname", Seed::Text(|kernel| format!("{}\n", kernel.plan.name))),
+    ("hosts", Seed::Text(hosts)),
+    ("ld.so.preload", Seed::Absent),
+    ("localtime", Seed::Fixed(UTC)),
+    ("machine-id", Seed::Text(|kernel| format!("{:032x}\n", machine_id(kernel)))),
+    ("mtab", Seed::Link("../proc/self/mounts")),
+    ("nsswitch.conf", Seed::Fixed(NAME_SERVICES)),
+    ("passwd", Seed::Text(users)),
+    ("resolv.conf", Seed::Fixed(b"nameserver 127.0.0.53\n")),
+    ("shadow", Seed::Absent),
+    ("timezone", Seed::Fixed(b"Etc/UTC\n")),
+];
+
+const NAME_SERVICES: &[u8] = b"passwd: files\ngroup: files\nshadow: files\nhosts: files dns\n\
+    networks: files\nprotocols: files\nservices: files\nrpc: files\n";
+
+/// RFC 8536, version 2: a header and a body, the same again, and a footer. There is one type of
+/// local time, and no transition.
+const UTC: &[u8] = b"\
+    TZif2\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04\
+    \0\0\0\0\0\0UTC\0\
+    TZif2\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04\
+    \0\0\0\0\0\0UTC\0\
+    \nUTC0\n";
+
+/// The accounts that have the same number on most systems: the number, the user and the group.
+const COMMON_ACCOUNTS: [(u32, &str, &str); 6] = [
+    (0, "root", "root"),
+    (1, "daemon", "daemon"),
+    (2, "bin", "bin"),
+    (5, "games", "tty"),
+    (33, "www-data", "www-data"),
+    (65534, "nobody", "nogroup"),
+];
+
+pub fn machine_id(kernel: &Kernel) -> u128 {
+    xxh3_128_with_seed(kernel.plan.name.as_bytes(), kernel.world.seed())
+}
+
+/// Other hosts are left to DNS: thousands of lines would slow every look-up.
+fn hosts(kernel: &Kernel) -> String {
+    let (name, address) = (&kernel.plan.name, kernel.world.ipv4(kernel.host));
+    format!("127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n{address}\t{name}\n")
+}
+
+fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {
+    let plan = &kernel.plan;
+    let name = |uid| if uid == plan.uid { String::from("user") } else { format!("user{uid}") };
+    let planned = plan.processes.iter().map(|process| process.uid).chain([plan.uid]);
+    let common = COMMON_ACCOUNTS.map(|(id, user, group)| (id, (user.into(), group.into())));
+    planned.map(|uid| (uid, (name(uid), name(uid)))).chain(common).collect()
+}
+
+fn users(kernel: &Kernel) -> String {
+    let home = &kernel.plan.working_directory;
+    let line = |(id, (user, _))| format!("{user}:x:{id}:{id}:{user}:{home}:/bin/sh\n");
+    accounts(kernel).into_iter().map(line).collect()
+}
+
+fn groups(kernel: &Kernel) -> String {
+    accounts(kernel).into_iter().map(|(id, (_, group))| format!("{group}:x:{id}:\n")).collect()
+}

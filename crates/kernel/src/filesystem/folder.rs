@@ -1,0 +1,131 @@
+//! A folder holds the entries that have been looked up or changed. For any other name it asks its
+//! origin in the lower layer, so it costs only as much as its host has used of it.
+
+use core::cell::RefCell;
+
+use linux_raw_sys::general::*;
+
+use super::inode::Body;
+use super::lower::Origin;
+use super::node::Node;
+use crate::prelude::*;
+
+pub const NAME_BYTES: usize = 255;
+
+#[derive(Default)]
+pub struct Folder {
+    /// It stays the same when the folder is renamed.
+    origin: Option<Rc<Origin>>,
+    /// `None` hides the origin's entry of that name.
+    entries: BTreeMap<Box<[u8]>, Option<Node>>,
+    subfolders: u32,
+}
+
+/// What a listing tells of an entry.
+pub struct Listed {
+    pub name: Box<[u8]>,
+    pub number: u64,
+    /// One of `S_IF*`.
+    pub kind: u32,
+}
+
+impl Folder {
+    pub fn body(origin: Option<Origin>) -> Body {
+        Body::Folder(RefCell::new(Self { origin: origin.map(Rc::new), ..Self::default() }))
+    }
+
+    /// Counting the lower layer's subfolders would take a listing. One means "unknown".
+    pub fn links(&self) -> u32 {
+        if self.origin.as_ref().is_some_and(|origin| origin.is_open()) {
+            1
+        } else {
+            2 + self.subfolders
+        }
+    }
+}
+
+impl Node {
+    /// Looks up a name other than `.` and `..`.
+    pub(super) fn child(&self, kernel: &mut Kernel, name: &[u8]) -> Result<Option<Node>> {
+        let folder = match &self.body {
+            _ if name.len() > NAME_BYTES => return Err(Errno::ENAMETOOLONG.into()),
+            Body::Folder(folder) => folder,
+            Body::Made(made) => return Ok(made.child(kernel, self, name)),
+            _ => return Err(Errno::ENOTDIR.into()),
+        };
+        if let Some(known) = folder.borrow().entries.get(name) {
+            return Ok(known.clone());
+        }
+        let Some(origin) = folder.borrow().origin.clone() else { return Ok(None) };
+        let found = origin.load(kernel, self, name)?;
+        Ok(found.map(|inode| Node::new(Some(self), name, inode)).inspect(|node| {
+            self.set_child(name, Some(node.clone()));
+        }))
+    }
+
+    pub(super) fn set_child(&self, name: &[u8], child: Option<Node>) {
+        let Body::Folder(folder) = &self.body else { return };
+        let folder = &mut *folder.borrow_mut();
+        folder.subfolders += u32::from(child.as_ref().is_some_and(|child| child.is_folder()));
+        let old = match child.is_none() && folder.origin.is_none() {
+            true => folder.entries.remove(name),
+            false => folder.entries.insert(name.into(), child),
+        };
+        folder.subfolders -= u32::from(old.flatten().is_some_and(|old| old.is_folder()));
+    }
+
+    /// Lets the entry be whatever the origin has again.
+    pub(super) fn forget_child(&self, name: &[u8]) {
+        self.set_child(name, None);
+        if let Body::Folder(folder) = &self.body {
+            folder.borrow_mut().entries.remove(name);
+        }
+    }
+
+    /// The entries that have been looked up or created, by name.
+    pub(super) fn loaded_children(&self) -> Vec<Node> {
+        let Body::Folder(folder) = &self.body else { return Vec::new() };
+        folder.borrow().entries.values().flatten().cloned().collect()
+    }
+
+    /// All entries but `.` and `..`, by name.
+    pub(super) fn list(&self, kernel: &mut Kernel) -> Result<Vec<Listed>> {
+        let listed = |(name, kind): (Box<[u8]>, u32)| Listed {
+            number: self.number_of_child(&name),
+            name,
+            kind,
+        };
+        let folder = match &self.body {
+            Body::Folder(folder) => folder.borrow(),
+            Body::Made(made) => return Ok(made.list(kernel).into_iter().map(listed).collect()),
+            _ => return Err(Errno::ENOTDIR.into()),
+        };
+        let mut below = folder
+            .origin
+            .as_ref()
+            .map(|origin| origin.list(kernel))
+            .transpose()?
+            .unwrap_or_default();
+        below.retain(|name, _| !folder.entries.contains_key(name));
+        let own = folder.entries.iter().filter_map(|(name, node)| {
+            node.as_ref().map(|node| Listed {
+                name: name.clone(),
+                number: node.number,
+                kind: node.kind(),
+            })
+        });
+        let mut all: Vec<Listed> = below.into_iter().map(listed).chain(own).collect();
+        all.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        Ok(all)
+    }
+
+    /// As `getdents` has it, with `.` and `..` first.
+    pub(super) fn list_with_dots(&self, kernel: &mut Kernel) -> Result<Vec<Listed>> {
+        let dot = |name: &[u8], number| Listed { name: name.into(), number, kind: S_IFDIR };
+        let above = self.parent().map_or(self.number, |parent| parent.number);
+        Ok([dot(b".", self.number), dot(b"..", above)]
+            .into_iter()
+            .chain(self.list(kernel)?)
+            .collect())
+    }
+}

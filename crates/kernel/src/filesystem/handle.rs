@@ -1,0 +1,196 @@
+//! The objects behind descriptors for regular files, folders and mere paths.
+
+use core::cell::RefCell;
+
+use linux_raw_sys::general::*;
+use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIGETBSZ, FIONREAD, FS_IOC_FIEMAP};
+
+use super::content::Regular;
+use super::folder::Listed;
+use super::image::PIECE_BYTES;
+use super::inotify;
+use super::node::Node;
+use crate::file::{Object, Transfer};
+use crate::prelude::*;
+
+pub struct RegularHandle(pub Node);
+
+/// For `O_PATH`.
+pub struct PathHandle(pub Node);
+
+pub struct FolderHandle {
+    node: Node,
+    /// Taken whenever reading starts from the beginning. The file's position is a place in it, so
+    /// that no change to the folder makes a reader skip or repeat an entry.
+    listing: RefCell<Vec<Listed>>,
+}
+
+/// Moves up to `length` bytes a piece at a time, giving `step` each piece's offset in the transfer
+/// and a buffer of its size. An error after the first piece only cuts the transfer short.
+pub fn in_pieces(length: u64, mut step: impl FnMut(u64, &mut [u8]) -> Result<()>) -> Outcome {
+    let mut piece = vec![0; length.min(PIECE_BYTES) as usize];
+    for done in (0..length).step_by(PIECE_BYTES as usize) {
+        match step(done, &mut piece[..(length - done).min(PIECE_BYTES) as usize]) {
+            Err(error) if done == 0 => return Err(error),
+            Err(_) => return Ok(done),
+            Ok(()) => {}
+        }
+    }
+    Ok(length)
+}
+
+/// `lseek` from the start, the position, or `end`.
+pub fn seek(kernel: &mut Kernel, file: FileId, offset: i64, whence: u32, end: u64) -> Outcome {
+    let position = &mut kernel.files[file].position;
+    let base = match whence {
+        SEEK_SET => 0,
+        SEEK_CUR => *position,
+        SEEK_END => end,
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    let target = (base as i64).checked_add(offset).filter(|&target| target >= 0);
+    *position = target.ok_or(Errno::EINVAL)? as u64;
+    Ok(*position)
+}
+
+/// Moves the position to `end`, unless the transfer had an offset of its own.
+pub fn advance(kernel: &mut Kernel, file: FileId, transfer: &Transfer, end: u64) {
+    if transfer.offset.is_none() {
+        kernel.files[file].position = end;
+    }
+}
+
+impl RegularHandle {
+    fn regular(&self) -> Regular<'_> {
+        self.0.regular().expect("it was opened as a regular file")
+    }
+}
+
+impl Object for RegularHandle {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        self.0.path()
+    }
+
+    fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        let start = transfer.offset.unwrap_or(kernel.files[file].position);
+        let length = self.0.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
+        let done = in_pieces(length, |at, piece| {
+            self.0.read_at(kernel, start + at, piece)?;
+            Ok(transfer.buffer.put(&kernel.user, piece)?)
+        })?;
+        advance(kernel, file, transfer, start + done);
+        if done > 0 {
+            inotify::happened(kernel, &self.0, IN_ACCESS);
+        }
+        Ok(done)
+    }
+
+    fn write(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        let flags = kernel.files[file].flags;
+        let start = match flags & O_APPEND {
+            0 => transfer.offset.unwrap_or(kernel.files[file].position),
+            _ => self.0.size(),
+        };
+        let room = Regular::limit(kernel, start.saturating_add(1))? - start;
+        let done = in_pieces(room.min(transfer.buffer.remaining() as u64), |at, piece| {
+            transfer.buffer.take(&kernel.user, piece)?;
+            Ok(self.regular().write(kernel, start + at, piece)?)
+        })?;
+        advance(kernel, file, transfer, start + done);
+        self.regular().finish_change(kernel);
+        if flags & O_DSYNC != 0 {
+            self.0.sync(kernel)?;
+        }
+        Ok(done)
+    }
+
+    fn is_seekable(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> Outcome {
+        let (from, size) = (offset as u64, self.0.size());
+        let found = match whence {
+            SEEK_DATA | SEEK_HOLE if from >= size => return Err(Errno::ENXIO.into()),
+            SEEK_DATA => self.regular().data_from(from).ok_or(Errno::ENXIO)?.start,
+            SEEK_HOLE => self
+                .regular()
+                .data_from(from)
+                .filter(|data| data.start == from)
+                .map_or(from, |data| data.end),
+            _ => return seek(kernel, file, offset, whence, size),
+        };
+        seek(kernel, file, found as i64, SEEK_SET, size)
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, file: FileId, request: u32, argument: u64) -> Outcome {
+        let answer = match request {
+            FIONREAD => self.0.size().wrapping_sub(kernel.files[file].position) as u32,
+            FIGETBSZ => 4096,
+            // As on the many file systems that neither share extents nor tell where they lie.
+            FICLONE | FICLONERANGE | FS_IOC_FIEMAP => return Err(Errno::EOPNOTSUPP.into()),
+            _ => return Err(Errno::ENOTTY.into()),
+        };
+        kernel.user.write(UserPtr::new(argument), &answer)?;
+        Ok(0)
+    }
+}
+
+impl Object for PathHandle {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        self.0.path()
+    }
+}
+
+impl FolderHandle {
+    pub(super) fn new(node: Node) -> Self {
+        Self { node, listing: RefCell::default() }
+    }
+
+    /// Offers entries, each with the position after it, until `take` declines one. Returns whether
+    /// that happened.
+    pub fn read_entries(
+        &self,
+        kernel: &mut Kernel,
+        file: FileId,
+        mut take: impl FnMut(&Listed, u64) -> bool,
+    ) -> Result<bool> {
+        if self.node.is_removed() {
+            return Err(Errno::ENOENT.into());
+        }
+        let listing = &mut *self.listing.borrow_mut();
+        if kernel.files[file].position == 0 || listing.is_empty() {
+            *listing = self.node.list_with_dots(kernel)?;
+        }
+        inotify::happened(kernel, &self.node, IN_ACCESS);
+        let position = &mut kernel.files[file].position;
+        while let Some(entry) = listing.get(*position as usize) {
+            if !take(entry, *position + 1) {
+                return Ok(true);
+            }
+            *position += 1;
+        }
+        Ok(false)
+    }
+}
+
+impl Object for FolderHandle {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        self.node.path()
+    }
+
+    fn read(&self, _: &mut Kernel, _: FileId, _: &mut Transfer) -> Outcome {
+        Err(Errno::EISDIR.into())
+    }
+
+    fn is_seekable(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> Outcome {
+        seek(kernel, file, offset, whence, i64::MAX as u64)
+    }
+}

@@ -1,0 +1,274 @@
+//! The bytes of a file. They stay in the inputs, shared by all hosts, until the first change
+//! copies them up into an extent of the host's store.
+
+use core::cell::Cell;
+use core::ops::Range;
+
+use rangemap::RangeSet;
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::lower::{self, Answer, Question};
+
+use crate::prelude::*;
+use crate::store::Extent;
+
+/// What one host may write. Files are real memory, so a runaway log must end in `ENOSPC`.
+pub const QUOTA_BYTES: u64 = 4 << 30;
+
+/// Bytes pass through the kernel's heap in pieces of at most this size.
+pub const PIECE_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub struct Image {
+    source: Source,
+    size: u64,
+}
+
+#[derive(Default)]
+enum Source {
+    #[default]
+    Zeros,
+    /// At this path of the lower layer, and not asked for yet.
+    Unread(Box<[u8]>),
+    Input(Box<lower::Content>),
+    Made(Box<[u8]>),
+    Stored(Stored),
+}
+
+struct Stored {
+    extent: Rc<Extent>,
+    /// The pages that have been written. They are counted here and in the host's total.
+    pages: RangeSet<u64>,
+    used_bytes: u64,
+    total_bytes: Rc<Cell<u64>>,
+    /// Writes through a mapping go unseen, so that any page may then hold data.
+    is_mapped_shared: bool,
+}
+
+impl Stored {
+    fn charge(&mut self, used_bytes: u64) {
+        self.total_bytes.set(self.total_bytes.get() - self.used_bytes + used_bytes);
+        self.used_bytes = used_bytes;
+    }
+
+    fn unwritten_bytes(&self, pages: &Range<u64>) -> u64 {
+        self.pages.gaps(pages).map(|gap| gap.end - gap.start).sum()
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) {
+        let pages = pages_around(offset..offset + bytes.len() as u64);
+        let fresh_bytes = self.unwritten_bytes(&pages);
+        if fresh_bytes > 0 {
+            self.charge(self.used_bytes + fresh_bytes);
+            self.pages.insert(pages);
+        }
+        self.extent.write(offset, bytes);
+    }
+}
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        self.charge(0);
+    }
+}
+
+impl Image {
+    pub fn lower(path: Box<[u8]>, size: u64) -> Self {
+        Self { source: Source::Unread(path), size }
+    }
+
+    pub fn made(bytes: &[u8]) -> Self {
+        Self { source: Source::Made(bytes.into()), size: bytes.len() as u64 }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        match &self.source {
+            Source::Zeros => 0,
+            Source::Stored(stored) if !stored.is_mapped_shared => stored.used_bytes,
+            _ => self.size.next_multiple_of(PAGE_BYTES),
+        }
+    }
+
+    /// Whether it is as it was at the start of the run.
+    pub fn is_installed(&self) -> bool {
+        !matches!(self.source, Source::Zeros | Source::Stored(_))
+    }
+
+    pub fn is_mapped_shared(&self) -> bool {
+        matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared)
+    }
+
+    /// Whether a mapping that could write to it may still exist.
+    pub fn has_writable_mapping(&self) -> bool {
+        matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared && Rc::strong_count(&stored.extent) > 1)
+    }
+
+    /// The parts of `range` that are neither holes nor beyond the end.
+    pub fn data_in(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        let range = range.start..range.end.min(self.size);
+        match &self.source {
+            _ if range.is_empty() => Vec::new(),
+            Source::Zeros => Vec::new(),
+            Source::Stored(stored) if !stored.is_mapped_shared => {
+                (stored.pages.overlapping(&range))
+                    .map(|pages| pages.start.max(range.start)..pages.end.min(range.end))
+                    .collect()
+            }
+            _ => vec![range],
+        }
+    }
+
+    /// Asks the lower layer for the bytes, if that is still to be done.
+    pub fn fetch(&mut self, kernel: &Kernel) -> Result<Option<lower::Content>, Errno> {
+        if let Source::Unread(path) = &self.source {
+            let Answer::Content(content) = kernel.platform.ask(Question::Content, path) else {
+                return Err(Errno::EACCES);
+            };
+            *self =
+                Self { size: content.original.length, source: Source::Input(Box::new(content)) };
+        }
+        Ok(if let Source::Input(content) = &self.source { Some(**content) } else { None })
+    }
+
+    /// Returns how much of `into` lies before the end.
+    pub fn read(&mut self, kernel: &Kernel, offset: u64, into: &mut [u8]) -> Result<usize, Errno> {
+        self.fetch(kernel)?;
+        let length = self.size.saturating_sub(offset).min(into.len() as u64) as usize;
+        let into = &mut into[..length];
+        match &self.source {
+            _ if length == 0 => {}
+            Source::Zeros | Source::Unread(_) => into.fill(0),
+            Source::Input(content) => {
+                kernel.platform.read_input(content.original.offset + offset, into)
+            }
+            Source::Made(bytes) => into.copy_from_slice(&bytes[offset as usize..][..length]),
+            Source::Stored(stored) => stored.extent.read(offset, into),
+        }
+        Ok(length)
+    }
+
+    pub fn has_room_for(&self, kernel: &Kernel, range: Range<u64>) -> bool {
+        let pages = pages_around(range);
+        let fresh_bytes = match &self.source {
+            Source::Stored(stored) => stored.unwritten_bytes(&pages),
+            _ => pages.end - pages.start,
+        };
+        fresh_bytes == 0 || kernel.filesystem.used_bytes.get() + fresh_bytes <= QUOTA_BYTES
+    }
+
+    pub fn write(&mut self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.stored(kernel)?.write(offset, bytes);
+        self.size = self.size.max(offset + bytes.len() as u64);
+        Ok(())
+    }
+
+    pub fn resize(&mut self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
+        if size == 0 && self.is_installed() {
+            self.source = Source::Zeros;
+        } else if size < self.size || self.is_installed() {
+            self.erase(kernel, size..Extent::BYTES)?;
+        }
+        self.size = size;
+        Ok(())
+    }
+
+    pub fn erase(&mut self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+        if matches!(self.source, Source::Zeros) {
+            return Ok(());
+        }
+        let stored = self.stored(kernel)?;
+        let pages = range.start.next_multiple_of(PAGE_BYTES)..range.end / PAGE_BYTES * PAGE_BYTES;
+        if !pages.is_empty() {
+            stored.charge(
+                stored.used_bytes + stored.unwritten_bytes(&pages) - (pages.end - pages.start),
+            );
+            stored.pages.remove(pages);
+        }
+        if !range.is_empty() {
+            stored.extent.erase(range);
+        }
+        Ok(())
+    }
+
+    /// The extent, for a mapping.
+    pub fn extent(&mut self, kernel: &mut Kernel, may_write: bool) -> Result<Rc<Extent>, Errno> {
+        let stored = self.stored(kernel)?;
+        stored.is_mapped_shared |= may_write;
+        Ok(stored.extent.clone())
+    }
+
+    /// Copies the data within `range` from another image.
+    pub fn copy(
+        &mut self,
+        kernel: &mut Kernel,
+        from: &mut Image,
+        range: Range<u64>,
+    ) -> Result<(), Errno> {
+        from.for_each_piece(kernel, range, |kernel, offset, bytes| {
+            self.write(kernel, offset, bytes)
+        })
+    }
+
+    pub fn duplicate(&mut self, kernel: &mut Kernel) -> Result<Self, Errno> {
+        let source = match &self.source {
+            Source::Zeros | Source::Stored(_) => Source::Zeros,
+            Source::Unread(path) => Source::Unread(path.clone()),
+            Source::Input(content) => Source::Input(content.clone()),
+            Source::Made(bytes) => Source::Made(bytes.clone()),
+        };
+        let mut copy = Self { source, size: self.size };
+        if !self.is_installed() {
+            copy.copy(kernel, self, 0..u64::MAX)?;
+        }
+        Ok(copy)
+    }
+
+    /// Visits the data within `range` in order, but for pieces that are all zeros.
+    pub fn for_each_piece(
+        &mut self,
+        kernel: &mut Kernel,
+        range: Range<u64>,
+        mut visit: impl FnMut(&mut Kernel, u64, &[u8]) -> Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        self.fetch(kernel)?;
+        for data in self.data_in(range) {
+            let mut piece = vec![0; PIECE_BYTES.min(data.end - data.start) as usize];
+            for offset in data.clone().step_by(PIECE_BYTES as usize) {
+                let piece = &mut piece[..PIECE_BYTES.min(data.end - offset) as usize];
+                self.read(kernel, offset, piece)?;
+                if piece.iter().any(|&byte| byte != 0) {
+                    visit(kernel, offset, piece)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn stored(&mut self, kernel: &mut Kernel) -> Result<&mut Stored, Errno> {
+        if !matches!(self.source, Source::Stored(_)) {
+            let mut stored = Stored {
+                extent: kernel.store.allocate(),
+                pages: RangeSet::new(),
+                used_bytes: 0,
+                total_bytes: kernel.filesystem.used_bytes.clone(),
+                is_mapped_shared: false,
+            };
+            self.for_each_piece(kernel, 0..Extent::BYTES, |_, offset, bytes| {
+                stored.write(offset, bytes);
+                Ok(())
+            })?;
+            self.source = Source::Stored(stored);
+        }
+        let Source::Stored(stored) = &mut self.source else {
+            unreachable!("it was just copied up")
+        };
+        Ok(stored)
+    }
+}
+
+fn pages_around(range: Range<u64>) -> Range<u64> {
+    range.start / PAGE_BYTES * PAGE_BYTES..range.end.next_multiple_of(PAGE_BYTES)
+}

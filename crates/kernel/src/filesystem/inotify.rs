@@ -1,0 +1,232 @@
+//! inotify(7). The rest of the file system reports what it does here, which costs one comparison
+//! while nothing is watched.
+
+use core::cell::{Cell, RefCell};
+
+use linux_raw_sys::general::*;
+
+use super::node::Node;
+use super::walk::Last;
+use crate::file::{Object, Transfer};
+use crate::prelude::*;
+
+const MOST_QUEUED_EVENTS: usize = 16384;
+const HEADER_BYTES: usize = 16;
+
+#[derive(Default)]
+pub struct Watches {
+    /// By inode number.
+    all: BTreeMap<u64, Vec<Watch>>,
+    renames: u32,
+}
+
+struct Watch {
+    instance: Rc<Inotify>,
+    descriptor: i32,
+    mask: u32,
+}
+
+pub struct Inotify {
+    channel: Channel,
+    /// Each is a `struct inotify_event` with its name.
+    queue: RefCell<VecDeque<Vec<u8>>>,
+    last_descriptor: Cell<i32>,
+}
+
+impl Inotify {
+    pub fn new(kernel: &mut Kernel) -> Self {
+        Self {
+            channel: kernel.waits.channel(),
+            queue: RefCell::default(),
+            last_descriptor: Cell::new(0),
+        }
+    }
+
+    pub fn add_watch(self: Rc<Self>, kernel: &mut Kernel, node: &Node, mask: u32) -> Outcome {
+        let watches = kernel.filesystem.watches.all.entry(node.number).or_default();
+        let Some(watch) = watches.iter_mut().find(|watch| watch.instance.channel == self.channel)
+        else {
+            let descriptor = self.last_descriptor.get() + 1;
+            self.last_descriptor.set(descriptor);
+            watches.push(Watch { instance: self, descriptor, mask });
+            return Ok(descriptor as u64);
+        };
+        if mask & IN_MASK_CREATE != 0 {
+            return Err(Errno::EEXIST.into());
+        }
+        watch.mask = mask | if mask & IN_MASK_ADD != 0 { watch.mask } else { 0 };
+        Ok(watch.descriptor as u64)
+    }
+
+    pub fn remove_watch(&self, kernel: &mut Kernel, descriptor: i32) -> Outcome {
+        if !self.forget(kernel, |watch| watch.descriptor == descriptor) {
+            return Err(Errno::EINVAL.into());
+        }
+        self.push(kernel, descriptor, IN_IGNORED, 0, b"");
+        Ok(0)
+    }
+
+    /// Returns whether any of this instance's watches was chosen.
+    fn forget(&self, kernel: &mut Kernel, is_chosen: impl Fn(&Watch) -> bool) -> bool {
+        let mut removed = 0;
+        kernel.filesystem.watches.all.retain(|_, watches| {
+            removed += watches
+                .extract_if(.., |watch| watch.instance.channel == self.channel && is_chosen(watch))
+                .count();
+            !watches.is_empty()
+        });
+        removed > 0
+    }
+
+    fn push(&self, kernel: &mut Kernel, descriptor: i32, mask: u32, cookie: u32, name: &[u8]) {
+        let mut queue = self.queue.borrow_mut();
+        let event = match queue.len() {
+            ..MOST_QUEUED_EVENTS => encode(descriptor, mask, cookie, name),
+            _ => encode(-1, IN_Q_OVERFLOW, 0, b""),
+        };
+        if queue.back() != Some(&event) {
+            queue.push_back(event);
+            drop(queue);
+            kernel.notify(self.channel, Events::READABLE);
+        }
+    }
+}
+
+fn encode(descriptor: i32, mask: u32, cookie: u32, name: &[u8]) -> Vec<u8> {
+    let name_bytes =
+        if name.is_empty() { 0 } else { (name.len() + 1).next_multiple_of(HEADER_BYTES) };
+    let mut event =
+        [[descriptor as u32, mask, cookie, name_bytes as u32].as_bytes(), name].concat();
+    event.resize(HEADER_BYTES + name_bytes, 0);
+    event
+}
+
+impl Object for Inotify {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        b"anon_inode:inotify".into()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let (queue, buffer) = (&mut *self.queue.borrow_mut(), &mut transfer.buffer);
+        let mut done = 0;
+        while let Some(event) = queue.pop_front_if(|event| event.len() <= buffer.remaining()) {
+            buffer.put(&kernel.user, &event)?;
+            done += event.len() as u64;
+        }
+        match done {
+            0 if !queue.is_empty() => Err(Errno::EINVAL.into()),
+            0 if transfer.is_nonblocking => Err(Errno::EAGAIN.into()),
+            0 => Err(kernel.block_on(self.channel, Events::READABLE)),
+            _ => Ok(done),
+        }
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        if self.queue.borrow().is_empty() { Events::empty() } else { Events::READABLE }
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {
+        if request != linux_raw_sys::ioctl::FIONREAD {
+            return Err(Errno::ENOTTY.into());
+        }
+        let waiting: usize = self.queue.borrow().iter().map(Vec::len).sum();
+        kernel.user.write(UserPtr::new(argument), &(waiting as u32))?;
+        Ok(0)
+    }
+
+    fn release(&self, kernel: &mut Kernel, _: FileId) {
+        self.forget(kernel, |_| true);
+    }
+}
+
+/// Tells those who watch the node, or its folder.
+pub fn happened(kernel: &mut Kernel, node: &Node, event: u32) {
+    if kernel.filesystem.watches.all.is_empty() {
+        return;
+    }
+    let excluded = if node.is_removed() { IN_EXCL_UNLINK } else { 0 };
+    let event = event | folder_bit(node);
+    if let Some(parent) = node.parent() {
+        deliver(kernel, &parent, event | excluded, 0, &node.name());
+    }
+    deliver(kernel, node, event | excluded, 0, b"");
+}
+
+pub(super) fn happened_to_inode(kernel: &mut Kernel, node: &Node, event: u32) {
+    deliver(kernel, node, event, 0, b"");
+}
+
+/// Tells those who watch a folder that one of its entries has come or gone.
+pub(super) fn happened_in(kernel: &mut Kernel, place: &Last, node: &Node, event: u32, cookie: u32) {
+    deliver(kernel, &place.folder, event | folder_bit(node), cookie, &place.name);
+}
+
+pub(super) fn moved(kernel: &mut Kernel, node: &Node, from: &Last, to: &Last) {
+    let cookie = kernel.filesystem.watches.renames.checked_add(1).unwrap_or(1);
+    kernel.filesystem.watches.renames = cookie;
+    happened_in(kernel, from, node, IN_MOVED_FROM, cookie);
+    happened_in(kernel, to, node, IN_MOVED_TO, cookie);
+    happened_to_inode(kernel, node, IN_MOVE_SELF);
+}
+
+pub(super) fn opened(kernel: &mut Kernel, node: &Node, flags: u32) {
+    node.opens.set(node.opens.get() + 1);
+    if flags & O_PATH == 0 {
+        happened(kernel, node, IN_OPEN);
+    }
+}
+
+pub(super) fn closed(kernel: &mut Kernel, node: &Node, flags: u32) {
+    node.opens.set(node.opens.get().saturating_sub(1));
+    if flags & O_PATH == 0 {
+        happened(
+            kernel,
+            node,
+            if flags & O_ACCMODE == O_RDONLY { IN_CLOSE_NOWRITE } else { IN_CLOSE_WRITE },
+        );
+    }
+    end_if_gone(kernel, node);
+}
+
+pub(super) fn unlinked(kernel: &mut Kernel, node: &Node) {
+    if !node.is_folder() {
+        happened_to_inode(kernel, node, IN_ATTRIB);
+    }
+    end_if_gone(kernel, node);
+}
+
+fn end_if_gone(kernel: &mut Kernel, node: &Node) {
+    if node.links() == 0 && node.opens.get() == 0 {
+        happened_to_inode(kernel, node, IN_DELETE_SELF);
+        for watch in kernel.filesystem.watches.all.remove(&node.number).unwrap_or_default() {
+            watch.instance.push(kernel, watch.descriptor, IN_IGNORED, 0, b"");
+        }
+    }
+}
+
+fn folder_bit(node: &Node) -> u32 {
+    if node.is_folder() { IN_ISDIR } else { 0 }
+}
+
+/// With `IN_EXCL_UNLINK` in `event`, watches that have that flag are passed over.
+fn deliver(kernel: &mut Kernel, watched: &Node, event: u32, cookie: u32, name: &[u8]) {
+    let Some(mut watches) = kernel.filesystem.watches.all.remove(&watched.number) else { return };
+    watches.retain(|watch| {
+        if watch.mask & event & IN_ALL_EVENTS == 0 || watch.mask & event & IN_EXCL_UNLINK != 0 {
+            return true;
+        }
+        watch.instance.push(kernel, watch.descriptor, event & !IN_EXCL_UNLINK, cookie, name);
+        let is_over = watch.mask & IN_ONESHOT != 0;
+        if is_over {
+            watch.instance.push(kernel, watch.descriptor, IN_IGNORED, 0, b"");
+        }
+        !is_over
+    });
+    if !watches.is_empty() {
+        kernel.filesystem.watches.all.insert(watched.number, watches);
+    }
+}

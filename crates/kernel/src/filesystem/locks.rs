@@ -1,0 +1,243 @@
+//! Advisory locks: those of `flock`, POSIX record locks, and those of open file descriptions.
+//!
+//! A host has few, so they are one list, and whoever waits for any is woken by every change.
+
+use core::ops::Range;
+
+use linux_raw_sys::general::*;
+
+use super::inode::Access;
+use super::node_of;
+use crate::prelude::*;
+
+/// One past the last byte that can be locked.
+const END: u64 = 1 << 63;
+
+#[derive(Default)]
+pub struct Locks {
+    held: Vec<Lock>,
+    /// The record locks that threads have waited for, to find deadlocks by.
+    wanted: BTreeMap<Tid, Lock>,
+    changes: Option<Channel>,
+}
+
+#[derive(Clone)]
+struct Lock {
+    inode: u64,
+    owner: Owner,
+    bytes: Range<u64>,
+    /// `F_RDLCK` or `F_WRLCK`; in a request, also `F_UNLCK`.
+    kind: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Owner {
+    Process(Pid),
+    Description(FileId),
+    /// Such locks don't conflict with the other two kinds.
+    Flock(FileId),
+}
+
+/// `struct flock`.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Record {
+    kind: u16,
+    whence: u16,
+    padding: u32,
+    start: i64,
+    length: i64,
+    pid: i32,
+    end_padding: u32,
+}
+
+impl Lock {
+    fn conflicts_with(&self, other: &Lock) -> bool {
+        let is_flock = |lock: &Lock| matches!(lock.owner, Owner::Flock(_));
+        self.inode == other.inode
+            && self.owner != other.owner
+            && is_flock(self) == is_flock(other)
+            && self.bytes.start < other.bytes.end
+            && other.bytes.start < self.bytes.end
+            && matches!((self.kind, other.kind), (F_WRLCK, F_RDLCK | F_WRLCK) | (F_RDLCK, F_WRLCK))
+    }
+}
+
+impl Locks {
+    fn obstacle(&self, request: &Lock) -> Option<&Lock> {
+        self.held
+            .iter()
+            .filter(|lock| lock.conflicts_with(request))
+            .min_by_key(|lock| lock.bytes.start)
+    }
+
+    /// Replaces the owner's locks on those bytes, and merges what then lies side by side.
+    fn apply(&mut self, mut request: Lock) {
+        let Lock { inode, owner, bytes: Range { start, end }, kind } = request;
+        let is_affected = |lock: &mut Lock| {
+            (lock.inode, lock.owner) == (inode, owner)
+                && lock.bytes.start <= end
+                && start <= lock.bytes.end
+        };
+        for old in self.held.extract_if(.., is_affected).collect::<Vec<_>>() {
+            if old.kind == kind {
+                request.bytes =
+                    request.bytes.start.min(old.bytes.start)..request.bytes.end.max(old.bytes.end);
+                continue;
+            }
+            let rests = [old.bytes.start..start, end..old.bytes.end]
+                .into_iter()
+                .filter(|rest| !rest.is_empty());
+            self.held.extend(rests.map(|bytes| Lock { bytes, ..old.clone() }));
+        }
+        if kind != F_UNLCK {
+            self.held.push(request);
+        }
+    }
+
+    /// Whether the holder in the way waits, perhaps by way of others, for the one who asks.
+    fn would_deadlock(&self, request: &Lock) -> bool {
+        let holder = |wanted: &Lock| Some(self.obstacle(wanted)?.owner);
+        let awaited_by = |&owner: &Owner| {
+            self.wanted.values().find(|wanted| wanted.owner == owner).and_then(holder)
+        };
+        core::iter::successors(holder(request), awaited_by)
+            .take(self.wanted.len() + 1)
+            .any(|owner| owner == request.owner)
+    }
+}
+
+/// `kind` is that of a record lock.
+pub fn flock(kernel: &mut Kernel, file: FileId, kind: u32, waits: bool) -> Outcome {
+    let request = Lock {
+        inode: node_of(kernel, file).number,
+        owner: Owner::Flock(file),
+        bytes: 0..END,
+        kind,
+    };
+    // As on Linux, a lock that is being converted is lost first.
+    release(kernel, |lock| lock.owner == request.owner && lock.kind != kind);
+    acquire(kernel, request, waits)
+}
+
+pub fn control(
+    kernel: &mut Kernel,
+    file: FileId,
+    command: u32,
+    pointer: UserPtr<Record>,
+) -> Outcome {
+    let mut record = Record::new_zeroed();
+    kernel.user.peek(pointer.address(), record.as_mut_bytes())?;
+    let node = node_of(kernel, file);
+    let base = match record.whence.into() {
+        SEEK_SET => 0,
+        SEEK_CUR => kernel.files[file].position,
+        SEEK_END => node.size(),
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    let owner = match command {
+        F_GETLK | F_SETLK | F_SETLKW => Owner::Process(kernel.pid()),
+        _ if record.pid != 0 => return Err(Errno::EINVAL.into()),
+        _ => Owner::Description(file),
+    };
+    let request =
+        Lock { inode: node.number, owner, bytes: record.bytes(base)?, kind: record.kind.into() };
+    let needed = match (request.kind, command) {
+        (F_RDLCK | F_WRLCK, F_GETLK | F_OFD_GETLK) => {
+            kernel
+                .user
+                .write(pointer, &record.describing(kernel.filesystem.locks.obstacle(&request)))?;
+            return Ok(0);
+        }
+        (F_RDLCK, _) => Access::READ,
+        (F_WRLCK, _) => Access::WRITE,
+        (F_UNLCK, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => Access::empty(),
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    if !Access::of_flags(kernel.files[file].flags).contains(needed) {
+        return Err(Errno::EBADF.into());
+    }
+    acquire(kernel, request, matches!(command, F_SETLKW | F_OFD_SETLKW))
+}
+
+impl Record {
+    fn bytes(&self, base: u64) -> Result<Range<u64>, Errno> {
+        let (at, length) = (i128::from(base) + i128::from(self.start), i128::from(self.length));
+        let (start, end) = match length {
+            0 => (at, END.into()),
+            1.. => (at, at + length),
+            _ => (at + length, at),
+        };
+        if at >= END.into() || end > END.into() {
+            return Err(Errno::EOVERFLOW);
+        }
+        Ok(u64::try_from(start).map_err(|_| Errno::EINVAL)?..end as u64)
+    }
+
+    /// The answer of `F_GETLK`.
+    fn describing(self, lock: Option<&Lock>) -> Self {
+        let Some(Lock { owner, bytes, kind, .. }) = lock else {
+            return Self { kind: F_UNLCK as u16, ..self };
+        };
+        Self {
+            kind: *kind as u16,
+            whence: SEEK_SET as u16,
+            start: bytes.start as i64,
+            length: if bytes.end == END { 0 } else { (bytes.end - bytes.start) as i64 },
+            pid: if let Owner::Process(pid) = owner { pid.0 as i32 } else { -1 },
+            ..self
+        }
+    }
+}
+
+fn acquire(kernel: &mut Kernel, request: Lock, waits: bool) -> Outcome {
+    let tid = kernel.tid();
+    let locks = &mut kernel.filesystem.locks;
+    locks.wanted.remove(&tid);
+    if locks.obstacle(&request).is_none() {
+        locks.apply(request);
+        announce(kernel);
+        return Ok(0);
+    }
+    if !waits {
+        return Err(Errno::EAGAIN.into());
+    }
+    let changes = *locks.changes.get_or_insert_with(|| kernel.waits.channel());
+    if let Owner::Process(_) = request.owner {
+        // A thread that a signal has taken out of its wait has left its wish behind.
+        locks.wanted.retain(|&waiter, _| kernel.waits.is_waiting(changes, waiter));
+        if locks.would_deadlock(&request) {
+            return Err(Errno::EDEADLK.into());
+        }
+        locks.wanted.insert(tid, request);
+    }
+    Err(kernel.block_on(changes, Events::IN))
+}
+
+/// Closing any descriptor for a file drops all of the process's record locks on it.
+pub fn on_close(kernel: &mut Kernel, file: FileId, pid: Pid) {
+    if !kernel.filesystem.locks.held.is_empty() && kernel.files[file].flags & O_PATH == 0 {
+        let file = &kernel.files[file];
+        let inode =
+            file.node.as_ref().map_or_else(|| file.object.mode_and_inode().1, |node| node.number);
+        release(kernel, |lock| lock.owner == Owner::Process(pid) && lock.inode == inode);
+    }
+}
+
+pub(super) fn on_release(kernel: &mut Kernel, file: FileId) {
+    release(kernel, |lock| {
+        lock.owner == Owner::Description(file) || lock.owner == Owner::Flock(file)
+    });
+}
+
+fn release(kernel: &mut Kernel, is_released: impl Fn(&Lock) -> bool) {
+    if kernel.filesystem.locks.held.extract_if(.., |lock| is_released(lock)).count() > 0 {
+        announce(kernel);
+    }
+}
+
+fn announce(kernel: &mut Kernel) {
+    if let Some(changes) = kernel.filesystem.locks.changes {
+        kernel.notify(changes, Events::IN);
+    }
+}

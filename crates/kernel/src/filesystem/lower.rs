@@ -1,0 +1,147 @@
+//! Fills folders from the lower layer, and from the entries that [`layout`] puts over it.
+//!
+//! All of the lower layer belongs to the host's user. So an ordinary user can write `/var/lib/x`
+//! in the private layer, and a daemon finds that it owns its data.
+
+use linux_raw_sys::general::*;
+use tidelock_protocol::lower::{Answer, Entries, Extent, Kind, Question};
+
+use super::content::Content;
+use super::folder::Folder;
+use super::image::Image;
+use super::inode::{Attributes, Body, Inode};
+use super::layout;
+use super::node::Node;
+use crate::prelude::*;
+
+/// Where a folder's entries come from.
+pub struct Origin {
+    /// In the lower layer, without a final slash: the root's is empty.
+    pub path: Box<[u8]>,
+    pub reach: Reach,
+    /// Permissions that its entries lack.
+    pub withheld: u32,
+}
+
+/// How much of the lower layer's folder shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    All,
+    /// Only what the scenario names. This is for folders such as `/tmp`, which are full of the
+    /// machine's litter, and yet may be where the user has built a program.
+    Mentioned,
+    Nothing,
+}
+
+impl Origin {
+    pub fn is_open(&self) -> bool {
+        self.reach == Reach::All
+    }
+
+    pub fn path_of(&self, name: &[u8]) -> Box<[u8]> {
+        [&self.path, &b"/"[..], name].concat().into()
+    }
+
+    pub fn load(
+        &self,
+        kernel: &mut Kernel,
+        folder: &Node,
+        name: &[u8],
+    ) -> Result<Option<Rc<Inode>>> {
+        if let Some((_, seed)) =
+            layout::seeds(&self.path).iter().find(|seed| seed.0.as_bytes() == name)
+        {
+            return Ok(seed.grow(kernel, self, folder, name));
+        }
+        if !self.is_open() && !self.mentioned(kernel).contains(name) {
+            return Ok(None);
+        }
+        let path = self.path_of(name);
+        let (mode, body) = match kernel.platform.ask(Question::Stat, &path) {
+            Answer::File { size, executable } => {
+                let mode = if executable { 0o755 } else { 0o644 };
+                (S_IFREG | mode & !self.withheld, Content::body(Image::lower(path, size)))
+            }
+            Answer::Directory => {
+                let origin = Origin { path, reach: Reach::All, withheld: self.withheld };
+                (S_IFDIR | 0o755 & !self.withheld, Folder::body(Some(origin)))
+            }
+            Answer::Symlink { target } => {
+                let target = read_input(kernel, target);
+                if layout::is_in_scratch_folder(&target) {
+                    kernel.filesystem.scratch_targets.insert(target.clone());
+                }
+                (S_IFLNK | 0o777, Body::Link(target.into()))
+            }
+            Answer::Denied => return Err(Errno::EACCES.into()),
+            _ => return Ok(None),
+        };
+        let attributes = Attributes::installed(mode, kernel.plan.uid);
+        Ok(Some(Inode::new(folder.number_of_child(name), folder.volume, attributes, body)))
+    }
+
+    /// Each entry's name and type.
+    pub fn list(&self, kernel: &Kernel) -> Result<BTreeMap<Box<[u8]>, u32>> {
+        let mut all = BTreeMap::new();
+        if self.is_open() {
+            let path: &[u8] = if self.path.is_empty() { b"/" } else { &self.path };
+            let listing = match kernel.platform.ask(Question::List, path) {
+                Answer::Listing { entries } => read_input(kernel, entries),
+                Answer::Denied => return Err(Errno::EACCES.into()),
+                _ => Vec::new(),
+            };
+            all.extend(Entries::new(&listing).map(|(name, kind)| (name.into(), type_bits(kind))));
+        }
+        for name in self.mentioned(kernel) {
+            let kind = match kernel.platform.ask(Question::Stat, &self.path_of(name)) {
+                Answer::File { .. } => S_IFREG,
+                Answer::Directory => S_IFDIR,
+                Answer::Symlink { .. } => S_IFLNK,
+                _ => continue,
+            };
+            all.insert(name.into(), kind);
+        }
+        for (name, seed) in layout::seeds(&self.path) {
+            match seed.kind() {
+                Some(kind) => all.insert(name.as_bytes().into(), kind),
+                None => all.remove(name.as_bytes()),
+            };
+        }
+        Ok(all)
+    }
+
+    /// The entries that occur in the paths, arguments and environments of the host's processes,
+    /// or in links that it has seen.
+    fn mentioned<'a>(&self, kernel: &'a Kernel) -> BTreeSet<&'a [u8]> {
+        if self.reach != Reach::Mentioned {
+            return BTreeSet::new();
+        }
+        let planned = kernel.plan.processes.iter().flat_map(|process| {
+            [&process.path].into_iter().chain(&process.arguments).chain(&process.environment)
+        });
+        let linked = kernel.filesystem.scratch_targets.iter().map(Vec::as_slice);
+        let is_separator = |byte: &u8| b" \t\n\"'=:;,()<>|&@`".contains(byte);
+        (planned.map(|text| text.as_bytes()).chain(linked))
+            .flat_map(|text| text.split(is_separator).chain([text]))
+            .filter_map(|word| word.strip_prefix(&*self.path)?.strip_prefix(b"/"))
+            .filter_map(|rest| rest.split(|&byte| byte == b'/').next())
+            .filter(|name| {
+                !matches!(*name, b"" | b"." | b"..") && name.len() <= super::folder::NAME_BYTES
+            })
+            .collect()
+    }
+}
+
+fn type_bits(kind: Kind) -> u32 {
+    match kind {
+        Kind::File => S_IFREG,
+        Kind::Directory => S_IFDIR,
+        Kind::Symlink => S_IFLNK,
+    }
+}
+
+fn read_input(kernel: &Kernel, extent: Extent) -> Vec<u8> {
+    let mut bytes = vec![0; extent.length as usize];
+    kernel.platform.read_input(extent.offset, &mut bytes);
+    bytes
+}

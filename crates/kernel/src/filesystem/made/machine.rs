@@ -1,0 +1,2 @@
+use super::Shape;
+pub static PROC: Shape = Shape::Folder(&[]);

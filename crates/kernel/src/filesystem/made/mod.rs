@@ -1,0 +1,210 @@
+//! Made-up trees: `/proc`, `/sys` and `/dev/pts`. Each is a constant table of [`Shape`]s. Nodes are
+//! made at each look-up and text at each read, so a host pays nothing for having them.
+
+mod machine;
+mod sys;
+
+use core::cell::RefCell;
+
+use linux_raw_sys::general::*;
+
+use super::handle;
+use super::inode::{Attributes, Body, Inode, Volume};
+use super::node::Node;
+use crate::file::{Object, Transfer};
+use crate::prelude::*;
+
+pub use machine::PROC;
+pub use sys::{SYS, TERMINALS};
+
+pub enum Shape {
+    Folder(&'static [(&'static str, Shape)]),
+    /// The top of another file system.
+    Mount(Volume, &'static Shape),
+    /// Not one entry, but one for each subject: the table's name, and then the subject's number.
+    Each(fn(&Kernel, Subject) -> Vec<Subject>, &'static Shape),
+    Fixed(&'static str),
+    Text(Reader),
+    /// A file that only remembers what is written to it, since nothing simulated depends on that.
+    Setting(&'static str),
+    Control(Reader, fn(&mut Kernel, Subject, &[u8]) -> Result<()>),
+    Link(Reader),
+    /// A link that leads straight to a node, whatever has become of its path.
+    Jump(fn(&mut Kernel, Subject) -> Result<Node>),
+    /// A character device, whose number is this one plus the subject's.
+    Device(u32),
+}
+
+type Reader = fn(&mut Kernel, Subject) -> Result<Vec<u8>>;
+
+/// What an entry is about.
+#[derive(Clone, Copy)]
+pub struct Subject {
+    /// The process and the thread, or zero.
+    pid: Pid,
+    tid: Tid,
+    /// The number in the name of the nearest numbered entry: a descriptor's, say.
+    number: u32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Made {
+    shape: &'static Shape,
+    subject: Subject,
+}
+
+impl Made {
+    pub fn top(shape: &'static Shape) -> Self {
+        Self { shape, subject: Subject { pid: Pid(0), tid: Tid(0), number: 0 } }
+    }
+
+    fn mode(self) -> u32 {
+        match self.shape {
+            Shape::Folder(_) | Shape::Mount(..) | Shape::Each(..) => S_IFDIR | 0o555,
+            Shape::Fixed(_) | Shape::Text(_) => S_IFREG | 0o444,
+            Shape::Setting(_) | Shape::Control(..) => S_IFREG | 0o644,
+            Shape::Link(_) | Shape::Jump(_) => S_IFLNK | 0o777,
+            Shape::Device(_) => S_IFCHR | 0o620,
+        }
+    }
+
+    /// The entries whose name in the table `is_wanted`.
+    fn entries(self, kernel: &Kernel, is_wanted: impl Fn(&str) -> bool) -> Vec<(String, Made)> {
+        let Shape::Folder(table) = self.shape else { return Vec::new() };
+        let mut entries = Vec::new();
+        for (name, shape) in table.iter().filter(|(name, _)| is_wanted(name)) {
+            match *shape {
+                Shape::Each(subjects, shape) => {
+                    entries.extend((subjects(kernel, self.subject).into_iter()).map(|subject| {
+                        (format!("{name}{}", subject.number), Made { shape, subject })
+                    }))
+                }
+                _ => entries.push((String::from(*name), Made { shape, ..self })),
+            }
+        }
+        entries
+    }
+
+    pub fn child(self, kernel: &Kernel, folder: &Node, name: &[u8]) -> Option<Node> {
+        let stem =
+            &name[..name.iter().rposition(|byte| !byte.is_ascii_digit()).map_or(0, |at| at + 1)];
+        let candidates = self.entries(kernel, |entry| [name, stem].contains(&entry.as_bytes()));
+        let (_, made) = candidates.into_iter().find(|(entry, _)| entry.as_bytes() == name)?;
+        let (volume, body) = match *made.shape {
+            Shape::Mount(volume, shape) => (volume, Body::Made(Made { shape, ..made })),
+            Shape::Device(first) => (folder.volume, Body::Special(first + made.subject.number)),
+            _ => (folder.volume, Body::Made(made)),
+        };
+        let owner = match kernel.tasks.thread(made.subject.tid) {
+            Some(thread) => thread.credentials.uid.effective,
+            None if volume == Volume::Terminals => kernel.credentials().uid.filesystem,
+            None => 0,
+        };
+        let attributes = Attributes::installed(made.mode(), owner);
+        Some(Node::new(
+            Some(folder),
+            name,
+            Inode::new(folder.number_of_child(name), volume, attributes, body),
+        ))
+    }
+
+    /// Each entry's name and type.
+    pub fn list(self, kernel: &Kernel) -> Vec<(Box<[u8]>, u32)> {
+        let entries = self.entries(kernel, |_| true).into_iter();
+        entries.map(|(name, made)| (name.into_bytes().into(), made.mode() & S_IFMT)).collect()
+    }
+
+    pub fn links(self, kernel: &Kernel) -> u32 {
+        2 + self.list(kernel).iter().filter(|(_, kind)| *kind == S_IFDIR).count() as u32
+    }
+
+    pub fn jump(self, kernel: &mut Kernel) -> Result<Option<Node>> {
+        let Shape::Jump(target) = self.shape else { return Ok(None) };
+        target(kernel, self.subject).map(Some)
+    }
+
+    pub fn link_target(self, kernel: &mut Kernel) -> Result<Vec<u8>> {
+        match self.shape {
+            Shape::Link(read) => read(kernel, self.subject),
+            _ => Ok(self.jump(kernel)?.ok_or(Errno::EINVAL)?.path()),
+        }
+    }
+}
+
+/// An open made-up file.
+pub struct MadeHandle {
+    node: Node,
+    made: Made,
+    /// Written anew whenever reading starts from the beginning, so that short reads fit together.
+    text: RefCell<Option<Vec<u8>>>,
+}
+
+impl MadeHandle {
+    pub fn new(node: Node, made: Made) -> Self {
+        Self { node, made, text: RefCell::new(None) }
+    }
+
+    fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
+        if let Some(written) = kernel.filesystem.settings.get(&self.node.number) {
+            return Ok(written.clone());
+        }
+        match *self.made.shape {
+            Shape::Fixed("") => Ok(Vec::new()),
+            Shape::Fixed(line) | Shape::Setting(line) => Ok(format!("{line}\n").into()),
+            Shape::Text(read) | Shape::Control(read, _) => read(kernel, self.made.subject),
+            _ => Err(Errno::EINVAL.into()),
+        }
+    }
+}
+
+impl Object for MadeHandle {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        self.node.path()
+    }
+
+    fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        let start = transfer.offset.unwrap_or(kernel.files[file].position);
+        let kept = self.text.take().filter(|_| start > 0);
+        let text = kept.map_or_else(|| self.compose(kernel), Ok)?;
+        let rest = text.get(start as usize..).unwrap_or_default();
+        let length = rest.len().min(transfer.buffer.remaining());
+        transfer.buffer.put(&kernel.user, &rest[..length])?;
+        handle::advance(kernel, file, transfer, start + length as u64);
+        self.text.replace(Some(text));
+        Ok(length as u64)
+    }
+
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let mut bytes = vec![0; transfer.buffer.remaining().min(4096)];
+        transfer.buffer.take(&kernel.user, &mut bytes)?;
+        match self.made.shape {
+            Shape::Control(_, write) => write(kernel, self.made.subject, &bytes)?,
+            Shape::Setting(_) => {
+                kernel
+                    .filesystem
+                    .settings
+                    .insert(self.node.number, [bytes.trim_ascii(), b"\n"].concat());
+            }
+            _ => {
+                let path = self.node.path();
+                return Err(Error::unsupported(
+                    format!("write:{}", path.escape_ascii()),
+                    Errno::EACCES,
+                ));
+            }
+        }
+        Ok(bytes.len() as u64)
+    }
+
+    fn is_seekable(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> Outcome {
+        handle::seek(kernel, file, offset, whence, 0)
+    }
+}
+
+fn line(value: impl core::fmt::Display) -> Result<Vec<u8>> {
+    Ok(format!("{value}\n").into())
+}

@@ -1,0 +1,110 @@
+//! A place in the tree: Linux's dentry. It follows its file through renames, and knows its path.
+
+use core::cell::{Cell, RefCell};
+use core::ops::Deref;
+
+use linux_raw_sys::general::*;
+
+use super::inode::{Attributes, Body, Inode, Volume};
+use crate::file::Object;
+use crate::prelude::*;
+
+#[derive(Clone)]
+pub struct Node(Rc<Entry>);
+
+struct Entry {
+    inode: Rc<Inode>,
+    /// A removed node keeps its parent and name. The root and foreign nodes have no parent.
+    parent: RefCell<Option<Node>>,
+    name: RefCell<Box<[u8]>>,
+    is_removed: Cell<bool>,
+}
+
+impl Deref for Node {
+    type Target = Inode;
+
+    fn deref(&self) -> &Inode {
+        &self.0.inode
+    }
+}
+
+impl Node {
+    pub(super) fn new(parent: Option<&Node>, name: &[u8], inode: Rc<Inode>) -> Self {
+        let (parent, name) = (RefCell::new(parent.cloned()), RefCell::new(name.into()));
+        Self(Rc::new(Entry { inode, parent, name, is_removed: Cell::new(false) }))
+    }
+
+    pub(super) fn foreign(kernel: &Kernel, object: Rc<dyn Object>) -> Self {
+        let (mode, number) = object.mode_and_inode();
+        let name = object.describe(kernel);
+        let attributes = Attributes::installed(mode, kernel.credentials().uid.filesystem);
+        Self::new(
+            None,
+            &name,
+            Inode::new(number, Volume::Foreign, attributes, Body::Foreign(object)),
+        )
+    }
+
+    pub(super) fn inode(&self) -> Rc<Inode> {
+        self.0.inode.clone()
+    }
+
+    pub fn is_same_file(&self, other: &Node) -> bool {
+        (self.number, self.volume) == (other.number, other.volume)
+    }
+
+    pub(super) fn parent(&self) -> Option<Node> {
+        self.0.parent.borrow().clone()
+    }
+
+    pub(super) fn name(&self) -> Box<[u8]> {
+        self.0.name.borrow().clone()
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.0.is_removed.get()
+    }
+
+    pub(super) fn mark_removed(&self) {
+        self.0.is_removed.set(true);
+    }
+
+    pub(super) fn move_to(&self, parent: &Node, name: &[u8]) {
+        self.0.parent.replace(Some(parent.clone()));
+        self.0.name.replace(name.into());
+    }
+
+    /// This node, its parent, and so on.
+    pub(super) fn ancestry(&self) -> impl Iterator<Item = Node> {
+        core::iter::successors(Some(self.clone()), Node::parent)
+    }
+
+    /// As a link in `/proc` shows it.
+    pub fn path(&self) -> Vec<u8> {
+        let mut path = self.path_below(None);
+        if self.is_removed() {
+            path.extend_from_slice(b" (deleted)");
+        }
+        path
+    }
+
+    /// The path from `root`, or from the real root if this lies outside it.
+    pub fn path_below(&self, root: Option<&Node>) -> Vec<u8> {
+        if self.volume == Volume::Foreign {
+            return self.name().into();
+        }
+        let is_below = |node: &Node| root.is_none_or(|root| !node.is_same_file(root));
+        let names: Vec<_> = self.ancestry().take_while(is_below).map(|node| node.name()).collect();
+        let names = names.iter().rev().filter(|name| !name.is_empty());
+        let path: Vec<u8> = names.flat_map(|name| b"/".iter().chain(name)).copied().collect();
+        if path.is_empty() { b"/".into() } else { path }
+    }
+
+    pub fn link_target(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
+        match &self.body {
+            Body::Link(target) => Ok(target.to_vec()),
+            Body::Made(made) if self.kind() == S_IFLNK => made.link_target(kernel),
+            _ => Err(Errno::EINVAL.into()),
+        }
+    }
+}

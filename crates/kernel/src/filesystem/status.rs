@@ -1,0 +1,167 @@
+//! What `stat`, `statx` and `statfs` report.
+
+use linux_raw_sys::general::*;
+
+use super::image::QUOTA_BYTES;
+use super::inode::{Body, Stamp};
+use super::node::Node;
+use crate::prelude::*;
+
+const BLOCK_BYTES: u64 = 4096;
+
+/// `struct stat`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Status {
+    device: u64,
+    number: u64,
+    links: u64,
+    mode: u32,
+    uid: u32,
+    gid: u32,
+    padding: u32,
+    represented_device: u64,
+    size: u64,
+    block_bytes: u64,
+    sectors: u64,
+    accessed: Stamp,
+    modified: Stamp,
+    changed: Stamp,
+    unused: [u64; 3],
+}
+
+/// `struct statx`. A stamp's nanoseconds are 32 bits there, followed by 32 of zero.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+pub struct ExtendedStatus {
+    mask: u32,
+    block_bytes: u32,
+    attributes: u64,
+    links: u32,
+    uid: u32,
+    gid: u32,
+    mode: u32,
+    number: u64,
+    size: u64,
+    sectors: u64,
+    attributes_mask: u64,
+    accessed: Stamp,
+    born: Stamp,
+    changed: Stamp,
+    modified: Stamp,
+    represented_device: [u32; 2],
+    device: [u32; 2],
+    mount: u64,
+    unused: [u64; 13],
+}
+
+/// `struct statfs`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+pub struct VolumeStatus {
+    magic: u64,
+    block_bytes: u64,
+    blocks: u64,
+    free_blocks: u64,
+    available_blocks: u64,
+    inodes: u64,
+    free_inodes: u64,
+    id: u64,
+    name_bytes: u64,
+    fragment_bytes: u64,
+    flags: u64,
+    unused: [u64; 4],
+}
+
+impl Status {
+    pub fn of(kernel: &mut Kernel, node: &Node) -> Self {
+        let attributes = node.attributes.get();
+        let links = match &node.body {
+            Body::Folder(folder) if attributes.links > 0 => folder.borrow().links(),
+            Body::Made(made) if node.is_folder() => made.links(kernel),
+            _ => attributes.links,
+        };
+        let (represented_device, used_bytes) = match &node.body {
+            Body::Regular(content) => (0, content.borrow().image.used_bytes()),
+            Body::Folder(_) => (0, BLOCK_BYTES),
+            &Body::Special(device) => (device, 0),
+            _ => (0, 0),
+        };
+        Self {
+            device: node.device(),
+            number: node.number,
+            links: links.into(),
+            mode: attributes.mode,
+            uid: attributes.uid,
+            gid: attributes.gid,
+            padding: 0,
+            represented_device: represented_device.into(),
+            size: node.size(),
+            block_bytes: BLOCK_BYTES,
+            sectors: used_bytes / 512,
+            accessed: attributes.accessed,
+            modified: attributes.modified,
+            changed: attributes.changed,
+            unused: [0; 3],
+        }
+    }
+}
+
+impl ExtendedStatus {
+    pub fn of(kernel: &mut Kernel, node: &Node) -> Self {
+        let basic = Status::of(kernel, node);
+        let split = |device: u64| {
+            [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32)
+        };
+        let is_top =
+            node.is_folder() && node.parent().is_none_or(|parent| parent.volume != node.volume);
+        Self {
+            mask: STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID,
+            block_bytes: BLOCK_BYTES as u32,
+            attributes: if is_top { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
+            links: basic.links as u32,
+            uid: basic.uid,
+            gid: basic.gid,
+            mode: basic.mode,
+            number: basic.number,
+            size: basic.size,
+            sectors: basic.sectors,
+            attributes_mask: STATX_ATTR_MOUNT_ROOT.into(),
+            accessed: basic.accessed,
+            born: node.attributes.get().born,
+            changed: basic.changed,
+            modified: basic.modified,
+            represented_device: split(basic.represented_device),
+            device: split(basic.device),
+            mount: node.volume.mount_id().into(),
+            unused: [0; 13],
+        }
+    }
+}
+
+impl VolumeStatus {
+    pub fn of(kernel: &Kernel, node: &Node) -> Self {
+        const VALID_AND_NOATIME: u64 = 0x20 | 0x400;
+        let blocks = if node.volume.stores_files() { QUOTA_BYTES / BLOCK_BYTES } else { 0 };
+        let free_blocks = blocks.saturating_sub(kernel.filesystem.used_bytes.get() / BLOCK_BYTES);
+        let magic = match (&node.body, node.kind()) {
+            (Body::Foreign(_), S_IFIFO) => PIPEFS_MAGIC,
+            (Body::Foreign(_), S_IFSOCK) => SOCKFS_MAGIC,
+            _ => node.volume.format().1,
+        };
+        Self {
+            magic: magic.into(),
+            block_bytes: BLOCK_BYTES,
+            blocks,
+            free_blocks,
+            available_blocks: free_blocks,
+            inodes: blocks,
+            free_inodes: free_blocks,
+            id: node.device(),
+            name_bytes: super::folder::NAME_BYTES as u64,
+            fragment_bytes: BLOCK_BYTES,
+            flags: VALID_AND_NOATIME,
+            unused: [0; 4],
+        }
+    }
+}

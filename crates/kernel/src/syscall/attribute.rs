@@ -1,0 +1,228 @@
+//! Calls that read and change a file's attributes.
+
+use linux_raw_sys::general::*;
+
+use super::allow_only;
+use crate::filesystem::status::{ExtendedStatus, Status, VolumeStatus};
+use crate::filesystem::{self, Access, Attributes, Node, Stamp, Walk, inotify};
+use crate::prelude::*;
+
+syscalls![
+    stat, lstat, fstat, newfstatat, statx, statfs, fstatfs, chmod, fchmod, fchmodat, fchmodat2,
+    chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat,
+];
+
+const HERE: Fd = Fd::WORKING_DIRECTORY;
+const LOOKUP_FLAGS: u32 = AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH;
+
+fn stat(kernel: &mut Kernel, path: Text, into: UserPtr<Status>) -> Outcome {
+    newfstatat(kernel, HERE, path, into, 0)
+}
+
+fn lstat(kernel: &mut Kernel, path: Text, into: UserPtr<Status>) -> Outcome {
+    newfstatat(kernel, HERE, path, into, AT_SYMLINK_NOFOLLOW)
+}
+
+fn fstat(kernel: &mut Kernel, fd: Fd, into: UserPtr<Status>) -> Outcome {
+    kernel.process().descriptors.get(fd)?;
+    newfstatat(kernel, fd, Text(0), into, AT_EMPTY_PATH)
+}
+
+fn newfstatat(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: Text,
+    into: UserPtr<Status>,
+    flags: u32,
+) -> Outcome {
+    let node = find_for_status(kernel, fd, path, flags)?;
+    let status = Status::of(kernel, &node);
+    kernel.user.write(into, &status)?;
+    Ok(0)
+}
+
+fn statx(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: Text,
+    flags: u32,
+    mask: u32,
+    into: UserPtr<ExtendedStatus>,
+) -> Outcome {
+    if mask & STATX__RESERVED != 0 || flags & AT_STATX_SYNC_TYPE == AT_STATX_SYNC_TYPE {
+        return Err(Errno::EINVAL.into());
+    }
+    let node = find_for_status(kernel, fd, path, flags)?;
+    let status = ExtendedStatus::of(kernel, &node);
+    kernel.user.write(into, &status)?;
+    Ok(0)
+}
+
+fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Result<Node> {
+    allow_only(flags, LOOKUP_FLAGS | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)?;
+    if path.0 == 0 && flags & AT_EMPTY_PATH != 0 {
+        return Walk::find(kernel, fd, b"", flags);
+    }
+    Walk::find_text(kernel, fd, path, flags)
+}
+
+fn statfs(kernel: &mut Kernel, path: Text, into: UserPtr<VolumeStatus>) -> Outcome {
+    let node = Walk::find_text(kernel, HERE, path, 0)?;
+    kernel.user.write(into, &VolumeStatus::of(kernel, &node))?;
+    Ok(0)
+}
+
+fn fstatfs(kernel: &mut Kernel, fd: Fd, into: UserPtr<VolumeStatus>) -> Outcome {
+    let file = kernel.process().descriptors.get(fd)?.file;
+    kernel.user.write(into, &VolumeStatus::of(kernel, &filesystem::node_of(kernel, file)))?;
+    Ok(0)
+}
+
+fn change(kernel: &mut Kernel, node: &Node, edit: impl FnOnce(&mut Attributes)) -> Outcome {
+    node.change(kernel, edit);
+    inotify::happened(kernel, node, IN_ATTRIB);
+    Ok(0)
+}
+
+fn chmod(kernel: &mut Kernel, path: Text, mode: u32) -> Outcome {
+    fchmodat2(kernel, HERE, path, mode, 0)
+}
+
+fn fchmod(kernel: &mut Kernel, fd: Fd, mode: u32) -> Outcome {
+    let node = filesystem::usable_node(kernel, fd)?;
+    set_mode(kernel, &node, mode)
+}
+
+fn fchmodat(kernel: &mut Kernel, fd: Fd, path: Text, mode: u32) -> Outcome {
+    fchmodat2(kernel, fd, path, mode, 0)
+}
+
+fn fchmodat2(kernel: &mut Kernel, fd: Fd, path: Text, mode: u32, flags: u32) -> Outcome {
+    allow_only(flags, LOOKUP_FLAGS)?;
+    let node = Walk::find_text(kernel, fd, path, flags)?;
+    set_mode(kernel, &node, mode)
+}
+
+fn set_mode(kernel: &mut Kernel, node: &Node, mode: u32) -> Outcome {
+    if node.kind() == S_IFLNK {
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    if !node.is_callers(kernel) {
+        return Err(Errno::EPERM.into());
+    }
+    let who = kernel.credentials();
+    let forbidden = if who.in_group(node.owner().1) || who.can(CAP_FSETID) { 0 } else { S_ISGID };
+    change(kernel, node, |attributes| {
+        attributes.mode = attributes.mode & S_IFMT | mode & 0o7777 & !forbidden
+    })
+}
+
+fn chown(kernel: &mut Kernel, path: Text, uid: i32, gid: i32) -> Outcome {
+    fchownat(kernel, HERE, path, uid, gid, 0)
+}
+
+fn lchown(kernel: &mut Kernel, path: Text, uid: i32, gid: i32) -> Outcome {
+    fchownat(kernel, HERE, path, uid, gid, AT_SYMLINK_NOFOLLOW)
+}
+
+fn fchown(kernel: &mut Kernel, fd: Fd, uid: i32, gid: i32) -> Outcome {
+    let node = filesystem::usable_node(kernel, fd)?;
+    set_owner(kernel, &node, uid, gid)
+}
+
+fn fchownat(kernel: &mut Kernel, fd: Fd, path: Text, uid: i32, gid: i32, flags: u32) -> Outcome {
+    allow_only(flags, LOOKUP_FLAGS)?;
+    let node = Walk::find_text(kernel, fd, path, flags)?;
+    set_owner(kernel, &node, uid, gid)
+}
+
+fn set_owner(kernel: &mut Kernel, node: &Node, uid: i32, gid: i32) -> Outcome {
+    let (who, (owner, group)) = (kernel.credentials(), node.owner());
+    let or_kept = |id: i32, old| if id == -1 { old } else { id as u32 };
+    let (new_owner, new_group) = (or_kept(uid, owner), or_kept(gid, group));
+    let is_owners_right = who.uid.filesystem == owner
+        && new_owner == owner
+        && (new_group == group || who.in_group(new_group));
+    if (uid, gid) != (-1, -1) && !is_owners_right && !who.can(CAP_CHOWN) {
+        return Err(Errno::EPERM.into());
+    }
+    change(kernel, node, |attributes| {
+        (attributes.uid, attributes.gid) = (new_owner, new_group);
+        if attributes.mode & S_IFMT != S_IFDIR {
+            attributes.mode = attributes.unprivileged_mode();
+        }
+    })
+}
+
+fn utime(kernel: &mut Kernel, path: Text, times: UserPtr<[i64; 2]>) -> Outcome {
+    let times = kernel.user.read_optional(times)?;
+    set_times(
+        kernel,
+        HERE,
+        path,
+        times.map(|times| times.map(|seconds| Stamp { seconds, nanos: 0 })),
+        0,
+    )
+}
+
+fn utimes(kernel: &mut Kernel, path: Text, times: UserPtr<[[i64; 2]; 2]>) -> Outcome {
+    futimesat(kernel, HERE, path, times)
+}
+
+fn futimesat(kernel: &mut Kernel, fd: Fd, path: Text, times: UserPtr<[[i64; 2]; 2]>) -> Outcome {
+    let stamp = |[seconds, micros]: [i64; 2]| Stamp { seconds, nanos: micros.saturating_mul(1000) };
+    let times = kernel.user.read_optional(times)?;
+    set_times(kernel, fd, path, times.map(|times| times.map(stamp)), 0)
+}
+
+fn utimensat(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: Text,
+    times: UserPtr<[Stamp; 2]>,
+    flags: u32,
+) -> Outcome {
+    let times = kernel.user.read_optional(times)?;
+    set_times(kernel, fd, path, times, flags)
+}
+
+fn set_times(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: Text,
+    times: Option<[Stamp; 2]>,
+    flags: u32,
+) -> Outcome {
+    const NOW: i64 = UTIME_NOW as i64;
+    const OMIT: i64 = UTIME_OMIT as i64;
+    let times = times.unwrap_or([Stamp { seconds: 0, nanos: NOW }; 2]);
+    if times.iter().all(|time| time.nanos == OMIT) {
+        return Ok(0);
+    }
+    let is_by_descriptor = path.0 == 0 && fd != HERE;
+    allow_only(flags, if is_by_descriptor { 0 } else { LOOKUP_FLAGS })?;
+    let node = match is_by_descriptor {
+        true => filesystem::usable_node(kernel, fd)?,
+        false => Walk::find_text(kernel, fd, path, flags)?,
+    };
+    if times.iter().any(|time| !matches!(time.nanos, 0..1_000_000_000 | NOW | OMIT)) {
+        return Err(Errno::EINVAL.into());
+    }
+    if !node.is_callers(kernel) {
+        if times.iter().any(|time| time.nanos != NOW) {
+            return Err(Errno::EPERM.into());
+        }
+        node.require(kernel, Access::WRITE)?;
+    }
+    change(kernel, &node, |attributes| {
+        for (stamp, time) in
+            [&mut attributes.accessed, &mut attributes.modified].into_iter().zip(times)
+        {
+            match time.nanos {
+                OMIT => {}
+                NOW => *stamp = attributes.changed,
+                _ => *stamp = time,
+            }
+        }
+    })
+}

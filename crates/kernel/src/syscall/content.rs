@@ -1,0 +1,155 @@
+//! Calls on a file's bytes as a whole: their size, their room, their durability and their locks.
+
+use linux_raw_sys::general::*;
+
+use super::allow_only;
+use crate::filesystem::{self, Access, Body, Opening, Walk, locks, names};
+use crate::prelude::*;
+
+syscalls![
+    truncate,
+    ftruncate,
+    fallocate,
+    fsync,
+    fdatasync,
+    sync,
+    syncfs,
+    sync_file_range,
+    fadvise64,
+    readahead,
+    flock,
+    memfd_create,
+];
+
+fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> Outcome {
+    let size = u64::try_from(size).map_err(|_| Errno::EINVAL)?;
+    let node = Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
+    let file =
+        node.regular().ok_or(if node.is_folder() { Errno::EISDIR } else { Errno::EINVAL })?;
+    node.require(kernel, Access::WRITE)?;
+    file.resize(kernel, size)?;
+    Ok(0)
+}
+
+fn ftruncate(kernel: &mut Kernel, fd: Fd, size: i64) -> Outcome {
+    let size = u64::try_from(size).map_err(|_| Errno::EINVAL)?;
+    let node = filesystem::usable_node(kernel, fd)?;
+    let may_write = may(kernel, fd, Access::WRITE)?;
+    node.regular().filter(|_| may_write).ok_or(Errno::EINVAL)?.resize(kernel, size)?;
+    Ok(0)
+}
+
+fn may(kernel: &mut Kernel, fd: Fd, access: Access) -> Result<bool> {
+    let file = filesystem::usable_file(kernel, fd)?;
+    Ok(Access::of_flags(kernel.files[file].flags).contains(access))
+}
+
+fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -> Outcome {
+    let node = filesystem::usable_node(kernel, fd)?;
+    if offset < 0 || length <= 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let keeps_size = mode & FALLOC_FL_KEEP_SIZE != 0;
+    let action = mode & !FALLOC_FL_KEEP_SIZE;
+    // Like tmpfs, the file system can't shift a file's bytes.
+    if !matches!((action, keeps_size), (0 | FALLOC_FL_ZERO_RANGE, _) | (FALLOC_FL_PUNCH_HOLE, true))
+    {
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    if !may(kernel, fd, Access::WRITE)? {
+        return Err(Errno::EBADF.into());
+    }
+    let file =
+        node.regular().ok_or(if node.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
+    let bytes = offset as u64..offset.checked_add(length).ok_or(Errno::EFBIG)? as u64;
+    if action != FALLOC_FL_PUNCH_HOLE {
+        file.reserve(kernel, bytes.clone())?;
+    }
+    if !keeps_size && bytes.end > node.size() {
+        file.resize(kernel, bytes.end)?;
+    }
+    if action != 0 {
+        file.punch(kernel, bytes)?;
+    }
+    Ok(0)
+}
+
+fn fsync(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    let node = filesystem::usable_node(kernel, fd)?;
+    // Captured output is a regular file outside the tree.
+    if matches!(node.body, Body::Made(_)) || !matches!(node.kind(), S_IFREG | S_IFDIR) {
+        return Err(Errno::EINVAL.into());
+    }
+    node.sync(kernel)?;
+    Ok(0)
+}
+
+fn fdatasync(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    fsync(kernel, fd)
+}
+
+fn sync(kernel: &mut Kernel) -> Outcome {
+    filesystem::sync_all(kernel)?;
+    Ok(0)
+}
+
+fn syncfs(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    filesystem::usable_file(kernel, fd)?;
+    sync(kernel)
+}
+
+/// On Linux too, this makes nothing durable.
+fn sync_file_range(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64, flags: u32) -> Outcome {
+    let node = filesystem::usable_node(kernel, fd)?;
+    allow_only(flags, SYNC_FILE_RANGE_WRITE_AND_WAIT)?;
+    if offset < 0 || length < 0 || offset.checked_add(length).is_none() {
+        return Err(Errno::EINVAL.into());
+    }
+    if matches!(node.kind(), S_IFREG | S_IFDIR) { Ok(0) } else { Err(Errno::ESPIPE.into()) }
+}
+
+/// Every file is in memory, so there is no advice to take.
+fn fadvise64(kernel: &mut Kernel, fd: Fd, _offset: i64, length: i64, advice: u32) -> Outcome {
+    if filesystem::usable_node(kernel, fd)?.kind() == S_IFIFO {
+        return Err(Errno::ESPIPE.into());
+    }
+    if length < 0 || advice > POSIX_FADV_NOREUSE { Err(Errno::EINVAL.into()) } else { Ok(0) }
+}
+
+fn readahead(kernel: &mut Kernel, fd: Fd, _offset: i64, _length: usize) -> Outcome {
+    if !may(kernel, fd, Access::READ)? {
+        return Err(Errno::EBADF.into());
+    }
+    filesystem::usable_node(kernel, fd)?.regular().ok_or(Errno::EINVAL)?;
+    Ok(0)
+}
+
+fn flock(kernel: &mut Kernel, fd: Fd, operation: u32) -> Outcome {
+    let kind = match operation & !LOCK_NB {
+        LOCK_SH => F_RDLCK,
+        LOCK_EX => F_WRLCK,
+        LOCK_UN => F_UNLCK,
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    let file = filesystem::usable_file(kernel, fd)?;
+    locks::flock(kernel, file, kind, operation & LOCK_NB == 0)
+}
+
+fn memfd_create(kernel: &mut Kernel, name: Text, flags: u32) -> Outcome {
+    const PREFIX: &[u8] = b"memfd:";
+    if flags & MFD_HUGETLB != 0 {
+        return Err(Error::unsupported("memfd_create:MFD_HUGETLB", Errno::EINVAL));
+    }
+    let (permissions, seals) = match flags & !MFD_CLOEXEC {
+        0 | MFD_EXEC => (0o777, F_SEAL_SEAL),
+        rest if rest & !MFD_EXEC == MFD_ALLOW_SEALING => (0o777, 0),
+        rest if rest & !MFD_ALLOW_SEALING == MFD_NOEXEC_SEAL => (0o666, F_SEAL_EXEC),
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    let name =
+        kernel.user.read_text(name, NAME_MAX as usize + 1 - PREFIX.len())?.ok_or(Errno::EINVAL)?;
+    let node = names::create_in_memory(kernel, &[PREFIX, &name].concat(), permissions);
+    node.regular().inspect(|file| file.start_with_seals(seals));
+    let file = Opening::with_flags(O_RDWR).open_node(kernel, &node)?;
+    Ok(kernel.install(file, flags & MFD_CLOEXEC != 0)?.0 as u64)
+}

@@ -1,0 +1,135 @@
+//! xattr(7). The lower layer has none.
+
+use linux_raw_sys::general::*;
+
+use crate::filesystem::{self, Access, Node, Walk, inotify};
+use crate::prelude::*;
+
+/// Declares a call in its three forms: by path, by the path of a link itself, and by descriptor.
+macro_rules! forms {
+    ($action:ident($($argument:ident: $type:ty),*): $by_path:ident, $by_link:ident, $by_fd:ident) => {
+        fn $by_path(kernel: &mut Kernel, path: Text, $($argument: $type),*) -> Outcome {
+            let node = Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
+            $action(kernel, &node, $($argument),*)
+        }
+
+        fn $by_link(kernel: &mut Kernel, path: Text, $($argument: $type),*) -> Outcome {
+            let node = Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, AT_SYMLINK_NOFOLLOW)?;
+            $action(kernel, &node, $($argument),*)
+        }
+
+        fn $by_fd(kernel: &mut Kernel, fd: Fd, $($argument: $type),*) -> Outcome {
+            let node = filesystem::usable_node(kernel, fd)?;
+            $action(kernel, &node, $($argument),*)
+        }
+    };
+}
+
+forms!(get(name: Text, into: u64, size: usize): getxattr, lgetxattr, fgetxattr);
+forms!(set(name: Text, value: UserPtr<u8>, size: usize, flags: u32): setxattr, lsetxattr, fsetxattr);
+forms!(list(into: u64, size: usize): listxattr, llistxattr, flistxattr);
+forms!(remove(name: Text): removexattr, lremovexattr, fremovexattr);
+
+syscalls![
+    getxattr,
+    lgetxattr,
+    fgetxattr,
+    setxattr,
+    lsetxattr,
+    fsetxattr,
+    listxattr,
+    llistxattr,
+    flistxattr,
+    removexattr,
+    lremovexattr,
+    fremovexattr,
+];
+
+fn get(kernel: &mut Kernel, node: &Node, name: Text, into: u64, size: usize) -> Outcome {
+    let name = admitted_name(kernel, node, name, Access::READ)?;
+    answer(kernel, node.extended_attributes.borrow().get(&name).ok_or(Errno::ENODATA)?, into, size)
+}
+
+fn list(kernel: &mut Kernel, node: &Node, into: u64, size: usize) -> Outcome {
+    let sees_all = kernel.credentials().can(CAP_SYS_ADMIN);
+    let all = node.extended_attributes.borrow();
+    let visible = all.keys().filter(|name| sees_all || !name.starts_with(b"trusted."));
+    answer(
+        kernel,
+        &visible.flat_map(|name| name.iter().copied().chain([0])).collect::<Vec<_>>(),
+        into,
+        size,
+    )
+}
+
+fn set(
+    kernel: &mut Kernel,
+    node: &Node,
+    name: Text,
+    value: UserPtr<u8>,
+    size: usize,
+    flags: u32,
+) -> Outcome {
+    super::allow_only(flags, XATTR_CREATE | XATTR_REPLACE)?;
+    let name = admitted_name(kernel, node, name, Access::WRITE)?;
+    if size > XATTR_SIZE_MAX as usize {
+        return Err(Errno::E2BIG.into());
+    }
+    if name.starts_with(b"system.") {
+        // As on a file system mounted without access control lists.
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    let value = kernel.user.read_array(value, size)?;
+    match node.extended_attributes.borrow().contains_key(&name) {
+        true if flags & XATTR_CREATE != 0 => return Err(Errno::EEXIST.into()),
+        false if flags & XATTR_REPLACE != 0 => return Err(Errno::ENODATA.into()),
+        _ => {}
+    }
+    node.extended_attributes.borrow_mut().insert(name, value);
+    changed(kernel, node)
+}
+
+fn remove(kernel: &mut Kernel, node: &Node, name: Text) -> Outcome {
+    let name = admitted_name(kernel, node, name, Access::WRITE)?;
+    node.extended_attributes.borrow_mut().remove(&name).ok_or(Errno::ENODATA)?;
+    changed(kernel, node)
+}
+
+fn changed(kernel: &mut Kernel, node: &Node) -> Outcome {
+    node.change(kernel, |_| {});
+    inotify::happened(kernel, node, IN_ATTRIB);
+    Ok(0)
+}
+
+/// With a size of zero, only tells how much room the answer needs.
+fn answer(kernel: &Kernel, bytes: &[u8], into: u64, size: usize) -> Outcome {
+    match size {
+        0 => {}
+        _ if size < bytes.len() => return Err(Errno::ERANGE.into()),
+        _ => kernel.user.write_bytes(into, bytes)?,
+    }
+    Ok(bytes.len() as u64)
+}
+
+/// Reads a name, and applies the rules of its namespace.
+fn admitted_name(kernel: &Kernel, node: &Node, name: Text, access: Access) -> Result<Vec<u8>> {
+    let name = kernel.user.read_text(name, XATTR_NAME_MAX as usize + 1)?;
+    let name = name.filter(|name| !name.is_empty()).ok_or(Errno::ERANGE)?;
+    let is_administrator = kernel.credentials().can(CAP_SYS_ADMIN);
+    let is_allowed = match name.split_inclusive(|&byte| byte == b'.').next().unwrap_or_default() {
+        _ if !node.volume.stores_files() => return Err(Errno::EOPNOTSUPP.into()),
+        b"user." if matches!(node.kind(), S_IFREG | S_IFDIR) => {
+            node.require(kernel, access).map(|()| true)?
+        }
+        b"user." => false,
+        b"trusted." => is_administrator,
+        b"security." => is_administrator || access == Access::READ,
+        b"system." if name.starts_with(b"system.posix_acl_") => true,
+        _ => return Err(Errno::EOPNOTSUPP.into()),
+    };
+    match is_allowed {
+        true => Ok(name),
+        false if access == Access::READ => Err(Errno::ENODATA.into()),
+        false => Err(Errno::EPERM.into()),
+    }
+}

@@ -1,0 +1,248 @@
+//! Calls that open or inspect a path, or move the process to one.
+
+use linux_raw_sys::general::*;
+
+use crate::filesystem::{self, Access, FolderHandle, Listed, Node, Opening, Walk};
+use crate::prelude::*;
+
+syscalls![
+    open,
+    creat,
+    openat,
+    openat2,
+    access,
+    faccessat,
+    faccessat2,
+    readlink,
+    readlinkat,
+    getdents,
+    getdents64,
+    getcwd,
+    chdir,
+    fchdir,
+    chroot,
+    umask,
+    name_to_handle_at,
+];
+
+const HERE: Fd = Fd::WORKING_DIRECTORY;
+
+const OPEN_FLAGS: u32 = O_ACCMODE
+    | O_CREAT
+    | O_EXCL
+    | O_NOCTTY
+    | O_TRUNC
+    | O_APPEND
+    | O_NONBLOCK
+    | O_SYNC
+    | FASYNC
+    | O_DIRECT
+    | O_LARGEFILE
+    | O_NOATIME
+    | O_TMPFILE
+    | PATH_FLAGS;
+const PATH_FLAGS: u32 = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+
+fn open(kernel: &mut Kernel, path: Text, flags: u32, mode: u32) -> Outcome {
+    openat(kernel, HERE, path, flags, mode)
+}
+
+fn creat(kernel: &mut Kernel, path: Text, mode: u32) -> Outcome {
+    openat(kernel, HERE, path, O_CREAT | O_WRONLY | O_TRUNC, mode)
+}
+
+fn openat(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32, mode: u32) -> Outcome {
+    let flags = flags & if flags & O_PATH != 0 { PATH_FLAGS } else { OPEN_FLAGS };
+    open_as(kernel, fd, path, Opening { flags, permissions: mode, restrictions: 0 })
+}
+
+fn openat2(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: Text,
+    how: UserPtr<[u64; 3]>,
+    size: usize,
+) -> Outcome {
+    const SCOPES: u32 = RESOLVE_BENEATH | RESOLVE_IN_ROOT;
+    const RESTRICTIONS: u32 =
+        SCOPES | RESOLVE_NO_XDEV | RESOLVE_NO_MAGICLINKS | RESOLVE_NO_SYMLINKS | RESOLVE_CACHED;
+    let extension = size.checked_sub(size_of::<[u64; 3]>()).ok_or(Errno::EINVAL)?;
+    if size > 4096
+        || kernel.user.read_array(how.at(1).cast::<u8>(), extension)?.iter().any(|&byte| byte != 0)
+    {
+        return Err(Errno::E2BIG.into());
+    }
+    let within = |word: u64, allowed: u32| {
+        (word & !u64::from(allowed) == 0).then_some(word as u32).ok_or(Errno::EINVAL)
+    };
+    let [flags, mode, restrictions] = kernel.user.read(how)?;
+    let flags = within(flags, if flags as u32 & O_PATH != 0 { PATH_FLAGS } else { OPEN_FLAGS })?;
+    let permissions = within(mode, if flags & (O_CREAT | __O_TMPFILE) != 0 { 0o7777 } else { 0 })?;
+    let restrictions = within(restrictions, RESTRICTIONS)?;
+    if restrictions & SCOPES == SCOPES {
+        return Err(Errno::EINVAL.into());
+    }
+    if restrictions & RESOLVE_CACHED != 0 && flags & (O_CREAT | O_TRUNC | __O_TMPFILE) != 0 {
+        return Err(Errno::EAGAIN.into());
+    }
+    open_as(kernel, fd, path, Opening { flags, permissions, restrictions })
+}
+
+fn open_as(kernel: &mut Kernel, fd: Fd, path: Text, opening: Opening) -> Outcome {
+    let flags = opening.flags;
+    let is_bad_tmpfile =
+        flags & __O_TMPFILE != 0 && (flags & O_DIRECTORY == 0 || flags & O_ACCMODE == O_RDONLY);
+    if is_bad_tmpfile || flags & O_CREAT != 0 && flags & O_DIRECTORY != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let path = kernel.user.read_path(path)?;
+    kernel.free_descriptor(0)?;
+    let file = opening.open(kernel, fd, &path)?;
+    Ok(kernel.install(file, flags & O_CLOEXEC != 0)?.0 as u64)
+}
+
+fn access(kernel: &mut Kernel, path: Text, mode: u32) -> Outcome {
+    faccessat2(kernel, HERE, path, mode, 0)
+}
+
+fn faccessat(kernel: &mut Kernel, fd: Fd, path: Text, mode: u32) -> Outcome {
+    faccessat2(kernel, fd, path, mode, 0)
+}
+
+fn faccessat2(kernel: &mut Kernel, fd: Fd, path: Text, mode: u32, flags: u32) -> Outcome {
+    let access = Access::from_bits(mode).ok_or(Errno::EINVAL)?;
+    super::allow_only(flags, AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)?;
+    Walk::find_text(kernel, fd, path, flags)?.require_as(
+        kernel,
+        access,
+        flags & AT_EACCESS == 0,
+    )?;
+    Ok(0)
+}
+
+fn readlink(kernel: &mut Kernel, path: Text, into: UserPtr<u8>, size: i32) -> Outcome {
+    readlinkat(kernel, HERE, path, into, size)
+}
+
+fn readlinkat(kernel: &mut Kernel, fd: Fd, path: Text, into: UserPtr<u8>, size: i32) -> Outcome {
+    if size <= 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let path = kernel.user.read_path(path)?;
+    let node = Walk::find(kernel, fd, &path, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)?;
+    if path.is_empty() && node.kind() != S_IFLNK {
+        return Err(Errno::ENOENT.into());
+    }
+    let mut target = node.link_target(kernel)?;
+    target.truncate(size as usize);
+    kernel.user.write_bytes(into.address(), &target)?;
+    Ok(target.len() as u64)
+}
+
+fn getdents(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, size: usize) -> Outcome {
+    read_folder(kernel, fd, into, size, |record, name, kind| {
+        record[..name.len()].copy_from_slice(name);
+        record[record.len() - 1] = kind;
+    })
+}
+
+fn getdents64(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, size: usize) -> Outcome {
+    read_folder(kernel, fd, into, size, |record, name, kind| {
+        record[0] = kind;
+        record[1..][..name.len()].copy_from_slice(name);
+    })
+}
+
+/// The two kinds of record start alike. `finish` puts the name and the type into the rest.
+fn read_folder(
+    kernel: &mut Kernel,
+    fd: Fd,
+    into: UserPtr<u8>,
+    size: usize,
+    finish: fn(&mut [u8], &[u8], u8),
+) -> Outcome {
+    const HEAD_BYTES: usize = 18;
+    let file = filesystem::usable_file(kernel, fd)?;
+    let folder = kernel.files[file].object_as::<FolderHandle>().ok_or(Errno::ENOTDIR)?;
+    let mut records = Vec::new();
+    let has_more = folder.read_entries(kernel, file, |entry: &Listed, next| {
+        let (start, length) =
+            (records.len(), (HEAD_BYTES + entry.name.len() + 2).next_multiple_of(8));
+        if start + length > size as u32 as usize {
+            return false;
+        }
+        records.extend_from_slice([entry.number, next].as_bytes());
+        records.extend_from_slice((length as u16).as_bytes());
+        records.resize(start + length, 0);
+        finish(&mut records[start + HEAD_BYTES..], &entry.name, (entry.kind >> 12) as u8);
+        true
+    })?;
+    if has_more && records.is_empty() {
+        return Err(Errno::EINVAL.into());
+    }
+    kernel.user.write_bytes(into.address(), &records)?;
+    Ok(records.len() as u64)
+}
+
+fn getcwd(kernel: &mut Kernel, into: UserPtr<u8>, size: usize) -> Outcome {
+    let place = &kernel.process().place;
+    if place.directory.is_removed() {
+        return Err(Errno::ENOENT.into());
+    }
+    let mut path = place.directory.path_below(Some(&place.root));
+    path.push(0);
+    if path.len() > PATH_MAX as usize {
+        return Err(Errno::ENAMETOOLONG.into());
+    }
+    if path.len() > size {
+        return Err(Errno::ERANGE.into());
+    }
+    kernel.user.write_bytes(into.address(), &path)?;
+    Ok(path.len() as u64)
+}
+
+fn chdir(kernel: &mut Kernel, path: Text) -> Outcome {
+    let node = Walk::find_text(kernel, HERE, path, 0)?;
+    kernel.process().place.directory = searchable(kernel, node)?;
+    Ok(0)
+}
+
+fn fchdir(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    let file = kernel.process().descriptors.get(fd)?.file;
+    kernel.process().place.directory = searchable(kernel, filesystem::node_of(kernel, file))?;
+    Ok(0)
+}
+
+fn chroot(kernel: &mut Kernel, path: Text) -> Outcome {
+    let node = Walk::find_text(kernel, HERE, path, 0)?;
+    let root = searchable(kernel, node)?;
+    if !kernel.credentials().can(CAP_SYS_CHROOT) {
+        return Err(Errno::EPERM.into());
+    }
+    kernel.process().place.root = root;
+    Ok(0)
+}
+
+fn searchable(kernel: &Kernel, node: Node) -> Result<Node, Errno> {
+    if !node.is_folder() {
+        return Err(Errno::ENOTDIR);
+    }
+    node.require(kernel, Access::EXECUTE).map(|()| node)
+}
+
+fn umask(kernel: &mut Kernel, mask: u32) -> Outcome {
+    Ok(core::mem::replace(&mut kernel.process().place.umask, mask & 0o777).into())
+}
+
+/// Answers as for any file system that can't be exported.
+fn name_to_handle_at(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: Text,
+    _handle: u64,
+    _mount: u64,
+    flags: u32,
+) -> Outcome {
+    Walk::find_text(kernel, fd, path, super::name::following_only_if_asked(flags))?;
+    Err(Errno::EOPNOTSUPP.into())
+}

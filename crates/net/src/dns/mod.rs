@@ -1,0 +1,142 @@
+//! Each host's own name server. It is a program on a second, private stack, so a guest reaches it
+//! with ordinary UDP and TCP, whatever its resolver library, and no port of the host's is taken.
+
+mod message;
+
+use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant, Span};
+
+use self::message::Zone;
+use crate::collections::PacketQueue;
+use crate::{Error, Family, Fault, Outgoing, Protocol, SendFlags, SocketId, Stack};
+
+/// The address for `/etc/resolv.conf`. It is link-local, so no host has it.
+pub const RESOLVER: Ipv4Addr = Ipv4Addr::new(169, 254, 0, 53);
+
+const PORT: u16 = 53;
+
+/// How long each packet takes to get there. Answers come back at once.
+const DELAY: Span = Span::from_millis(1);
+
+pub struct Resolver {
+    stack: Stack,
+    datagrams: SocketId,
+    listener: SocketId,
+    /// What each TCP client has sent that isn't a whole query yet.
+    clients: BTreeMap<SocketId, Vec<u8>>,
+    /// Packets on their way here, each with its time of arrival.
+    inbound: PacketQueue<Instant>,
+}
+
+impl Resolver {
+    pub fn new(world: World, host: HostId) -> Box<Self> {
+        let random = Random::new(world.seed(), world.name(host), "resolver");
+        let mut stack = Stack::new(RESOLVER, Ipv6Addr::LOCALHOST, random);
+        let [datagrams, listener] = [Protocol::Udp, Protocol::Tcp].map(|protocol| {
+            let id = stack.open(Family::V4, protocol);
+            stack.bind(id, SocketAddr::new(RESOLVER.into(), PORT)).expect("the port is free");
+            id
+        });
+        stack.listen(listener, u32::MAX).expect("it is bound");
+        Box::new(Self { stack, datagrams, listener, clients: BTreeMap::new(), inbound: PacketQueue::default() })
+    }
+
+    pub fn hear(&mut self, now: Instant, packet: &[u8]) {
+        self.inbound.push(now + DELAY, &[packet]);
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.inbound.label().copied().unwrap_or(Instant::NEVER).min(self.stack.next_deadline())
+    }
+
+    /// Does what is due, and hands the answers to `host`.
+    pub fn advance(&mut self, now: Instant, world: World, is_failing: bool, host: &mut Stack) {
+        let (zone, mut packet) = (Zone { world, is_failing }, Vec::new());
+        while self.next_deadline() <= now {
+            if self.inbound.label().is_some_and(|&arrival| arrival <= now) {
+                self.inbound.pop_into(&mut packet);
+                self.stack.handle_packet(now, &packet);
+            }
+            self.stack.handle_timeout(now);
+            while let Some((id, _)) = self.stack.next_event() {
+                self.serve(now, id, &zone);
+            }
+            while self.stack.poll_transmit(now, true, &mut packet) {
+                host.handle_packet(now, &packet);
+            }
+        }
+    }
+
+    fn serve(&mut self, now: Instant, id: SocketId, zone: &Zone) {
+        if id == self.datagrams {
+            self.serve_datagrams(now, zone);
+        } else if id == self.listener {
+            while let Ok((client, _)) = self.stack.accept(now, id) {
+                self.stack.configure(now, client, |options| options.no_delay = true);
+                self.serve_client(now, client, zone);
+            }
+        } else {
+            self.serve_client(now, id, zone);
+        }
+    }
+
+    fn serve_datagrams(&mut self, now: Instant, zone: &Zone) {
+        let mut query = Vec::new();
+        while let Ok(Some(incoming)) = self.stack.receive_datagram(self.datagrams, false, append(&mut query)) {
+            if let Some(answer) = zone.answer(&query) {
+                let outgoing = Outgoing { destination: Some(incoming.source), ..Outgoing::default() };
+                // A query from a port that can't be answered gets no answer.
+                _ = self.stack.send_datagram(now, self.datagrams, answer.len(), outgoing, take(&answer));
+            }
+            query.clear();
+        }
+    }
+
+    /// Each message follows its length: RFC 1035, 4.2.2. A client that sends nonsense, or doesn't
+    /// read its answers, is dropped.
+    fn serve_client(&mut self, now: Instant, id: SocketId, zone: &Zone) {
+        let mut pending = self.clients.remove(&id).unwrap_or_default();
+        let ended = loop {
+            match self.stack.receive(now, id, usize::MAX, None, append(&mut pending)) {
+                Ok(1..) => {}
+                other => break other != Err(Error::WouldBlock),
+            }
+        };
+        let mut rest = &pending[..];
+        while let Some((length, tail)) = rest.split_first_chunk()
+            && let Some((query, tail)) = tail.split_at_checked(u16::from_be_bytes(*length).into())
+        {
+            let Some(answer) = zone.answer(query) else { return self.stack.close(now, id) };
+            let framed = [&(answer.len() as u16).to_be_bytes(), &answer[..]].concat();
+            if self.stack.send(now, id, framed.len(), SendFlags::default(), take(&framed)) != Ok(framed.len()) {
+                return self.stack.close(now, id);
+            }
+            rest = tail;
+        }
+        if ended {
+            self.stack.close(now, id);
+        } else {
+            self.clients.insert(id, rest.to_vec());
+        }
+    }
+}
+
+fn append(bytes: &mut Vec<u8>) -> impl FnMut(&[u8]) -> Result<(), Fault> {
+    |piece| {
+        bytes.extend_from_slice(piece);
+        Ok(())
+    }
+}
+
+fn take(mut bytes: &[u8]) -> impl FnMut(&mut [u8]) -> Result<(), Fault> {
+    move |piece| {
+        piece.copy_from_slice(bytes.split_off(..piece.len()).ok_or(Fault)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! Why an operation on a socket failed.
+
+/// Each is numbered as Linux's errno, so `error as u16` is what a guest sees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u16)]
+pub enum Error {
+    WouldBlock = 11,
+    AccessDenied = 13,
+    Fault = 14,
+    Invalid = 22,
+    BrokenPipe = 32,
+    DestinationRequired = 89,
+    MessageTooLong = 90,
+    NotSupported = 95,
+    FamilyNotSupported = 97,
+    AddressInUse = 98,
+    AddressNotAvailable = 99,
+    NetworkUnreachable = 101,
+    ConnectionAborted = 103,
+    ConnectionReset = 104,
+    AlreadyConnected = 106,
+    NotConnected = 107,
+    TimedOut = 110,
+    ConnectionRefused = 111,
+    /// A handshake is still under way.
+    Already = 114,
+    /// A handshake has begun.
+    InProgress = 115,
+}
+
+/// A caller's closure could not read or write its side of a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault;
+
+impl From<Fault> for Error {
+    fn from(Fault: Fault) -> Self {
+        Self::Fault
+    }
+}

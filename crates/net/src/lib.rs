@@ -1,0 +1,28 @@
+//! A host's networking, without I/O: time is passed in, and packets are bytes in and out.
+//!
+//! A [`Stack`] is the sockets and protocols of one host. A [`Node`] puts a stack behind its link,
+//! gives it a resolver, and decides what the network does to each packet that it sends.
+
+#![no_std]
+#![forbid(unsafe_code)]
+#![deny(clippy::float_arithmetic)]
+
+extern crate alloc;
+
+mod collections;
+mod dns;
+mod error;
+mod link;
+mod node;
+mod options;
+mod stack;
+mod tcp;
+mod types;
+pub mod wire;
+
+pub use self::dns::RESOLVER;
+pub use self::error::{Error, Fault};
+pub use self::node::{Node, Outside};
+pub use self::options::{DATAGRAM_BUFFER_BYTES, DEFAULT_HOP_LIMIT, Options, PerFamily};
+pub use self::stack::{LOOPBACK_MTU, Stack};
+pub use self::types::*;

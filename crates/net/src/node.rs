@@ -1,0 +1,191 @@
+//! A host as the network sees it: a stack, the two directions of its link, and its resolver.
+//!
+//! The source decides all that happens to a packet until it reaches the destination's queue: its
+//! time on the uplink, its delay, and whether it is lost. The destination decides the rest. Each
+//! records its half. Everything follows from the host's own history, whenever that is computed.
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
+use tidelock_protocol::packet::MTU;
+use tidelock_protocol::random::Random;
+use tidelock_protocol::record::{Dropped, Packet, Received, Record, Sent};
+use tidelock_protocol::world::{Path, World};
+use tidelock_protocol::{Envelope, HostId, Instant, Span};
+
+use crate::collections::PacketQueue;
+use crate::dns::Resolver;
+use crate::link::Wire;
+use crate::wire::IpHeader;
+use crate::{RESOLVER, Stack};
+
+/// After a large packet, the stack gets nothing more for this long, and then all that has come.
+/// Like a network card's interrupt moderation, it spares a bulk receiver a wake-up and an
+/// acknowledgment for every packet, and costs small messages nothing.
+const MODERATION: Span = Span::from_micros(250);
+const LARGE_PACKET_BYTES: usize = MTU - 100;
+
+/// Where a node's packets and trace records go.
+pub trait Outside {
+    fn send(&mut self, envelope: Envelope, packet: &[u8]);
+    fn record(&mut self, record: &Record);
+}
+
+pub struct Node<'a> {
+    pub stack: Stack,
+    world: World<'a>,
+    host: HostId,
+    is_down: bool,
+    uplink: Wire,
+    downlink: Wire,
+    /// Packets on the downlink, each with the time at which it has crossed.
+    inbound: PacketQueue<Instant>,
+    moderated_until: Instant,
+    resolver: Option<Box<Resolver>>,
+    /// Decides loss, jitter, duplication and reordering.
+    fate: Random,
+    sent: u64,
+    packet: Vec<u8>,
+}
+
+impl<'a> Node<'a> {
+    pub fn new(world: World<'a>, host: HostId) -> Self {
+        let random = |purpose| Random::new(world.seed(), world.name(host), purpose);
+        Self {
+            stack: Stack::new(world.ipv4(host), world.ipv6(host), random("ports")),
+            world,
+            host,
+            is_down: false,
+            uplink: Wire::default(),
+            downlink: Wire::default(),
+            inbound: PacketQueue::default(),
+            moderated_until: Instant::ZERO,
+            resolver: None,
+            fate: random("packets"),
+            sent: 0,
+            packet: Vec::new(),
+        }
+    }
+
+    /// Loses every socket, and hears nothing until `boot`. What is on the uplink still goes out.
+    pub fn crash(&mut self) {
+        self.stack.crash();
+        (self.is_down, self.inbound, self.resolver) = (true, PacketQueue::default(), None);
+    }
+
+    pub fn boot(&mut self) {
+        self.is_down = false;
+    }
+
+    /// A packet reaches the downlink's queue. Calls must come in [`Envelope::order`].
+    pub fn arrive(&mut self, envelope: Envelope, packet: &[u8], outside: &mut impl Outside) {
+        let Envelope { arrival, sequence, source, .. } = envelope;
+        let rate_at = |start| self.world.link(self.host, start).down_bits_per_second;
+        let down = match self.is_down {
+            true => Err(Dropped::HostDown),
+            false => self.downlink.carry(arrival, packet.len(), rate_at).ok_or(Dropped::QueueFull),
+        };
+        if let Ok(crossing) = down {
+            self.inbound.push(crossing.end, &[packet]);
+        }
+        let (length, dropped) = (packet.len() as u16, down.err());
+        let received = Received { source, sequence, length, arrival, down: down.ok(), dropped };
+        outside.record(&Record::Received(received));
+    }
+
+    /// When `advance` is next due. It holds from one `flush` until the stack is used again.
+    pub fn next_deadline(&self) -> Instant {
+        let refill = if self.stack.wants_link() { self.uplink.refill_at() } else { Instant::NEVER };
+        let resolver = self.resolver.as_ref().map_or(Instant::NEVER, |resolver| resolver.next_deadline());
+        self.delivery_at().min(self.stack.next_deadline()).min(refill).min(resolver)
+    }
+
+    /// When the stack next gets packets from the downlink.
+    pub fn delivery_at(&self) -> Instant {
+        self.inbound.label().map_or(Instant::NEVER, |&crossed| crossed.max(self.moderated_until))
+    }
+
+    /// Does what is due, and flushes.
+    pub fn advance(&mut self, now: Instant, outside: &mut impl Outside) {
+        if self.delivery_at() <= now {
+            self.deliver(now);
+        }
+        if let Some(resolver) = &mut self.resolver {
+            resolver.advance(now, self.world, self.world.dns_fails(self.host, now), &mut self.stack);
+        }
+        self.stack.handle_timeout(now);
+        self.flush(now, outside);
+    }
+
+    fn deliver(&mut self, now: Instant) {
+        while self.inbound.label().is_some_and(|&crossed| crossed <= now) {
+            let packet = self.inbound.front(&mut self.packet);
+            if packet.len() >= LARGE_PACKET_BYTES {
+                self.moderated_until = now + MODERATION;
+            }
+            self.stack.handle_packet(now, packet);
+            self.inbound.pop();
+        }
+    }
+
+    /// Sends what the stack has to send. Call it after using the stack.
+    pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
+        let mut packet = core::mem::take(&mut self.packet);
+        while self.stack.poll_transmit(now, self.uplink.has_room(now), &mut packet) {
+            let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
+            if header.destination == RESOLVER {
+                let (world, host) = (self.world, self.host);
+                self.resolver.get_or_insert_with(|| Resolver::new(world, host)).hear(now, &packet);
+            } else if let Some(destination) = self.world.host_at(header.destination) {
+                if self.transmit(now, destination, &packet, outside) {
+                    self.transmit(now, destination, &packet, outside);
+                }
+            } else {
+                self.discard(self.host, &packet, Dropped::NoRoute, outside);
+            }
+        }
+        self.packet = packet;
+    }
+
+    /// Returns whether the packet should be duplicated. A copy takes its own time on both links.
+    fn transmit(&mut self, now: Instant, destination: HostId, bytes: &[u8], outside: &mut impl Outside) -> bool {
+        let rate_at = |start| self.world.link(self.host, start).up_bits_per_second;
+        let Some(up) = self.uplink.carry(now, bytes.len(), rate_at) else {
+            self.discard(destination, bytes, Dropped::QueueFull, outside);
+            return false;
+        };
+        let path = self.world.path(self.host, destination, up.end);
+        let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
+        let (packet, dropped) = (Packet::new(bytes), delay.err());
+        outside.record(&Record::Sent(Sent { destination, sequence, packet, up: Some(up), dropped }));
+        if let Ok(delay) = delay {
+            outside.send(Envelope { arrival: up.end + delay, sequence, source: self.host, destination }, bytes);
+        }
+        path.duplication.happens(&mut self.fate)
+    }
+
+    fn draw_delay(&mut self, path: &Path) -> Result<Span, Dropped> {
+        if path.cut {
+            return Err(Dropped::Partition);
+        }
+        if path.loss.happens(&mut self.fate) {
+            return Err(Dropped::Loss);
+        }
+        let held = if path.reordering.happens(&mut self.fate) { path.latency } else { Span::ZERO };
+        Ok(match (path.jitter + held).as_nanos() {
+            0 => path.latency,
+            most => path.latency + Span::from_nanos(self.fate.below(most.saturating_add(1))),
+        })
+    }
+
+    /// Records a packet that never got onto the uplink.
+    fn discard(&mut self, destination: HostId, bytes: &[u8], why: Dropped, outside: &mut impl Outside) {
+        let (sequence, packet) = (self.next_sequence(), Packet::new(bytes));
+        outside.record(&Record::Sent(Sent { destination, sequence, packet, up: None, dropped: Some(why) }));
+    }
+
+    fn next_sequence(&mut self) -> u64 {
+        self.sent += 1;
+        self.sent - 1
+    }
+}

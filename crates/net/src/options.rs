@@ -1,0 +1,121 @@
+//! A socket's options, already validated. An accepted socket inherits its listener's.
+
+use tidelock_protocol::Span;
+
+/// Linux's `net.core.rmem_default` and `wmem_default`, which datagram sockets start with.
+pub const DATAGRAM_BUFFER_BYTES: u32 = 212_992;
+
+/// Linux's `net.ipv4.ip_default_ttl`.
+pub const DEFAULT_HOP_LIMIT: u8 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// `SO_REUSEADDR`.
+    pub reuse_address: bool,
+    /// `SO_REUSEPORT`.
+    pub reuse_port: bool,
+    /// `IPV6_V6ONLY`.
+    pub v6_only: bool,
+    /// `IP_FREEBIND`: an address that isn't the host's may be bound.
+    pub free_bind: bool,
+    /// `SO_BROADCAST`.
+    pub broadcast: bool,
+    /// `SO_SNDBUF` as `getsockopt` reports it, so doubled. `None` leaves it to autotuning.
+    pub send_buffer_bytes: Option<u32>,
+    /// `SO_RCVBUF`, likewise.
+    pub receive_buffer_bytes: Option<u32>,
+    /// `SO_RCVLOWAT`, at least 1. It affects readiness only.
+    pub receive_low_water_bytes: u32,
+    /// `SO_LINGER`. With zero, `close` resets the connection.
+    pub linger: Option<Span>,
+    /// `SO_OOBINLINE`.
+    pub urgent_inline: bool,
+    /// `IP_TOS`, and `IPV6_TCLASS` for IPv6 packets. The low two bits are ECN's.
+    pub traffic_class: PerFamily<u8>,
+    /// `IP_TTL`, and `IPV6_UNICAST_HOPS` for IPv6 packets.
+    pub hop_limit: PerFamily<u8>,
+    /// `IP_PMTUDISC_DO` or `_PROBE`, or `IPV6_DONTFRAG`: a datagram over the MTU is refused.
+    pub dont_fragment: PerFamily<bool>,
+    /// `IP_RECVERR` and `IPV6_RECVERR`: ICMP errors are queued, and reach unconnected sockets.
+    pub queue_errors: PerFamily<bool>,
+    /// `IP_MULTICAST_LOOP` and `IPV6_MULTICAST_LOOP`.
+    pub multicast_loop: PerFamily<bool>,
+    /// `TCP_NODELAY`.
+    pub no_delay: bool,
+    /// `TCP_CORK`.
+    pub cork: bool,
+    /// `TCP_MAXSEG`.
+    pub max_segment_bytes: Option<u16>,
+    /// `TCP_NOTSENT_LOWAT`.
+    pub unsent_low_water_bytes: Option<u32>,
+    /// `TCP_WINDOW_CLAMP`.
+    pub window_clamp_bytes: Option<u32>,
+    /// `TCP_USER_TIMEOUT`.
+    pub user_timeout: Option<Span>,
+    /// `TCP_SYNCNT`.
+    pub syn_retries: u8,
+    /// `TCP_LINGER2`: how long a closed socket waits for the peer's FIN.
+    pub fin_timeout: Span,
+    /// `TCP_DEFER_ACCEPT`: how long a connection without data is kept from `accept`.
+    pub defer_accept: Span,
+    /// `SO_KEEPALIVE`.
+    pub keepalive: bool,
+    /// `TCP_KEEPIDLE`.
+    pub keepalive_idle: Span,
+    /// `TCP_KEEPINTVL`.
+    pub keepalive_interval: Span,
+    /// `TCP_KEEPCNT`.
+    pub keepalive_probes: u8,
+}
+
+/// An option that a dual-stack socket has once for each kind of packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PerFamily<T> {
+    pub v4: T,
+    pub v6: T,
+}
+
+impl<T: Copy> PerFamily<T> {
+    const fn both(value: T) -> Self {
+        Self { v4: value, v6: value }
+    }
+
+    pub(crate) fn towards(self, address: core::net::IpAddr) -> T {
+        if address.is_ipv4() { self.v4 } else { self.v6 }
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            reuse_address: false,
+            reuse_port: false,
+            v6_only: false,
+            free_bind: false,
+            broadcast: false,
+            send_buffer_bytes: None,
+            receive_buffer_bytes: None,
+            receive_low_water_bytes: 1,
+            linger: None,
+            urgent_inline: false,
+            traffic_class: PerFamily::both(0),
+            hop_limit: PerFamily::both(DEFAULT_HOP_LIMIT),
+            dont_fragment: PerFamily::both(false),
+            queue_errors: PerFamily::both(false),
+            multicast_loop: PerFamily::both(true),
+            no_delay: false,
+            cork: false,
+            max_segment_bytes: None,
+            unsent_low_water_bytes: None,
+            window_clamp_bytes: None,
+            user_timeout: None,
+            syn_retries: 6,
+            fin_timeout: Span::from_secs(60),
+            defer_accept: Span::ZERO,
+            keepalive: false,
+            keepalive_idle: Span::from_secs(7200),
+            keepalive_interval: Span::from_secs(75),
+            keepalive_probes: 9,
+        }
+    }
+}

@@ -1,0 +1,341 @@
+//! UDP (RFC 768), and ping sockets, which differ only in the header that they send.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+use core::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use tidelock_protocol::Instant;
+
+use super::output::Charge;
+use super::ports::Claim;
+use super::routes::{Route, is_broadcast, is_group};
+use super::socket::{Kind, Socket};
+use super::{Stack, icmp};
+use crate::collections::PacketQueue;
+use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
+use crate::{
+    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Outgoing, Protocol, QueuedError,
+    Queues, SocketId,
+};
+
+/// Linux's `UDP_MAX_SEGMENTS`.
+const MOST_SEGMENTS: usize = 128;
+
+#[derive(Default)]
+pub struct Mailbox {
+    received: PacketQueue<Incoming>,
+    pub errors: VecDeque<QueuedError>,
+    /// What the two queues take of the receive buffer.
+    received_bytes: u32,
+    /// What datagrams that wait for the link take of the send buffer.
+    sending_bytes: u32,
+    /// Zero until it has sent over the link.
+    serial: u64,
+    /// A payload that is still being added to.
+    corked: Option<(Envelope, Vec<u8>)>,
+    groups: Vec<IpAddr>,
+    pub read_shut: bool,
+    pub write_shut: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Envelope {
+    header: IpHeader,
+    port: u16,
+    segment_bytes: usize,
+}
+
+impl Mailbox {
+    /// Takes room in the receive buffer for `length` bytes, unless it is full.
+    pub fn reserve(&mut self, options: &Options, length: usize) -> bool {
+        let wanted = self.received_bytes.saturating_add(footprint(length));
+        let has_room = self.received_bytes == 0 || wanted <= self.queues(options).receive_capacity;
+        if has_room {
+            self.received_bytes = wanted;
+        }
+        has_room
+    }
+
+    pub fn readiness(&self, options: &Options) -> Events {
+        let mut events = Events::empty();
+        events.set(Events::READABLE, self.read_shut || !self.received.is_empty());
+        events.set(Events::WRITABLE, self.sending_bytes < self.queues(options).send_capacity / 2);
+        events.set(Events::ERROR, !self.errors.is_empty());
+        events.set(Events::READ_HANG_UP, self.read_shut);
+        events.set(Events::HANG_UP, self.read_shut && self.write_shut);
+        events
+    }
+
+    pub fn queues(&self, options: &Options) -> Queues {
+        Queues {
+            readable: self.received.label().map_or(0, |incoming| incoming.length),
+            unacknowledged: self.sending_bytes as usize,
+            unsent: self.sending_bytes as usize,
+            send_capacity: options.send_buffer_bytes.unwrap_or(DATAGRAM_BUFFER_BYTES),
+            receive_capacity: options.receive_buffer_bytes.unwrap_or(DATAGRAM_BUFFER_BYTES),
+        }
+    }
+}
+
+/// What Linux charges a buffer for a datagram, so that ours holds about as many.
+fn footprint(length: usize) -> u32 {
+    match length as u32 {
+        0..192 => 832,
+        length @ ..16_000 => (length + 384).next_power_of_two() + 256,
+        length => length + 832,
+    }
+}
+
+impl Socket {
+    pub(super) fn mailbox(&mut self) -> Result<(&mut Mailbox, &Options), Error> {
+        match &mut self.kind {
+            Kind::Datagram(mailbox) => Ok((mailbox, &self.options)),
+            _ => Err(Error::NotSupported),
+        }
+    }
+}
+
+impl Stack {
+    pub(super) fn connect_datagram(&mut self, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+        self.ensure_port(id)?;
+        let (source, remote) = self.datagram_ends(id, None, self.sockets[id].import(address)?)?;
+        let socket = &mut self.sockets[id];
+        socket.local.set_ip(if is_group(socket.bound.ip()) { socket.bound.ip() } else { source });
+        socket.remote = Some(remote);
+        Ok(())
+    }
+
+    fn ensure_port(&mut self, id: SocketId) -> Result<(), Error> {
+        match self.sockets[id].claim {
+            Some(_) => Ok(()),
+            None => self.claim_port(id, Claim::Receiving).map_err(|_| Error::WouldBlock),
+        }
+    }
+
+    fn datagram_ends(
+        &self,
+        id: SocketId,
+        source: Option<IpAddr>,
+        destination: SocketAddr,
+    ) -> Result<(IpAddr, SocketAddr), Error> {
+        let socket = &self.sockets[id];
+        if is_broadcast(destination.ip()) && !socket.options.broadcast {
+            return Err(Error::AccessDenied);
+        }
+        let source = source.map(|source| source.to_canonical()).filter(|source| !source.is_unspecified());
+        if source.is_some_and(|source| source.is_ipv6() && !self.addresses.is_own(source)) {
+            return Err(Error::Invalid);
+        }
+        self.addresses.ends(source.unwrap_or(socket.local.ip()), destination)
+    }
+
+    /// Sends `length` bytes, which `fill` writes. A ping socket's begin with the ICMP header.
+    pub fn send_datagram(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        length: usize,
+        outgoing: Outgoing,
+        mut fill: impl FnMut(&mut [u8]) -> Result<(), Fault>,
+    ) -> Result<(), Error> {
+        self.ensure_port(id)?;
+        let (envelope, mut payload) = match self.sockets[id].mailbox()?.0.corked.take() {
+            Some(corked) => corked,
+            None => (self.address_datagram(id, outgoing)?, Vec::new()),
+        };
+        let held = payload.len();
+        self.check_length(id, &envelope, held.saturating_add(length))?;
+        payload.resize(held + length, 0);
+        if length > 0 {
+            fill(&mut payload[held..])?;
+        }
+        match self.sockets[id].protocol {
+            Protocol::Ping => self.send_echo(id, envelope.header, &payload)?,
+            _ if outgoing.more => self.sockets[id].mailbox()?.0.corked = Some((envelope, payload)),
+            _ if envelope.segment_bytes == 0 || length == 0 => self.send_udp(id, &envelope, &payload),
+            _ => payload.chunks(envelope.segment_bytes).for_each(|part| self.send_udp(id, &envelope, part)),
+        }
+        self.run_loopback(now);
+        Ok(())
+    }
+
+    fn address_datagram(&mut self, id: SocketId, outgoing: Outgoing) -> Result<Envelope, Error> {
+        let socket = &self.sockets[id];
+        let destination = match outgoing.destination {
+            Some(address) if address.port() == 0 && socket.protocol == Protocol::Udp => Err(Error::Invalid),
+            Some(address) => socket.import(address),
+            None => socket.remote.ok_or(Error::DestinationRequired),
+        };
+        let (source, destination) = self.datagram_ends(id, outgoing.source, destination?)?;
+        let socket = &mut self.sockets[id];
+        if let Some(error) = socket.notices.error.take() {
+            return Err(error);
+        }
+        let (mailbox, options) = socket.mailbox()?;
+        if mailbox.write_shut {
+            return Err(Error::BrokenPipe);
+        }
+        if mailbox.sending_bytes >= mailbox.queues(options).send_capacity {
+            return Err(Error::WouldBlock);
+        }
+        let protocol = if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
+        let mut header = socket.header(protocol, source, destination.ip());
+        header.traffic_class = outgoing.traffic_class.unwrap_or(header.traffic_class);
+        header.hop_limit = outgoing.hop_limit.unwrap_or(header.hop_limit);
+        Ok(Envelope { header, port: destination.port(), segment_bytes: outgoing.segment_bytes.into() })
+    }
+
+    fn check_length(&self, id: SocketId, envelope: &Envelope, length: usize) -> Result<(), Error> {
+        let (socket, header) = (&self.sockets[id], &envelope.header);
+        let added = if socket.protocol == Protocol::Udp { DATAGRAM_HEADER_BYTES } else { 0 };
+        // IPv6's length field leaves its header out.
+        let counted = if header.destination.is_ipv4() { header.bytes() } else { 0 };
+        let unfragmented = self.addresses.mtu(header.destination) - header.bytes() - added;
+        let is_segmented = envelope.segment_bytes > 0 && length > envelope.segment_bytes;
+        let piece = if is_segmented { envelope.segment_bytes } else { length };
+        let must_fit = is_segmented || socket.options.dont_fragment.towards(header.destination);
+        if length > usize::from(u16::MAX) - counted - added || (must_fit && piece > unfragmented) {
+            Err(Error::MessageTooLong)
+        } else if length > piece * MOST_SEGMENTS {
+            Err(Error::Invalid)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn send_udp(&mut self, id: SocketId, envelope: &Envelope, payload: &[u8]) {
+        let length = (DATAGRAM_HEADER_BYTES + payload.len()) as u16;
+        let fields = [self.sockets[id].local.port(), envelope.port, length, 0].map(u16::to_be_bytes);
+        self.emit_datagram(id, envelope.header, [fields.as_flattened(), payload]);
+    }
+
+    pub(super) fn emit_datagram(&mut self, id: SocketId, header: IpHeader, parts: [&[u8]; 2]) {
+        let Ok((mailbox, options)) = self.sockets[id].mailbox() else { return };
+        if header.destination.is_multicast() && !options.multicast_loop.towards(header.destination) {
+            return;
+        }
+        let charge = (self.addresses.route(header.destination) == Route::Link).then(|| {
+            if mailbox.serial == 0 {
+                self.output.serials += 1;
+                mailbox.serial = self.output.serials;
+            }
+            let bytes = footprint(parts[1].len());
+            mailbox.sending_bytes += bytes;
+            Charge { socket: id, serial: mailbox.serial, bytes }
+        });
+        self.emit(header, parts, charge);
+    }
+
+    /// A datagram has gone onto the link.
+    pub(super) fn refund(&mut self, charge: Charge) {
+        let Some(Ok((mailbox, options))) = self.sockets.get_mut(charge.socket).map(Socket::mailbox) else {
+            return;
+        };
+        if mailbox.serial == charge.serial {
+            mailbox.sending_bytes -= charge.bytes;
+            let events = mailbox.readiness(options) & Events::WRITABLE;
+            self.announce(charge.socket, events);
+        }
+    }
+
+    /// Gives `drain` the next whole payload. `None` means that it is shut for reading, and empty.
+    pub fn receive_datagram(
+        &mut self,
+        id: SocketId,
+        peek: bool,
+        drain: impl FnOnce(&[u8]) -> Result<(), Fault>,
+    ) -> Result<Option<Incoming>, Error> {
+        if let Some(error) = self.take_error(id) {
+            return Err(error);
+        }
+        let (mailbox, _) = self.sockets[id].mailbox()?;
+        let Some(&incoming) = mailbox.received.label() else {
+            return if mailbox.read_shut { Ok(None) } else { Err(Error::WouldBlock) };
+        };
+        let drained = drain(mailbox.received.front(&mut Vec::new()));
+        if !peek {
+            mailbox.received.pop();
+            mailbox.received_bytes -= footprint(incoming.length);
+        }
+        drained?;
+        Ok(Some(incoming))
+    }
+
+    /// `MSG_ERRQUEUE`.
+    pub fn take_queued_error(&mut self, id: SocketId) -> Option<QueuedError> {
+        let (mailbox, _) = self.sockets[id].mailbox().ok()?;
+        let taken = mailbox.errors.pop_front()?;
+        mailbox.received_bytes -= footprint(taken.payload.len());
+        self.sockets[id].notices.error = mailbox.errors.front().map(|next| next.error);
+        Some(taken)
+    }
+
+    /// Only the host's own multicasts can reach the group.
+    pub fn join_group(&mut self, id: SocketId, group: IpAddr) -> Result<(), Error> {
+        let (mailbox, _) = self.sockets[id].mailbox()?;
+        if !group.is_multicast() {
+            return Err(Error::Invalid);
+        }
+        if mailbox.groups.contains(&group) {
+            return Err(Error::AddressInUse);
+        }
+        mailbox.groups.push(group);
+        Ok(())
+    }
+
+    pub fn leave_group(&mut self, id: SocketId, group: IpAddr) -> Result<(), Error> {
+        let groups = &mut self.sockets[id].mailbox()?.0.groups;
+        groups.remove(groups.iter().position(|&joined| joined == group).ok_or(Error::AddressNotAvailable)?);
+        Ok(())
+    }
+
+    pub(super) fn handle_udp(&mut self, now: Instant, header: &IpHeader, bytes: &[u8]) {
+        let Some((fields, payload)) = bytes.split_at_checked(DATAGRAM_HEADER_BYTES) else { return };
+        let remote = SocketAddr::new(header.source, u16_at(fields, 0));
+        let local = SocketAddr::new(header.destination, u16_at(fields, 2));
+        if is_group(header.destination) {
+            let mut members: Vec<_> = self.receivers(Protocol::Udp, local, remote).collect();
+            if !members.iter().any(|&id| self.hears_group(id, header.destination)) {
+                members.clear();
+            }
+            members.into_iter().for_each(|id| self.deliver(now, id, header, remote, payload));
+        } else if let Some(id) = self.find_receiver(Protocol::Udp, local, remote) {
+            self.deliver(now, id, header, remote, payload);
+        } else {
+            self.send_port_unreachable(header, bytes);
+        }
+    }
+
+    fn hears_group(&self, id: SocketId, group: IpAddr) -> bool {
+        let all_nodes = [IpAddr::from([224, 0, 0, 1]), Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1).into()];
+        is_broadcast(group)
+            || all_nodes.contains(&group)
+            || matches!(&self.sockets[id].kind, Kind::Datagram(mailbox) if mailbox.groups.contains(&group))
+    }
+
+    pub(super) fn deliver(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        header: &IpHeader,
+        source: SocketAddr,
+        payload: &[u8],
+    ) {
+        let socket = &mut self.sockets[id];
+        let incoming = Incoming {
+            source: socket.export(source),
+            destination: header.destination,
+            length: payload.len(),
+            traffic_class: header.traffic_class,
+            hop_limit: header.hop_limit,
+            loopback: header.destination.is_loopback(),
+            arrival: now,
+        };
+        if let Ok((mailbox, options)) = socket.mailbox()
+            && mailbox.reserve(options, payload.len())
+        {
+            mailbox.received.push(incoming, &[payload]);
+            self.announce(id, Events::READABLE);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! How a socket gets a peer: `listen`, `accept` and `connect`.
+
+use alloc::boxed::Box;
+use alloc::collections::{BTreeSet, VecDeque};
+use core::net::{IpAddr, SocketAddr};
+
+use tidelock_protocol::Instant;
+
+use super::Stack;
+use super::ports::Claim;
+use super::routes::is_group;
+use super::socket::{Kind, Owner, Socket};
+use crate::tcp::{Connection, STATE_CHANGE, Setup};
+use crate::wire::{IpHeader, Segment};
+use crate::{Error, Events, Protocol, SocketId};
+
+/// Linux's `somaxconn`.
+const MOST_BACKLOG: u32 = 4096;
+
+/// Handshakes aren't limited, as they aren't on Linux with SYN cookies.
+#[derive(Default)]
+pub struct Listener {
+    pub backlog: u32,
+    pub queue: VecDeque<SocketId>,
+    pub handshakes: BTreeSet<SocketId>,
+}
+
+impl Listener {
+    /// As on Linux, the queue holds one more than the backlog.
+    fn is_full(&self) -> bool {
+        self.queue.len() > self.backlog as usize
+    }
+}
+
+impl Stack {
+    pub fn listen(&mut self, id: SocketId, backlog: u32) -> Result<(), Error> {
+        match self.sockets[id].kind {
+            Kind::Datagram(_) => return Err(Error::NotSupported),
+            Kind::Stream(_) => return Err(Error::Invalid),
+            Kind::Listener(_) => {}
+            Kind::Fresh => {
+                self.claim_port(id, Claim::Receiving)?;
+                self.sockets[id].kind = Kind::Listener(Box::default());
+            }
+        }
+        self.listener(id).backlog = backlog.min(MOST_BACKLOG);
+        Ok(())
+    }
+
+    /// The new socket, and its peer.
+    pub fn accept(&mut self, _now: Instant, id: SocketId) -> Result<(SocketId, SocketAddr), Error> {
+        let accepted = match &mut self.sockets[id].kind {
+            Kind::Listener(listener) => listener.queue.pop_front().ok_or(Error::WouldBlock)?,
+            Kind::Datagram(_) => return Err(Error::NotSupported),
+            Kind::Fresh | Kind::Stream(_) => return Err(Error::Invalid),
+        };
+        let socket = &mut self.sockets[accepted];
+        socket.owner = Owner::User;
+        Ok((accepted, socket.export(socket.remote.expect("a connection has a peer"))))
+    }
+
+    /// Sets a datagram socket's peer. For TCP it is Linux's non-blocking `connect`: it gives
+    /// `InProgress`, then `Already` for a while, then the outcome once, then `AlreadyConnected`.
+    pub fn connect(&mut self, now: Instant, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+        let socket = &mut self.sockets[id];
+        match &socket.kind {
+            Kind::Datagram(_) => self.connect_datagram(id, address),
+            Kind::Fresh => self.begin_handshake(now, id, address).and(Err(Error::InProgress)),
+            Kind::Stream(connection) if socket.connecting && connection.is_opening() => Err(Error::Already),
+            Kind::Stream(connection) if socket.connecting && connection.is_over() => {
+                let error = socket.notices.error.take().unwrap_or(Error::ConnectionAborted);
+                self.disconnect(now, id);
+                Err(error)
+            }
+            Kind::Stream(_) if core::mem::take(&mut socket.connecting) => Ok(()),
+            Kind::Stream(_) | Kind::Listener(_) => Err(Error::AlreadyConnected),
+        }
+    }
+
+    fn begin_handshake(&mut self, now: Instant, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+        let socket = &self.sockets[id];
+        let (source, remote) = self.addresses.ends(socket.local.ip(), socket.import(address)?)?;
+        let (claim, port) = (socket.claim, socket.local.port());
+        if is_group(remote.ip()) {
+            return Err(Error::NetworkUnreachable);
+        }
+        if claim.is_some() && !self.vacate(SocketAddr::new(source, port), remote) {
+            return Err(Error::AddressNotAvailable);
+        }
+        let port = if claim.is_some() { port } else { self.choose_port(source, remote)? };
+        let setup = self.setup(remote.ip());
+        let socket = &mut self.sockets[id];
+        socket.kind = Kind::Stream(Box::new(Connection::connect(now, &socket.options, setup)));
+        (socket.local, socket.connecting) = (SocketAddr::new(source, port), true);
+        socket.notices.error = None;
+        self.set_claim(id, claim.or(Some(Claim::Shared)));
+        self.hash_connection(id, remote);
+        self.update(now, id);
+        self.run_loopback(now);
+        Ok(())
+    }
+
+    fn setup(&mut self, peer: IpAddr) -> Setup {
+        let header_bytes = IpHeader::bytes_towards(peer) + 20;
+        Setup {
+            initial_sequence: self.random.draw() as u32,
+            max_segment_bytes: (self.addresses.mtu(peer) - header_bytes) as u32,
+        }
+    }
+
+    /// `connect` to `AF_UNSPEC`: aborts whatever the socket was doing.
+    pub fn disconnect(&mut self, now: Instant, id: SocketId) {
+        self.stop_listening(now, id);
+        if self.sockets[id].connection().is_some_and(|connection| !connection.is_over()) {
+            self.drive_or_reset(now, id, Connection::abort);
+        }
+        self.forget_connection(id);
+        self.release_address(id);
+        let socket = &mut self.sockets[id];
+        if socket.protocol == Protocol::Tcp {
+            (socket.kind, socket.connecting) = (Kind::Fresh, false);
+            // The next peer may be reached by another route, and so through another queue.
+            (socket.awaits_link, socket.awaits_pull) = (false, false);
+            self.announce(id, STATE_CHANGE);
+        }
+        self.run_loopback(now);
+    }
+
+    /// Resets every connection that a listener hasn't handed over.
+    pub(super) fn stop_listening(&mut self, now: Instant, id: SocketId) {
+        let Kind::Listener(listener) = &mut self.sockets[id].kind else { return };
+        let Listener { queue, handshakes, .. } = core::mem::take(&mut **listener);
+        for child in queue.into_iter().chain(handshakes) {
+            self.sockets[child].owner = Owner::Nobody;
+            self.drive_or_reset(now, child, Connection::abort);
+        }
+    }
+
+    pub(super) fn listener(&mut self, id: SocketId) -> &mut Listener {
+        match &mut self.sockets[id].kind {
+            Kind::Listener(listener) => listener,
+            _ => unreachable!("a listener outlives its handshakes"),
+        }
+    }
+
+    /// A SYN that finds the queue full is dropped, and the peer tries again.
+    pub(super) fn handle_syn(
+        &mut self,
+        now: Instant,
+        listener: SocketId,
+        (local, remote): (SocketAddr, SocketAddr),
+        syn: &Segment,
+    ) {
+        if self.listener(listener).is_full() {
+            return;
+        }
+        let setup = self.setup(remote.ip());
+        let Socket { family, options, bound, .. } = self.sockets[listener];
+        let id = self.sockets.insert(Socket {
+            kind: Kind::Stream(Box::new(Connection::accept(now, &options, setup, syn))),
+            owner: Owner::Handshake(listener),
+            local,
+            bound: SocketAddr::new(bound.ip(), 0),
+            ..Socket::new(family, Protocol::Tcp, options)
+        });
+        self.listener(listener).handshakes.insert(id);
+        self.set_claim(id, Some(Claim::Bound));
+        self.hash_connection(id, remote);
+        self.update(now, id);
+    }
+
+    /// Whether the segment that would end a handshake must be dropped for now.
+    pub(super) fn holds_back(&mut self, now: Instant, id: SocketId, is_bare: bool) -> bool {
+        let socket = &self.sockets[id];
+        let (Owner::Handshake(listener), Some(connection)) = (socket.owner, socket.connection()) else {
+            return false;
+        };
+        let is_deferred = is_bare && now < connection.opening_since() + socket.options.defer_accept;
+        is_deferred || self.listener(listener).is_full()
+    }
+
+    pub(super) fn enqueue(&mut self, listener: SocketId, id: SocketId) {
+        self.sockets[id].owner = Owner::AcceptQueue;
+        self.listener(listener).handshakes.remove(&id);
+        self.listener(listener).queue.push_back(id);
+        self.announce(listener, Events::READABLE);
+    }
+}

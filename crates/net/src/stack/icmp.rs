@@ -1,0 +1,108 @@
+//! Echo and port-unreachable, in ICMP (RFC 792) and ICMPv6 (RFC 4443).
+
+use alloc::vec::Vec;
+use core::net::{IpAddr, SocketAddr};
+
+use tidelock_protocol::Instant;
+
+use super::Stack;
+use super::input::reply_to;
+use super::routes::is_group;
+use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
+use crate::{Error, Events, Protocol, QueuedError, SocketId};
+
+/// The two versions differ only in their numbers. A message's first two bytes are type and code.
+struct Dialect {
+    protocol: u8,
+    echo_request: [u8; 2],
+    echo_reply: [u8; 2],
+    port_unreachable: [u8; 2],
+    /// The longest packet that carries an error.
+    error_bytes: usize,
+}
+
+const V4: Dialect = Dialect {
+    protocol: wire::ICMP,
+    echo_request: [8, 0],
+    echo_reply: [0, 0],
+    port_unreachable: [3, 3],
+    error_bytes: 576,
+};
+
+const V6: Dialect = Dialect {
+    protocol: wire::ICMPV6,
+    echo_request: [128, 0],
+    echo_reply: [129, 0],
+    port_unreachable: [1, 4],
+    error_bytes: 1280,
+};
+
+fn dialect(address: IpAddr) -> &'static Dialect {
+    if address.is_ipv4() { &V4 } else { &V6 }
+}
+
+pub fn protocol(address: IpAddr) -> u8 {
+    dialect(address).protocol
+}
+
+impl Stack {
+    pub(super) fn send_echo(&mut self, id: SocketId, header: IpHeader, message: &[u8]) -> Result<(), Error> {
+        let (fields, data) = message.split_first_chunk::<DATAGRAM_HEADER_BYTES>().ok_or(Error::Invalid)?;
+        if fields[..2] != dialect(header.destination).echo_request {
+            return Err(Error::Invalid);
+        }
+        let [high, low] = self.sockets[id].local.port().to_be_bytes();
+        self.emit_datagram(id, header, [&[fields[0], 0, 0, 0, high, low, fields[6], fields[7]], data]);
+        Ok(())
+    }
+
+    pub(super) fn send_port_unreachable(&mut self, header: &IpHeader, datagram: &[u8]) {
+        let dialect = dialect(header.source);
+        let mut quoted = Vec::new();
+        header.emit(&mut quoted, datagram.len());
+        let room = dialect.error_bytes - 2 * header.bytes() - DATAGRAM_HEADER_BYTES;
+        quoted.extend_from_slice(&datagram[..datagram.len().min(room)]);
+        let [kind, code] = dialect.port_unreachable;
+        let reply = IpHeader { protocol: dialect.protocol, ..reply_to(header) };
+        self.emit(reply, [&[kind, code, 0, 0, 0, 0, 0, 0], &quoted], None);
+    }
+
+    pub(super) fn handle_icmp(&mut self, now: Instant, header: &IpHeader, message: &[u8]) {
+        let Some((fields, body)) = message.split_first_chunk::<DATAGRAM_HEADER_BYTES>() else { return };
+        let (dialect, kind) = (dialect(header.source), [fields[0], fields[1]]);
+        if kind == dialect.echo_request && !is_group(header.destination) {
+            let reply = IpHeader { traffic_class: header.traffic_class, ..reply_to(header) };
+            self.emit(reply, [&dialect.echo_reply, &message[2..]], None);
+        } else if kind == dialect.echo_reply {
+            let local = SocketAddr::new(header.destination, u16_at(fields, 4));
+            let remote = SocketAddr::new(header.source, 0);
+            if let Some(id) = self.find_receiver(Protocol::Ping, local, remote) {
+                self.deliver(now, id, header, remote, message);
+            }
+        } else if kind == dialect.port_unreachable {
+            self.handle_unreachable(header.source, kind, body);
+        }
+    }
+
+    fn handle_unreachable(&mut self, offender: IpAddr, kind: [u8; 2], quoted: &[u8]) -> Option<()> {
+        let (header, datagram) = IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::UDP)?;
+        let (fields, payload) = datagram.split_at_checked(DATAGRAM_HEADER_BYTES)?;
+        let local = SocketAddr::new(header.source, u16_at(fields, 0));
+        let remote = SocketAddr::new(header.destination, u16_at(fields, 2));
+        let id = self.find_receiver(Protocol::Udp, local, remote)?;
+        let socket = &mut self.sockets[id];
+        let (destination, is_connected) = (socket.export(remote), socket.remote.is_some());
+        let (mailbox, options) = socket.mailbox().ok()?;
+        let (error, [icmp_type, icmp_code]) = (Error::ConnectionRefused, kind);
+        if !options.queue_errors.towards(offender) {
+            // Without the queue, the user couldn't tell which peer is meant.
+            is_connected.then_some(())?;
+        } else if mailbox.reserve(options, payload.len()) {
+            let payload = payload.to_vec();
+            mailbox.errors.push_back(QueuedError { error, icmp_type, icmp_code, offender, destination, payload });
+        }
+        socket.notices.error = Some(error);
+        self.announce(id, Events::ERROR);
+        Some(())
+    }
+}

@@ -1,0 +1,99 @@
+//! The way in: from an IP packet to the socket that it is for.
+
+use alloc::vec::Vec;
+use core::net::SocketAddr;
+
+use tidelock_protocol::Instant;
+
+use super::Stack;
+use crate::tcp::{Connection, Verdict};
+use crate::wire::{self, Flags, IpHeader, Segment};
+use crate::{DEFAULT_HOP_LIMIT, Protocol, SocketId, State};
+
+impl Stack {
+    /// Takes a packet from outside the host. Any bytes at all are safe.
+    pub fn handle_packet(&mut self, now: Instant, packet: &[u8]) {
+        self.input(now, packet);
+        self.run_loopback(now);
+    }
+
+    pub(super) fn input(&mut self, now: Instant, packet: &[u8]) {
+        let Some((header, payload)) = IpHeader::parse(packet) else { return };
+        match header.fragment {
+            None => self.dispatch(now, &header, payload),
+            Some(fragment) => {
+                if let Some(whole) = self.reassembly.add(now, &header, fragment, payload) {
+                    self.dispatch(now, &IpHeader { fragment: None, ..header }, &whole);
+                }
+            }
+        }
+    }
+
+    fn dispatch(&mut self, now: Instant, header: &IpHeader, payload: &[u8]) {
+        match (header.protocol, header.source.is_ipv4()) {
+            (wire::TCP, _) => self.handle_tcp(now, header, payload),
+            (wire::UDP, _) => self.handle_udp(now, header, payload),
+            (wire::ICMP, true) | (wire::ICMPV6, false) => self.handle_icmp(now, header, payload),
+            _ => {}
+        }
+    }
+
+    fn handle_tcp(&mut self, now: Instant, header: &IpHeader, bytes: &[u8]) {
+        let Some((segment, payload)) = Segment::parse(bytes) else { return };
+        let local = SocketAddr::new(header.destination, segment.destination_port);
+        let remote = SocketAddr::new(header.source, segment.source_port);
+        let opens = segment.has(Flags::SYN) && !segment.has(Flags::ACK | Flags::RST);
+        let mut found = self.find_connection(local, remote);
+        if let Some(id) = found.take_if(|&mut id| opens && self.gives_way(id, &segment)) {
+            self.retire(id);
+        }
+        let verdict = match found {
+            Some(id) => self.hand_to_connection(now, id, &segment, payload),
+            None => match self.find_receiver(Protocol::Tcp, local, remote).filter(|_| opens) {
+                Some(listener) => return self.handle_syn(now, listener, (local, remote), &segment),
+                None => Verdict::Refuse,
+            },
+        };
+        if verdict == Verdict::Refuse && !segment.has(Flags::RST) {
+            let mut refusal = Vec::new();
+            segment.refusal(payload.len()).emit(&mut refusal);
+            self.emit(reply_to(header), [&refusal, &[]], None);
+        }
+    }
+
+    /// A new SYN ends TIME_WAIT: RFC 1122, 4.2.2.13.
+    fn gives_way(&self, id: SocketId, syn: &Segment) -> bool {
+        let is_spent = |old: &Connection| old.state() == State::TimeWait && !old.was_opened_by(syn);
+        self.sockets[id].connection().is_some_and(is_spent)
+    }
+
+    fn hand_to_connection(&mut self, now: Instant, id: SocketId, segment: &Segment, payload: &[u8]) -> Verdict {
+        let is_bare = payload.is_empty() && !segment.has(Flags::FIN);
+        if !segment.has(Flags::SYN | Flags::RST) && self.holds_back(now, id, is_bare) {
+            return Verdict::Done;
+        }
+        let handled = self.sockets[id].lend(now, &mut self.pool, |connection, context| {
+            let verdict = connection.handle_segment(context, segment, payload);
+            let answer = (verdict == Verdict::AnswerNow).then(|| connection.poll_control(context));
+            (verdict, answer.flatten())
+        });
+        let (verdict, answer) = handled.expect("only connections are hashed");
+        if let Some(answer) = answer {
+            self.emit_segment(id, answer.segment);
+        }
+        self.update(now, id);
+        verdict
+    }
+}
+
+/// The header for the stack's own answer to a packet.
+pub fn reply_to(header: &IpHeader) -> IpHeader {
+    IpHeader {
+        source: header.destination,
+        destination: header.source,
+        protocol: header.protocol,
+        traffic_class: 0,
+        hop_limit: DEFAULT_HOP_LIMIT,
+        fragment: None,
+    }
+}

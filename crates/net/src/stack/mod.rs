@@ -1,0 +1,189 @@
+//! One host's IPv4 and IPv6 stack: its sockets, and the tables that lead packets to them.
+//!
+//! Nothing here blocks: a call that would gives [`Error::WouldBlock`], and [`Stack::next_event`]
+//! later names the socket. Packets to the host's own addresses are delivered before the call that
+//! caused them returns, as on Linux. Others wait to be pulled by [`Stack::poll_transmit`].
+//!
+//! Inside, an IPv4 address is always plain. It is mapped only for the user of an IPv6 socket.
+
+mod datagram;
+mod fragments;
+mod handshake;
+mod icmp;
+mod input;
+mod output;
+mod ports;
+mod routes;
+mod socket;
+mod status;
+mod stream;
+
+use alloc::collections::{BTreeSet, VecDeque};
+use core::net::{Ipv4Addr, Ipv6Addr};
+
+use tidelock_protocol::Instant;
+use tidelock_protocol::random::Random;
+
+use self::fragments::Reassembly;
+use self::output::Output;
+use self::ports::Tables;
+use self::routes::Addresses;
+pub use self::routes::LOOPBACK_MTU;
+use self::socket::{Kind, Owner, Socket, Sockets};
+use crate::collections::Pool;
+use crate::tcp::{Connection, STATE_CHANGE};
+use crate::{Error, Events, Family, Options, Protocol, Shutdown, SocketId};
+
+pub struct Stack {
+    addresses: Addresses,
+    random: Random,
+    sockets: Sockets,
+    tables: Tables,
+    /// Each connection that has a deadline.
+    timers: BTreeSet<(Instant, SocketId)>,
+    /// Sockets with events that the user hasn't taken.
+    announced: VecDeque<SocketId>,
+    output: Output,
+    reassembly: Reassembly,
+    pool: Pool,
+}
+
+impl Stack {
+    /// `random` chooses ports and initial sequence numbers.
+    pub fn new(v4: Ipv4Addr, v6: Ipv6Addr, random: Random) -> Self {
+        Self {
+            addresses: Addresses { v4, v6 },
+            random,
+            sockets: Sockets::default(),
+            tables: Tables::default(),
+            timers: BTreeSet::new(),
+            announced: VecDeque::new(),
+            output: Output::default(),
+            reassembly: Reassembly::default(),
+            pool: Pool::default(),
+        }
+    }
+
+    pub fn addresses(&self) -> (Ipv4Addr, Ipv6Addr) {
+        (self.addresses.v4, self.addresses.v6)
+    }
+
+    /// Forgets every socket and packet, without a word to any peer. All ids are void.
+    pub fn crash(&mut self) {
+        *self = Self::new(self.addresses.v4, self.addresses.v6, self.random.clone());
+    }
+
+    pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
+        self.sockets.insert(Socket::new(family, protocol, Options::default()))
+    }
+
+    /// The id is void afterwards. A connection goes on by itself until it has said goodbye.
+    pub fn close(&mut self, now: Instant, id: SocketId) {
+        self.stop_listening(now, id);
+        self.sockets[id].owner = Owner::Nobody;
+        if self.drive_or_reset(now, id, Connection::close).is_none() {
+            self.destroy(id);
+        }
+        self.run_loopback(now);
+    }
+
+    /// Even when this fails because there is no peer, a datagram socket is shut, as on Linux.
+    pub fn shutdown(&mut self, now: Instant, id: SocketId, how: Shutdown) -> Result<(), Error> {
+        let socket = &mut self.sockets[id];
+        match &mut socket.kind {
+            Kind::Fresh => return Err(Error::NotConnected),
+            Kind::Listener(_) if how == Shutdown::Write => {}
+            Kind::Listener(_) => self.disconnect(now, id),
+            Kind::Stream(connection) if connection.is_over() => return Err(Error::NotConnected),
+            Kind::Stream(connection) if connection.is_opening() => self.disconnect(now, id),
+            Kind::Stream(_) => {
+                socket.connecting = false;
+                self.drive(now, id, |connection, context| connection.shutdown(context, how));
+                self.run_loopback(now);
+            }
+            Kind::Datagram(mailbox) => {
+                mailbox.read_shut |= how != Shutdown::Write;
+                mailbox.write_shut |= how != Shutdown::Read;
+                let peer = socket.remote;
+                self.announce(id, STATE_CHANGE);
+                peer.ok_or(Error::NotConnected)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn options(&self, id: SocketId) -> &Options {
+        &self.sockets[id].options
+    }
+
+    pub fn configure(&mut self, now: Instant, id: SocketId, change: impl FnOnce(&mut Options)) {
+        let socket = &mut self.sockets[id];
+        let before = socket.options;
+        change(&mut socket.options);
+        let after = socket.options;
+        self.drive(now, id, |connection, context| {
+            if (before.cork && !after.cork) || (after.no_delay && !before.no_delay) {
+                connection.push();
+            }
+            if after.receive_low_water_bytes < before.receive_low_water_bytes {
+                context.notices.events |= Events::READABLE;
+            }
+        });
+        self.run_loopback(now);
+    }
+
+    /// `SO_ERROR`.
+    pub fn take_error(&mut self, id: SocketId) -> Option<Error> {
+        self.sockets[id].notices.error.take()
+    }
+
+    /// Whom to wake, and for what. Each arrival is an event, as edge-triggered polling needs, and a
+    /// change of state is all of them. [`Self::readiness`] says what really holds.
+    pub fn next_event(&mut self) -> Option<(SocketId, Events)> {
+        while let Some(id) = self.announced.pop_front() {
+            if let Some(socket) = self.sockets.get_mut(id).filter(|socket| socket.announced) {
+                socket.announced = false;
+                let events = core::mem::take(&mut socket.notices.events);
+                if socket.owner == Owner::User {
+                    return Some((id, events));
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether [`Self::next_event`] and [`Self::poll_transmit`] have nothing to give, unless the
+    /// link has gained room.
+    #[inline]
+    pub fn is_quiet(&self) -> bool {
+        self.announced.is_empty() && !self.output.has_news
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.timers.first().map_or(Instant::NEVER, |&(at, _)| at)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.drive_or_reset(now, id, Connection::handle_timeout);
+            self.run_loopback(now);
+        }
+    }
+
+    fn announce(&mut self, id: SocketId, events: Events) {
+        let socket = &mut self.sockets[id];
+        socket.notices.events |= events;
+        if socket.owner != Owner::User {
+            socket.notices.events = Events::empty();
+        } else if !socket.notices.events.is_empty() && !core::mem::replace(&mut socket.announced, true) {
+            self.announced.push_back(id);
+        }
+    }
+
+    /// The queues may still name it, so whoever pops an id from one checks the socket's flag.
+    fn destroy(&mut self, id: SocketId) {
+        self.forget_connection(id);
+        self.set_claim(id, None);
+        self.sockets.remove(id);
+    }
+}

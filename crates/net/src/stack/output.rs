@@ -1,0 +1,224 @@
+//! The way out. Flows take turns on the link, a packet each, and a flow's next segment isn't built
+//! until its turn. So a host never drops its own data, a small flow never waits behind a large
+//! one's window, and what the application writes meanwhile is merged into full segments.
+//!
+//! Acknowledgments, resets and ICMP don't wait for a turn.
+
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use core::net::IpAddr;
+
+use tidelock_protocol::Instant;
+
+use super::Stack;
+use super::routes::Route;
+use super::socket::Socket;
+use crate::SocketId;
+use crate::collections::PacketQueue;
+use crate::tcp::{Connection, Transmission};
+use crate::wire::{self, Fragment, IpHeader, Segment};
+
+const ECN_BITS: u8 = 0b11;
+
+#[derive(Clone, Copy)]
+enum Turn {
+    Stream(SocketId),
+    Datagrams,
+}
+
+/// What a waiting datagram takes of its socket's send buffer.
+#[derive(Clone, Copy)]
+pub struct Charge {
+    pub socket: SocketId,
+    /// Tells the socket from a later one with the same id.
+    pub serial: u64,
+    pub bytes: u32,
+}
+
+#[derive(Default)]
+pub struct Output {
+    /// Something has been queued since `poll_transmit` last gave nothing.
+    pub has_news: bool,
+    turns: VecDeque<Turn>,
+    datagrams: PacketQueue<Charge>,
+    /// Packets and connections that need no turn.
+    prompt_packets: PacketQueue<()>,
+    prompt_streams: VecDeque<SocketId>,
+    loopback_packets: PacketQueue<()>,
+    loopback_streams: VecDeque<SocketId>,
+    /// For each peer, so that reassembly there sees an identification again as late as can be.
+    fragmented: BTreeMap<IpAddr, u32>,
+    pub serials: u64,
+    built: Vec<u8>,
+    looping: Vec<u8>,
+}
+
+impl Stack {
+    /// Puts the next packet that should leave the host into `packet`, if there is one.
+    pub fn poll_transmit(&mut self, now: Instant, link_has_room: bool, packet: &mut Vec<u8>) -> bool {
+        if self.output.prompt_packets.pop_into(packet).is_some() {
+            return true;
+        }
+        while link_has_room && let Some(turn) = self.output.turns.pop_front() {
+            if self.take_turn(now, turn, packet) {
+                return true;
+            }
+        }
+        while let Some(id) = self.output.prompt_streams.pop_front() {
+            if self.pull_without_turn(now, id, false, packet) {
+                return true;
+            }
+        }
+        self.output.has_news = false;
+        false
+    }
+
+    /// Whether a packet is waiting for room on the link.
+    pub fn wants_link(&self) -> bool {
+        !self.output.turns.is_empty()
+    }
+
+    /// Delivers all that the host has sent to itself, and all that this causes.
+    pub(super) fn run_loopback(&mut self, now: Instant) {
+        while !(self.output.loopback_packets.is_empty() && self.output.loopback_streams.is_empty()) {
+            let mut packet = core::mem::take(&mut self.output.looping);
+            if self.output.loopback_packets.pop_into(&mut packet).is_some()
+                || (self.output.loopback_streams.pop_front())
+                    .is_some_and(|id| self.pull_without_turn(now, id, true, &mut packet))
+            {
+                self.input(now, &packet);
+            }
+            self.output.looping = packet;
+        }
+    }
+
+    /// Queues a connection for whatever it has to send.
+    pub(super) fn schedule(&mut self, id: SocketId) {
+        let socket = &mut self.sockets[id];
+        let (Some(connection), Some(remote)) = (socket.connection(), socket.remote) else { return };
+        let has_control = connection.has_control();
+        let has_data = !socket.awaits_link && connection.has_data(&socket.options);
+        if !has_control && !has_data {
+            return;
+        }
+        let route = self.addresses.route(remote.ip());
+        self.output.has_news |= route != Route::Loopback;
+        if has_data && route == Route::Link {
+            socket.awaits_link = true;
+            self.output.turns.push_back(Turn::Stream(id));
+        }
+        if (has_control || route != Route::Link) && !core::mem::replace(&mut socket.awaits_pull, true) {
+            match route {
+                Route::Loopback => self.output.loopback_streams.push_back(id),
+                Route::Resolver | Route::Link => self.output.prompt_streams.push_back(id),
+            }
+        }
+    }
+
+    fn take_turn(&mut self, now: Instant, turn: Turn, packet: &mut Vec<u8>) -> bool {
+        let Turn::Stream(id) = turn else {
+            let charge = self.output.datagrams.pop_into(packet).expect("a turn has a datagram");
+            if !self.output.datagrams.is_empty() {
+                self.output.turns.push_back(Turn::Datagrams);
+            }
+            self.refund(charge);
+            return true;
+        };
+        let Some(socket) = self.sockets.get_mut(id).filter(|socket| socket.awaits_link) else {
+            return false;
+        };
+        socket.awaits_link = false;
+        let transmission = socket.lend(now, &mut self.pool, Connection::poll_data).flatten();
+        self.finish_pull(now, id, transmission, packet)
+    }
+
+    fn pull_without_turn(&mut self, now: Instant, id: SocketId, looping: bool, packet: &mut Vec<u8>) -> bool {
+        let Some(socket) = self.sockets.get_mut(id).filter(|socket| socket.awaits_pull) else {
+            return false;
+        };
+        let route = socket.remote.map(|remote| self.addresses.route(remote.ip()));
+        if looping != (route == Some(Route::Loopback)) {
+            // The entry is from an earlier socket with this id.
+            return false;
+        }
+        socket.awaits_pull = false;
+        let transmission = socket.lend(now, &mut self.pool, |connection, context| {
+            let data = if route == Some(Route::Link) { None } else { connection.poll_data(context) };
+            data.or_else(|| connection.poll_control(context))
+        });
+        self.finish_pull(now, id, transmission.flatten(), packet)
+    }
+
+    fn finish_pull(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        transmission: Option<Transmission>,
+        packet: &mut Vec<u8>,
+    ) -> bool {
+        let Some(transmission) = transmission else { return false };
+        build(&self.sockets[id], transmission, packet);
+        self.update(now, id);
+        true
+    }
+
+    /// Sends a segment without data on a connection's behalf, ahead of everything else.
+    pub(super) fn emit_segment(&mut self, id: SocketId, segment: Segment) {
+        let socket = &self.sockets[id];
+        let destination = build(socket, Transmission { segment, payload: 0..0 }, &mut self.output.built);
+        self.output.queue_built(self.addresses.route(destination), None);
+    }
+
+    /// Sends `parts`, joined, in fragments if need be. Given a `charge`, it waits for its turns.
+    pub(super) fn emit(&mut self, header: IpHeader, parts: [&[u8]; 2], charge: Option<Charge>) {
+        let (route, mtu) = (self.addresses.route(header.destination), self.addresses.mtu(header.destination));
+        let length = parts[0].len() + parts[1].len();
+        if header.bytes() + length <= mtu {
+            header.emit(&mut self.output.built, length);
+            parts.iter().for_each(|part| self.output.built.extend_from_slice(part));
+            return self.output.queue_built(route, charge);
+        }
+        let count = self.output.fragmented.entry(header.destination).or_default();
+        *count = count.wrapping_add(1);
+        let first = Fragment { identification: *count, offset_bytes: 0, more: true };
+        let piece_bytes = (mtu - IpHeader { fragment: Some(first), ..header }.bytes()) & !7;
+        for (index, piece) in parts.concat().chunks(piece_bytes).enumerate() {
+            let offset = index * piece_bytes;
+            let more = offset + piece.len() < length;
+            let fragment = Some(Fragment { offset_bytes: offset as u16, more, ..first });
+            IpHeader { fragment, ..header }.emit(&mut self.output.built, piece.len());
+            self.output.built.extend_from_slice(piece);
+            let share = |charge: Charge| Charge { bytes: if more { 0 } else { charge.bytes }, ..charge };
+            self.output.queue_built(route, charge.map(share));
+        }
+    }
+}
+
+impl Output {
+    fn queue_built(&mut self, route: Route, charge: Option<Charge>) {
+        self.has_news |= route != Route::Loopback;
+        match (route, charge) {
+            (Route::Loopback, _) => self.loopback_packets.push((), &[&self.built]),
+            (_, None) => self.prompt_packets.push((), &[&self.built]),
+            (_, Some(charge)) => {
+                if self.datagrams.is_empty() {
+                    self.turns.push_back(Turn::Datagrams);
+                }
+                self.datagrams.push(charge, &[&self.built]);
+            }
+        }
+    }
+}
+
+/// Returns where the packet is going.
+fn build(socket: &Socket, transmission: Transmission, packet: &mut Vec<u8>) -> IpAddr {
+    let Transmission { mut segment, payload } = transmission;
+    let (connection, remote) = socket.connection().zip(socket.remote).expect("it made the segment");
+    (segment.source_port, segment.destination_port) = (socket.local.port(), remote.port());
+    let mut header = socket.header(wire::TCP, socket.local.ip(), remote.ip());
+    header.traffic_class &= !ECN_BITS;
+    header.emit(packet, segment.header_bytes() + (payload.end - payload.start) as usize);
+    segment.emit(packet);
+    connection.payload(payload).for_each(|piece| packet.extend_from_slice(piece));
+    remote.ip()
+}

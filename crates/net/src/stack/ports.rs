@@ -1,0 +1,237 @@
+//! Who has which port, and the look-ups that lead a packet to its socket.
+
+use alloc::collections::BTreeSet;
+use core::net::{IpAddr, SocketAddr};
+use core::ops::RangeInclusive;
+
+use hashbrown::HashTable;
+use tidelock_protocol::Instant;
+
+use super::Stack;
+use super::routes::{Route, is_group};
+use super::socket::{Kind, Owner, Socket};
+use crate::tcp::Connection;
+use crate::{Error, Protocol, SocketId, State};
+
+/// Linux's `ip_local_port_range`.
+const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
+
+/// How a socket holds its port. Sorted so that a look-up passes over no connection, of which a
+/// server's port may have thousands.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// A listener or a datagram socket.
+    Receiving,
+    Bound,
+    /// Chosen by `connect`, which may choose it again for another peer.
+    Shared,
+}
+
+#[derive(Default)]
+pub struct Tables {
+    claims: BTreeSet<(Protocol, u16, Claim, SocketId)>,
+    /// By both ends' addresses. Never iterated, so its order can't be seen.
+    connections: HashTable<(u64, SocketId)>,
+}
+
+impl Tables {
+    fn holders(
+        &self,
+        protocol: Protocol,
+        port: u16,
+        up_to: Claim,
+    ) -> impl Iterator<Item = SocketId> + Clone {
+        let first = (protocol, port, Claim::Receiving, SocketId(0));
+        self.claims.range(first..=(protocol, port, up_to, SocketId(u32::MAX))).map(|claim| claim.3)
+    }
+}
+
+impl Stack {
+    pub fn bind(&mut self, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+        let socket = &self.sockets[id];
+        let address = socket.import(address).map_err(|error| match error {
+            Error::NetworkUnreachable => Error::Invalid,
+            error => error,
+        })?;
+        let ip = address.ip();
+        if !(ip.is_unspecified() || is_group(ip) || self.addresses.is_own(ip) || socket.options.free_bind) {
+            return Err(Error::AddressNotAvailable);
+        }
+        if socket.claim.is_some() {
+            return Err(Error::Invalid);
+        }
+        let claim = if socket.protocol == Protocol::Tcp { Claim::Bound } else { Claim::Receiving };
+        let before = core::mem::replace(&mut self.sockets[id].local, address);
+        match self.claim_port(id, claim) {
+            Ok(()) => self.sockets[id].bound = address,
+            Err(error) => {
+                self.sockets[id].local = before;
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Claims the socket's port, or a free one if it has none.
+    pub(super) fn claim_port(&mut self, id: SocketId, claim: Claim) -> Result<(), Error> {
+        let Socket { protocol, local, .. } = self.sockets[id];
+        if local.port() == 0 {
+            let mut ports = self.ephemeral_ports();
+            let is_free = |&port: &u16| self.tables.holders(protocol, port, Claim::Shared).next().is_none();
+            self.sockets[id].local.set_port(ports.find(is_free).ok_or(Error::AddressInUse)?);
+        } else {
+            let mut others = self.tables.holders(protocol, local.port(), Claim::Shared);
+            if others.any(|other| other != id && conflict(&self.sockets[id], &self.sockets[other])) {
+                return Err(Error::AddressInUse);
+            }
+        }
+        self.set_claim(id, Some(claim));
+        Ok(())
+    }
+
+    /// A port from which `source` has no connection to `remote`.
+    pub(super) fn choose_port(&mut self, source: IpAddr, remote: SocketAddr) -> Result<u16, Error> {
+        for port in self.ephemeral_ports() {
+            let local = SocketAddr::new(source, port);
+            let is_bound = self.tables.holders(Protocol::Tcp, port, Claim::Bound).next().is_some();
+            if !is_bound && local != remote && self.vacate(local, remote) {
+                return Ok(port);
+            }
+        }
+        Err(Error::AddressNotAvailable)
+    }
+
+    /// Whether a new connection may have these ends. On loopback, where no old segment can be
+    /// under way, one in TIME_WAIT makes room, as with Linux's default `tcp_tw_reuse`.
+    pub(super) fn vacate(&mut self, local: SocketAddr, remote: SocketAddr) -> bool {
+        let Some(old) = self.find_connection(local, remote) else { return true };
+        let is_spent = self.sockets[old].connection().is_some_and(Connection::is_over);
+        let may_go = is_spent && self.addresses.route(remote.ip()) == Route::Loopback;
+        if may_go {
+            self.retire(old);
+        }
+        may_go
+    }
+
+    fn ephemeral_ports(&mut self) -> impl Iterator<Item = u16> + use<> {
+        let start = EPHEMERAL.start() + self.random.below(EPHEMERAL.len() as u64) as u16;
+        (start..=*EPHEMERAL.end()).chain(*EPHEMERAL.start()..start)
+    }
+
+    pub(super) fn set_claim(&mut self, id: SocketId, claim: Option<Claim>) {
+        let socket = &mut self.sockets[id];
+        let entry = |claim| (socket.protocol, socket.local.port(), claim, id);
+        if let Some(old) = socket.claim {
+            self.tables.claims.remove(&entry(old));
+        }
+        self.tables.claims.extend(claim.map(entry));
+        socket.claim = claim;
+    }
+
+    /// Goes back to the address that the user asked for.
+    pub(super) fn release_address(&mut self, id: SocketId) {
+        let Socket { bound, protocol, .. } = self.sockets[id];
+        let kept = if protocol == Protocol::Tcp { Claim::Bound } else { Claim::Receiving };
+        self.set_claim(id, Some(kept).filter(|_| bound.port() != 0));
+        (self.sockets[id].local, self.sockets[id].remote) = (bound, None);
+    }
+
+    pub(super) fn hash_connection(&mut self, id: SocketId, remote: SocketAddr) {
+        let socket = &mut self.sockets[id];
+        (socket.hashed, socket.remote) = (true, Some(remote));
+        let hash = hash(socket.local, remote);
+        self.tables.connections.insert_unique(hash, (hash, id), |entry| entry.0);
+    }
+
+    /// No packet or timer reaches it afterwards.
+    pub(super) fn forget_connection(&mut self, id: SocketId) {
+        let socket = &mut self.sockets[id];
+        if let Some(remote) = socket.remote.filter(|_| core::mem::take(&mut socket.hashed))
+            && let Ok(entry) = self.tables.connections.find_entry(hash(socket.local, remote), |entry| entry.1 == id)
+        {
+            entry.remove();
+        }
+        self.set_deadline(id, Instant::NEVER);
+    }
+
+    /// Ends a connection's hold on its addresses, and on its socket unless someone owns that.
+    pub(super) fn retire(&mut self, id: SocketId) {
+        match self.sockets[id].owner {
+            Owner::User | Owner::AcceptQueue => {
+                self.forget_connection(id);
+                if self.sockets[id].bound.port() == 0 {
+                    self.set_claim(id, None);
+                }
+            }
+            Owner::Handshake(listener) => {
+                self.listener(listener).handshakes.remove(&id);
+                self.destroy(id);
+            }
+            Owner::Nobody => self.destroy(id),
+        }
+    }
+
+    pub(super) fn find_connection(&self, local: SocketAddr, remote: SocketAddr) -> Option<SocketId> {
+        let hash = hash(local, remote);
+        let matches = |&(entry_hash, id): &(u64, SocketId)| {
+            entry_hash == hash && self.sockets[id].local == local && self.sockets[id].remote == Some(remote)
+        };
+        self.tables.connections.find(hash, matches).map(|entry| entry.1)
+    }
+
+    /// Every listener or datagram socket that would take a packet with these ends.
+    pub(super) fn receivers(
+        &self,
+        protocol: Protocol,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> impl Iterator<Item = SocketId> + Clone {
+        self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
+            let socket = &self.sockets[id];
+            let is_peer = protocol == Protocol::Ping || socket.remote.is_none_or(|peer| peer == remote);
+            is_peer && socket.covers(local.ip())
+        })
+    }
+
+    /// The most specific of them. With `SO_REUSEPORT`, the ends choose among equals.
+    pub(super) fn find_receiver(
+        &self,
+        protocol: Protocol,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> Option<SocketId> {
+        let rank = |&id: &SocketId| {
+            let socket = &self.sockets[id];
+            (socket.remote.is_some(), !socket.local.ip().is_unspecified(), socket.local.is_ipv4())
+        };
+        let receivers = self.receivers(protocol, local, remote);
+        let best = receivers.clone().max_by_key(rank)?;
+        if !self.sockets[best].options.reuse_port {
+            return Some(best);
+        }
+        let mut equals = receivers.filter(|id| rank(id) == rank(&best));
+        let count = equals.clone().count() as u64;
+        equals.nth((hash(local, remote) % count) as usize)
+    }
+}
+
+/// Whether `new` may not have the port that `old` has.
+fn conflict(new: &Socket, old: &Socket) -> bool {
+    let overlap = new.covers(old.local.ip()) || old.covers(new.local.ip());
+    let listens = matches!(old.kind, Kind::Listener(_));
+    let waits = old.connection().is_some_and(|connection| connection.state() == State::TimeWait);
+    let share_address = new.options.reuse_address && old.options.reuse_address && !listens;
+    let share_port = new.options.reuse_port && (old.options.reuse_port || waits);
+    overlap && !share_address && !share_port
+}
+
+/// Of both ports and the remote address, whose low bits tell hosts apart in either family.
+fn hash(local: SocketAddr, remote: SocketAddr) -> u64 {
+    let address = match remote.ip() {
+        IpAddr::V4(address) => address.to_bits(),
+        IpAddr::V6(address) => address.to_bits() as u32,
+    };
+    let key = u64::from(address) << 32 | u64::from(local.port()) << 16 | u64::from(remote.port());
+    let product = u128::from(key) * 0x9e37_79b9_7f4a_7c15;
+    product as u64 ^ (product >> 64) as u64
+}

@@ -1,0 +1,76 @@
+//! A host's two interfaces, loopback and its link, and which of them a packet takes.
+
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use tidelock_protocol::packet::MTU;
+
+use crate::{Error, RESOLVER};
+
+pub const LOOPBACK_MTU: usize = 65_536;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    Loopback,
+    /// Out of the stack, but over no link.
+    Resolver,
+    Link,
+}
+
+#[derive(Clone, Copy)]
+pub struct Addresses {
+    pub v4: Ipv4Addr,
+    pub v6: Ipv6Addr,
+}
+
+impl Addresses {
+    pub fn is_own(&self, address: IpAddr) -> bool {
+        address == self.v4 || address == self.v6 || address.is_loopback()
+    }
+
+    /// No other host shares our link, so broadcasts and multicasts reach only ourselves.
+    pub fn route(&self, destination: IpAddr) -> Route {
+        if self.is_own(destination) || is_group(destination) {
+            Route::Loopback
+        } else if destination == RESOLVER {
+            Route::Resolver
+        } else {
+            Route::Link
+        }
+    }
+
+    pub fn mtu(&self, destination: IpAddr) -> usize {
+        match self.route(destination) {
+            // IPv4's length field holds one less.
+            Route::Loopback => LOOPBACK_MTU - usize::from(destination.is_ipv4()),
+            Route::Resolver | Route::Link => MTU,
+        }
+    }
+
+    /// The source and the true destination of a packet from a socket bound to `local`.
+    pub fn ends(&self, local: IpAddr, mut destination: SocketAddr) -> Result<(IpAddr, SocketAddr), Error> {
+        let (loopback, own): (IpAddr, IpAddr) = match destination {
+            SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST.into(), self.v4.into()),
+            SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST.into(), self.v6.into()),
+        };
+        let chosen = Some(local).filter(|local| !local.is_unspecified() && !is_group(*local));
+        if chosen.is_some_and(|local| local.is_ipv4() != destination.is_ipv4() || !self.is_own(local)) {
+            return Err(Error::NetworkUnreachable);
+        }
+        if destination.ip().is_unspecified() {
+            destination.set_ip(chosen.filter(IpAddr::is_ipv4).unwrap_or(loopback));
+        }
+        let source = chosen.unwrap_or(if destination.ip().is_loopback() { loopback } else { own });
+        if source.is_loopback() && self.route(destination.ip()) != Route::Loopback {
+            return Err(if source.is_ipv4() { Error::Invalid } else { Error::NetworkUnreachable });
+        }
+        Ok((source, destination))
+    }
+}
+
+pub fn is_broadcast(address: IpAddr) -> bool {
+    address == Ipv4Addr::BROADCAST || address == Ipv4Addr::new(127, 255, 255, 255)
+}
+
+pub fn is_group(address: IpAddr) -> bool {
+    address.is_multicast() || is_broadcast(address)
+}

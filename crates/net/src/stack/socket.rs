@@ -1,0 +1,169 @@
+//! What every socket has, and the table of them.
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use core::ops::{Index, IndexMut};
+
+use tidelock_protocol::Instant;
+
+use super::datagram::Mailbox;
+use super::handshake::Listener;
+use super::ports::Claim;
+use crate::tcp::{Connection, Notices};
+use crate::wire::IpHeader;
+use crate::{Error, Family, Options, Protocol, SocketId};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Owner {
+    User,
+    /// This listener, until the handshake is over.
+    Handshake(SocketId),
+    AcceptQueue,
+    /// It has been closed, and goes when its connection does.
+    Nobody,
+}
+
+pub enum Kind {
+    /// TCP, before `listen` or `connect`.
+    Fresh,
+    Listener(Box<Listener>),
+    Stream(Box<Connection>),
+    Datagram(Box<Mailbox>),
+}
+
+pub struct Socket {
+    pub family: Family,
+    pub protocol: Protocol,
+    pub kind: Kind,
+    pub owner: Owner,
+    pub local: SocketAddr,
+    pub remote: Option<SocketAddr>,
+    /// What the user asked `bind` for. The rest of `local` is given up on disconnecting.
+    pub bound: SocketAddr,
+    pub claim: Option<Claim>,
+    pub options: Options,
+    pub notices: Notices,
+    /// `connect` has yet to report how the handshake went.
+    pub connecting: bool,
+    /// Its entry in the stack's timers.
+    pub deadline: Instant,
+    /// Whether it is in the table of connections, and in each of the stack's queues.
+    pub hashed: bool,
+    pub announced: bool,
+    pub awaits_link: bool,
+    pub awaits_pull: bool,
+}
+
+impl Socket {
+    pub fn new(family: Family, protocol: Protocol, options: Options) -> Self {
+        let anywhere = match family {
+            Family::V4 => SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), 0),
+            Family::V6 => SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), 0),
+        };
+        Self {
+            family,
+            protocol,
+            kind: if protocol == Protocol::Tcp { Kind::Fresh } else { Kind::Datagram(Box::default()) },
+            owner: Owner::User,
+            local: anywhere,
+            remote: None,
+            bound: anywhere,
+            claim: None,
+            options,
+            notices: Notices::default(),
+            connecting: false,
+            deadline: Instant::NEVER,
+            hashed: false,
+            announced: false,
+            awaits_link: false,
+            awaits_pull: false,
+        }
+    }
+
+    pub fn connection(&self) -> Option<&Connection> {
+        if let Kind::Stream(connection) = &self.kind { Some(connection) } else { None }
+    }
+
+    /// Whether its local address includes `address`.
+    pub fn covers(&self, address: IpAddr) -> bool {
+        match self.local.ip() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.is_ipv4(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.is_ipv6() || !self.options.v6_only,
+            local => local == address,
+        }
+    }
+
+    /// An address from the user, made plain.
+    pub fn import(&self, address: SocketAddr) -> Result<SocketAddr, Error> {
+        let plain = SocketAddr::new(address.ip().to_canonical(), address.port());
+        match self.family {
+            Family::V4 if address.is_ipv6() => Err(Error::FamilyNotSupported),
+            Family::V6 if plain.is_ipv4() && self.options.v6_only => Err(Error::NetworkUnreachable),
+            _ => Ok(plain),
+        }
+    }
+
+    /// An address for the user.
+    pub fn export(&self, address: SocketAddr) -> SocketAddr {
+        match (self.family, address) {
+            (Family::V6, SocketAddr::V4(v4)) => SocketAddr::new(v4.ip().to_ipv6_mapped().into(), v4.port()),
+            _ => address,
+        }
+    }
+
+    pub fn header(&self, protocol: u8, source: IpAddr, destination: IpAddr) -> IpHeader {
+        IpHeader {
+            source,
+            destination,
+            protocol,
+            traffic_class: self.options.traffic_class.towards(destination),
+            hop_limit: self.options.hop_limit.towards(destination),
+            fragment: None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Sockets {
+    slots: Vec<Option<Box<Socket>>>,
+    vacant: Vec<SocketId>,
+}
+
+impl Sockets {
+    pub fn insert(&mut self, socket: Socket) -> SocketId {
+        let id = self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            SocketId(self.slots.len() as u32 - 1)
+        });
+        self.slots[id.index()] = Some(Box::new(socket));
+        id
+    }
+
+    pub fn remove(&mut self, id: SocketId) {
+        self.slots[id.index()] = None;
+        self.vacant.push(id);
+    }
+
+    pub fn get_mut(&mut self, id: SocketId) -> Option<&mut Socket> {
+        self.slots[id.index()].as_deref_mut()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SocketId, &Socket)> {
+        (0..).zip(&self.slots).filter_map(|(index, slot)| Some((SocketId(index), slot.as_deref()?)))
+    }
+}
+
+impl Index<SocketId> for Sockets {
+    type Output = Socket;
+
+    fn index(&self, id: SocketId) -> &Socket {
+        self.slots[id.index()].as_deref().expect("the socket is open")
+    }
+}
+
+impl IndexMut<SocketId> for Sockets {
+    fn index_mut(&mut self, id: SocketId) -> &mut Socket {
+        self.get_mut(id).expect("the socket is open")
+    }
+}

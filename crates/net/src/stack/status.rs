@@ -1,0 +1,107 @@
+//! Questions about a socket.
+
+use core::net::SocketAddr;
+
+use tidelock_protocol::{Instant, Span};
+
+use super::Stack;
+use super::socket::{Kind, Owner};
+use crate::tcp::{
+    Connection, DEFAULT_SEGMENT_BYTES, INITIAL_RECEIVE_BUFFER_BYTES, INITIAL_SEND_BUFFER_BYTES,
+};
+use crate::{Error, Events, Listing, Queues, SocketId, State, TcpInfo};
+
+impl Stack {
+    /// As Linux's `poll`. A socket that is seen not to be writable announces when it is.
+    pub fn readiness(&mut self, id: SocketId) -> Events {
+        let socket = &mut self.sockets[id];
+        let events = match &mut socket.kind {
+            Kind::Fresh => Events::WRITABLE | Events::HANG_UP,
+            Kind::Listener(listener) if listener.queue.is_empty() => Events::empty(),
+            Kind::Listener(_) => Events::READABLE,
+            Kind::Stream(connection) => connection.readiness(&socket.options),
+            Kind::Datagram(mailbox) => mailbox.readiness(&socket.options),
+        };
+        if socket.notices.error.is_some() { events | Events::ERROR } else { events }
+    }
+
+    /// A datagram socket is established if it has a peer.
+    pub fn state(&self, id: SocketId) -> State {
+        let socket = &self.sockets[id];
+        match &socket.kind {
+            Kind::Listener(_) => State::Listen,
+            Kind::Stream(connection) if !connection.is_over() => connection.state(),
+            Kind::Datagram(_) if socket.remote.is_some() => State::Established,
+            _ => State::Closed,
+        }
+    }
+
+    pub fn local_address(&self, id: SocketId) -> SocketAddr {
+        self.sockets[id].export(self.sockets[id].local)
+    }
+
+    pub fn peer_address(&self, id: SocketId) -> Result<SocketAddr, Error> {
+        let socket = &self.sockets[id];
+        let is_connected = !matches!(self.state(id), State::Closed | State::SynSent);
+        let peer = socket.remote.filter(|peer| is_connected && peer.port() != 0);
+        peer.map(|peer| socket.export(peer)).ok_or(Error::NotConnected)
+    }
+
+    /// `IP_MTU`.
+    pub fn path_mtu(&self, id: SocketId) -> Result<u32, Error> {
+        let peer = self.sockets[id].remote.ok_or(Error::NotConnected)?;
+        Ok(self.addresses.mtu(peer.ip()) as u32)
+    }
+
+    pub fn queues(&self, id: SocketId) -> Queues {
+        let options = &self.sockets[id].options;
+        match &self.sockets[id].kind {
+            Kind::Stream(connection) => connection.queues(options),
+            Kind::Datagram(mailbox) => mailbox.queues(options),
+            Kind::Fresh | Kind::Listener(_) => Queues {
+                send_capacity: options.send_buffer_bytes.unwrap_or(INITIAL_SEND_BUFFER_BYTES),
+                receive_capacity: options.receive_buffer_bytes.unwrap_or(INITIAL_RECEIVE_BUFFER_BYTES),
+                ..Queues::default()
+            },
+        }
+    }
+
+    pub fn tcp_info(&self, now: Instant, id: SocketId) -> TcpInfo {
+        let socket = &self.sockets[id];
+        let unconnected = TcpInfo {
+            state: self.state(id),
+            retransmit_timeout: Span::from_secs(1),
+            send_segment_bytes: DEFAULT_SEGMENT_BYTES,
+            quick_ack: true,
+            ..TcpInfo::default()
+        };
+        match &socket.kind {
+            Kind::Stream(connection) => connection.info(now, self.path_mtu(id).unwrap_or(0)),
+            Kind::Listener(listener) => {
+                TcpInfo { unacknowledged: listener.queue.len() as u32, sacked: listener.backlog, ..unconnected }
+            }
+            Kind::Fresh | Kind::Datagram(_) => unconnected,
+        }
+    }
+
+    /// Every socket that a packet could reach.
+    pub fn list(&self) -> impl Iterator<Item = Listing> {
+        let is_reachable = |&(id, _): &(SocketId, _)| match self.sockets[id].kind {
+            Kind::Fresh => false,
+            Kind::Stream(_) => self.sockets[id].hashed,
+            Kind::Listener(_) | Kind::Datagram(_) => self.sockets[id].claim.is_some(),
+        };
+        self.sockets.iter().filter(is_reachable).map(|(id, socket)| {
+            let nobody = if socket.export(socket.local).is_ipv4() { [0; 4].into() } else { [0_u8; 16].into() };
+            Listing {
+                id: Some(id).filter(|_| socket.owner == Owner::User),
+                family: socket.family,
+                protocol: socket.protocol,
+                state: socket.connection().map_or(self.state(id), Connection::state),
+                local: socket.export(socket.local),
+                remote: socket.remote.map_or(SocketAddr::new(nobody, 0), |peer| socket.export(peer)),
+                queues: self.queues(id),
+            }
+        })
+    }
+}

@@ -1,0 +1,142 @@
+//! Calls into a connection. Each is followed by one `update`, which files the socket under
+//! whatever it needs next: a turn on the link, a timer, a wake-up, or its end.
+
+use tidelock_protocol::Instant;
+
+use super::Stack;
+use super::socket::{Kind, Owner, Socket};
+use crate::collections::Pool;
+use crate::tcp::{Connection, Context};
+use crate::wire::Segment;
+use crate::{Error, Events, Fault, SendFlags, SocketId, State};
+
+impl Stack {
+    /// Takes up to `length` bytes, which `fill` writes in consecutive pieces.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        length: usize,
+        flags: SendFlags,
+        fill: impl FnMut(&mut [u8]) -> Result<(), Fault>,
+    ) -> Result<usize, Error> {
+        let sent = self.drive(now, id, |connection, context| connection.send(context, length, flags, fill));
+        self.run_loopback(now);
+        sent.unwrap_or_else(|| Err(self.take_error(id).unwrap_or(Error::BrokenPipe)))
+    }
+
+    /// Gives `drain` up to `capacity` bytes in consecutive pieces, and none at the stream's end.
+    /// With `peek`, that many are skipped first, and nothing is consumed.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        capacity: usize,
+        peek: Option<usize>,
+        drain: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> Result<usize, Error> {
+        let socket = &self.sockets[id];
+        if socket.notices.error.is_none() && socket.connection().is_some_and(Connection::is_starved) {
+            return Err(Error::WouldBlock);
+        }
+        let received =
+            self.drive(now, id, |connection, context| connection.receive(context, capacity, peek, drain));
+        self.run_loopback(now);
+        received.unwrap_or_else(|| Err(self.take_error(id).unwrap_or(Error::NotConnected)))
+    }
+
+    /// `MSG_OOB`. `None` is the stream's end.
+    pub fn receive_urgent(&mut self, id: SocketId, peek: bool) -> Result<Option<u8>, Error> {
+        let socket = &mut self.sockets[id];
+        match &mut socket.kind {
+            Kind::Stream(connection) => connection.receive_urgent(&socket.options, peek),
+            Kind::Listener(_) => Err(Error::NotConnected),
+            Kind::Fresh | Kind::Datagram(_) => Err(Error::Invalid),
+        }
+    }
+
+    /// `SIOCATMARK`.
+    pub fn at_urgent_mark(&self, id: SocketId) -> bool {
+        self.sockets[id].connection().is_some_and(Connection::is_at_urgent_mark)
+    }
+
+    /// `TCP_QUICKACK`.
+    pub fn set_quick_ack(&mut self, now: Instant, id: SocketId, on: bool) {
+        self.drive(now, id, |connection, _| connection.set_quick_ack(on));
+        self.run_loopback(now);
+    }
+
+    /// Does nothing if the socket has no connection.
+    pub(super) fn drive<T>(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        call: impl FnOnce(&mut Connection, &mut Context) -> T,
+    ) -> Option<T> {
+        let result = self.sockets[id].lend(now, &mut self.pool, call)?;
+        self.update(now, id);
+        Some(result)
+    }
+
+    /// As `drive`, for a call that may return a reset to send.
+    pub(super) fn drive_or_reset(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        call: impl FnOnce(&mut Connection, &mut Context) -> Option<Segment>,
+    ) -> Option<()> {
+        if let Some(reset) = self.sockets[id].lend(now, &mut self.pool, call)? {
+            self.emit_segment(id, reset);
+        }
+        self.update(now, id);
+        Some(())
+    }
+
+    pub(super) fn update(&mut self, now: Instant, id: SocketId) {
+        let Some((state, deadline)) = self.sockets[id].lend(now, &mut self.pool, |connection, context| {
+            connection.settle(context);
+            (connection.state(), connection.deadline(context.options))
+        }) else {
+            return;
+        };
+        self.announce(id, Events::empty());
+        if state == State::Closed {
+            return self.retire(id);
+        }
+        if let Owner::Handshake(listener) = self.sockets[id].owner
+            && state != State::SynReceived
+        {
+            self.enqueue(listener, id);
+        }
+        if self.sockets[id].hashed {
+            self.set_deadline(id, deadline);
+            self.schedule(id);
+        } else {
+            // Its TIME_WAIT was cut short.
+            self.retire(id);
+        }
+    }
+
+    pub(super) fn set_deadline(&mut self, id: SocketId, deadline: Instant) {
+        let old = core::mem::replace(&mut self.sockets[id].deadline, deadline);
+        if old != deadline && old != Instant::NEVER {
+            self.timers.remove(&(old, id));
+        }
+        if old != deadline && deadline != Instant::NEVER {
+            self.timers.insert((deadline, id));
+        }
+    }
+}
+
+impl Socket {
+    /// The caller must `update` the socket afterwards.
+    pub(super) fn lend<T>(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        call: impl FnOnce(&mut Connection, &mut Context) -> T,
+    ) -> Option<T> {
+        let Kind::Stream(connection) = &mut self.kind else { return None };
+        Some(call(connection, &mut Context { now, options: &self.options, notices: &mut self.notices, pool }))
+    }
+}

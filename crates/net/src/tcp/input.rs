@@ -1,0 +1,223 @@
+//! A segment arrives: RFC 9293, 3.10.7, with RFC 5961's care over resets and SYNs.
+
+use super::receiver::Arrival;
+use super::{Connection, Context, echo_age, position, timestamp_precedes};
+use crate::wire::{Flags, Segment};
+use crate::{Error, Events, State};
+
+/// What the stack must do about a segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Done,
+    /// Pull the acknowledgment before the next segment comes in, or its SACK blocks may be lost.
+    AnswerNow,
+    /// Answer with a reset.
+    Refuse,
+}
+
+impl Connection {
+    pub fn handle_segment(&mut self, context: &mut Context, segment: &Segment, payload: &[u8]) -> Verdict {
+        self.counters.segments_in = self.counters.segments_in.wrapping_add(1);
+        if self.state == State::SynSent {
+            return self.handle_first_reply(context, segment);
+        }
+        let mut start = position(self.receiver.next(), segment.sequence);
+        if segment.has(Flags::RST) {
+            self.handle_reset(context, start);
+            return Verdict::Done;
+        }
+        if segment.has(Flags::SYN) {
+            if self.state != State::SynReceived || !self.was_opened_by(segment) {
+                self.acknowledger.due = true;
+                return Verdict::Done;
+            }
+            // Either our SYN-ACK was lost, or this is the peer's in a simultaneous open.
+            self.owed.syn = !segment.has(Flags::ACK);
+            start += 1;
+        }
+        if !segment.has(Flags::ACK) {
+            return Verdict::Done;
+        }
+        if self.state == State::SynReceived {
+            if segment.acknowledgment != self.sender.first as u32 {
+                return Verdict::Refuse;
+            }
+            self.establish(context, segment);
+        }
+        self.handle_synchronized(context, segment, start, payload)
+    }
+
+    fn handle_first_reply(&mut self, context: &mut Context, segment: &Segment) -> Verdict {
+        let acknowledges = segment.has(Flags::ACK);
+        if acknowledges && segment.acknowledgment != self.sender.first as u32 {
+            return Verdict::Refuse;
+        }
+        if segment.has(Flags::RST) {
+            if acknowledges {
+                self.fail(context, Error::ConnectionRefused);
+            }
+        } else if segment.has(Flags::SYN) {
+            self.learn_from_syn(context.options, segment);
+            if acknowledges {
+                self.establish(context, segment);
+                self.acknowledger.due = true;
+            } else {
+                (self.state, self.owed.syn) = (State::SynReceived, true);
+            }
+        }
+        Verdict::Done
+    }
+
+    fn establish(&mut self, context: &mut Context, segment: &Segment) {
+        let sample = match self.counters.retransmits {
+            0 => Some(context.now - self.sender.last_sent),
+            _ => echo_age(context.now, segment),
+        };
+        if let Some(sample) = sample {
+            self.recovery.round_trip.sample(sample);
+        }
+        self.owed.syn = false;
+        self.sender.tune(self.recovery.cubic.window);
+        self.timers.hear(context.now);
+        self.on_progress(context.now);
+        self.enter(context, State::Established);
+    }
+
+    fn handle_reset(&mut self, context: &mut Context, start: u64) {
+        if start != self.receiver.next() && start != self.receiver.acknowledgment() {
+            // If the peer means it, it will answer our acknowledgment with an exact one.
+            self.acknowledger.due |= (self.receiver.next()..=self.receiver.edge() + 1).contains(&start);
+            return;
+        }
+        match self.state {
+            State::TimeWait => self.state = State::Closed,
+            State::SynReceived => self.fail(context, Error::ConnectionRefused),
+            State::CloseWait => self.fail(context, Error::BrokenPipe),
+            _ => self.fail(context, Error::ConnectionReset),
+        }
+    }
+
+    fn handle_synchronized(
+        &mut self,
+        context: &mut Context,
+        segment: &Segment,
+        start: u64,
+        payload: &[u8],
+    ) -> Verdict {
+        let has_content = !payload.is_empty() || segment.has(Flags::FIN);
+        let acknowledged = position(self.sender.acknowledged, segment.acknowledgment);
+        if start > self.receiver.edge() + 1 || acknowledged > self.sender.next {
+            // Answering a bare acknowledgment could start an endless exchange.
+            self.acknowledger.due |= has_content;
+            return Verdict::Done;
+        }
+        self.timers.hear(context.now);
+        if let Some(timestamps) = segment.timestamps
+            && start <= self.acknowledger.acknowledged
+            && !timestamp_precedes(timestamps.value, self.echo)
+        {
+            self.echo = timestamps.value;
+        }
+        self.handle_acknowledgment(context, segment, acknowledged);
+        if self.state == State::Closed {
+            return Verdict::Done;
+        }
+        if has_content {
+            return self.handle_content(context, segment, start, payload);
+        }
+        // A keepalive or a window probe lies one position back.
+        self.acknowledger.due |= start + 1 == self.receiver.acknowledgment() || segment.has(Flags::SYN);
+        Verdict::Done
+    }
+
+    fn handle_acknowledgment(&mut self, context: &mut Context, segment: &Segment, position: u64) {
+        if !segment.has(Flags::SYN) {
+            self.sender.open_window(position, segment.window);
+        }
+        let advanced = position > self.sender.acknowledged;
+        if advanced {
+            self.sender.acknowledge(context.pool, position);
+        }
+        self.recovery.on_acknowledgment(context.now, segment, self.sender.flight(), advanced);
+        if !advanced {
+            return;
+        }
+        self.on_progress(context.now);
+        self.sender.tune(self.recovery.cubic.window);
+        match self.state {
+            _ if !self.sender.fin_is_acknowledged() => {}
+            State::FinWait1 => self.enter(context, State::FinWait2),
+            State::Closing => self.enter(context, State::TimeWait),
+            State::LastAck => self.enter(context, State::Closed),
+            _ => {}
+        }
+    }
+
+    fn handle_content(
+        &mut self,
+        context: &mut Context,
+        segment: &Segment,
+        start: u64,
+        payload: &[u8],
+    ) -> Verdict {
+        if self.receiver.is_finished() {
+            self.acknowledger.due = true;
+            if self.state == State::TimeWait {
+                self.restart_linger(context);
+            }
+            return Verdict::Done;
+        }
+        let before = self.receiver.next();
+        let is_new = !payload.is_empty() && start + payload.len() as u64 > before;
+        if is_new && self.read_shut && self.sender.finished {
+            // Nobody will read it, and the peer should know: RFC 1122, 4.2.2.13.
+            self.fail(context, Error::ConnectionReset);
+            return Verdict::Refuse;
+        }
+        if segment.has(Flags::URG) && segment.urgent > 0 {
+            let mark = start + u64::from(segment.urgent) - 1;
+            if self.receiver.set_mark(context.pool, context.options, mark) {
+                context.notices.events |= Events::URGENT;
+            }
+        }
+        let had_urgent_byte = self.receiver.has_urgent_byte();
+        let arrival = self.receiver.accept(context.pool, start, payload, segment.has(Flags::FIN));
+        if self.receiver.next() > before {
+            self.on_new_data(context, segment, payload.len() as u32);
+            if self.receiver.has_urgent_byte() && !had_urgent_byte {
+                context.notices.events |= Events::URGENT;
+            }
+        }
+        if self.receiver.is_finished() {
+            self.on_fin(context);
+        }
+        if arrival == Arrival::InOrder {
+            return Verdict::Done;
+        }
+        self.acknowledger.hurry();
+        Verdict::AnswerNow
+    }
+
+    fn on_new_data(&mut self, context: &mut Context, segment: &Segment, bytes: u32) {
+        self.counters.data_segments_in = self.counters.data_segments_in.wrapping_add(1);
+        if bytes >= self.acknowledger.segment_bytes
+            && let Some(age) = echo_age(context.now, segment)
+        {
+            self.receiver.sample_round_trip(age);
+        }
+        let timeout = self.recovery.round_trip.timeout(0);
+        self.acknowledger.on_data(context.now, bytes, self.receiver.next(), timeout);
+        if self.is_readable(context.options) {
+            context.notices.events |= Events::READABLE;
+        }
+    }
+
+    fn on_fin(&mut self, context: &mut Context) {
+        let state = match self.state {
+            State::FinWait1 => State::Closing,
+            State::FinWait2 => State::TimeWait,
+            _ => State::CloseWait,
+        };
+        self.enter(context, state);
+    }
+}

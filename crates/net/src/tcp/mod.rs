@@ -1,0 +1,215 @@
+//! One TCP connection, from its first SYN to the end of TIME_WAIT, behaving as Linux's does.
+//!
+//! Segments go in through `handle_segment` and are pulled out through `poll_data` and
+//! `poll_control`. Nothing is built before the link can take it, so a segment always carries the
+//! latest acknowledgment, and a burst of arrivals is answered once.
+//!
+//! Sequence numbers are 64-bit *positions* here, which never wrap; the wire has their low halves.
+//! Every peer is this same code, so SACK, timestamps and window scaling are always on.
+
+mod acknowledger;
+mod cubic;
+mod input;
+mod output;
+mod receiver;
+mod recovery;
+mod round_trip;
+mod scoreboard;
+mod sender;
+mod timers;
+mod user;
+
+use tidelock_protocol::{Instant, Span};
+
+use self::acknowledger::Acknowledger;
+pub use self::input::Verdict;
+pub use self::output::Transmission;
+use self::receiver::Receiver;
+use self::recovery::Recovery;
+use self::sender::Sender;
+use self::timers::Timers;
+use crate::collections::Pool;
+use crate::wire::{Segment, TCP_HEADER_BYTES, Timestamps};
+use crate::{Error, Events, Options, State};
+
+/// The middle values of Linux's `tcp_wmem` and `tcp_rmem`.
+pub const INITIAL_SEND_BUFFER_BYTES: u32 = 16_384;
+pub const INITIAL_RECEIVE_BUFFER_BYTES: u32 = 131_072;
+
+/// The segment size assumed until a better one is known: RFC 9293, 3.7.1.
+pub const DEFAULT_SEGMENT_BYTES: u32 = 536;
+
+const LEAST_SEGMENT_BYTES: u32 = 48;
+const TIMESTAMP_BYTES: u32 = TCP_HEADER_BYTES as u32 - 20;
+
+/// A change of state wakes every waiter.
+pub const STATE_CHANGE: Events = Events::all().difference(Events::URGENT);
+
+/// What a connection has to tell the user of its socket.
+#[derive(Default)]
+pub struct Notices {
+    pub events: Events,
+    pub error: Option<Error>,
+}
+
+/// What a connection borrows from its socket and stack for the length of a call.
+pub struct Context<'a> {
+    pub now: Instant,
+    pub options: &'a Options,
+    pub notices: &'a mut Notices,
+    pub pool: &'a mut Pool,
+}
+
+/// What the stack chooses for a new connection.
+pub struct Setup {
+    pub initial_sequence: u32,
+    /// The MTU less the IP header and TCP's without options.
+    pub max_segment_bytes: u32,
+}
+
+/// Segments without data that are waiting to be pulled.
+#[derive(Default)]
+struct Owed {
+    syn: bool,
+    /// For keepalive, or at a closed window.
+    probe: bool,
+}
+
+#[derive(Default)]
+struct Counters {
+    segments_in: u32,
+    segments_out: u32,
+    data_segments_in: u32,
+    data_segments_out: u32,
+    retransmits: u32,
+    bytes_sent: u64,
+    bytes_retransmitted: u64,
+}
+
+pub struct Connection {
+    state: State,
+    sender: Sender,
+    recovery: Recovery,
+    receiver: Receiver,
+    acknowledger: Acknowledger,
+    timers: Timers,
+    owed: Owed,
+    counters: Counters,
+    /// The most data in a segment that we told the peer to send.
+    advertised_segment_bytes: u32,
+    /// The peer's timestamp that we echo.
+    echo: u32,
+    read_shut: bool,
+    /// No descriptor refers to it any more.
+    orphan: bool,
+    /// A listener made it.
+    passive: bool,
+}
+
+impl Connection {
+    pub fn connect(now: Instant, options: &Options, setup: Setup) -> Self {
+        let limit = options.max_segment_bytes.map_or(u32::MAX, u32::from);
+        let segment_bytes = payload_bytes(setup.max_segment_bytes.min(limit));
+        Self {
+            state: State::SynSent,
+            sender: Sender::new(first_position(setup.initial_sequence), segment_bytes),
+            recovery: Recovery::default(),
+            receiver: Receiver::new(first_position(0), options),
+            acknowledger: Acknowledger::new(now),
+            timers: Timers::new(now),
+            owed: Owed { syn: true, probe: false },
+            counters: Counters::default(),
+            advertised_segment_bytes: segment_bytes,
+            echo: 0,
+            read_shut: false,
+            orphan: false,
+            passive: false,
+        }
+    }
+
+    pub fn accept(now: Instant, options: &Options, setup: Setup, syn: &Segment) -> Self {
+        let mut connection = Self::connect(now, options, setup);
+        connection.state = State::SynReceived;
+        connection.passive = true;
+        connection.counters.segments_in = 1;
+        connection.learn_from_syn(options, syn);
+        connection
+    }
+
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    pub fn is_opening(&self) -> bool {
+        matches!(self.state, State::SynSent | State::SynReceived)
+    }
+
+    /// Whether the user sees it as closed, which includes TIME_WAIT.
+    pub fn is_over(&self) -> bool {
+        matches!(self.state, State::Closed | State::TimeWait)
+    }
+
+    /// When the handshake began.
+    pub fn opening_since(&self) -> Instant {
+        self.timers.stalled_since
+    }
+
+    /// Whether `syn` is a copy of the one that opened this connection.
+    pub fn was_opened_by(&self, syn: &Segment) -> bool {
+        first_position(syn.sequence) == self.receiver.first()
+    }
+
+    fn learn_from_syn(&mut self, options: &Options, syn: &Segment) {
+        self.receiver.start_at(first_position(syn.sequence), options);
+        let segment_bytes = syn.max_segment_bytes.map_or(DEFAULT_SEGMENT_BYTES, u32::from);
+        self.sender.learn_from_syn(payload_bytes(segment_bytes), syn.window, syn.window_scale);
+        self.echo = syn.timestamps.map_or(0, |timestamps| timestamps.value);
+    }
+
+    fn enter(&mut self, context: &mut Context, state: State) {
+        self.state = state;
+        context.notices.events |= STATE_CHANGE;
+        self.restart_linger(context);
+    }
+
+    /// Ends the connection at once. What has been received can still be read.
+    fn fail(&mut self, context: &mut Context, error: Error) {
+        context.notices.error = Some(error);
+        self.sender.discard(context.pool);
+        self.recovery.scoreboard = Default::default();
+        self.enter(context, State::Closed);
+    }
+
+    fn timestamps(&self, now: Instant) -> Option<Timestamps> {
+        Some(Timestamps { value: timestamp(now), echo: self.echo })
+    }
+}
+
+/// The data in a segment, once timestamps have taken their share of `max_segment_bytes`.
+fn payload_bytes(max_segment_bytes: u32) -> u32 {
+    max_segment_bytes.saturating_sub(TIMESTAMP_BYTES).max(LEAST_SEGMENT_BYTES)
+}
+
+/// The position of the first byte after a SYN, high enough that no position near it is negative.
+fn first_position(initial_sequence: u32) -> u64 {
+    (1 << 32) + u64::from(initial_sequence) + 1
+}
+
+/// The position nearest to `near` that has `sequence` as its low half.
+fn position(near: u64, sequence: u32) -> u64 {
+    near.wrapping_add_signed((sequence.wrapping_sub(near as u32) as i32).into())
+}
+
+fn timestamp(now: Instant) -> u32 {
+    (now - Instant::ZERO).as_millis() as u32
+}
+
+fn timestamp_precedes(first: u32, second: u32) -> bool {
+    (first.wrapping_sub(second) as i32) < 0
+}
+
+/// How long ago we sent the timestamp that `segment` echoes.
+fn echo_age(now: Instant, segment: &Segment) -> Option<Span> {
+    let millis = u64::try_from(timestamp(now).wrapping_sub(segment.timestamps?.echo) as i32).ok()?;
+    Some(Span::from_millis(millis.max(1)))
+}

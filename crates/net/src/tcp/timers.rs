@@ -1,0 +1,229 @@
+//! Everything that a connection does because time has passed. The stack sees one deadline.
+
+use tidelock_protocol::{Instant, Span};
+
+use super::recovery::Phase;
+use super::round_trip::LEAST_TIMEOUT;
+use super::{Connection, Context};
+use crate::wire::Segment;
+use crate::{Error, Events, Options, State};
+
+const TIME_WAIT: Span = Span::from_secs(60);
+const CORK_LIMIT: Span = Span::from_millis(200);
+const SYN_ACK_RETRIES: u8 = 5;
+/// Linux's `tcp_retries2`, and the time that so many retries take from the least timeout.
+const RETRIES: u8 = 15;
+const PATIENCE: Span = Span::from_millis(924_600);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Alarm {
+    Timeout,
+    /// RFC 8985, 7: draws an acknowledgment, so that a loss at the tail needs no timeout.
+    TailProbe,
+    WindowProbe,
+}
+
+pub struct Timers {
+    alarm: Option<(Instant, Alarm)>,
+    cork: Instant,
+    /// The end of TIME_WAIT, or of an orphan's FIN_WAIT2.
+    linger: Instant,
+    /// Since when we have been waiting for the peer.
+    pub stalled_since: Instant,
+    pub last_heard: Instant,
+    last_keepalive: Instant,
+    /// Alarms since the last progress.
+    pub backoff: u8,
+    pub unanswered_probes: u8,
+    tail_probed: bool,
+}
+
+impl Timers {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            alarm: None,
+            cork: Instant::NEVER,
+            linger: Instant::NEVER,
+            stalled_since: now,
+            last_heard: now,
+            last_keepalive: now,
+            backoff: 0,
+            unanswered_probes: 0,
+            tail_probed: false,
+        }
+    }
+
+    pub fn hear(&mut self, now: Instant) {
+        (self.last_heard, self.unanswered_probes) = (now, 0);
+    }
+}
+
+impl Connection {
+    pub fn deadline(&self, options: &Options) -> Instant {
+        match self.state {
+            State::Closed => Instant::NEVER,
+            State::TimeWait => self.timers.linger,
+            _ => (self.timers.alarm.map_or(Instant::NEVER, |(at, _)| at))
+                .min(self.give_up_at(options))
+                .min(self.keepalive_at(options))
+                .min(self.recovery.deadline())
+                .min(self.acknowledger.deadline)
+                .min(self.timers.cork)
+                .min(self.timers.linger),
+        }
+    }
+
+    /// Returns a reset to send, if the connection gives up on a peer that may still be there.
+    pub fn handle_timeout(&mut self, context: &mut Context) -> Option<Segment> {
+        let now = context.now;
+        if self.timers.linger <= now {
+            self.state = State::Closed;
+            return None;
+        }
+        if self.give_up_at(context.options) <= now {
+            self.fail(context, Error::TimedOut);
+            return None;
+        }
+        if self.acknowledger.deadline <= now {
+            self.acknowledger.on_deadline();
+        }
+        if self.timers.cork <= now {
+            (self.sender.pushed, self.timers.cork) = (self.sender.written, Instant::NEVER);
+        }
+        if self.recovery.deadline() <= now {
+            self.recovery.on_reorder_deadline(now, self.sender.flight());
+        }
+        if let Some((_, alarm)) = self.timers.alarm.take_if(|(at, _)| *at <= now) {
+            self.on_alarm(context, alarm);
+        }
+        if self.keepalive_at(context.options) <= now { self.on_keepalive(context) } else { None }
+    }
+
+    /// Draws the consequences of whatever has just happened. The stack calls it after each call.
+    pub fn settle(&mut self, context: &mut Context) {
+        if self.timers.alarm.is_none() && self.sender.is_shut_out() {
+            (self.timers.stalled_since, self.timers.backoff) = (context.now, 0);
+            self.arm(context.now, Alarm::WindowProbe);
+        }
+        self.timers.cork = match self.sender.is_corked(context.options) {
+            true => self.timers.cork.min(context.now + CORK_LIMIT),
+            false => Instant::NEVER,
+        };
+        if self.sender.writer_waits && self.sender.is_writable(context.options) {
+            self.sender.writer_waits = false;
+            context.notices.events |= Events::WRITABLE;
+        }
+    }
+
+    fn on_alarm(&mut self, context: &mut Context, alarm: Alarm) {
+        let retries = if self.passive { SYN_ACK_RETRIES } else { context.options.syn_retries };
+        let is_deferring = context.now < self.timers.stalled_since + context.options.defer_accept * 2;
+        match alarm {
+            Alarm::TailProbe => {
+                (self.sender.tail_probe, self.timers.tail_probed) = (true, true);
+                return self.arm_timeout(context.now);
+            }
+            Alarm::Timeout if !self.is_opening() => self.recovery.on_timeout(self.sender.flight()),
+            Alarm::Timeout if self.timers.backoff < retries || is_deferring => self.owed.syn = true,
+            Alarm::WindowProbe if !self.sender.is_shut_out() => return,
+            Alarm::WindowProbe if self.timers.unanswered_probes < RETRIES => self.probe(),
+            Alarm::Timeout | Alarm::WindowProbe => return self.fail(context, Error::TimedOut),
+        }
+        self.timers.backoff = self.timers.backoff.saturating_add(1);
+        self.arm(context.now, alarm);
+    }
+
+    fn probe(&mut self) {
+        self.owed.probe = true;
+        self.timers.unanswered_probes = self.timers.unanswered_probes.saturating_add(1);
+    }
+
+    fn give_up_at(&self, options: &Options) -> Instant {
+        let patience = match (self.timers.alarm, options.user_timeout) {
+            (Some(_), Some(timeout)) => timeout,
+            (Some(_), None) if !self.sender.flight().is_empty() => PATIENCE,
+            _ => Span::MAX,
+        };
+        self.timers.stalled_since + patience
+    }
+
+    fn keepalive_at(&self, options: &Options) -> Instant {
+        if !options.keepalive || self.timers.alarm.is_some() || self.is_opening() || self.is_over() {
+            Instant::NEVER
+        } else if self.timers.unanswered_probes == 0 {
+            self.timers.last_heard + options.keepalive_idle
+        } else {
+            self.timers.last_keepalive + options.keepalive_interval
+        }
+    }
+
+    fn on_keepalive(&mut self, context: &mut Context) -> Option<Segment> {
+        let (probes, silence) = (self.timers.unanswered_probes, context.now - self.timers.last_heard);
+        let is_dead = match context.options.user_timeout {
+            Some(timeout) => probes > 0 && silence >= timeout,
+            None => probes >= context.options.keepalive_probes,
+        };
+        if is_dead {
+            let reset = self.reset(context.now);
+            self.fail(context, Error::TimedOut);
+            return reset;
+        }
+        self.timers.last_keepalive = context.now;
+        self.probe();
+        None
+    }
+
+    /// The peer has acknowledged something new.
+    pub(super) fn on_progress(&mut self, now: Instant) {
+        self.timers.stalled_since = now;
+        self.timers.backoff = 0;
+        self.timers.tail_probed = false;
+        self.sender.tail_probe = false;
+        self.arm_for_flight(now);
+    }
+
+    pub(super) fn on_syn_sent(&mut self, now: Instant) {
+        if self.timers.alarm.is_none() {
+            self.arm_timeout(now);
+        }
+    }
+
+    pub(super) fn on_new_segment(&mut self, now: Instant, was_idle: bool) {
+        if was_idle {
+            self.on_progress(now);
+        } else if let Some((_, Alarm::TailProbe)) = self.timers.alarm {
+            self.arm_for_flight(now);
+        }
+    }
+
+    fn arm_for_flight(&mut self, now: Instant) {
+        let (round_trip, scoreboard) = (&self.recovery.round_trip, &self.recovery.scoreboard);
+        let is_quiet = self.recovery.phase == Phase::Open && scoreboard.sacked() == 0;
+        // The acknowledgment of a lone segment may be delayed.
+        let margin = if scoreboard.outstanding() == 1 { LEAST_TIMEOUT } else { Span::from_millis(2) };
+        let timeout_at = self.timers.stalled_since + round_trip.timeout(self.timers.backoff);
+        self.timers.alarm = if scoreboard.outstanding() == 0 {
+            None
+        } else if is_quiet && !self.timers.tail_probed {
+            Some(((now + round_trip.smoothed * 2 + margin).min(timeout_at), Alarm::TailProbe))
+        } else {
+            Some((timeout_at, Alarm::Timeout))
+        };
+    }
+
+    pub(super) fn arm_timeout(&mut self, now: Instant) {
+        self.arm(now, Alarm::Timeout);
+    }
+
+    fn arm(&mut self, now: Instant, alarm: Alarm) {
+        self.timers.alarm = Some((now + self.recovery.round_trip.timeout(self.timers.backoff), alarm));
+    }
+
+    pub(super) fn restart_linger(&mut self, context: &Context) {
+        self.timers.linger = match self.state {
+            State::TimeWait => context.now + TIME_WAIT,
+            State::FinWait2 if self.orphan => context.now + context.options.fin_timeout,
+            _ => Instant::NEVER,
+        };
+    }
+}

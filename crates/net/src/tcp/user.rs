@@ -1,0 +1,231 @@
+//! What the user of a socket does to its connection, and sees of it.
+
+use tidelock_protocol::{Instant, Span};
+
+use super::recovery::Phase;
+use super::{Connection, Context, STATE_CHANGE, acknowledger};
+use crate::wire::Segment;
+use crate::{Error, Events, Fault, Options, Queues, SendFlags, Shutdown, State, TcpInfo};
+
+impl Connection {
+    pub fn send(
+        &mut self,
+        context: &mut Context,
+        length: usize,
+        flags: SendFlags,
+        fill: impl FnMut(&mut [u8]) -> Result<(), Fault>,
+    ) -> Result<usize, Error> {
+        if let Some(error) = context.notices.error.take() {
+            return Err(error);
+        }
+        match self.state {
+            State::Established | State::CloseWait => {}
+            State::SynSent | State::SynReceived => return Err(Error::WouldBlock),
+            _ => return Err(Error::BrokenPipe),
+        }
+        let sender = &mut self.sender;
+        let start = sender.written;
+        let wanted = sender.room_bytes(context.options).min(length as u64);
+        sender.writer_waits |= wanted < length as u64;
+        sender.written = sender.buffer.fill(context.pool, start..start + wanted, fill);
+        if sender.written == start && length > 0 {
+            return Err(if wanted == 0 { Error::WouldBlock } else { Error::Fault });
+        }
+        sender.more = flags.more;
+        if flags.urgent && length > 0 {
+            (sender.urgent_end, sender.pushed) = (sender.written, sender.written);
+        }
+        Ok((sender.written - start) as usize)
+    }
+
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        capacity: usize,
+        peek: Option<usize>,
+        drain: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> Result<usize, Error> {
+        let readable = self.receiver.readable(context.options, peek.unwrap_or(0) as u64);
+        let wanted = readable.start..readable.end.min(readable.start.saturating_add(capacity as u64));
+        let reached = self.receiver.copy(wanted.clone(), drain);
+        if peek.is_none() {
+            self.consume(context, reached);
+        }
+        match (reached - wanted.start) as usize {
+            0 if !wanted.is_empty() => Err(Error::Fault),
+            0 if readable.is_empty() && !self.receiver.is_finished() => match context.notices.error.take() {
+                Some(error) => Err(error),
+                None if self.read_shut || self.is_over() => Ok(0),
+                None => Err(Error::WouldBlock),
+            },
+            copied => Ok(copied),
+        }
+    }
+
+    /// Whether a read would have to wait. Many do, and finding that out should cost little.
+    pub fn is_starved(&self) -> bool {
+        self.receiver.unread_bytes() == 0 && !self.is_read_shut()
+    }
+
+    fn consume(&mut self, context: &mut Context, position: u64) {
+        let segment_bytes = self.acknowledger.segment_bytes;
+        self.receiver.consume(context.pool, position);
+        self.receiver.tune(context.now, segment_bytes);
+        let may_receive = matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
+        if may_receive && self.receiver.window_has_doubled(context.options, segment_bytes) {
+            self.acknowledger.due = true;
+        }
+    }
+
+    pub fn receive_urgent(&mut self, options: &Options, peek: bool) -> Result<Option<u8>, Error> {
+        if options.urgent_inline {
+            return Err(Error::Invalid);
+        }
+        match self.receiver.take_urgent_byte(peek) {
+            Err(Error::WouldBlock) if self.is_read_shut() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    pub fn is_at_urgent_mark(&self) -> bool {
+        self.receiver.is_at_mark()
+    }
+
+    /// Sends what Nagle's rule or a cork has been holding.
+    pub fn push(&mut self) {
+        self.sender.pushed = self.sender.written;
+    }
+
+    pub fn set_quick_ack(&mut self, on: bool) {
+        self.acknowledger.interactive = !on;
+        self.acknowledger.due |= on && self.acknowledger.deadline != Instant::NEVER;
+    }
+
+    /// Not for a connection that is still opening.
+    pub fn shutdown(&mut self, context: &mut Context, how: Shutdown) {
+        self.read_shut |= how != Shutdown::Write;
+        context.notices.events |= STATE_CHANGE;
+        let state = match self.state {
+            _ if how == Shutdown::Read => return,
+            State::Established => State::FinWait1,
+            State::CloseWait => State::LastAck,
+            _ => return,
+        };
+        self.sender.finished = true;
+        self.enter(context, state);
+    }
+
+    /// The last descriptor is gone. Returns a reset to send, if that aborts the connection.
+    pub fn close(&mut self, context: &mut Context) -> Option<Segment> {
+        self.orphan = true;
+        let loses_data = self.receiver.unread_bytes() > 0 || context.options.linger == Some(Span::ZERO);
+        if !self.is_over() && (loses_data || self.is_opening()) {
+            return self.abort(context);
+        }
+        self.receiver.consume(context.pool, self.receiver.next());
+        self.shutdown(context, Shutdown::Both);
+        if self.state == State::FinWait2 {
+            self.restart_linger(context);
+        }
+        None
+    }
+
+    /// Returns a reset to send, if the peer needs one.
+    pub fn abort(&mut self, context: &mut Context) -> Option<Segment> {
+        let reset = self.reset(context.now);
+        self.fail(context, Error::ConnectionReset);
+        reset
+    }
+
+    fn is_read_shut(&self) -> bool {
+        self.read_shut || self.receiver.is_finished() || self.is_over()
+    }
+
+    pub(super) fn is_readable(&self, options: &Options) -> bool {
+        let hidden = u64::from(self.receiver.is_at_mark() && !options.urgent_inline);
+        let bytes = self.receiver.unread_bytes().saturating_sub(hidden);
+        bytes >= options.receive_low_water_bytes.max(1).into()
+            || (bytes > 0 && self.receiver.is_nearly_full(options))
+    }
+
+    /// As Linux's `tcp_poll`, but for a pending error.
+    pub fn readiness(&mut self, options: &Options) -> Events {
+        if self.is_opening() {
+            return Events::empty();
+        }
+        let (read_shut, write_shut) = (self.is_read_shut(), self.sender.finished || self.is_over());
+        let writable = write_shut || self.sender.is_writable(options);
+        self.sender.writer_waits |= !writable;
+        let mut events = Events::empty();
+        events.set(Events::READABLE, read_shut || self.is_readable(options));
+        events.set(Events::WRITABLE, writable);
+        events.set(Events::URGENT, self.receiver.has_urgent_byte());
+        events.set(Events::READ_HANG_UP, read_shut);
+        events.set(Events::HANG_UP, read_shut && write_shut);
+        events
+    }
+
+    pub fn queues(&self, options: &Options) -> Queues {
+        let end = self.sender.written + u64::from(self.sender.finished);
+        let before_mark = self.receiver.readable(options, 0);
+        let readable = match (options.urgent_inline, self.receiver.is_at_mark()) {
+            (true, _) => self.receiver.unread_bytes(),
+            (false, true) => 0,
+            (false, false) => before_mark.end - before_mark.start,
+        };
+        Queues {
+            readable: readable as usize,
+            unacknowledged: (end - self.sender.acknowledged) as usize,
+            unsent: (end - self.sender.next) as usize,
+            send_capacity: self.sender.capacity_bytes(options),
+            receive_capacity: self.receiver.capacity_bytes(options),
+        }
+    }
+
+    pub fn info(&self, now: Instant, path_mtu: u32) -> TcpInfo {
+        let Self { sender, receiver, recovery, timers, counters, .. } = self;
+        let is_disordered = recovery.phase == Phase::Open && recovery.scoreboard.sacked() > 0;
+        let acknowledged_syn = u64::from(!self.passive && !self.is_opening());
+        TcpInfo {
+            state: if self.is_over() { State::Closed } else { self.state },
+            congestion_state: recovery.phase as u8 + u8::from(is_disordered),
+            retransmits: if sender.is_shut_out() { 0 } else { timers.backoff },
+            probes: timers.unanswered_probes,
+            backoff: timers.backoff,
+            send_window_scale: sender.window_scale,
+            receive_window_scale: receiver.window_scale,
+            retransmit_timeout: recovery.round_trip.timeout(timers.backoff),
+            ack_timeout: acknowledger::DELAY,
+            send_segment_bytes: sender.segment_bytes(),
+            receive_segment_bytes: self.acknowledger.segment_bytes,
+            advertised_segment_bytes: self.advertised_segment_bytes,
+            path_mtu,
+            unacknowledged: recovery.scoreboard.outstanding(),
+            sacked: recovery.scoreboard.sacked(),
+            lost: recovery.scoreboard.lost(),
+            retransmitted: recovery.scoreboard.retransmissions(),
+            since_data_sent: now - sender.last_sent,
+            since_data_received: now - self.acknowledger.last_data,
+            since_ack_received: now - timers.last_heard,
+            round_trip: recovery.round_trip.smoothed,
+            round_trip_variance: recovery.round_trip.variance,
+            least_round_trip: recovery.round_trip.least(),
+            slow_start_threshold: recovery.cubic.threshold,
+            congestion_window: recovery.cubic.window,
+            receive_space_bytes: receiver.most_read_bytes(),
+            send_window_bytes: sender.edge.saturating_sub(sender.acknowledged) as u32,
+            receive_window_bytes: receiver.window_bytes() as u32,
+            unsent_bytes: sender.unsent_bytes() as u32,
+            total_retransmits: counters.retransmits,
+            segments_out: counters.segments_out,
+            segments_in: counters.segments_in,
+            data_segments_out: counters.data_segments_out,
+            data_segments_in: counters.data_segments_in,
+            bytes_sent: counters.bytes_sent,
+            bytes_retransmitted: counters.bytes_retransmitted,
+            bytes_acknowledged: sender.acknowledged - sender.first + acknowledged_syn,
+            bytes_received: receiver.acknowledgment() - receiver.first(),
+            quick_ack: !self.acknowledger.interactive,
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The vocabulary of [`Stack`](crate::Stack)'s interface.
+
+use alloc::vec::Vec;
+use core::net::{IpAddr, SocketAddr};
+
+use bitflags::bitflags;
+use tidelock_protocol::{Instant, Span};
+
+use crate::Error;
+
+/// A socket of one stack. Valid from `open` or `accept` until `close`; reused afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SocketId(pub(crate) u32);
+
+impl SocketId {
+    /// Small and dense, so that it can index a table.
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    V4,
+    V6,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Protocol {
+    Tcp,
+    Udp,
+    /// ICMP echo through a datagram socket. The port is the echo's identifier.
+    Ping,
+}
+
+bitflags! {
+    /// Readiness, with the values of `poll`'s bits.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Events: u32 {
+        const READABLE = 0x1;
+        const URGENT = 0x2;
+        const WRITABLE = 0x4;
+        const ERROR = 0x8;
+        const HANG_UP = 0x10;
+        const READ_HANG_UP = 0x2000;
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shutdown {
+    Read,
+    Write,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendFlags {
+    /// `MSG_MORE`.
+    pub more: bool,
+    /// `MSG_OOB`: the last byte is urgent.
+    pub urgent: bool,
+}
+
+/// What one datagram may override of its socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outgoing {
+    /// Without one, the socket's peer.
+    pub destination: Option<SocketAddr>,
+    /// From `IP_PKTINFO` or `IPV6_PKTINFO`.
+    pub source: Option<IpAddr>,
+    pub traffic_class: Option<u8>,
+    pub hop_limit: Option<u8>,
+    /// `UDP_SEGMENT`: the payload is cut into datagrams of this size. Zero means not at all.
+    pub segment_bytes: u16,
+    /// `MSG_MORE` or `UDP_CORK`: the payload is held, and the next is appended to it.
+    pub more: bool,
+}
+
+/// What is known of a received datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Incoming {
+    /// In the socket's family, so mapped if need be.
+    pub source: SocketAddr,
+    /// As in the packet, never mapped: it tells which kind of packet this was.
+    pub destination: IpAddr,
+    /// Of the whole payload, even if less was copied.
+    pub length: usize,
+    pub traffic_class: u8,
+    pub hop_limit: u8,
+    pub loopback: bool,
+    pub arrival: Instant,
+}
+
+/// An entry of a datagram socket's error queue, for `MSG_ERRQUEUE`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QueuedError {
+    pub error: Error,
+    pub icmp_type: u8,
+    pub icmp_code: u8,
+    /// Who sent the ICMP message. Never mapped.
+    pub offender: IpAddr,
+    /// Where the datagram was going, in the socket's family.
+    pub destination: SocketAddr,
+    /// As much of the datagram as the message quoted.
+    pub payload: Vec<u8>,
+}
+
+/// Numbered as in `TCP_INFO` and `/proc/net/tcp`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum State {
+    Established = 1,
+    SynSent,
+    SynReceived,
+    FinWait1,
+    FinWait2,
+    TimeWait,
+    #[default]
+    Closed,
+    CloseWait,
+    LastAck,
+    Listen,
+    Closing,
+}
+
+/// A socket's buffers, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Queues {
+    /// `FIONREAD`: of a stream up to its urgent mark, or of the next datagram.
+    pub readable: usize,
+    /// `SIOCOUTQ`.
+    pub unacknowledged: usize,
+    /// `SIOCOUTQNSD`.
+    pub unsent: usize,
+    /// `SO_SNDBUF`.
+    pub send_capacity: u32,
+    /// `SO_RCVBUF`.
+    pub receive_capacity: u32,
+}
+
+/// A line of `/proc/net/tcp` or its neighbours.
+#[derive(Clone, Copy, Debug)]
+pub struct Listing {
+    /// `None` if no descriptor refers to it: not yet accepted, or closed.
+    pub id: Option<SocketId>,
+    pub family: Family,
+    pub protocol: Protocol,
+    pub state: State,
+    pub local: SocketAddr,
+    pub remote: SocketAddr,
+    pub queues: Queues,
+}
+
+/// The fields of Linux's `tcp_info`. Counts are in segments unless they say bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TcpInfo {
+    pub state: State,
+    /// 0 open, 1 disorder, 3 recovery, 4 loss.
+    pub congestion_state: u8,
+    pub retransmits: u8,
+    pub probes: u8,
+    pub backoff: u8,
+    pub send_window_scale: u8,
+    pub receive_window_scale: u8,
+    pub retransmit_timeout: Span,
+    pub ack_timeout: Span,
+    pub send_segment_bytes: u32,
+    pub receive_segment_bytes: u32,
+    pub advertised_segment_bytes: u32,
+    pub path_mtu: u32,
+    /// For a listener, how many connections wait for `accept`.
+    pub unacknowledged: u32,
+    /// For a listener, its backlog.
+    pub sacked: u32,
+    pub lost: u32,
+    pub retransmitted: u32,
+    pub since_data_sent: Span,
+    pub since_data_received: Span,
+    pub since_ack_received: Span,
+    pub round_trip: Span,
+    pub round_trip_variance: Span,
+    pub least_round_trip: Span,
+    pub slow_start_threshold: u32,
+    pub congestion_window: u32,
+    pub receive_space_bytes: u32,
+    pub send_window_bytes: u32,
+    pub receive_window_bytes: u32,
+    pub unsent_bytes: u32,
+    pub total_retransmits: u32,
+    pub segments_out: u32,
+    pub segments_in: u32,
+    pub data_segments_out: u32,
+    pub data_segments_in: u32,
+    pub bytes_sent: u64,
+    pub bytes_retransmitted: u64,
+    pub bytes_acknowledged: u64,
+    pub bytes_received: u64,
+    /// Whether acknowledgements are being sent at once: `TCP_QUICKACK`.
+    pub quick_ack: bool,
+}

@@ -1,0 +1,54 @@
+//! The Internet checksum (RFC 1071), which only a capture needs.
+
+use core::net::IpAddr;
+
+use super::{ICMP, ICMPV6, IpHeader, TCP, UDP, put};
+
+/// Fills in the checksums of a packet that has them zero. A fragment's transport checksum covers
+/// bytes that aren't here, so it stays zero.
+pub fn fill_checksums(packet: &mut [u8]) {
+    let Some((header, payload)) = IpHeader::parse(packet) else { return };
+    let start = header.bytes();
+    let pseudo_header = address_sum(header.source)
+        + address_sum(header.destination)
+        + u64::from(header.protocol)
+        + payload.len() as u64;
+    let field = match header.protocol {
+        _ if header.fragment.is_some() => None,
+        TCP => Some((16, pseudo_header)),
+        UDP => Some((6, pseudo_header)),
+        ICMP => Some((2, 0)),
+        ICMPV6 => Some((2, pseudo_header)),
+        _ => None,
+    };
+    if let Some((offset, prefix)) = field.filter(|(offset, _)| offset + 2 <= payload.len()) {
+        let checksum = match finish(prefix + sum(payload)) {
+            // To UDP, zero means that there is no checksum.
+            0 if header.protocol == UDP => 0xffff,
+            checksum => checksum,
+        };
+        put(packet, start + offset, checksum.to_be_bytes());
+    }
+    if header.source.is_ipv4() {
+        put(packet, 10, finish(sum(&packet[..start])).to_be_bytes());
+    }
+}
+
+fn address_sum(address: IpAddr) -> u64 {
+    match address {
+        IpAddr::V4(address) => sum(&address.octets()),
+        IpAddr::V6(address) => sum(&address.octets()),
+    }
+}
+
+fn sum(bytes: &[u8]) -> u64 {
+    let word = |pair: &[u8]| u16::from_be_bytes([pair[0], pair.get(1).copied().unwrap_or(0)]);
+    bytes.chunks(2).map(|pair| u64::from(word(pair))).sum()
+}
+
+fn finish(mut sum: u64) -> u16 {
+    while sum > 0xffff {
+        sum = (sum & 0xffff) + (sum >> 16);
+    }
+    !(sum as u16)
+}

@@ -1,0 +1,148 @@
+//! IPv4 (RFC 791) and IPv6 (RFC 8200) headers, as one type.
+
+use alloc::vec::Vec;
+use core::net::IpAddr;
+
+use super::{array_at, put, u16_at, u32_at};
+
+const V4_BYTES: usize = 20;
+const V6_BYTES: usize = 40;
+const V6_FRAGMENT: u8 = 44;
+const V6_FRAGMENT_BYTES: usize = 8;
+const V4_DONT_FRAGMENT: u16 = 0x4000;
+const V4_MORE_FRAGMENTS: u16 = 0x2000;
+
+/// Both addresses are of one family.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IpHeader {
+    pub source: IpAddr,
+    pub destination: IpAddr,
+    pub protocol: u8,
+    pub traffic_class: u8,
+    pub hop_limit: u8,
+    pub fragment: Option<Fragment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fragment {
+    /// IPv4 keeps the low 16 bits.
+    pub identification: u32,
+    /// A multiple of 8.
+    pub offset_bytes: u16,
+    pub more: bool,
+}
+
+impl IpHeader {
+    /// The header and its payload. A packet that ICMP has quoted in part gives a short payload.
+    pub fn parse(packet: &[u8]) -> Option<(Self, &[u8])> {
+        match packet.first()? >> 4 {
+            4 => Self::parse_v4(packet),
+            6 => Self::parse_v6(packet),
+            _ => None,
+        }
+    }
+
+    fn parse_v4(packet: &[u8]) -> Option<(Self, &[u8])> {
+        let fixed: &[u8; V4_BYTES] = packet.first_chunk()?;
+        let place = u16_at(fixed, 6) & !V4_DONT_FRAGMENT;
+        let header = Self {
+            source: array_at::<4>(fixed, 12).into(),
+            destination: array_at::<4>(fixed, 16).into(),
+            protocol: fixed[9],
+            traffic_class: fixed[1],
+            hop_limit: fixed[8],
+            fragment: (place != 0).then(|| Fragment {
+                identification: u16_at(fixed, 4).into(),
+                offset_bytes: place << 3,
+                more: place & V4_MORE_FRAGMENTS != 0,
+            }),
+        };
+        let start = (usize::from(fixed[0] & 0xf) * 4).max(V4_BYTES);
+        Some((header, packet.get(start..usize::from(u16_at(fixed, 2)).min(packet.len()))?))
+    }
+
+    fn parse_v6(packet: &[u8]) -> Option<(Self, &[u8])> {
+        let (fixed, rest) = packet.split_first_chunk::<V6_BYTES>()?;
+        let payload = &rest[..usize::from(u16_at(fixed, 4)).min(rest.len())];
+        let header = Self {
+            source: array_at::<16>(fixed, 8).into(),
+            destination: array_at::<16>(fixed, 24).into(),
+            protocol: fixed[6],
+            traffic_class: (u16_at(fixed, 0) >> 4) as u8,
+            hop_limit: fixed[7],
+            fragment: None,
+        };
+        if header.protocol != V6_FRAGMENT {
+            return Some((header, payload));
+        }
+        let (extension, payload) = payload.split_first_chunk::<V6_FRAGMENT_BYTES>()?;
+        let fragment = Fragment {
+            identification: u32_at(extension, 4),
+            offset_bytes: u16_at(extension, 2) & !7,
+            more: extension[3] & 1 != 0,
+        };
+        Some((Self { protocol: extension[0], fragment: Some(fragment), ..header }, payload))
+    }
+
+    /// The length of the header of a whole packet to `destination`.
+    pub const fn bytes_towards(destination: IpAddr) -> usize {
+        if destination.is_ipv4() { V4_BYTES } else { V6_BYTES }
+    }
+
+    pub const fn bytes(&self) -> usize {
+        let extended = self.destination.is_ipv6() && self.fragment.is_some();
+        Self::bytes_towards(self.destination) + if extended { V6_FRAGMENT_BYTES } else { 0 }
+    }
+
+    /// Starts `packet` afresh with this header.
+    pub fn emit(&self, packet: &mut Vec<u8>, payload_bytes: usize) {
+        packet.clear();
+        match (self.source, self.destination) {
+            (IpAddr::V4(source), IpAddr::V4(destination)) => {
+                let mut fixed = self.v4_fields(payload_bytes);
+                put(&mut fixed, 12, source.octets());
+                put(&mut fixed, 16, destination.octets());
+                packet.extend_from_slice(&fixed);
+            }
+            _ => self.emit_v6(packet, payload_bytes),
+        }
+    }
+
+    fn v4_fields(&self, payload_bytes: usize) -> [u8; V4_BYTES] {
+        // A packet that can't be fragmented needs no identification: RFC 6864.
+        let (identification, place) = self.fragment.map_or((0, V4_DONT_FRAGMENT), |fragment| {
+            let more = if fragment.more { V4_MORE_FRAGMENTS } else { 0 };
+            (fragment.identification as u16, fragment.offset_bytes >> 3 | more)
+        });
+        let mut fixed = [0; V4_BYTES];
+        put(&mut fixed, 0, [0x45, self.traffic_class]);
+        put(&mut fixed, 2, ((V4_BYTES + payload_bytes) as u16).to_be_bytes());
+        put(&mut fixed, 4, identification.to_be_bytes());
+        put(&mut fixed, 6, place.to_be_bytes());
+        put(&mut fixed, 8, [self.hop_limit, self.protocol]);
+        fixed
+    }
+
+    fn emit_v6(&self, packet: &mut Vec<u8>, payload_bytes: usize) {
+        let next = if self.fragment.is_some() { V6_FRAGMENT } else { self.protocol };
+        let mut fixed = [0; V6_BYTES];
+        put(&mut fixed, 0, (0x6000 | u16::from(self.traffic_class) << 4).to_be_bytes());
+        put(&mut fixed, 4, ((self.bytes() - V6_BYTES + payload_bytes) as u16).to_be_bytes());
+        put(&mut fixed, 6, [next, self.hop_limit]);
+        put(&mut fixed, 8, octets(self.source));
+        put(&mut fixed, 24, octets(self.destination));
+        packet.extend_from_slice(&fixed);
+        if let Some(fragment) = self.fragment {
+            packet.extend([self.protocol, 0]);
+            packet.extend((fragment.offset_bytes | u16::from(fragment.more)).to_be_bytes());
+            packet.extend(fragment.identification.to_be_bytes());
+        }
+    }
+}
+
+fn octets(address: IpAddr) -> [u8; 16] {
+    match address {
+        IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
+        IpAddr::V6(address) => address.octets(),
+    }
+}

@@ -1,0 +1,34 @@
+//! Packets as bytes. Parsers take anything and never panic; emitters leave checksums zero.
+
+mod checksum;
+mod ip;
+mod tcp;
+
+pub use self::checksum::fill_checksums;
+pub use self::ip::{Fragment, IpHeader};
+pub use self::tcp::{Flags, MAX_SACK_BLOCKS, Segment, TCP_HEADER_BYTES, Timestamps};
+
+pub const ICMP: u8 = 1;
+pub const TCP: u8 = 6;
+pub const UDP: u8 = 17;
+pub const ICMPV6: u8 = 58;
+
+/// The length of UDP's header, and of ICMP's.
+pub const DATAGRAM_HEADER_BYTES: usize = 8;
+
+/// The big-endian field at `offset`, which the caller has checked to be there.
+pub(crate) fn u16_at(bytes: &[u8], offset: usize) -> u16 {
+    u16::from_be_bytes(array_at(bytes, offset))
+}
+
+fn u32_at(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_be_bytes(array_at(bytes, offset))
+}
+
+fn array_at<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
+    *bytes[offset..].first_chunk().expect("the length was checked")
+}
+
+fn put<const N: usize>(bytes: &mut [u8], offset: usize, field: [u8; N]) {
+    bytes[offset..offset + N].copy_from_slice(&field);
+}

@@ -30,7 +30,8 @@ impl Rate {
     fn new(bits_per_second: u64) -> Self {
         let rate = Self { bits_per_second, ..Self::default() };
         Self {
-            queue: QUEUE_SPAN.clamp(rate.span_of(LEAST_QUEUE_BYTES), rate.span_of(MOST_QUEUE_BYTES)),
+            queue: QUEUE_SPAN
+                .clamp(rate.span_of(LEAST_QUEUE_BYTES), rate.span_of(MOST_QUEUE_BYTES)),
             lead: LEAD.max(rate.span_of(LEAD_BYTES)),
             ..rate
         }
@@ -50,7 +51,12 @@ pub struct Wire {
 
 impl Wire {
     /// Queues a packet, unless the queue is full. `rate_at` gives bits a second, never zero.
-    pub fn carry(&mut self, now: Instant, bytes: usize, rate_at: impl FnOnce(Instant) -> u64) -> Option<Crossing> {
+    pub fn carry(
+        &mut self,
+        now: Instant,
+        bytes: usize,
+        rate_at: impl FnOnce(Instant) -> u64,
+    ) -> Option<Crossing> {
         let start = self.free_at.max(now);
         let bits_per_second = rate_at(start);
         if bits_per_second != self.rate.bits_per_second {

@@ -96,7 +96,8 @@ impl<'a> Node<'a> {
     /// When `advance` is next due. It holds from one `flush` until the stack is used again.
     pub fn next_deadline(&self) -> Instant {
         let refill = if self.stack.wants_link() { self.uplink.refill_at() } else { Instant::NEVER };
-        let resolver = self.resolver.as_ref().map_or(Instant::NEVER, |resolver| resolver.next_deadline());
+        let resolver =
+            self.resolver.as_ref().map_or(Instant::NEVER, |resolver| resolver.next_deadline());
         self.delivery_at().min(self.stack.next_deadline()).min(refill).min(resolver)
     }
 
@@ -111,7 +112,12 @@ impl<'a> Node<'a> {
             self.deliver(now);
         }
         if let Some(resolver) = &mut self.resolver {
-            resolver.advance(now, self.world, self.world.dns_fails(self.host, now), &mut self.stack);
+            resolver.advance(
+                now,
+                self.world,
+                self.world.dns_fails(self.host, now),
+                &mut self.stack,
+            );
         }
         self.stack.handle_timeout(now);
         self.flush(now, outside);
@@ -148,7 +154,13 @@ impl<'a> Node<'a> {
     }
 
     /// Returns whether the packet should be duplicated. A copy takes its own time on both links.
-    fn transmit(&mut self, now: Instant, destination: HostId, bytes: &[u8], outside: &mut impl Outside) -> bool {
+    fn transmit(
+        &mut self,
+        now: Instant,
+        destination: HostId,
+        bytes: &[u8],
+        outside: &mut impl Outside,
+    ) -> bool {
         let rate_at = |start| self.world.link(self.host, start).up_bits_per_second;
         let Some(up) = self.uplink.carry(now, bytes.len(), rate_at) else {
             self.discard(destination, bytes, Dropped::QueueFull, outside);
@@ -157,9 +169,18 @@ impl<'a> Node<'a> {
         let path = self.world.path(self.host, destination, up.end);
         let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
         let (packet, dropped) = (Packet::new(bytes), delay.err());
-        outside.record(&Record::Sent(Sent { destination, sequence, packet, up: Some(up), dropped }));
+        outside.record(&Record::Sent(Sent {
+            destination,
+            sequence,
+            packet,
+            up: Some(up),
+            dropped,
+        }));
         if let Ok(delay) = delay {
-            outside.send(Envelope { arrival: up.end + delay, sequence, source: self.host, destination }, bytes);
+            outside.send(
+                Envelope { arrival: up.end + delay, sequence, source: self.host, destination },
+                bytes,
+            );
         }
         path.duplication.happens(&mut self.fate)
     }
@@ -179,9 +200,21 @@ impl<'a> Node<'a> {
     }
 
     /// Records a packet that never got onto the uplink.
-    fn discard(&mut self, destination: HostId, bytes: &[u8], why: Dropped, outside: &mut impl Outside) {
+    fn discard(
+        &mut self,
+        destination: HostId,
+        bytes: &[u8],
+        why: Dropped,
+        outside: &mut impl Outside,
+    ) {
         let (sequence, packet) = (self.next_sequence(), Packet::new(bytes));
-        outside.record(&Record::Sent(Sent { destination, sequence, packet, up: None, dropped: Some(why) }));
+        outside.record(&Record::Sent(Sent {
+            destination,
+            sequence,
+            packet,
+            up: None,
+            dropped: Some(why),
+        }));
     }
 
     fn next_sequence(&mut self) -> u64 {

@@ -88,7 +88,8 @@ impl Buffer {
 
     /// Gives up every chunk that holds nothing of `needed`, which must run to the last byte.
     pub fn keep(&mut self, pool: &mut Pool, needed: Range<u64>) {
-        let spent = if needed.is_empty() { self.chunks.len() } else { self.locate(needed.clone()).0 };
+        let spent =
+            if needed.is_empty() { self.chunks.len() } else { self.locate(needed.clone()).0 };
         self.chunks.drain(..spent).for_each(|chunk| pool.give(chunk));
         self.base =
             if needed.is_empty() { needed.start } else { self.base + (spent * CHUNK_BYTES) as u64 };

@@ -60,13 +60,22 @@ impl<'a> Question<'a> {
             if length == 0 {
                 break;
             }
-            name.extend(rest.split_off(..length.into())?.iter().map(|byte| char::from(byte.to_ascii_lowercase())));
+            name.extend(
+                rest.split_off(..length.into())?
+                    .iter()
+                    .map(|byte| char::from(byte.to_ascii_lowercase())),
+            );
             name.push('.');
         }
         name.pop();
         let name_bytes = Some(body.len() - rest.len()).filter(|&bytes| bytes <= MOST_NAME_BYTES)?;
         let fields = rest.get(..4)?;
-        Some(Self { name, kind: u16_at(fields, 0), class: u16_at(fields, 2), bytes: &body[..name_bytes + 4] })
+        Some(Self {
+            name,
+            kind: u16_at(fields, 0),
+            class: u16_at(fields, 2),
+            bytes: &body[..name_bytes + 4],
+        })
     }
 }
 
@@ -88,14 +97,18 @@ impl Zone<'_> {
             Some(_) if self.is_failing => Err(Failure::Server),
             Some(question) => self.look_up(question),
         };
-        let (code, records) = records.map_or_else(|failure| (failure as u16, Vec::new()), |found| (0, found));
+        let (code, records) =
+            records.map_or_else(|failure| (failure as u16, Vec::new()), |found| (0, found));
         let echoed = question.map_or(&[][..], |question| question.bytes);
         let has_opt = u16_at(header, 10) > 0 && body[echoed.len()..].starts_with(&[0, 0, OPT]);
-        let flags = flags & (OPCODE | RECURSION_DESIRED) | RESPONSE | AUTHORITATIVE | RECURSION_AVAILABLE;
+        let flags =
+            flags & (OPCODE | RECURSION_DESIRED) | RESPONSE | AUTHORITATIVE | RECURSION_AVAILABLE;
         let counts = [u16::from(!echoed.is_empty()), records.len() as u16, 0, has_opt.into()];
 
         let mut answer = Vec::new();
-        answer.extend([u16_at(header, 0), flags | code].into_iter().chain(counts).flat_map(u16::to_be_bytes));
+        answer.extend(
+            [u16_at(header, 0), flags | code].into_iter().chain(counts).flat_map(u16::to_be_bytes),
+        );
         answer.extend(echoed);
         for (kind, data) in records {
             answer.extend([QUESTIONED_NAME, kind, INTERNET].into_iter().flat_map(u16::to_be_bytes));
@@ -112,7 +125,9 @@ impl Zone<'_> {
     /// A name that has no record of the type gives none, and no failure.
     fn look_up(&self, question: &Question) -> Result<Vec<Record>, Failure> {
         let mut records = self.records_of(&question.name).ok_or(Failure::NoSuchName)?;
-        records.retain(|&(kind, _)| [kind, ANY].contains(&question.kind) && question.class == INTERNET);
+        records.retain(|&(kind, _)| {
+            [kind, ANY].contains(&question.kind) && question.class == INTERNET
+        });
         Ok(records)
     }
 
@@ -125,7 +140,9 @@ impl Zone<'_> {
         let (v4, v6) = match self.world.resolve(name) {
             Some(host) => (self.world.ipv4(host), self.world.ipv6(host)),
             // RFC 6761, 6.3.
-            None if name.rsplit('.').next() == Some("localhost") => (Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST),
+            None if name.rsplit('.').next() == Some("localhost") => {
+                (Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST)
+            }
             None => return None,
         };
         Some(Vec::from([(A, v4.octets().to_vec()), (AAAA, v6.octets().to_vec())]))
@@ -135,9 +152,12 @@ impl Zone<'_> {
 /// The address that a name under `in-addr.arpa` or `ip6.arpa` spells backwards.
 fn reversed_address(name: &str) -> Option<IpAddr> {
     if let Some(octets) = name.strip_suffix(".in-addr.arpa") {
-        return Some(Ipv4Addr::from_bits(octets.parse::<Ipv4Addr>().ok()?.to_bits().swap_bytes()).into());
+        return Some(
+            Ipv4Addr::from_bits(octets.parse::<Ipv4Addr>().ok()?.to_bits().swap_bytes()).into(),
+        );
     }
-    let digits: String = name.strip_suffix(".ip6.arpa").filter(|digits| digits.len() == 63)?.rsplit('.').collect();
+    let digits: String =
+        name.strip_suffix(".ip6.arpa").filter(|digits| digits.len() == 63)?.rsplit('.').collect();
     let bits = u128::from_str_radix(&digits, 16).ok().filter(|_| digits.len() == 32)?;
     Some(Ipv6Addr::from_bits(bits).into())
 }

@@ -44,7 +44,13 @@ impl Resolver {
             id
         });
         stack.listen(listener, u32::MAX).expect("it is bound");
-        Box::new(Self { stack, datagrams, listener, clients: BTreeMap::new(), inbound: PacketQueue::default() })
+        Box::new(Self {
+            stack,
+            datagrams,
+            listener,
+            clients: BTreeMap::new(),
+            inbound: PacketQueue::default(),
+        })
     }
 
     pub fn hear(&mut self, now: Instant, packet: &[u8]) {
@@ -88,11 +94,20 @@ impl Resolver {
 
     fn serve_datagrams(&mut self, now: Instant, zone: &Zone) {
         let mut query = Vec::new();
-        while let Ok(Some(incoming)) = self.stack.receive_datagram(self.datagrams, false, append(&mut query)) {
+        while let Ok(Some(incoming)) =
+            self.stack.receive_datagram(self.datagrams, false, append(&mut query))
+        {
             if let Some(answer) = zone.answer(&query) {
-                let outgoing = Outgoing { destination: Some(incoming.source), ..Outgoing::default() };
+                let outgoing =
+                    Outgoing { destination: Some(incoming.source), ..Outgoing::default() };
                 // A query from a port that can't be answered gets no answer.
-                _ = self.stack.send_datagram(now, self.datagrams, answer.len(), outgoing, take(&answer));
+                _ = self.stack.send_datagram(
+                    now,
+                    self.datagrams,
+                    answer.len(),
+                    outgoing,
+                    take(&answer),
+                );
             }
             query.clear();
         }
@@ -114,7 +129,9 @@ impl Resolver {
         {
             let Some(answer) = zone.answer(query) else { return self.stack.close(now, id) };
             let framed = [&(answer.len() as u16).to_be_bytes(), &answer[..]].concat();
-            if self.stack.send(now, id, framed.len(), SendFlags::default(), take(&framed)) != Ok(framed.len()) {
+            if self.stack.send(now, id, framed.len(), SendFlags::default(), take(&framed))
+                != Ok(framed.len())
+            {
                 return self.stack.close(now, id);
             }
             rest = tail;

@@ -14,8 +14,8 @@ use super::{Stack, icmp};
 use crate::collections::PacketQueue;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{
-    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Outgoing, Protocol, QueuedError,
-    Queues, SocketId,
+    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Outgoing, Protocol,
+    QueuedError, Queues, SocketId,
 };
 
 /// Linux's `UDP_MAX_SEGMENTS`.
@@ -96,7 +96,11 @@ impl Socket {
 }
 
 impl Stack {
-    pub(super) fn connect_datagram(&mut self, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+    pub(super) fn connect_datagram(
+        &mut self,
+        id: SocketId,
+        address: SocketAddr,
+    ) -> Result<(), Error> {
         self.ensure_port(id)?;
         let (source, remote) = self.datagram_ends(id, None, self.sockets[id].import(address)?)?;
         let socket = &mut self.sockets[id];
@@ -122,7 +126,8 @@ impl Stack {
         if is_broadcast(destination.ip()) && !socket.options.broadcast {
             return Err(Error::AccessDenied);
         }
-        let source = source.map(|source| source.to_canonical()).filter(|source| !source.is_unspecified());
+        let source =
+            source.map(|source| source.to_canonical()).filter(|source| !source.is_unspecified());
         if source.is_some_and(|source| source.is_ipv6() && !self.addresses.is_own(source)) {
             return Err(Error::Invalid);
         }
@@ -152,8 +157,12 @@ impl Stack {
         match self.sockets[id].protocol {
             Protocol::Ping => self.send_echo(id, envelope.header, &payload)?,
             _ if outgoing.more => self.sockets[id].mailbox()?.0.corked = Some((envelope, payload)),
-            _ if envelope.segment_bytes == 0 || length == 0 => self.send_udp(id, &envelope, &payload),
-            _ => payload.chunks(envelope.segment_bytes).for_each(|part| self.send_udp(id, &envelope, part)),
+            _ if envelope.segment_bytes == 0 || length == 0 => {
+                self.send_udp(id, &envelope, &payload)
+            }
+            _ => payload
+                .chunks(envelope.segment_bytes)
+                .for_each(|part| self.send_udp(id, &envelope, part)),
         }
         self.run_loopback(now);
         Ok(())
@@ -162,7 +171,9 @@ impl Stack {
     fn address_datagram(&mut self, id: SocketId, outgoing: Outgoing) -> Result<Envelope, Error> {
         let socket = &self.sockets[id];
         let destination = match outgoing.destination {
-            Some(address) if address.port() == 0 && socket.protocol == Protocol::Udp => Err(Error::Invalid),
+            Some(address) if address.port() == 0 && socket.protocol == Protocol::Udp => {
+                Err(Error::Invalid)
+            }
             Some(address) => socket.import(address),
             None => socket.remote.ok_or(Error::DestinationRequired),
         };
@@ -178,11 +189,16 @@ impl Stack {
         if mailbox.sending_bytes >= mailbox.queues(options).send_capacity {
             return Err(Error::WouldBlock);
         }
-        let protocol = if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
+        let protocol =
+            if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
         let mut header = socket.header(protocol, source, destination.ip());
         header.traffic_class = outgoing.traffic_class.unwrap_or(header.traffic_class);
         header.hop_limit = outgoing.hop_limit.unwrap_or(header.hop_limit);
-        Ok(Envelope { header, port: destination.port(), segment_bytes: outgoing.segment_bytes.into() })
+        Ok(Envelope {
+            header,
+            port: destination.port(),
+            segment_bytes: outgoing.segment_bytes.into(),
+        })
     }
 
     fn check_length(&self, id: SocketId, envelope: &Envelope, length: usize) -> Result<(), Error> {
@@ -205,13 +221,15 @@ impl Stack {
 
     fn send_udp(&mut self, id: SocketId, envelope: &Envelope, payload: &[u8]) {
         let length = (DATAGRAM_HEADER_BYTES + payload.len()) as u16;
-        let fields = [self.sockets[id].local.port(), envelope.port, length, 0].map(u16::to_be_bytes);
+        let fields =
+            [self.sockets[id].local.port(), envelope.port, length, 0].map(u16::to_be_bytes);
         self.emit_datagram(id, envelope.header, [fields.as_flattened(), payload]);
     }
 
     pub(super) fn emit_datagram(&mut self, id: SocketId, header: IpHeader, parts: [&[u8]; 2]) {
         let Ok((mailbox, options)) = self.sockets[id].mailbox() else { return };
-        if header.destination.is_multicast() && !options.multicast_loop.towards(header.destination) {
+        if header.destination.is_multicast() && !options.multicast_loop.towards(header.destination)
+        {
             return;
         }
         let charge = (self.addresses.route(header.destination) == Route::Link).then(|| {
@@ -228,7 +246,8 @@ impl Stack {
 
     /// A datagram has gone onto the link.
     pub(super) fn refund(&mut self, charge: Charge) {
-        let Some(Ok((mailbox, options))) = self.sockets.get_mut(charge.socket).map(Socket::mailbox) else {
+        let Some(Ok((mailbox, options))) = self.sockets.get_mut(charge.socket).map(Socket::mailbox)
+        else {
             return;
         };
         if mailbox.serial == charge.serial {
@@ -285,7 +304,9 @@ impl Stack {
 
     pub fn leave_group(&mut self, id: SocketId, group: IpAddr) -> Result<(), Error> {
         let groups = &mut self.sockets[id].mailbox()?.0.groups;
-        groups.remove(groups.iter().position(|&joined| joined == group).ok_or(Error::AddressNotAvailable)?);
+        groups.remove(
+            groups.iter().position(|&joined| joined == group).ok_or(Error::AddressNotAvailable)?,
+        );
         Ok(())
     }
 
@@ -307,7 +328,8 @@ impl Stack {
     }
 
     fn hears_group(&self, id: SocketId, group: IpAddr) -> bool {
-        let all_nodes = [IpAddr::from([224, 0, 0, 1]), Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1).into()];
+        let all_nodes =
+            [IpAddr::from([224, 0, 0, 1]), Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1).into()];
         is_broadcast(group)
             || all_nodes.contains(&group)
             || matches!(&self.sockets[id].kind, Kind::Datagram(mailbox) if mailbox.groups.contains(&group))

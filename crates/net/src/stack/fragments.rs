@@ -39,9 +39,16 @@ pub struct Reassembly {
 
 impl Reassembly {
     /// Returns the whole payload, if this `piece` completes it.
-    pub fn add(&mut self, now: Instant, header: &IpHeader, fragment: Fragment, piece: &[u8]) -> Option<Vec<u8>> {
+    pub fn add(
+        &mut self,
+        now: Instant,
+        header: &IpHeader,
+        fragment: Fragment,
+        piece: &[u8],
+    ) -> Option<Vec<u8>> {
         self.expire(now);
-        let range = usize::from(fragment.offset_bytes)..usize::from(fragment.offset_bytes) + piece.len();
+        let range =
+            usize::from(fragment.offset_bytes)..usize::from(fragment.offset_bytes) + piece.len();
         if range.end > usize::from(u16::MAX) {
             return None;
         }
@@ -65,7 +72,9 @@ impl Reassembly {
 
     fn expire(&mut self, now: Instant) {
         while let Some(&(since, key)) = self.begun.front()
-            && (now - since > PATIENCE || self.begun.len() > MOST_PACKETS || self.bytes > MOST_BYTES)
+            && (now - since > PATIENCE
+                || self.begun.len() > MOST_PACKETS
+                || self.bytes > MOST_BYTES)
         {
             self.begun.pop_front();
             self.remove(key);

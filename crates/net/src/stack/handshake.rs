@@ -61,12 +61,19 @@ impl Stack {
 
     /// Sets a datagram socket's peer. For TCP it is Linux's non-blocking `connect`: it gives
     /// `InProgress`, then `Already` for a while, then the outcome once, then `AlreadyConnected`.
-    pub fn connect(&mut self, now: Instant, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+    pub fn connect(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        address: SocketAddr,
+    ) -> Result<(), Error> {
         let socket = &mut self.sockets[id];
         match &socket.kind {
             Kind::Datagram(_) => self.connect_datagram(id, address),
             Kind::Fresh => self.begin_handshake(now, id, address).and(Err(Error::InProgress)),
-            Kind::Stream(connection) if socket.connecting && connection.is_opening() => Err(Error::Already),
+            Kind::Stream(connection) if socket.connecting && connection.is_opening() => {
+                Err(Error::Already)
+            }
             Kind::Stream(connection) if socket.connecting && connection.is_over() => {
                 let error = socket.notices.error.take().unwrap_or(Error::ConnectionAborted);
                 self.disconnect(now, id);
@@ -77,7 +84,12 @@ impl Stack {
         }
     }
 
-    fn begin_handshake(&mut self, now: Instant, id: SocketId, address: SocketAddr) -> Result<(), Error> {
+    fn begin_handshake(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        address: SocketAddr,
+    ) -> Result<(), Error> {
         let socket = &self.sockets[id];
         let (source, remote) = self.addresses.ends(socket.local.ip(), socket.import(address)?)?;
         let (claim, port) = (socket.claim, socket.local.port());
@@ -172,7 +184,8 @@ impl Stack {
     /// Whether the segment that would end a handshake must be dropped for now.
     pub(super) fn holds_back(&mut self, now: Instant, id: SocketId, is_bare: bool) -> bool {
         let socket = &self.sockets[id];
-        let (Owner::Handshake(listener), Some(connection)) = (socket.owner, socket.connection()) else {
+        let (Owner::Handshake(listener), Some(connection)) = (socket.owner, socket.connection())
+        else {
             return false;
         };
         let is_deferred = is_bare && now < connection.opening_since() + socket.options.defer_accept;

@@ -46,13 +46,23 @@ pub fn protocol(address: IpAddr) -> u8 {
 }
 
 impl Stack {
-    pub(super) fn send_echo(&mut self, id: SocketId, header: IpHeader, message: &[u8]) -> Result<(), Error> {
-        let (fields, data) = message.split_first_chunk::<DATAGRAM_HEADER_BYTES>().ok_or(Error::Invalid)?;
+    pub(super) fn send_echo(
+        &mut self,
+        id: SocketId,
+        header: IpHeader,
+        message: &[u8],
+    ) -> Result<(), Error> {
+        let (fields, data) =
+            message.split_first_chunk::<DATAGRAM_HEADER_BYTES>().ok_or(Error::Invalid)?;
         if fields[..2] != dialect(header.destination).echo_request {
             return Err(Error::Invalid);
         }
         let [high, low] = self.sockets[id].local.port().to_be_bytes();
-        self.emit_datagram(id, header, [&[fields[0], 0, 0, 0, high, low, fields[6], fields[7]], data]);
+        self.emit_datagram(
+            id,
+            header,
+            [&[fields[0], 0, 0, 0, high, low, fields[6], fields[7]], data],
+        );
         Ok(())
     }
 
@@ -68,7 +78,9 @@ impl Stack {
     }
 
     pub(super) fn handle_icmp(&mut self, now: Instant, header: &IpHeader, message: &[u8]) {
-        let Some((fields, body)) = message.split_first_chunk::<DATAGRAM_HEADER_BYTES>() else { return };
+        let Some((fields, body)) = message.split_first_chunk::<DATAGRAM_HEADER_BYTES>() else {
+            return;
+        };
         let (dialect, kind) = (dialect(header.source), [fields[0], fields[1]]);
         if kind == dialect.echo_request && !is_group(header.destination) {
             let reply = IpHeader { traffic_class: header.traffic_class, ..reply_to(header) };
@@ -85,7 +97,8 @@ impl Stack {
     }
 
     fn handle_unreachable(&mut self, offender: IpAddr, kind: [u8; 2], quoted: &[u8]) -> Option<()> {
-        let (header, datagram) = IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::UDP)?;
+        let (header, datagram) =
+            IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::UDP)?;
         let (fields, payload) = datagram.split_at_checked(DATAGRAM_HEADER_BYTES)?;
         let local = SocketAddr::new(header.source, u16_at(fields, 0));
         let remote = SocketAddr::new(header.destination, u16_at(fields, 2));
@@ -99,7 +112,14 @@ impl Stack {
             is_connected.then_some(())?;
         } else if mailbox.reserve(options, payload.len()) {
             let payload = payload.to_vec();
-            mailbox.errors.push_back(QueuedError { error, icmp_type, icmp_code, offender, destination, payload });
+            mailbox.errors.push_back(QueuedError {
+                error,
+                icmp_type,
+                icmp_code,
+                offender,
+                destination,
+                payload,
+            });
         }
         socket.notices.error = Some(error);
         self.announce(id, Events::ERROR);

@@ -67,7 +67,13 @@ impl Stack {
         self.sockets[id].connection().is_some_and(is_spent)
     }
 
-    fn hand_to_connection(&mut self, now: Instant, id: SocketId, segment: &Segment, payload: &[u8]) -> Verdict {
+    fn hand_to_connection(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        segment: &Segment,
+        payload: &[u8],
+    ) -> Verdict {
         let is_bare = payload.is_empty() && !segment.has(Flags::FIN);
         if !segment.has(Flags::SYN | Flags::RST) && self.holds_back(now, id, is_bare) {
             return Verdict::Done;

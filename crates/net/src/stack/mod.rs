@@ -175,7 +175,9 @@ impl Stack {
         socket.notices.events |= events;
         if socket.owner != Owner::User {
             socket.notices.events = Events::empty();
-        } else if !socket.notices.events.is_empty() && !core::mem::replace(&mut socket.announced, true) {
+        } else if !socket.notices.events.is_empty()
+            && !core::mem::replace(&mut socket.announced, true)
+        {
             self.announced.push_back(id);
         }
     }

@@ -55,7 +55,12 @@ pub struct Output {
 
 impl Stack {
     /// Puts the next packet that should leave the host into `packet`, if there is one.
-    pub fn poll_transmit(&mut self, now: Instant, link_has_room: bool, packet: &mut Vec<u8>) -> bool {
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        link_has_room: bool,
+        packet: &mut Vec<u8>,
+    ) -> bool {
         if self.output.prompt_packets.pop_into(packet).is_some() {
             return true;
         }
@@ -80,7 +85,8 @@ impl Stack {
 
     /// Delivers all that the host has sent to itself, and all that this causes.
     pub(super) fn run_loopback(&mut self, now: Instant) {
-        while !(self.output.loopback_packets.is_empty() && self.output.loopback_streams.is_empty()) {
+        while !(self.output.loopback_packets.is_empty() && self.output.loopback_streams.is_empty())
+        {
             let mut packet = core::mem::take(&mut self.output.looping);
             if self.output.loopback_packets.pop_into(&mut packet).is_some()
                 || (self.output.loopback_streams.pop_front())
@@ -107,7 +113,9 @@ impl Stack {
             socket.awaits_link = true;
             self.output.turns.push_back(Turn::Stream(id));
         }
-        if (has_control || route != Route::Link) && !core::mem::replace(&mut socket.awaits_pull, true) {
+        if (has_control || route != Route::Link)
+            && !core::mem::replace(&mut socket.awaits_pull, true)
+        {
             match route {
                 Route::Loopback => self.output.loopback_streams.push_back(id),
                 Route::Resolver | Route::Link => self.output.prompt_streams.push_back(id),
@@ -132,7 +140,13 @@ impl Stack {
         self.finish_pull(now, id, transmission, packet)
     }
 
-    fn pull_without_turn(&mut self, now: Instant, id: SocketId, looping: bool, packet: &mut Vec<u8>) -> bool {
+    fn pull_without_turn(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        looping: bool,
+        packet: &mut Vec<u8>,
+    ) -> bool {
         let Some(socket) = self.sockets.get_mut(id).filter(|socket| socket.awaits_pull) else {
             return false;
         };
@@ -143,7 +157,8 @@ impl Stack {
         }
         socket.awaits_pull = false;
         let transmission = socket.lend(now, &mut self.pool, |connection, context| {
-            let data = if route == Some(Route::Link) { None } else { connection.poll_data(context) };
+            let data =
+                if route == Some(Route::Link) { None } else { connection.poll_data(context) };
             data.or_else(|| connection.poll_control(context))
         });
         self.finish_pull(now, id, transmission.flatten(), packet)
@@ -165,13 +180,15 @@ impl Stack {
     /// Sends a segment without data on a connection's behalf, ahead of everything else.
     pub(super) fn emit_segment(&mut self, id: SocketId, segment: Segment) {
         let socket = &self.sockets[id];
-        let destination = build(socket, Transmission { segment, payload: 0..0 }, &mut self.output.built);
+        let destination =
+            build(socket, Transmission { segment, payload: 0..0 }, &mut self.output.built);
         self.output.queue_built(self.addresses.route(destination), None);
     }
 
     /// Sends `parts`, joined, in fragments if need be. Given a `charge`, it waits for its turns.
     pub(super) fn emit(&mut self, header: IpHeader, parts: [&[u8]; 2], charge: Option<Charge>) {
-        let (route, mtu) = (self.addresses.route(header.destination), self.addresses.mtu(header.destination));
+        let (route, mtu) =
+            (self.addresses.route(header.destination), self.addresses.mtu(header.destination));
         let length = parts[0].len() + parts[1].len();
         if header.bytes() + length <= mtu {
             header.emit(&mut self.output.built, length);
@@ -188,7 +205,8 @@ impl Stack {
             let fragment = Some(Fragment { offset_bytes: offset as u16, more, ..first });
             IpHeader { fragment, ..header }.emit(&mut self.output.built, piece.len());
             self.output.built.extend_from_slice(piece);
-            let share = |charge: Charge| Charge { bytes: if more { 0 } else { charge.bytes }, ..charge };
+            let share =
+                |charge: Charge| Charge { bytes: if more { 0 } else { charge.bytes }, ..charge };
             self.output.queue_built(route, charge.map(share));
         }
     }

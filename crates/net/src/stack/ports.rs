@@ -54,7 +54,11 @@ impl Stack {
             error => error,
         })?;
         let ip = address.ip();
-        if !(ip.is_unspecified() || is_group(ip) || self.addresses.is_own(ip) || socket.options.free_bind) {
+        if !(ip.is_unspecified()
+            || is_group(ip)
+            || self.addresses.is_own(ip)
+            || socket.options.free_bind)
+        {
             return Err(Error::AddressNotAvailable);
         }
         if socket.claim.is_some() {
@@ -77,11 +81,13 @@ impl Stack {
         let Socket { protocol, local, .. } = self.sockets[id];
         if local.port() == 0 {
             let mut ports = self.ephemeral_ports();
-            let is_free = |&port: &u16| self.tables.holders(protocol, port, Claim::Shared).next().is_none();
+            let is_free =
+                |&port: &u16| self.tables.holders(protocol, port, Claim::Shared).next().is_none();
             self.sockets[id].local.set_port(ports.find(is_free).ok_or(Error::AddressInUse)?);
         } else {
             let mut others = self.tables.holders(protocol, local.port(), Claim::Shared);
-            if others.any(|other| other != id && conflict(&self.sockets[id], &self.sockets[other])) {
+            if others.any(|other| other != id && conflict(&self.sockets[id], &self.sockets[other]))
+            {
                 return Err(Error::AddressInUse);
             }
         }
@@ -147,7 +153,10 @@ impl Stack {
     pub(super) fn forget_connection(&mut self, id: SocketId) {
         let socket = &mut self.sockets[id];
         if let Some(remote) = socket.remote.filter(|_| core::mem::take(&mut socket.hashed))
-            && let Ok(entry) = self.tables.connections.find_entry(hash(socket.local, remote), |entry| entry.1 == id)
+            && let Ok(entry) = self
+                .tables
+                .connections
+                .find_entry(hash(socket.local, remote), |entry| entry.1 == id)
         {
             entry.remove();
         }
@@ -171,10 +180,16 @@ impl Stack {
         }
     }
 
-    pub(super) fn find_connection(&self, local: SocketAddr, remote: SocketAddr) -> Option<SocketId> {
+    pub(super) fn find_connection(
+        &self,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> Option<SocketId> {
         let hash = hash(local, remote);
         let matches = |&(entry_hash, id): &(u64, SocketId)| {
-            entry_hash == hash && self.sockets[id].local == local && self.sockets[id].remote == Some(remote)
+            entry_hash == hash
+                && self.sockets[id].local == local
+                && self.sockets[id].remote == Some(remote)
         };
         self.tables.connections.find(hash, matches).map(|entry| entry.1)
     }
@@ -188,7 +203,8 @@ impl Stack {
     ) -> impl Iterator<Item = SocketId> + Clone {
         self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
             let socket = &self.sockets[id];
-            let is_peer = protocol == Protocol::Ping || socket.remote.is_none_or(|peer| peer == remote);
+            let is_peer =
+                protocol == Protocol::Ping || socket.remote.is_none_or(|peer| peer == remote);
             is_peer && socket.covers(local.ip())
         })
     }

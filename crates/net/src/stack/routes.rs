@@ -47,13 +47,19 @@ impl Addresses {
     }
 
     /// The source and the true destination of a packet from a socket bound to `local`.
-    pub fn ends(&self, local: IpAddr, mut destination: SocketAddr) -> Result<(IpAddr, SocketAddr), Error> {
+    pub fn ends(
+        &self,
+        local: IpAddr,
+        mut destination: SocketAddr,
+    ) -> Result<(IpAddr, SocketAddr), Error> {
         let (loopback, own): (IpAddr, IpAddr) = match destination {
             SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST.into(), self.v4.into()),
             SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST.into(), self.v6.into()),
         };
         let chosen = Some(local).filter(|local| !local.is_unspecified() && !is_group(*local));
-        if chosen.is_some_and(|local| local.is_ipv4() != destination.is_ipv4() || !self.is_own(local)) {
+        if chosen
+            .is_some_and(|local| local.is_ipv4() != destination.is_ipv4() || !self.is_own(local))
+        {
             return Err(Error::NetworkUnreachable);
         }
         if destination.ip().is_unspecified() {

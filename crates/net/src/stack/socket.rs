@@ -64,7 +64,11 @@ impl Socket {
         Self {
             family,
             protocol,
-            kind: if protocol == Protocol::Tcp { Kind::Fresh } else { Kind::Datagram(Box::default()) },
+            kind: if protocol == Protocol::Tcp {
+                Kind::Fresh
+            } else {
+                Kind::Datagram(Box::default())
+            },
             owner: Owner::User,
             local: anywhere,
             remote: None,
@@ -107,7 +111,9 @@ impl Socket {
     /// An address for the user.
     pub fn export(&self, address: SocketAddr) -> SocketAddr {
         match (self.family, address) {
-            (Family::V6, SocketAddr::V4(v4)) => SocketAddr::new(v4.ip().to_ipv6_mapped().into(), v4.port()),
+            (Family::V6, SocketAddr::V4(v4)) => {
+                SocketAddr::new(v4.ip().to_ipv6_mapped().into(), v4.port())
+            }
             _ => address,
         }
     }

@@ -60,7 +60,9 @@ impl Stack {
             Kind::Datagram(mailbox) => mailbox.queues(options),
             Kind::Fresh | Kind::Listener(_) => Queues {
                 send_capacity: options.send_buffer_bytes.unwrap_or(INITIAL_SEND_BUFFER_BYTES),
-                receive_capacity: options.receive_buffer_bytes.unwrap_or(INITIAL_RECEIVE_BUFFER_BYTES),
+                receive_capacity: options
+                    .receive_buffer_bytes
+                    .unwrap_or(INITIAL_RECEIVE_BUFFER_BYTES),
                 ..Queues::default()
             },
         }
@@ -77,9 +79,11 @@ impl Stack {
         };
         match &socket.kind {
             Kind::Stream(connection) => connection.info(now, self.path_mtu(id).unwrap_or(0)),
-            Kind::Listener(listener) => {
-                TcpInfo { unacknowledged: listener.queue.len() as u32, sacked: listener.backlog, ..unconnected }
-            }
+            Kind::Listener(listener) => TcpInfo {
+                unacknowledged: listener.queue.len() as u32,
+                sacked: listener.backlog,
+                ..unconnected
+            },
             Kind::Fresh | Kind::Datagram(_) => unconnected,
         }
     }
@@ -92,14 +96,20 @@ impl Stack {
             Kind::Listener(_) | Kind::Datagram(_) => self.sockets[id].claim.is_some(),
         };
         self.sockets.iter().filter(is_reachable).map(|(id, socket)| {
-            let nobody = if socket.export(socket.local).is_ipv4() { [0; 4].into() } else { [0_u8; 16].into() };
+            let nobody = if socket.export(socket.local).is_ipv4() {
+                [0; 4].into()
+            } else {
+                [0_u8; 16].into()
+            };
             Listing {
                 id: Some(id).filter(|_| socket.owner == Owner::User),
                 family: socket.family,
                 protocol: socket.protocol,
                 state: socket.connection().map_or(self.state(id), Connection::state),
                 local: socket.export(socket.local),
-                remote: socket.remote.map_or(SocketAddr::new(nobody, 0), |peer| socket.export(peer)),
+                remote: socket
+                    .remote
+                    .map_or(SocketAddr::new(nobody, 0), |peer| socket.export(peer)),
                 queues: self.queues(id),
             }
         })

@@ -20,7 +20,8 @@ impl Stack {
         flags: SendFlags,
         fill: impl FnMut(&mut [u8]) -> Result<(), Fault>,
     ) -> Result<usize, Error> {
-        let sent = self.drive(now, id, |connection, context| connection.send(context, length, flags, fill));
+        let sent = self
+            .drive(now, id, |connection, context| connection.send(context, length, flags, fill));
         self.run_loopback(now);
         sent.unwrap_or_else(|| Err(self.take_error(id).unwrap_or(Error::BrokenPipe)))
     }
@@ -36,11 +37,13 @@ impl Stack {
         drain: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Error> {
         let socket = &self.sockets[id];
-        if socket.notices.error.is_none() && socket.connection().is_some_and(Connection::is_starved) {
+        if socket.notices.error.is_none() && socket.connection().is_some_and(Connection::is_starved)
+        {
             return Err(Error::WouldBlock);
         }
-        let received =
-            self.drive(now, id, |connection, context| connection.receive(context, capacity, peek, drain));
+        let received = self.drive(now, id, |connection, context| {
+            connection.receive(context, capacity, peek, drain)
+        });
         self.run_loopback(now);
         received.unwrap_or_else(|| Err(self.take_error(id).unwrap_or(Error::NotConnected)))
     }
@@ -93,10 +96,12 @@ impl Stack {
     }
 
     pub(super) fn update(&mut self, now: Instant, id: SocketId) {
-        let Some((state, deadline)) = self.sockets[id].lend(now, &mut self.pool, |connection, context| {
-            connection.settle(context);
-            (connection.state(), connection.deadline(context.options))
-        }) else {
+        let Some((state, deadline)) =
+            self.sockets[id].lend(now, &mut self.pool, |connection, context| {
+                connection.settle(context);
+                (connection.state(), connection.deadline(context.options))
+            })
+        else {
             return;
         };
         self.announce(id, Events::empty());
@@ -137,6 +142,9 @@ impl Socket {
         call: impl FnOnce(&mut Connection, &mut Context) -> T,
     ) -> Option<T> {
         let Kind::Stream(connection) = &mut self.kind else { return None };
-        Some(call(connection, &mut Context { now, options: &self.options, notices: &mut self.notices, pool }))
+        Some(call(
+            connection,
+            &mut Context { now, options: &self.options, notices: &mut self.notices, pool },
+        ))
     }
 }

@@ -16,7 +16,12 @@ pub enum Verdict {
 }
 
 impl Connection {
-    pub fn handle_segment(&mut self, context: &mut Context, segment: &Segment, payload: &[u8]) -> Verdict {
+    pub fn handle_segment(
+        &mut self,
+        context: &mut Context,
+        segment: &Segment,
+        payload: &[u8],
+    ) -> Verdict {
         self.counters.segments_in = self.counters.segments_in.wrapping_add(1);
         if self.state == State::SynSent {
             return self.handle_first_reply(context, segment);
@@ -86,7 +91,8 @@ impl Connection {
     fn handle_reset(&mut self, context: &mut Context, start: u64) {
         if start != self.receiver.next() && start != self.receiver.acknowledgment() {
             // If the peer means it, it will answer our acknowledgment with an exact one.
-            self.acknowledger.due |= (self.receiver.next()..=self.receiver.edge() + 1).contains(&start);
+            self.acknowledger.due |=
+                (self.receiver.next()..=self.receiver.edge() + 1).contains(&start);
             return;
         }
         match self.state {
@@ -126,7 +132,8 @@ impl Connection {
             return self.handle_content(context, segment, start, payload);
         }
         // A keepalive or a window probe lies one position back.
-        self.acknowledger.due |= start + 1 == self.receiver.acknowledgment() || segment.has(Flags::SYN);
+        self.acknowledger.due |=
+            start + 1 == self.receiver.acknowledgment() || segment.has(Flags::SYN);
         Verdict::Done
     }
 

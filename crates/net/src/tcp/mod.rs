@@ -210,6 +210,7 @@ fn timestamp_precedes(first: u32, second: u32) -> bool {
 
 /// How long ago we sent the timestamp that `segment` echoes.
 fn echo_age(now: Instant, segment: &Segment) -> Option<Span> {
-    let millis = u64::try_from(timestamp(now).wrapping_sub(segment.timestamps?.echo) as i32).ok()?;
+    let millis =
+        u64::try_from(timestamp(now).wrapping_sub(segment.timestamps?.echo) as i32).ok()?;
     Some(Span::from_millis(millis.max(1)))
 }

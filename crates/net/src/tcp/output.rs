@@ -50,7 +50,8 @@ impl Connection {
         let mut segment = self.header(context, range.start, room_bytes);
         segment.flags.set(Flags::FIN, range.end > payload.end);
         segment.flags.set(Flags::PSH, bytes > 0 && payload.end == self.sender.written);
-        if let Ok(offset @ 1..) = u16::try_from(self.sender.urgent_end.saturating_sub(range.start)) {
+        if let Ok(offset @ 1..) = u16::try_from(self.sender.urgent_end.saturating_sub(range.start))
+        {
             segment.flags |= Flags::URG;
             segment.urgent = offset;
         }
@@ -87,7 +88,9 @@ impl Connection {
     fn count_data(&mut self, now: Instant, bytes: u64) {
         self.counters.data_segments_out = self.counters.data_segments_out.wrapping_add(1);
         self.counters.bytes_sent += bytes;
-        if self.counters.data_segments_in > 0 && now - self.acknowledger.last_data < acknowledger::DELAY {
+        if self.counters.data_segments_in > 0
+            && now - self.acknowledger.last_data < acknowledger::DELAY
+        {
             self.acknowledger.interactive = true;
         }
     }

@@ -132,7 +132,8 @@ impl Receiver {
 
     fn hold(&mut self, range: Range<u64>) {
         if range.start == self.next {
-            self.next = if self.ahead.is_empty() { range.end } else { self.ahead.absorb(range.end) };
+            self.next =
+                if self.ahead.is_empty() { range.end } else { self.ahead.absorb(range.end) };
             return;
         }
         self.ahead.insert(range.clone(), |_| {});
@@ -166,7 +167,8 @@ impl Receiver {
     }
 
     pub fn capacity_bytes(&self, options: &Options) -> u32 {
-        let for_low_water = options.receive_low_water_bytes.saturating_mul(2).min(MOST_BUFFER_BYTES);
+        let for_low_water =
+            options.receive_low_water_bytes.saturating_mul(2).min(MOST_BUFFER_BYTES);
         options.receive_buffer_bytes.unwrap_or(self.tuning.buffer_bytes.max(for_low_water))
     }
 
@@ -214,13 +216,19 @@ impl Receiver {
         let start = (self.read + skipped).min(self.next);
         match self.mark() {
             Some(mark) if start < mark => start..mark.min(self.next),
-            Some(mark) if start == mark && !options.urgent_inline => (start + 1).min(self.next)..self.next,
+            Some(mark) if start == mark && !options.urgent_inline => {
+                (start + 1).min(self.next)..self.next
+            }
             _ => start..self.next,
         }
     }
 
     /// Gives `range` to `drain`. Returns the position that it reached.
-    pub fn copy(&self, range: Range<u64>, mut drain: impl FnMut(&[u8]) -> Result<(), Fault>) -> u64 {
+    pub fn copy(
+        &self,
+        range: Range<u64>,
+        mut drain: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> u64 {
         let copied = self.buffer.pieces(range.clone()).take_while(|piece| drain(piece).is_ok());
         range.start + copied.map(|piece| piece.len() as u64).sum::<u64>()
     }
@@ -246,7 +254,8 @@ impl Receiver {
             return;
         }
         tuning.round = (now, self.read);
-        let (read, before) = ((self.read - read_then).min(1 << 24), u64::from(tuning.most_read_bytes));
+        let (read, before) =
+            ((self.read - read_then).min(1 << 24), u64::from(tuning.most_read_bytes));
         if read > before {
             let window = 2 * read + 16 * u64::from(segment_bytes);
             let window = window + 2 * window * (read - before) / before;

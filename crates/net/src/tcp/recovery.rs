@@ -139,7 +139,8 @@ impl Recovery {
     }
 
     fn window_was_used(&self) -> bool {
-        let doubling = self.cubic.in_slow_start() && self.cubic.window < 2 * self.usage.most_in_flight;
+        let doubling =
+            self.cubic.in_slow_start() && self.cubic.window < 2 * self.usage.most_in_flight;
         self.usage.filled || doubling
     }
 
@@ -149,7 +150,8 @@ impl Recovery {
         let mut blocks = segment.sack_blocks().iter().map(range_of);
         if let Some(first) = blocks.next() {
             // RFC 2883: a duplicate lies below the acknowledgment, or inside the second block.
-            let encloses = |second: Range<u64>| second.start <= first.start && first.end <= second.end;
+            let encloses =
+                |second: Range<u64>| second.start <= first.start && first.end <= second.end;
             if first.end <= position(flight.start, segment.acknowledgment)
                 || blocks.next().is_some_and(encloses)
             {
@@ -181,7 +183,9 @@ impl Recovery {
     /// An echo from before the retransmission shows that the first transmission arrived.
     fn check_echo(&mut self, segment: &Segment) {
         if let Some(retransmitted) = self.episode.first_retransmission.take()
-            && segment.timestamps.is_some_and(|stamps| timestamp_precedes(stamps.echo, retransmitted))
+            && segment
+                .timestamps
+                .is_some_and(|stamps| timestamp_precedes(stamps.echo, retransmitted))
         {
             self.undo();
         }
@@ -207,7 +211,8 @@ impl Recovery {
 
     /// RFC 8985, 6.2, step 4.
     fn reordering_allowance(&self) -> Span {
-        let is_certain = self.phase != Phase::Open || self.scoreboard.sacked() >= DUPLICATE_THRESHOLD;
+        let is_certain =
+            self.phase != Phase::Open || self.scoreboard.sacked() >= DUPLICATE_THRESHOLD;
         if is_certain && !self.scoreboard.reordering_seen() {
             return Span::ZERO;
         }
@@ -232,7 +237,8 @@ impl Recovery {
         episode.delivered = episode.delivered.saturating_add(delivered);
         let allowed = if in_flight > threshold {
             let share = u64::from(episode.delivered) * u64::from(threshold);
-            (share.div_ceil(episode.window_before.max(1).into()) as u32).saturating_sub(episode.sent)
+            (share.div_ceil(episode.window_before.max(1).into()) as u32)
+                .saturating_sub(episode.sent)
         } else {
             let owed = episode.delivered.saturating_sub(episode.sent).max(delivered);
             (owed + u32::from(going_well)).min(threshold - in_flight)

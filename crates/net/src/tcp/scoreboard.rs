@@ -177,7 +177,8 @@ impl Scoreboard {
         let Self { segments, sacked, sacked_count, lost, rack, .. } = self;
         sacked.insert(block, |new| {
             let first = segments.partition_point(|segment| segment.range().start < new.start);
-            for segment in segments.range_mut(first..).take_while(|segment| segment.end <= new.end) {
+            for segment in segments.range_mut(first..).take_while(|segment| segment.end <= new.end)
+            {
                 match core::mem::replace(&mut segment.fate, Fate::Sacked) {
                     Fate::Sacked => continue,
                     Fate::Lost => _ = lost.remove(&segment.end),
@@ -194,7 +195,8 @@ impl Scoreboard {
         if self.sacked_count == 0 && self.retransmissions.is_empty() {
             return Instant::NEVER;
         }
-        self.judge_first_transmissions(now, allowance).min(self.judge_retransmissions(now, allowance))
+        self.judge_first_transmissions(now, allowance)
+            .min(self.judge_retransmissions(now, allowance))
     }
 
     fn judge_first_transmissions(&mut self, now: Instant, allowance: Span) -> Instant {
@@ -214,7 +216,8 @@ impl Scoreboard {
     fn judge_retransmissions(&mut self, now: Instant, allowance: Span) -> Instant {
         while let Some(&(at, end)) = self.retransmissions.front() {
             let index = self.index_of(end);
-            let is_current = |sent: &&Sent| (sent.at, sent.end, sent.fate) == (at, end, Fate::InFlight);
+            let is_current =
+                |sent: &&Sent| (sent.at, sent.end, sent.fate) == (at, end, Fate::InFlight);
             if let Some(segment) = self.segments.get(index).filter(is_current) {
                 match self.rack.deadline(segment, allowance).unwrap_or(Instant::NEVER) {
                     deadline if deadline > now => return deadline,

@@ -121,14 +121,16 @@ impl Sender {
         let length = self.unsent_bytes().min(most_bytes);
         if length > 0 && self.next + length > self.edge {
             // Wait for a wider window, unless no acknowledgment is coming to bring one.
-            return Some(self.next..self.edge).filter(|_| self.flight().is_empty() && !self.is_shut_out());
+            return Some(self.next..self.edge)
+                .filter(|_| self.flight().is_empty() && !self.is_shut_out());
         }
         let end = self.next + length;
         if self.finished && end == self.written {
             return Some(self.next..end + 1);
         }
         // Nagle's rule in Minshall's form: one short segment in flight at a time.
-        let delayed = !options.no_delay && self.short_end > self.acknowledged && self.pushed <= self.next;
+        let delayed =
+            !options.no_delay && self.short_end > self.acknowledged && self.pushed <= self.next;
         let held = length < most_bytes && (delayed || self.is_corked(options));
         (length > 0 && !held).then_some(self.next..end)
     }

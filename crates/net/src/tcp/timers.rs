@@ -117,7 +117,8 @@ impl Connection {
 
     fn on_alarm(&mut self, context: &mut Context, alarm: Alarm) {
         let retries = if self.passive { SYN_ACK_RETRIES } else { context.options.syn_retries };
-        let is_deferring = context.now < self.timers.stalled_since + context.options.defer_accept * 2;
+        let is_deferring =
+            context.now < self.timers.stalled_since + context.options.defer_accept * 2;
         match alarm {
             Alarm::TailProbe => {
                 (self.sender.tail_probe, self.timers.tail_probed) = (true, true);
@@ -148,7 +149,8 @@ impl Connection {
     }
 
     fn keepalive_at(&self, options: &Options) -> Instant {
-        if !options.keepalive || self.timers.alarm.is_some() || self.is_opening() || self.is_over() {
+        if !options.keepalive || self.timers.alarm.is_some() || self.is_opening() || self.is_over()
+        {
             Instant::NEVER
         } else if self.timers.unanswered_probes == 0 {
             self.timers.last_heard + options.keepalive_idle
@@ -158,7 +160,8 @@ impl Connection {
     }
 
     fn on_keepalive(&mut self, context: &mut Context) -> Option<Segment> {
-        let (probes, silence) = (self.timers.unanswered_probes, context.now - self.timers.last_heard);
+        let (probes, silence) =
+            (self.timers.unanswered_probes, context.now - self.timers.last_heard);
         let is_dead = match context.options.user_timeout {
             Some(timeout) => probes > 0 && silence >= timeout,
             None => probes >= context.options.keepalive_probes,
@@ -200,7 +203,8 @@ impl Connection {
         let (round_trip, scoreboard) = (&self.recovery.round_trip, &self.recovery.scoreboard);
         let is_quiet = self.recovery.phase == Phase::Open && scoreboard.sacked() == 0;
         // The acknowledgment of a lone segment may be delayed.
-        let margin = if scoreboard.outstanding() == 1 { LEAST_TIMEOUT } else { Span::from_millis(2) };
+        let margin =
+            if scoreboard.outstanding() == 1 { LEAST_TIMEOUT } else { Span::from_millis(2) };
         let timeout_at = self.timers.stalled_since + round_trip.timeout(self.timers.backoff);
         self.timers.alarm = if scoreboard.outstanding() == 0 {
             None
@@ -216,7 +220,8 @@ impl Connection {
     }
 
     fn arm(&mut self, now: Instant, alarm: Alarm) {
-        self.timers.alarm = Some((now + self.recovery.round_trip.timeout(self.timers.backoff), alarm));
+        self.timers.alarm =
+            Some((now + self.recovery.round_trip.timeout(self.timers.backoff), alarm));
     }
 
     pub(super) fn restart_linger(&mut self, context: &Context) {

@@ -46,18 +46,21 @@ impl Connection {
         drain: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Error> {
         let readable = self.receiver.readable(context.options, peek.unwrap_or(0) as u64);
-        let wanted = readable.start..readable.end.min(readable.start.saturating_add(capacity as u64));
+        let wanted =
+            readable.start..readable.end.min(readable.start.saturating_add(capacity as u64));
         let reached = self.receiver.copy(wanted.clone(), drain);
         if peek.is_none() {
             self.consume(context, reached);
         }
         match (reached - wanted.start) as usize {
             0 if !wanted.is_empty() => Err(Error::Fault),
-            0 if readable.is_empty() && !self.receiver.is_finished() => match context.notices.error.take() {
-                Some(error) => Err(error),
-                None if self.read_shut || self.is_over() => Ok(0),
-                None => Err(Error::WouldBlock),
-            },
+            0 if readable.is_empty() && !self.receiver.is_finished() => {
+                match context.notices.error.take() {
+                    Some(error) => Err(error),
+                    None if self.read_shut || self.is_over() => Ok(0),
+                    None => Err(Error::WouldBlock),
+                }
+            }
             copied => Ok(copied),
         }
     }
@@ -71,7 +74,8 @@ impl Connection {
         let segment_bytes = self.acknowledger.segment_bytes;
         self.receiver.consume(context.pool, position);
         self.receiver.tune(context.now, segment_bytes);
-        let may_receive = matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
+        let may_receive =
+            matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
         if may_receive && self.receiver.window_has_doubled(context.options, segment_bytes) {
             self.acknowledger.due = true;
         }
@@ -118,7 +122,8 @@ impl Connection {
     /// The last descriptor is gone. Returns a reset to send, if that aborts the connection.
     pub fn close(&mut self, context: &mut Context) -> Option<Segment> {
         self.orphan = true;
-        let loses_data = self.receiver.unread_bytes() > 0 || context.options.linger == Some(Span::ZERO);
+        let loses_data =
+            self.receiver.unread_bytes() > 0 || context.options.linger == Some(Span::ZERO);
         if !self.is_over() && (loses_data || self.is_opening()) {
             return self.abort(context);
         }

@@ -96,9 +96,9 @@ impl Segment {
             (TIMESTAMPS, 8) => {
                 self.timestamps = Some(Timestamps { value: u32_at(body, 0), echo: u32_at(body, 4) })
             }
-            (SACK, _) => {
-                body.chunks_exact(8).for_each(|pair| self.push_sack(u32_at(pair, 0), u32_at(pair, 4)))
-            }
+            (SACK, _) => body
+                .chunks_exact(8)
+                .for_each(|pair| self.push_sack(u32_at(pair, 0), u32_at(pair, 4))),
             _ => {}
         }
     }
@@ -121,7 +121,8 @@ impl Segment {
     }
 
     pub fn header_bytes(&self) -> usize {
-        let sack_bytes = if self.sack_count == 0 { 0 } else { 4 + 8 * usize::from(self.sack_count) };
+        let sack_bytes =
+            if self.sack_count == 0 { 0 } else { 4 + 8 * usize::from(self.sack_count) };
         FIXED_BYTES
             + self.max_segment_bytes.map_or(0, |_| 4)
             + self.timestamps.map_or(0, |_| 12)
@@ -180,7 +181,8 @@ impl Segment {
         if self.has(Flags::ACK) {
             return Self { sequence: self.acknowledgment, flags: Flags::RST, ..ports };
         }
-        let length = payload_bytes as u32 + (self.flags & (Flags::SYN | Flags::FIN)).bits().count_ones();
+        let length =
+            payload_bytes as u32 + (self.flags & (Flags::SYN | Flags::FIN)).bits().count_ones();
         let acknowledgment = self.sequence.wrapping_add(length);
         Self { acknowledgment, flags: Flags::RST | Flags::ACK, ..ports }
     }

@@ -6,6 +6,7 @@
 use core::ops::Range;
 
 use tidelock_protocol::lower::{Answer, Question};
+use tidelock_protocol::xsave;
 use tidelock_protocol::{Envelope, Instant};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -106,29 +107,19 @@ pub struct Registers {
 pub struct CpuState {
     /// x87, SSE and AVX state in the standard format of `xsave`, with all three marked present
     /// and nothing in it that depends on the real processor.
-    pub xsave: [u8; Self::XSAVE_BYTES],
+    pub xsave: [u8; xsave::AREA_BYTES],
     pub fs_base: u64,
     pub gs_base: u64,
-}
-
-impl CpuState {
-    pub const XSAVE_BYTES: usize = 832;
-    /// The bits of `XCR0` that the simulated processor has.
-    pub const COMPONENTS: u8 = 0b111;
-    pub const MXCSR_AT: usize = 24;
-    pub const MXCSR_MASK_AT: usize = 28;
-    pub const MXCSR_MASK: u32 = 0xffff;
-    pub const HEADER_AT: usize = 512;
 }
 
 impl Default for CpuState {
     /// The state in which a program starts.
     fn default() -> Self {
-        let mut xsave = [0; Self::XSAVE_BYTES];
+        let mut xsave = [0; xsave::AREA_BYTES];
         xsave[..2].copy_from_slice(&0x037f_u16.to_le_bytes());
-        xsave[Self::MXCSR_AT..][..4].copy_from_slice(&0x1f80_u32.to_le_bytes());
-        xsave[Self::MXCSR_MASK_AT..][..4].copy_from_slice(&Self::MXCSR_MASK.to_le_bytes());
-        xsave[Self::HEADER_AT] = Self::COMPONENTS;
+        xsave[xsave::MXCSR_AT..][..4].copy_from_slice(&0x1f80_u32.to_le_bytes());
+        xsave[xsave::MXCSR_MASK_AT..][..4].copy_from_slice(&xsave::MXCSR_MASK.to_le_bytes());
+        xsave[xsave::IN_USE_AT] = xsave::COMPONENTS;
         Self { xsave, fs_base: 0, gs_base: 0 }
     }
 }

@@ -9,6 +9,7 @@ use core::arch::{asm, global_asm};
 use core::mem::offset_of;
 
 use tidelock_kernel::platform::{CpuState, Registers};
+use tidelock_protocol::xsave;
 
 pub const STACK_BYTES: usize = 512 << 10;
 
@@ -126,28 +127,28 @@ pub fn normal_flags(flags: u64) -> u64 {
 }
 
 #[repr(C, align(64))]
-struct XsaveArea([u8; CpuState::XSAVE_BYTES]);
+struct XsaveArea([u8; xsave::AREA_BYTES]);
 
-const X87_REGISTERS: core::ops::Range<usize> = 32..160;
-const XMM: core::ops::Range<usize> = 160..416;
-const YMM_HIGH: core::ops::Range<usize> = 576..832;
+const X87_REGISTERS: core::ops::Range<usize> = xsave::X87_REGISTERS_AT..xsave::SSE_AT;
+const XMM: core::ops::Range<usize> = xsave::SSE_AT..xsave::SSE_AT + 256;
+const YMM_HIGH: core::ops::Range<usize> = xsave::AVX_AT..xsave::AREA_BYTES;
 
 pub fn save_cpu(state: &mut CpuState) {
-    let mut area = XsaveArea([0; CpuState::XSAVE_BYTES]);
+    let mut area = XsaveArea([0; xsave::AREA_BYTES]);
     *state = CpuState::default();
     // SAFETY: the area is aligned, and holds the components asked for. The frame is ours.
     unsafe {
-        asm!("xsave64 [{}]", in(reg) &raw mut area, in("eax") u32::from(CpuState::COMPONENTS), in("edx") 0);
+        asm!("xsave64 [{}]", in(reg) &raw mut area, in("eax") u32::from(xsave::COMPONENTS), in("edx") 0);
         asm!("rdfsbase {}", "rdgsbase {}", out(reg) state.fs_base, out(reg) state.gs_base);
         state.xsave[XMM].copy_from_slice(&*(&raw const STACK.frame.xmm));
     }
     // Copy only what means something: not the pointers to the last x87 instruction, which some
     // processors leave out, and no component that is marked as being in its initial state.
-    let in_use = area.0[CpuState::HEADER_AT];
+    let in_use = area.0[xsave::IN_USE_AT];
     let mut keep = |part: core::ops::Range<usize>| {
         state.xsave[part.clone()].copy_from_slice(&area.0[part]);
     };
-    keep(CpuState::MXCSR_AT..CpuState::MXCSR_AT + 2);
+    keep(xsave::MXCSR_AT..xsave::MXCSR_AT + 2);
     if in_use & 0b001 != 0 {
         keep(0..5);
         X87_REGISTERS.step_by(16).for_each(|register| keep(register..register + 10));
@@ -161,14 +162,14 @@ pub fn load_cpu(state: &CpuState) {
     let mut area = XsaveArea(state.xsave);
     // Upper halves that count as in use slow SSE code down on some processors.
     if area.0[YMM_HIGH].iter().fold(0, |all, byte| all | byte) == 0 {
-        area.0[CpuState::HEADER_AT] &= !0b100;
+        area.0[xsave::IN_USE_AT] &= !0b100;
     }
     // SAFETY: the kernel has checked the state. The shim uses neither x87, floating point nor
     // the segment bases, and the vector registers are declared clobbered. The frame is ours.
     unsafe {
         asm!(
             "xrstor64 [{}]", in(reg) &raw const area,
-            in("eax") u32::from(CpuState::COMPONENTS), in("edx") 0, clobber_abi("C"),
+            in("eax") u32::from(xsave::COMPONENTS), in("edx") 0, clobber_abi("C"),
         );
         asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
         (*(&raw mut STACK.frame.xmm)).copy_from_slice(&state.xsave[XMM]);

@@ -5,6 +5,7 @@ use core::ops::Range;
 
 use linux_raw_sys::general::{SA_ONSTACK, SA_RESTORER};
 use tidelock_protocol::layout::{SHIM, USER_END};
+use tidelock_protocol::xsave;
 
 use super::info::PaddedInfo;
 use super::{Action, AlternateStack, Info, Signal, SignalSet};
@@ -29,7 +30,7 @@ const PAGE_FAULT: u64 = 14;
 const DESCRIPTION: Range<usize> = 464..512;
 const FIRST_MAGIC: u32 = 0x4650_5853;
 const LAST_MAGIC: u32 = 0x4650_5845;
-const VECTORS_BYTES: usize = CpuState::XSAVE_BYTES + size_of::<u32>();
+const VECTORS_BYTES: usize = xsave::AREA_BYTES + size_of::<u32>();
 /// Each component's bit, and its bytes. `mxcsr` is loaded whichever are present.
 const COMPONENTS: [(u8, Range<usize>); 4] =
     [(1, 0..24), (1, 32..160), (2, 160..416), (4, 576..832)];
@@ -121,8 +122,8 @@ fn place(stack: &AlternateStack, action: &Action, from: u64) -> Result<(u64, u64
     if overflows { Err(BadAddress) } else { Ok((frame, vectors)) }
 }
 
-fn describe(xsave: &[u8; CpuState::XSAVE_BYTES]) -> [u8; VECTORS_BYTES] {
-    let (components, bytes) = (CpuState::COMPONENTS.into(), xsave.len() as u32);
+fn describe(xsave: &[u8; xsave::AREA_BYTES]) -> [u8; VECTORS_BYTES] {
+    let (components, bytes) = (xsave::COMPONENTS.into(), xsave.len() as u32);
     let description =
         [FIRST_MAGIC, VECTORS_BYTES as u32, components, 0, bytes, 0, 0, 0, 0, 0, 0, 0];
     let mut vectors = [0; VECTORS_BYTES];
@@ -160,13 +161,13 @@ fn restore(kernel: &mut Kernel) -> Result<()> {
 }
 
 /// Does what `xrstor` would, so that the processor is only ever given a state that it accepts.
-fn read_vectors(kernel: &Kernel, address: u64) -> Result<[u8; CpuState::XSAVE_BYTES], BadAddress> {
+fn read_vectors(kernel: &Kernel, address: u64) -> Result<[u8; xsave::AREA_BYTES], BadAddress> {
     let mut state = CpuState::default().xsave;
     if address == 0 {
         return Ok(state);
     }
-    let mut saved = [0; CpuState::XSAVE_BYTES];
-    let (legacy, extended) = saved.split_at_mut(CpuState::HEADER_AT);
+    let mut saved = [0; xsave::AREA_BYTES];
+    let (legacy, extended) = saved.split_at_mut(xsave::IN_USE_AT);
     kernel.user.read_bytes(address, legacy)?;
     let mut present = 0b11;
     if legacy[DESCRIPTION].starts_with(FIRST_MAGIC.as_bytes()) {
@@ -176,10 +177,10 @@ fn read_vectors(kernel: &Kernel, address: u64) -> Result<[u8; CpuState::XSAVE_BY
     for (_, bytes) in COMPONENTS.into_iter().filter(|(bit, _)| present & bit != 0) {
         state[bytes.clone()].copy_from_slice(&saved[bytes]);
     }
-    let mxcsr = CpuState::MXCSR_AT..CpuState::MXCSR_MASK_AT;
+    let mxcsr = xsave::MXCSR_AT..xsave::MXCSR_MASK_AT;
     state[mxcsr.clone()].copy_from_slice(&saved[mxcsr.clone()]);
     match u32::read_from_bytes(&saved[mxcsr]) {
-        Ok(bits) if bits & !CpuState::MXCSR_MASK == 0 => Ok(state),
+        Ok(bits) if bits & !xsave::MXCSR_MASK == 0 => Ok(state),
         _ => Err(BadAddress),
     }
 }

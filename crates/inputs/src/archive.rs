@@ -6,10 +6,12 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use flate2::bufread::MultiGzDecoder;
 use serde::de::DeserializeOwned;
+
+use crate::name::normalise;
 
 #[derive(Debug)]
 pub(crate) struct Archive {
@@ -105,19 +107,6 @@ fn decompress<'a>(reader: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
         Compression::Gzip => Box::new(MultiGzDecoder::new(reader)),
         Compression::Zstd => Box::new(zstd::Decoder::with_buffer(reader)?),
     })
-}
-
-/// The absolute path that `path` spells, starting from a root above which `..` can't climb.
-pub(crate) fn normalise(path: &Path) -> PathBuf {
-    let mut normal = PathBuf::from("/");
-    for component in path.components() {
-        match component {
-            Component::Normal(name) => normal.push(name),
-            Component::ParentDir => _ = normal.pop(),
-            _ => {}
-        }
-    }
-    normal
 }
 
 pub(crate) fn invalid(problem: impl Into<String>) -> io::Error {

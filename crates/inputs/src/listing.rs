@@ -1,12 +1,14 @@
 //! The record of every look at the lower layer, misses too, in an order that no run can change.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::lower::{Kind, Question};
 
+use crate::name::{MOST_LINKS, normalise};
 use crate::{Error, Hash, Name, Result, Source};
 
 /// An answer, by content and not by place in memory.
@@ -145,12 +147,31 @@ impl Listing {
         Ok(fact)
     }
 
-    /// Adds everything at and below `path`, and the way to it. Links are recorded, not followed.
-    pub fn record_tree(&mut self, source: &Source, path: &Path) -> Result<()> {
-        for ancestor in path.ancestors().skip(1) {
-            self.record(source, Question::Stat, &ancestor.into())?;
+    /// Follows `path` through every link as a guest would, adding each step. Gives the place where
+    /// the walk ended, and what is there.
+    pub fn follow(&mut self, source: &Source, path: &Path) -> Result<(Name, Fact)> {
+        let reversed = |path: &Path| path.iter().rev().map(OsStr::to_owned).collect::<Vec<_>>();
+        let (mut place, mut fact) = (PathBuf::from("/"), Fact::Directory);
+        let (mut pending, mut links) = (reversed(path), 0);
+        while let Some(name) = pending.pop() {
+            if fact != Fact::Directory || links > MOST_LINKS {
+                return Ok((place.as_path().into(), Fact::Missing));
+            }
+            place = normalise(&place.join(name));
+            fact = self.record(source, Question::Stat, &place.as_path().into())?;
+            if let Fact::Symlink(target) = &fact {
+                pending.extend(reversed(target.as_path()));
+                place.pop();
+                (fact, links) = (Fact::Directory, links + 1);
+            }
         }
-        let mut pending = vec![Name::from(path)];
+        Ok((place.as_path().into(), fact))
+    }
+
+    /// Adds everything at and below `path`, and the way there. Links below it are not followed.
+    pub fn record_tree(&mut self, source: &Source, path: &Path) -> Result<()> {
+        let (top, fact) = self.follow(source, path)?;
+        let mut pending = Vec::from_iter(fact.kind().map(|_| top));
         while let Some(path) = pending.pop() {
             let question = match self.record(source, Question::Stat, &path)? {
                 Fact::File { .. } => Question::Content,

@@ -3,9 +3,12 @@
 use std::ffi::OsStr;
 use std::fmt::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+
+/// How many links Linux follows in one path.
+pub(crate) const MOST_LINKS: usize = 40;
 
 /// As text, `%`, control characters and bytes that are not UTF-8 are written as `%XX`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -92,6 +95,19 @@ impl TryFrom<String> for Name {
         }
         Ok(Self(bytes))
     }
+}
+
+/// The absolute path that `path` spells, starting from a root above which `..` can't climb.
+pub(crate) fn normalise(path: &Path) -> PathBuf {
+    let mut normal = PathBuf::from("/");
+    for component in path.components() {
+        match component {
+            Component::Normal(name) => normal.push(name),
+            Component::ParentDir => _ = normal.pop(),
+            _ => {}
+        }
+    }
+    normal
 }
 
 #[cfg(test)]

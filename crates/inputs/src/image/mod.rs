@@ -15,14 +15,13 @@ use std::path::{Component, Path, PathBuf};
 use tar::EntryType;
 use tidelock_protocol::lower::Question;
 
-use crate::archive::{Archive, Part, invalid, normalise};
+use crate::archive::{Archive, Part, invalid};
+use crate::name::{MOST_LINKS, normalise};
 use crate::source::{Found, Tree};
 use crate::{Error, Fact, Name, Result};
 
 const WHITEOUT: &[u8] = b".wh.";
 const OPAQUE: &[u8] = b".wh..wh..opq";
-/// Linux's own limits.
-const MOST_LINKS: usize = 40;
 const LONGEST_PATH: usize = 4096;
 
 pub(crate) struct Image {

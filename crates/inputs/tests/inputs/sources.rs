@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 
-use tidelock_inputs::{ContentFolder, Error, Listing, MARKER, Source};
+use tidelock_inputs::{ContentFolder, Error, Fact, Listing, MARKER, Source};
 use tidelock_protocol::lower::{Answer, Question};
 
 use crate::{Guest, folder};
@@ -113,6 +113,20 @@ fn a_recorded_source_knows_whole_folders_and_names_what_it_lacks() {
     assert_eq!(guest.show("/lib/deep/b"), "missing");
     let error = guest.0.answer(Question::Stat, b"/other").unwrap_err();
     assert!(matches!(error, Error::Unrecorded { path, .. } if path.as_bytes() == b"/other"));
+}
+
+#[test]
+fn links_are_followed_inside_the_root() {
+    let root = folder(&[("usr/bin/dash", "x")]);
+    for (link, target) in [("bin", "/usr/bin"), ("usr/bin/sh", "../../../bin/dash"), ("o", "o")] {
+        symlink(target, root.path().join(link)).unwrap();
+    }
+    let source = Source::folder(root.path()).unwrap();
+    let follow = |path| Listing::default().follow(&source, Path::new(path)).unwrap();
+    let dash = (Path::new("/usr/bin/dash").into(), Fact::File { size: 1, executable: false });
+    assert_eq!(follow("/bin/./sh"), dash);
+    assert_eq!(follow("/bin/sh/..").1, Fact::Missing);
+    assert_eq!(follow("/o").1, Fact::Missing);
 }
 
 #[test]

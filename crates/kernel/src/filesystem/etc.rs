@@ -7,7 +7,8 @@ use crate::prelude::*;
 
 pub const ENTRIES: &[(&str, Seed)] = &[
     ("fstab", Seed::Fixed(b"")),
-    ("gai.conf", Seed::Absent),
+    // Every host has both kinds of address. Have glibc try IPv4 first, as musl and Go do.
+    ("gai.conf", Seed::Fixed(b"precedence ::ffff:0:0/96 100\n")),
     ("group", Seed::Text(groups)),
     ("gshadow", Seed::Absent),
     ("host.conf", Seed::Fixed(b"multi on\n")),
@@ -20,7 +21,7 @@ pub const ENTRIES: &[(&str, Seed)] = &[
     ("mtab", Seed::Link("../proc/self/mounts")),
     ("nsswitch.conf", Seed::Fixed(NAME_SERVICES)),
     ("passwd", Seed::Text(users)),
-    ("resolv.conf", Seed::Fixed(b"nameserver 127.0.0.53\n")),
+    ("resolv.conf", Seed::Text(|_| format!("nameserver {}\n", tidelock_net::RESOLVER))),
     ("shadow", Seed::Absent),
     ("timezone", Seed::Fixed(b"Etc/UTC\n")),
 ];

@@ -34,8 +34,10 @@ pub struct Options {
     pub uses_cpuid_faulting: bool,
 }
 
+pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
+
 /// Takes a host's next records. Calls for one host never overlap.
-pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> io::Result<()> + Sync + 'a;
+pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> Result<(), SinkError> + Sync + 'a;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Summary {
@@ -58,8 +60,8 @@ pub enum Error {
     Guest(String),
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
-    #[error("can't store the trace: {0}")]
-    Trace(io::Error),
+    #[error("can't store the trace")]
+    Trace(#[source] SinkError),
     #[error("can't {what}: {cause}")]
     System { what: &'static str, cause: io::Error },
 }

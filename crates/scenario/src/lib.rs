@@ -104,6 +104,10 @@ impl Scenario {
             .map_err(|mistake: Mistake| mistake.in_file(&self.path, &self.text))
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn text(&self) -> &str {
         &self.text
     }

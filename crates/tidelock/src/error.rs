@@ -15,6 +15,8 @@ pub enum Exit {
     Failed = 1,
     /// Nothing was run or overwritten.
     BadInput = 2,
+    /// By a named error, such as `UnsupportedSyscall`.
+    Stopped = 3,
     /// This machine failed, or we gave up.
     NoResult = 4,
 }
@@ -78,5 +80,31 @@ impl From<tidelock_trace::Error> for Error {
             Trace::Unknown { .. } => (Exit::BadInput, "its manifest.json lists hosts and files"),
         };
         Self::caused_by(exit, &error).help(help)
+    }
+}
+
+impl From<tidelock_scenario::Error> for Error {
+    fn from(error: tidelock_scenario::Error) -> Self {
+        Self::new(Exit::BadInput, error)
+    }
+}
+
+impl From<tidelock_inputs::Error> for Error {
+    fn from(error: tidelock_inputs::Error) -> Self {
+        Self::new(if error.is_bad_input() { Exit::BadInput } else { Exit::NoResult }, error)
+    }
+}
+
+impl From<tidelock_runner::Error> for Error {
+    fn from(error: tidelock_runner::Error) -> Self {
+        use tidelock_runner::Error as Runner;
+        match error {
+            Runner::Scenario(error) => error.into(),
+            Runner::Input(error) => error.into(),
+            Runner::Trace(error) => error.into(),
+            Runner::Recipe(_) => Self::new(Exit::BadInput, error),
+            _ => Self::caused_by(Exit::NoResult, &error)
+                .help("there is no result; nothing was stored"),
+        }
     }
 }

@@ -2,6 +2,7 @@
 //! goes to stdout; progress and diagnostics go to stderr.
 
 mod arguments;
+mod attempt;
 mod commands;
 mod error;
 mod output;
@@ -35,11 +36,17 @@ struct Arguments {
 /// A command's help is on its own arguments.
 #[derive(Subcommand)]
 enum Command {
+    Run(commands::run::Run),
+
+    Replay(commands::replay::Replay),
+
     Verify(commands::verify::Verify),
 
     Diff(commands::diff::Diff),
 
     Trace(commands::trace::Trace),
+
+    Doctor(commands::doctor::Doctor),
 
     Completions(commands::completions::Completions),
 }
@@ -47,11 +54,17 @@ enum Command {
 impl Command {
     fn execute(self) -> Result<Exit> {
         match self {
+            Self::Run(command) => command.execute(),
+
+            Self::Replay(command) => command.execute(),
+
             Self::Verify(command) => command.execute(),
 
             Self::Diff(command) => command.execute(),
 
             Self::Trace(command) => command.execute(),
+
+            Self::Doctor(command) => command.execute(),
 
             Self::Completions(command) => command.execute(),
         }

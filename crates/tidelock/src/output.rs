@@ -30,3 +30,8 @@ pub fn conclude(exit: Exit, text: impl Display) -> Result<Exit> {
         _ => Ok(exit),
     }
 }
+
+/// A line for stderr. With that gone, the exit status is all that can be said.
+pub fn note(text: impl Display) {
+    writeln!(io::stderr(), "{text}").ok();
+}

@@ -4,6 +4,12 @@ pub mod completions;
 
 pub mod diff;
 
+pub mod doctor;
+
+pub mod replay;
+
+pub mod run;
+
 pub mod trace;
 
 pub mod verify;

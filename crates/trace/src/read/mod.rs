@@ -4,8 +4,9 @@ mod cursor;
 mod filter;
 mod journeys;
 mod merge;
+mod streams;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,7 @@ pub use self::cursor::{Cursor, Entry};
 pub use self::filter::{Connection, Endpoint, Filter};
 pub use self::journeys::Journey;
 use self::merge::Merged;
+pub use self::streams::Streams;
 use crate::error::Context;
 use crate::layout::{self, Block};
 use crate::{Digest, Error, Manifest, Result, Stored};
@@ -25,19 +27,16 @@ pub struct Run {
     folder: PathBuf,
     manifest: Manifest,
     world: Vec<u8>,
-    blocks: File,
-    /// Each host's blocks in order, with their places in the file.
-    index: Vec<Vec<(Block, u64)>>,
+    streams: Streams,
 }
 
 impl Run {
     pub fn open(folder: &Path) -> Result<Self> {
         let manifest = Manifest::read(folder)?;
         let world = read_world(folder, &manifest)?;
-        let index = sort_index(&read_checked(folder, &manifest, layout::INDEX)?, &manifest)?;
-        let blocks = File::open(folder.join(layout::BLOCKS));
-        let blocks = blocks.map_err(|error| Error::damaged(layout::BLOCKS, error))?;
-        Ok(Self { folder: folder.into(), manifest, world, blocks, index })
+        let index = read_checked(folder, &manifest, layout::INDEX)?;
+        let streams = Streams::open(folder, &index, &manifest.hosts, &manifest.files)?;
+        Ok(Self { folder: folder.into(), manifest, world, streams })
     }
 
     pub fn folder(&self) -> &Path {
@@ -91,14 +90,14 @@ impl Run {
 
     /// The records of `host` from `from` to `to`, and some on either side.
     pub fn records_between(&self, host: HostId, from: Instant, to: Instant) -> Cursor<'_> {
-        let blocks = self.index.get(host.index()).map_or(&[][..], Vec::as_slice);
+        let blocks = self.streams.index.get(host.index()).map_or(&[][..], Vec::as_slice);
         let matters = |(block, _): &(Block, u64)| block.latest >= from && block.earliest <= to;
         let wanted = blocks.iter().position(matters).zip(blocks.iter().rposition(matters));
         let range = wanted.map_or(0..0, |(first, last)| {
             let start = blocks[..=first].iter().rposition(|(block, _)| block.restarts != 0);
             start.unwrap_or(0)..last + 1
         });
-        Cursor::new(&self.blocks, self.name(host), &blocks[range])
+        Cursor::new(&self.streams.blocks, self.name(host), &blocks[range])
     }
 
     fn talks(&self) -> Result<Vec<[HostId; 2]>> {
@@ -108,7 +107,7 @@ impl Run {
     }
 
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
-        self.index.iter().flatten().map(|(block, _)| block)
+        self.streams.index.iter().flatten().map(|(block, _)| block)
     }
 }
 
@@ -142,22 +141,4 @@ fn read_world(folder: &Path, manifest: &Manifest) -> Result<Vec<u8>> {
         names.eq(manifest.hosts.iter().map(|host| &host.name))
     });
     if fits { Ok(bytes) } else { Err(Error::damaged(layout::WORLD, "it is not this run's")) }
-}
-
-fn sort_index(bytes: &[u8], manifest: &Manifest) -> Result<Vec<Vec<(Block, u64)>>> {
-    let damaged = || Error::damaged(layout::INDEX, "it doesn't describe the blocks");
-    let mut index = vec![Vec::new(); manifest.hosts.len()];
-    let mut offset = 0;
-    for entry in bytes.chunks(size_of::<Block>()) {
-        let block = Block::read_from_bytes(entry).map_err(|_| damaged())?;
-        if block.packed_bytes.max(block.unpacked_bytes) as usize > layout::MAX_UNPACKED_BYTES {
-            return Err(damaged());
-        }
-        index.get_mut(block.host.index()).ok_or_else(damaged)?.push((block, offset));
-        offset += u64::from(block.packed_bytes);
-    }
-    match manifest.files.get(layout::BLOCKS) {
-        Some(&Stored::File { bytes, .. }) if bytes == offset => Ok(index),
-        _ => Err(damaged()),
-    }
 }

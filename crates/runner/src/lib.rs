@@ -1,0 +1,167 @@
+//! One attempt at a run: resolves a scenario for a seed, has the engine run it into a trace,
+//! judges the result, and publishes it with all that is needed to run it again.
+
+mod checks;
+mod files;
+mod recipe;
+mod verdict;
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::json;
+use tidelock_inputs::{Inputs, Listing, Source};
+use tidelock_protocol::Instant;
+use tidelock_scenario::{Resolved, Scenario};
+use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
+
+pub use crate::files::source_of;
+pub use crate::recipe::Recipe;
+
+/// Runs of different versions need not agree.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Scenario(#[from] tidelock_scenario::Error),
+    #[error(transparent)]
+    Input(#[from] tidelock_inputs::Error),
+    #[error(transparent)]
+    Trace(#[from] tidelock_trace::Error),
+    #[error(transparent)]
+    Engine(tidelock_engine::Error),
+    #[error("the run doesn't say how it was made: {0}")]
+    Recipe(String),
+    #[error("can't run the checker {program}: {cause}")]
+    Checker { program: String, cause: std::io::Error },
+    #[error("this processor lacks {}, which guests are promised; use another machine", .0.join(", "))]
+    Processor(Vec<&'static str>),
+}
+
+impl From<tidelock_engine::Error> for Error {
+    fn from(error: tidelock_engine::Error) -> Self {
+        match error {
+            tidelock_engine::Error::Input(error) => Self::Input(error),
+            error => Self::Engine(error),
+        }
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// How to compute a run. None of it changes the digest.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// By default one for each processor, or for each host if those are fewer.
+    pub workers: Option<usize>,
+    pub strict_lockstep: bool,
+    pub keeps_payloads: bool,
+    pub uses_fast_path: bool,
+    pub uses_cpuid_faulting: bool,
+    pub durability: Durability,
+}
+
+/// A scenario that is ready to run: every draw is made, and every program found.
+pub struct Attempt<'a> {
+    scenario: &'a Scenario,
+    resolved: Resolved,
+    source: Source,
+    /// What was looked at to find the programs.
+    looked_at: Listing,
+}
+
+pub struct Finished {
+    pub manifest: Manifest,
+    pub hosts: Vec<HostSummary>,
+    pub wall: Duration,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(scenario: &'a Scenario, seed: u64, source: Source) -> Result<Self> {
+        let mut looked_at = Listing::default();
+        let mut failure = None;
+        let resolved = scenario.resolve_with(seed, |path| {
+            files::look(&source, &mut looked_at, Path::new(path)).unwrap_or_else(|error| {
+                failure.get_or_insert(error);
+                tidelock_scenario::Found::Nothing
+            })
+        });
+        match failure {
+            Some(error) => Err(error.into()),
+            None => Ok(Self { scenario, resolved: resolved?, source, looked_at }),
+        }
+    }
+
+    pub fn resolved(&self) -> &Resolved {
+        &self.resolved
+    }
+
+    /// Leaves a whole run at `out`, or nothing. `watch` is told the virtual time now and then,
+    /// and may interrupt.
+    pub fn run(
+        self,
+        out: &Path,
+        options: Options,
+        watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
+    ) -> Result<Finished> {
+        check_processor()?;
+        let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
+        let (table, world) = (&self.resolved.table, self.resolved.world());
+        let writer = Writer::create(out, table)?;
+        let fast_path = options.uses_fast_path;
+        let inputs = Inputs::new(self.source, tidelock_inputs::Options { fast_path })?;
+        let processors = std::thread::available_parallelism().map_or(1, usize::from);
+        let engine_options = tidelock_engine::Options {
+            workers: options.workers.unwrap_or(processors.min(world.host_count()).max(1)),
+            strict_lockstep: options.strict_lockstep,
+            keeps_payloads: options.keeps_payloads,
+            uses_cpuid_faulting: options.uses_cpuid_faulting,
+        };
+        let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
+        let summary = tidelock_engine::run(table, &inputs, &sink, engine_options, watch)?;
+
+        let draft = writer.finish()?;
+        let verdict = verdict::judge(self.scenario, &self.resolved, &draft, &summary)?;
+        let mut listing = inputs.listing();
+        listing.merge(&self.looked_at)?;
+        let settings = recipe::attach(self.scenario, &draft)?;
+        if watch(summary.end).is_break() {
+            return Err(tidelock_engine::Error::Interrupted.into());
+        }
+        let (wall, cpu) = (started.elapsed(), own_cpu() - cpu_before + summary.guests_cpu);
+        let stats = [
+            ("wakeups", json!(summary.wakeups)),
+            ("workers", json!(engine_options.workers)),
+            ("simulated_s", json!(Duration::from_nanos(summary.end.as_nanos()).as_secs_f64())),
+            ("wall_s", json!(wall.as_secs_f64())),
+            ("cpu_s", json!(cpu.as_secs_f64())),
+        ];
+        let hosts = draft.hosts.clone();
+        let manifest = draft.publish(Publication {
+            version: VERSION.into(),
+            verdict,
+            ended: summary.end,
+            payloads: options.keeps_payloads,
+            settings,
+            inputs: json!(listing),
+            stats: stats.into_iter().map(|(name, value)| (name.into(), value)).collect(),
+            durability: options.durability,
+        })?;
+        Ok(Finished { manifest, hosts, wall })
+    }
+}
+
+pub fn check_processor() -> Result<()> {
+    let missing = tidelock_kernel::missing_features(|leaf| {
+        let answer = std::arch::x86_64::__cpuid_count(leaf, 0);
+        [answer.eax, answer.ebx, answer.ecx, answer.edx]
+    });
+    if missing.is_empty() { Ok(()) } else { Err(Error::Processor(missing)) }
+}
+
+fn own_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}

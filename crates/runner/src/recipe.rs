@@ -1,0 +1,64 @@
+//! What a run keeps about how it was made, so that it can be made again.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::Listing;
+use tidelock_scenario::Scenario;
+use tidelock_trace::{Draft, Manifest};
+
+use crate::{Error, Result};
+
+const SCENARIO: &str = "scenario.yaml";
+
+/// The manifest's `settings`.
+#[derive(Serialize, Deserialize)]
+struct Settings {
+    /// Where the scenario was. Its programs are looked for relative to that.
+    scenario: PathBuf,
+    /// By the names that the scenario gives them. Each is attached under its place in this list.
+    side_files: Vec<String>,
+}
+
+pub struct Recipe {
+    pub scenario: Scenario,
+    pub seed: u64,
+    /// What the guests looked at.
+    pub inputs: Listing,
+}
+
+fn side_file(index: usize) -> String {
+    format!("side/{index}")
+}
+
+/// Returns the settings for the manifest.
+pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<serde_json::Value> {
+    draft.attach(SCENARIO, scenario.text().as_bytes())?;
+    for (index, bytes) in scenario.side_files().values().enumerate() {
+        draft.attach(&side_file(index), bytes)?;
+    }
+    let name = scenario.path().file_name().unwrap_or(SCENARIO.as_ref());
+    let settings = Settings {
+        scenario: scenario.folder().join(name).to_string_lossy().into_owned().into(),
+        side_files: scenario.side_files().keys().cloned().collect(),
+    };
+    Ok(serde_json::json!(settings))
+}
+
+impl Recipe {
+    /// `attachment` reads what the run has under a name.
+    pub fn read(manifest: &Manifest, attachment: &dyn Fn(&str) -> Result<Vec<u8>>) -> Result<Self> {
+        let malformed = |error: serde_json::Error| Error::Recipe(error.to_string());
+        let settings = Settings::deserialize(&manifest.settings).map_err(malformed)?;
+        let inputs = Listing::deserialize(&manifest.inputs).map_err(malformed)?;
+        let mut side_files = BTreeMap::new();
+        for (index, name) in settings.side_files.into_iter().enumerate() {
+            side_files.insert(name, attachment(&side_file(index))?);
+        }
+        let text = attachment(SCENARIO)?;
+        let scenario =
+            Scenario::parse(&String::from_utf8_lossy(&text), &settings.scenario, &side_files)?;
+        Ok(Self { scenario, seed: manifest.seed, inputs })
+    }
+}

@@ -1,0 +1,142 @@
+//! What `run` and `replay` share: the options, the progress bar, Ctrl-C, and the summary.
+
+use std::num::NonZeroUsize;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressState, ProgressStyle};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
+use tidelock_runner::{Attempt, Finished, Options};
+use tidelock_trace::show::call_name;
+use tidelock_trace::{Durability, Failure, Outcome};
+
+use crate::error::{Exit, Result};
+use crate::output::note;
+
+/// Of failures, crashes and spinners, this many of each are shown.
+const LISTED: usize = 10;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "How to compute it (never changes the digest)")]
+pub struct Computing {
+    /// Threads that run hosts [default: one for each processor]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+    /// Store packets' payloads, not only their hashes
+    #[arg(long)]
+    payloads: bool,
+    /// Advance all hosts together, in windows of the smallest latency
+    #[arg(long)]
+    strict_lockstep: bool,
+    /// Patch no call site, so that every syscall traps
+    #[arg(long)]
+    no_fast_path: bool,
+    /// Act as on a processor that can't trap `cpuid`
+    #[arg(long)]
+    no_cpuid_faulting: bool,
+}
+
+impl Computing {
+    pub fn options(&self, durability: Durability) -> Options {
+        Options {
+            workers: self.workers.map(usize::from),
+            strict_lockstep: self.strict_lockstep,
+            keeps_payloads: self.payloads,
+            uses_fast_path: !self.no_fast_path,
+            uses_cpuid_faulting: !self.no_cpuid_faulting,
+            durability,
+        }
+    }
+}
+
+/// Runs it, with progress on a terminal, until it is done or interrupted.
+pub fn run(attempt: Attempt<'_>, out: &Path, options: Options) -> Result<Finished> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    // A write past `ulimit -f` then fails like any other.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+
+    let bar = progress_bar(attempt.resolved().world().stop_time().as_nanos());
+    let finished = attempt.run(out, options, &mut |now| {
+        bar.set_position(now.as_nanos());
+        match is_interrupted.load(Ordering::Relaxed) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    });
+    bar.finish_and_clear();
+    Ok(finished?)
+}
+
+fn progress_bar(stop_time_ns: u64) -> ProgressBar {
+    let time = |state: &ProgressState, out: &mut dyn std::fmt::Write| {
+        let seconds = |nanos| Duration::from_nanos(nanos).as_secs_f64();
+        let (now, end) = (seconds(state.pos()), seconds(state.len().unwrap_or(0)));
+        write!(out, "{now:.1} s of {end:.1} s, {:.2}x real time", state.per_sec() / 1e9).ok();
+    };
+    let style = ProgressStyle::with_template("{wide_bar} {time}, {eta} left");
+    let style = style.expect("the template is valid").with_key("time", time);
+    ProgressBar::new(stop_time_ns).with_style(style)
+}
+
+/// Tells stderr what happened, and returns the exit status for it.
+pub fn summarise(finished: &Finished) -> Exit {
+    let Finished { manifest, hosts, wall } = finished;
+    let named = || manifest.hosts.iter().map(|host| &host.name).zip(hosts);
+    list(
+        "spinners",
+        named().flat_map(|(name, host)| {
+            host.spinners.iter().map(move |spinner| {
+                let (who, since) = (host.label(spinner.process), spinner.since);
+                let call = spinner.number.map(|number| format!(" on {}", call_name(number)));
+                format!("note: {name}: {who} was spinning{} at {since}", call.unwrap_or_default())
+            })
+        }),
+    );
+    list(
+        "crashes",
+        named().flat_map(|(name, host)| {
+            host.crashes.iter().map(move |(process, end)| {
+                let frames: String =
+                    end.backtrace.lines().map(|frame| format!("\n  {frame}")).collect();
+                format!("note: {name}: process {process} was {} at {}{frames}", end.status, end.at)
+            })
+        }),
+    );
+    let outcome = manifest.verdict.outcome;
+    list(
+        "failures",
+        manifest.verdict.failures.iter().map(|Failure { host, at_ns, text }| {
+            match (outcome, host, at_ns) {
+                (Outcome::Stopped, ..) => format!("error: {text}"),
+                (_, Some(host), Some(at)) => format!("failed: {host} at {at}: {text}"),
+                _ => format!("failed: {text}"),
+            }
+        }),
+    );
+
+    let syscalls: u64 = hosts.iter().map(|host| host.counts.syscalls).sum();
+    let packets: u64 = hosts.iter().map(|host| host.counts.packets).sum();
+    let simulated = Duration::from_nanos(manifest.ended_ns.as_nanos());
+    note(format_args!(
+        "seed {} {outcome}: {simulated:.1?} simulated in {wall:.1?}, {syscalls} syscalls, {packets} packets",
+        manifest.seed,
+    ));
+    match outcome {
+        Outcome::Passed => Exit::Passed,
+        Outcome::Failed => Exit::Failed,
+        Outcome::Stopped => Exit::Stopped,
+    }
+}
+
+fn list(what: &str, mut lines: impl Iterator<Item = String>) {
+    lines.by_ref().take(LISTED).for_each(note);
+    if let more @ 1.. = lines.count() {
+        note(format_args!("and {more} more {what}"));
+    }
+}

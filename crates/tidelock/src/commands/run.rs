@@ -1,0 +1,43 @@
+use std::path::PathBuf;
+
+use tidelock_runner::{Attempt, source_of};
+use tidelock_scenario::Scenario;
+use tidelock_trace::Durability;
+
+use crate::attempt::{self, Computing};
+use crate::error::{Exit, Result};
+use crate::output::{conclude, note};
+
+/// Run a scenario with one seed, store its trace, and print its digest
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidelock run examples/driftnet/small.yaml --seed 41 --out run41")]
+pub struct Run {
+    /// A YAML file
+    scenario: PathBuf,
+    /// [default: the scenario's]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
+    #[arg(long, value_name = "RUN")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    computing: Computing,
+}
+
+impl Run {
+    pub fn execute(self) -> Result<Exit> {
+        let scenario = Scenario::load(&self.scenario)?;
+        scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        let seed = self.seed.unwrap_or(scenario.seed());
+        let stem = self.scenario.file_stem().unwrap_or_default().display();
+        let out = self.out.unwrap_or_else(|| format!("{stem}-{seed}.run").into());
+
+        let attempt = Attempt::new(&scenario, seed, source_of(&scenario)?)?;
+        let finished = attempt::run(attempt, &out, self.computing.options(Durability::Synced))?;
+        let exit = attempt::summarise(&finished);
+        note(format_args!("stored in {}", out.display()));
+        conclude(exit, format_args!("digest {}", finished.manifest.digest))
+    }
+}

@@ -1,0 +1,50 @@
+//! The hosts' streams of records, which a draft has before it has a manifest.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+
+use tidelock_protocol::HostId;
+use zerocopy::FromBytes;
+
+use super::Cursor;
+use crate::layout::{self, Block};
+use crate::{Error, HostDigest, Result, Stored};
+
+pub struct Streams {
+    pub(super) blocks: File,
+    /// Each host's blocks in order, with their places in the file.
+    pub(super) index: Vec<Vec<(Block, u64)>>,
+}
+
+impl Streams {
+    pub(crate) fn open(
+        folder: &Path,
+        entries: &[u8],
+        hosts: &[HostDigest],
+        files: &BTreeMap<String, Stored>,
+    ) -> Result<Self> {
+        let damaged = || Error::damaged(layout::INDEX, "it doesn't describe the blocks");
+        let mut index = vec![Vec::new(); hosts.len()];
+        let mut offset = 0;
+        for entry in entries.chunks(size_of::<Block>()) {
+            let block = Block::read_from_bytes(entry).map_err(|_| damaged())?;
+            if block.packed_bytes.max(block.unpacked_bytes) as usize > layout::MAX_UNPACKED_BYTES {
+                return Err(damaged());
+            }
+            index.get_mut(block.host.index()).ok_or_else(damaged)?.push((block, offset));
+            offset += u64::from(block.packed_bytes);
+        }
+        if !matches!(files.get(layout::BLOCKS), Some(&Stored::File { bytes, .. }) if bytes == offset)
+        {
+            return Err(damaged());
+        }
+        let blocks = File::open(folder.join(layout::BLOCKS));
+        Ok(Self { blocks: blocks.map_err(|error| Error::damaged(layout::BLOCKS, error))?, index })
+    }
+
+    /// `name` is the host's, for errors.
+    pub fn records<'a>(&'a self, host: HostId, name: &'a str) -> Cursor<'a> {
+        Cursor::new(&self.blocks, name, &self.index[host.index()])
+    }
+}

@@ -1,0 +1,157 @@
+//! Tests of the whole use the release binary, as a user would. This is what they have in common.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::OnceLock;
+
+use tempfile::TempDir;
+
+/// The root of the repository.
+pub fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("this crate is in the workspace")
+}
+
+/// A program of the workspace, as `cargo build --release` leaves it. The first call builds them.
+pub fn binary(name: &str) -> PathBuf {
+    static BUILT: OnceLock<()> = OnceLock::new();
+    let target = root().join("target");
+    BUILT.get_or_init(|| {
+        let mut cargo = Command::new(env!("CARGO"));
+        // What Cargo tells a test would make build scripts run again.
+        let about_this_test =
+            |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+        for (name, _) in std::env::vars().filter(|(name, _)| about_this_test(name)) {
+            cargo.env_remove(name);
+        }
+        cargo.args(["build", "--release", "--quiet", "--target-dir"]).arg(&target);
+        execute(cargo.current_dir(root())).expect(0);
+    });
+    target.join("release").join(name)
+}
+
+/// How a command ended.
+#[derive(Debug)]
+pub struct Ended {
+    /// `None` after a signal.
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Ended {
+    #[track_caller]
+    pub fn expect(self, code: i32) -> Self {
+        assert_eq!(self.code, Some(code), "\n{}{}", self.stdout, self.stderr);
+        self
+    }
+
+    #[track_caller]
+    pub fn says(self, text: &str) -> Self {
+        let said = format!("{}{}", self.stdout, self.stderr);
+        assert!(said.contains(text), "expected {text:?} in:\n{said}");
+        self
+    }
+}
+
+impl From<std::process::Output> for Ended {
+    fn from(output: std::process::Output) -> Self {
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        Self {
+            code: output.status.code(),
+            stdout: text(&output.stdout),
+            stderr: text(&output.stderr),
+        }
+    }
+}
+
+#[track_caller]
+pub fn execute(command: &mut Command) -> Ended {
+    let output = command.stdin(Stdio::null()).output();
+    output.unwrap_or_else(|error| panic!("can't run {command:?}: {error}")).into()
+}
+
+/// A temporary folder to hold a scenario, its programs and its runs.
+pub struct Bench(TempDir);
+
+impl Default for Bench {
+    fn default() -> Self {
+        Self(
+            tempfile::Builder::new()
+                .prefix("tidelock-test-")
+                .tempdir()
+                .expect("a temporary folder"),
+        )
+    }
+}
+
+impl Bench {
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        let path = self.path(name);
+        fs::create_dir_all(path.parent().expect("it is in the folder"))
+            .expect("the folder is writable");
+        fs::write(path, contents).expect("the folder is writable");
+    }
+
+    /// Builds a C program, given relative to `tests/`, under the name of its file.
+    pub fn compile(&self, source: &str, flags: &[&str]) {
+        let source = root().join("tests").join(source);
+        let program = self.path(source.file_stem().expect("a file"));
+        let mut compiler = Command::new("cc");
+        compiler
+            .args(["-O1", "-g", "-pthread", "-D_GNU_SOURCE", "-I"])
+            .arg(root().join("tests/guests"));
+        execute(compiler.arg(source).arg("-o").arg(program).args(flags).arg("-lm")).expect(0);
+    }
+
+    /// `tidelock`, to be run in this folder.
+    pub fn command(&self, arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+        let mut command = Command::new(binary("tidelock"));
+        command.args(arguments).current_dir(self.0.path());
+        command
+    }
+
+    /// Runs `tidelock` with arguments that are separated by spaces.
+    pub fn tidelock(&self, arguments: &str) -> Ended {
+        execute(&mut self.command(arguments.split_whitespace()))
+    }
+
+    /// Runs a scenario's text into the folder `out`, with further `options`.
+    pub fn run(&self, scenario: &str, out: &str, options: &str) -> Ended {
+        self.write("scenario.yaml", scenario);
+        self.tidelock(&format!("run scenario.yaml --out {out} {options}"))
+    }
+
+    pub fn json(&self, name: &str) -> serde_json::Value {
+        let bytes = fs::read(self.path(name)).unwrap_or_else(|error| panic!("{name}: {error}"));
+        serde_json::from_slice(&bytes).expect("JSON")
+    }
+
+    pub fn digest(&self, run: &str) -> String {
+        self.json(&format!("{run}/manifest.json"))["digest"].as_str().expect("a digest").into()
+    }
+
+    /// All that a host's processes wrote to `stream`, which is `stdout` or `stderr`.
+    pub fn output(&self, run: &str, host: &str, stream: &str) -> String {
+        let files = fs::read_dir(self.path(run).join("hosts").join(host)).into_iter().flatten();
+        let mut paths: Vec<_> = files.map(|entry| entry.expect("an entry").path()).collect();
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == stream));
+        paths.sort();
+        let bytes =
+            paths.iter().flat_map(|path| fs::read(path).expect("a file")).collect::<Vec<_>>();
+        String::from_utf8_lossy(&bytes).into_owned()
+    }
+}
+
+/// A scenario with one host, called `host`, that runs one program.
+pub fn alone(program: &str, arguments: &str) -> String {
+    format!(
+        "general: {{ stop_time: 10 min }}\n\
+         hosts: {{ host: {{ processes: [{{ path: {program:?}, args: {arguments:?} }}] }} }}\n"
+    )
+}

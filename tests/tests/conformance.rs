@@ -1,0 +1,41 @@
+//! Every program in `guests/` must print the same on real Linux as inside Tidelock, and come to
+//! the same digest there whether or not its calls are patched.
+
+use std::fs;
+use std::process::Command;
+
+use libtest_mimic::{Arguments, Failed, Trial};
+use tidelock_tests::{Bench, alone, execute, root};
+
+fn main() {
+    let files = fs::read_dir(root().join("tests/guests")).expect("the guests' folder");
+    let mut names: Vec<String> = files
+        .filter_map(|entry| Some(entry.ok()?.file_name().to_str()?.strip_suffix(".c")?.into()))
+        .collect();
+    names.sort();
+    let trials = names.into_iter().map(|name| Trial::test(name.clone(), move || agrees(&name)));
+    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+}
+
+fn agrees(name: &str) -> Result<(), Failed> {
+    let bench = Bench::default();
+    bench.compile(&format!("guests/{name}.c"), &[]);
+    let empty = Bench::default();
+    let native = execute(Command::new(bench.path(name)).env_clear().current_dir(empty.path("")));
+    let native = native.expect(0).stdout;
+
+    let scenario = alone(&format!("./{name}"), "");
+    let ended = bench.run(&scenario, "patched", "");
+    let simulated = bench.output("patched", "host", "stdout");
+    if simulated != native || ended.code != Some(0) {
+        bench.write("linux", native);
+        bench.write("tidelock", simulated);
+        let diff = execute(
+            Command::new("diff").args(["-U1", "linux", "tidelock"]).current_dir(bench.path("")),
+        );
+        let stderr = bench.output("patched", "host", "stderr");
+        return Err(format!("{}{stderr}{}", diff.stdout, ended.stderr).into());
+    }
+    bench.tidelock("replay patched --no-fast-path --no-cpuid-faulting --strict-lockstep").expect(0);
+    Ok(())
+}

@@ -1,0 +1,41 @@
+# Patching code without knowing all of it
+
+**Problem.** A trapped syscall costs 2.5 µs, and `xgetbv`, `rdrand` and (on many machines) `cpuid` can't be trapped at all.
+Both need code changed. But `.text` holds data, a branch may land anywhere, and a wrong patch corrupts the user's program
+silently.
+
+**Leave the `syscall` alone.** It is two bytes and a jump is five. Overwriting its neighbours needs every branch target.
+Instead the jump replaces one earlier instruction of five bytes or more, and the trampoline copies what lies between.
+Anything that branches into that stretch finds the old code, and traps. In glibc 2.36, 436 of 526 sites follow
+`mov $n, %eax`. `read` doesn't (`cmp; je; xor`), so conditional branches are copied too. Go's `Syscall6` has only short
+instructions; there we overwrite two, at the entry of a function that no branch leaves.
+
+| file | `syscall`s | on the fast path | time to patch |
+|---|---|---|---|
+| glibc 2.36 | 526 | 519 | 7 ms |
+| musl | 499 | 465 | 3 ms |
+| busybox, static and stripped | 284 | 280 | 6 ms |
+| etcd (Go, 21 MB) | 45 | 44 | 26 ms |
+| node (99 MB) | 0 | | 72 ms |
+
+**Telling code from data.** We decode only around bytes that could be a site. The plan was to trust unwind tables, symbols
+and Go's `pclntab`. That leaves out stripped musl and hand-written assembly, so a second rule was needed anyway: 48
+plausible instructions on each side. It covers Go too, and no reader for `pclntab` was written.
+
+We compared with `objdump -d` on the 1,705 ELF files under `/usr` of a Debian 12 machine that lie between 20 KB and 45 MB.
+No edit fell anywhere but on an instruction that objdump also saw. Apart from 32-bit programs, there were two kinds of
+disagreement:
+
+- objdump finds two `cpuid`s, an `rdtsc`, an `lsl` and an `sgdt` in libcrypto, and an `sgdt` in NSS, that we leave. Those that
+  we dumped are in tables. A patcher that decoded linearly would have changed OpenSSL's constants.
+- We missed three real `cpuid`s in GnuTLS, in a function with no unwind entry that follows a string. Alignment padding now
+  starts the context afresh.
+
+glibc's unwind entry for its signal trampoline starts one byte early, inside a `nop`. Decoding from there gives three
+instructions that aren't, and then the real `syscall`. Such entries are ignored.
+
+**Lazy binding** runs `xsave` and `xrstor` for each symbol, which as traps would cost 5 µs a symbol. Their mask is a constant
+there, so a trampoline runs them natively with a smaller mask, and overwrites the two fields that would show the processor.
+
+**The slow variant** has the same jumps, and its trampolines go back to the `syscall`. So `--no-fast-path` changes no byte of
+a program's code and no address.

@@ -1,6 +1,193 @@
 //! Sockets.
+//!
+//! A [`Socket`] is what all families share: the open file, the options, and the rules for
+//! blocking. Behind it is an [`Endpoint`], which never blocks: it answers `EAGAIN`, and announces
+//! on the socket's channel when that may have changed.
+
+mod control;
+mod inet;
+mod interfaces;
+mod ioctl;
+mod message;
+mod netlink;
+mod open;
+pub mod options;
+mod transfer;
+mod unix;
+
+use core::cell::{Cell, RefCell};
+
+use linux_raw_sys::general::S_IFSOCK;
+use tidelock_net::{Queues, SocketId};
+
+use crate::file::{Object, Transfer};
+use crate::prelude::*;
+
+pub use inet::announce;
+pub use message::{Address, Incoming, MessageFlags, Outgoing};
+pub use open::{open, open_pair};
 
 #[derive(Default)]
-pub struct Sockets {}
+pub struct Sockets {
+    /// How many have been opened, which gives each its inode number.
+    opened: u64,
+    inet: inet::Channels,
+    unix: unix::Table,
+    netlink_ports: BTreeSet<u32>,
+}
 
-pub fn announce(_: &mut crate::Kernel, _: tidelock_net::SocketId, _: tidelock_net::Events) {}
+/// The arguments of `socket`, with defaults filled in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Identity {
+    family: u32,
+    kind: u32,
+    protocol: u32,
+}
+
+pub struct Socket {
+    pub endpoint: Box<dyn Endpoint>,
+    identity: Identity,
+    channel: Channel,
+    inode: u64,
+    waiting: Cell<transfer::Waiting>,
+    settings: RefCell<options::Settings>,
+}
+
+/// Which directions are shut down.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Shutdown {
+    pub read: bool,
+    pub write: bool,
+}
+
+/// One protocol's side of a socket. Addresses are the bytes of a `sockaddr`.
+pub trait Endpoint {
+    fn bind(&self, _: &mut Kernel, address: &[u8]) -> Result<()>;
+
+    fn listen(&self, _: &mut Kernel, _backlog: u32) -> Result<()> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    /// The next connection, and the channel that it announces on.
+    fn accept(&self, _: &mut Kernel) -> Result<(Box<dyn Endpoint>, Channel, Address)> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    /// A blocking socket tries again after `EINPROGRESS`, `EALREADY` and `EAGAIN`.
+    fn connect(&self, _: &mut Kernel, address: &[u8]) -> Result<()>;
+
+    fn shutdown(&self, _: &mut Kernel, _: Shutdown) -> Result<()> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    fn name(&self, _: &Kernel) -> Address;
+
+    fn peer_name(&self, _: &Kernel) -> Result<Address>;
+
+    /// A stream takes what it has room for. Any other endpoint takes all or nothing.
+    fn send(&self, _: &mut Kernel, _: &Socket, _: &mut Outgoing) -> Result<usize>;
+
+    fn receive(&self, _: &mut Kernel, _: &Socket, _: &mut Incoming) -> Result<usize>;
+
+    fn readiness(&self, _: &mut Kernel) -> Events;
+
+    fn queues(&self, _: &Kernel) -> Queues;
+
+    fn is_listening(&self, _: &Kernel) -> bool {
+        false
+    }
+
+    /// `SO_ERROR`.
+    fn take_error(&self, _: &mut Kernel) -> Option<Errno> {
+        None
+    }
+
+    /// Its place in the host's IP stack, if it has one.
+    fn in_stack(&self) -> Option<SocketId> {
+        None
+    }
+
+    fn close(&self, _: &mut Kernel);
+}
+
+impl Socket {
+    fn new(
+        kernel: &mut Kernel,
+        identity: Identity,
+        channel: Channel,
+        endpoint: Box<dyn Endpoint>,
+    ) -> Self {
+        /// Clear of the numbers that pipes and anonymous files get.
+        const FIRST_INODE: u64 = 1 << 24;
+        kernel.sockets.opened += 1;
+        let inode = FIRST_INODE + kernel.sockets.opened;
+        let (waiting, settings) = Default::default();
+        Self { endpoint, identity, channel, inode, waiting, settings }
+    }
+
+    /// The next connection, which inherits this socket's options, and its peer's address.
+    pub fn accept(&self, kernel: &mut Kernel, flags: MessageFlags) -> Result<(Self, Address)> {
+        match self.endpoint.accept(kernel) {
+            Ok((endpoint, channel, peer)) => {
+                let socket = Self::new(kernel, self.identity, channel, endpoint);
+                let (waiting, settings) = (self.waiting.clone(), self.settings.clone());
+                Ok((Self { waiting, settings, ..socket }, peer))
+            }
+            Err(Error::Errno(Errno::EAGAIN)) => Err(self.wait(kernel, Events::IN, flags)),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn connect(&self, kernel: &mut Kernel, address: &[u8], flags: MessageFlags) -> Result<()> {
+        let pending = match self.endpoint.connect(kernel, address) {
+            Err(Error::Errno(Errno::EALREADY)) if kernel.call().has_blocked => Errno::EINPROGRESS,
+            Err(Error::Errno(errno @ (Errno::EINPROGRESS | Errno::EALREADY | Errno::EAGAIN))) => {
+                errno
+            }
+            finished => return finished,
+        };
+        match self.wait(kernel, Events::OUT, flags) {
+            Error::Errno(_) => Err(pending.into()),
+            block => Err(block),
+        }
+    }
+}
+
+impl Object for Socket {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        format!("socket:[{}]", self.inode).into_bytes()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        let flags = MessageFlags::dont_wait_if(transfer.is_nonblocking);
+        Ok(self.receive(kernel, &mut Incoming::new(&mut transfer.buffer, flags))? as u64)
+    }
+
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let flags = MessageFlags::dont_wait_if(transfer.is_nonblocking);
+        Ok(self.send(kernel, &mut Outgoing::new(&mut transfer.buffer, flags))? as u64)
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
+        self.endpoint.readiness(kernel)
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {
+        ioctl::perform(kernel, self, request, argument).map(|()| 0)
+    }
+
+    fn mode_and_inode(&self) -> (u32, u64) {
+        (S_IFSOCK | 0o777, self.inode)
+    }
+
+    fn release(&self, kernel: &mut Kernel, _: FileId) {
+        self.endpoint.close(kernel);
+    }
+}

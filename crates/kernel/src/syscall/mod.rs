@@ -18,6 +18,8 @@ mod path;
 // Threads, processes, signals and time.
 
 // Sockets.
+mod message;
+mod socket;
 
 use syscalls::Sysno;
 use tidelock_protocol::call::{Kind, Signature};
@@ -37,6 +39,8 @@ const FAMILIES: &[&[Syscall]] = &[
     // Threads, processes, signals and time.
 
     // Sockets.
+    message::SYSCALLS,
+    socket::SYSCALLS,
 ];
 
 static TABLE: [Option<Syscall>; 512] = {

@@ -1,0 +1,183 @@
+//! The control messages of datagrams: those that override a socket's options for one send, and
+//! those that tell a receiver what was in the headers.
+
+use core::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use linux_raw_sys::net::*;
+use tidelock_net::{self as net, Family};
+
+use super::{Inet, address};
+use crate::prelude::*;
+use crate::socket::control::{self, ControlMessage, ControlWriter};
+use crate::socket::interfaces::{ETHERNET_INDEX, LOOPBACK_INDEX};
+use crate::socket::options::{Settings, UDP_SEGMENT, stamp};
+
+/// `in_pktinfo`.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct PacketInfoV4 {
+    interface: u32,
+    local: [u8; 4],
+    destination: [u8; 4],
+}
+
+/// `in6_pktinfo`.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct PacketInfoV6 {
+    address: [u8; 16],
+    interface: u32,
+}
+
+/// `sock_extended_err`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct ExtendedError {
+    errno: u32,
+    origin: u8,
+    icmp_type: u8,
+    icmp_code: u8,
+    unused: [u8; 9],
+}
+
+/// As on Linux, messages for the other version of IP are ignored.
+pub fn apply(control: &[u8], is_v6: bool, outgoing: &mut net::Outgoing) -> Result<()> {
+    for message in control::parse(control) {
+        let message = message?;
+        match (message.level, message.kind) {
+            (SOL_UDP, UDP_SEGMENT) => outgoing.segment_bytes = message.value()?,
+            (SOL_UDP, _) => return Err(Errno::EINVAL.into()),
+            (SOL_IPV6, IPV6_PKTINFO) => {
+                let (info, _) =
+                    PacketInfoV6::read_from_prefix(message.data).map_err(|_| Errno::EINVAL)?;
+                let source = Ipv6Addr::from(info.address).to_canonical();
+                choose_source(outgoing, source, info.interface)?;
+            }
+            (SOL_IPV6, _) if is_v6 => apply_v6(&message, outgoing)?,
+            (SOL_IP, _) if !is_v6 => apply_v4(&message, outgoing)?,
+            _ => check_socket_level(&message)?,
+        }
+    }
+    Ok(())
+}
+
+fn apply_v4(message: &ControlMessage, outgoing: &mut net::Outgoing) -> Result<()> {
+    let byte = || u8::try_from(message.value::<i32>()?).map_err(|_| Errno::EINVAL);
+    match message.kind {
+        IP_PKTINFO => {
+            let info: PacketInfoV4 = message.value()?;
+            choose_source(outgoing, info.local.into(), info.interface)?;
+        }
+        IP_TOS => outgoing.traffic_class = Some(message.value().or_else(|_| byte())?),
+        IP_TTL if byte()? != 0 => outgoing.hop_limit = Some(byte()?),
+        IP_RETOPTS => return Err(Error::unsupported("sendmsg:IP_RETOPTS", Errno::EINVAL)),
+        _ => return Err(Errno::EINVAL.into()),
+    }
+    Ok(())
+}
+
+fn apply_v6(message: &ControlMessage, outgoing: &mut net::Outgoing) -> Result<()> {
+    let byte_or_default = || match message.value::<i32>()? {
+        -1 => Ok(None),
+        value => u8::try_from(value).map(Some).map_err(|_| Errno::EINVAL),
+    };
+    match message.kind {
+        IPV6_TCLASS => outgoing.traffic_class = byte_or_default()?,
+        IPV6_HOPLIMIT | IPV6_2292HOPLIMIT => outgoing.hop_limit = byte_or_default()?,
+        IPV6_2292PKTINFO..=IPV6_2292RTHDR
+        | IPV6_FLOWINFO
+        | IPV6_HOPOPTS
+        | IPV6_RTHDRDSTOPTS
+        | IPV6_RTHDR
+        | IPV6_DSTOPTS
+        | IPV6_DONTFRAG => {
+            let feature = format!("sendmsg:SOL_IPV6_{}", message.kind);
+            return Err(Error::unsupported(feature, Errno::EINVAL));
+        }
+        _ => return Err(Errno::EINVAL.into()),
+    }
+    Ok(())
+}
+
+/// The destination decides the interface, so the one that is asked for need only exist.
+fn choose_source(outgoing: &mut net::Outgoing, source: IpAddr, interface: u32) -> Result<()> {
+    if interface > ETHERNET_INDEX {
+        return Err(Errno::ENODEV.into());
+    }
+    outgoing.source = Some(source).filter(|source| !source.is_unspecified());
+    Ok(())
+}
+
+pub fn check_socket_level(message: &ControlMessage) -> Result<()> {
+    let feature = match message.kind {
+        _ if message.level != SOL_SOCKET => return Ok(()),
+        SCM_RIGHTS | SCM_CREDENTIALS => return Ok(()),
+        SO_MARK => "sendmsg:SO_MARK",
+        SO_PRIORITY => "sendmsg:SO_PRIORITY",
+        SO_TIMESTAMPING_OLD | SO_TIMESTAMPING_NEW => "sendmsg:SO_TIMESTAMPING",
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    Err(Error::unsupported(feature, Errno::EINVAL))
+}
+
+/// Writes the messages that the socket has asked for, in Linux's order.
+pub fn describe(
+    kernel: &Kernel,
+    inet: &Inet,
+    settings: &Settings,
+    datagram: &net::Incoming,
+    control: &mut ControlWriter,
+) {
+    stamp(kernel, settings, datagram.arrival, control);
+    let mut put = |level, option, kind, data: &[u8]| {
+        if settings.is_on(level, option) {
+            control.put(level, kind, data);
+        }
+    };
+    let interface = if datagram.loopback { LOOPBACK_INDEX } else { ETHERNET_INDEX };
+    let info = PacketInfoV6 { address: mapped(datagram.destination).octets(), interface };
+    put(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, info.as_bytes());
+
+    let hop_limit = i32::from(datagram.hop_limit);
+    let port = kernel.network.stack.local_address(inet.id).port();
+    let original = address::encode(SocketAddr::new(datagram.destination, port));
+    if let IpAddr::V4(destination) = datagram.destination {
+        let is_unicast = !destination.is_multicast() && !destination.is_broadcast();
+        let local = if is_unicast { destination } else { kernel.world.ipv4(kernel.host) };
+        let info =
+            PacketInfoV4 { interface, local: local.octets(), destination: destination.octets() };
+        put(SOL_IP, IP_PKTINFO, IP_PKTINFO, info.as_bytes());
+        put(SOL_IP, IP_RECVTTL, IP_TTL, hop_limit.as_bytes());
+        put(SOL_IP, IP_RECVTOS, IP_TOS, &[datagram.traffic_class]);
+        put(SOL_IP, IP_RECVORIGDSTADDR, IP_ORIGDSTADDR, &original);
+    } else {
+        put(SOL_IPV6, IPV6_RECVHOPLIMIT, IPV6_HOPLIMIT, hop_limit.as_bytes());
+        put(SOL_IPV6, IPV6_RECVTCLASS, IPV6_TCLASS, i32::from(datagram.traffic_class).as_bytes());
+        put(SOL_IPV6, IPV6_RECVORIGDSTADDR, IPV6_ORIGDSTADDR, &original);
+    }
+}
+
+pub fn describe_error(family: Family, error: &net::QueuedError, control: &mut ControlWriter) {
+    const ORIGIN_ICMP: u8 = 2;
+    const ORIGIN_ICMPV6: u8 = 3;
+    let extended = ExtendedError {
+        errno: error.error as u32,
+        origin: if error.offender.is_ipv4() { ORIGIN_ICMP } else { ORIGIN_ICMPV6 },
+        icmp_type: error.icmp_type,
+        icmp_code: error.icmp_code,
+        unused: [0; 9],
+    };
+    let (level, kind, offender) = match family {
+        Family::V4 => (SOL_IP, IP_RECVERR, error.offender),
+        Family::V6 => (SOL_IPV6, IPV6_RECVERR, mapped(error.offender).into()),
+    };
+    let offender = address::encode(SocketAddr::new(offender, 0));
+    control.put(level, kind, [extended.as_bytes(), &offender].concat().as_slice());
+}
+
+fn mapped(address: IpAddr) -> Ipv6Addr {
+    match address {
+        IpAddr::V4(v4) => v4.to_ipv6_mapped(),
+        IpAddr::V6(v6) => v6,
+    }
+}

@@ -1,0 +1,75 @@
+//! UDP's and ping's datagrams, and their error queue.
+
+use linux_raw_sys::net::{AF_UNSPEC, SOL_UDP};
+use tidelock_net::{self as net, Family, Fault, Protocol};
+
+use super::{Inet, address, ancillary};
+use crate::prelude::*;
+use crate::socket::message::family_of;
+use crate::socket::options::{UDP_CORK, UDP_SEGMENT};
+use crate::socket::{Incoming, MessageFlags, Outgoing, Socket};
+
+pub fn send(
+    kernel: &mut Kernel,
+    inet: &Inet,
+    socket: &Socket,
+    message: &mut Outgoing,
+) -> Result<usize> {
+    // Linux's IPv6 doesn't look at the flag.
+    if message.flags.contains(MessageFlags::OUT_OF_BAND) && inet.family == Family::V4 {
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    let destination = match message.destination {
+        [] => None,
+        bytes if inet.family == Family::V6 && family_of(bytes)? == AF_UNSPEC => None,
+        bytes => Some(address::decode_destination(inet.family, bytes)?),
+    };
+    let settings = socket.settings.borrow();
+    let more = message.flags.contains(MessageFlags::MORE) || settings.is_on(SOL_UDP, UDP_CORK);
+    let mut outgoing = net::Outgoing {
+        destination,
+        segment_bytes: settings.get(SOL_UDP, UDP_SEGMENT).unwrap_or(0) as u16,
+        more: more && inet.protocol == Protocol::Udp,
+        ..Default::default()
+    };
+    if !message.control.is_empty() {
+        let peer = destination.or_else(|| kernel.network.stack.peer_address(inet.id).ok());
+        let is_v6 = peer.is_some_and(|peer| peer.ip().to_canonical().is_ipv6());
+        ancillary::apply(message.control, is_v6, &mut outgoing)?;
+    }
+    let length = message.buffer.remaining();
+    let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
+    kernel.network.stack.send_datagram(kernel.now, inet.id, length, outgoing, fill)?;
+    Ok(length)
+}
+
+pub fn receive(
+    kernel: &mut Kernel,
+    inet: &Inet,
+    socket: &Socket,
+    message: &mut Incoming,
+) -> Result<usize> {
+    if message.flags.contains(MessageFlags::ERROR_QUEUE) {
+        return receive_error(kernel, inet, message);
+    }
+    let (peek, mut reported) = (message.is_peek(), 0);
+    let drain = |payload: &[u8]| {
+        reported = message.put_datagram(&kernel.user, payload).map_err(|_| Fault)?;
+        Ok(())
+    };
+    let Some(datagram) = kernel.network.stack.receive_datagram(inet.id, peek, drain)? else {
+        return message.end_of_datagrams();
+    };
+    message.source = address::encode(datagram.source);
+    ancillary::describe(kernel, inet, &socket.settings.borrow(), &datagram, &mut message.control);
+    Ok(reported)
+}
+
+fn receive_error(kernel: &mut Kernel, inet: &Inet, message: &mut Incoming) -> Result<usize> {
+    let error = kernel.network.stack.take_queued_error(inet.id).ok_or(Errno::EAGAIN)?;
+    message.source = address::encode(error.destination);
+    message.result_flags |= MessageFlags::ERROR_QUEUE;
+    ancillary::describe_error(inet.family, &error, &mut message.control);
+    message.flags.remove(MessageFlags::TRUNCATED);
+    Ok(message.put_datagram(&kernel.user, &error.payload)?)
+}

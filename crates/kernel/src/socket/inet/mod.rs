@@ -1,0 +1,160 @@
+//! TCP, UDP and ping sockets. The host's IP stack has their state and rules; this is the
+//! translation to and from the structures that guests use.
+
+pub(super) mod address;
+mod ancillary;
+mod datagram;
+mod stream;
+
+use linux_raw_sys::net::AF_UNSPEC;
+use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
+
+use super::message::family_of;
+use super::{Address, Endpoint, Incoming, Outgoing, Shutdown, Socket};
+use crate::prelude::*;
+
+/// Where each of the stack's sockets is announced, by the index of its id.
+#[derive(Default)]
+pub struct Channels(Vec<Option<Channel>>);
+
+struct Inet {
+    id: SocketId,
+    family: Family,
+    protocol: Protocol,
+}
+
+pub fn open(
+    kernel: &mut Kernel,
+    channel: Channel,
+    family: Family,
+    protocol: Protocol,
+) -> Box<dyn Endpoint> {
+    let id = kernel.network.stack.open(family, protocol);
+    Inet { id, family, protocol }.attach(kernel, channel)
+}
+
+/// The stack says that a socket may have become ready.
+pub fn announce(kernel: &mut Kernel, id: SocketId, events: net::Events) {
+    if let Some(&Some(channel)) = kernel.sockets.inet.0.get(id.index()) {
+        kernel.notify(channel, poll_events(events));
+    }
+}
+
+fn poll_events(events: net::Events) -> Events {
+    let mut events = Events::from_bits_retain(events.bits());
+    events.set(Events::RDNORM, events.contains(Events::IN));
+    events.set(Events::WRNORM, events.contains(Events::OUT));
+    events
+}
+
+fn errno_of(error: net::Error) -> Errno {
+    Errno::new(error as i32)
+}
+
+impl From<net::Error> for Error {
+    fn from(error: net::Error) -> Self {
+        errno_of(error).into()
+    }
+}
+
+impl Inet {
+    fn attach(self, kernel: &mut Kernel, channel: Channel) -> Box<dyn Endpoint> {
+        let channels = &mut kernel.sockets.inet.0;
+        channels.resize(channels.len().max(self.id.index() + 1), None);
+        channels[self.id.index()] = Some(channel);
+        Box::new(self)
+    }
+
+    fn is_stream(&self) -> bool {
+        self.protocol == Protocol::Tcp
+    }
+}
+
+impl Endpoint for Inet {
+    fn bind(&self, kernel: &mut Kernel, address: &[u8]) -> Result<()> {
+        Ok(kernel.network.stack.bind(self.id, address::decode_local(self.family, address)?)?)
+    }
+
+    fn listen(&self, kernel: &mut Kernel, backlog: u32) -> Result<()> {
+        Ok(kernel.network.stack.listen(self.id, backlog)?)
+    }
+
+    fn accept(&self, kernel: &mut Kernel) -> Result<(Box<dyn Endpoint>, Channel, Address)> {
+        let (id, peer) = kernel.network.stack.accept(kernel.now, self.id)?;
+        let channel = kernel.waits.channel();
+        Ok((Self { id, ..*self }.attach(kernel, channel), channel, address::encode(peer)))
+    }
+
+    fn connect(&self, kernel: &mut Kernel, address: &[u8]) -> Result<()> {
+        if family_of(address)? == AF_UNSPEC {
+            kernel.network.stack.disconnect(kernel.now, self.id);
+            return Ok(());
+        }
+        let peer = match self.is_stream() {
+            true => address::decode(self.family, address)?,
+            false => address::decode_destination(self.family, address)?,
+        };
+        Ok(kernel.network.stack.connect(kernel.now, self.id, peer)?)
+    }
+
+    fn shutdown(&self, kernel: &mut Kernel, how: Shutdown) -> Result<()> {
+        let how = match how {
+            Shutdown { write: false, .. } => net::Shutdown::Read,
+            Shutdown { read: false, .. } => net::Shutdown::Write,
+            _ => net::Shutdown::Both,
+        };
+        Ok(kernel.network.stack.shutdown(kernel.now, self.id, how)?)
+    }
+
+    fn name(&self, kernel: &Kernel) -> Address {
+        address::encode(kernel.network.stack.local_address(self.id))
+    }
+
+    fn peer_name(&self, kernel: &Kernel) -> Result<Address> {
+        Ok(address::encode(kernel.network.stack.peer_address(self.id)?))
+    }
+
+    fn send(&self, kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<usize> {
+        match self.is_stream() {
+            true => stream::send(kernel, self.id, message),
+            false => datagram::send(kernel, self, socket, message),
+        }
+    }
+
+    fn receive(
+        &self,
+        kernel: &mut Kernel,
+        socket: &Socket,
+        message: &mut Incoming,
+    ) -> Result<usize> {
+        match self.is_stream() {
+            true => stream::receive(kernel, self.id, message),
+            false => datagram::receive(kernel, self, socket, message),
+        }
+    }
+
+    fn readiness(&self, kernel: &mut Kernel) -> Events {
+        poll_events(kernel.network.stack.readiness(self.id))
+    }
+
+    fn queues(&self, kernel: &Kernel) -> Queues {
+        kernel.network.stack.queues(self.id)
+    }
+
+    fn is_listening(&self, kernel: &Kernel) -> bool {
+        kernel.network.stack.state(self.id) == State::Listen
+    }
+
+    fn take_error(&self, kernel: &mut Kernel) -> Option<Errno> {
+        kernel.network.stack.take_error(self.id).map(errno_of)
+    }
+
+    fn in_stack(&self) -> Option<SocketId> {
+        Some(self.id)
+    }
+
+    fn close(&self, kernel: &mut Kernel) {
+        kernel.sockets.inet.0[self.id.index()] = None;
+        kernel.network.stack.close(kernel.now, self.id);
+    }
+}

@@ -1,0 +1,153 @@
+//! Routing netlink sockets. A request is answered within the call that sends it, and nothing is
+//! ever broadcast, because a host's interfaces and routes never change.
+
+mod route;
+mod wire;
+
+use core::cell::{Cell, RefCell};
+
+use linux_raw_sys::net::{AF_NETLINK, AF_UNSPEC, SOL_NETLINK};
+use linux_raw_sys::netlink::{NETLINK_CAP_ACK, NETLINK_PKTINFO};
+use tidelock_net::{DATAGRAM_BUFFER_BYTES, Queues};
+
+use super::message::family_of;
+use super::{Address, Endpoint, Incoming, MessageFlags, Outgoing, Socket};
+use crate::prelude::*;
+use wire::Request;
+
+/// `sockaddr_nl`. The kernel's own is all zero.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Name {
+    family: u16,
+    padding: u16,
+    port: u32,
+    groups: u32,
+}
+
+impl Name {
+    fn decode(address: &[u8]) -> Result<Self, Errno> {
+        let name = Self::read_from_prefix(address).ok().map(|(name, _)| name);
+        name.filter(|name| u32::from(name.family) == AF_NETLINK).ok_or(Errno::EINVAL)
+    }
+
+    fn encode(self) -> Address {
+        Address::from_slice(Self { family: AF_NETLINK as u16, padding: 0, ..self }.as_bytes())
+    }
+}
+
+struct Netlink {
+    channel: Channel,
+    name: Cell<Name>,
+    replies: RefCell<VecDeque<Vec<u8>>>,
+}
+
+pub fn open(channel: Channel) -> Box<dyn Endpoint> {
+    Box::new(Netlink { channel, name: Cell::default(), replies: RefCell::default() })
+}
+
+impl Netlink {
+    /// The socket's port. If it has none, it gets the caller's pid, or else a negative number.
+    fn port(&self, kernel: &mut Kernel) -> u32 {
+        if self.name.get().port == 0 {
+            let mut choices = [kernel.pid().0].into_iter().chain((1..=-4096_i32 as u32).rev());
+            let port = choices.find(|&port| kernel.sockets.netlink_ports.insert(port));
+            self.name.set(Name { port: port.expect("a port is free"), ..self.name.get() });
+        }
+        self.name.get().port
+    }
+}
+
+/// Sockets can't talk to each other, only to the kernel.
+fn check_destination(address: &[u8]) -> Result<()> {
+    match Name::decode(address)? {
+        Name { port: 0, groups: 0, .. } => Ok(()),
+        _ => Err(Error::unsupported("sendmsg:AF_NETLINK+nl_pid", Errno::EPERM)),
+    }
+}
+
+impl Endpoint for Netlink {
+    fn bind(&self, kernel: &mut Kernel, address: &[u8]) -> Result<()> {
+        let asked = Name::decode(address)?;
+        match self.name.get().port {
+            0 if asked.port != 0 && !kernel.sockets.netlink_ports.insert(asked.port) => {
+                return Err(Errno::EADDRINUSE.into());
+            }
+            port if port != 0 && port != asked.port => return Err(Errno::EINVAL.into()),
+            _ => self.name.set(asked),
+        }
+        self.port(kernel);
+        Ok(())
+    }
+
+    fn connect(&self, kernel: &mut Kernel, address: &[u8]) -> Result<()> {
+        if family_of(address)? != AF_UNSPEC {
+            check_destination(address)?;
+            self.port(kernel);
+        }
+        Ok(())
+    }
+
+    fn name(&self, _: &Kernel) -> Address {
+        self.name.get().encode()
+    }
+
+    fn peer_name(&self, _: &Kernel) -> Result<Address> {
+        Ok(Name::default().encode())
+    }
+
+    fn send(&self, kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<usize> {
+        if message.flags.contains(MessageFlags::OUT_OF_BAND) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        if !message.destination.is_empty() {
+            check_destination(message.destination)?;
+        }
+        if message.buffer.remaining() > DATAGRAM_BUFFER_BYTES as usize {
+            return Err(Errno::EMSGSIZE.into());
+        }
+        let mut bytes = vec![0; message.buffer.remaining()];
+        message.buffer.take(&kernel.user, &mut bytes)?;
+        let port = self.port(kernel);
+        let is_capped = socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_CAP_ACK);
+        for request in Request::parse_all(&bytes) {
+            let answer = route::answer(kernel, &request);
+            self.replies.borrow_mut().extend(request.replies(answer, port, is_capped)?);
+        }
+        kernel.notify(self.channel, Events::READABLE);
+        Ok(bytes.len())
+    }
+
+    fn receive(
+        &self,
+        kernel: &mut Kernel,
+        socket: &Socket,
+        message: &mut Incoming,
+    ) -> Result<usize> {
+        let mut replies = self.replies.borrow_mut();
+        let reported = message.put_datagram(&kernel.user, replies.front().ok_or(Errno::EAGAIN)?);
+        message.source = Name::default().encode();
+        if socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_PKTINFO) {
+            message.control.put(SOL_NETLINK, NETLINK_PKTINFO, &Name::default().groups);
+        }
+        if !message.is_peek() {
+            replies.pop_front();
+        }
+        Ok(reported?)
+    }
+
+    fn readiness(&self, _: &mut Kernel) -> Events {
+        let mut events = Events::WRITABLE;
+        events.set(Events::READABLE, !self.replies.borrow().is_empty());
+        events
+    }
+
+    fn queues(&self, _: &Kernel) -> Queues {
+        let capacity = DATAGRAM_BUFFER_BYTES;
+        Queues { send_capacity: capacity, receive_capacity: capacity, ..Queues::default() }
+    }
+
+    fn close(&self, kernel: &mut Kernel) {
+        kernel.sockets.netlink_ports.remove(&self.name.get().port);
+    }
+}

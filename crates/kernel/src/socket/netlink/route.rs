@@ -1,0 +1,215 @@
+//! What routing netlink says of a host: its links, addresses and routes.
+
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC};
+use linux_raw_sys::netlink::rt_class_t::{RT_TABLE_LOCAL, RT_TABLE_MAIN};
+use linux_raw_sys::netlink::rt_scope_t::{RT_SCOPE_HOST, RT_SCOPE_LINK, RT_SCOPE_UNIVERSE};
+use linux_raw_sys::netlink::rtattr_type_t::{RTA_DST, RTA_OIF, RTA_PREFSRC, RTA_TABLE};
+use linux_raw_sys::netlink::*;
+
+use super::wire::{Record, Request};
+use crate::prelude::*;
+use crate::socket::interfaces::{self, Interface, TRANSMIT_QUEUE_PACKETS};
+use crate::socket::options::{administer, text_of};
+
+/// `ifinfomsg`.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct LinkHeader {
+    family: u16,
+    hardware_type: u16,
+    index: u32,
+    flags: u32,
+    changed: u32,
+}
+
+/// `ifaddrmsg`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct AddressHeader {
+    family: u8,
+    prefix_bits: u8,
+    flags: u8,
+    scope: u8,
+    index: u32,
+}
+
+/// `rtmsg`.
+#[derive(Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct RouteHeader {
+    family: u8,
+    prefix_bits: u8,
+    source_prefix_bits: u8,
+    traffic_class: u8,
+    table: u8,
+    protocol: u8,
+    scope: u8,
+    kind: u8,
+    flags: u32,
+}
+
+pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
+    const LINK: u16 = RTM_GETLINK as u16;
+    const ADDRESS: u16 = RTM_GETADDR as u16;
+    const ROUTE: u16 = RTM_GETROUTE as u16;
+    const NEIGHBOUR: u16 = RTM_GETNEIGH as u16;
+    let all = interfaces::all(kernel);
+    let family = request.body.first().map_or(AF_UNSPEC, |&family| family.into());
+    let is_asked = |address: IpAddr| family == AF_UNSPEC || family == family_of(address).into();
+    match (request.kind(), request.is_dump()) {
+        (LINK, true) => Ok(all.iter().map(link).collect()),
+        (LINK, false) => Ok(vec![link(&find_link(kernel, request)?)]),
+        (ADDRESS, true) => {
+            let by_family = (0..2).flat_map(|which| all.map(|it| (it, it.addresses()[which])));
+            let asked = by_family.filter(|(_, (address, _))| is_asked(*address));
+            Ok(asked.map(|(it, (ip, prefix_bits))| address(&it, ip, prefix_bits)).collect())
+        }
+        (ROUTE, true) => {
+            let asked = routes(all).filter(|route| is_asked(route.destination));
+            Ok(asked.map(|route| route.record(0)).collect())
+        }
+        (ROUTE, false) => Ok(vec![find_route(kernel, request)?.record(RTM_F_CLONED)]),
+        // Links are point to point.
+        (NEIGHBOUR, true) => Ok(Vec::new()),
+        (kind, _) => {
+            if kind % 4 != LINK % 4 {
+                administer(kernel)?;
+            }
+            Err(Error::unsupported(format!("sendmsg:RTM_{kind}"), Errno::EOPNOTSUPP))
+        }
+    }
+}
+
+fn find_link(kernel: &Kernel, request: &Request) -> Result<Interface, Errno> {
+    let name = request.attribute::<LinkHeader>(IFLA_IFNAME as u16);
+    match request.fixed::<LinkHeader>()?.index {
+        0 => interfaces::named(kernel, text_of(name.ok_or(Errno::EINVAL)?)),
+        index => interfaces::with_index(kernel, index),
+    }
+    .ok_or(Errno::ENODEV)
+}
+
+fn link(interface: &Interface) -> Record {
+    const UNKNOWN: u8 = 0;
+    const UP: u8 = 6;
+    let Interface { index, flags, hardware_type, .. } = *interface;
+    let header = LinkHeader { family: 0, hardware_type, index, flags, changed: 0 };
+    let (state, broadcast) = if interface.is_loopback() { (UNKNOWN, 0) } else { (UP, u8::MAX) };
+    Record::new(RTM_NEWLINK as u16, &header)
+        .with(IFLA_IFNAME as u16, label(interface).as_bytes())
+        .with(IFLA_TXQLEN as u16, &TRANSMIT_QUEUE_PACKETS)
+        .with(IFLA_OPERSTATE as u16, &state)
+        .with(IFLA_MTU as u16, &interface.mtu)
+        .with(IFLA_CARRIER as u16, &1_u8)
+        .with(IFLA_ADDRESS as u16, &interface.hardware_address)
+        .with(IFLA_BROADCAST as u16, &[broadcast; 6])
+}
+
+fn address(interface: &Interface, address: IpAddr, prefix_bits: u8) -> Record {
+    let header = AddressHeader {
+        family: family_of(address),
+        prefix_bits,
+        flags: IFA_F_PERMANENT as u8,
+        scope: if interface.is_loopback() { RT_SCOPE_HOST } else { RT_SCOPE_UNIVERSE } as u8,
+        index: interface.index,
+    };
+    let mut record =
+        Record::new(RTM_NEWADDR as u16, &header).with(IFA_ADDRESS as u16, &*octets(address));
+    if address.is_ipv4() {
+        record = record.with(IFA_LOCAL as u16, &*octets(address));
+        if let Some(broadcast) = interface.broadcast() {
+            record = record.with(IFA_BROADCAST as u16, &broadcast.octets());
+        }
+        record = record.with(IFA_LABEL as u16, label(interface).as_bytes());
+    }
+    let valid_for_ever = [u32::MAX, u32::MAX, 0, 0];
+    record.with(IFA_FLAGS as u16, &IFA_F_PERMANENT).with(IFA_CACHEINFO as u16, &valid_for_ever)
+}
+
+struct Route {
+    destination: IpAddr,
+    prefix_bits: u8,
+    interface: Interface,
+    /// It leads to the host itself.
+    is_local: bool,
+}
+
+/// Every other host is reached through the one link, with no gateway.
+fn routes([loopback, ethernet]: [Interface; 2]) -> impl Iterator<Item = Route> {
+    let route = |destination, prefix_bits, interface, is_local| Route {
+        destination,
+        prefix_bits,
+        interface,
+        is_local,
+    };
+    let network = |interface: Interface| IpAddr::from(interface.v4 & interface.netmask());
+    [
+        route(Ipv4Addr::UNSPECIFIED.into(), 0, ethernet, false),
+        route(network(ethernet), ethernet.v4_prefix_bits, ethernet, false),
+        route(ethernet.v4.into(), 32, ethernet, true),
+        route(network(loopback), loopback.v4_prefix_bits, loopback, true),
+        route(Ipv6Addr::UNSPECIFIED.into(), 0, ethernet, false),
+        route(loopback.v6.into(), 128, loopback, true),
+        route(ethernet.v6.into(), 128, ethernet, true),
+    ]
+    .into_iter()
+}
+
+fn find_route(kernel: &Kernel, request: &Request) -> Result<Route, Errno> {
+    let asked = request.attribute::<RouteHeader>(RTA_DST as u16).unwrap_or(&[0; 16]);
+    let (destination, prefix_bits) = match request.fixed::<RouteHeader>()?.family.into() {
+        AF_INET => (asked.first_chunk::<4>().map(|&it| IpAddr::from(it)), 32),
+        AF_INET6 => (asked.first_chunk::<16>().map(|&it| IpAddr::from(it)), 128),
+        _ => return Err(Errno::EOPNOTSUPP),
+    };
+    let destination = destination.ok_or(Errno::EINVAL)?;
+    let is_local = interfaces::owning(kernel, destination).is_some();
+    let [loopback, ethernet] = interfaces::all(kernel);
+    let interface = if is_local { loopback } else { ethernet };
+    Ok(Route { destination, prefix_bits, interface, is_local })
+}
+
+impl Route {
+    fn record(&self, flags: u32) -> Record {
+        let (table, scope, kind) = match self.is_local {
+            true => (RT_TABLE_LOCAL, RT_SCOPE_HOST, RTN_LOCAL),
+            false => (RT_TABLE_MAIN, RT_SCOPE_LINK, RTN_UNICAST),
+        };
+        let header = RouteHeader {
+            family: family_of(self.destination),
+            prefix_bits: self.prefix_bits,
+            table: table as u8,
+            protocol: RTPROT_KERNEL as u8,
+            scope: if self.destination.is_ipv4() { scope } else { RT_SCOPE_UNIVERSE } as u8,
+            kind: kind as u8,
+            flags,
+            ..RouteHeader::default()
+        };
+        let mut record =
+            Record::new(RTM_NEWROUTE as u16, &header).with(RTA_TABLE as u16, &(table as u32));
+        if self.prefix_bits > 0 {
+            record = record.with(RTA_DST as u16, &*octets(self.destination));
+        }
+        let (source, _) = self.interface.addresses()[usize::from(self.destination.is_ipv6())];
+        record
+            .with(RTA_PREFSRC as u16, &*octets(source))
+            .with(RTA_OIF as u16, &self.interface.index)
+    }
+}
+
+fn label(interface: &Interface) -> String {
+    format!("{}\0", interface.name)
+}
+
+fn family_of(address: IpAddr) -> u8 {
+    (if address.is_ipv4() { AF_INET } else { AF_INET6 }) as u8
+}
+
+fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(v4) => v4.octets().to_vec(),
+        IpAddr::V6(v6) => v6.octets().to_vec(),
+    }
+}

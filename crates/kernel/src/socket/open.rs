@@ -1,0 +1,128 @@
+//! Which endpoint the arguments of `socket` ask for.
+
+use linux_raw_sys::general::CAP_NET_RAW;
+use linux_raw_sys::net::*;
+use linux_raw_sys::netlink::NETLINK_ROUTE;
+use tidelock_net::{Family, Protocol};
+
+use super::{Endpoint, Identity, Socket, inet, netlink, unix};
+use crate::prelude::*;
+
+const SOCK_DCCP: u32 = 6;
+const SOCK_PACKET: u32 = 10;
+
+pub fn open(kernel: &mut Kernel, family: u32, kind: u32, protocol: u32) -> Result<Socket> {
+    let mut identity = Identity { family, kind, protocol };
+    let channel = kernel.waits.channel();
+    let endpoint = match family {
+        AF_UNSPEC | AF_MAX.. => return Err(Errno::EAFNOSUPPORT.into()),
+        _ if kind > SOCK_PACKET => return Err(Errno::EINVAL.into()),
+        AF_INET | AF_INET6 => open_inet(kernel, &mut identity, channel)?,
+        AF_UNIX => {
+            identity = unix_identity(identity)?;
+            unix::open(kernel, channel, identity.kind)
+        }
+        AF_NETLINK => open_netlink(identity, channel)?,
+        AF_PACKET => return Err(refuse_raw(kernel, "socket:AF_PACKET")),
+        _ => return Err(Error::unsupported(family_feature(family), Errno::EAFNOSUPPORT)),
+    };
+    Ok(Socket::new(kernel, identity, channel, endpoint))
+}
+
+pub fn open_pair(
+    kernel: &mut Kernel,
+    family: u32,
+    kind: u32,
+    protocol: u32,
+) -> Result<[Socket; 2]> {
+    let first = open(kernel, family, kind, protocol)?;
+    if family != AF_UNIX {
+        first.endpoint.close(kernel);
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    let second = open(kernel, family, kind, protocol)?;
+    unix::join(kernel, first.channel, second.channel);
+    Ok([first, second])
+}
+
+fn open_inet(
+    kernel: &mut Kernel,
+    identity: &mut Identity,
+    channel: Channel,
+) -> Result<Box<dyn Endpoint>> {
+    const TCP: u32 = IPPROTO_TCP as u32;
+    const UDP: u32 = IPPROTO_UDP as u32;
+    const SCTP: u32 = IPPROTO_SCTP as u32;
+    const UDP_LITE: u32 = IPPROTO_UDPLITE as u32;
+    const MULTIPATH_TCP: u32 = IPPROTO_MPTCP as u32;
+    let (family, icmp) = match identity.family {
+        AF_INET => (Family::V4, IPPROTO_ICMP as u32),
+        _ => (Family::V6, IPPROTO_ICMPV6),
+    };
+    let lacking = |feature| Err(Error::unsupported(feature, Errno::EPROTONOSUPPORT));
+    let protocol;
+    (protocol, identity.protocol) = match (identity.kind, identity.protocol) {
+        (_, number) if number > MULTIPATH_TCP => return Err(Errno::EINVAL.into()),
+        (SOCK_STREAM, 0 | TCP) => (Protocol::Tcp, TCP),
+        (SOCK_DGRAM, 0 | UDP) => (Protocol::Udp, UDP),
+        (SOCK_DGRAM, number) if number == icmp => (Protocol::Ping, icmp),
+        // As with `net.mptcp.enabled = 0`. Programs that ask for it fall back to TCP.
+        (SOCK_STREAM, MULTIPATH_TCP) => return Err(Errno::ENOPROTOOPT.into()),
+        (SOCK_STREAM, SCTP) | (SOCK_SEQPACKET, 0 | SCTP) => return lacking("socket:IPPROTO_SCTP"),
+        (SOCK_DGRAM, UDP_LITE) => return lacking("socket:IPPROTO_UDPLITE"),
+        (SOCK_DCCP, _) => return lacking("socket:SOCK_DCCP"),
+        (SOCK_STREAM | SOCK_DGRAM | SOCK_SEQPACKET, _) | (SOCK_RAW, 0) => {
+            return Err(Errno::EPROTONOSUPPORT.into());
+        }
+        (SOCK_RAW | SOCK_PACKET, _) => return Err(refuse_raw(kernel, "socket:SOCK_RAW")),
+        _ => return Err(Errno::ESOCKTNOSUPPORT.into()),
+    };
+    Ok(inet::open(kernel, channel, family, protocol))
+}
+
+fn unix_identity(asked: Identity) -> Result<Identity, Errno> {
+    if ![0, AF_UNIX].contains(&asked.protocol) {
+        return Err(Errno::EPROTONOSUPPORT);
+    }
+    let kind = match asked.kind {
+        SOCK_STREAM | SOCK_SEQPACKET => asked.kind,
+        SOCK_DGRAM | SOCK_RAW => SOCK_DGRAM,
+        _ => return Err(Errno::ESOCKTNOSUPPORT),
+    };
+    Ok(Identity { family: AF_UNIX, kind, protocol: 0 })
+}
+
+fn open_netlink(identity: Identity, channel: Channel) -> Result<Box<dyn Endpoint>> {
+    use linux_raw_sys::netlink::*;
+    if ![SOCK_RAW, SOCK_DGRAM].contains(&identity.kind) {
+        return Err(Errno::ESOCKTNOSUPPORT.into());
+    }
+    let feature = match identity.protocol {
+        NETLINK_ROUTE => return Ok(netlink::open(channel)),
+        MAX_LINKS.. => return Err(Errno::EPROTONOSUPPORT.into()),
+        NETLINK_SOCK_DIAG => "socket:NETLINK_SOCK_DIAG".into(),
+        NETLINK_AUDIT => "socket:NETLINK_AUDIT".into(),
+        NETLINK_NETFILTER => "socket:NETLINK_NETFILTER".into(),
+        NETLINK_KOBJECT_UEVENT => "socket:NETLINK_KOBJECT_UEVENT".into(),
+        NETLINK_GENERIC => "socket:NETLINK_GENERIC".into(),
+        number => format!("socket:NETLINK_{number}"),
+    };
+    Err(Error::unsupported(feature, Errno::EPROTONOSUPPORT))
+}
+
+/// Only a caller whom Linux would have served has met a gap of ours.
+fn refuse_raw(kernel: &mut Kernel, feature: &str) -> Error {
+    match kernel.credentials().can(CAP_NET_RAW) {
+        true => Error::unsupported(feature, Errno::EPERM),
+        false => Errno::EPERM.into(),
+    }
+}
+
+fn family_feature(family: u32) -> String {
+    const NAMES: &[(u32, &str)] =
+        super::options::named![AF_KEY, AF_RDS, AF_CAN, AF_TIPC, AF_BLUETOOTH, AF_ALG, AF_VSOCK];
+    match NAMES.iter().find(|(number, _)| *number == family) {
+        Some((_, name)) => format!("socket:{name}"),
+        None => format!("socket:AF_{family}"),
+    }
+}

@@ -1,0 +1,215 @@
+//! The options of level `SOL_SOCKET`, which every family has.
+
+use linux_raw_sys::general::CAP_NET_ADMIN;
+use linux_raw_sys::net::*;
+
+use super::{Level, Rule, Setting, Settings};
+use super::{bytes_of, configure, flag, named, number, text_of, value_of};
+use crate::prelude::*;
+use crate::socket::control::ControlWriter;
+use crate::socket::transfer::Waiting;
+use crate::socket::{Socket, interfaces, unix};
+use crate::time::{Timespec, Timeval};
+
+/// Linux's `net.core.rmem_max` and `wmem_max`.
+const MOST_BUFFER_BYTES: u32 = 4 << 20;
+const LEAST_SEND_BUFFER_BYTES: u32 = 4608;
+const LEAST_RECEIVE_BUFFER_BYTES: u32 = 2304;
+
+/// `struct linger` keeps its time while it is off, so that is stored apart, under this name.
+const LINGER_SECONDS: u32 = u32::MAX;
+
+pub static LEVEL: Level = Level {
+    settings: SETTINGS,
+    get,
+    set,
+    missing: named![
+        SO_ATTACH_FILTER,
+        SO_DETACH_FILTER,
+        SO_LOCK_FILTER,
+        SO_ATTACH_BPF,
+        SO_ATTACH_REUSEPORT_CBPF,
+        SO_ATTACH_REUSEPORT_EBPF,
+        SO_DETACH_REUSEPORT_BPF,
+        SO_BPF_EXTENSIONS,
+        SO_TIMESTAMPING_OLD,
+        SO_TIMESTAMPING_NEW,
+        SO_PEEK_OFF,
+        SO_SELECT_ERR_QUEUE,
+        SO_MAX_PACING_RATE,
+        SO_MEMINFO,
+        SO_ZEROCOPY,
+        SO_TXTIME,
+        SO_PASSPIDFD,
+        SO_PEERPIDFD,
+        SO_PASSRIGHTS,
+        SO_WIFI_STATUS,
+        SO_NOFCS,
+        SO_CNX_ADVICE,
+        SO_INCOMING_NAPI_ID,
+        SO_PREFER_BUSY_POLL,
+        SO_BUSY_POLL_BUDGET,
+        SO_NETNS_COOKIE,
+        SO_BUF_LOCK,
+        SO_RESERVE_MEM,
+        SO_TXREHASH,
+        SO_RCVMARK,
+        SO_RCVPRIORITY,
+        SO_INQ,
+    ],
+};
+
+const SETTINGS: &[Setting] = &[
+    flag(SO_REUSEADDR).sets(|options, on| options.reuse_address = on != 0),
+    flag(SO_REUSEPORT).sets(|options, on| options.reuse_port = on != 0),
+    flag(SO_BROADCAST).sets(|options, on| options.broadcast = on != 0),
+    flag(SO_KEEPALIVE).sets(|options, on| options.keepalive = on != 0),
+    flag(SO_OOBINLINE).sets(|options, on| options.urgent_inline = on != 0),
+    flag(SO_PASSCRED),
+    number(SO_RCVLOWAT, 1, Rule::Custom(low_water))
+        .sets(|options, bytes| options.receive_low_water_bytes = bytes as u32),
+    number(SO_BINDTOIFINDEX, 0, Rule::Between(0, i32::MAX)),
+    // These steer queues, routes, processors and checksums, of which a host has one or none.
+    flag(SO_DEBUG),
+    flag(SO_BSDCOMPAT),
+    flag(SO_DONTROUTE),
+    flag(SO_NO_CHECK),
+    flag(SO_PASSSEC),
+    flag(SO_RXQ_OVFL),
+    number(SO_BUSY_POLL, 0, Rule::Between(0, i32::MAX)),
+    number(SO_INCOMING_CPU, -1, Rule::Between(i32::MIN, i32::MAX)),
+    number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark))),
+    number(SO_PRIORITY, 0, Rule::Custom(priority)),
+];
+
+const TIMESTAMPS: [u32; 4] =
+    [SO_TIMESTAMP_OLD, SO_TIMESTAMP_NEW, SO_TIMESTAMPNS_OLD, SO_TIMESTAMPNS_NEW];
+
+fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
+    let stored = |name| socket.settings.borrow().get(SOL_SOCKET, name).unwrap_or(0);
+    let timeout = |timeout: Option<Span>| bytes_of(Timeval::from(timeout.unwrap_or_default()));
+    Ok(Some(match name {
+        SO_DOMAIN => bytes_of(socket.identity.family),
+        SO_TYPE => bytes_of(socket.identity.kind),
+        SO_PROTOCOL => bytes_of(socket.identity.protocol),
+        SO_COOKIE => bytes_of(socket.inode),
+        SO_ERROR => bytes_of(socket.endpoint.take_error(kernel).map_or(0, Errno::into_raw)),
+        SO_ACCEPTCONN => bytes_of(u32::from(socket.endpoint.is_listening(kernel))),
+        SO_SNDLOWAT => bytes_of(1_u32),
+        SO_SNDBUF | SO_RCVBUF if stored(name) != 0 => bytes_of(stored(name)),
+        SO_SNDBUF => bytes_of(socket.endpoint.queues(kernel).send_capacity),
+        SO_RCVBUF => bytes_of(socket.endpoint.queues(kernel).receive_capacity),
+        SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW => timeout(socket.waiting.get().send_timeout),
+        SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW => timeout(socket.waiting.get().receive_timeout),
+        SO_LINGER => bytes_of([stored(SO_LINGER), stored(LINGER_SECONDS)]),
+        SO_PEERNAME => socket.endpoint.peer_name(kernel)?.to_vec(),
+        SO_PEERCRED => bytes_of(unix::peer_credentials(kernel, socket.channel)),
+        SO_PEERGROUPS => unix::peer_groups(kernel, socket.channel)?.as_bytes().to_vec(),
+        SO_BINDTODEVICE => interfaces::with_index(kernel, stored(SO_BINDTOIFINDEX) as u32)
+            .map_or_else(Vec::new, |interface| [interface.name.as_bytes(), &[0]].concat()),
+        _ if TIMESTAMPS.contains(&name) => bytes_of(stored(name)),
+        _ => return Ok(None),
+    }))
+}
+
+fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<bool> {
+    let store = |name, value| socket.settings.borrow_mut().set(SOL_SOCKET, name, value);
+    let waiting = socket.waiting.get();
+    match name {
+        SO_SNDBUF | SO_RCVBUF => {
+            set_buffer(kernel, socket, name, value_of::<u32>(bytes)?.min(MOST_BUFFER_BYTES));
+        }
+        SO_SNDBUFFORCE | SO_RCVBUFFORCE => {
+            let asked = value_of::<i32>(bytes)?.clamp(0, i32::MAX / 2) as u32;
+            administer(kernel)?;
+            let name = if name == SO_SNDBUFFORCE { SO_SNDBUF } else { SO_RCVBUF };
+            set_buffer(kernel, socket, name, asked);
+        }
+        SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW => {
+            socket.waiting.set(Waiting { send_timeout: timeout_of(bytes)?, ..waiting });
+        }
+        SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW => {
+            socket.waiting.set(Waiting { receive_timeout: timeout_of(bytes)?, ..waiting });
+        }
+        SO_LINGER => {
+            let [on, seconds] = value_of::<[u32; 2]>(bytes)?;
+            store(SO_LINGER, (on != 0).into());
+            if on != 0 {
+                store(LINGER_SECONDS, seconds as i32);
+            }
+            let linger = (on != 0).then_some(Span::from_secs(seconds.into()));
+            configure(kernel, socket, |options| options.linger = linger);
+        }
+        SO_BINDTODEVICE => {
+            let index = match text_of(bytes) {
+                [] => 0,
+                name => interfaces::named(kernel, name).ok_or(Errno::ENODEV)?.index,
+            };
+            store(SO_BINDTOIFINDEX, index as i32);
+        }
+        _ if TIMESTAMPS.contains(&name) => {
+            let on = value_of::<i32>(bytes)? != 0;
+            TIMESTAMPS.into_iter().for_each(|other| store(other, (on && other == name).into()));
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Linux doubles what is asked for, to allow for its own bookkeeping.
+fn set_buffer(kernel: &mut Kernel, socket: &Socket, name: u32, asked_bytes: u32) {
+    let is_send = name == SO_SNDBUF;
+    let least = if is_send { LEAST_SEND_BUFFER_BYTES } else { LEAST_RECEIVE_BUFFER_BYTES };
+    let bytes = (asked_bytes * 2).max(least);
+    socket.settings.borrow_mut().set(SOL_SOCKET, name, bytes as i32);
+    if is_send {
+        configure(kernel, socket, |options| options.send_buffer_bytes = Some(bytes));
+        unix::set_send_capacity(kernel, socket.channel, bytes);
+    } else {
+        configure(kernel, socket, |options| options.receive_buffer_bytes = Some(bytes));
+    }
+}
+
+/// Zero means to wait for ever, and a negative time not to wait at all.
+fn timeout_of(bytes: &[u8]) -> Result<Option<Span>, Errno> {
+    match value_of::<[i64; 2]>(bytes)? {
+        [_, ..0 | 1_000_000..] => Err(Errno::EDOM),
+        [0, 0] => Ok(None),
+        [..0, _] => Ok(Some(Span::ZERO)),
+        [seconds, micros] => {
+            Ok(Some(Span::from_secs(seconds as u64) + Span::from_micros(micros as u64)))
+        }
+    }
+}
+
+fn low_water(_: &mut Kernel, socket: &Socket, asked: i32) -> Result<i32> {
+    /// Half of the most that TCP's receive buffer grows to, so that the mark can be reached.
+    const MOST_FOR_TCP: i32 = 3 << 20;
+    let most = if socket.identity.protocol == SOL_TCP { MOST_FOR_TCP } else { i32::MAX };
+    let bytes = if asked < 0 { most } else { asked.clamp(1, most) };
+    socket.waiting.set(Waiting { low_water_bytes: bytes as u32, ..socket.waiting.get() });
+    Ok(bytes)
+}
+
+fn priority(kernel: &mut Kernel, _: &Socket, priority: i32) -> Result<i32> {
+    if !(0..=6).contains(&priority) {
+        administer(kernel)?;
+    }
+    Ok(priority)
+}
+
+pub fn administer(kernel: &mut Kernel) -> Result<()> {
+    if kernel.credentials().can(CAP_NET_ADMIN) { Ok(()) } else { Err(Errno::EPERM.into()) }
+}
+
+/// Tells a receiver that has asked for timestamps when its datagram arrived.
+pub fn stamp(kernel: &Kernel, settings: &Settings, arrival: Instant, control: &mut ControlWriter) {
+    let Some(name) = TIMESTAMPS.into_iter().find(|&name| settings.is_on(SOL_SOCKET, name)) else {
+        return;
+    };
+    let time = kernel.calendar() - (kernel.now - arrival);
+    match name {
+        SO_TIMESTAMP_OLD | SO_TIMESTAMP_NEW => control.put(SOL_SOCKET, name, &Timeval::from(time)),
+        _ => control.put(SOL_SOCKET, name, &Timespec::from(time)),
+    }
+}

@@ -1,0 +1,281 @@
+//! The options of levels `SOL_IP` and `SOL_IPV6`.
+
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use linux_raw_sys::net::*;
+use tidelock_net::{DEFAULT_HOP_LIMIT, Family, SocketId};
+
+use super::general::administer;
+use super::{Level, Rule, bytes_of, configure, flag, named, number, value_of};
+use crate::prelude::*;
+use crate::socket::Socket;
+use crate::socket::inet::address;
+use crate::socket::interfaces::{self, ETHERNET_INDEX};
+
+const HOP_LIMIT: i32 = DEFAULT_HOP_LIMIT as i32;
+const PATH_MTU_MODES: Rule = Rule::Between(IP_PMTUDISC_DONT as i32, IP_PMTUDISC_OMIT as i32);
+
+pub static V4: Level = Level {
+    settings: &[
+        number(IP_TOS, 0, Rule::Custom(|_, socket, class| Ok(traffic_class(socket, class))))
+            .sets(|options, class| options.traffic_class.v4 = class as u8),
+        number(IP_TTL, HOP_LIMIT, Rule::BetweenOrDefault(1, 255))
+            .sets(|options, hops| options.hop_limit.v4 = hops as u8),
+        number(IP_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, PATH_MTU_MODES)
+            .sets(|options, mode| options.dont_fragment.v4 = forbids_fragments(mode)),
+        flag(IP_RECVERR).sets(|options, on| options.queue_errors.v4 = on != 0),
+        flag(IP_FREEBIND).sets(|options, on| options.free_bind = on != 0),
+        number(IP_TRANSPARENT, 0, Rule::Custom(transparent))
+            .sets(|options, on| options.free_bind = on != 0),
+        flag(IP_PKTINFO),
+        flag(IP_RECVTTL),
+        flag(IP_RECVTOS),
+        flag(IP_RECVORIGDSTADDR),
+        number(IP_MULTICAST_LOOP, 1, Rule::Flag)
+            .sets(|options, on| options.multicast_loop.v4 = on != 0),
+        // Multicast never leaves the host.
+        number(IP_MULTICAST_TTL, 1, Rule::BetweenOrDefault(0, 255)),
+        number(IP_MULTICAST_ALL, 1, Rule::Between(0, 1)),
+        // No packet has options, or an extended ICMP error.
+        flag(IP_RECVOPTS),
+        flag(IP_RETOPTS),
+        flag(IP_RECVERR_RFC4884),
+        // It only saves ports: `bind` picks one at once all the same.
+        flag(IP_BIND_ADDRESS_NO_PORT),
+    ],
+    get: get_v4,
+    set: set_v4,
+    missing: named![
+        IP_OPTIONS,
+        IP_ROUTER_ALERT,
+        IP_PKTOPTIONS,
+        IP_IPSEC_POLICY,
+        IP_XFRM_POLICY,
+        IP_PASSSEC,
+        IP_MINTTL,
+        IP_CHECKSUM,
+        IP_RECVFRAGSIZE,
+        IP_UNICAST_IF,
+        IP_LOCAL_PORT_RANGE,
+        IP_PROTOCOL,
+        IP_BLOCK_SOURCE,
+        IP_UNBLOCK_SOURCE,
+        IP_ADD_SOURCE_MEMBERSHIP,
+        IP_DROP_SOURCE_MEMBERSHIP,
+        IP_MSFILTER,
+        MCAST_BLOCK_SOURCE,
+        MCAST_UNBLOCK_SOURCE,
+        MCAST_JOIN_SOURCE_GROUP,
+        MCAST_LEAVE_SOURCE_GROUP,
+        MCAST_MSFILTER,
+    ],
+};
+
+pub static V6: Level = Level {
+    settings: &[
+        number(IPV6_V6ONLY, 0, Rule::Custom(v6_only)).sets(|options, on| options.v6_only = on != 0),
+        number(IPV6_TCLASS, 0, Rule::Custom(traffic_class_v6))
+            .sets(|options, class| options.traffic_class.v6 = class as u8),
+        number(IPV6_UNICAST_HOPS, HOP_LIMIT, Rule::BetweenOrDefault(0, 255))
+            .sets(|options, hops| options.hop_limit.v6 = hops as u8),
+        number(IPV6_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, Rule::Custom(path_mtu_mode_v6)),
+        number(IPV6_DONTFRAG, 0, Rule::Custom(dont_fragment_v6)),
+        flag(IPV6_RECVERR).sets(|options, on| options.queue_errors.v6 = on != 0),
+        flag(IPV6_FREEBIND).sets(|options, on| options.free_bind = on != 0),
+        number(IPV6_TRANSPARENT, 0, Rule::Custom(transparent))
+            .sets(|options, on| options.free_bind = on != 0),
+        flag(IPV6_RECVPKTINFO),
+        flag(IPV6_RECVHOPLIMIT),
+        flag(IPV6_RECVTCLASS),
+        flag(IPV6_RECVORIGDSTADDR),
+        number(IPV6_MULTICAST_LOOP, 1, Rule::Between(0, 1))
+            .sets(|options, on| options.multicast_loop.v6 = on != 0),
+        // Multicast never leaves the host.
+        number(IPV6_MULTICAST_HOPS, 1, Rule::BetweenOrDefault(0, 255)),
+        number(IPV6_MULTICAST_IF, 0, Rule::Custom(interface_index)),
+        number(IPV6_MULTICAST_ALL, 1, Rule::Flag),
+        // No packet has extension headers or a flow label, and no path's MTU changes.
+        flag(IPV6_RECVHOPOPTS),
+        flag(IPV6_RECVDSTOPTS),
+        flag(IPV6_RECVRTHDR),
+        flag(IPV6_RECVPATHMTU),
+        flag(IPV6_RECVERR_RFC4884),
+        flag(IPV6_FLOWINFO),
+        flag(IPV6_FLOWINFO_SEND),
+        flag(IPV6_AUTOFLOWLABEL),
+        // A host has one address to prefer.
+        number(IPV6_ADDR_PREFERENCES, 0, Rule::Between(0, i32::MAX)),
+    ],
+    get: get_v6,
+    set: set_v6,
+    missing: named![
+        IPV6_ADDRFORM,
+        IPV6_2292PKTINFO,
+        IPV6_2292HOPOPTS,
+        IPV6_2292DSTOPTS,
+        IPV6_2292RTHDR,
+        IPV6_2292PKTOPTIONS,
+        IPV6_2292HOPLIMIT,
+        IPV6_ROUTER_ALERT,
+        IPV6_ROUTER_ALERT_ISOLATE,
+        IPV6_MTU,
+        IPV6_JOIN_ANYCAST,
+        IPV6_LEAVE_ANYCAST,
+        IPV6_FLOWLABEL_MGR,
+        IPV6_IPSEC_POLICY,
+        IPV6_XFRM_POLICY,
+        IPV6_PKTINFO,
+        IPV6_HOPOPTS,
+        IPV6_RTHDRDSTOPTS,
+        IPV6_RTHDR,
+        IPV6_DSTOPTS,
+        IPV6_PATHMTU,
+        IPV6_MINHOPCOUNT,
+        IPV6_UNICAST_IF,
+        IPV6_RECVFRAGSIZE,
+        MCAST_BLOCK_SOURCE,
+        MCAST_UNBLOCK_SOURCE,
+        MCAST_JOIN_SOURCE_GROUP,
+        MCAST_LEAVE_SOURCE_GROUP,
+        MCAST_MSFILTER,
+    ],
+};
+
+pub(super) fn id_of(socket: &Socket) -> SocketId {
+    socket.endpoint.in_stack().expect("only sockets of the stack have this level")
+}
+
+fn get_v4(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
+    Ok(Some(match name {
+        IP_MTU => bytes_of(kernel.network.stack.path_mtu(id_of(socket))?.min(u16::MAX.into())),
+        IP_OPTIONS => Vec::new(),
+        IP_MULTICAST_IF => bytes_of(socket.settings.borrow().get(SOL_IP, name).unwrap_or(0)),
+        _ => return Ok(None),
+    }))
+}
+
+fn get_v6(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
+    match name {
+        IPV6_MTU => Ok(Some(bytes_of(kernel.network.stack.path_mtu(id_of(socket))?))),
+        _ => Ok(None),
+    }
+}
+
+fn set_v4(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<bool> {
+    match name {
+        IP_OPTIONS if bytes.is_empty() => {}
+        IP_MULTICAST_TTL | IP_MULTICAST_IF if is_stream(socket) => return Err(Errno::EINVAL.into()),
+        IP_MULTICAST_IF => {
+            // An `in_addr`, or an `ip_mreq` or `ip_mreqn`, which have it second.
+            let local: [u8; 4] = value_of(bytes.get(4..8).unwrap_or(bytes))?;
+            let address = IpAddr::from(local);
+            if !address.is_unspecified() && interfaces::owning(kernel, address).is_none() {
+                return Err(Errno::EADDRNOTAVAIL.into());
+            }
+            socket.settings.borrow_mut().set(SOL_IP, name, i32::from_ne_bytes(local));
+        }
+        IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP => {
+            let [group, _local] = value_of::<[[u8; 4]; 2]>(bytes)?;
+            let group = Ipv4Addr::from(group).into();
+            change_membership(kernel, socket, group, name == IP_ADD_MEMBERSHIP)?;
+        }
+        _ => return set_group(kernel, socket, Family::V4, name, bytes),
+    }
+    Ok(true)
+}
+
+fn set_v6(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<bool> {
+    match name {
+        IPV6_MULTICAST_HOPS | IPV6_MULTICAST_IF if is_stream(socket) => {
+            Err(Errno::ENOPROTOOPT.into())
+        }
+        IPV6_ADD_MEMBERSHIP | IPV6_DROP_MEMBERSHIP => {
+            let group = Ipv6Addr::from(value_of::<[u8; 16]>(bytes)?).into();
+            interface_index(kernel, socket, value_of(&bytes[16..])?)?;
+            change_membership(kernel, socket, group, name == IPV6_ADD_MEMBERSHIP).map(|()| true)
+        }
+        _ => set_group(kernel, socket, Family::V6, name, bytes),
+    }
+}
+
+/// The options that take a `group_req`: an interface's index, and then a socket address.
+fn set_group(
+    kernel: &mut Kernel,
+    socket: &Socket,
+    family: Family,
+    name: u32,
+    bytes: &[u8],
+) -> Result<bool> {
+    if name != MCAST_JOIN_GROUP && name != MCAST_LEAVE_GROUP {
+        return Ok(false);
+    }
+    let group = address::decode(family, bytes.get(8..).unwrap_or_default())?.ip();
+    interface_index(kernel, socket, value_of(bytes)?)?;
+    change_membership(kernel, socket, group, name == MCAST_JOIN_GROUP).map(|()| true)
+}
+
+fn change_membership(
+    kernel: &mut Kernel,
+    socket: &Socket,
+    group: IpAddr,
+    joins: bool,
+) -> Result<()> {
+    let stack = &mut kernel.network.stack;
+    match joins {
+        _ if is_stream(socket) => Err(Errno::EPROTO.into()),
+        true => Ok(stack.join_group(id_of(socket), group)?),
+        false => Ok(stack.leave_group(id_of(socket), group)?),
+    }
+}
+
+fn is_stream(socket: &Socket) -> bool {
+    socket.identity.kind == SOCK_STREAM
+}
+
+/// TCP keeps the two bits of ECN for itself.
+fn traffic_class(socket: &Socket, class: i32) -> i32 {
+    class & if is_stream(socket) { 0xfc } else { 0xff }
+}
+
+fn traffic_class_v6(_: &mut Kernel, socket: &Socket, class: i32) -> Result<i32> {
+    match class {
+        -1..=255 => Ok(traffic_class(socket, class.max(0))),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn v6_only(kernel: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
+    match kernel.network.stack.local_address(id_of(socket)).port() {
+        0 => Ok((on != 0).into()),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn transparent(kernel: &mut Kernel, _: &Socket, on: i32) -> Result<i32> {
+    if on == 0 { Ok(0) } else { administer(kernel).map(|()| 1) }
+}
+
+fn interface_index(_: &mut Kernel, _: &Socket, index: i32) -> Result<i32> {
+    if index as u32 <= ETHERNET_INDEX { Ok(index) } else { Err(Errno::ENODEV.into()) }
+}
+
+fn forbids_fragments(mode: i32) -> bool {
+    [IP_PMTUDISC_DO, IP_PMTUDISC_PROBE, IP_PMTUDISC_INTERFACE].contains(&(mode as u32))
+}
+
+// In IPv6, either of two options forbids fragments.
+
+fn path_mtu_mode_v6(kernel: &mut Kernel, socket: &Socket, mode: i32) -> Result<i32> {
+    let mode = number(IPV6_MTU_DISCOVER, 0, PATH_MTU_MODES).accept(kernel, socket, mode)?;
+    let forbids =
+        forbids_fragments(mode) || socket.settings.borrow().is_on(SOL_IPV6, IPV6_DONTFRAG);
+    configure(kernel, socket, |options| options.dont_fragment.v6 = forbids);
+    Ok(mode)
+}
+
+fn dont_fragment_v6(kernel: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
+    let mode = socket.settings.borrow().get(SOL_IPV6, IPV6_MTU_DISCOVER);
+    let forbids = on != 0 || mode.is_some_and(forbids_fragments);
+    configure(kernel, socket, |options| options.dont_fragment.v6 = forbids);
+    Ok((on != 0).into())
+}

@@ -1,0 +1,235 @@
+//! Socket options, a table for each level.
+//!
+//! Most options are an integer that reads back as it was set. Each of those is one [`Setting`]:
+//! its default, what Linux makes of a value, and what it changes in the IP stack. The rest have
+//! code in their level. One that Linux has and we lack is named in `missing`, and stops the run.
+
+mod general;
+mod ip;
+mod tcp;
+
+use linux_raw_sys::net::*;
+use tidelock_net::Options;
+
+use super::Socket;
+use crate::prelude::*;
+
+pub use general::{administer, stamp};
+
+pub const UDP_CORK: u32 = 1;
+pub const UDP_SEGMENT: u32 = 103;
+const UDP_ENCAP: u32 = 100;
+const UDP_NO_CHECK6_TX: u32 = 101;
+const UDP_NO_CHECK6_RX: u32 = 102;
+const UDP_GRO: u32 = 104;
+
+/// Pairs constants with their names.
+macro_rules! named {
+    ($($name:ident),* $(,)?) => { &[$(($name, stringify!($name))),*] };
+}
+pub(super) use named;
+
+/// The integer options that have been set on one socket.
+#[derive(Clone, Default)]
+pub struct Settings(Vec<((u32, u32), i32)>);
+
+impl Settings {
+    pub fn get(&self, level: u32, name: u32) -> Option<i32> {
+        self.0.iter().find(|(key, _)| *key == (level, name)).map(|&(_, value)| value)
+    }
+
+    /// For a flag that is off by default.
+    pub fn is_on(&self, level: u32, name: u32) -> bool {
+        self.get(level, name).is_some_and(|value| value != 0)
+    }
+
+    fn set(&mut self, level: u32, name: u32, value: i32) {
+        self.0.retain(|(key, _)| *key != (level, name));
+        self.0.push(((level, name), value));
+    }
+}
+
+struct Setting {
+    name: u32,
+    default: i32,
+    rule: Rule,
+    effect: Option<fn(&mut Options, i32)>,
+}
+
+/// How a value becomes the one that is stored.
+enum Rule {
+    Flag,
+    Between(i32, i32),
+    /// And -1 restores the default.
+    BetweenOrDefault(i32, i32),
+    Custom(fn(&mut Kernel, &Socket, i32) -> Result<i32>),
+}
+
+const fn flag(name: u32) -> Setting {
+    number(name, 0, Rule::Flag)
+}
+
+const fn number(name: u32, default: i32, rule: Rule) -> Setting {
+    Setting { name, default, rule, effect: None }
+}
+
+impl Setting {
+    const fn sets(self, effect: fn(&mut Options, i32)) -> Self {
+        Self { effect: Some(effect), ..self }
+    }
+
+    fn accept(&self, kernel: &mut Kernel, socket: &Socket, value: i32) -> Result<i32> {
+        match self.rule {
+            Rule::Flag => Ok((value != 0).into()),
+            Rule::BetweenOrDefault(..) if value == -1 => Ok(self.default),
+            Rule::Between(least, most) | Rule::BetweenOrDefault(least, most) => {
+                if (least..=most).contains(&value) { Ok(value) } else { Err(Errno::EINVAL.into()) }
+            }
+            Rule::Custom(accept) => accept(kernel, socket, value),
+        }
+    }
+}
+
+/// An option that isn't a [`Setting`], as `getsockopt` reports it. `None` if it is no such option.
+type Getter = fn(&mut Kernel, &Socket, u32) -> Result<Option<Vec<u8>>>;
+/// Likewise for `setsockopt`. Returns whether it was such an option.
+type Setter = fn(&mut Kernel, &Socket, u32, &[u8]) -> Result<bool>;
+
+struct Level {
+    settings: &'static [Setting],
+    get: Getter,
+    set: Setter,
+    missing: &'static [(u32, &'static str)],
+}
+
+impl Level {
+    const fn plain(settings: &'static [Setting], missing: &'static [(u32, &'static str)]) -> Self {
+        Self { settings, get: |_, _, _| Ok(None), set: |_, _, _, _| Ok(false), missing }
+    }
+
+    fn setting(&self, call: &str, name: u32) -> Result<&Setting> {
+        if let Some((_, label)) = self.missing.iter().find(|(missing, _)| *missing == name) {
+            return Err(Error::unsupported(format!("{call}:{label}"), Errno::ENOPROTOOPT));
+        }
+        Ok(self.settings.iter().find(|setting| setting.name == name).ok_or(Errno::ENOPROTOOPT)?)
+    }
+}
+
+static UDP: Level = Level::plain(
+    &[
+        flag(UDP_CORK),
+        number(UDP_SEGMENT, 0, Rule::Between(0, u16::MAX as i32)),
+        // It allows datagrams to be merged, and we never do.
+        flag(UDP_GRO),
+        // No checksum is ever wrong.
+        flag(UDP_NO_CHECK6_TX),
+        flag(UDP_NO_CHECK6_RX),
+    ],
+    named![UDP_ENCAP],
+);
+
+/// Interfaces never change, so no group has anything to tell, and no reply has an extension.
+static NETLINK: Level = {
+    use linux_raw_sys::netlink::*;
+    Level::plain(
+        &[
+            number(NETLINK_ADD_MEMBERSHIP, 0, Rule::Between(1, 64)),
+            number(NETLINK_DROP_MEMBERSHIP, 0, Rule::Between(1, 64)),
+            flag(NETLINK_PKTINFO),
+            flag(NETLINK_BROADCAST_ERROR),
+            flag(NETLINK_NO_ENOBUFS),
+            flag(NETLINK_CAP_ACK),
+            flag(NETLINK_EXT_ACK),
+            flag(NETLINK_GET_STRICT_CHK),
+        ],
+        named![NETLINK_LISTEN_ALL_NSID, NETLINK_LIST_MEMBERSHIPS],
+    )
+};
+
+fn level_of(socket: &Socket, level: u32) -> Option<&'static Level> {
+    let identity = socket.identity;
+    match (level, identity.family) {
+        (SOL_SOCKET, _) => Some(&general::LEVEL),
+        (SOL_IP, AF_INET | AF_INET6) => Some(&ip::V4),
+        (SOL_IPV6, AF_INET6) => Some(&ip::V6),
+        (SOL_TCP, AF_INET | AF_INET6) if identity.protocol == level => Some(&tcp::LEVEL),
+        (SOL_UDP, AF_INET | AF_INET6) if identity.protocol == level => Some(&UDP),
+        (SOL_NETLINK, AF_NETLINK) => Some(&NETLINK),
+        _ => None,
+    }
+}
+
+/// The option's value, cut to `room` bytes unless it is a list, which is all or nothing.
+pub fn get(
+    kernel: &mut Kernel,
+    socket: &Socket,
+    level: u32,
+    name: u32,
+    room: usize,
+) -> Result<Vec<u8>> {
+    let table = level_of(socket, level).ok_or(match socket.identity.family {
+        AF_INET | AF_UNIX => Errno::EOPNOTSUPP,
+        _ => Errno::ENOPROTOOPT,
+    })?;
+    let mut value = match (table.get)(kernel, socket, name)? {
+        Some(value) => value,
+        None => {
+            let default = table.setting("getsockopt", name)?.default;
+            bytes_of(socket.settings.borrow().get(level, name).unwrap_or(default))
+        }
+    };
+    if (level, name) == (SOL_SOCKET, SO_PEERGROUPS) {
+        return Ok(value);
+    }
+    let is_byte = level == SOL_IP && room < 4 && matches!(value[..], [_, 0, 0, 0]);
+    value.truncate(if is_byte { room.min(1) } else { room });
+    Ok(value)
+}
+
+pub fn set(
+    kernel: &mut Kernel,
+    socket: &Socket,
+    level: u32,
+    name: u32,
+    bytes: &[u8],
+) -> Result<()> {
+    let table = level_of(socket, level).ok_or(match socket.identity.family {
+        AF_UNIX => Errno::EOPNOTSUPP,
+        _ => Errno::ENOPROTOOPT,
+    })?;
+    if (table.set)(kernel, socket, name, bytes)? {
+        return Ok(());
+    }
+    let setting = table.setting("setsockopt", name)?;
+    let value = match bytes {
+        // IPv4's options date from when they were single bytes.
+        [byte] | [byte, _] | [byte, _, _] if level == SOL_IP => i32::from(*byte),
+        _ => value_of(bytes)?,
+    };
+    let value = setting.accept(kernel, socket, value)?;
+    socket.settings.borrow_mut().set(level, name, value);
+    if let Some(effect) = setting.effect {
+        configure(kernel, socket, |options| effect(options, value));
+    }
+    Ok(())
+}
+
+/// Does nothing for a socket that isn't in the IP stack.
+fn configure(kernel: &mut Kernel, socket: &Socket, change: impl FnOnce(&mut Options)) {
+    if let Some(id) = socket.endpoint.in_stack() {
+        kernel.network.stack.configure(kernel.now, id, change);
+    }
+}
+
+fn bytes_of(value: impl IntoBytes + Immutable) -> Vec<u8> {
+    value.as_bytes().to_vec()
+}
+
+fn value_of<T: FromBytes>(bytes: &[u8]) -> Result<T, Errno> {
+    Ok(T::read_from_prefix(bytes).map_err(|_| Errno::EINVAL)?.0)
+}
+
+/// A name that ends at a NUL, if it has one.
+pub(super) fn text_of(bytes: &[u8]) -> &[u8] {
+    bytes.split(|&byte| byte == 0).next().unwrap_or_default()
+}

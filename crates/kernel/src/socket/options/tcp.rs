@@ -1,0 +1,247 @@
+//! The options of level `SOL_TCP`.
+
+use linux_raw_sys::net::*;
+use tidelock_net::{State, TcpInfo};
+
+use super::ip::id_of;
+use super::{Level, Rule, bytes_of, flag, named, number, text_of, value_of};
+use crate::prelude::*;
+use crate::socket::Socket;
+
+const CONGESTION_CONTROL: [u8; 16] = *b"cubic\0\0\0\0\0\0\0\0\0\0\0";
+const FIN_TIMEOUT_SECONDS: i32 = 60;
+const MOST_SECONDS: i32 = i16::MAX as i32;
+
+pub static LEVEL: Level = Level {
+    settings: &[
+        flag(TCP_NODELAY).sets(|options, on| options.no_delay = on != 0),
+        flag(TCP_CORK).sets(|options, on| options.cork = on != 0),
+        number(TCP_KEEPIDLE, 7200, Rule::Between(1, MOST_SECONDS))
+            .sets(|options, idle| options.keepalive_idle = seconds(idle)),
+        number(TCP_KEEPINTVL, 75, Rule::Between(1, MOST_SECONDS))
+            .sets(|options, interval| options.keepalive_interval = seconds(interval)),
+        number(TCP_KEEPCNT, 9, Rule::Between(1, 127))
+            .sets(|options, probes| options.keepalive_probes = probes as u8),
+        number(TCP_SYNCNT, 6, Rule::Between(1, 127))
+            .sets(|options, retries| options.syn_retries = retries as u8),
+        number(TCP_USER_TIMEOUT, 0, Rule::Between(0, i32::MAX)).sets(|options, millis| {
+            options.user_timeout = (millis != 0).then_some(Span::from_millis(millis as u64));
+        }),
+        number(TCP_NOTSENT_LOWAT, 0, Rule::Between(i32::MIN, i32::MAX)).sets(|options, bytes| {
+            options.unsent_low_water_bytes = (bytes != 0).then_some(bytes as u32);
+        }),
+        number(TCP_WINDOW_CLAMP, 0, Rule::Custom(window_clamp)).sets(|options, bytes| {
+            options.window_clamp_bytes = (bytes != 0).then_some(bytes as u32);
+        }),
+        number(TCP_MAXSEG, 0, Rule::Custom(max_segment)).sets(|options, bytes| {
+            options.max_segment_bytes = (bytes != 0).then_some(bytes as u16)
+        }),
+        number(TCP_LINGER2, FIN_TIMEOUT_SECONDS, Rule::Custom(fin_timeout))
+            .sets(|options, timeout| options.fin_timeout = seconds(timeout)),
+        number(TCP_DEFER_ACCEPT, 0, Rule::Custom(defer_accept))
+            .sets(|options, delay| options.defer_accept = seconds(delay)),
+        // As with `net.ipv4.tcp_fastopen = 0`: a server may ask, to no effect, and a client can't.
+        number(TCP_FASTOPEN, 0, Rule::Between(0, i32::MAX)),
+        number(TCP_FASTOPEN_NO_COOKIE, 0, Rule::Between(0, 1)),
+        number(TCP_FASTOPEN_CONNECT, 0, Rule::Custom(|_, _, _| Err(Errno::EOPNOTSUPP.into()))),
+        // Linux keeps it only for old programs.
+        number(TCP_THIN_DUPACK, 0, Rule::Between(0, 1)),
+    ],
+    get,
+    set,
+    missing: named![
+        TCP_MD5SIG,
+        TCP_MD5SIG_EXT,
+        TCP_THIN_LINEAR_TIMEOUTS,
+        TCP_REPAIR,
+        TCP_REPAIR_QUEUE,
+        TCP_QUEUE_SEQ,
+        TCP_REPAIR_OPTIONS,
+        TCP_REPAIR_WINDOW,
+        TCP_TIMESTAMP,
+        TCP_SAVE_SYN,
+        TCP_SAVED_SYN,
+        TCP_FASTOPEN_KEY,
+        TCP_ZEROCOPY_RECEIVE,
+        TCP_INQ,
+        TCP_TX_DELAY,
+        TCP_AO_ADD_KEY,
+        TCP_AO_DEL_KEY,
+        TCP_AO_INFO,
+        TCP_AO_GET_KEYS,
+        TCP_AO_REPAIR,
+        TCP_RTO_MAX_MS,
+        TCP_RTO_MIN_US,
+        TCP_DELACK_MAX_US,
+    ],
+};
+
+fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
+    let info = || kernel.network.stack.tcp_info(kernel.now, id_of(socket));
+    Ok(Some(match name {
+        TCP_INFO => bytes_of(Info::from(info())),
+        TCP_QUICKACK => bytes_of(u32::from(info().quick_ack)),
+        TCP_MAXSEG if matches!(info().state, State::Closed | State::Listen) => {
+            let asked = kernel.network.stack.options(id_of(socket)).max_segment_bytes;
+            bytes_of(asked.map_or(TCP_MSS_DEFAULT, u32::from))
+        }
+        TCP_MAXSEG => bytes_of(info().send_segment_bytes),
+        TCP_CONGESTION => CONGESTION_CONTROL.to_vec(),
+        TCP_CC_INFO | TCP_ULP => Vec::new(),
+        TCP_IS_MPTCP => bytes_of(0_u32),
+        _ => return Ok(None),
+    }))
+}
+
+fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<bool> {
+    match name {
+        TCP_QUICKACK => {
+            let on = value_of::<i32>(bytes)? != 0;
+            kernel.network.stack.set_quick_ack(kernel.now, id_of(socket), on);
+        }
+        TCP_CONGESTION | TCP_ULP if bytes.is_empty() => return Err(Errno::EINVAL.into()),
+        TCP_CONGESTION => match text_of(bytes) {
+            b"cubic" => {}
+            b"reno" | b"bbr" => {
+                return Err(Error::unsupported("setsockopt:TCP_CONGESTION", Errno::ENOENT));
+            }
+            _ => return Err(Errno::ENOENT.into()),
+        },
+        // As a Linux that has no such module loaded. Kernel TLS is one.
+        TCP_ULP => return Err(Errno::ENOENT.into()),
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+fn seconds(count: i32) -> Span {
+    Span::from_secs(count.max(0) as u64)
+}
+
+fn max_segment(_: &mut Kernel, _: &Socket, bytes: i32) -> Result<i32> {
+    if matches!(bytes, 0 | 88..=32767) { Ok(bytes) } else { Err(Errno::EINVAL.into()) }
+}
+
+fn window_clamp(_: &mut Kernel, _: &Socket, bytes: i32) -> Result<i32> {
+    Ok(if bytes == 0 { 0 } else { bytes.max(1152) })
+}
+
+fn fin_timeout(_: &mut Kernel, _: &Socket, seconds: i32) -> Result<i32> {
+    Ok(if seconds == 0 { FIN_TIMEOUT_SECONDS } else { seconds.clamp(-1, 120) })
+}
+
+/// Linux counts it in retransmissions of the SYN-ACK, so it is rounded up to one of those.
+fn defer_accept(_: &mut Kernel, _: &Socket, seconds: i32) -> Result<i32> {
+    let timeouts = (0..255).map(|retry| (1 << retry.min(7)).min(120));
+    Ok(timeouts.fold(0, |total, timeout| if total < seconds { total + timeout } else { total }))
+}
+
+/// Linux's `struct tcp_info`, as of 6.2. Times are in microseconds unless they say otherwise.
+#[derive(Default, IntoBytes, Immutable)]
+#[repr(C)]
+struct Info {
+    state: u8,
+    congestion_state: u8,
+    retransmits: u8,
+    probes: u8,
+    backoff: u8,
+    options: u8,
+    window_scales: u8,
+    flags: u8,
+    retransmit_timeout: u32,
+    ack_timeout: u32,
+    send_segment_bytes: u32,
+    receive_segment_bytes: u32,
+    unacknowledged: u32,
+    sacked: u32,
+    lost: u32,
+    retransmitted: u32,
+    forward_acks: u32,
+    since_data_sent_ms: u32,
+    since_ack_sent_ms: u32,
+    since_data_received_ms: u32,
+    since_ack_received_ms: u32,
+    path_mtu: u32,
+    receive_threshold_bytes: u32,
+    round_trip: u32,
+    round_trip_variance: u32,
+    slow_start_threshold: u32,
+    congestion_window: u32,
+    advertised_segment_bytes: u32,
+    reordering: u32,
+    receive_round_trip: u32,
+    receive_space_bytes: u32,
+    total_retransmits: u32,
+    pacing_rate: u64,
+    most_pacing_rate: u64,
+    bytes_acknowledged: u64,
+    bytes_received: u64,
+    segments_out: u32,
+    segments_in: u32,
+    unsent_bytes: u32,
+    least_round_trip: u32,
+    data_segments_in: u32,
+    data_segments_out: u32,
+    /// The delivery rate, what has limited it, and how many segments were delivered.
+    delivery: [u64; 5],
+    bytes_sent: u64,
+    bytes_retransmitted: u64,
+    /// Duplicates and reordering that were seen.
+    disorder: [u32; 3],
+    send_window_bytes: u32,
+    receive_window_bytes: u32,
+    rehashes: u32,
+}
+
+impl From<TcpInfo> for Info {
+    fn from(info: TcpInfo) -> Self {
+        let micros = |span: Span| span.as_micros().min(u32::MAX.into()) as u32;
+        let millis = |span: Span| span.as_millis() as u32;
+        let has_peer = !matches!(info.state, State::Closed | State::Listen | State::SynSent);
+        Self {
+            state: info.state as u8,
+            congestion_state: info.congestion_state,
+            retransmits: info.retransmits,
+            probes: info.probes,
+            backoff: info.backoff,
+            options: if has_peer { (TCPI_OPT_SACK | TCPI_OPT_WSCALE) as u8 } else { 0 },
+            window_scales: info.send_window_scale | info.receive_window_scale << 4,
+            retransmit_timeout: micros(info.retransmit_timeout),
+            ack_timeout: micros(info.ack_timeout),
+            send_segment_bytes: info.send_segment_bytes,
+            receive_segment_bytes: info.receive_segment_bytes,
+            unacknowledged: info.unacknowledged,
+            sacked: info.sacked,
+            lost: info.lost,
+            retransmitted: info.retransmitted,
+            since_data_sent_ms: millis(info.since_data_sent),
+            since_data_received_ms: millis(info.since_data_received),
+            since_ack_received_ms: millis(info.since_ack_received),
+            path_mtu: info.path_mtu,
+            receive_threshold_bytes: info.receive_window_bytes,
+            round_trip: micros(info.round_trip),
+            round_trip_variance: micros(info.round_trip_variance),
+            slow_start_threshold: info.slow_start_threshold,
+            congestion_window: info.congestion_window,
+            advertised_segment_bytes: info.advertised_segment_bytes,
+            reordering: 3,
+            receive_space_bytes: info.receive_space_bytes,
+            total_retransmits: info.total_retransmits,
+            pacing_rate: u64::MAX,
+            most_pacing_rate: u64::MAX,
+            bytes_acknowledged: info.bytes_acknowledged,
+            bytes_received: info.bytes_received,
+            segments_out: info.segments_out,
+            segments_in: info.segments_in,
+            unsent_bytes: info.unsent_bytes,
+            least_round_trip: micros(info.least_round_trip),
+            data_segments_in: info.data_segments_in,
+            data_segments_out: info.data_segments_out,
+            bytes_sent: info.bytes_sent,
+            bytes_retransmitted: info.bytes_retransmitted,
+            send_window_bytes: info.send_window_bytes,
+            receive_window_bytes: info.receive_window_bytes,
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The names of Unix sockets: paths, and abstract names, which start with a NUL.
+
+use linux_raw_sys::net::AF_UNIX;
+
+use crate::filesystem;
+use crate::prelude::*;
+use crate::socket::Address;
+use crate::socket::message::family_of;
+use crate::socket::options::text_of;
+
+const FAMILY_BYTES: usize = 2;
+const MOST_PATH_BYTES: usize = 108;
+
+/// `sun_path` as it is reported, so a path has its NUL. Empty for a socket that has no name.
+#[derive(Clone, Default)]
+pub struct Name(Option<Rc<[u8]>>);
+
+/// What a name leads to. A path leads to an inode, so that it can be renamed and linked.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    Inode(u64),
+    /// Each kind of socket has its own.
+    Abstract(u32, Vec<u8>),
+}
+
+impl Name {
+    pub fn encode(&self) -> Address {
+        let mut address = Address::from_slice((AF_UNIX as u16).as_bytes());
+        address.extend_from_slice(self.0.as_deref().unwrap_or_default());
+        address
+    }
+
+    /// A receiver is told nothing of a sender that has no name, not even the family.
+    pub fn as_source(&self) -> Address {
+        if self.0.is_some() { self.encode() } else { Address::new() }
+    }
+}
+
+fn path_of(address: &[u8]) -> Result<&[u8], Errno> {
+    match family_of(address)? == AF_UNIX && address.len() <= FAMILY_BYTES + MOST_PATH_BYTES {
+        true => Ok(&address[FAMILY_BYTES..]),
+        false => Err(Errno::EINVAL),
+    }
+}
+
+pub fn bind(kernel: &mut Kernel, id: Channel, address: &[u8]) -> Result<()> {
+    let path = path_of(address)?;
+    let state = &kernel.sockets.unix[id];
+    let (key, name) = match path {
+        [] => {
+            bind_if_nameless(kernel, id);
+            return Ok(());
+        }
+        _ if state.name.0.is_some() => return Err(Errno::EINVAL.into()),
+        [0, ..] => (Key::Abstract(state.kind, path.to_vec()), path.to_vec()),
+        _ => {
+            let path = text_of(path);
+            (Key::Inode(filesystem::bind_socket(kernel, path)?), [path, &[0]].concat())
+        }
+    };
+    if claim(kernel, id, key, &name) { Ok(()) } else { Err(Errno::EADDRINUSE.into()) }
+}
+
+/// Gives a socket an abstract name of five hexadecimal digits.
+pub fn bind_if_nameless(kernel: &mut Kernel, id: Channel) {
+    let kind = kernel.sockets.unix[id].kind;
+    let mut number = kernel.sockets.opened;
+    while kernel.sockets.unix[id].name.0.is_none() {
+        let name = format!("\0{:05x}", number % (1 << 20)).into_bytes();
+        claim(kernel, id, Key::Abstract(kind, name.clone()), &name);
+        number += 1;
+    }
+}
+
+fn claim(kernel: &mut Kernel, id: Channel, key: Key, name: &[u8]) -> bool {
+    let table = &mut kernel.sockets.unix;
+    let is_ours = *table.bound.entry(key.clone()).or_insert(id) == id;
+    if is_ours {
+        table[id].name = Name(Some(name.into()));
+        table[id].key = Some(key);
+    }
+    is_ours
+}
+
+/// The socket that has `address`, which must be of the same kind as `seeker`.
+pub fn find(kernel: &mut Kernel, seeker: Channel, address: &[u8]) -> Result<Channel> {
+    let kind = kernel.sockets.unix[seeker].kind;
+    let key = match path_of(address)? {
+        [] => return Err(Errno::EINVAL.into()),
+        path @ [0, ..] => Key::Abstract(kind, path.to_vec()),
+        path => Key::Inode(filesystem::find_socket(kernel, text_of(path))?),
+    };
+    let found = *kernel.sockets.unix.bound.get(&key).ok_or(Errno::ECONNREFUSED)?;
+    if kernel.sockets.unix[found].kind == kind { Ok(found) } else { Err(Errno::EPROTOTYPE.into()) }
+}

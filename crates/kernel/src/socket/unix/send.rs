@@ -1,0 +1,102 @@
+//! Putting messages in another Unix socket's queue.
+
+use linux_raw_sys::net::{SO_PASSCRED, SOCK_DGRAM, SOL_SOCKET};
+
+use super::enclosures::Enclosures;
+use super::{Message, connection, name, receive};
+use crate::prelude::*;
+use crate::socket::{MessageFlags, Outgoing, Socket};
+
+/// The longest message that Linux cuts from a stream.
+const MOST_PIECE_BYTES: usize = 36_544;
+
+/// Sends one piece of the message.
+pub fn stream(kernel: &mut Kernel, id: Channel, message: &mut Outgoing) -> Result<usize> {
+    let enclosures = Enclosures::parse(kernel, message.control)?;
+    if message.flags.contains(MessageFlags::OUT_OF_BAND) {
+        return Err(Error::unsupported("sendmsg:AF_UNIX+MSG_OOB", Errno::EOPNOTSUPP));
+    }
+    let state = &kernel.sockets.unix[id];
+    let peer = match (state.peer_id(), message.destination) {
+        (Some(_), []) if state.shutdown.write => Err(Errno::EPIPE),
+        (Some(peer), []) => Ok(peer),
+        (None, []) => Err(Errno::ENOTCONN),
+        (Some(_), _) => Err(Errno::EISCONN),
+        (None, _) => Err(Errno::EOPNOTSUPP),
+    }?;
+    let most = MOST_PIECE_BYTES.min(state.send_capacity_bytes / 2 - 64);
+    match message.buffer.remaining().min(most) {
+        0 => Ok(0),
+        length => deliver(kernel, id, peer, message.buffer, length, enclosures),
+    }
+}
+
+/// For `SOCK_SEQPACKET` too, which differs only in needing a connection.
+pub fn datagram(kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<usize> {
+    let id = socket.channel;
+    let enclosures = Enclosures::parse(kernel, message.control)?;
+    if message.flags.contains(MessageFlags::OUT_OF_BAND) {
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    if socket.settings.borrow().is_on(SOL_SOCKET, SO_PASSCRED) {
+        name::bind_if_nameless(kernel, id);
+    }
+    let state = &mut kernel.sockets.unix[id];
+    let named = Some(message.destination).filter(|it| state.kind == SOCK_DGRAM && !it.is_empty());
+    let (peer, length) = (state.peer_id().ok_or(Errno::ENOTCONN), message.buffer.remaining());
+    if named.is_none() {
+        peer?;
+    }
+    if length > state.send_capacity_bytes - 32 {
+        return Err(Errno::EMSGSIZE.into());
+    }
+    if let Some(errno) = state.error.take().or(state.shutdown.write.then_some(Errno::EPIPE)) {
+        return Err(errno.into());
+    }
+    let receiver = match named {
+        Some(address) => name::find(kernel, id, address)?,
+        None => peer?,
+    };
+    check_receiver(kernel, id, receiver)?;
+    deliver(kernel, id, receiver, message.buffer, length, enclosures)
+}
+
+fn check_receiver(kernel: &mut Kernel, id: Channel, receiver: Channel) -> Result<(), Errno> {
+    let Some(state) = kernel.sockets.unix.get(receiver) else {
+        kernel.sockets.unix[id].peer = None;
+        receive::discard_queue(kernel, id);
+        return Err(Errno::ECONNREFUSED);
+    };
+    connection::check_welcome(state, id)?;
+    if state.shutdown.read {
+        return Err(Errno::EPIPE);
+    }
+    if state.is_full_for(id) {
+        state.held_back.insert(id);
+        return Err(Errno::EAGAIN);
+    }
+    Ok(())
+}
+
+fn deliver(
+    kernel: &mut Kernel,
+    sender: Channel,
+    receiver: Channel,
+    buffer: &mut Buffer,
+    length: usize,
+    enclosures: Enclosures,
+) -> Result<usize> {
+    let state = &mut kernel.sockets.unix[sender];
+    if state.sent_bytes >= state.send_capacity_bytes {
+        return Err(Errno::EAGAIN.into());
+    }
+    let mut bytes = vec![0; length];
+    buffer.take(&kernel.user, &mut bytes)?;
+    enclosures.files.iter().for_each(|&file| kernel.files.retain(file));
+    let source = state.name.clone();
+    let message = Message { bytes, consumed: 0, sender, source, arrival: kernel.now, enclosures };
+    state.sent_bytes += message.cost_bytes();
+    kernel.sockets.unix[receiver].queue.push_back(message);
+    kernel.notify(receiver, Events::READABLE);
+    Ok(length)
+}

@@ -1,0 +1,232 @@
+//! Calls that send and receive on sockets: one buffer, one message, or a batch of messages.
+
+use core::mem::offset_of;
+
+use super::socket::{MOST_ADDRESS_BYTES, count_of, read_address, socket_of, write_address};
+use crate::prelude::*;
+use crate::signal;
+use crate::socket::{Incoming, MessageFlags, Outgoing, Socket};
+use crate::time::Timespec;
+use crate::user::IoVec;
+
+syscalls![sendto, recvfrom, sendmsg, recvmsg, sendmmsg, recvmmsg];
+
+/// Linux's `UIO_MAXIOV`, which bounds the ranges of a message and the messages of a batch.
+const MOST_PARTS: usize = 1024;
+/// Linux's `net.core.optmem_max`.
+const MOST_CONTROL_BYTES: usize = 128 << 10;
+
+/// `struct msghdr`.
+#[derive(FromBytes, IntoBytes)]
+#[repr(C)]
+struct Header {
+    name: UserPtr<u8>,
+    name_length: i32,
+    padding: u32,
+    ranges: UserPtr<IoVec>,
+    range_count: usize,
+    control: UserPtr<u8>,
+    control_length: usize,
+    flags: u32,
+    end_padding: u32,
+}
+
+/// `struct mmsghdr`.
+#[repr(C)]
+struct BatchEntry {
+    header: Header,
+    length: u32,
+}
+
+impl Header {
+    fn read(kernel: &Kernel, pointer: UserPtr<Self>) -> Result<(Self, Buffer)> {
+        let mut header = Self::new_zeroed();
+        kernel.user.peek(pointer.address(), header.as_mut_bytes())?;
+        header.name_length = match header.name.is_null() {
+            true => 0,
+            false => count_of(header.name_length)?.min(MOST_ADDRESS_BYTES) as i32,
+        };
+        if header.range_count > MOST_PARTS {
+            return Err(Errno::EMSGSIZE.into());
+        }
+        let buffer = Buffer::gather(&kernel.user, header.ranges, header.range_count)?;
+        Ok((header, buffer))
+    }
+}
+
+fn field<T, F>(structure: UserPtr<T>, offset: usize) -> UserPtr<F> {
+    structure.cast::<u8>().at(offset).cast()
+}
+
+fn socket_and_flags(kernel: &mut Kernel, fd: Fd, flags: u32) -> Result<(Rc<Socket>, MessageFlags)> {
+    let (socket, waiting) = socket_of(kernel, fd)?;
+    Ok((socket, MessageFlags::from_bits_truncate(flags) | waiting))
+}
+
+fn sendto(
+    kernel: &mut Kernel,
+    fd: Fd,
+    data: UserPtr<u8>,
+    length: usize,
+    flags: u32,
+    address: UserPtr<u8>,
+    address_length: i32,
+) -> Outcome {
+    let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    let destination = match address.is_null() {
+        true => Default::default(),
+        false => read_address(kernel, address, address_length)?,
+    };
+    let buffer = &mut Buffer::new(data, length);
+    let mut message = Outgoing { destination: &destination, ..Outgoing::new(buffer, flags) };
+    Ok(socket.send(kernel, &mut message)? as u64)
+}
+
+fn recvfrom(
+    kernel: &mut Kernel,
+    fd: Fd,
+    data: UserPtr<u8>,
+    length: usize,
+    flags: u32,
+    address: UserPtr<u8>,
+    address_length: UserPtr<i32>,
+) -> Outcome {
+    let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    let buffer = &mut Buffer::new(data, length);
+    let mut message = Incoming::new(buffer, flags);
+    let received = socket.receive(kernel, &mut message)?;
+    if !address.is_null() {
+        write_address(kernel, &message.source, address, address_length)?;
+    }
+    Ok(received as u64)
+}
+
+fn sendmsg(kernel: &mut Kernel, fd: Fd, header: UserPtr<Header>, flags: u32) -> Outcome {
+    let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    Ok(send_message(kernel, &socket, header, flags)?.bytes as u64)
+}
+
+fn recvmsg(kernel: &mut Kernel, fd: Fd, header: UserPtr<Header>, flags: u32) -> Outcome {
+    let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    Ok(receive_message(kernel, &socket, header, flags)?.bytes as u64)
+}
+
+fn sendmmsg(
+    kernel: &mut Kernel,
+    fd: Fd,
+    entries: UserPtr<BatchEntry>,
+    count: i32,
+    flags: u32,
+) -> Outcome {
+    let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    run_batch(kernel, entries, count, |kernel, header, _| {
+        send_message(kernel, &socket, header, flags)
+    })
+}
+
+/// As on Linux, the timeout is looked at only after a message has arrived.
+fn recvmmsg(
+    kernel: &mut Kernel,
+    fd: Fd,
+    entries: UserPtr<BatchEntry>,
+    count: i32,
+    flags: u32,
+    timeout: UserPtr<Timespec>,
+) -> Outcome {
+    let deadline = match kernel.user.read_optional(timeout)? {
+        Some(timeout) => kernel.deadline_after(timeout.span()?),
+        None => Instant::NEVER,
+    };
+    let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    let received = run_batch(kernel, entries, count, |kernel, header, index| {
+        let has_enough = index > 0 && flags.contains(MessageFlags::WAIT_FOR_ONE);
+        let flags = flags | MessageFlags::dont_wait_if(has_enough);
+        let moved = receive_message(kernel, &socket, header, flags)?;
+        // An error that is waiting is left for the next call, which has nothing else to report.
+        let has_error = socket.endpoint.readiness(kernel).contains(Events::ERR);
+        Ok(Moved { ends_batch: has_error || kernel.now >= deadline, ..moved })
+    })?;
+    kernel.user.write_optional(timeout, &(deadline - kernel.now).into())?;
+    Ok(received)
+}
+
+struct Moved {
+    bytes: usize,
+    ends_batch: bool,
+}
+
+/// Moves messages in order. An error is reported only if it comes first.
+///
+/// While the call is blocked, the high half of its progress counts the messages that are done.
+/// The low half is the present message's.
+fn run_batch(
+    kernel: &mut Kernel,
+    entries: UserPtr<BatchEntry>,
+    count: i32,
+    mut transfer: impl FnMut(&mut Kernel, UserPtr<Header>, usize) -> Result<Moved>,
+) -> Outcome {
+    let mut done = (kernel.call().progress >> 32) as usize;
+    kernel.call().progress &= u64::from(u32::MAX);
+    while done < (count as u32 as usize).min(MOST_PARTS) {
+        let entry = entries.at(done);
+        let moved = match transfer(kernel, entry.cast(), done) {
+            Ok(moved) => moved,
+            Err(Error::Errno(_)) if done > 0 => break,
+            Err(Error::Block(_)) if done > 0 && signal::is_interrupted(kernel) => {
+                break;
+            }
+            Err(error) => {
+                kernel.call().progress |= (done as u64) << 32;
+                return Err(error);
+            }
+        };
+        kernel.user.write(field(entry, offset_of!(BatchEntry, length)), &(moved.bytes as u32))?;
+        done += 1;
+        if moved.ends_batch {
+            break;
+        }
+    }
+    Ok(done as u64)
+}
+
+fn send_message(
+    kernel: &mut Kernel,
+    socket: &Socket,
+    pointer: UserPtr<Header>,
+    flags: MessageFlags,
+) -> Result<Moved> {
+    let (header, mut buffer) = Header::read(kernel, pointer)?;
+    let destination = read_address(kernel, header.name, header.name_length)?;
+    if header.control_length > MOST_CONTROL_BYTES {
+        return Err(Errno::ENOBUFS.into());
+    }
+    let control = kernel.user.read_array(header.control, header.control_length)?;
+    let mut message =
+        Outgoing { buffer: &mut buffer, flags, destination: &destination, control: &control };
+    let bytes = socket.send(kernel, &mut message)?;
+    Ok(Moved { bytes, ends_batch: buffer.remaining() > 0 })
+}
+
+fn receive_message(
+    kernel: &mut Kernel,
+    socket: &Socket,
+    pointer: UserPtr<Header>,
+    flags: MessageFlags,
+) -> Result<Moved> {
+    let (header, mut buffer) = Header::read(kernel, pointer)?;
+    let mut message = Incoming::new(&mut buffer, flags);
+    if !header.control.is_null() {
+        message.control.room = header.control_length;
+    }
+    let bytes = socket.receive(kernel, &mut message)?;
+    if !header.name.is_null() {
+        let length = field(pointer, offset_of!(Header, name_length));
+        write_address(kernel, &message.source, header.name, length)?;
+    }
+    let Incoming { control, mut result_flags, .. } = message;
+    result_flags.set(MessageFlags::CONTROL_TRUNCATED, control.is_truncated);
+    kernel.user.write_bytes(header.control.address(), &control.bytes)?;
+    kernel.user.write(field(pointer, offset_of!(Header, control_length)), &control.bytes.len())?;
+    kernel.user.write(field(pointer, offset_of!(Header, flags)), &result_flags.bits())?;
+    Ok(Moved { bytes, ends_batch: false })
+}

@@ -29,6 +29,10 @@ impl<T> Slab<T> {
         self.insert_with(|_| value)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
+        (0..).zip(&self.slots).filter_map(|(id, slot)| Some((id, slot.as_ref()?)))
+    }
+
     pub fn remove(&mut self, id: u32) -> T {
         self.free.push(id);
         self.slots[id as usize].take().expect("the id is live")

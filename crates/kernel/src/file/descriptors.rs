@@ -30,6 +30,11 @@ impl Descriptors {
         (0..).map(Fd).zip(&self.slots).filter_map(|(fd, slot)| Some((fd, (*slot)?)))
     }
 
+    /// The size that Linux's table would have grown to.
+    pub fn capacity(&self) -> usize {
+        self.slots.len().next_power_of_two().max(64)
+    }
+
     pub fn lowest_free(&mut self, least: usize) -> usize {
         let is_free = |index: &usize| self.slots.get(*index).is_none_or(Option::is_none);
         let lowest = |from| (from..).find(is_free).expect("the table is finite");

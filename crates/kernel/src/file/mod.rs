@@ -2,17 +2,31 @@
 //! that holds an [`Object`]: the pipe, socket or inode behind it.
 
 mod descriptors;
+mod epoll;
+mod event_counter;
 mod object;
+mod output;
+pub mod owner;
+mod pipe;
+pub mod splice;
+mod timer;
 
 use core::any::Any;
 use core::ops::{Index, IndexMut};
+
+use linux_raw_sys::general::{O_ACCMODE, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
 
 use crate::filesystem;
 use crate::prelude::*;
 use crate::slab::Slab;
 
 pub use descriptors::{Descriptor, Descriptors, Fd};
+pub use epoll::{Epoll, EpollEvent};
+pub use event_counter::EventCounter;
 pub use object::{Object, Transfer};
+pub use output::open_output;
+pub use pipe::{Pipe, open_fifo};
+pub use timer::{TimerFile, follow_clocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId(u32);
@@ -28,12 +42,22 @@ pub struct OpenFile {
     pub position: u64,
     /// Where it was opened, if that was in the file system.
     pub node: Option<filesystem::Node>,
+    /// Who is signalled under `O_ASYNC`.
+    pub owner: owner::Owner,
     references: u32,
 }
 
 impl OpenFile {
     pub fn is_nonblocking(&self) -> bool {
-        self.flags & linux_raw_sys::general::O_NONBLOCK != 0
+        self.flags & O_NONBLOCK != 0
+    }
+
+    pub fn is_readable(&self) -> bool {
+        matches!(self.flags & (O_ACCMODE | O_PATH), O_RDONLY | O_RDWR)
+    }
+
+    pub fn is_writable(&self) -> bool {
+        matches!(self.flags & (O_ACCMODE | O_PATH), O_WRONLY | O_RDWR)
     }
 
     /// The object, if it is a `T`.
@@ -48,7 +72,7 @@ pub struct OpenFiles(Slab<OpenFile>);
 impl OpenFiles {
     /// The caller holds the one reference, and passes it to a descriptor or releases it.
     pub fn open(&mut self, object: Rc<dyn Object>, flags: u32) -> FileId {
-        FileId(self.0.insert(OpenFile { object, flags, position: 0, node: None, references: 1 }))
+        FileId(self.0.insert(OpenFile { object, flags, position: 0, node: None, owner: Default::default(), references: 1 }))
     }
 
     pub fn retain(&mut self, file: FileId) {
@@ -71,10 +95,27 @@ impl IndexMut<FileId> for OpenFiles {
 }
 
 impl Kernel {
+    /// As [`Kernel::file`], for a call that a descriptor opened with `O_PATH` won't do for.
+    pub(crate) fn usable_file(&mut self, fd: Fd) -> Result<FileId, Errno> {
+        let file = self.file(fd)?;
+        if self.files[file].flags & O_PATH == 0 { Ok(file) } else { Err(Errno::EBADF) }
+    }
+
+    /// The object behind `fd`, for a call that only makes sense on a `T`.
+    pub(crate) fn object_at<T: Object>(&mut self, fd: Fd) -> Result<(FileId, Rc<T>), Errno> {
+        let file = self.usable_file(fd)?;
+        Ok((file, self.files[file].object_as().ok_or(Errno::EINVAL)?))
+    }
+
     pub(crate) fn release_file(&mut self, file: FileId) {
         self.files[file].references -= 1;
         if self.files[file].references == 0 {
-            self.files[file].object.clone().release(self, file);
+            let object = self.files[file].object.clone();
+            if let Some(channel) = object.channel() {
+                owner::set_asynchronous(self, file, false);
+                epoll::forget(self, file, channel);
+            }
+            object.release(self, file);
             filesystem::on_release(self, file);
             self.files.0.remove(file.0);
         }
@@ -82,4 +123,10 @@ impl Kernel {
 }
 
 /// Something has happened on a channel that `file` watches under `key`.
-pub fn on_event(_kernel: &mut Kernel, _file: FileId, _key: u64, _events: Events) {}
+pub fn on_event(kernel: &mut Kernel, file: FileId, key: u64, events: Events) {
+    if key == owner::KEY {
+        owner::signal(kernel, file, events);
+    } else if let Some(epoll) = kernel.files[file].object_as::<Epoll>() {
+        epoll.mark_ready(kernel, key as u32);
+    }
+}

@@ -12,6 +12,29 @@ pub struct Transfer {
     pub is_nonblocking: bool,
 }
 
+impl Transfer {
+    /// What a transfer that can move nothing yet comes to.
+    pub fn wait(&self, kernel: &mut Kernel, channel: Channel, interest: Events) -> Error {
+        if self.is_nonblocking { Errno::EAGAIN.into() } else { kernel.block_on(channel, interest) }
+    }
+
+    /// The same for a write that goes on until all is written. What it has done is kept as the
+    /// call's progress, which its next attempt must skip.
+    pub fn wait_for_room(&self, kernel: &mut Kernel, channel: Channel) -> Outcome {
+        let done = self.buffer.done() as u64;
+        if done > 0 && (self.is_nonblocking || crate::signal::is_interrupted(kernel)) {
+            return Ok(done);
+        }
+        kernel.call().progress = done;
+        Err(self.wait(kernel, channel, Events::OUT))
+    }
+
+    /// An error is only reported if no byte has been moved.
+    pub fn end_with(&self, error: impl Into<Error>) -> Outcome {
+        if self.buffer.done() > 0 { Ok(self.buffer.done() as u64) } else { Err(error.into()) }
+    }
+}
+
 /// Methods get the whole kernel, so an object keeps its state in a cell, or in its subsystem.
 /// They block for themselves, like handlers.
 pub trait Object: Any {

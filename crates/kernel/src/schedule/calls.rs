@@ -13,6 +13,7 @@ use crate::syscall::{self, Syscall};
 
 /// The length of the `syscall` instruction.
 const INSTRUCTION_BYTES: u64 = 2;
+const NO_DESCRIPTOR: Fd = Fd(i32::MIN);
 
 impl Kernel {
     pub(super) fn begin_call(&mut self) {
@@ -66,6 +67,19 @@ impl Kernel {
         Ok(file)
     }
 
+    /// For a call that may block while it holds a file that no descriptor names yet. The reference
+    /// is given up when the attempt ends; if it blocks, [`Kernel::held_file`] finds the file again.
+    pub(crate) fn hold_file(&mut self, file: FileId) {
+        self.scheduler.first_file = Some((NO_DESCRIPTOR, file));
+        if let Some((_, earlier)) = self.scheduler.held.replace((NO_DESCRIPTOR, file)) {
+            self.release_file(earlier);
+        }
+    }
+
+    pub(crate) fn held_file(&self) -> Option<FileId> {
+        self.scheduler.held.filter(|held| held.0 == NO_DESCRIPTOR).map(|held| held.1)
+    }
+
     pub(super) fn attempt_call(&mut self) {
         let tid = self.tid();
         self.stop_waiting(tid);
@@ -76,6 +90,7 @@ impl Kernel {
         self.scheduler.wanted.clear();
         self.scheduler.deadline = Instant::NEVER;
         self.scheduler.first_file = pinned;
+        self.scheduler.held = pinned;
 
         let outcome = match syscall::find(call.number) {
             Some(syscall) if !self.is_absent(syscall.number.name()) => {
@@ -98,7 +113,7 @@ impl Kernel {
             },
         }
         self.scheduler.first_file = None;
-        if let Some((_, file)) = pinned {
+        if let Some((_, file)) = self.scheduler.held.take() {
             self.release_file(file);
         }
     }

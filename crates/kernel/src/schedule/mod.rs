@@ -11,6 +11,7 @@ mod threads;
 mod timers;
 mod wait;
 
+use crate::memory::{self, Fault};
 use crate::platform::{Exception, Registers};
 use crate::prelude::*;
 use crate::{cpu, filesystem, network, signal, task};
@@ -62,7 +63,9 @@ impl Kernel {
                 self.user.begin_call(0);
                 if !cpu::emulate(self, &exception) {
                     self.charge(pace::CALL_COST);
-                    signal::raise_exception(self, &exception);
+                    if let Fault::Signal(exception) = memory::examine_fault(self, exception) {
+                        signal::raise_exception(self, &exception);
+                    }
                     network::settle(self);
                 }
             }

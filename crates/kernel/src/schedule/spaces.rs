@@ -6,7 +6,8 @@
 use tidelock_protocol::layout::{SHIM, USER_END};
 
 use super::Next;
-use crate::memory::AddressSpace;
+use super::context::Errand;
+use crate::memory::{self, AddressSpace};
 use crate::platform::CpuState;
 use crate::prelude::*;
 
@@ -29,7 +30,7 @@ struct Space {
 
 enum Chore {
     Fork(SpaceId),
-    Clear,
+    Work(Errand),
     Release,
 }
 
@@ -71,14 +72,29 @@ impl Spaces {
     /// A copy of this address space as it will be when the handler returns. Give it a thread.
     pub fn fork(&mut self) -> SpaceId {
         let memory = self.memory_here().clone();
-        self.add(memory)
+        let work = memory::after_fork(&memory);
+        let id = self.add(memory);
+        if let Some(work) = work {
+            self.do_in(id, work);
+        }
+        id
+    }
+
+    /// Those that have a thread.
+    pub fn in_use(&self) -> impl Iterator<Item = (SpaceId, &AddressSpace)> {
+        self.all.iter().filter(|(_, space)| space.users > 0).map(|(&id, space)| (id, &space.memory))
+    }
+
+    /// Does `work` in the real process `id`, with no current thread, before any thread runs again.
+    pub fn do_in(&mut self, id: SpaceId, work: impl FnOnce(&mut Kernel) + 'static) {
+        self.chores.push_back((id, Chore::Work(Box::new(work))));
     }
 
     /// An address space with nothing in it. Give it a thread.
     pub fn empty(&mut self) -> SpaceId {
         self.spare.take().unwrap_or_else(|| {
             let id = self.add(AddressSpace::default());
-            self.chores.push_back((id, Chore::Clear));
+            self.do_in(id, Kernel::clear_space);
             id
         })
     }
@@ -135,7 +151,7 @@ impl Kernel {
             }
             match self.spaces.chores.pop_front()?.1 {
                 Chore::Fork(child) => return Some(Next::Fork(child)),
-                Chore::Clear => self.clear_space(),
+                Chore::Work(work) => work(self),
                 Chore::Release => match self.spaces.all.keys().find(|&&id| id != here) {
                     Some(&successor) => {
                         self.spaces.all.remove(&here);

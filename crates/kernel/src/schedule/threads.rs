@@ -28,6 +28,8 @@ pub struct Scheduler {
     pub(super) wanted: Vec<(Channel, Events)>,
     pub(super) deadline: Instant,
     pub(super) first_file: Option<(Fd, FileId)>,
+    /// A reference that the attempt gives up when it ends.
+    pub(super) held: Option<(Fd, FileId)>,
 }
 
 impl Scheduler {
@@ -45,6 +47,7 @@ impl Scheduler {
             wanted: Vec::new(),
             deadline: Instant::NEVER,
             first_file: None,
+            held: None,
         }
     }
 

@@ -12,6 +12,11 @@ pub struct Channel(u64);
 impl Channel {
     /// Announces every signal that becomes pending on the host.
     pub const SIGNALS: Self = Self(0);
+
+    /// Unique on the host, so it can serve as an inode number.
+    pub fn number(self) -> u64 {
+        self.0
+    }
 }
 
 bitflags::bitflags! {
@@ -68,16 +73,25 @@ impl Waits {
         self.watchers.contains_key(&(channel, Watcher::Thread(tid)))
     }
 
+    /// The open files that watch `channel`, with their keys.
+    pub fn followers(&self, channel: Channel) -> impl Iterator<Item = (FileId, u64)> {
+        self.watchers.range(Self::all_of(channel)).filter_map(|(&(_, watcher), _)| match watcher {
+            Watcher::File(file, key) => Some((file, key)),
+            Watcher::Thread(_) => None,
+        })
+    }
+
     fn all_of(channel: Channel) -> RangeInclusive<(Channel, Watcher)> {
         (channel, Watcher::Thread(Tid(0)))..=(channel, Watcher::File(FileId::MAX, u64::MAX))
     }
 }
 
 impl Kernel {
-    /// Tells all who watch `channel` for any of `events`.
+    /// Tells all who watch `channel` for any of `events`: as on Linux, the newest first.
     pub(crate) fn notify(&mut self, channel: Channel, events: Events) {
         let interested: smallvec::SmallVec<[Watcher; 4]> = (self.waits.watchers)
             .range(Waits::all_of(channel))
+            .rev()
             .filter(|(_, interest)| interest.intersects(events))
             .map(|(&(_, watcher), _)| watcher)
             .collect();

@@ -1,10 +1,174 @@
-//! Calls on descriptors as such.
+//! Calls on descriptors as such, and on the flags of any open file.
 
+use linux_raw_sys::general::*;
+use linux_raw_sys::ioctl::{FIOASYNC, FIOCLEX, FIOGETOWN, FIONBIO, FIONCLEX, FIOSETOWN, SIOCGPGRP, SIOCSPGRP};
+
+use crate::file::owner::{self, Recipient};
+use crate::file::{Descriptor, Pipe};
+use crate::filesystem;
 use crate::prelude::*;
+use crate::signal::Signal;
 
-syscalls![close];
+syscalls![close, close_range, dup, dup2, dup3, fcntl, ioctl];
+
+const CLOSE_RANGE_UNSHARE: u32 = 2;
+const CLOSE_RANGE_CLOEXEC: u32 = 4;
+
+/// What `F_SETFL` changes, besides `O_ASYNC`.
+const STATUS_FLAGS: u32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
 fn close(kernel: &mut Kernel, fd: Fd) -> Outcome {
     kernel.close(fd)?;
     Ok(0)
+}
+
+fn close_range(kernel: &mut Kernel, first: Fd, last: Fd, flags: u32) -> Outcome {
+    let range = first.0 as u32..=last.0 as u32;
+    if range.is_empty() || flags & !(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    if flags & CLOSE_RANGE_UNSHARE != 0 && kernel.process().threads.len() > 1 {
+        return Err(Error::unsupported("close_range:CLOSE_RANGE_UNSHARE", Errno::EINVAL));
+    }
+    let open = kernel.process().descriptors.iter().map(|(fd, _)| fd);
+    for fd in open.filter(|fd| range.contains(&(fd.0 as u32))).collect::<Vec<_>>() {
+        if flags & CLOSE_RANGE_CLOEXEC != 0 { set_close_on_exec(kernel, fd, true)? } else { close(kernel, fd)? };
+    }
+    Ok(0)
+}
+
+fn set_close_on_exec(kernel: &mut Kernel, fd: Fd, close_on_exec: bool) -> Outcome {
+    let descriptors = &mut kernel.process().descriptors;
+    descriptors.set(fd, Some(Descriptor { close_on_exec, ..descriptors.get(fd)? }));
+    Ok(0)
+}
+
+/// Makes `fd` name `file`, and no longer whatever it named.
+fn duplicate(kernel: &mut Kernel, file: FileId, fd: Fd, close_on_exec: bool) -> Outcome {
+    kernel.files.retain(file);
+    let _it_may_have_been_free = kernel.close(fd);
+    kernel.process().descriptors.set(fd, Some(Descriptor { file, close_on_exec }));
+    Ok(fd.0 as u64)
+}
+
+fn dup(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    let (file, free) = (kernel.file(fd)?, kernel.free_descriptor(0)?);
+    duplicate(kernel, file, free, false)
+}
+
+fn dup2(kernel: &mut Kernel, old: Fd, new: Fd) -> Outcome {
+    if old == new { Ok(kernel.file(old).map(|_| new.0 as u64)?) } else { dup3(kernel, old, new, 0) }
+}
+
+fn dup3(kernel: &mut Kernel, old: Fd, new: Fd, flags: u32) -> Outcome {
+    if old == new || flags & !O_CLOEXEC != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    if new.0 as usize >= kernel.process().descriptor_limit() {
+        return Err(Errno::EBADF.into());
+    }
+    let file = kernel.file(old)?;
+    duplicate(kernel, file, new, flags != 0)
+}
+
+/// Commands that take no argument leave rubbish in its register, which the trace shows. It is the
+/// program's own rubbish, so it is the same in every run.
+fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> Outcome {
+    let (file, command, number) = (kernel.file(fd)?, command as u32, argument as u32);
+    match command {
+        F_DUPFD | F_DUPFD_CLOEXEC if number as usize >= kernel.process().descriptor_limit() => Err(Errno::EINVAL.into()),
+        F_DUPFD | F_DUPFD_CLOEXEC => {
+            let free = kernel.free_descriptor(number as usize)?;
+            duplicate(kernel, file, free, command == F_DUPFD_CLOEXEC)
+        }
+        F_GETFD => Ok(kernel.process().descriptors.get(fd)?.close_on_exec.into()),
+        F_SETFD => set_close_on_exec(kernel, fd, number & FD_CLOEXEC != 0),
+        F_GETFL => Ok(kernel.files[file].flags.into()),
+        _ if kernel.files[file].flags & O_PATH != 0 => Err(Errno::EBADF.into()),
+        F_SETFL => set_flags(kernel, fd, file, number),
+        F_GETPIPE_SZ | F_SETPIPE_SZ => {
+            let pipe = kernel.files[file].object_as::<Pipe>().ok_or(Errno::EBADF)?;
+            if command == F_SETPIPE_SZ {
+                pipe.resize(kernel, number as usize)?;
+            }
+            Ok(pipe.capacity_bytes() as u64)
+        }
+        F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => control_owner(kernel, file, command, argument),
+        F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS | F_GET_SEALS | F_GETLEASE | F_SETLEASE | F_NOTIFY => {
+            filesystem::control(kernel, fd, command, argument)
+        }
+        F_GET_RW_HINT | F_SET_RW_HINT => Err(Error::unsupported("fcntl:F_SET_RW_HINT", Errno::EINVAL)),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn set_flags(kernel: &mut Kernel, fd: Fd, file: FileId, flags: u32) -> Outcome {
+    let open = &mut kernel.files[file];
+    if flags & O_DIRECT != 0 && !open.object.is_seekable() && open.object_as::<Pipe>().is_none() {
+        return Err(Errno::EINVAL.into());
+    }
+    open.flags = (open.flags & !STATUS_FLAGS) | (flags & STATUS_FLAGS);
+    if (open.flags ^ flags) & FASYNC != 0 {
+        open.owner.fd = fd.0;
+        owner::set_asynchronous(kernel, file, flags & FASYNC != 0);
+    }
+    Ok(0)
+}
+
+fn control_owner(kernel: &mut Kernel, file: FileId, command: u32, argument: u64) -> Outcome {
+    let owner = kernel.files[file].owner;
+    let [kind, id] = match owner.recipient {
+        Some(Recipient::Thread(tid)) => [F_OWNER_TID, tid.0],
+        Some(Recipient::Process(pid)) => [F_OWNER_PID, pid.0],
+        Some(Recipient::Group(group)) => [F_OWNER_PGRP, group.0],
+        None => [F_OWNER_TID, 0],
+    };
+    let number = argument as i32;
+    match command {
+        F_GETOWN => return Ok(if kind == F_OWNER_PGRP { u64::from(id).wrapping_neg() } else { id.into() }),
+        F_GETSIG => return Ok(owner.signal.map_or(0, |signal| signal.number().into())),
+        F_GETOWN_EX => kernel.user.write(UserPtr::new(argument), &[kind, id])?,
+        F_SETSIG => kernel.files[file].owner.signal = Signal::optional(number)?,
+        F_SETOWN => set_recipient(kernel, file, [if number < 0 { F_OWNER_PGRP } else { F_OWNER_PID }, number.unsigned_abs()])?,
+        _ => set_recipient(kernel, file, kernel.user.read(UserPtr::new(argument))?)?,
+    }
+    Ok(0)
+}
+
+fn set_recipient(kernel: &mut Kernel, file: FileId, [kind, id]: [u32; 2]) -> Result<(), Errno> {
+    let recipient = match kind {
+        F_OWNER_TID => Recipient::Thread(Tid(id)),
+        F_OWNER_PID => Recipient::Process(Pid(id)),
+        F_OWNER_PGRP => Recipient::Group(Pid(id)),
+        _ => return Err(Errno::EINVAL),
+    };
+    let mut processes = kernel.tasks.processes();
+    let exists = kernel.tasks.thread(Tid(id)).is_some() || processes.any(|(pid, process)| pid.0 == id || process.group.0 == id);
+    drop(processes);
+    if id != 0 && !exists {
+        return Err(Errno::ESRCH);
+    }
+    kernel.files[file].owner.recipient = (id != 0).then_some(recipient);
+    Ok(())
+}
+
+fn ioctl(kernel: &mut Kernel, fd: Fd, request: u32, argument: u64) -> Outcome {
+    let file = kernel.usable_file(fd)?;
+    let (object, number) = (kernel.files[file].object.clone(), UserPtr::<i32>::new(argument));
+    let is_socket = || object.mode_and_inode().0 & S_IFMT == S_IFSOCK;
+    match request {
+        FIOCLEX | FIONCLEX => set_close_on_exec(kernel, fd, request == FIOCLEX),
+        FIONBIO | FIOASYNC => {
+            let flag = if request == FIONBIO { O_NONBLOCK } else { FASYNC };
+            let (others, is_on) = (kernel.files[file].flags & !flag, kernel.user.read(number)? != 0);
+            set_flags(kernel, fd, file, if is_on { others | flag } else { others })
+        }
+        FIOSETOWN | SIOCSPGRP if is_socket() => control_owner(kernel, file, F_SETOWN, kernel.user.read(number)? as u64),
+        FIOGETOWN | SIOCGPGRP if is_socket() => {
+            let id = control_owner(kernel, file, F_GETOWN, 0)?;
+            kernel.user.write(number, &(id as i32))?;
+            Ok(0)
+        }
+        _ => object.ioctl(kernel, file, request, argument),
+    }
 }

@@ -6,6 +6,13 @@ mod declare;
 
 // Descriptors and memory.
 mod descriptor;
+mod epoll;
+mod event_file;
+mod memory;
+mod numa;
+mod poll;
+mod splice;
+mod transfer;
 
 // Paths and files.
 mod attribute;
@@ -29,6 +36,13 @@ pub(crate) use declare::{Argument, Handler, Syscall, kinds_of};
 const FAMILIES: &[&[Syscall]] = &[
     // Descriptors and memory.
     descriptor::SYSCALLS,
+    epoll::SYSCALLS,
+    event_file::SYSCALLS,
+    memory::SYSCALLS,
+    numa::SYSCALLS,
+    poll::SYSCALLS,
+    splice::SYSCALLS,
+    transfer::SYSCALLS,
     // Paths and files.
     attribute::SYSCALLS,
     content::SYSCALLS,

@@ -26,7 +26,7 @@ enum Place {
 
 impl Buffer {
     /// Linux moves no more than this in one call.
-    const MOST_BYTES: usize = 0x7fff_f000;
+    pub const MOST_BYTES: usize = 0x7fff_f000;
     const MOST_RANGES: usize = 1024;
 
     pub fn new(start: UserPtr<u8>, length: usize) -> Self {

@@ -1,0 +1,73 @@
+//! `eventfd`: a counter that can be waited for.
+
+use core::cell::Cell;
+
+use super::{Object, Transfer};
+use crate::prelude::*;
+
+const LARGEST: u64 = u64::MAX - 1;
+const BYTES: usize = size_of::<u64>();
+
+pub struct EventCounter {
+    channel: Channel,
+    count: Cell<u64>,
+    /// A read takes one, and not all.
+    is_semaphore: bool,
+}
+
+impl EventCounter {
+    pub fn new(kernel: &mut Kernel, count: u64, is_semaphore: bool) -> Self {
+        Self { channel: kernel.waits.channel(), count: Cell::new(count), is_semaphore }
+    }
+}
+
+impl Object for EventCounter {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        b"anon_inode:[eventfd]".into()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let taken = match self.count.get() {
+            _ if transfer.buffer.remaining() < BYTES => return Err(Errno::EINVAL.into()),
+            0 => return Err(transfer.wait(kernel, self.channel, Events::IN)),
+            _ if self.is_semaphore => 1,
+            count => count,
+        };
+        self.count.update(|count| count - taken);
+        kernel.notify(self.channel, Events::WRITABLE);
+        transfer.buffer.put(&kernel.user, taken.as_bytes())?;
+        Ok(BYTES as u64)
+    }
+
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() < BYTES {
+            return Err(Errno::EINVAL.into());
+        }
+        let mut added = 0_u64;
+        transfer.buffer.take(&kernel.user, added.as_mut_bytes())?;
+        if added > LARGEST {
+            return Err(Errno::EINVAL.into());
+        }
+        if added > LARGEST - self.count.get() {
+            return Err(transfer.wait(kernel, self.channel, Events::OUT));
+        }
+        self.count.update(|count| count + added);
+        kernel.notify(self.channel, Events::READABLE);
+        Ok(BYTES as u64)
+    }
+
+    fn seek(&self, _: &mut Kernel, _: FileId, _: i64, _: u32) -> Outcome {
+        Ok(0)
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        let mut events = Events::empty();
+        events.set(Events::IN, self.count.get() > 0);
+        events.set(Events::OUT, self.count.get() < LARGEST);
+        events
+    }
+}

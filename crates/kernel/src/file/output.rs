@@ -1,0 +1,67 @@
+//! The standard output and error of a process that the scenario starts. To the program each is a
+//! pipe that never fills; what is written goes into the trace.
+
+use core::cell::Cell;
+
+use linux_raw_sys::general::{O_WRONLY, S_IFIFO};
+use tidelock_protocol::record::{Event, Stream};
+
+use super::{Object, Transfer};
+use crate::prelude::*;
+
+const PIECE_BYTES: usize = 64 << 10;
+/// More than this is taken to be endless.
+const MOST_BYTES: usize = 1 << 30;
+/// A shorter write counts as this long, or an endless trickle would take hours to be noticed.
+const LEAST_WRITE_BYTES: usize = 64;
+
+struct Output {
+    process: Pid,
+    stream: Stream,
+    channel: Channel,
+    counted_bytes: Cell<usize>,
+}
+
+pub fn open_output(kernel: &mut Kernel, process: Pid, stream: Stream) -> FileId {
+    let output = Output { process, stream, channel: kernel.waits.channel(), counted_bytes: Cell::new(0) };
+    kernel.files.open(Rc::new(output), O_WRONLY)
+}
+
+impl Object for Output {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        format!("pipe:[{}]", self.channel.number()).into_bytes()
+    }
+
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        self.counted_bytes.update(|bytes| bytes + transfer.buffer.remaining().max(LEAST_WRITE_BYTES));
+        if self.counted_bytes.get() > MOST_BYTES {
+            let detail = "more than 1 GiB, or 16 million writes, to stdout or stderr: have the program log less";
+            kernel.stop("TooMuchOutput", detail);
+            return Err(Errno::EFBIG.into());
+        }
+        while transfer.buffer.remaining() > 0 {
+            let mut bytes = vec![0; transfer.buffer.remaining().min(PIECE_BYTES)];
+            if let Err(error) = transfer.buffer.take(&kernel.user, &mut bytes) {
+                return transfer.end_with(error);
+            }
+            kernel.record_event(Event::Output { process: self.process.0, stream: self.stream, bytes: &bytes });
+        }
+        Ok(transfer.buffer.done() as u64)
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        Events::WRITABLE
+    }
+
+    fn reopen(self: Rc<Self>, kernel: &mut Kernel, flags: u32) -> Result<FileId> {
+        Ok(kernel.files.open(self, flags))
+    }
+
+    fn mode_and_inode(&self) -> (u32, u64) {
+        (S_IFIFO | 0o600, self.channel.number())
+    }
+}

@@ -1,0 +1,71 @@
+//! Signal-driven input and output. A file with `O_ASYNC` watches its own channel, and signals its
+//! owner at each event.
+
+use linux_raw_sys::general::{FASYNC, POLL_ERR, POLL_HUP, POLL_IN, POLL_OUT, POLL_PRI};
+
+use crate::prelude::*;
+use crate::schedule::Watcher;
+use crate::signal::{self, Info, Signal, Target};
+
+/// The key under which a file watches itself.
+pub(super) const KEY: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Default)]
+pub struct Owner {
+    pub recipient: Option<Recipient>,
+    /// Sent with the details of the event, in place of a bare `SIGIO`.
+    pub signal: Option<Signal>,
+    /// The descriptor that those details name.
+    pub fd: i32,
+}
+
+#[derive(Clone, Copy)]
+pub enum Recipient {
+    Thread(Tid),
+    Process(Pid),
+    Group(Pid),
+}
+
+/// A file that is always ready doesn't take the flag.
+pub fn set_asynchronous(kernel: &mut Kernel, file: FileId, is_on: bool) {
+    let open = &mut kernel.files[file];
+    let Some(channel) = open.object.channel() else { return };
+    if is_on {
+        open.flags |= FASYNC;
+        let mut interest = Events::IN | Events::PRI;
+        interest.set(Events::OUT, open.is_writable());
+        interest.set(Events::IN, open.is_readable());
+        kernel.waits.watch(channel, Watcher::File(file, KEY), interest);
+    } else if open.flags & FASYNC != 0 {
+        open.flags &= !FASYNC;
+        kernel.waits.unwatch(channel, Watcher::File(file, KEY));
+    }
+}
+
+pub(super) fn signal(kernel: &mut Kernel, file: FileId, events: Events) {
+    let (code, band) = match events {
+        _ if events.contains(Events::ERR) => (POLL_ERR, Events::ERR),
+        _ if events.contains(Events::PRI) => (POLL_PRI, Events::PRI | Events::RDBAND),
+        _ if events.contains(Events::IN) => (POLL_IN, Events::READABLE),
+        _ if events.contains(Events::HUP) => (POLL_HUP, Events::HUP | Events::ERR),
+        _ => (POLL_OUT, Events::WRITABLE | Events::WRBAND),
+    };
+    let owner = kernel.files[file].owner;
+    let info = match owner.signal {
+        Some(signal) => Info::new(signal, code as i32, [band.bits().into(), owner.fd as u64, 0, 0]),
+        None => Info::kernel(Signal::SIGIO),
+    };
+    send(kernel, file, info);
+}
+
+/// Signals the file's owner, if it has one.
+pub fn send(kernel: &mut Kernel, file: FileId, info: Info) {
+    match kernel.files[file].owner.recipient {
+        Some(Recipient::Thread(tid)) => {
+            let _nobody_to_tell_of_overflow = signal::send(kernel, Target::Thread(tid), info);
+        }
+        Some(Recipient::Process(pid)) => signal::send_to_process(kernel, pid, info),
+        Some(Recipient::Group(group)) => signal::send_to_group(kernel, group, info),
+        None => {}
+    }
+}

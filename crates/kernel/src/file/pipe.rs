@@ -1,0 +1,289 @@
+//! Pipes and FIFOs. As on Linux a pipe holds a number of pages, not of bytes, and a write shares
+//! the last page only if its odd bytes fit there. That decides when a writer blocks.
+
+use core::cell::RefCell;
+
+use linux_raw_sys::general::{O_DIRECT, S_IFIFO};
+use linux_raw_sys::ioctl::FIONREAD;
+
+use super::{Object, Transfer};
+use crate::prelude::*;
+use crate::signal::{self, Signal};
+
+const PAGE_BYTES: usize = tidelock_protocol::layout::PAGE_BYTES as usize;
+const USUAL_PAGES: usize = 16;
+/// `fs.pipe-max-size`.
+const LARGEST_BYTES: usize = 1 << 20;
+/// Announces that an end has been opened. A pipe is never ready in this way, so only openers care.
+const OPENED: Events = Events::WRBAND;
+
+/// One object behind every open file of the pipe; their flags tell the ends apart.
+pub struct Pipe {
+    channel: Channel,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    pages: VecDeque<Page>,
+    most_pages: usize,
+    readers: End,
+    writers: End,
+    /// Opened for reading before any writer came. They see no hang-up until one has.
+    early_readers: Vec<FileId>,
+}
+
+#[derive(Default)]
+struct End {
+    open: u32,
+    ever_opened: u64,
+}
+
+struct Page {
+    bytes: Vec<u8>,
+    consumed: usize,
+    /// Written with `O_DIRECT`: one read takes it whole, or loses the rest.
+    is_packet: bool,
+}
+
+impl Page {
+    fn unread(&self) -> &[u8] {
+        &self.bytes[self.consumed..]
+    }
+}
+
+impl Pipe {
+    pub fn new(kernel: &mut Kernel) -> Rc<Self> {
+        let state = State { most_pages: USUAL_PAGES, ..State::default() };
+        Rc::new(Self { channel: kernel.waits.channel(), state: RefCell::new(state) })
+    }
+
+    /// Opens the end or ends that `flags` name.
+    pub fn open(self: &Rc<Self>, kernel: &mut Kernel, flags: u32) -> FileId {
+        let file = kernel.files.open(self.clone(), flags);
+        let State { readers, writers, early_readers, .. } = &mut *self.state.borrow_mut();
+        let open = &kernel.files[file];
+        for (end, _) in [(readers, open.is_readable()), (&mut *writers, open.is_writable())].into_iter().filter(|end| end.1) {
+            end.open += 1;
+            end.ever_opened += 1;
+        }
+        if writers.open > 0 { early_readers.clear() } else { early_readers.push(file) }
+        file
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.state.borrow().most_pages * PAGE_BYTES
+    }
+
+    pub fn resize(&self, kernel: &mut Kernel, bytes: usize) -> Result<(), Errno> {
+        let pages = bytes.div_ceil(PAGE_BYTES).next_power_of_two();
+        if bytes > LARGEST_BYTES {
+            return Err(Errno::EPERM);
+        }
+        if pages < self.state.borrow().pages.len() {
+            return Err(Errno::EBUSY);
+        }
+        self.state.borrow_mut().most_pages = pages;
+        kernel.notify(self.channel, Events::WRITABLE);
+        Ok(())
+    }
+
+    /// How much one write is sure to add without blocking.
+    pub(super) fn room_bytes(&self) -> usize {
+        let state = self.state.borrow();
+        (state.most_pages - state.pages.len()) * PAGE_BYTES
+    }
+
+    /// A copy of what is next to be read.
+    pub(super) fn peek(&self, most_bytes: usize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for page in self.state.borrow().pages.iter().map(Page::unread) {
+            bytes.extend_from_slice(&page[..page.len().min(most_bytes - bytes.len())]);
+        }
+        bytes
+    }
+
+    pub(super) fn consume(&self, kernel: &mut Kernel, mut bytes: usize) {
+        let mut state = self.state.borrow_mut();
+        let was_full = state.is_full();
+        while let Some(page) = state.pages.front_mut().filter(|_| bytes > 0) {
+            let step = bytes.min(page.unread().len());
+            page.consumed += step;
+            bytes -= step;
+            state.pages.pop_front_if(|page| page.unread().is_empty());
+        }
+        let has_new_room = was_full && !state.is_full();
+        drop(state);
+        if has_new_room {
+            kernel.notify(self.channel, Events::WRITABLE);
+        }
+    }
+
+    pub(super) fn has_writers(&self) -> bool {
+        self.state.borrow().writers.open > 0
+    }
+
+    /// Raises `SIGPIPE` if nobody would read.
+    pub(super) fn require_readers(&self, kernel: &mut Kernel) -> Result<(), Errno> {
+        if self.state.borrow().readers.open > 0 {
+            return Ok(());
+        }
+        signal::raise(kernel, Signal::SIGPIPE);
+        Err(Errno::EPIPE)
+    }
+}
+
+impl State {
+    fn is_full(&self) -> bool {
+        self.pages.len() == self.most_pages
+    }
+
+    /// Copies out what one read takes, and adds to `taken` all that it uses up.
+    fn copy_out(&self, kernel: &Kernel, buffer: &mut Buffer, taken: &mut usize) -> Result<()> {
+        for page in &self.pages {
+            let step = page.unread().len().min(buffer.remaining());
+            buffer.put(&kernel.user, &page.unread()[..step])?;
+            *taken += if page.is_packet { page.unread().len() } else { step };
+            if page.is_packet || buffer.remaining() == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, kernel: &Kernel, buffer: &mut Buffer, is_packet: bool) -> Result<()> {
+        let odd_bytes = if buffer.done() == 0 { buffer.remaining() % PAGE_BYTES } else { 0 };
+        let mut take = |bytes: usize| {
+            let mut taken = vec![0; bytes.min(buffer.remaining())];
+            buffer.take(&kernel.user, &mut taken).map(|()| taken)
+        };
+        let fits = |last: &&mut Page| !last.is_packet && last.bytes.len() + odd_bytes <= PAGE_BYTES;
+        if let Some(last) = self.pages.back_mut().filter(fits) {
+            last.bytes.extend(take(odd_bytes)?);
+        }
+        while !self.is_full() {
+            let bytes = take(PAGE_BYTES)?;
+            if bytes.is_empty() {
+                break;
+            }
+            self.pages.push_back(Page { bytes, consumed: 0, is_packet });
+        }
+        Ok(())
+    }
+}
+
+impl Object for Pipe {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        format!("pipe:[{}]", self.channel.number()).into_bytes()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        if self.state.borrow().pages.is_empty() && self.has_writers() {
+            return Err(transfer.wait(kernel, self.channel, Events::IN));
+        }
+        let mut taken = 0;
+        let copied = self.state.borrow().copy_out(kernel, &mut transfer.buffer, &mut taken);
+        self.consume(kernel, taken);
+        copied.map_or_else(|error| transfer.end_with(error), |()| Ok(transfer.buffer.done() as u64))
+    }
+
+    fn write(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        let earlier = kernel.call().progress as usize;
+        transfer.buffer.skip(earlier);
+        if let Err(errno) = self.require_readers(kernel) {
+            return transfer.end_with(errno);
+        }
+        let is_packet = kernel.files[file].flags & O_DIRECT != 0;
+        let filled = self.state.borrow_mut().fill(kernel, &mut transfer.buffer, is_packet);
+        if transfer.buffer.done() > earlier {
+            kernel.notify(self.channel, Events::READABLE);
+        }
+        match filled {
+            Err(error) => transfer.end_with(error),
+            Ok(()) if transfer.buffer.remaining() > 0 => transfer.wait_for_room(kernel, self.channel),
+            Ok(()) => Ok(transfer.buffer.done() as u64),
+        }
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, kernel: &mut Kernel, file: FileId) -> Events {
+        let (state, open) = (self.state.borrow(), &kernel.files[file]);
+        let mut events = Events::empty();
+        if open.is_readable() {
+            events.set(Events::READABLE, !state.pages.is_empty());
+            events.set(Events::HUP, state.writers.open == 0 && !state.early_readers.contains(&file));
+        }
+        if open.is_writable() {
+            events.set(Events::WRITABLE, !state.is_full());
+            events.set(Events::ERR, state.readers.open == 0);
+        }
+        events
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {
+        if request != FIONREAD {
+            return Err(Errno::ENOTTY.into());
+        }
+        let unread: usize = self.state.borrow().pages.iter().map(|page| page.unread().len()).sum();
+        kernel.user.write(UserPtr::new(argument), &(unread as u32))?;
+        Ok(0)
+    }
+
+    fn mode_and_inode(&self) -> (u32, u64) {
+        (S_IFIFO | 0o600, self.channel.number())
+    }
+
+    fn reopen(self: Rc<Self>, kernel: &mut Kernel, flags: u32) -> Result<FileId> {
+        Ok(self.open(kernel, flags))
+    }
+
+    fn release(&self, kernel: &mut Kernel, file: FileId) {
+        let mut state = self.state.borrow_mut();
+        state.readers.open -= u32::from(kernel.files[file].is_readable());
+        state.writers.open -= u32::from(kernel.files[file].is_writable());
+        state.early_readers.retain(|&reader| reader != file);
+        let events = match (state.readers.open, state.writers.open) {
+            (0, 0) => {
+(state.pages, state.most_pages) = (VecDeque::new(), USUAL_PAGES);
+return;
+}
+            (0, _) => Events::WRITABLE | Events::ERR,
+            (_, 0) if kernel.files[file].is_writable() => Events::READABLE | Events::HUP,
+            _ => return,
+        };
+        drop(state);
+        kernel.notify(self.channel, events);
+    }
+}
+
+/// Opens a FIFO, which waits until its other end has been opened too. An opener counts while it
+/// waits, so the call holds its file from the first attempt on.
+pub fn open_fifo(kernel: &mut Kernel, pipe: &Rc<Pipe>, flags: u32) -> Result<FileId> {
+    let held = kernel.held_file().and_then(|file| Some((file, kernel.files[file].object_as::<Pipe>()?)));
+    let (file, pipe) = held.clone().unwrap_or_else(|| {
+        let file = pipe.open(kernel, flags);
+        kernel.hold_file(file);
+        kernel.notify(pipe.channel, OPENED);
+        (file, pipe.clone())
+    });
+    let (is_reader, is_nonblocking) = (kernel.files[file].is_readable(), kernel.files[file].is_nonblocking());
+    let state = pipe.state.borrow();
+    let other = if is_reader { &state.writers } else { &state.readers };
+    // Whoever came may have left again by now.
+    let has_come = other.open > 0 || (held.is_some() && other.ever_opened != kernel.call().progress);
+    if has_come || (is_reader && is_nonblocking) {
+        kernel.files.retain(file);
+        return Ok(file);
+    }
+    kernel.call().progress = other.ever_opened;
+    Err(if is_nonblocking { Errno::ENXIO.into() } else { kernel.block_on(pipe.channel, OPENED) })
+}

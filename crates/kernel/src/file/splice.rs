@@ -1,0 +1,122 @@
+//! Moving bytes from one open file to another, a piece at a time through a buffer of the kernel's.
+//!
+//! No byte may be read that then can't be written. A file is read at an offset and a pipe is
+//! peeked at, and only what the sink took is consumed. Any other source feeds a pipe, and is asked
+//! for no more than that has room for.
+
+use linux_raw_sys::general::{SEEK_CUR, SEEK_SET};
+
+use super::{Pipe, Transfer};
+use crate::prelude::*;
+use crate::signal;
+
+const PIECE_BYTES: usize = 64 << 10;
+
+pub struct Side {
+    pub file: FileId,
+    /// Used and advanced in place of the file's position.
+    pub offset: Option<u64>,
+    pub is_nonblocking: bool,
+}
+
+impl Side {
+    pub fn pipe(&self, kernel: &Kernel) -> Option<Rc<Pipe>> {
+        kernel.files[self.file].object_as()
+    }
+
+    pub fn is_seekable(&self, kernel: &Kernel) -> bool {
+        kernel.files[self.file].object.is_seekable()
+    }
+
+    pub fn position(&self, kernel: &mut Kernel) -> Result<u64> {
+        let object = kernel.files[self.file].object.clone();
+        self.offset.map_or_else(|| object.seek(kernel, self.file, 0, SEEK_CUR), Ok)
+    }
+
+    fn wait(&self, kernel: &mut Kernel, interest: Events) -> Error {
+        match kernel.files[self.file].object.channel() {
+            Some(channel) if !self.is_nonblocking => kernel.block_on(channel, interest),
+            _ => Errno::EAGAIN.into(),
+        }
+    }
+
+    /// Calls the object's `read` or `write`, neither of which may touch the call's progress.
+    fn transfer(&self, kernel: &mut Kernel, direction: Events, buffer: Buffer, offset: Option<u64>) -> Result<(usize, Buffer)> {
+        let object = kernel.files[self.file].object.clone();
+        let mut transfer = Transfer { buffer, offset, is_nonblocking: true };
+        let progress = core::mem::take(&mut kernel.call().progress);
+        let outcome = match direction {
+            Events::IN => object.read(kernel, self.file, &mut transfer),
+            _ => object.write(kernel, self.file, &mut transfer),
+        };
+        kernel.call().progress = progress;
+        match outcome {
+            Err(Error::Errno(Errno::EAGAIN)) => Err(self.wait(kernel, direction)),
+            outcome => Ok((outcome? as usize, transfer.buffer)),
+        }
+    }
+
+    /// The next bytes of a source. They are empty at its end.
+    fn look(&self, kernel: &mut Kernel, most_bytes: usize) -> Result<Vec<u8>> {
+        if let Some(pipe) = self.pipe(kernel) {
+            let bytes = pipe.peek(most_bytes);
+            return if bytes.is_empty() && pipe.has_writers() { Err(self.wait(kernel, Events::IN)) } else { Ok(bytes) };
+        }
+        let offset = if self.is_seekable(kernel) { Some(self.position(kernel)?) } else { None };
+        let (_, buffer) = self.transfer(kernel, Events::IN, Buffer::in_kernel(vec![0; most_bytes]), offset)?;
+        Ok(buffer.into_bytes())
+    }
+
+    fn consume(&mut self, kernel: &mut Kernel, bytes: usize) -> Result<()> {
+        if let Some(pipe) = self.pipe(kernel) {
+            pipe.consume(kernel, bytes);
+        } else if let Some(offset) = &mut self.offset {
+            *offset += bytes as u64;
+        } else if self.is_seekable(kernel) {
+            let position = self.position(kernel)? + bytes as u64;
+            kernel.files[self.file].object.clone().seek(kernel, self.file, position as i64, SEEK_SET)?;
+        }
+        Ok(())
+    }
+}
+
+/// Copies one piece, and leaves it in the source too.
+pub fn duplicate(kernel: &mut Kernel, source: &Side, sink: &mut Side, mut most_bytes: usize) -> Result<usize> {
+    if let Some(pipe) = sink.pipe(kernel) {
+        pipe.require_readers(kernel)?;
+        if pipe.room_bytes() == 0 {
+            return Err(sink.wait(kernel, Events::OUT));
+        }
+        most_bytes = most_bytes.min(pipe.room_bytes());
+    }
+    let bytes = source.look(kernel, most_bytes.min(PIECE_BYTES))?;
+    if bytes.is_empty() {
+        return Ok(0);
+    }
+    let (written, _) = sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
+    sink.offset = sink.offset.map(|offset| offset + written as u64);
+    Ok(written)
+}
+
+/// Moves up to `bytes`. With a pipe on either side it waits only until it can move something;
+/// otherwise it waits for the sink to take all, and keeps its count as the call's progress.
+pub fn pump(kernel: &mut Kernel, source: &mut Side, sink: &mut Side, bytes: usize) -> Outcome {
+    let is_patient = source.pipe(kernel).is_none() && sink.pipe(kernel).is_none();
+    let mut done = kernel.call().progress as usize;
+    while done < bytes {
+        match duplicate(kernel, source, sink, bytes - done) {
+            Ok(0) => break,
+            Ok(moved) => {
+                source.consume(kernel, moved)?;
+                done += moved;
+            }
+            Err(error @ Error::Block(_)) if is_patient && !signal::is_interrupted(kernel) => {
+                kernel.call().progress = done as u64;
+                return Err(error);
+            }
+            Err(error) if done == 0 => return Err(error),
+            Err(_) => break,
+        }
+    }
+    Ok(done as u64)
+}

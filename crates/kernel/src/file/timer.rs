@@ -1,0 +1,132 @@
+//! `timerfd`. Only the first expiry after a read is an event; later ones are counted when someone
+//! looks, so a fast timer that nobody reads costs nothing.
+
+use core::cell::Cell;
+
+use super::{Object, Transfer};
+use crate::prelude::*;
+use crate::schedule::TimerId;
+use crate::time::timer::catch_up;
+use crate::time::{Clock, TimerSetting};
+
+pub struct TimerFile {
+    channel: Channel,
+    clock: Clock,
+    /// The first expiry that is not in `expiries`.
+    next: Cell<Option<(Clock, Span)>>,
+    interval: Cell<Span>,
+    expiries: Cell<u64>,
+    alarm: Cell<Option<TimerId>>,
+    /// If it is to report a step of the calendar: how far that was ahead of the monotonic clock.
+    calendar_lead_ns: Cell<Option<u64>>,
+}
+
+fn calendar_lead_ns(kernel: &Kernel) -> u64 {
+    kernel.calendar().as_nanos().wrapping_sub(kernel.clock(Clock::Monotonic).as_nanos())
+}
+
+impl TimerFile {
+    pub fn new(kernel: &mut Kernel, clock: Clock) -> Self {
+        Self {
+            channel: kernel.waits.channel(),
+            clock,
+            next: Cell::default(),
+            interval: Cell::default(),
+            expiries: Cell::default(),
+            alarm: Cell::default(),
+            calendar_lead_ns: Cell::default(),
+        }
+    }
+
+    pub fn setting(&self, kernel: &Kernel) -> TimerSetting {
+        self.count_expiries(kernel);
+        let left = self.next.get().map_or(Span::ZERO, |(clock, next)| next - kernel.clock(clock));
+        TimerSetting { interval: self.interval.get().into(), value: left.into() }
+    }
+
+    /// A `value` of zero disarms it.
+    pub fn set(&self, kernel: &mut Kernel, own: FileId, value: Span, interval: Span, is_absolute: bool, reports_steps: bool) {
+        let steady = self.clock.steady();
+        let next = if is_absolute { (self.clock, value) } else { (steady, kernel.clock(steady) + value) };
+        self.next.set((value != Span::ZERO).then_some(next));
+        self.interval.set(interval);
+        self.expiries.set(0);
+        let reports_steps = reports_steps && next.0 == Clock::Calendar;
+        self.calendar_lead_ns.set(reports_steps.then(|| calendar_lead_ns(kernel)));
+        self.arm(kernel, own);
+    }
+
+    fn count_expiries(&self, kernel: &Kernel) {
+        let Some((clock, next)) = self.next.get() else { return };
+        let (expiries, next) = catch_up(next, self.interval.get(), kernel.clock(clock));
+        self.expiries.update(|count| count.saturating_add(expiries));
+        self.next.set((expiries == 0 || self.interval.get() != Span::ZERO).then_some((clock, next)));
+    }
+
+    fn has_calendar_stepped(&self, kernel: &Kernel) -> bool {
+        self.calendar_lead_ns.get().is_some_and(|lead| lead != calendar_lead_ns(kernel))
+    }
+
+    fn arm(&self, kernel: &mut Kernel, own: FileId) {
+        self.release(kernel, own);
+        let ring = |kernel: &mut Kernel, own| {
+            let channel = kernel.files[FileId(own as u32)].object.channel();
+            kernel.notify(channel.expect("a timer has a channel"), Events::READABLE);
+        };
+        let at = self.next.get().map(|(clock, next)| kernel.instant_of(clock, next));
+        self.alarm.set(at.map(|at| kernel.timers.arm(at, ring, own.0.into())));
+    }
+}
+
+/// The host's clocks have been stepped, or have changed their rate.
+pub fn follow_clocks(kernel: &mut Kernel) {
+    let timers = kernel.files.0.iter().filter_map(|(own, file)| Some((FileId(own), file.object_as::<TimerFile>()?)));
+    for (own, timer) in timers.collect::<Vec<_>>() {
+        timer.arm(kernel, own);
+        if timer.has_calendar_stepped(kernel) {
+            kernel.notify(timer.channel, Events::READABLE);
+        }
+    }
+}
+
+impl Object for TimerFile {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        b"anon_inode:[timerfd]".into()
+    }
+
+    fn read(&self, kernel: &mut Kernel, own: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() < size_of::<u64>() {
+            return Err(Errno::EINVAL.into());
+        }
+        if self.readiness(kernel, own).is_empty() {
+            return Err(transfer.wait(kernel, self.channel, Events::IN));
+        }
+        let expiries = self.expiries.take();
+        self.arm(kernel, own);
+        if self.has_calendar_stepped(kernel) {
+            self.calendar_lead_ns.set(Some(calendar_lead_ns(kernel)));
+            return Err(Errno::ECANCELED.into());
+        }
+        transfer.buffer.put(&kernel.user, expiries.as_bytes())?;
+        Ok(size_of::<u64>() as u64)
+    }
+
+    fn seek(&self, _: &mut Kernel, _: FileId, _: i64, _: u32) -> Outcome {
+        Ok(0)
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.channel)
+    }
+
+    fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
+        self.count_expiries(kernel);
+        if self.expiries.get() > 0 || self.has_calendar_stepped(kernel) { Events::IN } else { Events::empty() }
+    }
+
+    fn release(&self, kernel: &mut Kernel, _: FileId) {
+        if let Some(alarm) = self.alarm.take() {
+            kernel.timers.cancel(alarm);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What `madvise` and `mlock` do to mappings. Nothing is ever paged out here, so only the advice
+//! that a program could notice has any effect.
+
+use core::ops::Range;
+
+use super::map::{install, unmap};
+use super::mapping::{Mapping, Traits};
+use crate::platform::Protection;
+use crate::prelude::*;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Advice {
+    /// It only concerns speed.
+    Hint,
+    Discard,
+    DiscardEvenIfLocked,
+    /// Linux discards these pages when it likes. We like to at once.
+    Free,
+    /// Punches a hole in shared memory.
+    Remove,
+    /// Touches the pages with this access.
+    Populate(Protection),
+    Set(Traits, bool),
+}
+
+/// As on Linux, a hole is reported but doesn't keep the advice from the pages after it.
+pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<(), Errno> {
+    for (part, mapping) in kernel.spaces.memory_here().pieces(pages.clone()) {
+        check(&part, &mapping, advice)?;
+        match advice {
+            Advice::Hint | Advice::Populate(_) => {}
+            Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
+                if !mapping.traits.intersects(Traits::SHARED | Traits::VDSO) {
+                    kernel.platform.discard(part);
+                }
+            }
+            Advice::Remove => {
+                let end = mapping.end_of_source(&part);
+                if let Some(extent) = mapping.extent().filter(|_| part.start < end) {
+                    extent.erase(mapping.offset_at(part.start)..mapping.offset_at(end));
+                }
+            }
+            Advice::Set(traits, value) => set_traits(kernel, part, traits, value),
+        }
+    }
+    kernel.spaces.memory_here().require_mapped(pages)
+}
+
+fn check(pages: &Range<u64>, mapping: &Mapping, advice: Advice) -> Result<(), Errno> {
+    let is_locked = mapping.traits.contains(Traits::LOCKED);
+    let is_anonymous = mapping.view.is_none();
+    let writes_through = mapping.traits & (Traits::SHARED | Traits::NEVER_WRITABLE) == Traits::SHARED;
+    match advice {
+        Advice::Discard | Advice::Free | Advice::Remove if is_locked => Err(Errno::EINVAL),
+        Advice::Free | Advice::Set(Traits::WIPED_ON_FORK, true) if !is_anonymous => Err(Errno::EINVAL),
+        Advice::Remove if is_anonymous => Err(Errno::EINVAL),
+        Advice::Remove if !writes_through => Err(Errno::EACCES),
+        Advice::Populate(access) if !mapping.protection.contains(access) => Err(Errno::EINVAL),
+        Advice::Populate(_) if mapping.end_of_source(pages) < pages.end => Err(Errno::EFAULT),
+        _ => Ok(()),
+    }
+}
+
+pub fn set_traits(kernel: &mut Kernel, pages: Range<u64>, traits: Traits, value: bool) {
+    let space = kernel.spaces.memory_here();
+    for (part, mut mapping) in space.pieces(pages) {
+        mapping.traits.set(traits, value);
+        space.set(part, mapping);
+    }
+}
+
+/// The work that a forked copy of `space` must do before it runs, if there is any.
+pub fn after_fork(space: &super::AddressSpace) -> Option<fn(&mut Kernel)> {
+    const NOT_COPIED: Traits = Traits::NOT_INHERITED.union(Traits::WIPED_ON_FORK).union(Traits::LOCKED);
+    let has_work = !space.future_traits.is_empty() || space.iter().any(|(_, mapping)| mapping.traits.intersects(NOT_COPIED));
+    has_work.then_some(|kernel| {
+        kernel.spaces.memory_here().future_traits = Traits::empty();
+        set_traits(kernel, 0..u64::MAX, Traits::LOCKED, false);
+        for (pages, mapping) in kernel.spaces.memory_here().pieces(0..u64::MAX) {
+            if mapping.traits.contains(Traits::NOT_INHERITED) {
+                unmap(kernel, pages);
+            } else if mapping.traits.contains(Traits::WIPED_ON_FORK) {
+                install(kernel, pages, mapping);
+            }
+        }
+    })
+}

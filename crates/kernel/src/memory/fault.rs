@@ -1,0 +1,83 @@
+//! Page faults, as Linux would see them. The real process differs from our list in two ways: its
+//! stacks don't grow, and its pages past the end of a file are merely inaccessible.
+
+use linux_raw_sys::general::{BUS_ADRERR, RLIMIT_STACK, SEGV_ACCERR, SEGV_MAPERR, SIGBUS, SIGSEGV};
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use super::map::{admit, install};
+use super::mapping::Traits;
+use super::{page_down, page_up};
+use crate::platform::{Exception, Protection};
+use crate::prelude::*;
+use crate::store::Extent;
+
+const PAGE_FAULT: u64 = 14;
+const WAS_WRITE: u64 = 1 << 1;
+const WAS_FETCH: u64 = 1 << 4;
+
+/// A stack stops this far from the mapping below it.
+const STACK_GAP_BYTES: u64 = 256 * PAGE_BYTES;
+/// Even with no limit: beyond this it is runaway recursion, which should crash and not hog.
+const LARGEST_STACK_BYTES: u64 = 1 << 30;
+
+pub enum Fault {
+    /// The instruction will work now.
+    Resolved,
+    Signal(Exception),
+}
+
+pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
+    if exception.trap_number != PAGE_FAULT {
+        return Fault::Signal(exception);
+    }
+    let access = match exception.error_code {
+        code if code & WAS_WRITE != 0 => Protection::WRITE,
+        code if code & WAS_FETCH != 0 => Protection::EXECUTE,
+        _ => Protection::READ,
+    };
+    let (signal, code) = match kernel.spaces.memory_here().at(exception.address) {
+        Some((pages, mapping)) if mapping.real_protection().contains(access) && exception.address >= mapping.end_of_source(pages) => (SIGBUS, BUS_ADRERR),
+        Some(_) => (SIGSEGV, SEGV_ACCERR),
+        None if grow_stack(kernel, page_down(exception.address)).is_some() => return Fault::Resolved,
+        None => (SIGSEGV, SEGV_MAPERR),
+    };
+    Fault::Signal(Exception { signal: signal as i32, code: code as i32, ..exception })
+}
+
+fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
+    let limit = kernel.process().limits.current(RLIMIT_STACK).min(LARGEST_STACK_BYTES);
+    let space = kernel.spaces.memory_here();
+    let gap = space.gap_at(page)?.clone();
+    let (stack, mapping) = space.at(gap.end).filter(|(_, above)| above.traits.contains(Traits::GROWS_DOWN))?;
+    let lowest = page_up(stack.end.saturating_sub(limit)).max(gap.start + STACK_GAP_BYTES);
+    if page < lowest {
+        return None;
+    }
+    // Some pages ahead, so that a call finds a buffer that the program hasn't touched yet.
+    let (pages, mapping) = ((page - STACK_GAP_BYTES).max(lowest)..gap.end, mapping.clone());
+    admit(kernel, pages.clone(), &mapping).ok()?;
+    install(kernel, pages, mapping);
+    Some(())
+}
+
+/// Moves the start of the inaccessible pages, in every process that has mapped that far.
+pub fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64) {
+    let changed = page_up(old_bytes.min(new_bytes))..page_up(old_bytes.max(new_bytes));
+    if changed.is_empty() || Rc::strong_count(extent) == 1 {
+        return;
+    }
+    let mut affected = Vec::new();
+    for (id, space) in kernel.spaces.in_use() {
+        for (pages, mapping) in super::shared::views_of(space, extent) {
+            let part = mapping.address_of(changed.start, pages)..mapping.address_of(changed.end, pages);
+            affected.extend((!part.is_empty()).then_some((id, part)));
+        }
+    }
+    for (id, part) in affected {
+        kernel.spaces.do_in(id, move |kernel| {
+            for (pages, mapping) in kernel.spaces.memory_here().within(part) {
+                mapping.realise_protection(kernel.platform, pages);
+            }
+        });
+    }
+}

@@ -1,0 +1,65 @@
+//! Mappings, as `/proc/PID/maps` and backtraces show them.
+
+use core::ops::Range;
+
+use super::AddressSpace;
+use super::mapping::{Mapping, Source, Traits};
+use crate::platform::Protection;
+use crate::prelude::*;
+
+/// Names start in this column.
+const NAME_COLUMN: usize = 73;
+
+impl AddressSpace {
+    pub fn listing(&self) -> Vec<u8> {
+        self.iter().flat_map(|(pages, mapping)| mapping.line(pages)).collect()
+    }
+}
+
+impl Mapping {
+    pub fn line(&self, pages: &Range<u64>) -> Vec<u8> {
+        let letter = |access, letter| if self.protection.contains(access) { letter } else { '-' };
+        let (device, number) = match self.source() {
+            Some(Source::Input { node, .. } | Source::Written { node, .. }) => (node.device(), node.number()),
+            Some(Source::Shared { extent, .. }) => (1, extent.id()),
+            Some(Source::Trampolines { .. }) | None => (0, 0),
+        };
+        let mut line = format!(
+            "{:08x}-{:08x} {}{}{}{} {:08x} {:02x}:{:02x} {number} ",
+            pages.start,
+            pages.end,
+            letter(Protection::READ, 'r'),
+            letter(Protection::WRITE, 'w'),
+            letter(Protection::EXECUTE, 'x'),
+            if self.traits.contains(Traits::SHARED) { 's' } else { 'p' },
+            self.offset_at(pages.start),
+            device >> 8,
+            device & 0xff,
+        )
+        .into_bytes();
+        if let Some(name) = self.name() {
+            line.resize(line.len().max(NAME_COLUMN), b' ');
+            line.extend(name);
+        }
+        line.push(b'\n');
+        line
+    }
+
+    fn name(&self) -> Option<Vec<u8>> {
+        Some(match self.source() {
+            Some(Source::Input { node, .. } | Source::Written { node, .. }) => node.path(),
+            Some(Source::Shared { name, .. }) => [name, b" (deleted)".as_slice()].concat(),
+            None if self.traits.contains(Traits::HEAP) => b"[heap]".into(),
+            None if self.traits.contains(Traits::MAIN_STACK) => b"[stack]".into(),
+            None if self.traits.contains(Traits::VDSO) => b"[vdso]".into(),
+            Some(Source::Trampolines { .. }) | None => return None,
+        })
+    }
+}
+
+/// The file and the offset in it of the code at `address`.
+pub fn locate(kernel: &mut Kernel, address: u64) -> Option<(Vec<u8>, u64)> {
+    let (_, mapping) = kernel.spaces.memory_here().at(address)?;
+    let node = mapping.node().filter(|_| mapping.protection.contains(Protection::EXECUTE))?;
+    Some((node.path(), mapping.offset_at(address)))
+}

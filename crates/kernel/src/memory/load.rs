@@ -1,0 +1,105 @@
+//! The half of `execve` that can't fail: filling an empty address space. The addresses are those
+//! that Linux picks when randomisation is off.
+
+use linux_raw_sys::general::RLIMIT_STACK;
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+
+use super::elf::Segment;
+use super::map::install;
+use super::mapping::{Mapping, Traits};
+use super::program::{Binary, Program};
+use super::stack::{self, Addresses};
+use super::{code, page_down, page_up, vdso};
+use crate::platform::{Protection, Registers};
+use crate::prelude::*;
+
+/// Where a position-independent program goes: two thirds of the way up.
+const PROGRAM_BASE: u64 = 0x5555_5555_4000;
+/// The stack is mapped whole, since untouched pages are free, but no more of it than this.
+const USUAL_STACK_BYTES: u64 = 8 << 20;
+const SMALLEST_STACK_BYTES: u64 = 128 << 10;
+/// Other mappings start at least this far down, so that the limit on the stack can be raised.
+const STACK_ROOM_BYTES: core::ops::RangeInclusive<u64> = 128 << 20..=2 << 30;
+/// Interrupts enabled, and the bit that is always set.
+const INITIAL_FLAGS: u64 = 0x202;
+
+/// Loads `program` into the current thread's empty address space, and sets its registers.
+pub fn load(kernel: &mut Kernel, program: Program) {
+    let stack_limit = page_down(kernel.process().limits.current(RLIMIT_STACK));
+    let stack_room = stack_limit.clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
+    kernel.spaces.memory_here().ceiling = USER_END - stack_room;
+
+    let main = &program.main.image;
+    let bias = match (main.movable, &program.linker) {
+        (true, Some(_)) => PROGRAM_BASE & !(main.alignment - 1),
+        _ => find_bias(kernel, &program.main),
+    };
+    map_binary(kernel, &program.main, bias);
+    // A program that sits among the libraries has no room after it for a heap.
+    let heap = if main.movable && program.linker.is_none() { PROGRAM_BASE } else { bias + main.extent.end };
+    kernel.spaces.memory_here().heap = heap..heap;
+
+    let (linker_bias, start) = match &program.linker {
+        Some(linker) => {
+            let linker_bias = find_bias(kernel, linker);
+            map_binary(kernel, linker, linker_bias);
+            (linker_bias, linker_bias + linker.image.entry)
+        }
+        None => (0, bias + main.entry),
+    };
+    let addresses = Addresses { bias, linker_bias, vdso: map_vdso(kernel) };
+    let contents = stack::build(kernel, &program, &addresses);
+    let stack_bytes = stack_limit.min(USUAL_STACK_BYTES).max(page_up(contents.len() as u64) + SMALLEST_STACK_BYTES);
+    let mut protection = Protection::READ | Protection::WRITE;
+    protection.set(Protection::EXECUTE, main.executable_stack);
+    let stack = Mapping::zeros(protection, Traits::MAIN_STACK | Traits::GROWS_DOWN | Traits::SPARSE);
+    install(kernel, USER_END - stack_bytes..USER_END, stack);
+    let rsp = USER_END - contents.len() as u64;
+    kernel.platform.write(rsp, &contents).expect("the stack was just mapped");
+    kernel.context().registers = Registers { rsp, rip: start, flags: INITIAL_FLAGS, ..Registers::default() };
+}
+
+/// What to add to a binary's addresses to put it among the libraries, if it may be moved.
+fn find_bias(kernel: &mut Kernel, binary: &Binary) -> u64 {
+    let image = &binary.image;
+    if image.movable { find_room(kernel, code::room_below(&binary.file), image.extent.end, image.alignment) } else { 0 }
+}
+
+fn find_room(kernel: &mut Kernel, below: u64, above: u64, alignment: u64) -> u64 {
+    let space = kernel.spaces.memory_here();
+    space.highest_room(0..space.ceiling, below, above, alignment).expect("`prepare` limits the size of images")
+}
+
+fn map_binary(kernel: &mut Kernel, binary: &Binary, bias: u64) {
+    for segment in &binary.image.segments {
+        map_segment(kernel, &binary.file, segment, bias + segment.address);
+    }
+}
+
+fn map_segment(kernel: &mut Kernel, file: &Mapping, segment: &Segment, start: u64) {
+    let (file_end, end) = (start + segment.file_bytes, start + segment.memory_bytes);
+    let mut zeros_start = page_down(start);
+    if segment.file_bytes > 0 {
+        zeros_start = page_up(file_end);
+        let mapping = file.clone().with_protection(segment.protection).moved_by(start.wrapping_sub(segment.offset));
+        install(kernel, page_down(start)..zeros_start, mapping);
+        if end > file_end {
+            // Linux, too, leaves the rest of the page as it is if the segment can't be written.
+            let _ = kernel.platform.write(file_end, &[0; PAGE_BYTES as usize][..(zeros_start - file_end) as usize]);
+        }
+    }
+    if zeros_start < end {
+        install(kernel, zeros_start..page_up(end), Mapping::zeros(segment.protection, Traits::empty()));
+    }
+}
+
+fn map_vdso(kernel: &mut Kernel) -> u64 {
+    let address = find_room(kernel, 0, PAGE_BYTES, PAGE_BYTES);
+    let page = address..address + PAGE_BYTES;
+    Mapping::zeros(Protection::WRITE, Traits::empty()).realise(kernel.platform, page.clone());
+    kernel.platform.write(address, &vdso::image()).expect("the page was just mapped");
+    let mapping = Mapping::zeros(Protection::READ | Protection::EXECUTE, Traits::VDSO);
+    mapping.realise_protection(kernel.platform, page.clone());
+    kernel.spaces.memory_here().set(page, mapping);
+    address
+}

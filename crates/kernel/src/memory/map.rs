@@ -1,0 +1,152 @@
+//! Making, removing and protecting mappings: the list and the real process change together.
+
+use core::ops::Range;
+
+use linux_raw_sys::general::{RLIMIT_AS, RLIMIT_DATA};
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+
+use super::mapping::{Mapping, Traits};
+use super::space::{GUEST_RANGES, LOWEST_ADDRESS, is_guests};
+use super::{AddressSpace, HOST_BYTES, code, page_down, page_up};
+use crate::platform::Protection;
+use crate::prelude::*;
+
+/// Where `MAP_32BIT` puts things.
+const LOW_RANGE: Range<u64> = 1 << 30..1 << 31;
+
+#[derive(Clone, Copy)]
+pub enum Placement {
+    /// At this address if it is free and not zero, and else wherever there is room.
+    Near(u64),
+    /// The same, below 2 GiB.
+    Low(u64),
+    /// At this address, if it is free.
+    Exactly(u64),
+    /// At this address, in place of whatever is there.
+    Over(u64),
+}
+
+/// Maps `bytes`, a whole number of pages, with `mapping` as it would be at address zero.
+pub fn map(kernel: &mut Kernel, placement: Placement, bytes: u64, mut mapping: Mapping) -> Result<u64> {
+    let space = kernel.spaces.memory_here();
+    mapping.traits |= space.future_traits;
+    let address = place(space, placement, code::room_below(&mapping), bytes)?;
+    let pages = address..address + bytes;
+    admit(kernel, pages.clone(), &mapping)?;
+    install(kernel, pages, mapping.moved_by(address));
+    Ok(address)
+}
+
+pub(super) fn place(space: &AddressSpace, placement: Placement, room_below: u64, bytes: u64) -> Result<u64, Errno> {
+    let pages_at = |address: u64| address..address.saturating_add(bytes);
+    let (hint, bounds) = match placement {
+        Placement::Near(hint) => (hint, 0..space.ceiling),
+        Placement::Low(hint) => (if pages_at(hint).end <= LOW_RANGE.end { hint } else { 0 }, LOW_RANGE),
+        Placement::Exactly(address) | Placement::Over(address) => {
+            let pages = pages_at(address);
+            return match placement {
+                _ if pages.end > USER_END => Err(Errno::ENOMEM),
+                _ if address % PAGE_BYTES != 0 => Err(Errno::EINVAL),
+                _ if address < LOWEST_ADDRESS => Err(Errno::EPERM),
+                _ if !is_guests(&pages) => Err(Errno::ENOMEM),
+                Placement::Exactly(_) if !space.is_free(&pages) => Err(Errno::EEXIST),
+                _ => Ok(address),
+            };
+        }
+    };
+    let wanted = page_down(hint).max(LOWEST_ADDRESS);
+    if hint >= PAGE_BYTES && space.is_free(&pages_at(wanted)) {
+        return Ok(wanted);
+    }
+    space.highest_room(bounds, room_below, bytes, PAGE_BYTES).ok_or(Errno::ENOMEM)
+}
+
+/// Decides whether the process may have `mapping` at `pages`.
+///
+/// How much it has really touched depends on the machine, so the limit is on what it could touch.
+/// Linux refuses one request for more than all memory, and kills who goes on asking for less; we
+/// stop the run then, before the real machine suffers.
+pub(super) fn admit(kernel: &mut Kernel, pages: Range<u64>, mapping: &Mapping) -> Result<(), Errno> {
+    let bytes = pages.end - pages.start;
+    let space = kernel.spaces.memory_here();
+    let (replaced_mapped, replaced_committed) = space.usage(pages);
+    let mapped = space.mapped_bytes() - replaced_mapped + bytes;
+    let committed = space.committed_bytes() - replaced_committed + bytes;
+    let commits_more = mapping.is_committed() && bytes > replaced_committed;
+    let limits = &kernel.process().limits;
+    if bytes > replaced_mapped && mapped > limits.current(RLIMIT_AS) {
+        return Err(Errno::ENOMEM);
+    }
+    if commits_more && (bytes > HOST_BYTES || committed > limits.current(RLIMIT_DATA)) {
+        return Err(Errno::ENOMEM);
+    }
+    if commits_more && committed > HOST_BYTES {
+        let gibibytes = HOST_BYTES >> 30;
+        kernel.stop("OutOfMemory", &format!("the process has allocated more than its host's {gibibytes} GiB"));
+        return Err(Errno::ENOMEM);
+    }
+    Ok(())
+}
+
+/// Puts `mapping`, which is already shifted to suit, at `pages`, with no checks.
+pub(super) fn install(kernel: &mut Kernel, pages: Range<u64>, mut mapping: Mapping) {
+    code::choose_edition(kernel, &pages, &mut mapping);
+    mapping.realise(kernel.platform, pages.clone());
+    kernel.spaces.memory_here().set(pages, mapping);
+}
+
+/// Any range will do: what isn't the guest's is left alone.
+pub fn unmap(kernel: &mut Kernel, pages: Range<u64>) {
+    let pages = code::with_trampolines(kernel.spaces.memory_here(), pages);
+    for allowed in GUEST_RANGES {
+        let part = pages.start.max(allowed.start)..pages.end.min(allowed.end);
+        if !part.is_empty() {
+            kernel.platform.unmap(part.clone());
+            kernel.spaces.memory_here().clear(part);
+        }
+    }
+}
+
+/// As on Linux, the pages before a hole or a refusal do change.
+pub fn protect(kernel: &mut Kernel, pages: Range<u64>, protection: Protection) -> Result<(), Errno> {
+    let space = kernel.spaces.memory_here();
+    let mapped = space.mapped_prefix(pages.clone());
+    for (part, old) in space.pieces(mapped.clone()) {
+        if protection.contains(Protection::WRITE) && old.traits.contains(Traits::NEVER_WRITABLE) {
+            return Err(Errno::EACCES);
+        }
+        if old.protection == protection {
+            continue;
+        }
+        let is_unchanged = !old.traits.contains(Traits::WAS_WRITABLE);
+        let new = old.with_protection(protection);
+        admit(kernel, part.clone(), &new)?;
+        if is_unchanged && code::needs_patches(&new) {
+            install(kernel, part, new);
+        } else {
+            new.realise_protection(kernel.platform, part.clone());
+            kernel.spaces.memory_here().set(part, new);
+        }
+    }
+    if mapped == pages { Ok(()) } else { Err(Errno::ENOMEM) }
+}
+
+/// Returns the break, which stays where it was if it can't move.
+pub fn move_break(kernel: &mut Kernel, wanted: u64) -> u64 {
+    let space = kernel.spaces.memory_here();
+    let heap = space.heap.clone();
+    let (old_end, new_end) = (page_up(heap.end), page_up(wanted));
+    if wanted < heap.start {
+        return heap.end;
+    }
+    if new_end > old_end {
+        let keeps_its_distance = space.is_free(&(old_end..new_end.saturating_add(PAGE_BYTES)));
+        let zeros = Mapping::zeros(Protection::READ | Protection::WRITE, Traits::HEAP);
+        if !keeps_its_distance || map(kernel, Placement::Over(old_end), new_end - old_end, zeros).is_err() {
+            return heap.end;
+        }
+    }
+    unmap(kernel, new_end..old_end);
+    kernel.spaces.memory_here().heap.end = wanted;
+    wanted
+}

@@ -1,0 +1,221 @@
+//! What is at an address. A [`Mapping`] holds no address of its own, only the distance between
+//! addresses and offsets, so both halves of a split mapping are equal and equal neighbours merge.
+
+use core::ops::Range;
+
+use tidelock_protocol::lower::Content;
+
+use super::{page_down, page_up};
+use crate::filesystem::Node;
+use crate::platform::{Backing, Platform, Protection};
+use crate::prelude::*;
+use crate::store::Extent;
+
+bitflags::bitflags! {
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Traits: u16 {
+        const SHARED = 1 << 0;
+        /// Shares a file that was opened for reading only.
+        const NEVER_WRITABLE = 1 << 1;
+        /// May hold private changes.
+        const WAS_WRITABLE = 1 << 2;
+        const LOCKED = 1 << 3;
+        const NOT_INHERITED = 1 << 4;
+        const WIPED_ON_FORK = 1 << 5;
+        const GROWS_DOWN = 1 << 6;
+        /// Is expected to stay mostly untouched, so it doesn't count as memory in use.
+        const SPARSE = 1 << 7;
+        const HEAP = 1 << 8;
+        const MAIN_STACK = 1 << 9;
+        const VDSO = 1 << 10;
+    }
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Mapping {
+    pub protection: Protection,
+    pub traits: Traits,
+    /// The mode that `mbind` set. With one node it has no effect.
+    pub policy: u16,
+    /// `None` for private zeros.
+    pub(super) view: Option<View>,
+}
+
+#[derive(Clone)]
+pub(super) struct View {
+    pub source: Rc<Source>,
+    pub edition: Edition,
+    /// Added (wrapping) to an address, gives the offset in the source.
+    pub shift: u64,
+}
+
+pub(super) enum Source {
+    Input { node: Node, content: Content },
+    Written { node: Node, extent: Rc<Extent> },
+    Shared { name: Vec<u8>, extent: Rc<Extent>, bytes: u64 },
+    /// They serve the patched code at `code`.
+    Trampolines { input_offset: u64, file_number: u64, code: u64 },
+}
+
+/// Which copy of a lower-layer file is mapped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Edition {
+    Original,
+    Fast,
+    Standalone,
+}
+
+impl PartialEq for View {
+    fn eq(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.source, &other.source) && (self.edition, self.shift) == (other.edition, other.shift)
+    }
+}
+
+impl Source {
+    pub fn node(&self) -> Option<&Node> {
+        match self {
+            Self::Input { node, .. } | Self::Written { node, .. } => Some(node),
+            Self::Shared { .. } | Self::Trampolines { .. } => None,
+        }
+    }
+
+    pub fn extent(&self) -> Option<&Rc<Extent>> {
+        match self {
+            Self::Written { extent, .. } | Self::Shared { extent, .. } => Some(extent),
+            Self::Input { .. } | Self::Trampolines { .. } => None,
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        match self {
+            Self::Input { content, .. } => content.original.length,
+            Self::Written { node, .. } => node.size(),
+            Self::Shared { bytes, .. } => *bytes,
+            Self::Trampolines { .. } => Extent::BYTES,
+        }
+    }
+}
+
+impl Mapping {
+    pub fn zeros(protection: Protection, traits: Traits) -> Self {
+        Self { protection, traits, policy: 0, view: None }
+    }
+
+    /// A view of `source` from `offset`, as it would be at address zero.
+    pub(super) fn of(source: Source, offset: u64, protection: Protection, traits: Traits) -> Self {
+        let view = View { source: Rc::new(source), edition: Edition::Original, shift: offset };
+        Self { view: Some(view), ..Self::zeros(protection, traits) }.with_protection(protection)
+    }
+
+    /// The same for a file, or a device that can be mapped.
+    pub fn of_file(kernel: &mut Kernel, node: Node, offset: u64, protection: Protection, traits: Traits) -> Result<Self> {
+        use crate::filesystem::Pages;
+        let writes_through = traits.contains(Traits::SHARED) && !traits.contains(Traits::NEVER_WRITABLE);
+        let source = match node.pages(kernel, writes_through)? {
+            Pages::Input(content) => Source::Input { node, content },
+            Pages::Store(extent) => Source::Written { node, extent },
+            Pages::Zero if traits.contains(Traits::SHARED) => {
+                return Ok(super::share_zeros(kernel, Extent::BYTES, protection, traits));
+            }
+            Pages::Zero => return Ok(Self::zeros(protection, traits)),
+        };
+        Ok(Self::of(source, offset, protection, traits))
+    }
+
+    /// The same contents, `distance` (wrapping) higher up.
+    pub(super) fn moved_by(mut self, distance: u64) -> Self {
+        if let Some(view) = &mut self.view {
+            view.shift = view.shift.wrapping_sub(distance);
+        }
+        self
+    }
+
+    pub(super) fn with_protection(mut self, protection: Protection) -> Self {
+        self.protection = protection;
+        if protection.contains(Protection::WRITE) && self.view.is_some() {
+            self.traits |= Traits::WAS_WRITABLE;
+        }
+        self
+    }
+
+    pub(super) fn source(&self) -> Option<&Source> {
+        self.view.as_ref().map(|view| &*view.source)
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        self.source()?.node()
+    }
+
+    pub(super) fn extent(&self) -> Option<&Rc<Extent>> {
+        self.source()?.extent()
+    }
+
+    pub(super) fn offset_at(&self, address: u64) -> u64 {
+        self.view.as_ref().map_or(0, |view| address.wrapping_add(view.shift))
+    }
+
+    /// Whether its pages count as the process's own memory.
+    pub(super) fn is_committed(&self) -> bool {
+        let is_memory = matches!(self.source(), None | Some(Source::Shared { .. }));
+        is_memory && self.protection.contains(Protection::WRITE) && !self.traits.contains(Traits::SPARSE)
+    }
+
+    /// Where in `pages` the source ends. Touching what follows is a bus error.
+    pub(super) fn end_of_source(&self, pages: &Range<u64>) -> u64 {
+        self.source().map_or(pages.end, |source| self.address_of(page_up(source.bytes()), pages))
+    }
+
+    /// The address in `pages` that is nearest to where `offset` is mapped.
+    pub(super) fn address_of(&self, offset: u64, pages: &Range<u64>) -> u64 {
+        let distance = page_down(offset).saturating_sub(self.offset_at(pages.start));
+        pages.start + distance.min(pages.end - pages.start)
+    }
+
+    /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
+    /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
+    pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
+        let end = self.end_of_source(&pages);
+        if pages.start < end {
+            platform.map(pages.start..end, self.real_protection(), self.backing_at(pages.start));
+        }
+        let room_to_grow = if self.extent().is_some() { self.address_of(Extent::BYTES, &pages) } else { end };
+        if end < room_to_grow {
+            platform.map(end..room_to_grow, Protection::empty(), self.backing_at(end));
+        }
+        if room_to_grow < pages.end {
+            platform.map(room_to_grow..pages.end, Protection::empty(), Backing::Zero);
+        }
+    }
+
+    pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
+        let end = self.end_of_source(&pages);
+        if pages.start < end {
+            platform.protect(pages.start..end, self.real_protection());
+        }
+        if end < pages.end {
+            platform.protect(end..pages.end, Protection::empty());
+        }
+    }
+
+    /// Only some processors can forbid reading what may be executed, so ours never does.
+    pub(super) fn real_protection(&self) -> Protection {
+        if self.protection.is_empty() { self.protection } else { self.protection | Protection::READ }
+    }
+
+    fn backing_at(&self, address: u64) -> Backing {
+        let Some(view) = &self.view else { return Backing::Zero };
+        let offset = self.offset_at(address);
+        let start = match &*view.source {
+            Source::Written { extent, .. } | Source::Shared { extent, .. } => {
+                return extent.backing(offset, self.traits.contains(Traits::SHARED));
+            }
+            Source::Trampolines { input_offset, .. } => *input_offset,
+            Source::Input { content, .. } => match (view.edition, content.patched) {
+                (Edition::Fast, Some(patched)) => patched.image.offset,
+                (Edition::Standalone, Some(patched)) => patched.standalone.offset,
+                _ => content.original.offset,
+            },
+        };
+        Backing::Input { offset: start + offset }
+    }
+}

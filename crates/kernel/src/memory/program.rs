@@ -1,0 +1,139 @@
+//! The half of `execve` that may fail: finding the program behind any `#!` lines, and its dynamic
+//! linker, and checking that they will load. It changes nothing.
+
+use tidelock_protocol::layout::SHIM;
+
+use super::elf::{self, Header, Image, Malformed};
+use super::mapping::{Mapping, Traits};
+use super::space::LOWEST_ADDRESS;
+use super::HOST_BYTES;
+use crate::filesystem::{self, Node};
+use crate::platform::Protection;
+use crate::prelude::*;
+
+/// Linux tells a file's format from this much, and cuts a `#!` line there.
+const HEAD_BYTES: usize = 256;
+/// How many scripts may name one another.
+const MOST_SCRIPTS: usize = 5;
+const LONGEST_STRING_BYTES: usize = 128 << 10;
+/// A quarter of the usual stack.
+pub(super) const MOST_STRING_BYTES: usize = 2 << 20;
+/// An image that may be moved must leave room for the rest.
+const LARGEST_IMAGE_BYTES: u64 = 1 << 40;
+
+pub struct Program {
+    /// The ELF file, which for a script is its interpreter.
+    pub node: Node,
+    pub arguments: Vec<Vec<u8>>,
+    pub environment: Vec<Vec<u8>>,
+    /// As the caller named it.
+    pub(super) path: Vec<u8>,
+    pub(super) main: Binary,
+    pub(super) linker: Option<Binary>,
+}
+
+pub(super) struct Binary {
+    pub image: Image,
+    /// The whole file at address zero.
+    pub file: Mapping,
+}
+
+pub fn prepare(kernel: &mut Kernel, directory: Fd, path: &[u8], at_flags: u32, mut arguments: Vec<Vec<u8>>, environment: Vec<Vec<u8>>) -> Result<Program> {
+    let mut node = filesystem::open_executable(kernel, directory, path, at_flags)?;
+    let is_by_descriptor = directory != Fd::WORKING_DIRECTORY && !path.starts_with(b"/");
+    let path = if is_by_descriptor { path_through(directory, path) } else { path.to_vec() };
+    if arguments.is_empty() {
+        arguments.push(Vec::new());
+    }
+    let mut script = path.clone();
+    for _ in 0..=MOST_SCRIPTS {
+        check_strings(&arguments, &environment)?;
+        let mut head = [0; HEAD_BYTES];
+        node.read_at(kernel, 0, &mut head)?;
+        if !head.starts_with(b"#!") {
+            refuse_32_bit(&head)?;
+            let main = read_binary(kernel, &node)?.map_err(|Malformed| Errno::ENOEXEC)?;
+            let linker = read_linker(kernel, &node, &main.image)?;
+            return Ok(Program { node, arguments, environment, path, main, linker });
+        }
+        let words = interpreter_line(&head).ok_or(Errno::ENOEXEC)?;
+        if is_by_descriptor && kernel.process().descriptors.get(directory)?.close_on_exec {
+            // The interpreter couldn't open the script.
+            return Err(Errno::ENOENT.into());
+        }
+        node = filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, &words[0], 0)?;
+        arguments[0] = core::mem::replace(&mut script, words[0].clone());
+        arguments.splice(..0, words);
+    }
+    Err(Errno::ELOOP.into())
+}
+
+fn path_through(directory: Fd, path: &[u8]) -> Vec<u8> {
+    let separator = if path.is_empty() { "" } else { "/" };
+    [format!("/dev/fd/{}{separator}", directory.0).as_bytes(), path].concat()
+}
+
+fn check_strings(arguments: &[Vec<u8>], environment: &[Vec<u8>]) -> Result<(), Errno> {
+    let lengths = || arguments.iter().chain(environment).map(|string| string.len() + 1);
+    let total: usize = lengths().map(|bytes| bytes + size_of::<u64>()).sum();
+    let fits = total <= MOST_STRING_BYTES && lengths().all(|bytes| bytes <= LONGEST_STRING_BYTES);
+    if fits { Ok(()) } else { Err(Errno::E2BIG) }
+}
+
+/// The interpreter's path, and the rest of the line as one argument if there is any.
+fn interpreter_line(head: &[u8; HEAD_BYTES]) -> Option<Vec<Vec<u8>>> {
+    let is_blank = |byte: &u8| matches!(byte, b' ' | b'\t');
+    let trim = |text: &[u8]| {
+        let start = text.iter().position(|byte| !is_blank(byte))?;
+        Some(text[start..=text.iter().rposition(|byte| !is_blank(byte))?].to_vec())
+    };
+    let end = head.iter().position(|byte| matches!(byte, b'\n' | 0));
+    let line = trim(&head[2..end.unwrap_or(HEAD_BYTES - 1)])?;
+    match line.iter().position(is_blank) {
+        Some(blank) => Some(vec![line[..blank].to_vec(), trim(&line[blank..])?]),
+        // An argument may be cut short, but not the path.
+        None if end.is_none() && !is_blank(&head[HEAD_BYTES - 2]) => None,
+        None => Some(vec![line]),
+    }
+}
+
+fn refuse_32_bit(head: &[u8]) -> Result<()> {
+    match Header::read_from_prefix(head) {
+        Ok((header, _)) if header.magic == elf::MAGIC && header.machine == elf::EM_386 => {
+            Err(Error::unsupported("execve:ia32", Errno::ENOEXEC))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn read_binary(kernel: &mut Kernel, node: &Node) -> Result<Result<Binary, Malformed>> {
+    let mut outcome = Ok(());
+    let image = Image::read(node.size(), |offset, into| {
+        if let Err(error) = node.read_at(kernel, offset, into) {
+            outcome = Err(error);
+        }
+    });
+    outcome?;
+    let Ok(image) = image else { return Ok(Err(Malformed)) };
+    let zeros = image.segments.iter().map(|segment| segment.memory_bytes - segment.file_bytes);
+    let has_room = match image.movable {
+        true => image.extent.end.max(image.alignment) <= LARGEST_IMAGE_BYTES,
+        false => image.extent.start >= LOWEST_ADDRESS && image.extent.end <= SHIM.start,
+    };
+    if !has_room || zeros.sum::<u64>() > HOST_BYTES {
+        return Err(Errno::ENOMEM.into());
+    }
+    let file = Mapping::of_file(kernel, node.clone(), 0, Protection::empty(), Traits::empty())?;
+    Ok(Ok(Binary { image, file }))
+}
+
+fn read_linker(kernel: &mut Kernel, program: &Node, image: &Image) -> Result<Option<Binary>> {
+    let Some(place) = &image.interpreter else { return Ok(None) };
+    let mut bytes = vec![0; (place.end - place.start) as usize];
+    program.read_at(kernel, place.start, &mut bytes)?;
+    let (Some(0), Some(path)) = (bytes.last(), bytes.split(|&byte| byte == 0).next()) else {
+        return Err(Errno::ENOEXEC.into());
+    };
+    let node = filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
+    Ok(Some(read_binary(kernel, &node)?.map_err(|Malformed| Errno::ELIBBAD)?))
+}

@@ -1,0 +1,86 @@
+//! `mremap`: resizing and moving part of one mapping.
+
+use core::ops::Range;
+
+use super::map::{Placement, admit, install, place, unmap};
+use super::mapping::{Edition, Mapping, Traits};
+use crate::prelude::*;
+
+#[derive(Clone, Copy)]
+pub enum Destination {
+    InPlace,
+    /// In place if there is room.
+    Anywhere,
+    Elsewhere {
+        placement: Placement,
+        /// The old pages stay mapped, without their contents.
+        keeps_old: bool,
+    },
+}
+
+/// An empty `old` asks for a second view of shared memory.
+pub fn remap(kernel: &mut Kernel, old: Range<u64>, new_bytes: u64, destination: Destination) -> Outcome {
+    let space = kernel.spaces.memory_here();
+    let (whole, mapping) = space.at(old.start).ok_or(Errno::EFAULT)?;
+    let (whole_end, mapping) = (whole.end, mapping.clone());
+    let wanted_end = old.start.saturating_add(new_bytes);
+    let kept = old.start..old.end.min(wanted_end);
+    let may_stay = !matches!(destination, Destination::Elsewhere { .. });
+    if may_stay && wanted_end <= old.end {
+        unmap(kernel, wanted_end..old.end);
+        return Ok(old.start);
+    }
+    if old.is_empty() && !mapping.traits.contains(Traits::SHARED) {
+        return Err(Errno::EINVAL.into());
+    }
+    if kept.end > whole_end || mapping.traits.contains(Traits::VDSO) {
+        return Err(Errno::EFAULT.into());
+    }
+    if may_stay && space.is_free(&(old.end..wanted_end)) {
+        admit(kernel, old.end..wanted_end, &mapping)?;
+        install(kernel, old.end..wanted_end, mapping);
+        return Ok(old.start);
+    }
+    let (placement, keeps_old) = match destination {
+        Destination::InPlace => return Err(Errno::ENOMEM.into()),
+        Destination::Anywhere => (Placement::Near(0), false),
+        Destination::Elsewhere { placement, keeps_old } => (placement, keeps_old),
+    };
+    let address = place(space, placement, 0, new_bytes)?;
+    if address < old.end && old.start < address + new_bytes {
+        return Err(Errno::EINVAL.into());
+    }
+    let added = address + (kept.end - kept.start)..address + new_bytes;
+    admit(kernel, added.clone(), &mapping)?;
+    let moved = carry(kernel, kept, address, mapping.clone());
+    if !added.is_empty() {
+        install(kernel, added, moved);
+    }
+    if keeps_old {
+        install(kernel, old, mapping);
+    } else {
+        unmap(kernel, old);
+    }
+    Ok(address)
+}
+
+/// Puts the contents of `pages` at `address`, and returns the mapping as it is there.
+fn carry(kernel: &mut Kernel, pages: Range<u64>, address: u64, mapping: Mapping) -> Mapping {
+    let mut moved = mapping.moved_by(address.wrapping_sub(pages.start));
+    let destination = address..address + (pages.end - pages.start);
+    if pages.is_empty() {
+        return moved;
+    }
+    match &mut moved.view {
+        // Its jumps wouldn't reach the trampolines from there.
+        Some(view) if view.edition == Edition::Fast && !moved.traits.contains(Traits::WAS_WRITABLE) => {
+            view.edition = Edition::Standalone;
+            install(kernel, destination, moved.clone());
+        }
+        _ => {
+            kernel.platform.move_pages(pages, address);
+            kernel.spaces.memory_here().set(destination, moved.clone());
+        }
+    }
+    moved
+}

@@ -1,0 +1,61 @@
+//! Memory that processes share without a file: it lives in an extent of the host's store.
+
+use core::ops::Range;
+
+use super::map::{Placement, map, unmap};
+use super::mapping::{Mapping, Source, Traits};
+use super::{AddressSpace, page_up};
+use crate::platform::Protection;
+use crate::prelude::*;
+use crate::store::Extent;
+
+pub fn share_zeros(kernel: &mut Kernel, bytes: u64, protection: Protection, traits: Traits) -> Mapping {
+    let (name, extent) = (b"/dev/zero".to_vec(), kernel.store.allocate());
+    Mapping::of(Source::Shared { name, extent, bytes: bytes.min(Extent::BYTES) }, 0, protection, traits)
+}
+
+/// Maps a System V segment.
+pub fn attach(kernel: &mut Kernel, address: Option<u64>, replace: bool, extent: Rc<Extent>, bytes: u64, protection: Protection, name: Vec<u8>) -> Result<u64> {
+    let placement = match address {
+        None => Placement::Near(0),
+        Some(address) if replace => Placement::Over(address),
+        Some(address) => Placement::Exactly(address),
+    };
+    let mut traits = Traits::SHARED;
+    traits.set(Traits::NEVER_WRITABLE, !protection.contains(Protection::WRITE));
+    let mapping = Mapping::of(Source::Shared { name, extent, bytes }, 0, protection, traits);
+    match map(kernel, placement, page_up(bytes), mapping) {
+        Err(Error::Errno(Errno::EEXIST)) => Err(Errno::EINVAL.into()),
+        result => result,
+    }
+}
+
+/// Unmaps what is left of the segment that was attached at `address`. Returns its extent's id.
+pub fn detach(kernel: &mut Kernel, address: u64) -> Option<u64> {
+    let space = kernel.spaces.memory_here();
+    let (_, first) = space.at(address).filter(|(_, mapping)| mapping.offset_at(address) == 0)?;
+    let Source::Shared { extent, bytes, .. } = first.source()? else { return None };
+    let (id, view, end) = (extent.id(), first.view.clone(), address + page_up(*bytes));
+    for (pages, mapping) in space.pieces(address..end) {
+        if mapping.view == view {
+            unmap(kernel, pages);
+        }
+    }
+    Some(id)
+}
+
+/// How many mappings of `extent` the host's processes have.
+pub fn attachments(kernel: &Kernel, extent: &Extent) -> usize {
+    kernel.spaces.in_use().map(|(_, space)| views_of(space, extent).count()).sum()
+}
+
+pub(super) fn views_of<'a>(space: &'a AddressSpace, extent: &'a Extent) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> {
+    space.iter().filter(|(_, mapping)| mapping.extent().is_some_and(|own| own.id() == extent.id()))
+}
+
+/// The extent's id and the offset in it, if other processes can see the byte at `address`.
+pub fn shared_location(kernel: &mut Kernel, address: u64) -> Option<(u64, u64)> {
+    let (_, mapping) = kernel.spaces.memory_here().at(address)?;
+    let extent = mapping.extent().filter(|_| mapping.traits.contains(Traits::SHARED))?;
+    Some((extent.id(), mapping.offset_at(address)))
+}

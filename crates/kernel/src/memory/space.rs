@@ -1,0 +1,153 @@
+//! The list of an address space's mappings, and of the gaps between them. Only bookkeeping: no
+//! real mapping changes here.
+
+use core::ops::Range;
+
+use rangemap::{RangeMap, RangeSet};
+use tidelock_protocol::layout::{SHIM, USER_END};
+
+use super::mapping::{Mapping, Traits};
+use crate::prelude::*;
+
+/// `vm.mmap_min_addr`, as distributions set it. The real kernel may refuse anything lower.
+pub const LOWEST_ADDRESS: u64 = 0x1_0000;
+
+/// All that a guest may map.
+pub const GUEST_RANGES: [Range<u64>; 2] = [LOWEST_ADDRESS..SHIM.start, SHIM.end..USER_END];
+
+/// Cloned by `fork`; the default is an address space with nothing in it.
+#[derive(Clone)]
+pub struct AddressSpace {
+    mappings: RangeMap<u64, Mapping>,
+    /// Far fewer than the mappings, which mostly touch, so searching them in order is quick.
+    gaps: RangeSet<u64>,
+    mapped_bytes: u64,
+    committed_bytes: u64,
+    /// Mappings with no address of their own are placed downwards from here.
+    pub(super) ceiling: u64,
+    /// From the start of the heap to the break.
+    pub heap: Range<u64>,
+    /// What `mlockall` asked of all later mappings.
+    pub future_traits: Traits,
+    /// The mode that `set_mempolicy` set.
+    pub policy: u16,
+    pub auxiliary_vector: Vec<[u64; 2]>,
+    /// Where the strings of the arguments and of the environment are.
+    pub arguments: Range<u64>,
+    pub environment: Range<u64>,
+    /// The stack pointer with which the program started.
+    pub stack_start: u64,
+}
+
+impl Default for AddressSpace {
+    fn default() -> Self {
+        Self {
+            mappings: RangeMap::new(),
+            gaps: GUEST_RANGES.into_iter().collect(),
+            mapped_bytes: 0,
+            committed_bytes: 0,
+            ceiling: USER_END,
+            heap: 0..0,
+            future_traits: Traits::empty(),
+            policy: 0,
+            auxiliary_vector: Vec::new(),
+            arguments: 0..0,
+            environment: 0..0,
+            stack_start: 0,
+        }
+    }
+}
+
+impl AddressSpace {
+    pub fn mapped_bytes(&self) -> u64 {
+        self.mapped_bytes
+    }
+
+    /// The memory that the process could fill without another call, stacks apart.
+    pub fn committed_bytes(&self) -> u64 {
+        self.committed_bytes
+    }
+
+    pub fn at(&self, address: u64) -> Option<(&Range<u64>, &Mapping)> {
+        self.mappings.get_key_value(&address)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Range<u64>, &Mapping)> {
+        self.mappings.iter()
+    }
+
+    /// The mappings that overlap `pages`, cut to fit.
+    pub fn within(&self, pages: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Mapping)> {
+        let (start, end) = (pages.start, pages.end);
+        let cut = self.mappings.overlapping(pages).map(move |(range, mapping)| (range.start.max(start)..range.end.min(end), mapping));
+        cut.filter(|(range, _)| !range.is_empty())
+    }
+
+    /// The same, for a caller that will change them.
+    pub fn pieces(&self, pages: Range<u64>) -> Vec<(Range<u64>, Mapping)> {
+        self.within(pages).map(|(range, mapping)| (range, mapping.clone())).collect()
+    }
+
+    /// How much of `pages` is mapped before the first hole.
+    pub fn mapped_prefix(&self, pages: Range<u64>) -> Range<u64> {
+        let hole = self.mappings.gaps(&pages).next();
+        pages.start..hole.map_or(pages.end, |hole| hole.start)
+    }
+
+    /// Linux's answer to most calls on a range with a hole in it.
+    pub fn require_mapped(&self, pages: Range<u64>) -> Result<(), Errno> {
+        if self.mapped_prefix(pages.clone()) == pages { Ok(()) } else { Err(Errno::ENOMEM) }
+    }
+
+    pub(super) fn gap_at(&self, address: u64) -> Option<&Range<u64>> {
+        self.gaps.get(&address)
+    }
+
+    pub(super) fn is_free(&self, pages: &Range<u64>) -> bool {
+        self.gap_at(pages.start).is_some_and(|gap| pages.end <= gap.end)
+    }
+
+    /// The highest multiple of `alignment` in `bounds` with `above` free bytes from it on and
+    /// `below` before it.
+    pub(super) fn highest_room(&self, bounds: Range<u64>, below: u64, above: u64, alignment: u64) -> Option<u64> {
+        self.gaps.overlapping(&bounds).rev().find_map(|gap| {
+            let address = gap.end.min(bounds.end).checked_sub(above)? & !(alignment - 1);
+            (address.checked_sub(below)? >= gap.start.max(bounds.start)).then_some(address)
+        })
+    }
+
+    /// Replaces whatever is at `pages`, which lie within one of [`GUEST_RANGES`].
+    pub fn set(&mut self, pages: Range<u64>, mapping: Mapping) {
+        self.discount(pages.clone());
+        let bytes = pages.end - pages.start;
+        self.mapped_bytes += bytes;
+        self.committed_bytes += if mapping.is_committed() { bytes } else { 0 };
+        self.gaps.remove(pages.clone());
+        self.mappings.insert(pages, mapping);
+    }
+
+    /// `pages` lie within one of [`GUEST_RANGES`].
+    pub(super) fn clear(&mut self, pages: Range<u64>) {
+        self.discount(pages.clone());
+        self.gaps.insert(pages.clone());
+        self.mappings.remove(pages);
+    }
+
+    /// The mapped and the committed bytes in `pages`.
+    pub(super) fn usage(&self, pages: Range<u64>) -> (u64, u64) {
+        self.within(pages).fold((0, 0), |(mapped, committed), (range, mapping)| {
+            let bytes = range.end - range.start;
+            (mapped + bytes, committed + if mapping.is_committed() { bytes } else { 0 })
+        })
+    }
+
+    fn discount(&mut self, pages: Range<u64>) {
+        let (mapped, committed) = self.usage(pages);
+        self.mapped_bytes -= mapped;
+        self.committed_bytes -= committed;
+    }
+}
+
+pub fn is_guests(pages: &Range<u64>) -> bool {
+    GUEST_RANGES.iter().any(|range| range.start <= pages.start && pages.end <= range.end)
+}

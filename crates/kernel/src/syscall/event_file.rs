@@ -1,0 +1,77 @@
+//! Files that exist to be waited on: pipes, event counters and timers.
+
+use linux_raw_sys::general::*;
+
+use crate::file::{EventCounter, Pipe, TimerFile};
+use crate::prelude::*;
+use crate::time::{Clock, TimerSetting};
+
+syscalls![pipe, pipe2, eventfd, eventfd2, timerfd_create, timerfd_settime, timerfd_gettime];
+
+const OPEN_FLAGS: u32 = O_CLOEXEC | O_NONBLOCK;
+/// `O_NOTIFICATION_PIPE`.
+const NOTIFICATIONS: u32 = O_EXCL;
+
+fn pipe(kernel: &mut Kernel, ends: UserPtr<[Fd; 2]>) -> Outcome {
+    pipe2(kernel, ends, 0)
+}
+
+fn pipe2(kernel: &mut Kernel, ends: UserPtr<[Fd; 2]>, flags: u32) -> Outcome {
+    if flags & !(OPEN_FLAGS | O_DIRECT | NOTIFICATIONS) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    if flags & NOTIFICATIONS != 0 {
+        return Err(Error::unsupported("pipe2:O_NOTIFICATION_PIPE", Errno::ENOPKG));
+    }
+    let reading = kernel.free_descriptor(0)?;
+    let writing = kernel.free_descriptor(reading.0 as usize + 1)?;
+    kernel.user.write(ends, &[reading, writing])?;
+    let pipe = Pipe::new(kernel);
+    for end_flags in [O_RDONLY | (flags & O_NONBLOCK), O_WRONLY | (flags & !O_CLOEXEC)] {
+        let file = pipe.open(kernel, end_flags);
+        kernel.install(file, flags & O_CLOEXEC != 0)?;
+    }
+    Ok(0)
+}
+
+fn eventfd(kernel: &mut Kernel, count: i32) -> Outcome {
+    eventfd2(kernel, count, 0)
+}
+
+fn eventfd2(kernel: &mut Kernel, count: i32, flags: u32) -> Outcome {
+    if flags & !(OPEN_FLAGS | EFD_SEMAPHORE) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let counter = EventCounter::new(kernel, (count as u32).into(), flags & EFD_SEMAPHORE != 0);
+    kernel.open_object(Rc::new(counter), O_RDWR | (flags & OPEN_FLAGS))
+}
+
+fn timerfd_create(kernel: &mut Kernel, clock: i32, flags: u32) -> Outcome {
+    let clock = match clock as u32 {
+        _ if flags & !OPEN_FLAGS != 0 => return Err(Errno::EINVAL.into()),
+        CLOCK_REALTIME | CLOCK_REALTIME_ALARM => Clock::Calendar,
+        CLOCK_MONOTONIC | CLOCK_BOOTTIME | CLOCK_BOOTTIME_ALARM => Clock::Monotonic,
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    let timer = TimerFile::new(kernel, clock);
+    kernel.open_object(Rc::new(timer), O_RDWR | flags)
+}
+
+fn timerfd_settime(kernel: &mut Kernel, fd: Fd, flags: u32, new: UserPtr<TimerSetting>, old: UserPtr<TimerSetting>) -> Outcome {
+    let new = kernel.user.read(new)?;
+    let (value, interval) = (new.value.span()?, new.interval.span()?);
+    if flags & !(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let (file, timer) = kernel.object_at::<TimerFile>(fd)?;
+    let previous = timer.setting(kernel);
+    timer.set(kernel, file, value, interval, flags & TFD_TIMER_ABSTIME != 0, flags & TFD_TIMER_CANCEL_ON_SET != 0);
+    kernel.user.write_optional(old, &previous)?;
+    Ok(0)
+}
+
+fn timerfd_gettime(kernel: &mut Kernel, fd: Fd, setting: UserPtr<TimerSetting>) -> Outcome {
+    let (_, timer) = kernel.object_at::<TimerFile>(fd)?;
+    kernel.user.write(setting, &timer.setting(kernel))?;
+    Ok(0)
+}

@@ -1,0 +1,240 @@
+//! Calls that make, change and remove mappings.
+
+use core::ops::Range;
+
+use linux_raw_sys::general::*;
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+
+use crate::memory::{self, Advice, Destination, HOST_BYTES, Mapping, Placement, Traits, page_down, page_up};
+use crate::platform::Protection;
+use crate::prelude::*;
+
+syscalls![
+    brk, mmap, munmap, mprotect, mremap, madvise, msync, mincore, mlock, mlock2, munlock, mlockall,
+    munlockall, pkey_mprotect, pkey_alloc, pkey_free,
+];
+
+/// The flags that `MAP_SHARED_VALIDATE` lets through. The other types ignore what they don't know.
+const KNOWN_FLAGS: u32 = MAP_TYPE | MAP_FIXED | MAP_ANONYMOUS | MAP_32BIT | MAP_GROWSDOWN | MAP_DENYWRITE | MAP_EXECUTABLE | MAP_LOCKED | MAP_NORESERVE | MAP_POPULATE | MAP_NONBLOCK | MAP_STACK | MAP_HUGETLB | MAP_FIXED_NOREPLACE;
+
+fn brk(kernel: &mut Kernel, address: u64) -> Outcome {
+    Ok(memory::move_break(kernel, address))
+}
+
+fn mmap(kernel: &mut Kernel, address: u64, length: usize, protection: u32, flags: u32, fd: Fd, offset: u64) -> Outcome {
+    if offset % PAGE_BYTES != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let file = if flags & MAP_ANONYMOUS == 0 { Some(kernel.usable_file(fd)?) } else { None };
+    let (bytes, protection) = (page_up(length as u64), Protection::from_bits_truncate(protection));
+    let traits = traits_of(flags, bytes, file.is_some())?;
+    let mapping = match file {
+        Some(_) if offset.saturating_add(bytes) > i64::MAX as u64 => return Err(Errno::EOVERFLOW.into()),
+        Some(file) => file_mapping(kernel, file, offset, protection, traits)?,
+        None if traits.contains(Traits::SHARED) => memory::share_zeros(kernel, bytes, protection, traits),
+        None => Mapping::zeros(protection, traits),
+    };
+    let placement = match flags {
+        _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Exactly(address),
+        _ if flags & MAP_FIXED != 0 => Placement::Over(address),
+        _ if flags & MAP_32BIT != 0 => Placement::Low(address),
+        _ => Placement::Near(address),
+    };
+    memory::map(kernel, placement, bytes, mapping)
+}
+
+fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<Traits, Errno> {
+    let mut traits = match flags & MAP_TYPE {
+        _ if bytes == 0 => return Err(Errno::EINVAL),
+        MAP_PRIVATE => Traits::empty(),
+        MAP_SHARED => Traits::SHARED,
+        MAP_SHARED_VALIDATE if is_file && flags & !KNOWN_FLAGS != 0 => return Err(Errno::EOPNOTSUPP),
+        MAP_SHARED_VALIDATE if is_file => Traits::SHARED,
+        _ => return Err(Errno::EINVAL),
+    };
+    if flags & MAP_HUGETLB != 0 {
+        // No huge pages are set aside, as on a machine that nobody has tuned.
+        return Err(if is_file { Errno::EINVAL } else { Errno::ENOMEM });
+    }
+    if flags & MAP_GROWSDOWN != 0 && (is_file || !traits.is_empty()) {
+        return Err(Errno::EINVAL);
+    }
+    traits.set(Traits::LOCKED, flags & MAP_LOCKED != 0);
+    traits.set(Traits::GROWS_DOWN, flags & MAP_GROWSDOWN != 0);
+    // Allocators pass `MAP_NORESERVE` for memory that they will fill, too. Size tells them from
+    // a sanitizer's shadow.
+    let is_reservation = flags & MAP_NORESERVE != 0 && bytes > HOST_BYTES / 4;
+    traits.set(Traits::SPARSE, is_reservation || flags & MAP_STACK != 0);
+    Ok(traits)
+}
+
+fn file_mapping(kernel: &mut Kernel, file: FileId, offset: u64, protection: Protection, mut traits: Traits) -> Result<Mapping> {
+    let file = &kernel.files[file];
+    let is_read_only = traits.contains(Traits::SHARED) && !file.is_writable();
+    if !file.is_readable() || (is_read_only && protection.contains(Protection::WRITE)) {
+        return Err(Errno::EACCES.into());
+    }
+    traits.set(Traits::NEVER_WRITABLE, is_read_only);
+    let node = file.node.clone().ok_or(Errno::ENODEV)?;
+    match Mapping::of_file(kernel, node.clone(), offset, protection, traits) {
+        // A file that is sealed against writing can still be shared for reading.
+        Err(Error::Errno(Errno::EPERM)) if !protection.contains(Protection::WRITE) => {
+            Mapping::of_file(kernel, node, offset, protection, traits | Traits::NEVER_WRITABLE)
+        }
+        result => result,
+    }
+}
+
+/// The pages that a call names by an aligned address and a length.
+pub(super) fn pages(address: u64, length: usize) -> Result<Range<u64>, Errno> {
+    let end = address.checked_add(page_up(length as u64)).filter(|_| address % PAGE_BYTES == 0);
+    Ok(address..end.ok_or(Errno::EINVAL)?)
+}
+
+fn munmap(kernel: &mut Kernel, address: u64, length: usize) -> Outcome {
+    let pages = pages(address, length)?;
+    if pages.is_empty() || pages.end > USER_END {
+        return Err(Errno::EINVAL.into());
+    }
+    memory::unmap(kernel, pages);
+    Ok(0)
+}
+
+fn mprotect(kernel: &mut Kernel, address: u64, length: usize, protection: u32) -> Outcome {
+    let mut pages = pages(address, length)?;
+    if pages.is_empty() {
+        return Ok(0);
+    }
+    let access = Protection::from_bits(protection & !(PROT_SEM | PROT_GROWSDOWN)).ok_or(Errno::EINVAL)?;
+    if protection & PROT_GROWSDOWN != 0 {
+        let (whole, mapping) = kernel.spaces.memory_here().at(address).ok_or(Errno::ENOMEM)?;
+        if !mapping.traits.contains(Traits::GROWS_DOWN) {
+            return Err(Errno::EINVAL.into());
+        }
+        pages.start = whole.start;
+    }
+    memory::protect(kernel, pages, access)?;
+    Ok(0)
+}
+
+fn mremap(kernel: &mut Kernel, address: u64, old_length: usize, new_length: usize, flags: u32, new_address: u64) -> Outcome {
+    const MOVE_TO: u32 = MREMAP_MAYMOVE | MREMAP_FIXED;
+    const TAKE: u32 = MREMAP_MAYMOVE | MREMAP_DONTUNMAP;
+    const TAKE_TO: u32 = MOVE_TO | TAKE;
+    let (old, new_bytes) = (pages(address, old_length)?, page_up(new_length as u64));
+    let keeps_old = flags & MREMAP_DONTUNMAP != 0;
+    let destination = match flags {
+        _ if new_bytes == 0 || new_bytes > USER_END || old.end > USER_END => return Err(Errno::EINVAL.into()),
+        _ if keeps_old && new_bytes != old.end - old.start => return Err(Errno::EINVAL.into()),
+        0 => Destination::InPlace,
+        MREMAP_MAYMOVE => Destination::Anywhere,
+        TAKE => Destination::Elsewhere { placement: Placement::Near(new_address), keeps_old },
+        MOVE_TO | TAKE_TO => Destination::Elsewhere { placement: Placement::Over(new_address), keeps_old },
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    memory::remap(kernel, old, new_bytes, destination)
+}
+
+fn madvise(kernel: &mut Kernel, address: u64, length: usize, advice: i32) -> Outcome {
+    let advice = match advice as u32 {
+        MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT | MADV_COLLAPSE => Advice::Hint,
+        MADV_DONTNEED => Advice::Discard,
+        MADV_DONTNEED_LOCKED => Advice::DiscardEvenIfLocked,
+        MADV_FREE => Advice::Free,
+        MADV_REMOVE => Advice::Remove,
+        MADV_POPULATE_READ => Advice::Populate(Protection::READ),
+        MADV_POPULATE_WRITE => Advice::Populate(Protection::WRITE),
+        MADV_DONTFORK => Advice::Set(Traits::NOT_INHERITED, true),
+        MADV_DOFORK => Advice::Set(Traits::NOT_INHERITED, false),
+        MADV_WIPEONFORK => Advice::Set(Traits::WIPED_ON_FORK, true),
+        MADV_KEEPONFORK => Advice::Set(Traits::WIPED_ON_FORK, false),
+        MADV_HWPOISON | MADV_SOFT_OFFLINE => return Err(Error::unsupported("madvise:MADV_HWPOISON", Errno::EINVAL)),
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    memory::advise(kernel, pages(address, length)?, advice)?;
+    Ok(0)
+}
+
+fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcome {
+    let pages = pages(address, length)?;
+    if !matches!(flags & !MS_INVALIDATE, 0 | MS_ASYNC | MS_SYNC) {
+        return Err(Errno::EINVAL.into());
+    }
+    for (_, mapping) in kernel.spaces.memory_here().pieces(pages.clone()) {
+        if flags & MS_INVALIDATE != 0 && mapping.traits.contains(Traits::LOCKED) {
+            return Err(Errno::EBUSY.into());
+        }
+        if let Some(node) = mapping.node().filter(|_| flags & MS_SYNC != 0 && mapping.traits.contains(Traits::SHARED)) {
+            node.sync(kernel);
+        }
+    }
+    kernel.spaces.memory_here().require_mapped(pages)?;
+    Ok(0)
+}
+
+/// Every page is resident: which ones really are depends on the machine.
+fn mincore(kernel: &mut Kernel, address: u64, length: usize, vector: UserPtr<u8>) -> Outcome {
+    const RESIDENT: [u8; 4096] = [1; 4096];
+    let pages = pages(address, length)?;
+    kernel.spaces.memory_here().require_mapped(pages.clone())?;
+    let mut vector = Buffer::new(vector, ((pages.end - pages.start) / PAGE_BYTES) as usize);
+    while vector.remaining() > 0 {
+        vector.put(&kernel.user, &RESIDENT[..vector.remaining().min(RESIDENT.len())])?;
+    }
+    Ok(0)
+}
+
+fn set_locked(kernel: &mut Kernel, address: u64, length: usize, is_locked: bool) -> Outcome {
+    let end = address.checked_add(length as u64).ok_or(Errno::EINVAL)?;
+    let pages = page_down(address)..page_up(end);
+    let mapped = kernel.spaces.memory_here().mapped_prefix(pages.clone());
+    memory::set_traits(kernel, mapped.clone(), Traits::LOCKED, is_locked);
+    if mapped == pages { Ok(0) } else { Err(Errno::ENOMEM.into()) }
+}
+
+fn mlock(kernel: &mut Kernel, address: u64, length: usize) -> Outcome {
+    set_locked(kernel, address, length, true)
+}
+
+fn mlock2(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcome {
+    if flags & !MLOCK_ONFAULT != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    mlock(kernel, address, length)
+}
+
+fn munlock(kernel: &mut Kernel, address: u64, length: usize) -> Outcome {
+    set_locked(kernel, address, length, false)
+}
+
+fn mlockall(kernel: &mut Kernel, flags: u32) -> Outcome {
+    if flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0 || flags & !MCL_ONFAULT == 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    if flags & MCL_CURRENT != 0 {
+        memory::set_traits(kernel, 0..USER_END, Traits::LOCKED, true);
+    }
+    kernel.spaces.memory_here().future_traits.set(Traits::LOCKED, flags & MCL_FUTURE != 0);
+    Ok(0)
+}
+
+fn munlockall(kernel: &mut Kernel) -> Outcome {
+    memory::set_traits(kernel, 0..USER_END, Traits::LOCKED, false);
+    kernel.spaces.memory_here().future_traits.remove(Traits::LOCKED);
+    Ok(0)
+}
+
+// The simulated processor has no protection keys. These are Linux's answers on such a one.
+
+fn pkey_mprotect(kernel: &mut Kernel, address: u64, length: usize, protection: u32, key: i32) -> Outcome {
+    if key == -1 { mprotect(kernel, address, length, protection) } else { Err(Errno::EINVAL.into()) }
+}
+
+fn pkey_alloc(_: &mut Kernel, flags: u32, rights: u32) -> Outcome {
+    let is_valid = flags == 0 && rights & !(PKEY_DISABLE_ACCESS | PKEY_DISABLE_WRITE) == 0;
+    Err(if is_valid { Errno::ENOSPC } else { Errno::EINVAL }.into())
+}
+
+fn pkey_free(_: &mut Kernel, _key: i32) -> Outcome {
+    Err(Errno::EINVAL.into())
+}

@@ -1,0 +1,96 @@
+//! Memory policies, on a machine with one node. A policy is checked and remembered, and every
+//! page is on node 0 whatever it says.
+
+use crate::prelude::*;
+
+syscalls![set_mempolicy, get_mempolicy, mbind, migrate_pages];
+
+const DEFAULT: u16 = 0;
+const PREFERRED: u16 = 1;
+const LOCAL: u16 = 4;
+const LAST_MODE: u16 = 5;
+/// Static nodes, relative nodes and balancing.
+const MODE_FLAGS: u16 = 0b111 << 13;
+/// Strict, move and move all.
+const BIND_FLAGS: u32 = 0b111;
+
+const REPORT_NODE: u32 = 1;
+const AT_ADDRESS: u32 = 2;
+const REPORT_ALLOWED: u32 = 4;
+
+const MOST_NODE_BITS: usize = 4096 * 8;
+
+/// Linux ignores the last of the `bits` that it is told of.
+fn read_nodes(kernel: &mut Kernel, nodes: UserPtr<u64>, bits: usize) -> Result<Vec<u64>> {
+    let bits = if nodes.is_null() { 0 } else { bits.saturating_sub(1) };
+    if bits > MOST_NODE_BITS {
+        return Err(Errno::EINVAL.into());
+    }
+    let mut words = kernel.user.read_array(nodes, bits.div_ceil(64))?;
+    if let Some(partial) = words.get_mut(bits / 64) {
+        *partial &= (1 << (bits % 64)) - 1;
+    }
+    Ok(words)
+}
+
+fn read_policy(kernel: &mut Kernel, policy: i32, nodes: UserPtr<u64>, bits: usize) -> Result<u16> {
+    let policy = u16::try_from(policy).map_err(|_| Errno::EINVAL)?;
+    let words = read_nodes(kernel, nodes, bits)?;
+    let is_empty = words.iter().all(|&word| word == 0);
+    match policy & !MODE_FLAGS {
+        DEFAULT | LOCAL if is_empty => Ok(policy),
+        PREFERRED if is_empty => Ok(LOCAL),
+        DEFAULT | LOCAL => Err(Errno::EINVAL.into()),
+        ..=LAST_MODE if !is_empty && words[0] & 1 != 0 => Ok(policy),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn set_mempolicy(kernel: &mut Kernel, policy: i32, nodes: UserPtr<u64>, bits: usize) -> Outcome {
+    kernel.spaces.memory_here().policy = read_policy(kernel, policy, nodes, bits)?;
+    Ok(0)
+}
+
+fn get_mempolicy(kernel: &mut Kernel, answer: UserPtr<u32>, nodes: UserPtr<u64>, bits: usize, address: u64, flags: u32) -> Outcome {
+    const NODE_AT_ADDRESS: u32 = REPORT_NODE | AT_ADDRESS;
+    if !nodes.is_null() && !(1..=MOST_NODE_BITS).contains(&bits) {
+        return Err(Errno::EINVAL.into());
+    }
+    let space = kernel.spaces.memory_here();
+    let policy = match flags {
+        0 | REPORT_NODE if address == 0 => space.policy,
+        AT_ADDRESS | NODE_AT_ADDRESS => space.at(address).ok_or(Errno::EFAULT)?.1.policy,
+        REPORT_ALLOWED => DEFAULT,
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    kernel.user.write_optional(answer, &if flags & REPORT_NODE != 0 { 0 } else { policy.into() })?;
+    if !nodes.is_null() {
+        let mut words = vec![0_u64; (bits - 1).div_ceil(64)];
+        if let Some(first) = words.first_mut() {
+            *first = (flags == REPORT_ALLOWED || !matches!(policy & !MODE_FLAGS, DEFAULT | LOCAL)).into();
+        }
+        kernel.user.write_bytes(nodes.address(), words.as_bytes())?;
+    }
+    Ok(0)
+}
+
+fn mbind(kernel: &mut Kernel, address: u64, length: usize, policy: i32, nodes: UserPtr<u64>, bits: usize, flags: u32) -> Outcome {
+    let policy = read_policy(kernel, policy, nodes, bits)?;
+    let pages = super::memory::pages(address, length)?;
+    if flags & !BIND_FLAGS != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let space = kernel.spaces.memory_here();
+    space.require_mapped(pages.clone()).map_err(|_| Errno::EFAULT)?;
+    for (part, mut mapping) in space.pieces(pages) {
+        mapping.policy = policy;
+        space.set(part, mapping);
+    }
+    Ok(0)
+}
+
+fn migrate_pages(kernel: &mut Kernel, _pid: i32, bits: usize, from: UserPtr<u64>, to: UserPtr<u64>) -> Outcome {
+    read_nodes(kernel, from, bits)?;
+    let has_our_node = read_nodes(kernel, to, bits)?.first().is_some_and(|word| word & 1 != 0);
+    if has_our_node { Ok(0) } else { Err(Errno::EINVAL.into()) }
+}

@@ -1,0 +1,133 @@
+//! Calls that move bytes between descriptors with no buffer of the caller's.
+
+use linux_raw_sys::general::{O_APPEND, S_IFDIR, S_IFMT, S_IFREG, SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE, SPLICE_F_NONBLOCK};
+
+use crate::file::splice::{Side, duplicate, pump};
+use crate::file::{Pipe, Transfer};
+use crate::prelude::*;
+use crate::user::IoVec;
+
+syscalls![sendfile, splice, tee, vmsplice, copy_file_range];
+
+/// The two files of a call, and where the caller keeps their offsets.
+struct Sides {
+    source: Side,
+    sink: Side,
+    offsets: [UserPtr<u64>; 2],
+}
+
+impl Sides {
+    fn new(kernel: &mut Kernel, from: (Fd, UserPtr<u64>), to: (Fd, UserPtr<u64>)) -> Result<Self> {
+        let (source, sink) = (kernel.file(from.0)?, kernel.file(to.0)?);
+        if !kernel.files[source].is_readable() || !kernel.files[sink].is_writable() {
+            return Err(Errno::EBADF.into());
+        }
+        Ok(Self { source: side(kernel, source, from.1)?, sink: side(kernel, sink, to.1)?, offsets: [from.1, to.1] })
+    }
+
+    /// For `splice` and `tee`, where the flag is about the pipes alone.
+    fn with_flags(mut self, kernel: &Kernel, flags: u32) -> Result<Self> {
+        let pipes = (self.source.pipe(kernel), self.sink.pipe(kernel));
+        let is_nonblocking = is_nonblocking(flags)?;
+        match &pipes {
+            (None, None) => return Err(Errno::EINVAL.into()),
+            (Some(from), Some(to)) if Rc::ptr_eq(from, to) => return Err(Errno::EINVAL.into()),
+            _ => {}
+        }
+        self.source.is_nonblocking |= is_nonblocking && pipes.0.is_some();
+        self.sink.is_nonblocking |= is_nonblocking && pipes.1.is_some();
+        Ok(self)
+    }
+
+    fn appends(&self, kernel: &Kernel) -> bool {
+        kernel.files[self.sink.file].flags & O_APPEND != 0 && self.sink.pipe(kernel).is_none()
+    }
+
+    fn pump(mut self, kernel: &mut Kernel, bytes: usize) -> Outcome {
+        if self.appends(kernel) || isize::try_from(bytes).is_err() {
+            return Err(Errno::EINVAL.into());
+        }
+        let outcome = pump(kernel, &mut self.source, &mut self.sink, bytes.min(Buffer::MOST_BYTES));
+        for (pointer, side) in self.offsets.into_iter().zip([self.source, self.sink]) {
+            kernel.user.write_optional(pointer, &side.offset.unwrap_or(0))?;
+        }
+        outcome
+    }
+}
+
+fn side(kernel: &mut Kernel, file: FileId, offset: UserPtr<u64>) -> Result<Side> {
+    let side = Side { file, offset: kernel.user.read_optional(offset)?, is_nonblocking: kernel.files[file].is_nonblocking() };
+    match side.offset {
+        Some(_) if !side.is_seekable(kernel) => Err(Errno::ESPIPE.into()),
+        Some(offset) if i64::try_from(offset).is_err() => Err(Errno::EINVAL.into()),
+        _ => Ok(side),
+    }
+}
+
+fn is_nonblocking(flags: u32) -> Result<bool, Errno> {
+    let unknown = flags & !(SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT);
+    if unknown == 0 { Ok(flags & SPLICE_F_NONBLOCK != 0) } else { Err(Errno::EINVAL) }
+}
+
+fn sendfile(kernel: &mut Kernel, to: Fd, from: Fd, offset: UserPtr<u64>, bytes: usize) -> Outcome {
+    let sides = Sides::new(kernel, (from, offset), (to, UserPtr::NULL))?;
+    let feeds_a_pipe = sides.sink.pipe(kernel).is_some() && sides.source.pipe(kernel).is_none();
+    if !sides.source.is_seekable(kernel) && !feeds_a_pipe {
+        return Err(Errno::EINVAL.into());
+    }
+    sides.pump(kernel, bytes)
+}
+
+fn splice(kernel: &mut Kernel, from: Fd, from_offset: UserPtr<u64>, to: Fd, to_offset: UserPtr<u64>, bytes: usize, flags: u32) -> Outcome {
+    if bytes == 0 {
+        return Ok(0);
+    }
+    Sides::new(kernel, (from, from_offset), (to, to_offset))?.with_flags(kernel, flags)?.pump(kernel, bytes)
+}
+
+fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> Outcome {
+    let mut sides = Sides::new(kernel, (from, UserPtr::NULL), (to, UserPtr::NULL))?.with_flags(kernel, flags)?;
+    match (sides.source.pipe(kernel), sides.sink.pipe(kernel)) {
+        (Some(_), Some(_)) if bytes == 0 => Ok(0),
+        (Some(_), Some(_)) => Ok(duplicate(kernel, &sides.source, &mut sides.sink, bytes)? as u64),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+/// The bytes are copied, so unlike on Linux a later change to them doesn't reach the reader.
+fn vmsplice(kernel: &mut Kernel, fd: Fd, ranges: UserPtr<IoVec>, count: usize, flags: u32) -> Outcome {
+    use crate::file::Object;
+    let is_nonblocking = is_nonblocking(flags)?;
+    let (file, pipe) = kernel.object_at::<Pipe>(fd).map_err(|_| Errno::EBADF)?;
+    let mut transfer = Transfer { buffer: Buffer::gather(&kernel.user, ranges, count)?, offset: None, is_nonblocking };
+    if !kernel.files[file].is_writable() {
+        return pipe.read(kernel, file, &mut transfer);
+    }
+    match pipe.write(kernel, file, &mut transfer) {
+        Err(error @ Error::Block(_)) => transfer.end_with(error),
+        outcome => outcome,
+    }
+}
+
+fn copy_file_range(kernel: &mut Kernel, from: Fd, from_offset: UserPtr<u64>, to: Fd, to_offset: UserPtr<u64>, bytes: usize, flags: u32) -> Outcome {
+    let mut regular_file = |fd| {
+        let file = kernel.usable_file(fd)?;
+        let node = kernel.files[file].node.clone().ok_or(Errno::EINVAL)?;
+        match node.mode() & S_IFMT {
+            S_IFREG if flags == 0 => Ok(node),
+            S_IFDIR => Err(Errno::EISDIR),
+            _ => Err(Errno::EINVAL),
+        }
+    };
+    let (source, sink) = (regular_file(from)?, regular_file(to)?);
+    let sides = Sides::new(kernel, (from, from_offset), (to, to_offset))?;
+    if sides.appends(kernel) {
+        return Err(Errno::EBADF.into());
+    }
+    let (read_at, write_at) = (sides.source.position(kernel)?, sides.sink.position(kernel)?);
+    let bytes = source.size().saturating_sub(read_at).min(bytes as u64);
+    if source.number() == sink.number() && read_at.abs_diff(write_at) < bytes {
+        return Err(Errno::EINVAL.into());
+    }
+    sides.pump(kernel, bytes as usize)
+}

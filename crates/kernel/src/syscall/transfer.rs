@@ -1,0 +1,128 @@
+//! `read`, `write` and their many variants, and `lseek`.
+
+use linux_raw_sys::general::{O_APPEND, O_DSYNC, O_SYNC, SEEK_MAX};
+
+use crate::file::Transfer;
+use crate::prelude::*;
+use crate::user::IoVec;
+
+syscalls![read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek];
+
+const RWF_HIPRI: u32 = 1;
+const RWF_DSYNC: u32 = 2;
+const RWF_SYNC: u32 = 4;
+const RWF_NOWAIT: u32 = 8;
+const RWF_APPEND: u32 = 16;
+
+#[derive(Clone, Copy)]
+enum Direction {
+    Read,
+    Write,
+}
+
+use Direction::{Read, Write};
+
+/// The open file, if it allows such a transfer.
+#[inline]
+fn file_for(kernel: &mut Kernel, direction: Direction, fd: Fd, offset: Option<i64>) -> Result<FileId, Errno> {
+    if offset.is_some_and(i64::is_negative) {
+        return Err(Errno::EINVAL);
+    }
+    let file = kernel.usable_file(fd)?;
+    let open = &kernel.files[file];
+    match direction {
+        _ if offset.is_some() && !open.object.is_seekable() => Err(Errno::ESPIPE),
+        Read if open.is_readable() => Ok(file),
+        Write if open.is_writable() => Ok(file),
+        _ => Err(Errno::EBADF),
+    }
+}
+
+#[inline]
+fn transfer(kernel: &mut Kernel, direction: Direction, file: FileId, buffer: Buffer, offset: Option<i64>, never_waits: bool) -> Outcome {
+    let open = &kernel.files[file];
+    let is_nonblocking = never_waits || open.is_nonblocking();
+    let mut transfer = Transfer { buffer, offset: offset.map(|offset| offset as u64), is_nonblocking };
+    match direction {
+        Read => open.object.clone().read(kernel, file, &mut transfer),
+        Write => open.object.clone().write(kernel, file, &mut transfer),
+    }
+}
+
+#[inline]
+fn single(kernel: &mut Kernel, direction: Direction, fd: Fd, start: UserPtr<u8>, bytes: usize, offset: Option<i64>) -> Outcome {
+    let file = file_for(kernel, direction, fd, offset)?;
+    if isize::try_from(bytes).is_err() {
+        return Err(Errno::EFAULT.into());
+    }
+    transfer(kernel, direction, file, Buffer::new(start, bytes), offset, false)
+}
+
+fn vectored(kernel: &mut Kernel, direction: Direction, fd: Fd, ranges: UserPtr<IoVec>, count: usize, offset: Option<i64>, flags: u32) -> Outcome {
+    let file = file_for(kernel, direction, fd, offset)?;
+    let buffer = Buffer::gather(&kernel.user, ranges, count)?;
+    if buffer.remaining() == 0 {
+        return Ok(0);
+    }
+    if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND) != 0 {
+        return Err(Errno::EOPNOTSUPP.into());
+    }
+    // These are the file's own flags, for the length of one call.
+    let usual = kernel.files[file].flags;
+    for (flag, file_flag) in [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND)] {
+        kernel.files[file].flags |= if flags & flag != 0 { file_flag } else { 0 };
+    }
+    let outcome = transfer(kernel, direction, file, buffer, offset, flags & RWF_NOWAIT != 0);
+    kernel.files[file].flags = usual;
+    outcome
+}
+
+fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Outcome {
+    single(kernel, Read, fd, into, bytes, None)
+}
+
+fn write(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize) -> Outcome {
+    single(kernel, Write, fd, from, bytes, None)
+}
+
+fn pread64(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize, offset: i64) -> Outcome {
+    single(kernel, Read, fd, into, bytes, Some(offset))
+}
+
+fn pwrite64(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize, offset: i64) -> Outcome {
+    single(kernel, Write, fd, from, bytes, Some(offset))
+}
+
+fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> Outcome {
+    vectored(kernel, Read, fd, into, count, None, 0)
+}
+
+fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> Outcome {
+    vectored(kernel, Write, fd, from, count, None, 0)
+}
+
+fn preadv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize, offset: i64) -> Outcome {
+    vectored(kernel, Read, fd, into, count, Some(offset), 0)
+}
+
+fn pwritev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize, offset: i64) -> Outcome {
+    vectored(kernel, Write, fd, from, count, Some(offset), 0)
+}
+
+// In these two an offset of -1 means the file's position, and its high half is for 32-bit callers.
+
+fn preadv2(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize, offset: i64, _high: i64, flags: u32) -> Outcome {
+    vectored(kernel, Read, fd, into, count, (offset != -1).then_some(offset), flags)
+}
+
+fn pwritev2(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize, offset: i64, _high: i64, flags: u32) -> Outcome {
+    vectored(kernel, Write, fd, from, count, (offset != -1).then_some(offset), flags)
+}
+
+fn lseek(kernel: &mut Kernel, fd: Fd, offset: i64, whence: i32) -> Outcome {
+    let file = kernel.usable_file(fd)?;
+    if whence as u32 > SEEK_MAX {
+        return Err(Errno::EINVAL.into());
+    }
+    kernel.files[file].object.clone().seek(kernel, file, offset, whence as u32)
+}

@@ -18,8 +18,8 @@ pub trait Platform {
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing);
     fn unmap(&self, pages: Range<u64>);
     fn protect(&self, pages: Range<u64>, protection: Protection);
-    /// Moves `pages`, which one call of `map` made or which are part of such, with their
-    /// contents. Whatever was at the destination is replaced.
+    /// Moves `pages`, which are all mapped, with their contents. Whatever was at the destination
+    /// is replaced.
     fn move_pages(&self, pages: Range<u64>, to: u64);
     /// Drops private changes, so that the pages read as their backing again.
     fn discard(&self, pages: Range<u64>);

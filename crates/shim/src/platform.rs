@@ -89,7 +89,24 @@ impl Platform for Machine {
     fn move_pages(&self, pages: Range<u64>, to: u64) {
         let bytes = guest_bytes(&(to..to + guest_bytes(&pages)));
         // SAFETY: both ranges are the guest's.
-        unsafe { real!(mremap, pages.start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) };
+        let moved = unsafe {
+            crate::linux::attempt!(
+                mremap,
+                pages.start,
+                bytes,
+                bytes,
+                MREMAP_MAYMOVE | MREMAP_FIXED,
+                to
+            )
+        };
+        // Before 6.17 Linux moves one of its mappings at a time, and only it knows where they end.
+        let half = (bytes / 2) & !(tidelock_protocol::layout::PAGE_BYTES - 1);
+        if moved == Err(syscalls::Errno::EFAULT) && half > 0 {
+            self.move_pages(pages.start..pages.start + half, to);
+            self.move_pages(pages.start + half..pages.end, to + half);
+        } else {
+            crate::linux::must(syscalls::Sysno::mremap, moved);
+        }
     }
 
     fn discard(&self, pages: Range<u64>) {

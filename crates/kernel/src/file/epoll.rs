@@ -55,7 +55,14 @@ impl Epoll {
     }
 
     /// `own` is this instance's open file, and `file` has a channel.
-    pub fn add(&self, kernel: &mut Kernel, own: FileId, fd: Fd, file: FileId, request: EpollEvent) -> Result<(), Errno> {
+    pub fn add(
+        &self,
+        kernel: &mut Kernel,
+        own: FileId,
+        fd: Fd,
+        file: FileId,
+        request: EpollEvent,
+    ) -> Result<(), Errno> {
         let channel = kernel.files[file].object.channel().ok_or(Errno::EPERM)?;
         if kernel.files[file].object_as::<Self>().is_some() {
             check_chain(kernel, own, file)?;
@@ -63,14 +70,28 @@ impl Epoll {
         if self.find(fd, file).is_ok() {
             return Err(Errno::EEXIST);
         }
-        let registration = Registration { fd, file, channel, interest: Events::empty(), request, is_queued: false };
+        let registration = Registration {
+            fd,
+            file,
+            channel,
+            interest: Events::empty(),
+            request,
+            is_queued: false,
+        };
         let id = self.state.borrow_mut().registrations.insert(registration);
         self.state.borrow_mut().ids.insert((fd, file), id);
         self.arm(kernel, own, id, request);
         Ok(())
     }
 
-    pub fn modify(&self, kernel: &mut Kernel, own: FileId, fd: Fd, file: FileId, request: EpollEvent) -> Result<(), Errno> {
+    pub fn modify(
+        &self,
+        kernel: &mut Kernel,
+        own: FileId,
+        fd: Fd,
+        file: FileId,
+        request: EpollEvent,
+    ) -> Result<(), Errno> {
         let id = self.find(fd, file)?;
         let old = self.registration(id);
         if old.request.events & EPOLLEXCLUSIVE != 0 {
@@ -81,7 +102,13 @@ impl Epoll {
         Ok(())
     }
 
-    pub fn delete(&self, kernel: &mut Kernel, own: FileId, fd: Fd, file: FileId) -> Result<(), Errno> {
+    pub fn delete(
+        &self,
+        kernel: &mut Kernel,
+        own: FileId,
+        fd: Fd,
+        file: FileId,
+    ) -> Result<(), Errno> {
         self.remove(kernel, own, self.find(fd, file)?);
         Ok(())
     }
@@ -122,7 +149,12 @@ impl Epoll {
     }
 
     /// Writes at most `most` events. If there are none, the present call will wait for some.
-    pub fn collect(&self, kernel: &mut Kernel, into: UserPtr<EpollEvent>, most: usize) -> Result<usize> {
+    pub fn collect(
+        &self,
+        kernel: &mut Kernel,
+        into: UserPtr<EpollEvent>,
+        most: usize,
+    ) -> Result<usize> {
         let mut ids = SmallVec::<[u32; 32]>::new();
         let mut events = SmallVec::<[EpollEvent; 32]>::new();
         while ids.len() < most
@@ -218,20 +250,29 @@ pub(super) fn forget(kernel: &mut Kernel, file: FileId, channel: Channel) {
     }
 }
 
-fn instances_watching(kernel: &Kernel, channel: Channel) -> SmallVec<[(FileId, Rc<Epoll>, u32); 2]> {
+fn instances_watching(
+    kernel: &Kernel,
+    channel: Channel,
+) -> SmallVec<[(FileId, Rc<Epoll>, u32); 2]> {
     let followers = kernel.waits.followers(channel).filter(|&(_, key)| key != super::owner::KEY);
-    followers.filter_map(|(own, key)| Some((own, kernel.files[own].object_as()?, key as u32))).collect()
+    followers
+        .filter_map(|(own, key)| Some((own, kernel.files[own].object_as()?, key as u32)))
+        .collect()
 }
 
 /// Whether `outer` may watch `inner`: not if that makes a cycle, or too long a chain.
 fn check_chain(kernel: &Kernel, outer: FileId, inner: FileId) -> Result<(), Errno> {
     let as_instance = |file: FileId| kernel.files[file].object_as::<Epoll>();
     let watched = |epoll: &Epoll| epoll.state.borrow().ids.keys().map(|&(_, file)| file).collect();
-    let watchers = |epoll: &Epoll| instances_watching(kernel, epoll.channel).iter().map(|watcher| watcher.0).collect();
+    let watchers = |epoll: &Epoll| {
+        instances_watching(kernel, epoll.channel).iter().map(|watcher| watcher.0).collect()
+    };
     let levels = |start, next: &dyn Fn(&Epoll) -> Vec<FileId>| {
         let further = |level: &BTreeSet<FileId>| {
-            let neighbours = level.iter().filter_map(|&file| as_instance(file)).flat_map(|epoll| next(&epoll));
-            let further: BTreeSet<_> = neighbours.filter(|&file| as_instance(file).is_some()).collect();
+            let neighbours =
+                level.iter().filter_map(|&file| as_instance(file)).flat_map(|epoll| next(&epoll));
+            let further: BTreeSet<_> =
+                neighbours.filter(|&file| as_instance(file).is_some()).collect();
             (!further.is_empty()).then_some(further)
         };
         core::iter::successors(Some([start].into()), further).collect::<Vec<_>>()

@@ -72,7 +72,14 @@ pub struct OpenFiles(Slab<OpenFile>);
 impl OpenFiles {
     /// The caller holds the one reference, and passes it to a descriptor or releases it.
     pub fn open(&mut self, object: Rc<dyn Object>, flags: u32) -> FileId {
-        FileId(self.0.insert(OpenFile { object, flags, position: 0, node: None, owner: Default::default(), references: 1 }))
+        FileId(self.0.insert(OpenFile {
+            object,
+            flags,
+            position: 0,
+            node: None,
+            owner: Default::default(),
+            references: 1,
+        }))
     }
 
     pub fn retain(&mut self, file: FileId) {

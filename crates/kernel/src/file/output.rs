@@ -23,7 +23,8 @@ struct Output {
 }
 
 pub fn open_output(kernel: &mut Kernel, process: Pid, stream: Stream) -> FileId {
-    let output = Output { process, stream, channel: kernel.waits.channel(), counted_bytes: Cell::new(0) };
+    let output =
+        Output { process, stream, channel: kernel.waits.channel(), counted_bytes: Cell::new(0) };
     kernel.files.open(Rc::new(output), O_WRONLY)
 }
 
@@ -33,7 +34,8 @@ impl Object for Output {
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
-        self.counted_bytes.update(|bytes| bytes + transfer.buffer.remaining().max(LEAST_WRITE_BYTES));
+        self.counted_bytes
+            .update(|bytes| bytes + transfer.buffer.remaining().max(LEAST_WRITE_BYTES));
         if self.counted_bytes.get() > MOST_BYTES {
             let detail = "more than 1 GiB, or 16 million writes, to stdout or stderr: have the program log less";
             kernel.stop("TooMuchOutput", detail);
@@ -44,7 +46,11 @@ impl Object for Output {
             if let Err(error) = transfer.buffer.take(&kernel.user, &mut bytes) {
                 return transfer.end_with(error);
             }
-            kernel.record_event(Event::Output { process: self.process.0, stream: self.stream, bytes: &bytes });
+            kernel.record_event(Event::Output {
+                process: self.process.0,
+                stream: self.stream,
+                bytes: &bytes,
+            });
         }
         Ok(transfer.buffer.done() as u64)
     }

@@ -63,11 +63,18 @@ impl Pipe {
         let file = kernel.files.open(self.clone(), flags);
         let State { readers, writers, early_readers, .. } = &mut *self.state.borrow_mut();
         let open = &kernel.files[file];
-        for (end, _) in [(readers, open.is_readable()), (&mut *writers, open.is_writable())].into_iter().filter(|end| end.1) {
+        for (end, _) in [(readers, open.is_readable()), (&mut *writers, open.is_writable())]
+            .into_iter()
+            .filter(|end| end.1)
+        {
             end.open += 1;
             end.ever_opened += 1;
         }
-        if writers.open > 0 { early_readers.clear() } else { early_readers.push(file) }
+        if writers.open > 0 {
+            early_readers.clear()
+        } else {
+            early_readers.push(file)
+        }
         file
     }
 
@@ -206,7 +213,9 @@ impl Object for Pipe {
         }
         match filled {
             Err(error) => transfer.end_with(error),
-            Ok(()) if transfer.buffer.remaining() > 0 => transfer.wait_for_room(kernel, self.channel),
+            Ok(()) if transfer.buffer.remaining() > 0 => {
+                transfer.wait_for_room(kernel, self.channel)
+            }
             Ok(()) => Ok(transfer.buffer.done() as u64),
         }
     }
@@ -220,7 +229,8 @@ impl Object for Pipe {
         let mut events = Events::empty();
         if open.is_readable() {
             events.set(Events::READABLE, !state.pages.is_empty());
-            events.set(Events::HUP, state.writers.open == 0 && !state.early_readers.contains(&file));
+            events
+                .set(Events::HUP, state.writers.open == 0 && !state.early_readers.contains(&file));
         }
         if open.is_writable() {
             events.set(Events::WRITABLE, !state.is_full());
@@ -253,9 +263,9 @@ impl Object for Pipe {
         state.early_readers.retain(|&reader| reader != file);
         let events = match (state.readers.open, state.writers.open) {
             (0, 0) => {
-(state.pages, state.most_pages) = (VecDeque::new(), USUAL_PAGES);
-return;
-}
+                (state.pages, state.most_pages) = (VecDeque::new(), USUAL_PAGES);
+                return;
+            }
             (0, _) => Events::WRITABLE | Events::ERR,
             (_, 0) if kernel.files[file].is_writable() => Events::READABLE | Events::HUP,
             _ => return,
@@ -268,18 +278,21 @@ return;
 /// Opens a FIFO, which waits until its other end has been opened too. An opener counts while it
 /// waits, so the call holds its file from the first attempt on.
 pub fn open_fifo(kernel: &mut Kernel, pipe: &Rc<Pipe>, flags: u32) -> Result<FileId> {
-    let held = kernel.held_file().and_then(|file| Some((file, kernel.files[file].object_as::<Pipe>()?)));
+    let held =
+        kernel.held_file().and_then(|file| Some((file, kernel.files[file].object_as::<Pipe>()?)));
     let (file, pipe) = held.clone().unwrap_or_else(|| {
         let file = pipe.open(kernel, flags);
         kernel.hold_file(file);
         kernel.notify(pipe.channel, OPENED);
         (file, pipe.clone())
     });
-    let (is_reader, is_nonblocking) = (kernel.files[file].is_readable(), kernel.files[file].is_nonblocking());
+    let (is_reader, is_nonblocking) =
+        (kernel.files[file].is_readable(), kernel.files[file].is_nonblocking());
     let state = pipe.state.borrow();
     let other = if is_reader { &state.writers } else { &state.readers };
     // Whoever came may have left again by now.
-    let has_come = other.open > 0 || (held.is_some() && other.ever_opened != kernel.call().progress);
+    let has_come =
+        other.open > 0 || (held.is_some() && other.ever_opened != kernel.call().progress);
     if has_come || (is_reader && is_nonblocking) {
         kernel.files.retain(file);
         return Ok(file);

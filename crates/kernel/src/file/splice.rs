@@ -41,7 +41,13 @@ impl Side {
     }
 
     /// Calls the object's `read` or `write`, neither of which may touch the call's progress.
-    fn transfer(&self, kernel: &mut Kernel, direction: Events, buffer: Buffer, offset: Option<u64>) -> Result<(usize, Buffer)> {
+    fn transfer(
+        &self,
+        kernel: &mut Kernel,
+        direction: Events,
+        buffer: Buffer,
+        offset: Option<u64>,
+    ) -> Result<(usize, Buffer)> {
         let object = kernel.files[self.file].object.clone();
         let mut transfer = Transfer { buffer, offset, is_nonblocking: true };
         let progress = core::mem::take(&mut kernel.call().progress);
@@ -60,10 +66,15 @@ impl Side {
     fn look(&self, kernel: &mut Kernel, most_bytes: usize) -> Result<Vec<u8>> {
         if let Some(pipe) = self.pipe(kernel) {
             let bytes = pipe.peek(most_bytes);
-            return if bytes.is_empty() && pipe.has_writers() { Err(self.wait(kernel, Events::IN)) } else { Ok(bytes) };
+            return if bytes.is_empty() && pipe.has_writers() {
+                Err(self.wait(kernel, Events::IN))
+            } else {
+                Ok(bytes)
+            };
         }
         let offset = if self.is_seekable(kernel) { Some(self.position(kernel)?) } else { None };
-        let (_, buffer) = self.transfer(kernel, Events::IN, Buffer::in_kernel(vec![0; most_bytes]), offset)?;
+        let (_, buffer) =
+            self.transfer(kernel, Events::IN, Buffer::in_kernel(vec![0; most_bytes]), offset)?;
         Ok(buffer.into_bytes())
     }
 
@@ -74,14 +85,24 @@ impl Side {
             *offset += bytes as u64;
         } else if self.is_seekable(kernel) {
             let position = self.position(kernel)? + bytes as u64;
-            kernel.files[self.file].object.clone().seek(kernel, self.file, position as i64, SEEK_SET)?;
+            kernel.files[self.file].object.clone().seek(
+                kernel,
+                self.file,
+                position as i64,
+                SEEK_SET,
+            )?;
         }
         Ok(())
     }
 }
 
 /// Copies one piece, and leaves it in the source too.
-pub fn duplicate(kernel: &mut Kernel, source: &Side, sink: &mut Side, mut most_bytes: usize) -> Result<usize> {
+pub fn duplicate(
+    kernel: &mut Kernel,
+    source: &Side,
+    sink: &mut Side,
+    mut most_bytes: usize,
+) -> Result<usize> {
     if let Some(pipe) = sink.pipe(kernel) {
         pipe.require_readers(kernel)?;
         if pipe.room_bytes() == 0 {

@@ -45,9 +45,18 @@ impl TimerFile {
     }
 
     /// A `value` of zero disarms it.
-    pub fn set(&self, kernel: &mut Kernel, own: FileId, value: Span, interval: Span, is_absolute: bool, reports_steps: bool) {
+    pub fn set(
+        &self,
+        kernel: &mut Kernel,
+        own: FileId,
+        value: Span,
+        interval: Span,
+        is_absolute: bool,
+        reports_steps: bool,
+    ) {
         let steady = self.clock.steady();
-        let next = if is_absolute { (self.clock, value) } else { (steady, kernel.clock(steady) + value) };
+        let next =
+            if is_absolute { (self.clock, value) } else { (steady, kernel.clock(steady) + value) };
         self.next.set((value != Span::ZERO).then_some(next));
         self.interval.set(interval);
         self.expiries.set(0);
@@ -60,7 +69,8 @@ impl TimerFile {
         let Some((clock, next)) = self.next.get() else { return };
         let (expiries, next) = catch_up(next, self.interval.get(), kernel.clock(clock));
         self.expiries.update(|count| count.saturating_add(expiries));
-        self.next.set((expiries == 0 || self.interval.get() != Span::ZERO).then_some((clock, next)));
+        self.next
+            .set((expiries == 0 || self.interval.get() != Span::ZERO).then_some((clock, next)));
     }
 
     fn has_calendar_stepped(&self, kernel: &Kernel) -> bool {
@@ -70,7 +80,7 @@ impl TimerFile {
     fn arm(&self, kernel: &mut Kernel, own: FileId) {
         self.release(kernel, own);
         let ring = |kernel: &mut Kernel, own| {
-            let channel = kernel.files[FileId(own as u32)].object.channel();
+            let channel = kernel.files[super::FileId(own as u32)].object.channel();
             kernel.notify(channel.expect("a timer has a channel"), Events::READABLE);
         };
         let at = self.next.get().map(|(clock, next)| kernel.instant_of(clock, next));
@@ -80,7 +90,11 @@ impl TimerFile {
 
 /// The host's clocks have been stepped, or have changed their rate.
 pub fn follow_clocks(kernel: &mut Kernel) {
-    let timers = kernel.files.0.iter().filter_map(|(own, file)| Some((FileId(own), file.object_as::<TimerFile>()?)));
+    let timers = kernel
+        .files
+        .0
+        .iter()
+        .filter_map(|(own, file)| Some((super::FileId(own), file.object_as::<TimerFile>()?)));
     for (own, timer) in timers.collect::<Vec<_>>() {
         timer.arm(kernel, own);
         if timer.has_calendar_stepped(kernel) {
@@ -121,7 +135,11 @@ impl Object for TimerFile {
 
     fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
         self.count_expiries(kernel);
-        if self.expiries.get() > 0 || self.has_calendar_stepped(kernel) { Events::IN } else { Events::empty() }
+        if self.expiries.get() > 0 || self.has_calendar_stepped(kernel) {
+            Events::IN
+        } else {
+            Events::empty()
+        }
     }
 
     fn release(&self, kernel: &mut Kernel, _: FileId) {

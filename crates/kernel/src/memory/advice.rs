@@ -49,10 +49,13 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
 fn check(pages: &Range<u64>, mapping: &Mapping, advice: Advice) -> Result<(), Errno> {
     let is_locked = mapping.traits.contains(Traits::LOCKED);
     let is_anonymous = mapping.view.is_none();
-    let writes_through = mapping.traits & (Traits::SHARED | Traits::NEVER_WRITABLE) == Traits::SHARED;
+    let writes_through =
+        mapping.traits & (Traits::SHARED | Traits::NEVER_WRITABLE) == Traits::SHARED;
     match advice {
         Advice::Discard | Advice::Free | Advice::Remove if is_locked => Err(Errno::EINVAL),
-        Advice::Free | Advice::Set(Traits::WIPED_ON_FORK, true) if !is_anonymous => Err(Errno::EINVAL),
+        Advice::Free | Advice::Set(Traits::WIPED_ON_FORK, true) if !is_anonymous => {
+            Err(Errno::EINVAL)
+        }
         Advice::Remove if is_anonymous => Err(Errno::EINVAL),
         Advice::Remove if !writes_through => Err(Errno::EACCES),
         Advice::Populate(access) if !mapping.protection.contains(access) => Err(Errno::EINVAL),
@@ -71,8 +74,10 @@ pub fn set_traits(kernel: &mut Kernel, pages: Range<u64>, traits: Traits, value:
 
 /// The work that a forked copy of `space` must do before it runs, if there is any.
 pub fn after_fork(space: &super::AddressSpace) -> Option<fn(&mut Kernel)> {
-    const NOT_COPIED: Traits = Traits::NOT_INHERITED.union(Traits::WIPED_ON_FORK).union(Traits::LOCKED);
-    let has_work = !space.future_traits.is_empty() || space.iter().any(|(_, mapping)| mapping.traits.intersects(NOT_COPIED));
+    const NOT_COPIED: Traits =
+        Traits::NOT_INHERITED.union(Traits::WIPED_ON_FORK).union(Traits::LOCKED);
+    let has_work = !space.future_traits.is_empty()
+        || space.iter().any(|(_, mapping)| mapping.traits.intersects(NOT_COPIED));
     has_work.then_some(|kernel| {
         kernel.spaces.memory_here().future_traits = Traits::empty();
         set_traits(kernel, 0..u64::MAX, Traits::LOCKED, false);

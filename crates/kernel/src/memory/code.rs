@@ -48,7 +48,8 @@ fn provide_trampolines(kernel: &mut Kernel, pages: &Range<u64>, mapping: &Mappin
     if patched.trampolines.length == 0 {
         return Some(());
     }
-    let start = load_bias(kernel, content, pages, mapping)?.wrapping_add(patched.trampolines_address);
+    let start =
+        load_bias(kernel, content, pages, mapping)?.wrapping_add(patched.trampolines_address);
     let place = start..start.checked_add(patched.trampolines.length)?;
     let file_number = mapping.node()?.number();
     let space = kernel.spaces.memory_here();
@@ -59,19 +60,32 @@ fn provide_trampolines(kernel: &mut Kernel, pages: &Range<u64>, mapping: &Mappin
     if !space.is_free(&place) || (place.start < pages.end && pages.start < place.end) {
         return None;
     }
-    let source = Source::Trampolines { input_offset: patched.trampolines.offset, file_number, code: pages.start };
-    let trampolines = Mapping::of(source, 0, Protection::READ | Protection::EXECUTE, Traits::empty());
+    let source = Source::Trampolines {
+        input_offset: patched.trampolines.offset,
+        file_number,
+        code: pages.start,
+    };
+    let trampolines =
+        Mapping::of(source, 0, Protection::READ | Protection::EXECUTE, Traits::empty());
     super::map::install(kernel, place, trampolines.moved_by(start));
     Some(())
 }
 
 /// How far from its linked address the first code in `pages` would be.
-fn load_bias(kernel: &mut Kernel, content: &Content, pages: &Range<u64>, mapping: &Mapping) -> Option<u64> {
-    let read = |offset, into: &mut [u8]| kernel.platform.read_input(content.original.offset + offset, into);
+fn load_bias(
+    kernel: &mut Kernel,
+    content: &Content,
+    pages: &Range<u64>,
+    mapping: &Mapping,
+) -> Option<u64> {
+    let read = |offset, into: &mut [u8]| {
+        kernel.platform.read_input(content.original.offset + offset, into)
+    };
     let image = Image::read(content.original.length, read).ok()?;
     let offset = mapping.offset_at(pages.start);
     let code = image.segments.iter().find(|segment| {
-        segment.protection.contains(Protection::EXECUTE) && offset < segment.offset + segment.file_bytes
+        segment.protection.contains(Protection::EXECUTE)
+            && offset < segment.offset + segment.file_bytes
     })?;
     let mapped_at = pages.start.wrapping_add(page_down(code.offset).wrapping_sub(offset));
     Some(mapped_at.wrapping_sub(page_down(code.address)))
@@ -81,7 +95,9 @@ fn load_bias(kernel: &mut Kernel, content: &Content, pages: &Range<u64>, mapping
 pub fn with_trampolines(space: &AddressSpace, pages: Range<u64>) -> Range<u64> {
     let below = space.at(pages.start.wrapping_sub(1));
     match below.and_then(|(range, mapping)| Some((range, mapping.source()?))) {
-        Some((range, Source::Trampolines { code, .. })) if pages.contains(code) => range.start..pages.end,
+        Some((range, Source::Trampolines { code, .. })) if pages.contains(code) => {
+            range.start..pages.end
+        }
         _ => pages,
     }
 }

@@ -146,14 +146,20 @@ impl Image {
         Ok(image)
     }
 
-    fn add(&mut self, header: &Header, entry: &ProgramHeader, file_bytes: u64) -> Result<(), Malformed> {
+    fn add(
+        &mut self,
+        header: &Header,
+        entry: &ProgramHeader,
+        file_bytes: u64,
+    ) -> Result<(), Malformed> {
         let memory = within(entry.address, entry.memory_bytes, USER_END)?;
         require(entry.file_bytes <= entry.memory_bytes)?;
         if entry.file_bytes > 0 {
             require(entry.address % PAGE_BYTES == entry.offset % PAGE_BYTES)?;
             let in_file = within(entry.offset, entry.file_bytes, file_bytes)?;
             if in_file.contains(&header.program_headers_offset) {
-                self.program_headers_address = entry.address + (header.program_headers_offset - entry.offset);
+                self.program_headers_address =
+                    entry.address + (header.program_headers_offset - entry.offset);
             }
         }
         if entry.alignment.is_power_of_two() && entry.alignment < USER_END {

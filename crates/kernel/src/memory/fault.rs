@@ -36,10 +36,17 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
         _ => Protection::READ,
     };
     let (signal, code) = match kernel.spaces.memory_here().at(exception.address) {
-        Some((pages, mapping)) if mapping.real_protection().contains(access) && exception.address >= mapping.end_of_source(pages) => (SIGBUS, BUS_ADRERR),
+        Some((pages, mapping))
+            if mapping.real_protection().contains(access)
+                && exception.address >= mapping.end_of_source(pages) =>
+        {
+            (SIGBUS, BUS_ADRERR)
+        }
         Some(_) => (SIGSEGV, SEGV_ACCERR),
-        None if grow_stack(kernel, page_down(exception.address)).is_some() => return Fault::Resolved,
-        None => (SIGSEGV, SEGV_MAPERR),
+        None => match grow_stack(kernel, page_down(exception.address)) {
+            Some(()) => return Fault::Resolved,
+            None => (SIGSEGV, SEGV_MAPERR),
+        },
     };
     Fault::Signal(Exception { signal: signal as i32, code: code as i32, ..exception })
 }
@@ -48,7 +55,8 @@ fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
     let limit = kernel.process().limits.current(RLIMIT_STACK).min(LARGEST_STACK_BYTES);
     let space = kernel.spaces.memory_here();
     let gap = space.gap_at(page)?.clone();
-    let (stack, mapping) = space.at(gap.end).filter(|(_, above)| above.traits.contains(Traits::GROWS_DOWN))?;
+    let (stack, mapping) =
+        space.at(gap.end).filter(|(_, above)| above.traits.contains(Traits::GROWS_DOWN))?;
     let lowest = page_up(stack.end.saturating_sub(limit)).max(gap.start + STACK_GAP_BYTES);
     if page < lowest {
         return None;
@@ -69,7 +77,8 @@ pub fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, ne
     let mut affected = Vec::new();
     for (id, space) in kernel.spaces.in_use() {
         for (pages, mapping) in super::shared::views_of(space, extent) {
-            let part = mapping.address_of(changed.start, pages)..mapping.address_of(changed.end, pages);
+            let part =
+                mapping.address_of(changed.start, pages)..mapping.address_of(changed.end, pages);
             affected.extend((!part.is_empty()).then_some((id, part)));
         }
     }

@@ -20,7 +20,9 @@ impl Mapping {
     pub fn line(&self, pages: &Range<u64>) -> Vec<u8> {
         let letter = |access, letter| if self.protection.contains(access) { letter } else { '-' };
         let (device, number) = match self.source() {
-            Some(Source::Input { node, .. } | Source::Written { node, .. }) => (node.device(), node.number()),
+            Some(Source::Input { node, .. } | Source::Written { node, .. }) => {
+                (node.device(), node.number())
+            }
             Some(Source::Shared { extent, .. }) => (1, extent.id()),
             Some(Source::Trampolines { .. }) | None => (0, 0),
         };

@@ -36,7 +36,11 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     };
     map_binary(kernel, &program.main, bias);
     // A program that sits among the libraries has no room after it for a heap.
-    let heap = if main.movable && program.linker.is_none() { PROGRAM_BASE } else { bias + main.extent.end };
+    let heap = if main.movable && program.linker.is_none() {
+        PROGRAM_BASE
+    } else {
+        bias + main.extent.end
+    };
     kernel.spaces.memory_here().heap = heap..heap;
 
     let (linker_bias, start) = match &program.linker {
@@ -49,25 +53,35 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     };
     let addresses = Addresses { bias, linker_bias, vdso: map_vdso(kernel) };
     let contents = stack::build(kernel, &program, &addresses);
-    let stack_bytes = stack_limit.min(USUAL_STACK_BYTES).max(page_up(contents.len() as u64) + SMALLEST_STACK_BYTES);
+    let stack_bytes = stack_limit
+        .min(USUAL_STACK_BYTES)
+        .max(page_up(contents.len() as u64) + SMALLEST_STACK_BYTES);
     let mut protection = Protection::READ | Protection::WRITE;
     protection.set(Protection::EXECUTE, main.executable_stack);
-    let stack = Mapping::zeros(protection, Traits::MAIN_STACK | Traits::GROWS_DOWN | Traits::SPARSE);
+    let stack =
+        Mapping::zeros(protection, Traits::MAIN_STACK | Traits::GROWS_DOWN | Traits::SPARSE);
     install(kernel, USER_END - stack_bytes..USER_END, stack);
     let rsp = USER_END - contents.len() as u64;
     kernel.platform.write(rsp, &contents).expect("the stack was just mapped");
-    kernel.context().registers = Registers { rsp, rip: start, flags: INITIAL_FLAGS, ..Registers::default() };
+    kernel.context().registers =
+        Registers { rsp, rip: start, flags: INITIAL_FLAGS, ..Registers::default() };
 }
 
 /// What to add to a binary's addresses to put it among the libraries, if it may be moved.
 fn find_bias(kernel: &mut Kernel, binary: &Binary) -> u64 {
     let image = &binary.image;
-    if image.movable { find_room(kernel, code::room_below(&binary.file), image.extent.end, image.alignment) } else { 0 }
+    if image.movable {
+        find_room(kernel, code::room_below(&binary.file), image.extent.end, image.alignment)
+    } else {
+        0
+    }
 }
 
 fn find_room(kernel: &mut Kernel, below: u64, above: u64, alignment: u64) -> u64 {
     let space = kernel.spaces.memory_here();
-    space.highest_room(0..space.ceiling, below, above, alignment).expect("`prepare` limits the size of images")
+    space
+        .highest_room(0..space.ceiling, below, above, alignment)
+        .expect("`prepare` limits the size of images")
 }
 
 fn map_binary(kernel: &mut Kernel, binary: &Binary, bias: u64) {
@@ -81,15 +95,24 @@ fn map_segment(kernel: &mut Kernel, file: &Mapping, segment: &Segment, start: u6
     let mut zeros_start = page_down(start);
     if segment.file_bytes > 0 {
         zeros_start = page_up(file_end);
-        let mapping = file.clone().with_protection(segment.protection).moved_by(start.wrapping_sub(segment.offset));
+        let mapping = file
+            .clone()
+            .with_protection(segment.protection)
+            .moved_by(start.wrapping_sub(segment.offset));
         install(kernel, page_down(start)..zeros_start, mapping);
         if end > file_end {
             // Linux, too, leaves the rest of the page as it is if the segment can't be written.
-            let _ = kernel.platform.write(file_end, &[0; PAGE_BYTES as usize][..(zeros_start - file_end) as usize]);
+            let _ = kernel
+                .platform
+                .write(file_end, &[0; PAGE_BYTES as usize][..(zeros_start - file_end) as usize]);
         }
     }
     if zeros_start < end {
-        install(kernel, zeros_start..page_up(end), Mapping::zeros(segment.protection, Traits::empty()));
+        install(
+            kernel,
+            zeros_start..page_up(end),
+            Mapping::zeros(segment.protection, Traits::empty()),
+        );
     }
 }
 

@@ -27,7 +27,12 @@ pub enum Placement {
 }
 
 /// Maps `bytes`, a whole number of pages, with `mapping` as it would be at address zero.
-pub fn map(kernel: &mut Kernel, placement: Placement, bytes: u64, mut mapping: Mapping) -> Result<u64> {
+pub fn map(
+    kernel: &mut Kernel,
+    placement: Placement,
+    bytes: u64,
+    mut mapping: Mapping,
+) -> Result<u64> {
     let space = kernel.spaces.memory_here();
     mapping.traits |= space.future_traits;
     let address = place(space, placement, code::room_below(&mapping), bytes)?;
@@ -37,11 +42,18 @@ pub fn map(kernel: &mut Kernel, placement: Placement, bytes: u64, mut mapping: M
     Ok(address)
 }
 
-pub(super) fn place(space: &AddressSpace, placement: Placement, room_below: u64, bytes: u64) -> Result<u64, Errno> {
+pub(super) fn place(
+    space: &AddressSpace,
+    placement: Placement,
+    room_below: u64,
+    bytes: u64,
+) -> Result<u64, Errno> {
     let pages_at = |address: u64| address..address.saturating_add(bytes);
     let (hint, bounds) = match placement {
         Placement::Near(hint) => (hint, 0..space.ceiling),
-        Placement::Low(hint) => (if pages_at(hint).end <= LOW_RANGE.end { hint } else { 0 }, LOW_RANGE),
+        Placement::Low(hint) => {
+            (if pages_at(hint).end <= LOW_RANGE.end { hint } else { 0 }, LOW_RANGE)
+        }
         Placement::Exactly(address) | Placement::Over(address) => {
             let pages = pages_at(address);
             return match placement {
@@ -66,7 +78,11 @@ pub(super) fn place(space: &AddressSpace, placement: Placement, room_below: u64,
 /// How much it has really touched depends on the machine, so the limit is on what it could touch.
 /// Linux refuses one request for more than all memory, and kills who goes on asking for less; we
 /// stop the run then, before the real machine suffers.
-pub(super) fn admit(kernel: &mut Kernel, pages: Range<u64>, mapping: &Mapping) -> Result<(), Errno> {
+pub(super) fn admit(
+    kernel: &mut Kernel,
+    pages: Range<u64>,
+    mapping: &Mapping,
+) -> Result<(), Errno> {
     let bytes = pages.end - pages.start;
     let space = kernel.spaces.memory_here();
     let (replaced_mapped, replaced_committed) = space.usage(pages);
@@ -82,7 +98,10 @@ pub(super) fn admit(kernel: &mut Kernel, pages: Range<u64>, mapping: &Mapping) -
     }
     if commits_more && committed > HOST_BYTES {
         let gibibytes = HOST_BYTES >> 30;
-        kernel.stop("OutOfMemory", &format!("the process has allocated more than its host's {gibibytes} GiB"));
+        kernel.stop(
+            "OutOfMemory",
+            &format!("the process has allocated more than its host's {gibibytes} GiB"),
+        );
         return Err(Errno::ENOMEM);
     }
     Ok(())
@@ -108,7 +127,11 @@ pub fn unmap(kernel: &mut Kernel, pages: Range<u64>) {
 }
 
 /// As on Linux, the pages before a hole or a refusal do change.
-pub fn protect(kernel: &mut Kernel, pages: Range<u64>, protection: Protection) -> Result<(), Errno> {
+pub fn protect(
+    kernel: &mut Kernel,
+    pages: Range<u64>,
+    protection: Protection,
+) -> Result<(), Errno> {
     let space = kernel.spaces.memory_here();
     let mapped = space.mapped_prefix(pages.clone());
     for (part, old) in space.pieces(mapped.clone()) {
@@ -142,7 +165,9 @@ pub fn move_break(kernel: &mut Kernel, wanted: u64) -> u64 {
     if new_end > old_end {
         let keeps_its_distance = space.is_free(&(old_end..new_end.saturating_add(PAGE_BYTES)));
         let zeros = Mapping::zeros(Protection::READ | Protection::WRITE, Traits::HEAP);
-        if !keeps_its_distance || map(kernel, Placement::Over(old_end), new_end - old_end, zeros).is_err() {
+        if !keeps_its_distance
+            || map(kernel, Placement::Over(old_end), new_end - old_end, zeros).is_err()
+        {
             return heap.end;
         }
     }

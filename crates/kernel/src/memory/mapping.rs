@@ -50,11 +50,25 @@ pub(super) struct View {
 }
 
 pub(super) enum Source {
-    Input { node: Node, content: Content },
-    Written { node: Node, extent: Rc<Extent> },
-    Shared { name: Vec<u8>, extent: Rc<Extent>, bytes: u64 },
+    Input {
+        node: Node,
+        content: Content,
+    },
+    Written {
+        node: Node,
+        extent: Rc<Extent>,
+    },
+    Shared {
+        name: Vec<u8>,
+        extent: Rc<Extent>,
+        bytes: u64,
+    },
     /// They serve the patched code at `code`.
-    Trampolines { input_offset: u64, file_number: u64, code: u64 },
+    Trampolines {
+        input_offset: u64,
+        file_number: u64,
+        code: u64,
+    },
 }
 
 /// Which copy of a lower-layer file is mapped.
@@ -67,7 +81,8 @@ pub(super) enum Edition {
 
 impl PartialEq for View {
     fn eq(&self, other: &Self) -> bool {
-        Rc::ptr_eq(&self.source, &other.source) && (self.edition, self.shift) == (other.edition, other.shift)
+        Rc::ptr_eq(&self.source, &other.source)
+            && (self.edition, self.shift) == (other.edition, other.shift)
     }
 }
 
@@ -108,9 +123,16 @@ impl Mapping {
     }
 
     /// The same for a file, or a device that can be mapped.
-    pub fn of_file(kernel: &mut Kernel, node: Node, offset: u64, protection: Protection, traits: Traits) -> Result<Self> {
+    pub fn of_file(
+        kernel: &mut Kernel,
+        node: Node,
+        offset: u64,
+        protection: Protection,
+        traits: Traits,
+    ) -> Result<Self> {
         use crate::filesystem::Pages;
-        let writes_through = traits.contains(Traits::SHARED) && !traits.contains(Traits::NEVER_WRITABLE);
+        let writes_through =
+            traits.contains(Traits::SHARED) && !traits.contains(Traits::NEVER_WRITABLE);
         let source = match node.pages(kernel, writes_through)? {
             Pages::Input(content) => Source::Input { node, content },
             Pages::Store(extent) => Source::Written { node, extent },
@@ -157,7 +179,9 @@ impl Mapping {
     /// Whether its pages count as the process's own memory.
     pub(super) fn is_committed(&self) -> bool {
         let is_memory = matches!(self.source(), None | Some(Source::Shared { .. }));
-        is_memory && self.protection.contains(Protection::WRITE) && !self.traits.contains(Traits::SPARSE)
+        is_memory
+            && self.protection.contains(Protection::WRITE)
+            && !self.traits.contains(Traits::SPARSE)
     }
 
     /// Where in `pages` the source ends. Touching what follows is a bus error.
@@ -178,7 +202,8 @@ impl Mapping {
         if pages.start < end {
             platform.map(pages.start..end, self.real_protection(), self.backing_at(pages.start));
         }
-        let room_to_grow = if self.extent().is_some() { self.address_of(Extent::BYTES, &pages) } else { end };
+        let room_to_grow =
+            if self.extent().is_some() { self.address_of(Extent::BYTES, &pages) } else { end };
         if end < room_to_grow {
             platform.map(end..room_to_grow, Protection::empty(), self.backing_at(end));
         }
@@ -199,7 +224,11 @@ impl Mapping {
 
     /// Only some processors can forbid reading what may be executed, so ours never does.
     pub(super) fn real_protection(&self) -> Protection {
-        if self.protection.is_empty() { self.protection } else { self.protection | Protection::READ }
+        if self.protection.is_empty() {
+            self.protection
+        } else {
+            self.protection | Protection::READ
+        }
     }
 
     fn backing_at(&self, address: u64) -> Backing {

@@ -29,7 +29,7 @@ pub use map::{Placement, map, move_break, protect, unmap};
 pub use mapping::{Mapping, Traits};
 pub use program::{Program, prepare};
 pub use remap::{Destination, remap};
-pub use shared::{attach, attachments, detach, shared_location, share_zeros};
+pub use shared::{attach, attachments, detach, share_zeros, shared_location};
 pub use space::AddressSpace;
 
 /// The memory that a host says it has.

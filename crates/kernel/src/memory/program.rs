@@ -3,10 +3,10 @@
 
 use tidelock_protocol::layout::SHIM;
 
+use super::HOST_BYTES;
 use super::elf::{self, Header, Image, Malformed};
 use super::mapping::{Mapping, Traits};
 use super::space::LOWEST_ADDRESS;
-use super::HOST_BYTES;
 use crate::filesystem::{self, Node};
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -38,7 +38,14 @@ pub(super) struct Binary {
     pub file: Mapping,
 }
 
-pub fn prepare(kernel: &mut Kernel, directory: Fd, path: &[u8], at_flags: u32, mut arguments: Vec<Vec<u8>>, environment: Vec<Vec<u8>>) -> Result<Program> {
+pub fn prepare(
+    kernel: &mut Kernel,
+    directory: Fd,
+    path: &[u8],
+    at_flags: u32,
+    mut arguments: Vec<Vec<u8>>,
+    environment: Vec<Vec<u8>>,
+) -> Result<Program> {
     let mut node = filesystem::open_executable(kernel, directory, path, at_flags)?;
     let is_by_descriptor = directory != Fd::WORKING_DIRECTORY && !path.starts_with(b"/");
     let path = if is_by_descriptor { path_through(directory, path) } else { path.to_vec() };

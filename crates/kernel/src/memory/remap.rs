@@ -19,7 +19,12 @@ pub enum Destination {
 }
 
 /// An empty `old` asks for a second view of shared memory.
-pub fn remap(kernel: &mut Kernel, old: Range<u64>, new_bytes: u64, destination: Destination) -> Outcome {
+pub fn remap(
+    kernel: &mut Kernel,
+    old: Range<u64>,
+    new_bytes: u64,
+    destination: Destination,
+) -> Outcome {
     let space = kernel.spaces.memory_here();
     let (whole, mapping) = space.at(old.start).ok_or(Errno::EFAULT)?;
     let (whole_end, mapping) = (whole.end, mapping.clone());
@@ -73,7 +78,9 @@ fn carry(kernel: &mut Kernel, pages: Range<u64>, address: u64, mapping: Mapping)
     }
     match &mut moved.view {
         // Its jumps wouldn't reach the trampolines from there.
-        Some(view) if view.edition == Edition::Fast && !moved.traits.contains(Traits::WAS_WRITABLE) => {
+        Some(view)
+            if view.edition == Edition::Fast && !moved.traits.contains(Traits::WAS_WRITABLE) =>
+        {
             view.edition = Edition::Standalone;
             install(kernel, destination, moved.clone());
         }

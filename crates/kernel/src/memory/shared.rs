@@ -9,13 +9,31 @@ use crate::platform::Protection;
 use crate::prelude::*;
 use crate::store::Extent;
 
-pub fn share_zeros(kernel: &mut Kernel, bytes: u64, protection: Protection, traits: Traits) -> Mapping {
+pub fn share_zeros(
+    kernel: &mut Kernel,
+    bytes: u64,
+    protection: Protection,
+    traits: Traits,
+) -> Mapping {
     let (name, extent) = (b"/dev/zero".to_vec(), kernel.store.allocate());
-    Mapping::of(Source::Shared { name, extent, bytes: bytes.min(Extent::BYTES) }, 0, protection, traits)
+    Mapping::of(
+        Source::Shared { name, extent, bytes: bytes.min(Extent::BYTES) },
+        0,
+        protection,
+        traits,
+    )
 }
 
 /// Maps a System V segment.
-pub fn attach(kernel: &mut Kernel, address: Option<u64>, replace: bool, extent: Rc<Extent>, bytes: u64, protection: Protection, name: Vec<u8>) -> Result<u64> {
+pub fn attach(
+    kernel: &mut Kernel,
+    address: Option<u64>,
+    replace: bool,
+    extent: Rc<Extent>,
+    bytes: u64,
+    protection: Protection,
+    name: Vec<u8>,
+) -> Result<u64> {
     let placement = match address {
         None => Placement::Near(0),
         Some(address) if replace => Placement::Over(address),
@@ -49,7 +67,10 @@ pub fn attachments(kernel: &Kernel, extent: &Extent) -> usize {
     kernel.spaces.in_use().map(|(_, space)| views_of(space, extent).count()).sum()
 }
 
-pub(super) fn views_of<'a>(space: &'a AddressSpace, extent: &'a Extent) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> {
+pub(super) fn views_of<'a>(
+    space: &'a AddressSpace,
+    extent: &'a Extent,
+) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> {
     space.iter().filter(|(_, mapping)| mapping.extent().is_some_and(|own| own.id() == extent.id()))
 }
 

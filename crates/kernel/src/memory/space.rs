@@ -79,7 +79,10 @@ impl AddressSpace {
     /// The mappings that overlap `pages`, cut to fit.
     pub fn within(&self, pages: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Mapping)> {
         let (start, end) = (pages.start, pages.end);
-        let cut = self.mappings.overlapping(pages).map(move |(range, mapping)| (range.start.max(start)..range.end.min(end), mapping));
+        let cut = self
+            .mappings
+            .overlapping(pages)
+            .map(move |(range, mapping)| (range.start.max(start)..range.end.min(end), mapping));
         cut.filter(|(range, _)| !range.is_empty())
     }
 
@@ -109,7 +112,13 @@ impl AddressSpace {
 
     /// The highest multiple of `alignment` in `bounds` with `above` free bytes from it on and
     /// `below` before it.
-    pub(super) fn highest_room(&self, bounds: Range<u64>, below: u64, above: u64, alignment: u64) -> Option<u64> {
+    pub(super) fn highest_room(
+        &self,
+        bounds: Range<u64>,
+        below: u64,
+        above: u64,
+        alignment: u64,
+    ) -> Option<u64> {
         self.gaps.overlapping(&bounds).rev().find_map(|gap| {
             let address = gap.end.min(bounds.end).checked_sub(above)? & !(alignment - 1);
             (address.checked_sub(below)? >= gap.start.max(bounds.start)).then_some(address)

@@ -6,7 +6,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::elf::ProgramHeader;
 use super::program::Program;
-use crate::cpu::model;
+use crate::cpu;
 use crate::prelude::*;
 
 const PLATFORM: &[u8] = b"x86_64\0";
@@ -45,10 +45,13 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     let random = USER_END - data.len() as u64;
     let strings: Vec<u64> = offsets.iter().map(|offset| random + offset).collect();
     let (argument_count, path_index) = (program.arguments.len(), strings.len() - 1);
-    let pointers = Pointers { path: strings[path_index], platform: random + RANDOM_BYTES as u64, random };
+    let pointers =
+        Pointers { path: strings[path_index], platform: random + RANDOM_BYTES as u64, random };
     let vector = auxiliary_vector(kernel, program, addresses, &pointers);
     let (arguments, environment) = strings[..path_index].split_at(argument_count);
-    let table = [&[argument_count as u64], arguments, &[0], environment, &[0], vector.as_flattened()].concat();
+    let table =
+        [&[argument_count as u64], arguments, &[0], environment, &[0], vector.as_flattened()]
+            .concat();
 
     let stack_start = (random - table.as_bytes().len() as u64) & !15;
     let mut contents = table.as_bytes().to_vec();
@@ -63,14 +66,19 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     contents
 }
 
-fn auxiliary_vector(kernel: &mut Kernel, program: &Program, addresses: &Addresses, pointers: &Pointers) -> Vec<[u64; 2]> {
+fn auxiliary_vector(
+    kernel: &mut Kernel,
+    program: &Program,
+    addresses: &Addresses,
+    pointers: &Pointers,
+) -> Vec<[u64; 2]> {
     let image = &program.main.image;
     let credentials = kernel.credentials();
     let (uid, gid) = (&credentials.uid, &credentials.gid);
     let entries = [
         (AT_SYSINFO_EHDR, addresses.vdso),
         (AT_MINSIGSTKSZ, SIGNAL_FRAME_BYTES),
-        (AT_HWCAP, model::HWCAP),
+        (AT_HWCAP, cpu::HWCAP),
         (AT_PAGESZ, PAGE_BYTES),
         (AT_CLKTCK, CLOCK_TICKS_PER_SECOND),
         (AT_PHDR, addresses.bias + image.program_headers_address),
@@ -85,7 +93,7 @@ fn auxiliary_vector(kernel: &mut Kernel, program: &Program, addresses: &Addresse
         (AT_EGID, gid.effective.into()),
         (AT_SECURE, (uid.real != uid.effective || gid.real != gid.effective).into()),
         (AT_RANDOM, pointers.random),
-        (AT_HWCAP2, model::HWCAP2),
+        (AT_HWCAP2, cpu::HWCAP2),
         (AT_EXECFN, pointers.path),
         (AT_PLATFORM, pointers.platform),
         (AT_NULL, 0),

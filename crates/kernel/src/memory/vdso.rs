@@ -6,9 +6,11 @@
 use alloc::vec::Vec;
 use core::mem::offset_of;
 
-use linux_raw_sys::general::{__NR_clock_getres, __NR_clock_gettime, __NR_getcpu, __NR_gettimeofday, __NR_time};
+use linux_raw_sys::general::{
+    __NR_clock_getres, __NR_clock_gettime, __NR_getcpu, __NR_gettimeofday, __NR_time,
+};
 use tidelock_protocol::layout::SYSCALL_ENTRY;
-use zerocopy::{FromZeros, FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::elf::{self, Header, ProgramHeader};
 
@@ -122,9 +124,13 @@ pub fn image() -> Vec<u8> {
         bucket: FUNCTIONS.len() as u32,
         chain: core::array::from_fn(|index| index.saturating_sub(1) as u32),
     };
-    library.versions = [version(BASE_VERSION_INDEX, LIBRARY, &mut strings), version(VERSION_INDEX, VERSION, &mut strings)];
+    library.versions = [
+        version(BASE_VERSION_INDEX, LIBRARY, &mut strings),
+        version(VERSION_INDEX, VERSION, &mut strings),
+    ];
     library.dynamic = dynamic(library.versions[0].name, &strings);
-    library.program_headers = program_headers(size_of_val(&library.dynamic), size_of::<Library>() + strings.0.len());
+    library.program_headers =
+        program_headers(size_of_val(&library.dynamic), size_of::<Library>() + strings.0.len());
     library.header = header();
     [library.as_bytes(), &strings.0].concat()
 }

@@ -1,7 +1,9 @@
 //! Calls on descriptors as such, and on the flags of any open file.
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::ioctl::{FIOASYNC, FIOCLEX, FIOGETOWN, FIONBIO, FIONCLEX, FIOSETOWN, SIOCGPGRP, SIOCSPGRP};
+use linux_raw_sys::ioctl::{
+    FIOASYNC, FIOCLEX, FIOGETOWN, FIONBIO, FIONCLEX, FIOSETOWN, SIOCGPGRP, SIOCSPGRP,
+};
 
 use crate::file::owner::{self, Recipient};
 use crate::file::{Descriptor, Pipe};
@@ -32,7 +34,11 @@ fn close_range(kernel: &mut Kernel, first: Fd, last: Fd, flags: u32) -> Outcome 
     }
     let open = kernel.process().descriptors.iter().map(|(fd, _)| fd);
     for fd in open.filter(|fd| range.contains(&(fd.0 as u32))).collect::<Vec<_>>() {
-        if flags & CLOSE_RANGE_CLOEXEC != 0 { set_close_on_exec(kernel, fd, true)? } else { close(kernel, fd)? };
+        if flags & CLOSE_RANGE_CLOEXEC != 0 {
+            set_close_on_exec(kernel, fd, true)?
+        } else {
+            close(kernel, fd)?
+        };
     }
     Ok(0)
 }
@@ -76,7 +82,9 @@ fn dup3(kernel: &mut Kernel, old: Fd, new: Fd, flags: u32) -> Outcome {
 fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> Outcome {
     let (file, command, number) = (kernel.file(fd)?, command as u32, argument as u32);
     match command {
-        F_DUPFD | F_DUPFD_CLOEXEC if number as usize >= kernel.process().descriptor_limit() => Err(Errno::EINVAL.into()),
+        F_DUPFD | F_DUPFD_CLOEXEC if number as usize >= kernel.process().descriptor_limit() => {
+            Err(Errno::EINVAL.into())
+        }
         F_DUPFD | F_DUPFD_CLOEXEC => {
             let free = kernel.free_descriptor(number as usize)?;
             duplicate(kernel, file, free, command == F_DUPFD_CLOEXEC)
@@ -93,11 +101,16 @@ fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> Outcome {
             }
             Ok(pipe.capacity_bytes() as u64)
         }
-        F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => control_owner(kernel, file, command, argument),
-        F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS | F_GET_SEALS | F_GETLEASE | F_SETLEASE | F_NOTIFY => {
+        F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => {
+            control_owner(kernel, file, command, argument)
+        }
+        F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS
+        | F_GET_SEALS | F_GETLEASE | F_SETLEASE | F_NOTIFY => {
             filesystem::control(kernel, fd, command, argument)
         }
-        F_GET_RW_HINT | F_SET_RW_HINT => Err(Error::unsupported("fcntl:F_SET_RW_HINT", Errno::EINVAL)),
+        F_GET_RW_HINT | F_SET_RW_HINT => {
+            Err(Error::unsupported("fcntl:F_SET_RW_HINT", Errno::EINVAL))
+        }
         _ => Err(Errno::EINVAL.into()),
     }
 }
@@ -125,11 +138,17 @@ fn control_owner(kernel: &mut Kernel, file: FileId, command: u32, argument: u64)
     };
     let number = argument as i32;
     match command {
-        F_GETOWN => return Ok(if kind == F_OWNER_PGRP { u64::from(id).wrapping_neg() } else { id.into() }),
+        F_GETOWN => {
+            return Ok(if kind == F_OWNER_PGRP { u64::from(id).wrapping_neg() } else { id.into() });
+        }
         F_GETSIG => return Ok(owner.signal.map_or(0, |signal| signal.number().into())),
         F_GETOWN_EX => kernel.user.write(UserPtr::new(argument), &[kind, id])?,
         F_SETSIG => kernel.files[file].owner.signal = Signal::optional(number)?,
-        F_SETOWN => set_recipient(kernel, file, [if number < 0 { F_OWNER_PGRP } else { F_OWNER_PID }, number.unsigned_abs()])?,
+        F_SETOWN => set_recipient(
+            kernel,
+            file,
+            [if number < 0 { F_OWNER_PGRP } else { F_OWNER_PID }, number.unsigned_abs()],
+        )?,
         _ => set_recipient(kernel, file, kernel.user.read(UserPtr::new(argument))?)?,
     }
     Ok(0)
@@ -143,7 +162,8 @@ fn set_recipient(kernel: &mut Kernel, file: FileId, [kind, id]: [u32; 2]) -> Res
         _ => return Err(Errno::EINVAL),
     };
     let mut processes = kernel.tasks.processes();
-    let exists = kernel.tasks.thread(Tid(id)).is_some() || processes.any(|(pid, process)| pid.0 == id || process.group.0 == id);
+    let exists = kernel.tasks.thread(Tid(id)).is_some()
+        || processes.any(|(pid, process)| pid.0 == id || process.group.0 == id);
     drop(processes);
     if id != 0 && !exists {
         return Err(Errno::ESRCH);
@@ -160,10 +180,13 @@ fn ioctl(kernel: &mut Kernel, fd: Fd, request: u32, argument: u64) -> Outcome {
         FIOCLEX | FIONCLEX => set_close_on_exec(kernel, fd, request == FIOCLEX),
         FIONBIO | FIOASYNC => {
             let flag = if request == FIONBIO { O_NONBLOCK } else { FASYNC };
-            let (others, is_on) = (kernel.files[file].flags & !flag, kernel.user.read(number)? != 0);
+            let (others, is_on) =
+                (kernel.files[file].flags & !flag, kernel.user.read(number)? != 0);
             set_flags(kernel, fd, file, if is_on { others | flag } else { others })
         }
-        FIOSETOWN | SIOCSPGRP if is_socket() => control_owner(kernel, file, F_SETOWN, kernel.user.read(number)? as u64),
+        FIOSETOWN | SIOCSPGRP if is_socket() => {
+            control_owner(kernel, file, F_SETOWN, kernel.user.read(number)? as u64)
+        }
         FIOGETOWN | SIOCGPGRP if is_socket() => {
             let id = control_owner(kernel, file, F_GETOWN, 0)?;
             kernel.user.write(number, &(id as i32))?;

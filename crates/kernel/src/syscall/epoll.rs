@@ -11,7 +11,8 @@ use crate::time::Timespec;
 syscalls![epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait, epoll_pwait2];
 
 /// What may be asked for together with `EPOLLEXCLUSIVE`.
-const EXCLUSIVE_EVENTS: u32 = EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | EPOLLWAKEUP | EPOLLET | EPOLLEXCLUSIVE;
+const EXCLUSIVE_EVENTS: u32 =
+    EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | EPOLLWAKEUP | EPOLLET | EPOLLEXCLUSIVE;
 const MOST_EVENTS: i32 = i32::MAX / size_of::<EpollEvent>() as i32;
 
 fn epoll_create(kernel: &mut Kernel, size: i32) -> Outcome {
@@ -26,13 +27,28 @@ fn epoll_create1(kernel: &mut Kernel, flags: u32) -> Outcome {
     kernel.open_object(Rc::new(epoll), O_RDWR | flags)
 }
 
-fn epoll_ctl(kernel: &mut Kernel, epoll_fd: Fd, operation: i32, fd: Fd, request: UserPtr<EpollEvent>) -> Outcome {
+fn epoll_ctl(
+    kernel: &mut Kernel,
+    epoll_fd: Fd,
+    operation: i32,
+    fd: Fd,
+    request: UserPtr<EpollEvent>,
+) -> Outcome {
     let operation = operation as u32;
-    let request = if operation == EPOLL_CTL_DEL { EpollEvent::new_zeroed() } else { kernel.user.read(request)? };
+    let request = if operation == EPOLL_CTL_DEL {
+        EpollEvent::new_zeroed()
+    } else {
+        kernel.user.read(request)?
+    };
     let (own, file) = (kernel.usable_file(epoll_fd)?, kernel.usable_file(fd)?);
     kernel.files[file].object.channel().ok_or(Errno::EPERM)?;
-    let epoll = kernel.files[own].object_as::<Epoll>().filter(|_| own != file).ok_or(Errno::EINVAL)?;
-    let may_be_exclusive = || operation == EPOLL_CTL_ADD && request.events & !EXCLUSIVE_EVENTS == 0 && kernel.files[file].object_as::<Epoll>().is_none();
+    let epoll =
+        kernel.files[own].object_as::<Epoll>().filter(|_| own != file).ok_or(Errno::EINVAL)?;
+    let may_be_exclusive = || {
+        operation == EPOLL_CTL_ADD
+            && request.events & !EXCLUSIVE_EVENTS == 0
+            && kernel.files[file].object_as::<Epoll>().is_none()
+    };
     match operation {
         _ if request.events & EPOLLEXCLUSIVE != 0 && !may_be_exclusive() => Err(Errno::EINVAL),
         EPOLL_CTL_ADD => epoll.add(kernel, own, fd, file, request),
@@ -43,7 +59,13 @@ fn epoll_ctl(kernel: &mut Kernel, epoll_fd: Fd, operation: i32, fd: Fd, request:
     Ok(0)
 }
 
-fn wait(kernel: &mut Kernel, fd: Fd, events: UserPtr<EpollEvent>, most: i32, deadline: Deadline) -> Outcome {
+fn wait(
+    kernel: &mut Kernel,
+    fd: Fd,
+    events: UserPtr<EpollEvent>,
+    most: i32,
+    deadline: Deadline,
+) -> Outcome {
     if !(1..=MOST_EVENTS).contains(&most) {
         return Err(Errno::EINVAL.into());
     }
@@ -54,17 +76,39 @@ fn wait(kernel: &mut Kernel, fd: Fd, events: UserPtr<EpollEvent>, most: i32, dea
     }
 }
 
-fn epoll_wait(kernel: &mut Kernel, fd: Fd, events: UserPtr<EpollEvent>, most: i32, timeout_ms: i32) -> Outcome {
+fn epoll_wait(
+    kernel: &mut Kernel,
+    fd: Fd,
+    events: UserPtr<EpollEvent>,
+    most: i32,
+    timeout_ms: i32,
+) -> Outcome {
     let deadline = Deadline::after_millis(kernel, timeout_ms);
     wait(kernel, fd, events, most, deadline)
 }
 
-fn epoll_pwait(kernel: &mut Kernel, fd: Fd, events: UserPtr<EpollEvent>, most: i32, timeout_ms: i32, mask: UserPtr<SignalSet>, mask_bytes: usize) -> Outcome {
+fn epoll_pwait(
+    kernel: &mut Kernel,
+    fd: Fd,
+    events: UserPtr<EpollEvent>,
+    most: i32,
+    timeout_ms: i32,
+    mask: UserPtr<SignalSet>,
+    mask_bytes: usize,
+) -> Outcome {
     signal::mask_during_call(kernel, mask, mask_bytes)?;
     epoll_wait(kernel, fd, events, most, timeout_ms)
 }
 
-fn epoll_pwait2(kernel: &mut Kernel, fd: Fd, events: UserPtr<EpollEvent>, most: i32, timeout: UserPtr<Timespec>, mask: UserPtr<SignalSet>, mask_bytes: usize) -> Outcome {
+fn epoll_pwait2(
+    kernel: &mut Kernel,
+    fd: Fd,
+    events: UserPtr<EpollEvent>,
+    most: i32,
+    timeout: UserPtr<Timespec>,
+    mask: UserPtr<SignalSet>,
+    mask_bytes: usize,
+) -> Outcome {
     let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
     signal::mask_during_call(kernel, mask, mask_bytes)?;
     wait(kernel, fd, events, most, deadline)

@@ -57,7 +57,13 @@ fn timerfd_create(kernel: &mut Kernel, clock: i32, flags: u32) -> Outcome {
     kernel.open_object(Rc::new(timer), O_RDWR | flags)
 }
 
-fn timerfd_settime(kernel: &mut Kernel, fd: Fd, flags: u32, new: UserPtr<TimerSetting>, old: UserPtr<TimerSetting>) -> Outcome {
+fn timerfd_settime(
+    kernel: &mut Kernel,
+    fd: Fd,
+    flags: u32,
+    new: UserPtr<TimerSetting>,
+    old: UserPtr<TimerSetting>,
+) -> Outcome {
     let new = kernel.user.read(new)?;
     let (value, interval) = (new.value.span()?, new.interval.span()?);
     if flags & !(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET) != 0 {
@@ -65,7 +71,14 @@ fn timerfd_settime(kernel: &mut Kernel, fd: Fd, flags: u32, new: UserPtr<TimerSe
     }
     let (file, timer) = kernel.object_at::<TimerFile>(fd)?;
     let previous = timer.setting(kernel);
-    timer.set(kernel, file, value, interval, flags & TFD_TIMER_ABSTIME != 0, flags & TFD_TIMER_CANCEL_ON_SET != 0);
+    timer.set(
+        kernel,
+        file,
+        value,
+        interval,
+        flags & TFD_TIMER_ABSTIME != 0,
+        flags & TFD_TIMER_CANCEL_ON_SET != 0,
+    );
     kernel.user.write_optional(old, &previous)?;
     Ok(0)
 }

@@ -5,23 +5,60 @@ use core::ops::Range;
 use linux_raw_sys::general::*;
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
-use crate::memory::{self, Advice, Destination, HOST_BYTES, Mapping, Placement, Traits, page_down, page_up};
+use crate::memory::{
+    self, Advice, Destination, HOST_BYTES, Mapping, Placement, Traits, page_down, page_up,
+};
 use crate::platform::Protection;
 use crate::prelude::*;
 
 syscalls![
-    brk, mmap, munmap, mprotect, mremap, madvise, msync, mincore, mlock, mlock2, munlock, mlockall,
-    munlockall, pkey_mprotect, pkey_alloc, pkey_free,
+    brk,
+    mmap,
+    munmap,
+    mprotect,
+    mremap,
+    madvise,
+    msync,
+    mincore,
+    mlock,
+    mlock2,
+    munlock,
+    mlockall,
+    munlockall,
+    pkey_mprotect,
+    pkey_alloc,
+    pkey_free,
 ];
 
 /// The flags that `MAP_SHARED_VALIDATE` lets through. The other types ignore what they don't know.
-const KNOWN_FLAGS: u32 = MAP_TYPE | MAP_FIXED | MAP_ANONYMOUS | MAP_32BIT | MAP_GROWSDOWN | MAP_DENYWRITE | MAP_EXECUTABLE | MAP_LOCKED | MAP_NORESERVE | MAP_POPULATE | MAP_NONBLOCK | MAP_STACK | MAP_HUGETLB | MAP_FIXED_NOREPLACE;
+const KNOWN_FLAGS: u32 = MAP_TYPE
+    | MAP_FIXED
+    | MAP_ANONYMOUS
+    | MAP_32BIT
+    | MAP_GROWSDOWN
+    | MAP_DENYWRITE
+    | MAP_EXECUTABLE
+    | MAP_LOCKED
+    | MAP_NORESERVE
+    | MAP_POPULATE
+    | MAP_NONBLOCK
+    | MAP_STACK
+    | MAP_HUGETLB
+    | MAP_FIXED_NOREPLACE;
 
 fn brk(kernel: &mut Kernel, address: u64) -> Outcome {
     Ok(memory::move_break(kernel, address))
 }
 
-fn mmap(kernel: &mut Kernel, address: u64, length: usize, protection: u32, flags: u32, fd: Fd, offset: u64) -> Outcome {
+fn mmap(
+    kernel: &mut Kernel,
+    address: u64,
+    length: usize,
+    protection: u32,
+    flags: u32,
+    fd: Fd,
+    offset: u64,
+) -> Outcome {
     if offset % PAGE_BYTES != 0 {
         return Err(Errno::EINVAL.into());
     }
@@ -29,9 +66,13 @@ fn mmap(kernel: &mut Kernel, address: u64, length: usize, protection: u32, flags
     let (bytes, protection) = (page_up(length as u64), Protection::from_bits_truncate(protection));
     let traits = traits_of(flags, bytes, file.is_some())?;
     let mapping = match file {
-        Some(_) if offset.saturating_add(bytes) > i64::MAX as u64 => return Err(Errno::EOVERFLOW.into()),
+        Some(_) if offset.saturating_add(bytes) > i64::MAX as u64 => {
+            return Err(Errno::EOVERFLOW.into());
+        }
         Some(file) => file_mapping(kernel, file, offset, protection, traits)?,
-        None if traits.contains(Traits::SHARED) => memory::share_zeros(kernel, bytes, protection, traits),
+        None if traits.contains(Traits::SHARED) => {
+            memory::share_zeros(kernel, bytes, protection, traits)
+        }
         None => Mapping::zeros(protection, traits),
     };
     let placement = match flags {
@@ -48,7 +89,9 @@ fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<Traits, Errno> {
         _ if bytes == 0 => return Err(Errno::EINVAL),
         MAP_PRIVATE => Traits::empty(),
         MAP_SHARED => Traits::SHARED,
-        MAP_SHARED_VALIDATE if is_file && flags & !KNOWN_FLAGS != 0 => return Err(Errno::EOPNOTSUPP),
+        MAP_SHARED_VALIDATE if is_file && flags & !KNOWN_FLAGS != 0 => {
+            return Err(Errno::EOPNOTSUPP);
+        }
         MAP_SHARED_VALIDATE if is_file => Traits::SHARED,
         _ => return Err(Errno::EINVAL),
     };
@@ -68,7 +111,13 @@ fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<Traits, Errno> {
     Ok(traits)
 }
 
-fn file_mapping(kernel: &mut Kernel, file: FileId, offset: u64, protection: Protection, mut traits: Traits) -> Result<Mapping> {
+fn file_mapping(
+    kernel: &mut Kernel,
+    file: FileId,
+    offset: u64,
+    protection: Protection,
+    mut traits: Traits,
+) -> Result<Mapping> {
     let file = &kernel.files[file];
     let is_read_only = traits.contains(Traits::SHARED) && !file.is_writable();
     if !file.is_readable() || (is_read_only && protection.contains(Protection::WRITE)) {
@@ -105,7 +154,8 @@ fn mprotect(kernel: &mut Kernel, address: u64, length: usize, protection: u32) -
     if pages.is_empty() {
         return Ok(0);
     }
-    let access = Protection::from_bits(protection & !(PROT_SEM | PROT_GROWSDOWN)).ok_or(Errno::EINVAL)?;
+    let access =
+        Protection::from_bits(protection & !(PROT_SEM | PROT_GROWSDOWN)).ok_or(Errno::EINVAL)?;
     if protection & PROT_GROWSDOWN != 0 {
         let (whole, mapping) = kernel.spaces.memory_here().at(address).ok_or(Errno::ENOMEM)?;
         if !mapping.traits.contains(Traits::GROWS_DOWN) {
@@ -117,19 +167,30 @@ fn mprotect(kernel: &mut Kernel, address: u64, length: usize, protection: u32) -
     Ok(0)
 }
 
-fn mremap(kernel: &mut Kernel, address: u64, old_length: usize, new_length: usize, flags: u32, new_address: u64) -> Outcome {
+fn mremap(
+    kernel: &mut Kernel,
+    address: u64,
+    old_length: usize,
+    new_length: usize,
+    flags: u32,
+    new_address: u64,
+) -> Outcome {
     const MOVE_TO: u32 = MREMAP_MAYMOVE | MREMAP_FIXED;
     const TAKE: u32 = MREMAP_MAYMOVE | MREMAP_DONTUNMAP;
     const TAKE_TO: u32 = MOVE_TO | TAKE;
     let (old, new_bytes) = (pages(address, old_length)?, page_up(new_length as u64));
     let keeps_old = flags & MREMAP_DONTUNMAP != 0;
     let destination = match flags {
-        _ if new_bytes == 0 || new_bytes > USER_END || old.end > USER_END => return Err(Errno::EINVAL.into()),
+        _ if new_bytes == 0 || new_bytes > USER_END || old.end > USER_END => {
+            return Err(Errno::EINVAL.into());
+        }
         _ if keeps_old && new_bytes != old.end - old.start => return Err(Errno::EINVAL.into()),
         0 => Destination::InPlace,
         MREMAP_MAYMOVE => Destination::Anywhere,
         TAKE => Destination::Elsewhere { placement: Placement::Near(new_address), keeps_old },
-        MOVE_TO | TAKE_TO => Destination::Elsewhere { placement: Placement::Over(new_address), keeps_old },
+        MOVE_TO | TAKE_TO => {
+            Destination::Elsewhere { placement: Placement::Over(new_address), keeps_old }
+        }
         _ => return Err(Errno::EINVAL.into()),
     };
     memory::remap(kernel, old, new_bytes, destination)
@@ -137,7 +198,9 @@ fn mremap(kernel: &mut Kernel, address: u64, old_length: usize, new_length: usiz
 
 fn madvise(kernel: &mut Kernel, address: u64, length: usize, advice: i32) -> Outcome {
     let advice = match advice as u32 {
-        MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT | MADV_COLLAPSE => Advice::Hint,
+        MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE
+        | MADV_UNMERGEABLE | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP
+        | MADV_COLD | MADV_PAGEOUT | MADV_COLLAPSE => Advice::Hint,
         MADV_DONTNEED => Advice::Discard,
         MADV_DONTNEED_LOCKED => Advice::DiscardEvenIfLocked,
         MADV_FREE => Advice::Free,
@@ -148,7 +211,9 @@ fn madvise(kernel: &mut Kernel, address: u64, length: usize, advice: i32) -> Out
         MADV_DOFORK => Advice::Set(Traits::NOT_INHERITED, false),
         MADV_WIPEONFORK => Advice::Set(Traits::WIPED_ON_FORK, true),
         MADV_KEEPONFORK => Advice::Set(Traits::WIPED_ON_FORK, false),
-        MADV_HWPOISON | MADV_SOFT_OFFLINE => return Err(Error::unsupported("madvise:MADV_HWPOISON", Errno::EINVAL)),
+        MADV_HWPOISON | MADV_SOFT_OFFLINE => {
+            return Err(Error::unsupported("madvise:MADV_HWPOISON", Errno::EINVAL));
+        }
         _ => return Err(Errno::EINVAL.into()),
     };
     memory::advise(kernel, pages(address, length)?, advice)?;
@@ -164,7 +229,10 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcom
         if flags & MS_INVALIDATE != 0 && mapping.traits.contains(Traits::LOCKED) {
             return Err(Errno::EBUSY.into());
         }
-        if let Some(node) = mapping.node().filter(|_| flags & MS_SYNC != 0 && mapping.traits.contains(Traits::SHARED)) {
+        if let Some(node) = mapping
+            .node()
+            .filter(|_| flags & MS_SYNC != 0 && mapping.traits.contains(Traits::SHARED))
+        {
             node.sync(kernel);
         }
     }
@@ -226,8 +294,18 @@ fn munlockall(kernel: &mut Kernel) -> Outcome {
 
 // The simulated processor has no protection keys. These are Linux's answers on such a one.
 
-fn pkey_mprotect(kernel: &mut Kernel, address: u64, length: usize, protection: u32, key: i32) -> Outcome {
-    if key == -1 { mprotect(kernel, address, length, protection) } else { Err(Errno::EINVAL.into()) }
+fn pkey_mprotect(
+    kernel: &mut Kernel,
+    address: u64,
+    length: usize,
+    protection: u32,
+    key: i32,
+) -> Outcome {
+    if key == -1 {
+        mprotect(kernel, address, length, protection)
+    } else {
+        Err(Errno::EINVAL.into())
+    }
 }
 
 fn pkey_alloc(_: &mut Kernel, flags: u32, rights: u32) -> Outcome {

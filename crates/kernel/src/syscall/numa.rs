@@ -51,7 +51,14 @@ fn set_mempolicy(kernel: &mut Kernel, policy: i32, nodes: UserPtr<u64>, bits: us
     Ok(0)
 }
 
-fn get_mempolicy(kernel: &mut Kernel, answer: UserPtr<u32>, nodes: UserPtr<u64>, bits: usize, address: u64, flags: u32) -> Outcome {
+fn get_mempolicy(
+    kernel: &mut Kernel,
+    answer: UserPtr<u32>,
+    nodes: UserPtr<u64>,
+    bits: usize,
+    address: u64,
+    flags: u32,
+) -> Outcome {
     const NODE_AT_ADDRESS: u32 = REPORT_NODE | AT_ADDRESS;
     if !nodes.is_null() && !(1..=MOST_NODE_BITS).contains(&bits) {
         return Err(Errno::EINVAL.into());
@@ -63,18 +70,29 @@ fn get_mempolicy(kernel: &mut Kernel, answer: UserPtr<u32>, nodes: UserPtr<u64>,
         REPORT_ALLOWED => DEFAULT,
         _ => return Err(Errno::EINVAL.into()),
     };
-    kernel.user.write_optional(answer, &if flags & REPORT_NODE != 0 { 0 } else { policy.into() })?;
+    kernel
+        .user
+        .write_optional(answer, &if flags & REPORT_NODE != 0 { 0 } else { policy.into() })?;
     if !nodes.is_null() {
         let mut words = vec![0_u64; (bits - 1).div_ceil(64)];
         if let Some(first) = words.first_mut() {
-            *first = (flags == REPORT_ALLOWED || !matches!(policy & !MODE_FLAGS, DEFAULT | LOCAL)).into();
+            *first = (flags == REPORT_ALLOWED || !matches!(policy & !MODE_FLAGS, DEFAULT | LOCAL))
+                .into();
         }
         kernel.user.write_bytes(nodes.address(), words.as_bytes())?;
     }
     Ok(0)
 }
 
-fn mbind(kernel: &mut Kernel, address: u64, length: usize, policy: i32, nodes: UserPtr<u64>, bits: usize, flags: u32) -> Outcome {
+fn mbind(
+    kernel: &mut Kernel,
+    address: u64,
+    length: usize,
+    policy: i32,
+    nodes: UserPtr<u64>,
+    bits: usize,
+    flags: u32,
+) -> Outcome {
     let policy = read_policy(kernel, policy, nodes, bits)?;
     let pages = super::memory::pages(address, length)?;
     if flags & !BIND_FLAGS != 0 {
@@ -89,7 +107,13 @@ fn mbind(kernel: &mut Kernel, address: u64, length: usize, policy: i32, nodes: U
     Ok(0)
 }
 
-fn migrate_pages(kernel: &mut Kernel, _pid: i32, bits: usize, from: UserPtr<u64>, to: UserPtr<u64>) -> Outcome {
+fn migrate_pages(
+    kernel: &mut Kernel,
+    _pid: i32,
+    bits: usize,
+    from: UserPtr<u64>,
+    to: UserPtr<u64>,
+) -> Outcome {
     read_nodes(kernel, from, bits)?;
     let has_our_node = read_nodes(kernel, to, bits)?.first().is_some_and(|word| word & 1 != 0);
     if has_our_node { Ok(0) } else { Err(Errno::EINVAL.into()) }

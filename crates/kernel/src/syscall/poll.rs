@@ -19,14 +19,22 @@ pub(super) struct Deadline(Instant);
 impl Deadline {
     /// A negative timeout never ends.
     pub fn after_millis(kernel: &mut Kernel, timeout_ms: i32) -> Self {
-        Self(u64::try_from(timeout_ms).map_or(Instant::NEVER, |millis| kernel.deadline_after(Span::from_millis(millis))))
+        Self(
+            u64::try_from(timeout_ms)
+                .map_or(Instant::NEVER, |millis| kernel.deadline_after(Span::from_millis(millis))),
+        )
     }
 
     /// Nor does a null one. It is read once, and kept as the call's progress.
-    pub fn read<T: FromBytes + IntoBytes>(kernel: &mut Kernel, timeout: UserPtr<T>, span: fn(T) -> Result<Span, Errno>) -> Result<Self> {
+    pub fn read<T: FromBytes + IntoBytes>(
+        kernel: &mut Kernel,
+        timeout: UserPtr<T>,
+        span: fn(T) -> Result<Span, Errno>,
+    ) -> Result<Self> {
         if !kernel.call().has_blocked {
             let timeout = kernel.user.read_optional(timeout)?.map(span).transpose()?;
-            kernel.call().progress = timeout.map_or(Instant::NEVER, |span| kernel.deadline_after(span)).as_nanos();
+            kernel.call().progress =
+                timeout.map_or(Instant::NEVER, |span| kernel.deadline_after(span)).as_nanos();
         }
         Ok(Self(Instant::from_nanos(kernel.call().progress)))
     }
@@ -50,9 +58,15 @@ impl Deadline {
     }
 
     /// Tells the caller how much time is left, once the call has ended.
-    fn report<T: From<Span> + IntoBytes + Immutable>(self, kernel: &mut Kernel, timeout: UserPtr<T>, outcome: Outcome) -> Outcome {
+    fn report<T: From<Span> + IntoBytes + Immutable>(
+        self,
+        kernel: &mut Kernel,
+        timeout: UserPtr<T>,
+        outcome: Outcome,
+    ) -> Outcome {
         if !matches!(outcome, Err(Error::Block(_))) {
-            let _it_may_be_read_only = kernel.user.write_optional(timeout, &(self.0 - kernel.now).into());
+            let _it_may_be_read_only =
+                kernel.user.write_optional(timeout, &(self.0 - kernel.now).into());
         }
         outcome
     }
@@ -61,7 +75,11 @@ impl Deadline {
 /// Which of `interest` hold for `fd`, or `NVAL`.
 fn examine(kernel: &mut Kernel, fd: Fd, interest: Events) -> Events {
     let file = match kernel.process().descriptors.get(fd) {
-        Ok(descriptor) if kernel.files[descriptor.file].flags & linux_raw_sys::general::O_PATH == 0 => descriptor.file,
+        Ok(descriptor)
+            if kernel.files[descriptor.file].flags & linux_raw_sys::general::O_PATH == 0 =>
+        {
+            descriptor.file
+        }
         _ => return Events::NVAL,
     };
     let object = kernel.files[file].object.clone();
@@ -79,14 +97,20 @@ struct PollEntry {
     found: u16,
 }
 
-fn poll_until(kernel: &mut Kernel, at: UserPtr<PollEntry>, count: i32, deadline: Deadline) -> Outcome {
+fn poll_until(
+    kernel: &mut Kernel,
+    at: UserPtr<PollEntry>,
+    count: i32,
+    deadline: Deadline,
+) -> Outcome {
     if count as u32 as usize > kernel.process().descriptor_limit() {
         return Err(Errno::EINVAL.into());
     }
     let mut entries = kernel.user.read_array(at, count as usize)?;
     for entry in &mut entries {
         let interest = Events::from_bits_truncate(entry.wanted.into()) | Events::ERR | Events::HUP;
-        entry.found = if entry.fd.0 < 0 { 0 } else { examine(kernel, entry.fd, interest).bits() as u16 };
+        entry.found =
+            if entry.fd.0 < 0 { 0 } else { examine(kernel, entry.fd, interest).bits() as u16 };
     }
     let ready = entries.iter().filter(|entry| entry.found != 0).count();
     let outcome = deadline.conclude(kernel, ready).ok_or_else(|| deadline.block(kernel))?;
@@ -99,14 +123,26 @@ fn poll(kernel: &mut Kernel, entries: UserPtr<PollEntry>, count: i32, timeout_ms
     poll_until(kernel, entries, count, deadline)
 }
 
-fn ppoll(kernel: &mut Kernel, entries: UserPtr<PollEntry>, count: i32, timeout: UserPtr<Timespec>, mask: UserPtr<SignalSet>, mask_bytes: usize) -> Outcome {
+fn ppoll(
+    kernel: &mut Kernel,
+    entries: UserPtr<PollEntry>,
+    count: i32,
+    timeout: UserPtr<Timespec>,
+    mask: UserPtr<SignalSet>,
+    mask_bytes: usize,
+) -> Outcome {
     let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
     signal::mask_during_call(kernel, mask, mask_bytes)?;
     let outcome = poll_until(kernel, entries, count, deadline);
     deadline.report(kernel, timeout, outcome)
 }
 
-fn select_until(kernel: &mut Kernel, limit: i32, at: [UserPtr<u64>; 3], deadline: Deadline) -> Outcome {
+fn select_until(
+    kernel: &mut Kernel,
+    limit: i32,
+    at: [UserPtr<u64>; 3],
+    deadline: Deadline,
+) -> Outcome {
     // Like Linux, look no further than the table reaches: some pass a limit beyond their sets.
     let limit = usize::try_from(limit).map_err(|_| Errno::EINVAL)?;
     let limit = limit.min(kernel.process().descriptors.capacity());
@@ -129,7 +165,12 @@ fn select_until(kernel: &mut Kernel, limit: i32, at: [UserPtr<u64>; 3], deadline
 }
 
 /// The ready ones among the bits of `wanted`, which stand for the first of `descriptors`.
-fn select_word(kernel: &mut Kernel, descriptors: core::ops::Range<usize>, wanted: u64, interest: Events) -> Result<u64, Errno> {
+fn select_word(
+    kernel: &mut Kernel,
+    descriptors: core::ops::Range<usize>,
+    wanted: u64,
+    interest: Events,
+) -> Result<u64, Errno> {
     let mut ready = 0;
     for (bit, fd) in (0..64).zip(descriptors).filter(|(bit, _)| wanted >> bit & 1 != 0) {
         match examine(kernel, Fd(fd as i32), interest) {
@@ -142,17 +183,36 @@ fn select_word(kernel: &mut Kernel, descriptors: core::ops::Range<usize>, wanted
     Ok(ready)
 }
 
-fn select(kernel: &mut Kernel, limit: i32, read: UserPtr<u64>, write: UserPtr<u64>, exceptional: UserPtr<u64>, timeout: UserPtr<Timeval>) -> Outcome {
+fn select(
+    kernel: &mut Kernel,
+    limit: i32,
+    read: UserPtr<u64>,
+    write: UserPtr<u64>,
+    exceptional: UserPtr<u64>,
+    timeout: UserPtr<Timeval>,
+) -> Outcome {
     // This call alone takes a second or more of microseconds.
     let span = |Timeval { seconds, microseconds }| {
-        Timeval { seconds: seconds.saturating_add(microseconds / 1_000_000), microseconds: microseconds % 1_000_000 }.span()
+        Timeval {
+            seconds: seconds.saturating_add(microseconds / 1_000_000),
+            microseconds: microseconds % 1_000_000,
+        }
+        .span()
     };
     let deadline = Deadline::read(kernel, timeout, span)?;
     let outcome = select_until(kernel, limit, [read, write, exceptional], deadline);
     deadline.report(kernel, timeout, outcome)
 }
 
-fn pselect6(kernel: &mut Kernel, limit: i32, read: UserPtr<u64>, write: UserPtr<u64>, exceptional: UserPtr<u64>, timeout: UserPtr<Timespec>, mask: UserPtr<[u64; 2]>) -> Outcome {
+fn pselect6(
+    kernel: &mut Kernel,
+    limit: i32,
+    read: UserPtr<u64>,
+    write: UserPtr<u64>,
+    exceptional: UserPtr<u64>,
+    timeout: UserPtr<Timespec>,
+    mask: UserPtr<[u64; 2]>,
+) -> Outcome {
     let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
     if let Some([mask, mask_bytes]) = kernel.user.read_optional(mask)? {
         signal::mask_during_call(kernel, UserPtr::new(mask), mask_bytes as usize)?;

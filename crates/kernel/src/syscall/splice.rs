@@ -1,6 +1,9 @@
 //! Calls that move bytes between descriptors with no buffer of the caller's.
 
-use linux_raw_sys::general::{O_APPEND, S_IFDIR, S_IFMT, S_IFREG, SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE, SPLICE_F_NONBLOCK};
+use linux_raw_sys::general::{
+    O_APPEND, S_IFDIR, S_IFMT, S_IFREG, SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE,
+    SPLICE_F_NONBLOCK,
+};
 
 use crate::file::splice::{Side, duplicate, pump};
 use crate::file::{Pipe, Transfer};
@@ -22,7 +25,11 @@ impl Sides {
         if !kernel.files[source].is_readable() || !kernel.files[sink].is_writable() {
             return Err(Errno::EBADF.into());
         }
-        Ok(Self { source: side(kernel, source, from.1)?, sink: side(kernel, sink, to.1)?, offsets: [from.1, to.1] })
+        Ok(Self {
+            source: side(kernel, source, from.1)?,
+            sink: side(kernel, sink, to.1)?,
+            offsets: [from.1, to.1],
+        })
     }
 
     /// For `splice` and `tee`, where the flag is about the pipes alone.
@@ -56,7 +63,11 @@ impl Sides {
 }
 
 fn side(kernel: &mut Kernel, file: FileId, offset: UserPtr<u64>) -> Result<Side> {
-    let side = Side { file, offset: kernel.user.read_optional(offset)?, is_nonblocking: kernel.files[file].is_nonblocking() };
+    let side = Side {
+        file,
+        offset: kernel.user.read_optional(offset)?,
+        is_nonblocking: kernel.files[file].is_nonblocking(),
+    };
     match side.offset {
         Some(_) if !side.is_seekable(kernel) => Err(Errno::ESPIPE.into()),
         Some(offset) if i64::try_from(offset).is_err() => Err(Errno::EINVAL.into()),
@@ -78,15 +89,26 @@ fn sendfile(kernel: &mut Kernel, to: Fd, from: Fd, offset: UserPtr<u64>, bytes: 
     sides.pump(kernel, bytes)
 }
 
-fn splice(kernel: &mut Kernel, from: Fd, from_offset: UserPtr<u64>, to: Fd, to_offset: UserPtr<u64>, bytes: usize, flags: u32) -> Outcome {
+fn splice(
+    kernel: &mut Kernel,
+    from: Fd,
+    from_offset: UserPtr<u64>,
+    to: Fd,
+    to_offset: UserPtr<u64>,
+    bytes: usize,
+    flags: u32,
+) -> Outcome {
     if bytes == 0 {
         return Ok(0);
     }
-    Sides::new(kernel, (from, from_offset), (to, to_offset))?.with_flags(kernel, flags)?.pump(kernel, bytes)
+    Sides::new(kernel, (from, from_offset), (to, to_offset))?
+        .with_flags(kernel, flags)?
+        .pump(kernel, bytes)
 }
 
 fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> Outcome {
-    let mut sides = Sides::new(kernel, (from, UserPtr::NULL), (to, UserPtr::NULL))?.with_flags(kernel, flags)?;
+    let mut sides = Sides::new(kernel, (from, UserPtr::NULL), (to, UserPtr::NULL))?
+        .with_flags(kernel, flags)?;
     match (sides.source.pipe(kernel), sides.sink.pipe(kernel)) {
         (Some(_), Some(_)) if bytes == 0 => Ok(0),
         (Some(_), Some(_)) => Ok(duplicate(kernel, &sides.source, &mut sides.sink, bytes)? as u64),
@@ -95,11 +117,21 @@ fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> Outco
 }
 
 /// The bytes are copied, so unlike on Linux a later change to them doesn't reach the reader.
-fn vmsplice(kernel: &mut Kernel, fd: Fd, ranges: UserPtr<IoVec>, count: usize, flags: u32) -> Outcome {
+fn vmsplice(
+    kernel: &mut Kernel,
+    fd: Fd,
+    ranges: UserPtr<IoVec>,
+    count: usize,
+    flags: u32,
+) -> Outcome {
     use crate::file::Object;
     let is_nonblocking = is_nonblocking(flags)?;
     let (file, pipe) = kernel.object_at::<Pipe>(fd).map_err(|_| Errno::EBADF)?;
-    let mut transfer = Transfer { buffer: Buffer::gather(&kernel.user, ranges, count)?, offset: None, is_nonblocking };
+    let mut transfer = Transfer {
+        buffer: Buffer::gather(&kernel.user, ranges, count)?,
+        offset: None,
+        is_nonblocking,
+    };
     if !kernel.files[file].is_writable() {
         return pipe.read(kernel, file, &mut transfer);
     }
@@ -109,7 +141,15 @@ fn vmsplice(kernel: &mut Kernel, fd: Fd, ranges: UserPtr<IoVec>, count: usize, f
     }
 }
 
-fn copy_file_range(kernel: &mut Kernel, from: Fd, from_offset: UserPtr<u64>, to: Fd, to_offset: UserPtr<u64>, bytes: usize, flags: u32) -> Outcome {
+fn copy_file_range(
+    kernel: &mut Kernel,
+    from: Fd,
+    from_offset: UserPtr<u64>,
+    to: Fd,
+    to_offset: UserPtr<u64>,
+    bytes: usize,
+    flags: u32,
+) -> Outcome {
     let mut regular_file = |fd| {
         let file = kernel.usable_file(fd)?;
         let node = kernel.files[file].node.clone().ok_or(Errno::EINVAL)?;

@@ -24,7 +24,12 @@ use Direction::{Read, Write};
 
 /// The open file, if it allows such a transfer.
 #[inline]
-fn file_for(kernel: &mut Kernel, direction: Direction, fd: Fd, offset: Option<i64>) -> Result<FileId, Errno> {
+fn file_for(
+    kernel: &mut Kernel,
+    direction: Direction,
+    fd: Fd,
+    offset: Option<i64>,
+) -> Result<FileId, Errno> {
     if offset.is_some_and(i64::is_negative) {
         return Err(Errno::EINVAL);
     }
@@ -39,10 +44,18 @@ fn file_for(kernel: &mut Kernel, direction: Direction, fd: Fd, offset: Option<i6
 }
 
 #[inline]
-fn transfer(kernel: &mut Kernel, direction: Direction, file: FileId, buffer: Buffer, offset: Option<i64>, never_waits: bool) -> Outcome {
+fn transfer(
+    kernel: &mut Kernel,
+    direction: Direction,
+    file: FileId,
+    buffer: Buffer,
+    offset: Option<i64>,
+    never_waits: bool,
+) -> Outcome {
     let open = &kernel.files[file];
     let is_nonblocking = never_waits || open.is_nonblocking();
-    let mut transfer = Transfer { buffer, offset: offset.map(|offset| offset as u64), is_nonblocking };
+    let mut transfer =
+        Transfer { buffer, offset: offset.map(|offset| offset as u64), is_nonblocking };
     match direction {
         Read => open.object.clone().read(kernel, file, &mut transfer),
         Write => open.object.clone().write(kernel, file, &mut transfer),
@@ -50,7 +63,14 @@ fn transfer(kernel: &mut Kernel, direction: Direction, file: FileId, buffer: Buf
 }
 
 #[inline]
-fn single(kernel: &mut Kernel, direction: Direction, fd: Fd, start: UserPtr<u8>, bytes: usize, offset: Option<i64>) -> Outcome {
+fn single(
+    kernel: &mut Kernel,
+    direction: Direction,
+    fd: Fd,
+    start: UserPtr<u8>,
+    bytes: usize,
+    offset: Option<i64>,
+) -> Outcome {
     let file = file_for(kernel, direction, fd, offset)?;
     if isize::try_from(bytes).is_err() {
         return Err(Errno::EFAULT.into());
@@ -58,7 +78,15 @@ fn single(kernel: &mut Kernel, direction: Direction, fd: Fd, start: UserPtr<u8>,
     transfer(kernel, direction, file, Buffer::new(start, bytes), offset, false)
 }
 
-fn vectored(kernel: &mut Kernel, direction: Direction, fd: Fd, ranges: UserPtr<IoVec>, count: usize, offset: Option<i64>, flags: u32) -> Outcome {
+fn vectored(
+    kernel: &mut Kernel,
+    direction: Direction,
+    fd: Fd,
+    ranges: UserPtr<IoVec>,
+    count: usize,
+    offset: Option<i64>,
+    flags: u32,
+) -> Outcome {
     let file = file_for(kernel, direction, fd, offset)?;
     let buffer = Buffer::gather(&kernel.user, ranges, count)?;
     if buffer.remaining() == 0 {
@@ -105,17 +133,39 @@ fn preadv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize, offse
     vectored(kernel, Read, fd, into, count, Some(offset), 0)
 }
 
-fn pwritev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize, offset: i64) -> Outcome {
+fn pwritev(
+    kernel: &mut Kernel,
+    fd: Fd,
+    from: UserPtr<IoVec>,
+    count: usize,
+    offset: i64,
+) -> Outcome {
     vectored(kernel, Write, fd, from, count, Some(offset), 0)
 }
 
 // In these two an offset of -1 means the file's position, and its high half is for 32-bit callers.
 
-fn preadv2(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize, offset: i64, _high: i64, flags: u32) -> Outcome {
+fn preadv2(
+    kernel: &mut Kernel,
+    fd: Fd,
+    into: UserPtr<IoVec>,
+    count: usize,
+    offset: i64,
+    _high: i64,
+    flags: u32,
+) -> Outcome {
     vectored(kernel, Read, fd, into, count, (offset != -1).then_some(offset), flags)
 }
 
-fn pwritev2(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize, offset: i64, _high: i64, flags: u32) -> Outcome {
+fn pwritev2(
+    kernel: &mut Kernel,
+    fd: Fd,
+    from: UserPtr<IoVec>,
+    count: usize,
+    offset: i64,
+    _high: i64,
+    flags: u32,
+) -> Outcome {
     vectored(kernel, Write, fd, from, count, (offset != -1).then_some(offset), flags)
 }
 

@@ -174,6 +174,7 @@ pub fn set_skew(kernel: &mut Kernel, parts_per_billion: i64) {
 fn change(kernel: &mut Kernel, clocks: Clocks) {
     kernel.clocks = clocks;
     super::timer::rearm_all(kernel);
+    crate::file::follow_clocks(kernel);
     for tid in kernel.tasks.threads().map(|(tid, _)| tid).collect::<Vec<_>>() {
         kernel.wake(tid);
     }

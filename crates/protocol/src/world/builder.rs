@@ -7,7 +7,10 @@ use core::net::Ipv4Addr;
 
 use zerocopy::IntoBytes;
 
-use super::{Conditions, Extent, Header, HostPlan, HostRow, Route, folded};
+use super::{
+    AddressSlot, Chance, Conditions, Extent, Header, HostPlan, HostRow, Route, address_slots,
+    folded, probe_order,
+};
 use crate::{HostId, Instant, Span};
 
 pub struct HostEntry<'a> {
@@ -33,7 +36,7 @@ impl<'a> WorldBuilder<'a> {
         let lossless_until = Instant::ZERO;
         Self {
             header: Header { seed, stop_time, lossless_until, hosts: 0, nodes: 1, conditions: 0 },
-            routes: &[Route { latency: Span::ZERO, loss: super::Chance::NEVER }],
+            routes: &[Route { latency: Span::ZERO, loss: Chance::NEVER }],
             hosts: Vec::new(),
             conditions: Vec::new(),
             blobs: Vec::new(),
@@ -78,19 +81,26 @@ impl<'a> WorldBuilder<'a> {
             folded(core::str::from_utf8(bytes).unwrap_or_default())
         };
         let mut by_name: Vec<HostId> = (0..self.header.hosts).map(HostId).collect();
-        let mut by_address = by_name.clone();
         by_name.sort_by(|first, second| name(first).cmp(name(second)));
-        by_address.sort_by_key(|host| self.hosts[host.index()].address);
         [
             self.header.as_bytes(),
             self.hosts.as_bytes(),
             by_name.as_bytes(),
-            by_address.as_bytes(),
+            self.by_address().as_bytes(),
             self.routes.as_bytes(),
             self.conditions.as_bytes(),
             &self.blobs,
         ]
         .concat()
+    }
+
+    fn by_address(&self) -> Vec<AddressSlot> {
+        let mut slots = vec![AddressSlot::default(); address_slots(self.header.hosts)];
+        for (host, row) in (0..).map(HostId).zip(&self.hosts) {
+            let free = probe_order(row.address, slots.len()).find(|&at| slots[at].address == 0);
+            slots[free.expect("half are free")] = AddressSlot { address: row.address, host };
+        }
+        slots
     }
 
     /// Splits the latency of routes between their ends, for the hosts' least latencies: a node

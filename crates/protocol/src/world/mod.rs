@@ -65,13 +65,22 @@ struct HostRow {
     node: u32,
 }
 
+/// Free if its address is zero.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct AddressSlot {
+    address: u32,
+    host: HostId,
+}
+
 /// A view of the table. Passing a [`HostId`] from another world is a bug, and may panic.
 #[derive(Clone, Copy)]
 pub struct World<'a> {
     header: Header,
     hosts: &'a [Unalign<HostRow>],
     by_name: &'a [Unalign<HostId>],
-    by_address: &'a [Unalign<HostId>],
+    /// A hash table, because it is asked about every packet.
+    by_address: &'a [Unalign<AddressSlot>],
     routes: &'a [Unalign<Route>],
     conditions: &'a [Unalign<Conditions>],
     /// Names and encoded plans.
@@ -95,7 +104,7 @@ impl<'a> World<'a> {
             header,
             hosts: take(&mut rest, header.hosts.into())?,
             by_name: take(&mut rest, header.hosts.into())?,
-            by_address: take(&mut rest, header.hosts.into())?,
+            by_address: take(&mut rest, address_slots(header.hosts) as u64)?,
             routes: take(&mut rest, u64::from(header.nodes).pow(2))?,
             conditions: take(&mut rest, header.conditions)?,
             blobs: rest,
@@ -115,7 +124,8 @@ impl<'a> World<'a> {
         let chances = conditions.flat_map(|now| [now.loss, now.duplication, now.reordering]);
         let mut chances = chances.chain(self.routes.iter().map(|route| route.get().loss));
         self.hosts.iter().all(|row| row_is_sound(row.get()))
-            && self.by_name.iter().chain(self.by_address).all(|id| id.get().0 < self.header.hosts)
+            && self.by_name.iter().all(|id| id.get().0 < self.header.hosts)
+            && self.by_address.iter().all(|slot| slot.get().host.0 < self.header.hosts)
             && chances.all(|chance| chance <= Chance::ALWAYS)
     }
 
@@ -158,15 +168,9 @@ impl<'a> World<'a> {
             IpAddr::V4(address) => address.to_bits(),
             IpAddr::V6(address) => u32::try_from(address.to_bits() ^ IPV6_PREFIX.to_bits()).ok()?,
         };
-        // Addresses are usually handed out in a row, but for those that end in 0 or 255.
-        let first = self.hosts.first()?.get().address;
-        let ordinal = |address: u32| (address >> 8) * 254 + (address & 255);
-        let guess = HostId(ordinal(wanted).wrapping_sub(ordinal(first)));
-        if self.hosts.get(guess.index()).is_some_and(|row| row.get().address == wanted) {
-            return Some(guess);
-        }
-        let place = self.by_address.binary_search_by_key(&wanted, |id| self.row(id.get()).address);
-        place.ok().map(|place| self.by_address[place].get())
+        let slots = probe_order(wanted, self.by_address.len()).map(|at| self.by_address[at].get());
+        let mut taken = slots.take_while(|slot| slot.address != 0);
+        taken.find(|slot| slot.address == wanted).map(|slot| slot.host)
     }
 
     /// What a packet meets if it leaves `source`'s uplink at `at`.
@@ -219,4 +223,15 @@ impl<'a> World<'a> {
 
 fn folded(name: &str) -> impl Iterator<Item = u8> {
     name.bytes().map(|byte| byte.to_ascii_lowercase())
+}
+
+/// A power of two, with at least half of them free.
+fn address_slots(hosts: u32) -> usize {
+    (2 * hosts as usize).next_power_of_two()
+}
+
+fn probe_order(address: u32, slots: usize) -> impl Iterator<Item = usize> {
+    // Fibonacci hashing spreads consecutive addresses evenly.
+    let first = (address.wrapping_mul(0x9e37_79b9) as usize * slots) >> 32;
+    (first..first + slots).map(move |place| place & (slots - 1))
 }

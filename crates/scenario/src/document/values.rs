@@ -41,13 +41,11 @@ impl<T> Deref for Located<T> {
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Located<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let spanned = serde_saphyr::Spanned::deserialize(deserializer)?;
-        Ok(Self { value: spanned.value, bytes: bytes_at(spanned.defined) })
+        let span = spanned.defined.span();
+        let start = span.byte_offset().unwrap_or(0) as usize;
+        let bytes = start..start + span.byte_len().unwrap_or(0) as usize;
+        Ok(Self { value: spanned.value, bytes })
     }
-}
-
-pub(super) fn bytes_at(location: serde_saphyr::Location) -> Range<usize> {
-    let start = location.span().byte_offset().unwrap_or(0) as usize;
-    start..start + location.span().byte_len().unwrap_or(0) as usize
 }
 
 /// Parses the text of a scalar, whatever type YAML would give it.

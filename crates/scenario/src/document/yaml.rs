@@ -1,12 +1,12 @@
 //! From text to a [`Document`], and from the YAML parser's errors to ours.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::de::{Error as _, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_saphyr::{Error, MessageFormatter, UserMessageFormatter};
 
-use super::values::bytes_at;
 use super::{Document, shadow};
 use crate::error::{Mistake, Result};
 
@@ -33,15 +33,15 @@ impl Document {
             },
             alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: MOST_EVENTS },
         };
-        let document: Self =
-            serde_saphyr::from_str_with_options(text, options).map_err(|error| explain(&error))?;
+        let document: Self = serde_saphyr::from_str_with_options(text, options)
+            .map_err(|error| explain(&error, text))?;
         document.check_experimental()?;
         Ok(document)
     }
 }
 
-fn explain(error: &Error) -> Mistake {
-    let bytes = error.locations().map_or(0..0, |both| bytes_at(both.defined_location));
+fn explain(error: &Error, text: &str) -> Mistake {
+    let bytes = written_at(error, text);
     match error.original_error() {
         Error::SerdeUnknownField { field, expected, .. } => {
             match shadow::successor(field).filter(|key| expected.contains(key)) {
@@ -59,6 +59,9 @@ fn explain(error: &Error) -> Mistake {
         Error::SerdeMissingField { field, .. } => {
             Mistake::new(bytes, format!("`{field}` is missing"), format!("add `{field}: …` here"))
         }
+        Error::UnknownAnchor { .. } => {
+            Mistake::new(bytes, "unknown anchor", "define it further up, with `&` and its name")
+        }
         other => {
             let message = UserMessageFormatter.format_message(other);
             let general_help = "check the indentation, and the kind of value that belongs here";
@@ -66,6 +69,15 @@ fn explain(error: &Error) -> Mistake {
             Mistake::new(bytes, message, help)
         }
     }
+}
+
+/// For a value that came through an alias, the place of the value itself.
+fn written_at(error: &Error, text: &str) -> Range<usize> {
+    let location = error.locations().map(|both| both.defined_location).or(error.location());
+    // A syntax error knows its place only in characters.
+    let Some(span) = location.map(|location| location.span()) else { return 0..0 };
+    let byte = |place| text.char_indices().nth(place as usize).map_or(text.len(), |found| found.0);
+    byte(span.offset())..byte(span.offset() + span.len())
 }
 
 /// By hand, because keys that begin with `x-` are the user's own, to hold anchors.

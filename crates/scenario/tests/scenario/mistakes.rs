@@ -99,6 +99,7 @@ fn mistakes_in_the_whole() {
     assert_reported("", 1, &[]);
     assert_reported("general: {}\nhosts: {}", 1, &["`stop_time` is missing"]);
     assert_reported("general: { stop_time: 1 }\nhosts: {}", 1, &["no hosts"]);
+    assert_reported(&hosts("# ééééééééééééééééé\n\tx: y"), 7, &["tab"]);
     assert_reported(&hosts("falts: []"), 6, &["did you mean `faults`?"]);
     assert_reported(&hosts("experimental: { run_ahead: 1 }"), 6, &["did you mean `runahead`?"]);
     assert_reported(&hosts("  other: *nowhere"), 6, &["anchor"]);

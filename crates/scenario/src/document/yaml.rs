@@ -16,6 +16,17 @@ const MOST_EVENTS: usize = 20_000_000;
 const SECTIONS: &[&str] =
     &["general", "network", "host_option_defaults", "hosts", "faults", "checks", "experimental"];
 
+/// The commonest mistakes that the parser describes in its own terms, and in the user's.
+const REWORDINGS: &[(&str, &str)] = &[
+    ("expected sequence start", "a list belongs here; write `[a, b]`, or a `- ` before each item"),
+    ("expected mapping start", "a mapping belongs here; write `key: value`, indented below this"),
+    ("expected newtype variant", "this needs a value; write `{exited: 0}` or `{signaled: SIGINT}`"),
+    ("invalid u8", "this is not an exit code; write a number from 0 to 255"),
+    ("invalid u", "a whole number belongs here; write one that is not negative"),
+    ("null is not allowed", "a value is missing; write one, or `''` for empty text"),
+    ("expected a string or a list", "words belong here; put them in quotes"),
+];
+
 impl Document {
     pub fn parse(text: &str) -> Result<Self> {
         let options = serde_saphyr::options! {
@@ -64,8 +75,10 @@ fn explain(error: &Error, text: &str) -> Mistake {
         }
         other => {
             let message = UserMessageFormatter.format_message(other);
-            let general_help = "check the indentation, and the kind of value that belongs here";
-            let (message, help) = message.split_once("; ").unwrap_or((&message, general_help));
+            let reworded = REWORDINGS.iter().find(|(theirs, _)| message.contains(theirs));
+            let message = reworded.map_or(&*message, |(_, ours)| ours);
+            let general_help = "check the indentation, and quote text that holds `: `, `#` or `{`";
+            let (message, help) = message.split_once("; ").unwrap_or((message, general_help));
             Mistake::new(bytes, message, help)
         }
     }

@@ -12,44 +12,40 @@ use super::gml::Graph;
 /// Ordered as ways are preferred.
 type Cost = (Span, Chance);
 
+const NO_WAY: Cost = (Span::MAX, Chance::ALWAYS);
+
 /// The way from `source` to each node, if there is one.
 pub fn ways_from(graph: &Graph, source: u32, shortest: bool) -> Vec<Option<Route>> {
-    let mut costs = direct(graph, source);
+    let mut costs = vec![NO_WAY; graph.nodes.len()];
+    for &(target, edge) in &graph.edges[source as usize] {
+        costs[target as usize] = costs[target as usize].min((edge.latency, edge.loss));
+    }
     if shortest {
         extend_through_others(graph, source, &mut costs);
     }
-    costs.into_iter().map(|cost| cost.map(|(latency, loss)| Route { latency, loss })).collect()
-}
-
-fn direct(graph: &Graph, source: u32) -> Vec<Option<Cost>> {
-    let mut costs = vec![None; graph.nodes.len()];
-    for &(target, edge) in &graph.edges[source as usize] {
-        improve(&mut costs[target as usize], (edge.latency, edge.loss));
-    }
-    costs
+    let way = |cost: Cost| (cost != NO_WAY).then_some(Route { latency: cost.0, loss: cost.1 });
+    costs.into_iter().map(way).collect()
 }
 
 /// Dijkstra's algorithm, starting from the source's own edges and never returning to it.
-fn extend_through_others(graph: &Graph, source: u32, costs: &mut [Option<Cost>]) {
-    let reached = (0..).zip(&*costs).filter_map(|(node, cost)| Some(Reverse(((*cost)?, node))));
-    let mut frontier: BinaryHeap<Reverse<(Cost, u32)>> = reached.collect();
+fn extend_through_others(graph: &Graph, source: u32, costs: &mut [Cost]) {
+    let reached = costs.iter().copied().zip(0..).filter(|&(cost, _)| cost != NO_WAY);
+    let mut frontier: BinaryHeap<Reverse<(Cost, u32)>> = reached.map(Reverse).collect();
     while let Some(Reverse((cost, node))) = frontier.pop() {
-        if node == source || costs[node as usize] != Some(cost) {
+        if node == source || costs[node as usize] != cost {
             continue;
         }
         for &(target, edge) in &graph.edges[node as usize] {
-            let further = (cost.0 + edge.latency, cost.1.or(edge.loss));
-            if target != source && improve(&mut costs[target as usize], further) {
+            let (best, latency) = (&mut costs[target as usize], cost.0 + edge.latency);
+            // In a dense graph nearly every edge ends here, before its loss is worked out.
+            if latency > best.0 || target == source {
+                continue;
+            }
+            let further = (latency, cost.1.or(edge.loss));
+            if further < *best {
+                *best = further;
                 frontier.push(Reverse((further, target)));
             }
         }
     }
-}
-
-fn improve(best: &mut Option<Cost>, cost: Cost) -> bool {
-    let better = best.is_none_or(|best| cost < best);
-    if better {
-        *best = Some(cost);
-    }
-    better
 }

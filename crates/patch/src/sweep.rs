@@ -78,8 +78,10 @@ impl<'a> Sweep<'a> {
             _ => first..end.min(self.instructions.len()),
         };
         // A table that repeats a few bytes may be plausible throughout, but goes nowhere.
-        self.plausible[context.clone()].iter().all(|&plausible| plausible)
-            && self.instructions[context].iter().any(|each| ends_flow(each) || each.is_call_near())
+        let onward = (context.start..self.instructions.len()).take_while(|&at| self.plausible[at]);
+        let mut onward = onward.map(|at| &self.instructions[at]);
+        self.plausible[context].iter().all(|&plausible| plausible)
+            && onward.any(|each| ends_flow(each) || each.is_call_near())
     }
 
     fn follows_padding(&self, index: usize) -> bool {

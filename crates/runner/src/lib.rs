@@ -1,6 +1,7 @@
 //! One attempt at a run: resolves a scenario for a seed, has the engine run it into a trace,
 //! judges the result, and publishes it with all that is needed to run it again.
 
+mod bundle;
 mod checks;
 mod files;
 mod recipe;
@@ -17,6 +18,7 @@ use tidelock_protocol::Instant;
 use tidelock_scenario::{Resolved, Scenario};
 use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
 
+pub use crate::bundle::Bundled;
 pub use crate::files::source_of;
 pub use crate::recipe::Recipe;
 

@@ -155,6 +155,13 @@ impl Scenario {
         &self.checks
     }
 
+    /// Removes the checks that run a program on the real machine, and returns their names.
+    pub fn drop_checkers(&mut self) -> Vec<String> {
+        let is_checker =
+            |check: &mut Check| matches!(check.requirement, Requirement::Checker { .. });
+        self.checks.extract_if(.., is_checker).map(|check| check.name).collect()
+    }
+
     /// What the user should be told once, before the run.
     pub fn notices(&self) -> Vec<String> {
         self.document.notices().into_iter().chain(self.places.notice.clone()).collect()

@@ -40,6 +40,8 @@ enum Command {
 
     Replay(commands::replay::Replay),
 
+    Bundle(commands::bundle::Bundle),
+
     Verify(commands::verify::Verify),
 
     Diff(commands::diff::Diff),
@@ -57,6 +59,8 @@ impl Command {
             Self::Run(command) => command.execute(),
 
             Self::Replay(command) => command.execute(),
+
+            Self::Bundle(command) => command.execute(),
 
             Self::Verify(command) => command.execute(),
 

@@ -108,6 +108,23 @@ trap6:  cpuid
         ret
         .endr
 
+        function
+        end
+        .rept 60                # Long straight code with no unwind entry.
+        inc eax
+        .endr
+trap7:  cpuid
+        .rept 60
+        inc eax
+        .endr
+        ret
+
+        function
+        end
+        .rept 200               # A table that decodes well.
+        .byte 0x0f, 0x31
+        .endr
+
         .data
 flag:   .byte 0
         .section .note.GNU-stack, "", @progbits

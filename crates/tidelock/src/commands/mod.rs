@@ -1,5 +1,7 @@
 //! A module for each command: its arguments, with its help, and an `execute` method.
 
+pub mod bundle;
+
 pub mod completions;
 
 pub mod diff;

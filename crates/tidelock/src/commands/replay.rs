@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 
 use tidelock_inputs::Source;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Recipe, VERSION, source_of};
+use tidelock_runner::{Attempt, Bundled, Recipe, VERSION, source_of};
 use tidelock_trace::{Durability, Manifest, Run};
 
 use crate::attempt::{self, Computing};
@@ -18,7 +18,7 @@ a file that the run read has changed.
 Example:
   tidelock replay run41 --workers 1")]
 pub struct Replay {
-    /// A run's folder
+    /// A run's folder, or a bundle
     run: PathBuf,
     /// Keep the new run in this folder
     #[arg(long, value_name = "RUN2")]
@@ -29,6 +29,13 @@ pub struct Replay {
 
 impl Replay {
     pub fn execute(self) -> Result<Exit> {
+        if self.run.is_file() {
+            let Bundled { manifest, mut recipe, source } = Bundled::open(&self.run)?;
+            for name in recipe.scenario.drop_checkers() {
+                note(format_args!("note: skipping check `{name}`: a bundle holds no checker"));
+            }
+            return self.replay(&manifest, &recipe, source, None);
+        }
         let original = Run::open(&self.run)?;
         let manifest = original.manifest();
         let recipe = Recipe::read(manifest, &|name| Ok(original.attachment(name)?))?;

@@ -1,0 +1,34 @@
+//! A run's recipe and inputs as one file: its manifest, its attachments, and what its guests read.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use tidelock_inputs::{Bundle, Listing, Source};
+use tidelock_trace::{Manifest, Run, layout};
+
+use crate::{Recipe, Result};
+
+/// All that a replay needs.
+pub struct Bundled {
+    pub manifest: Manifest,
+    pub recipe: Recipe,
+    pub source: Source,
+}
+
+impl Bundled {
+    pub fn write(out: &Path, run: &Run, inputs: &Listing, source: &Source) -> Result<()> {
+        let manifest = run.manifest().to_bytes();
+        let mut attachments = BTreeMap::from([(layout::MANIFEST.to_owned(), manifest)]);
+        for name in run.attachment_names() {
+            attachments.insert(name.to_owned(), run.attachment(name)?);
+        }
+        Ok(Bundle::write(out, inputs, source, &attachments)?)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let bundle = Bundle::open(path)?;
+        let manifest = Manifest::from_bytes(&bundle.attachment(layout::MANIFEST)?)?;
+        let recipe = Recipe::read(&manifest, &|name| Ok(bundle.attachment(name)?))?;
+        Ok(Self { manifest, recipe, source: bundle.source() })
+    }
+}

@@ -1,0 +1,43 @@
+use std::path::PathBuf;
+
+use tidelock_runner::{Bundled, Recipe};
+use tidelock_trace::Run;
+
+use super::replay::unchanged_source;
+use crate::error::{Error, Exit, Result};
+use crate::output::{conclude, note};
+
+/// Pack a run's scenario and every file that it read into one file, which replays anywhere
+#[derive(clap::Args)]
+#[command(after_help = "\
+The bundle includes any key or secret that a guest read.
+
+Example:
+  tidelock bundle run41 --out run41.bundle
+  tidelock replay run41.bundle")]
+pub struct Bundle {
+    /// A run's folder
+    run: PathBuf,
+    /// The file to make, which must not exist [default: RUN.bundle]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl Bundle {
+    pub fn execute(self) -> Result<Exit> {
+        let run = Run::open(&self.run)?;
+        let out = match self.out {
+            Some(out) => out,
+            None if self.run.file_name().is_some() => self.run.with_added_extension("bundle"),
+            None => self.run.canonicalize()?.with_added_extension("bundle"),
+        };
+        if out.symlink_metadata().is_ok() {
+            let problem = format!("{} already exists", out.display());
+            return Err(Error::new(Exit::BadInput, problem).help("choose another --out"));
+        }
+        let recipe = Recipe::read(run.manifest(), &|name| Ok(run.attachment(name)?))?;
+        Bundled::write(&out, &run, &recipe.inputs, &unchanged_source(&recipe)?)?;
+        note(format_args!("bundled {} files", recipe.inputs.contents().len()));
+        conclude(Exit::Passed, out.display())
+    }
+}

@@ -62,7 +62,7 @@ fn deliver_one(kernel: &mut Kernel) -> bool {
     }
     claim(kernel);
     let Some((info, action)) = kernel.thread().signals.claimed.take() else {
-        if kernel.process().is_suspended() {
+        if !kernel.process().can_run() {
             return true;
         }
         kernel.signals.forget(kernel.tid());
@@ -81,7 +81,7 @@ fn deliver_one(kernel: &mut Kernel) -> bool {
 /// Sets aside the next signal that runs a handler or kills. On the way it drops those that are
 /// ignored and carries out a stop, neither of which disturbs a blocked call.
 fn claim(kernel: &mut Kernel) -> Option<Action> {
-    while kernel.thread().signals.claimed.is_none() && !kernel.process().is_suspended() {
+    while kernel.thread().signals.claimed.is_none() && kernel.process().can_run() {
         let wanted = !kernel.thread().signals.mask;
         let info = take(kernel, wanted)?;
         let signals = &mut kernel.process().signals;

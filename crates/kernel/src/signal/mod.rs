@@ -5,6 +5,7 @@
 //! return to the guest. With no thread alerted, both cost one comparison.
 
 mod deliver;
+mod event;
 pub mod file;
 mod frame;
 mod info;
@@ -19,6 +20,7 @@ use crate::platform::Exception;
 use crate::prelude::*;
 
 pub use deliver::{Verdict, deliver, interrupt, is_interrupted, raise_exception, take};
+pub use event::SignalEvent;
 pub use frame::pop_frame;
 pub use info::Info;
 pub use number::{DefaultAction, Signal, SignalSet};

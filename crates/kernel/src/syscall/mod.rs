@@ -23,6 +23,16 @@ mod name;
 mod path;
 
 // Threads, processes, signals and time.
+mod attributes;
+mod clock;
+mod credentials;
+mod futex;
+mod process;
+mod scheduling;
+mod signal;
+mod system;
+mod timer;
+mod wait;
 
 // Sockets.
 mod message;
@@ -51,7 +61,16 @@ const FAMILIES: &[&[Syscall]] = &[
     name::SYSCALLS,
     path::SYSCALLS,
     // Threads, processes, signals and time.
-
+    attributes::SYSCALLS,
+    clock::SYSCALLS,
+    credentials::SYSCALLS,
+    futex::SYSCALLS,
+    process::SYSCALLS,
+    scheduling::SYSCALLS,
+    signal::SYSCALLS,
+    system::SYSCALLS,
+    timer::SYSCALLS,
+    wait::SYSCALLS,
     // Sockets.
     message::SYSCALLS,
     socket::SYSCALLS,

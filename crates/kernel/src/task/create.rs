@@ -1,7 +1,6 @@
 //! New threads and processes. Every way of making one comes down to a [`Request`].
 
 use linux_raw_sys::general::{self as linux, CAP_SYS_ADMIN, CAP_SYS_RESOURCE, RLIMIT_NPROC};
-use tidelock_protocol::record::Event;
 
 use super::pidfd::PidFile;
 use super::{Process, Thread};
@@ -37,6 +36,11 @@ pub fn create(kernel: &mut Kernel, request: &Request) -> Outcome {
     if !kernel.call().has_blocked {
         kernel.call().progress = add_task(kernel, request)?.0.into();
     }
+    wait_for_vfork(kernel)
+}
+
+/// The later attempts at a call that has created its task.
+pub fn wait_for_vfork(kernel: &mut Kernel) -> Outcome {
     let child = Tid(kernel.call().progress as u32);
     match kernel.tasks.thread(child).and_then(|thread| thread.vfork_parent) {
         Some(_) => Err(Error::Block(Interruption::Killable)),
@@ -90,14 +94,8 @@ fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
         kernel.user.write(request.pidfd, &(fd.0 as u32))?;
     }
     let child = inherit_process(kernel, pid, request);
-    let (program, parent) = (child.program.clone(), child.parent.0);
     kernel.tasks.processes.insert(pid, Box::new(child));
-    kernel.record_event(Event::ProcessStarted {
-        process: pid.0,
-        parent,
-        planned: None,
-        program: &program,
-    });
+    super::exec::record_start(kernel, pid);
     if request.has(linux::CLONE_PIDFD) {
         PidFile::open(kernel, pid, 0)?;
     }

@@ -88,6 +88,22 @@ impl Credentials {
         matches(self.uid.real) || matches(self.uid.effective) || self.can(CAP_KILL)
     }
 
+    /// Whether all of `other`'s ids are this one's real ids, which lets it look inside the other.
+    pub fn is_same_user(&self, other: &Self) -> bool {
+        let is_only = |ids: Ids, id| [ids.real, ids.effective, ids.saved] == [id; 3];
+        is_only(other.uid, self.uid.real) && is_only(other.gid, self.gid.real)
+    }
+
+    pub fn set_secure_bits(&mut self, bits: u64) -> Result<(), Errno> {
+        let locks = self.secure_bits & 0xaa;
+        let changed = bits ^ u64::from(self.secure_bits);
+        if bits > 0xff || changed & u64::from(locks | locks >> 1) != 0 {
+            return Err(Errno::EPERM);
+        }
+        self.secure_bits = bits as u32;
+        Ok(())
+    }
+
     /// Leaving root, or coming back to it, moves the capabilities along.
     pub fn change_user(&mut self, new: Ids) {
         let old = core::mem::replace(&mut self.uid, new);

@@ -1,1 +1,60 @@
-//! Replacing a program.
+//! Replacing a process's program: what is kept, and what is reset. `memory` does the loading.
+
+use tidelock_protocol::record::Event;
+
+use super::{Name, exit};
+use crate::memory::{self, Program};
+use crate::prelude::*;
+use crate::signal::{self, AlternateStack, Signal};
+use crate::time::timer;
+
+/// Makes the caller the only thread of its process, about to run `program`. Nothing can fail here.
+pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
+    let (pid, tid) = (kernel.pid(), kernel.tid());
+    for other in kernel.process().threads.clone().into_iter().filter(|&other| other != tid) {
+        exit::remove_thread(kernel, other);
+    }
+    exit::leave_address_space(kernel, tid);
+    exit::close_descriptors(kernel, pid, |close_on_exec| close_on_exec);
+    timer::delete(kernel, pid, 0..);
+
+    kernel.change_credentials(super::Credentials::exec);
+    let thread = kernel.thread();
+    thread.name = Name::of_program(path);
+    thread.signals.alternate = AlternateStack::default();
+    let process = kernel.process();
+    process.signals.clear_handlers();
+    process.program = String::from_utf8_lossy(path).into();
+    process.exit_signal = Some(Signal::SIGCHLD);
+    (process.has_execed, process.is_dumpable, process.barriers) = (true, true, 0);
+    record_start(kernel, pid);
+
+    let leader = take_process_id(kernel);
+    kernel.replace_context(leader, |kernel| memory::load(kernel, program));
+    signal::alert(kernel, leader);
+}
+
+/// Whichever thread execs becomes the main one.
+fn take_process_id(kernel: &mut Kernel) -> Tid {
+    let (tid, leader) = (kernel.tid(), Tid(kernel.pid().0));
+    kernel.signals.forget(tid);
+    kernel.process().threads = vec![leader];
+    let thread = kernel.tasks.threads.remove(&tid).expect("the caller is live");
+    kernel.tasks.threads.insert(leader, thread);
+    for child in kernel.tasks.processes.values_mut().filter(|child| child.parent_thread == tid) {
+        child.parent_thread = leader;
+    }
+    leader
+}
+
+pub(super) fn record_start(kernel: &mut Kernel, pid: Pid) {
+    let process = kernel.process_of(pid);
+    let (program, parent, origin) = (process.program.clone(), process.parent.0, process.origin);
+    let planned = (kernel.tasks.planned[origin as usize] == Some(pid)).then_some(origin);
+    kernel.record_event(Event::ProcessStarted {
+        process: pid.0,
+        parent,
+        planned,
+        program: &program,
+    });
+}

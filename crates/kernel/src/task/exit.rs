@@ -36,8 +36,8 @@ pub fn end_process(kernel: &mut Kernel, ending: Change) {
     let pid = kernel.pid();
     record_ending(kernel, ending);
     kernel.process().life = Life::Dying;
-    timer::delete(kernel, ..);
-    close_descriptors(kernel, |_| true);
+    timer::delete(kernel, pid, ..);
+    close_descriptors(kernel, pid, |_| true);
     for tid in kernel.process().threads.clone() {
         remove_thread(kernel, tid);
     }
@@ -62,11 +62,12 @@ fn record_ending(kernel: &mut Kernel, ending: Change) {
     kernel.record_event(Event::ProcessEnded { process: kernel.pid().0, status, backtrace });
 }
 
-/// Closes those of the caller's descriptors that are chosen by their close-on-exec flag.
-pub(super) fn close_descriptors(kernel: &mut Kernel, is_doomed: impl Fn(bool) -> bool) {
-    let doomed = kernel.process().descriptors.iter().filter(|(_, it)| is_doomed(it.close_on_exec));
+/// Closes those of a process's descriptors that are chosen by their close-on-exec flag.
+pub(super) fn close_descriptors(kernel: &mut Kernel, pid: Pid, is_doomed: impl Fn(bool) -> bool) {
+    let doomed =
+        kernel.process_of(pid).descriptors.iter().filter(|(_, it)| is_doomed(it.close_on_exec));
     for fd in doomed.map(|(fd, _)| fd).collect::<Vec<_>>() {
-        let _it_was_open = kernel.close(fd);
+        let _it_was_open = kernel.close_in(pid, fd);
     }
 }
 

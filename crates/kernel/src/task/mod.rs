@@ -9,6 +9,7 @@ pub mod create;
 mod credentials;
 pub mod exec;
 mod exit;
+mod faults;
 pub mod futex;
 pub mod job;
 mod launch;
@@ -26,6 +27,10 @@ pub use launch::{boot, finish};
 pub use limits::{Limit, Limits};
 pub use process::{Change, Life, Process};
 pub use thread::{Name, Scheduling, Thread};
+
+/// The Linux that a host says it runs. Later calls and flags are not promised.
+pub const RELEASE: &str = "6.1.0-tidelock";
+pub const VERSION: &str = "#1 SMP Sat Jan  1 00:00:00 UTC 2000";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pid(pub u32);
@@ -46,6 +51,8 @@ pub struct Tasks {
     last_id: u32,
     /// The latest process for each of the plan's.
     planned: Vec<Option<Pid>>,
+    /// Between a crash and the reboot.
+    is_down: bool,
     futexes: futex::Futexes,
     pub host_name: Vec<u8>,
     pub domain_name: Vec<u8>,
@@ -58,6 +65,7 @@ impl Tasks {
             threads: BTreeMap::new(),
             last_id: Pid::FIRST - 1,
             planned: Vec::new(),
+            is_down: false,
             futexes: futex::Futexes::default(),
             host_name: host_name.into(),
             domain_name: b"(none)".into(),
@@ -132,10 +140,9 @@ impl Kernel {
         &self.tasks.thread(self.tid()).expect("the thread is live").credentials
     }
 
-    pub(crate) fn set_credentials(&mut self, credentials: Credentials) {
-        let credentials = Rc::new(credentials);
-        self.process().credentials = credentials.clone();
-        self.thread().credentials = credentials;
+    pub(crate) fn change_credentials(&mut self, change: impl FnOnce(&mut Credentials)) {
+        change(Rc::make_mut(&mut self.thread().credentials));
+        self.process().credentials = self.thread().credentials.clone();
     }
 
     /// The thread that a call names, where 0 is the caller.

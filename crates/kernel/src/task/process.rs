@@ -129,6 +129,10 @@ impl Process {
         matches!(self.life, Life::Zombie(_))
     }
 
+    pub fn can_run(&self) -> bool {
+        self.is_alive() && !self.is_suspended()
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.is_stopped || self.is_paused
     }

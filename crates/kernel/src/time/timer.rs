@@ -92,23 +92,24 @@ pub fn setting(kernel: &mut Kernel, key: Key) -> (Span, Span) {
     ((next - now).max(Span::from_nanos(1)), interval)
 }
 
-/// Starts or stops one of the caller's timers.
-pub fn set(kernel: &mut Kernel, key: Key, expiry: Option<(Clock, Span)>, interval: Span) {
-    let Some(timer) = kernel.process().timers.get(key) else { return };
+/// Starts or stops a timer.
+pub fn set(kernel: &mut Kernel, pid: Pid, key: Key, expiry: Option<(Clock, Span)>, interval: Span) {
+    let Some(timer) = kernel.process_of(pid).timers.get(key) else { return };
     (timer.expiry, timer.interval) = (expiry, interval);
     (timer.overruns, timer.reported_overruns) = (0, 0);
     if let Some((target, _)) = timer.notice {
         signal::withdraw_timer_signal(kernel, target, key);
     }
-    arm(kernel, kernel.pid(), key, Span::ZERO);
+    arm(kernel, pid, key, Span::ZERO);
 }
 
-/// Deletes those of the caller's timers whose keys lie in `keys`.
-pub fn delete(kernel: &mut Kernel, keys: impl core::ops::RangeBounds<Key>) {
-    let doomed: Vec<Key> = kernel.process().timers.all.range(keys).map(|(&key, _)| key).collect();
+/// Deletes those of a process's timers whose keys lie in `keys`.
+pub fn delete(kernel: &mut Kernel, pid: Pid, keys: impl core::ops::RangeBounds<Key>) {
+    let doomed: Vec<Key> =
+        kernel.process_of(pid).timers.all.range(keys).map(|(&key, _)| key).collect();
     for key in doomed {
-        set(kernel, key, None, Span::ZERO);
-        kernel.process().timers.all.remove(&key);
+        set(kernel, pid, key, None, Span::ZERO);
+        kernel.process_of(pid).timers.all.remove(&key);
     }
 }
 

@@ -87,6 +87,25 @@ impl UserMemory {
         if pointer.is_null() { Ok(None) } else { self.read(pointer).map(Some) }
     }
 
+    /// Reads a structure that has grown over time, of which the caller knows `bytes`, and the
+    /// first version had `least_bytes`. What only one side knows must be zero.
+    pub fn read_extensible<T: FromBytes + IntoBytes>(
+        &self,
+        pointer: UserPtr<T>,
+        bytes: usize,
+        least_bytes: usize,
+    ) -> Result<T> {
+        if !(least_bytes..=PAGE_BYTES as usize).contains(&bytes) {
+            return Err(if bytes < least_bytes { Errno::EINVAL } else { Errno::E2BIG }.into());
+        }
+        let mut given: Vec<u8> = self.read_array(pointer.cast(), bytes)?;
+        given.resize(bytes.max(size_of::<T>()), 0);
+        match T::read_from_prefix(&given) {
+            Ok((value, rest)) if rest.iter().all(|&byte| byte == 0) => Ok(value),
+            _ => Err(Errno::E2BIG.into()),
+        }
+    }
+
     /// The caller bounds `count`.
     pub fn read_array<T: FromBytes + IntoBytes>(
         &self,

@@ -10,14 +10,8 @@ use smallvec::SmallVec;
 
 use crate::prelude::*;
 use crate::schedule::SpaceId;
-use crate::signal;
 use crate::time::Clock;
-
-mod memory {
-    pub fn shared_location(_: &crate::Kernel, _: u64) -> Option<(u64, u64)> {
-        None
-    }
-}
+use crate::{memory, signal};
 
 pub const ANY_BITS: u32 = u32::MAX;
 

@@ -1,0 +1,145 @@
+//! Reading and setting clocks, and sleeping.
+
+use linux_raw_sys::general::{self as linux, CAP_SYS_TIME, TIMER_ABSTIME};
+
+use crate::prelude::*;
+use crate::signal;
+use crate::time::{Clock, Timespec, Timeval, set_calendar};
+
+syscalls![
+    clock_gettime,
+    clock_getres,
+    gettimeofday,
+    time,
+    clock_settime,
+    settimeofday,
+    adjtimex,
+    clock_adjtime,
+    nanosleep,
+    clock_nanosleep,
+];
+
+fn clock_gettime(kernel: &mut Kernel, id: i32, into: UserPtr<Timespec>) -> Outcome {
+    kernel.user.write(into, &kernel.clock(Clock::from_id(kernel, id)?).into())?;
+    Ok(0)
+}
+
+fn clock_getres(kernel: &mut Kernel, id: i32, into: UserPtr<Timespec>) -> Outcome {
+    Clock::from_id(kernel, id)?;
+    kernel.user.write_optional(into, &Span::from_nanos(1).into())?;
+    Ok(0)
+}
+
+fn gettimeofday(kernel: &mut Kernel, into: UserPtr<Timeval>, zone: UserPtr<[i32; 2]>) -> Outcome {
+    kernel.user.write_optional(into, &kernel.calendar().into())?;
+    kernel.user.write_optional(zone, &[0; 2])?;
+    Ok(0)
+}
+
+fn time(kernel: &mut Kernel, into: UserPtr<u64>) -> Outcome {
+    let seconds = kernel.calendar().as_secs();
+    kernel.user.write_optional(into, &seconds)?;
+    Ok(seconds)
+}
+
+fn clock_settime(kernel: &mut Kernel, id: i32, time: UserPtr<Timespec>) -> Outcome {
+    if id as u32 != linux::CLOCK_REALTIME {
+        return Err(Errno::EINVAL.into());
+    }
+    step(kernel, kernel.user.read(time)?.span()?)
+}
+
+fn settimeofday(kernel: &mut Kernel, time: UserPtr<Timeval>, zone: UserPtr<[i32; 2]>) -> Outcome {
+    let time = kernel.user.read_optional(time)?.map(Timeval::span).transpose()?;
+    kernel.credentials().require(CAP_SYS_TIME)?;
+    if kernel.user.read_optional(zone)?.is_some_and(|zone| zone != [0; 2]) {
+        return Err(Error::unsupported("settimeofday:timezone", Errno::EINVAL));
+    }
+    time.map_or(Ok(0), |time| step(kernel, time))
+}
+
+fn step(kernel: &mut Kernel, calendar: Span) -> Outcome {
+    /// Linux leaves thirty years of room before its count of nanoseconds overflows.
+    const LATEST: Span = Span::from_secs(8_277_292_036);
+    if calendar >= LATEST {
+        return Err(Errno::EINVAL.into());
+    }
+    kernel.credentials().require(CAP_SYS_TIME)?;
+    set_calendar(kernel, calendar);
+    Ok(0)
+}
+
+/// `struct timex`, with the fields that aren't zero for a clock in perfect order.
+#[derive(Default, IntoBytes, Immutable)]
+#[repr(C)]
+struct Discipline {
+    modes: u64,
+    offset_to_status: [u64; 5],
+    time_constant: u64,
+    precision_us: u64,
+    tolerance: u64,
+    time: Timeval,
+    tick_us: u64,
+    rest: [u64; 14],
+}
+
+fn adjtimex(kernel: &mut Kernel, state: UserPtr<Discipline>) -> Outcome {
+    const READ_ADJUSTMENT: u32 = 0xa001;
+    let modes: u32 = kernel.user.read(state.cast())?;
+    if modes != 0 && modes != READ_ADJUSTMENT {
+        kernel.credentials().require(CAP_SYS_TIME)?;
+        return Err(Error::unsupported("adjtimex:modes", Errno::EPERM));
+    }
+    let discipline = Discipline {
+        modes: modes.into(),
+        time_constant: 2,
+        precision_us: 1,
+        tolerance: 500 << 16,
+        time: kernel.calendar().into(),
+        tick_us: 10_000,
+        ..Discipline::default()
+    };
+    kernel.user.write(state, &discipline)?;
+    Ok(0)
+}
+
+fn clock_adjtime(kernel: &mut Kernel, id: i32, state: UserPtr<Discipline>) -> Outcome {
+    Clock::from_id(kernel, id)?;
+    if id as u32 == linux::CLOCK_REALTIME {
+        adjtimex(kernel, state)
+    } else {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+}
+
+fn nanosleep(kernel: &mut Kernel, span: UserPtr<Timespec>, left: UserPtr<Timespec>) -> Outcome {
+    clock_nanosleep(kernel, linux::CLOCK_MONOTONIC as i32, 0, span, left)
+}
+
+fn clock_nanosleep(
+    kernel: &mut Kernel,
+    id: i32,
+    flags: u32,
+    time: UserPtr<Timespec>,
+    left: UserPtr<Timespec>,
+) -> Outcome {
+    let is_absolute = flags & TIMER_ABSTIME != 0;
+    let clock = match Clock::for_waiting(kernel, id)? {
+        Clock::ThreadCpu(tid) if tid == kernel.tid() => return Err(Errno::EINVAL.into()),
+        clock if is_absolute => clock,
+        clock => clock.steady(),
+    };
+    if !kernel.call().has_blocked {
+        let start = if is_absolute { Span::ZERO } else { kernel.clock(clock) };
+        kernel.call().progress = (start + kernel.user.read(time)?.span()?).as_nanos();
+    }
+    let (end, now) = (Span::from_nanos(kernel.call().progress), kernel.clock(clock));
+    if end <= now {
+        return Ok(0);
+    }
+    if !is_absolute && signal::is_interrupted(kernel) {
+        kernel.user.write_optional(left, &(end - now).into())?;
+    }
+    kernel.wake_at(kernel.instant_of(clock, end));
+    Err(Error::Block(Interruption::Fails))
+}

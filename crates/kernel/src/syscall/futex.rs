@@ -1,0 +1,222 @@
+//! Futexes and robust lists.
+
+use linux_raw_sys::general as linux;
+
+use crate::prelude::*;
+use crate::task::futex::robust::Head;
+use crate::task::futex::{self as queue, ANY_BITS, Timeout, Word, inherit};
+use crate::time::{Clock, Timespec};
+
+syscalls![futex, futex_waitv, set_robust_list, get_robust_list];
+
+/// The arguments of `futex`, whose meaning depends on the operation.
+struct Request {
+    first: UserPtr<u32>,
+    operation: u32,
+    value: i32,
+    /// Or a second count.
+    timeout: u64,
+    second: UserPtr<u32>,
+    last: u32,
+}
+
+fn futex(
+    kernel: &mut Kernel,
+    first: UserPtr<u32>,
+    operation: u32,
+    value: i32,
+    timeout: u64,
+    second: UserPtr<u32>,
+    last: u32,
+) -> Outcome {
+    attempt(kernel, |kernel| {
+        operate(kernel, &Request { first, operation, value, timeout, second, last })
+    })
+}
+
+fn attempt(kernel: &mut Kernel, call: impl FnOnce(&mut Kernel) -> Outcome) -> Outcome {
+    if let Some(result) = queue::take_result(kernel) {
+        return Ok(result);
+    }
+    let outcome = call(kernel);
+    if let Err(Error::Errno(_)) = outcome {
+        queue::cancel(kernel);
+    }
+    outcome
+}
+
+fn operate(kernel: &mut Kernel, request: &Request) -> Outcome {
+    let &Request { operation, value, last, .. } = request;
+    let command = operation & linux::FUTEX_CMD_MASK as u32;
+    let timeout = read_timeout(kernel, command, request)?;
+    let is_private = operation & linux::FUTEX_PRIVATE_FLAG != 0;
+    let word = Word::new(kernel, request.first, is_private)?;
+    let other = |kernel: &mut Kernel| Word::new(kernel, request.second, is_private);
+    match command {
+        linux::FUTEX_WAIT_BITSET | linux::FUTEX_WAKE_BITSET if last == 0 => {
+            Err(Errno::EINVAL.into())
+        }
+        linux::FUTEX_WAIT => wait(kernel, word, value, ANY_BITS, timeout),
+        linux::FUTEX_WAIT_BITSET => wait(kernel, word, value, last, timeout),
+        linux::FUTEX_WAKE => queue::wake(kernel, word, ANY_BITS, value),
+        linux::FUTEX_WAKE_BITSET => queue::wake(kernel, word, last, value),
+        linux::FUTEX_WAKE_OP => {
+            other(kernel).and_then(|other| wake_op(kernel, word, other, request))
+        }
+        linux::FUTEX_REQUEUE | linux::FUTEX_CMP_REQUEUE | linux::FUTEX_CMP_REQUEUE_PI => {
+            other(kernel).and_then(|other| requeue(kernel, command, word, other, request))
+        }
+        linux::FUTEX_LOCK_PI | linux::FUTEX_LOCK_PI2 => inherit::lock(kernel, word, Some(timeout)),
+        linux::FUTEX_TRYLOCK_PI => inherit::lock(kernel, word, None),
+        linux::FUTEX_UNLOCK_PI => inherit::unlock(kernel, word),
+        linux::FUTEX_WAIT_REQUEUE_PI => {
+            let lock = other(kernel)?;
+            inherit::wait_for_requeue(kernel, word, value as u32, lock, timeout)
+        }
+        // This is Linux's own answer to an operation that doesn't exist.
+        _ => Err(Errno::ENOSYS.into()),
+    }
+}
+
+fn read_timeout(kernel: &Kernel, command: u32, request: &Request) -> Result<Timeout> {
+    let wants_calendar = request.operation & linux::FUTEX_CLOCK_REALTIME != 0;
+    let clock = match command {
+        linux::FUTEX_WAIT_BITSET | linux::FUTEX_WAIT_REQUEUE_PI | linux::FUTEX_LOCK_PI2 => {
+            Some(if wants_calendar { Clock::Calendar } else { Clock::Monotonic })
+        }
+        _ if wants_calendar => return Err(Errno::ENOSYS.into()),
+        linux::FUTEX_LOCK_PI => Some(Clock::Calendar),
+        linux::FUTEX_WAIT => None,
+        _ => return Ok(Timeout::None),
+    };
+    let time: Option<Timespec> = kernel.user.read_optional(UserPtr::new(request.timeout))?;
+    Ok(match (time.map(Timespec::span).transpose()?, clock) {
+        (None, _) => Timeout::None,
+        (Some(span), None) => Timeout::After(span),
+        (Some(reading), Some(clock)) => Timeout::At(clock, reading),
+    })
+}
+
+fn wait(kernel: &mut Kernel, word: Word, value: i32, bits: u32, timeout: Timeout) -> Outcome {
+    let interruption = match timeout {
+        Timeout::None => Interruption::Restartable,
+        _ => Interruption::Fails,
+    };
+    queue::wait(kernel, &[(word, value as u32)], bits, timeout, interruption)
+}
+
+fn requeue(kernel: &mut Kernel, command: u32, from: Word, to: Word, request: &Request) -> Outcome {
+    let (most_woken, most_moved) = (request.value, request.timeout as i32);
+    let inherits = command == linux::FUTEX_CMP_REQUEUE_PI;
+    if most_woken < 0 || most_moved < 0 || (inherits && most_woken != 1) {
+        return Err(Errno::EINVAL.into());
+    }
+    if command != linux::FUTEX_REQUEUE {
+        from.expect(kernel, request.last)?;
+    }
+    match inherits {
+        true => inherit::requeue(kernel, from, to, most_moved),
+        false => queue::requeue(kernel, from, to, most_woken, most_moved),
+    }
+}
+
+fn wake_op(kernel: &mut Kernel, word: Word, other: Word, request: &Request) -> Outcome {
+    let encoded = request.last;
+    let (mut operand, limit) = ((encoded as i32) << 8 >> 20, (encoded as i32) << 20 >> 20);
+    if encoded >> 28 & linux::FUTEX_OP_OPARG_SHIFT != 0 {
+        operand = 1 << (operand & 31);
+    }
+    let old: i32 = kernel.user.read(other.pointer.cast())?;
+    let new = match encoded >> 28 & 7 {
+        linux::FUTEX_OP_SET => operand,
+        linux::FUTEX_OP_ADD => old.wrapping_add(operand),
+        linux::FUTEX_OP_OR => old | operand,
+        linux::FUTEX_OP_ANDN => old & !operand,
+        linux::FUTEX_OP_XOR => old ^ operand,
+        _ => return Err(Errno::ENOSYS.into()),
+    };
+    kernel.user.write(other.pointer.cast(), &new)?;
+    let wakes_other = match encoded >> 24 & 15 {
+        linux::FUTEX_OP_CMP_EQ => old == limit,
+        linux::FUTEX_OP_CMP_NE => old != limit,
+        linux::FUTEX_OP_CMP_LT => old < limit,
+        linux::FUTEX_OP_CMP_LE => old <= limit,
+        linux::FUTEX_OP_CMP_GT => old > limit,
+        linux::FUTEX_OP_CMP_GE => old >= limit,
+        _ => return Err(Errno::ENOSYS.into()),
+    };
+    let woken = queue::wake(kernel, word, ANY_BITS, request.value)?;
+    Ok(woken
+        + if wakes_other {
+            queue::wake(kernel, other, ANY_BITS, request.timeout as i32)?
+        } else {
+            0
+        })
+}
+
+#[derive(FromBytes, IntoBytes)]
+#[repr(C)]
+struct Waiter {
+    value: u64,
+    word: UserPtr<u32>,
+    flags: u32,
+    reserved: u32,
+}
+
+fn futex_waitv(
+    kernel: &mut Kernel,
+    waiters: UserPtr<Waiter>,
+    count: i32,
+    flags: u32,
+    timeout: UserPtr<Timespec>,
+    clock: i32,
+) -> Outcome {
+    attempt(kernel, |kernel| {
+        if flags != 0
+            || waiters.is_null()
+            || !(1..=linux::FUTEX_WAITV_MAX).contains(&(count as u32))
+        {
+            return Err(Errno::EINVAL.into());
+        }
+        let timeout = match (kernel.user.read_optional(timeout)?, clock as u32) {
+            (None, _) => Timeout::None,
+            (Some(time), linux::CLOCK_REALTIME) => Timeout::At(Clock::Calendar, time.span()?),
+            (Some(time), linux::CLOCK_MONOTONIC) => Timeout::At(Clock::Monotonic, time.span()?),
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let waiters = kernel.user.read_array(waiters, count as usize)?;
+        let words: Result<Vec<_>> = waiters.iter().map(|waiter| waiter.decode(kernel)).collect();
+        queue::wait(kernel, &words?, ANY_BITS, timeout, Interruption::Restartable)
+    })
+}
+
+impl Waiter {
+    fn decode(&self, kernel: &mut Kernel) -> Result<(Word, u32)> {
+        let value = self.value.try_into().map_err(|_| Errno::EINVAL)?;
+        if self.flags & !linux::FUTEX_PRIVATE_FLAG != linux::FUTEX_32 || self.reserved != 0 {
+            return Err(Errno::EINVAL.into());
+        }
+        Ok((Word::new(kernel, self.word, self.flags & linux::FUTEX_PRIVATE_FLAG != 0)?, value))
+    }
+}
+
+fn set_robust_list(kernel: &mut Kernel, head: UserPtr<Head>, bytes: usize) -> Outcome {
+    if bytes != size_of::<Head>() {
+        return Err(Errno::EINVAL.into());
+    }
+    kernel.thread().robust_list = head;
+    Ok(0)
+}
+
+fn get_robust_list(
+    kernel: &mut Kernel,
+    id: i32,
+    head: UserPtr<u64>,
+    bytes: UserPtr<usize>,
+) -> Outcome {
+    let tid = kernel.find_thread(id)?;
+    let list = kernel.thread_of(tid).robust_list;
+    kernel.user.write(bytes, &size_of::<Head>())?;
+    kernel.user.write(head, &list.address())?;
+    Ok(0)
+}

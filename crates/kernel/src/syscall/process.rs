@@ -1,0 +1,316 @@
+//! Making, replacing and ending threads and processes, and their ids.
+
+use linux_raw_sys::general as linux;
+use tidelock_protocol::layout::USER_END;
+
+use crate::memory;
+use crate::prelude::*;
+use crate::signal::Signal;
+use crate::task::create::{Request, create};
+use crate::task::pidfd::PidFile;
+use crate::task::{self, Change};
+
+syscalls![
+    clone,
+    clone3,
+    fork,
+    vfork,
+    unshare,
+    execve,
+    execveat,
+    exit,
+    exit_group,
+    set_tid_address,
+    getpid,
+    gettid,
+    getppid,
+    getpgid,
+    getpgrp,
+    setpgid,
+    getsid,
+    setsid,
+    pidfd_open,
+    pidfd_getfd,
+];
+
+const NAMESPACES: u32 = linux::CLONE_NEWNS
+    | linux::CLONE_NEWCGROUP
+    | linux::CLONE_NEWUTS
+    | linux::CLONE_NEWIPC
+    | linux::CLONE_NEWUSER
+    | linux::CLONE_NEWPID
+    | linux::CLONE_NEWNET
+    | linux::CLONE_NEWTIME;
+
+/// What is shared within a process, and never between two.
+const PROCESS_WIDE: [(u32, &str); 3] = [
+    (linux::CLONE_FILES, "CLONE_FILES"),
+    (linux::CLONE_FS, "CLONE_FS"),
+    (linux::CLONE_SIGHAND, "CLONE_SIGHAND"),
+];
+
+fn clone(
+    kernel: &mut Kernel,
+    flags: u32,
+    stack_pointer: u64,
+    tid_in_parent: UserPtr<u32>,
+    tid_in_child: UserPtr<u32>,
+    tls: u64,
+) -> Outcome {
+    let request = Request {
+        flags: (flags & !linux::CSIGNAL).into(),
+        exit_signal: Signal::new((flags & linux::CSIGNAL) as i32).ok(),
+        stack_pointer,
+        tid_in_parent,
+        tid_in_child,
+        pidfd: tid_in_parent,
+        tls,
+    };
+    start(kernel, &request)
+}
+
+fn fork(kernel: &mut Kernel) -> Outcome {
+    clone(kernel, linux::SIGCHLD, 0, UserPtr::NULL, UserPtr::NULL, 0)
+}
+
+fn vfork(kernel: &mut Kernel) -> Outcome {
+    let flags = linux::CLONE_VM | linux::CLONE_VFORK | linux::SIGCHLD;
+    clone(kernel, flags, 0, UserPtr::NULL, UserPtr::NULL, 0)
+}
+
+#[derive(FromBytes, IntoBytes)]
+#[repr(C)]
+struct CloneArguments {
+    flags: u64,
+    pidfd: UserPtr<u32>,
+    tid_in_child: UserPtr<u32>,
+    tid_in_parent: UserPtr<u32>,
+    exit_signal: u64,
+    stack: u64,
+    stack_bytes: u64,
+    tls: u64,
+    chosen_ids: u64,
+    chosen_id_count: u64,
+    cgroup: u64,
+}
+
+fn clone3(kernel: &mut Kernel, arguments: UserPtr<CloneArguments>, bytes: usize) -> Outcome {
+    // A `vfork` child may have overwritten the arguments.
+    if kernel.call().has_blocked {
+        return task::create::wait_for_vfork(kernel);
+    }
+    let given =
+        kernel.user.read_extensible(arguments, bytes, linux::CLONE_ARGS_SIZE_VER0 as usize)?;
+    let known = u64::from(!(linux::CSIGNAL | linux::CLONE_DETACHED) | linux::CLONE_NEWTIME)
+        | linux::CLONE_CLEAR_SIGHAND
+        | linux::CLONE_INTO_CGROUP;
+    let has_no_signal = given.flags & u64::from(linux::CLONE_THREAD | linux::CLONE_PARENT) != 0;
+    if given.flags & !known != 0
+        || (given.stack == 0) != (given.stack_bytes == 0)
+        || (given.chosen_ids == 0) != (given.chosen_id_count == 0)
+        || (has_no_signal && given.exit_signal != 0)
+    {
+        return Err(Errno::EINVAL.into());
+    }
+    if given.chosen_ids != 0 {
+        return Err(Error::unsupported("clone3:set_tid", Errno::EPERM));
+    }
+    let request = Request {
+        flags: given.flags,
+        exit_signal: Signal::optional(given.exit_signal.try_into().map_err(|_| Errno::EINVAL)?)?,
+        stack_pointer: given.stack.checked_add(given.stack_bytes).ok_or(Errno::EINVAL)?,
+        tid_in_parent: given.tid_in_parent,
+        tid_in_child: given.tid_in_child,
+        pidfd: given.pidfd,
+        tls: given.tls,
+    };
+    start(kernel, &request)
+}
+
+fn start(kernel: &mut Kernel, request: &Request) -> Outcome {
+    let has = |flag: u32| request.has(flag);
+    let is_thread = has(linux::CLONE_THREAD);
+    if (is_thread && !has(linux::CLONE_SIGHAND))
+        || (has(linux::CLONE_SIGHAND)
+            && (!has(linux::CLONE_VM) || request.has(linux::CLONE_CLEAR_SIGHAND)))
+        || (has(linux::CLONE_PIDFD) && (is_thread || has(linux::CLONE_DETACHED)))
+        || (has(linux::CLONE_PIDFD)
+            && has(linux::CLONE_PARENT_SETTID)
+            && request.pidfd.address() == request.tid_in_parent.address())
+    {
+        return Err(Errno::EINVAL.into());
+    }
+    if has(linux::CLONE_SETTLS) && request.tls >= USER_END {
+        return Err(Errno::EPERM.into());
+    }
+    if has(NAMESPACES) || request.has(linux::CLONE_INTO_CGROUP) {
+        return Err(Error::unsupported("clone:namespaces", Errno::EINVAL));
+    }
+    if let Some((_, name)) = PROCESS_WIDE.into_iter().find(|&(flag, _)| has(flag) != is_thread) {
+        return Err(Error::unsupported(format!("clone:{name}"), Errno::EINVAL));
+    }
+    create(kernel, request)
+}
+
+/// A process with one thread shares nothing, so there is nothing to do.
+fn unshare(kernel: &mut Kernel, flags: u32) -> Outcome {
+    let needs_one_thread = linux::CLONE_THREAD | linux::CLONE_SIGHAND | linux::CLONE_VM;
+    let copied = linux::CLONE_FS | linux::CLONE_FILES | linux::CLONE_SYSVSEM;
+    let is_alone = kernel.process().threads.len() == 1;
+    if flags & !(NAMESPACES | needs_one_thread | copied) != 0
+        || (flags & needs_one_thread != 0 && !is_alone)
+    {
+        Err(Errno::EINVAL.into())
+    } else if flags & NAMESPACES != 0 {
+        Err(Error::unsupported("unshare:namespaces", Errno::EINVAL))
+    } else if flags != 0 && !is_alone {
+        Err(Error::unsupported("unshare:threads", Errno::EINVAL))
+    } else {
+        Ok(0)
+    }
+}
+
+fn execve(
+    kernel: &mut Kernel,
+    path: Text,
+    arguments: UserPtr<Text>,
+    environment: UserPtr<Text>,
+) -> Outcome {
+    execveat(kernel, Fd::WORKING_DIRECTORY, path, arguments, environment, 0)
+}
+
+fn execveat(
+    kernel: &mut Kernel,
+    directory: Fd,
+    path: Text,
+    arguments: UserPtr<Text>,
+    environment: UserPtr<Text>,
+    flags: u32,
+) -> Outcome {
+    if flags & !(linux::AT_EMPTY_PATH | linux::AT_SYMLINK_NOFOLLOW) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let path = kernel.user.read_path(path)?;
+    let stack_bytes = kernel.process().limits.current(linux::RLIMIT_STACK);
+    let mut room = (stack_bytes / 4).clamp(MOST_STRING_BYTES as u64, 6 << 20) as usize;
+    let arguments = read_strings(kernel, arguments, &mut room)?;
+    let environment = read_strings(kernel, environment, &mut room)?;
+    let program = memory::prepare(kernel, directory, &path, flags, arguments, environment)?;
+    let path = if path.is_empty() { program.node.path() } else { path };
+    task::exec::exec(kernel, &path, program);
+    Err(Error::NoReturn)
+}
+
+const MOST_STRING_BYTES: usize = 128 << 10;
+
+/// Takes from `room` what the strings and the pointers to them need on the new stack.
+fn read_strings(kernel: &Kernel, list: UserPtr<Text>, room: &mut usize) -> Result<Vec<Vec<u8>>> {
+    let mut strings = Vec::new();
+    while let Some(text @ Text(1..)) = kernel.user.read_optional(list.at(strings.len()))? {
+        let string = kernel.user.read_text(text, MOST_STRING_BYTES)?.ok_or(Errno::E2BIG)?;
+        *room = room.checked_sub(string.len() + 1 + size_of::<Text>()).ok_or(Errno::E2BIG)?;
+        strings.push(string);
+    }
+    Ok(strings)
+}
+
+fn exit(kernel: &mut Kernel, code: i32) -> Outcome {
+    task::end_thread(kernel, code as u8);
+    Err(Error::NoReturn)
+}
+
+fn exit_group(kernel: &mut Kernel, code: i32) -> Outcome {
+    task::end_process(kernel, Change::Exited(code as u8));
+    Err(Error::NoReturn)
+}
+
+fn set_tid_address(kernel: &mut Kernel, word: UserPtr<u32>) -> Outcome {
+    kernel.thread().clear_on_exit = word;
+    gettid(kernel)
+}
+
+fn getpid(kernel: &mut Kernel) -> Outcome {
+    Ok(kernel.pid().0.into())
+}
+
+fn gettid(kernel: &mut Kernel) -> Outcome {
+    Ok(kernel.tid().0.into())
+}
+
+fn getppid(kernel: &mut Kernel) -> Outcome {
+    Ok(kernel.process().parent.0.into())
+}
+
+fn getpgrp(kernel: &mut Kernel) -> Outcome {
+    getpgid(kernel, 0)
+}
+
+fn getpgid(kernel: &mut Kernel, id: i32) -> Outcome {
+    if Pid(id as u32) == Pid::INIT {
+        return Ok(Pid::INIT.0.into());
+    }
+    let pid = kernel.find_process(id)?;
+    Ok(kernel.process_of(pid).group.0.into())
+}
+
+fn getsid(kernel: &mut Kernel, id: i32) -> Outcome {
+    if Pid(id as u32) == Pid::INIT {
+        return Ok(Pid::INIT.0.into());
+    }
+    let pid = kernel.find_process(id)?;
+    Ok(kernel.process_of(pid).session.0.into())
+}
+
+fn setpgid(kernel: &mut Kernel, id: i32, group: i32) -> Outcome {
+    if group < 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let (caller, session) = (kernel.pid(), kernel.process().session);
+    let pid = kernel.find_process(id)?;
+    let group = if group == 0 { pid } else { Pid(group as u32) };
+    let members = kernel.tasks.select(|it| it.group == group && it.session == session);
+    let process = kernel.process_of(pid);
+    let refusal = match pid == caller {
+        _ if id != 0 && pid.0 != id as u32 => Errno::EINVAL,
+        false if process.parent != caller => Errno::ESRCH,
+        false if process.session != session => Errno::EPERM,
+        false if process.has_execed => Errno::EACCES,
+        _ if process.session == pid || (group != pid && members.is_empty()) => Errno::EPERM,
+        _ => {
+            process.group = group;
+            return Ok(0);
+        }
+    };
+    Err(refusal.into())
+}
+
+fn setsid(kernel: &mut Kernel) -> Outcome {
+    let pid = kernel.pid();
+    if kernel.tasks.processes().any(|(_, process)| process.group == pid) {
+        return Err(Errno::EPERM.into());
+    }
+    let process = kernel.process();
+    (process.group, process.session) = (pid, pid);
+    Ok(pid.0.into())
+}
+
+fn pidfd_open(kernel: &mut Kernel, id: i32, flags: u32) -> Outcome {
+    if id <= 0 || flags & !linux::O_NONBLOCK != 0 || kernel.find_process(id)? != Pid(id as u32) {
+        return Err(Errno::EINVAL.into());
+    }
+    PidFile::open(kernel, Pid(id as u32), flags)
+}
+
+fn pidfd_getfd(kernel: &mut Kernel, pidfd: Fd, fd: Fd, flags: u32) -> Outcome {
+    if flags != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let pid = PidFile::target(kernel, pidfd)?.ok_or(Errno::ESRCH)?;
+    let owner = kernel.process_of(pid).credentials.clone();
+    if !kernel.credentials().is_same_user(&owner) {
+        kernel.credentials().require(linux::CAP_SYS_PTRACE)?;
+    }
+    let file = kernel.process_of(pid).descriptors.get(fd)?.file;
+    kernel.files.retain(file);
+    Ok(kernel.install(file, true)?.0 as u64)
+}

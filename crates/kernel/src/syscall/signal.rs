@@ -1,0 +1,288 @@
+//! Handling, masking, sending and waiting for signals.
+
+use linux_raw_sys::general::{self as linux, O_CLOEXEC, O_NONBLOCK, O_RDWR, SI_TKILL, SI_USER};
+
+use crate::prelude::*;
+use crate::signal::file::SignalFile;
+use crate::signal::{self, Action, AlternateStack, Info, Signal, SignalSet, Target};
+use crate::task::Ids;
+use crate::task::pidfd::PidFile;
+use crate::time::Timespec;
+
+syscalls![
+    rt_sigaction,
+    rt_sigprocmask,
+    rt_sigpending,
+    rt_sigreturn,
+    sigaltstack,
+    kill,
+    tkill,
+    tgkill,
+    rt_sigqueueinfo,
+    rt_tgsigqueueinfo,
+    pidfd_send_signal,
+    pause,
+    rt_sigsuspend,
+    rt_sigtimedwait,
+    restart_syscall,
+    signalfd,
+    signalfd4,
+];
+
+/// Linux drops the others, so that a program can see which it knows.
+const ACTION_FLAGS: u32 = linux::SA_NOCLDSTOP
+    | linux::SA_NOCLDWAIT
+    | linux::SA_SIGINFO
+    | linux::SA_EXPOSE_TAGBITS
+    | linux::SA_RESTORER
+    | linux::SA_ONSTACK
+    | linux::SA_RESTART
+    | linux::SA_NODEFER
+    | linux::SA_RESETHAND;
+
+fn rt_sigaction(
+    kernel: &mut Kernel,
+    number: i32,
+    new: UserPtr<Action>,
+    old: UserPtr<Action>,
+    set_bytes: usize,
+) -> Outcome {
+    let (signal, new) = (Signal::new(number)?, kernel.user.read_optional(new)?);
+    if set_bytes != size_of::<SignalSet>()
+        || (new.is_some() && SignalSet::UNCATCHABLE.contains(signal))
+    {
+        return Err(Errno::EINVAL.into());
+    }
+    let before = kernel.process().signals.action(signal);
+    if let Some(action) = new {
+        let (flags, mask) =
+            (action.flags & u64::from(ACTION_FLAGS), action.mask - SignalSet::UNCATCHABLE);
+        signal::set_action(kernel, signal, Action { flags, mask, ..action });
+    }
+    kernel.user.write_optional(old, &before)?;
+    Ok(0)
+}
+
+fn rt_sigprocmask(
+    kernel: &mut Kernel,
+    how: i32,
+    new: UserPtr<SignalSet>,
+    old: UserPtr<SignalSet>,
+    set_bytes: usize,
+) -> Outcome {
+    if set_bytes != size_of::<SignalSet>() {
+        return Err(Errno::EINVAL.into());
+    }
+    let before = kernel.thread().signals.mask;
+    if let Some(set) = kernel.user.read_optional(new)? {
+        let mask = match how as u32 {
+            linux::SIG_BLOCK => before | set,
+            linux::SIG_UNBLOCK => before - set,
+            linux::SIG_SETMASK => set,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        signal::set_mask(kernel, mask);
+    }
+    kernel.user.write_optional(old, &before)?;
+    Ok(0)
+}
+
+fn rt_sigpending(kernel: &mut Kernel, into: u64, set_bytes: usize) -> Outcome {
+    let set = signal::pending(kernel) & kernel.thread().signals.mask;
+    kernel.user.write_bytes(into, set.as_bytes().get(..set_bytes).ok_or(Errno::EINVAL)?)?;
+    Ok(0)
+}
+
+fn rt_sigreturn(kernel: &mut Kernel) -> Outcome {
+    Err(signal::pop_frame(kernel))
+}
+
+fn sigaltstack(
+    kernel: &mut Kernel,
+    new: UserPtr<AlternateStack>,
+    old: UserPtr<AlternateStack>,
+) -> Outcome {
+    let stack_pointer = kernel.context().registers.rsp;
+    let before = kernel.thread().signals.alternate.seen_from(stack_pointer);
+    if !new.is_null() {
+        // The structure has padding, which must stay out of the trace.
+        let mut stack = AlternateStack::default();
+        kernel.user.peek(new.address(), stack.as_mut_bytes())?;
+        kernel.thread().signals.alternate.replace(stack, stack_pointer)?;
+    }
+    kernel.user.write_optional(old, &before)?;
+    Ok(0)
+}
+
+/// What the caller wants sent; `None` only asks whether it could.
+type Message = Option<Info>;
+
+fn from_caller(kernel: &Kernel, number: i32, code: i32) -> Result<Message> {
+    Ok(Signal::optional(number)?.map(|signal| Info::from_caller(kernel, signal, code)))
+}
+
+/// A program may pose as the kernel, or as `kill`, only to itself.
+fn from_memory(kernel: &Kernel, number: i32, info: UserPtr<Info>, to: u32) -> Result<Message> {
+    let info = kernel.user.read(info)?;
+    if (info.code >= 0 || info.code == SI_TKILL) && to != kernel.tid().0 {
+        return Err(Errno::EPERM.into());
+    }
+    Ok(Signal::optional(number)?.map(|signal| info.with_signal(signal)))
+}
+
+/// `target` is `pid` or one of its threads.
+fn send(kernel: &mut Kernel, pid: Pid, target: Target, message: Message) -> Outcome {
+    let session = kernel.process().session;
+    let process = kernel.tasks.process(pid).ok_or(Errno::ESRCH)?;
+    let continues_job =
+        message.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == session;
+    if pid != kernel.pid()
+        && !continues_job
+        && !kernel.credentials().may_signal(&process.credentials.uid)
+    {
+        return Err(Errno::EPERM.into());
+    }
+    message.map(|info| signal::send(kernel, target, info)).transpose()?;
+    Ok(0)
+}
+
+fn send_to_process(kernel: &mut Kernel, id: i32, message: Message) -> Outcome {
+    match id {
+        ..=0 => Err(Errno::ESRCH.into()),
+        // `init` handles no signal, so it gets none.
+        1 if kernel.credentials().may_signal(&Ids::all(0)) => Ok(0),
+        1 => Err(Errno::EPERM.into()),
+        _ => {
+            let pid = kernel.find_process(id)?;
+            send(kernel, pid, Target::Process(pid), message)
+        }
+    }
+}
+
+fn send_to_thread(kernel: &mut Kernel, group: Option<i32>, id: i32, message: Message) -> Outcome {
+    if id <= 0 || group.is_some_and(|group| group <= 0) {
+        return Err(Errno::EINVAL.into());
+    }
+    let pid = kernel.find_process(id)?;
+    if group.is_some_and(|group| group as u32 != pid.0) {
+        return Err(Errno::ESRCH.into());
+    }
+    send(kernel, pid, Target::Thread(Tid(id as u32)), message)
+}
+
+fn kill(kernel: &mut Kernel, id: i32, number: i32) -> Outcome {
+    let message = from_caller(kernel, number, SI_USER as i32)?;
+    let group = match id {
+        1.. => return send_to_process(kernel, id, message),
+        0 => Some(kernel.process().group),
+        -1 => None,
+        _ => Some(Pid(id.unsigned_abs())),
+    };
+    let mut pids = kernel.tasks.select(|process| group.is_none_or(|group| process.group == group));
+    pids.retain(|&pid| group.is_some() || pid != kernel.pid());
+    let outcomes = pids.into_iter().map(|pid| send(kernel, pid, Target::Process(pid), message));
+    outcomes.fold(Err(Errno::ESRCH.into()), Result::or)
+}
+
+fn tkill(kernel: &mut Kernel, id: i32, number: i32) -> Outcome {
+    send_to_thread(kernel, None, id, from_caller(kernel, number, SI_TKILL)?)
+}
+
+fn tgkill(kernel: &mut Kernel, group: i32, id: i32, number: i32) -> Outcome {
+    send_to_thread(kernel, Some(group), id, from_caller(kernel, number, SI_TKILL)?)
+}
+
+fn rt_sigqueueinfo(kernel: &mut Kernel, id: i32, number: i32, info: UserPtr<Info>) -> Outcome {
+    send_to_process(kernel, id, from_memory(kernel, number, info, id as u32)?)
+}
+
+fn rt_tgsigqueueinfo(
+    kernel: &mut Kernel,
+    group: i32,
+    id: i32,
+    number: i32,
+    info: UserPtr<Info>,
+) -> Outcome {
+    send_to_thread(kernel, Some(group), id, from_memory(kernel, number, info, id as u32)?)
+}
+
+fn pidfd_send_signal(
+    kernel: &mut Kernel,
+    fd: Fd,
+    number: i32,
+    info: UserPtr<Info>,
+    flags: u32,
+) -> Outcome {
+    if flags != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let pid = PidFile::target(kernel, fd)?.ok_or(Errno::ESRCH)?;
+    let message = match kernel.user.read_optional(info)? {
+        None => from_caller(kernel, number, SI_USER as i32)?,
+        Some(given) if given.number() != number => return Err(Errno::EINVAL.into()),
+        Some(_) => from_memory(kernel, number, info, pid.0)?,
+    };
+    send(kernel, pid, Target::Process(pid), message)
+}
+
+fn pause(_: &mut Kernel) -> Outcome {
+    Err(Error::Block(Interruption::Fails))
+}
+
+fn rt_sigsuspend(kernel: &mut Kernel, mask: UserPtr<SignalSet>, set_bytes: usize) -> Outcome {
+    if mask.is_null() {
+        return Err(Errno::EFAULT.into());
+    }
+    signal::mask_during_call(kernel, mask, set_bytes)?;
+    pause(kernel)
+}
+
+fn rt_sigtimedwait(
+    kernel: &mut Kernel,
+    set: UserPtr<SignalSet>,
+    into: u64,
+    timeout: UserPtr<Timespec>,
+    set_bytes: usize,
+) -> Outcome {
+    let wanted = signal::read_set(kernel, set, set_bytes)? - SignalSet::UNCATCHABLE;
+    let timeout = kernel.user.read_optional(timeout)?.map(Timespec::span).transpose()?;
+    if let Some(info) = signal::take(kernel, wanted) {
+        kernel.user.write_optional(UserPtr::new(into), &info.padded())?;
+        return Ok(info.number() as u64);
+    }
+    let deadline = kernel.deadline_after(timeout.unwrap_or(Span::MAX));
+    if deadline <= kernel.now {
+        return Err(Errno::EAGAIN.into());
+    }
+    kernel.wake_at(deadline);
+    kernel.wait_on(Channel::SIGNALS, Events::IN);
+    pause(kernel)
+}
+
+/// Only Linux itself has a use for this. Called by a program, it has nothing to restart.
+fn restart_syscall(_: &mut Kernel) -> Outcome {
+    Err(Errno::EINTR.into())
+}
+
+fn signalfd(kernel: &mut Kernel, fd: Fd, set: UserPtr<SignalSet>, set_bytes: usize) -> Outcome {
+    signalfd4(kernel, fd, set, set_bytes, 0)
+}
+
+fn signalfd4(
+    kernel: &mut Kernel,
+    fd: Fd,
+    set: UserPtr<SignalSet>,
+    set_bytes: usize,
+    flags: u32,
+) -> Outcome {
+    let wanted = signal::read_set(kernel, set, set_bytes)? - SignalSet::UNCATCHABLE;
+    if flags & !(O_CLOEXEC | O_NONBLOCK) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    if fd == Fd(-1) {
+        return kernel.open_object(Rc::new(SignalFile::new(wanted)), flags | O_RDWR);
+    }
+    let file = kernel.file(fd)?;
+    kernel.files[file].object_as::<SignalFile>().ok_or(Errno::EINVAL)?.set_wanted(kernel, wanted);
+    Ok(fd.0 as u64)
+}

@@ -1,0 +1,86 @@
+//! What a host says about itself, and its random bytes.
+
+use linux_raw_sys::general::{CAP_SYS_ADMIN, GRND_INSECURE, GRND_NONBLOCK, GRND_RANDOM};
+
+use crate::memory::HOST_BYTES;
+use crate::prelude::*;
+use crate::task::{RELEASE, VERSION};
+use crate::time::Clock;
+
+syscalls![uname, sethostname, setdomainname, sysinfo, getrandom];
+
+const MOST_NAME_BYTES: usize = 64;
+
+fn uname(kernel: &mut Kernel, into: UserPtr<[[u8; MOST_NAME_BYTES + 1]; 6]>) -> Outcome {
+    let (host, domain) = (&kernel.tasks.host_name[..], &kernel.tasks.domain_name[..]);
+    let fields = [b"Linux", host, RELEASE.as_bytes(), VERSION.as_bytes(), b"x86_64", domain];
+    let padded = fields.map(|text| {
+        let (mut field, length) = ([0; _], text.len().min(MOST_NAME_BYTES));
+        field[..length].copy_from_slice(&text[..length]);
+        field
+    });
+    kernel.user.write(into, &padded)?;
+    Ok(0)
+}
+
+fn read_name(kernel: &Kernel, name: UserPtr<u8>, length: i32) -> Result<Vec<u8>> {
+    kernel.credentials().require(CAP_SYS_ADMIN)?;
+    if length as usize > MOST_NAME_BYTES {
+        return Err(Errno::EINVAL.into());
+    }
+    Ok(kernel.user.read_array(name, length as usize)?)
+}
+
+fn sethostname(kernel: &mut Kernel, name: UserPtr<u8>, length: i32) -> Outcome {
+    kernel.tasks.host_name = read_name(kernel, name, length)?;
+    Ok(0)
+}
+
+fn setdomainname(kernel: &mut Kernel, name: UserPtr<u8>, length: i32) -> Outcome {
+    kernel.tasks.domain_name = read_name(kernel, name, length)?;
+    Ok(0)
+}
+
+#[derive(Default, IntoBytes, Immutable)]
+#[repr(C)]
+struct SystemInfo {
+    uptime_s: u64,
+    loads: [u64; 3],
+    total_memory: u64,
+    free_memory: u64,
+    shared_buffers_and_swap: [u64; 4],
+    threads: u64,
+    high_memory: [u64; 2],
+    memory_unit_bytes: u64,
+}
+
+fn sysinfo(kernel: &mut Kernel, into: UserPtr<SystemInfo>) -> Outcome {
+    let info = SystemInfo {
+        uptime_s: kernel.clock(Clock::Monotonic).as_secs(),
+        total_memory: HOST_BYTES,
+        free_memory: HOST_BYTES / 4 * 3,
+        threads: kernel.tasks.threads().len() as u64,
+        memory_unit_bytes: 1,
+        ..SystemInfo::default()
+    };
+    kernel.user.write(into, &info)?;
+    Ok(0)
+}
+
+fn getrandom(kernel: &mut Kernel, into: UserPtr<u8>, length: usize, flags: u32) -> Outcome {
+    let sources = GRND_RANDOM | GRND_INSECURE;
+    if flags & !(GRND_NONBLOCK | sources) != 0 || flags & sources == sources {
+        return Err(Errno::EINVAL.into());
+    }
+    let (mut buffer, mut piece) = (Buffer::new(into, length), [0; 256]);
+    while buffer.remaining() > 0 {
+        let piece = &mut piece[..buffer.remaining().min(256)];
+        kernel.entropy.fill(piece);
+        match buffer.put(&kernel.user, piece) {
+            Err(error) if buffer.done() == 0 => return Err(error.into()),
+            Err(_) => break,
+            Ok(()) => {}
+        }
+    }
+    Ok(buffer.done() as u64)
+}

@@ -1,0 +1,175 @@
+//! Waiting for children, and what they and the caller have used.
+
+use linux_raw_sys::general::{
+    self as linux, __WALL, __WCLONE, __WNOTHREAD, WCONTINUED, WEXITED, WNOHANG, WNOWAIT, WSTOPPED,
+};
+
+use crate::prelude::*;
+use crate::signal::{Info, Signal};
+use crate::task::pidfd::PidFile;
+use crate::task::{self, Change, Life, Process};
+use crate::time::{self, Clock, Timeval};
+
+syscalls![wait4, waitid, getrusage, times];
+
+const COMMON_OPTIONS: u32 = WNOHANG | WSTOPPED | WCONTINUED | __WNOTHREAD | __WCLONE | __WALL;
+
+#[derive(Clone, Copy)]
+enum Which {
+    Any,
+    Process(Pid),
+    Group(Pid),
+}
+
+/// `struct rusage`. All CPU time counts as the program's, and nothing else is counted.
+#[derive(Default, IntoBytes, Immutable)]
+#[repr(C)]
+struct Usage {
+    user_time: Timeval,
+    system_time: Timeval,
+    counters: [u64; 14],
+}
+
+impl From<Span> for Usage {
+    fn from(time: Span) -> Self {
+        Self { user_time: time.into(), ..Self::default() }
+    }
+}
+
+struct Report {
+    pid: Pid,
+    change: Change,
+    info: Info,
+    time: Span,
+}
+
+fn wait4(
+    kernel: &mut Kernel,
+    id: i32,
+    status: UserPtr<u32>,
+    options: u32,
+    usage: UserPtr<Usage>,
+) -> Outcome {
+    let which = match id {
+        _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL.into()),
+        i32::MIN => return Err(Errno::ESRCH.into()),
+        -1 => Which::Any,
+        0 => Which::Group(kernel.process().group),
+        ..0 => Which::Group(Pid(id.unsigned_abs())),
+        1.. => Which::Process(Pid(id as u32)),
+    };
+    let Some(report) = wait(kernel, which, options | WEXITED)? else { return Ok(0) };
+    kernel.user.write_optional(status, &report.change.status_word())?;
+    kernel.user.write_optional(usage, &report.time.into())?;
+    Ok(report.pid.0.into())
+}
+
+fn waitid(
+    kernel: &mut Kernel,
+    kind: i32,
+    id: i32,
+    info: UserPtr<[u8; 28]>,
+    options: u32,
+    usage: UserPtr<Usage>,
+) -> Outcome {
+    if options & !(COMMON_OPTIONS | WEXITED | WNOWAIT) != 0
+        || options & (WEXITED | WSTOPPED | WCONTINUED) == 0
+    {
+        return Err(Errno::EINVAL.into());
+    }
+    let mut is_nonblocking = false;
+    let which = match (kind as u32, id) {
+        (linux::P_ALL, _) => Which::Any,
+        (linux::P_PID, 1..) => Which::Process(Pid(id as u32)),
+        (linux::P_PGID, 0) => Which::Group(kernel.process().group),
+        (linux::P_PGID, 1..) => Which::Group(Pid(id as u32)),
+        (linux::P_PIDFD, 0..) => {
+            let file = kernel.file(Fd(id))?;
+            is_nonblocking = kernel.files[file].is_nonblocking();
+            Which::Process(PidFile::target(kernel, Fd(id))?.ok_or(Errno::ECHILD)?)
+        }
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    // Linux writes only the fields up to `si_status`.
+    let mut head = [0; 28];
+    match wait(kernel, which, options) {
+        Ok(Some(report)) => {
+            head.copy_from_slice(&report.info.as_bytes()[..28]);
+            kernel.user.write_optional(usage, &report.time.into())?;
+        }
+        Ok(None) => {}
+        Err(Error::Block(_)) if is_nonblocking => return Err(Errno::EAGAIN.into()),
+        Err(error) => return Err(error),
+    }
+    kernel.user.write_optional(info, &head)?;
+    Ok(0)
+}
+
+/// `None` only with `WNOHANG`.
+fn wait(kernel: &mut Kernel, which: Which, options: u32) -> Result<Option<Report>> {
+    let mut children = kernel.tasks.select(|child| is_eligible(kernel, child, options));
+    children.retain(|&pid| match which {
+        Which::Any => true,
+        Which::Process(wanted) => pid == wanted,
+        Which::Group(group) => kernel.process_of(pid).group == group,
+    });
+    for &pid in &children {
+        if let Some(change) = news(kernel.process_of(pid), options) {
+            return Ok(Some(collect(kernel, pid, change, options)));
+        }
+    }
+    let channel = kernel.process().channel;
+    match children.iter().all(|&pid| kernel.process_of(pid).is_zombie()) {
+        true => Err(Errno::ECHILD.into()),
+        false if options & WNOHANG != 0 => Ok(None),
+        false => Err(kernel.block_on(channel, Events::PRI)),
+    }
+}
+
+fn is_eligible(kernel: &Kernel, child: &Process, options: u32) -> bool {
+    let is_clone = child.exit_signal != Some(Signal::SIGCHLD);
+    child.parent == kernel.pid()
+        && (options & __WNOTHREAD == 0 || child.parent_thread == kernel.tid())
+        && (options & __WALL != 0 || is_clone == (options & __WCLONE != 0))
+}
+
+fn news(child: &Process, options: u32) -> Option<Change> {
+    let (change, option) = match (child.life, child.unreported) {
+        (Life::Zombie(ending), _) => (ending, WEXITED),
+        (Life::Alive, Some(Change::Continued)) => (Change::Continued, WCONTINUED),
+        (Life::Alive, Some(stop)) => (stop, WSTOPPED),
+        _ => return None,
+    };
+    (options & option != 0).then_some(change)
+}
+
+fn collect(kernel: &mut Kernel, pid: Pid, change: Change, options: u32) -> Report {
+    let time = kernel.clock(Clock::ProcessCpu(pid)) + kernel.process_of(pid).children_time;
+    let info = change.info(kernel, pid, Signal::SIGCHLD);
+    if options & WNOWAIT == 0 {
+        kernel.process_of(pid).unreported = None;
+        if kernel.process_of(pid).is_zombie() {
+            kernel.process().children_time += time;
+            task::reap(kernel, pid);
+        }
+    }
+    Report { pid, change, info, time }
+}
+
+fn getrusage(kernel: &mut Kernel, who: i32, usage: UserPtr<Usage>) -> Outcome {
+    let time = match who as u32 {
+        linux::RUSAGE_SELF => kernel.clock(Clock::ProcessCpu(kernel.pid())),
+        linux::RUSAGE_THREAD => kernel.clock(Clock::ThreadCpu(kernel.tid())),
+        _ if who == linux::RUSAGE_CHILDREN => kernel.process().children_time,
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    kernel.user.write(usage, &time.into())?;
+    Ok(0)
+}
+
+fn times(kernel: &mut Kernel, into: UserPtr<[u64; 4]>) -> Outcome {
+    let own = time::ticks(kernel.clock(Clock::ProcessCpu(kernel.pid())));
+    let children = time::ticks(kernel.process().children_time);
+    kernel.user.write_optional(into, &[own, 0, children, 0])?;
+    Ok(time::ticks(kernel.clock(Clock::Monotonic)))
+}

@@ -1,0 +1,46 @@
+//! `verify` passes honest packets, and catches one that cheats by a nanosecond.
+
+use tidelock_protocol::{Instant, Span};
+use tidelock_trace::{Problem, verify};
+
+use crate::fixture::*;
+
+const NANOSECOND: Span = Span::from_nanos(1);
+
+fn problems(at: Instant, how: Mischief) -> Vec<Problem> {
+    let mut script = Script::chat(false);
+    script.send(ALICE, CAROL, at, &segment(ALICE, CAROL, 1, 1, &[0; 1460]), how);
+    verify(&script.store().path).unwrap().problems
+}
+
+#[test]
+fn honest_packets_pass() {
+    assert_eq!(problems(millis(100), Mischief::default()), []);
+    for payloads in [false, true] {
+        let found = verify(&crate::writing::busy(payloads).store().path).unwrap();
+        assert_eq!((found.packets, found.problems), (40_000, vec![]));
+    }
+}
+
+#[test]
+fn a_packet_that_is_early_or_was_never_sent_is_caught() {
+    let early = Mischief { early: NANOSECOND, ..Mischief::default() };
+    assert!(matches!(problems(millis(100), early)[..], [Problem::Latency(_)]));
+    let unsent = Mischief { unsent: true, ..Mischief::default() };
+    assert!(matches!(problems(millis(100), unsent)[..], [Problem::Latency(_)]));
+}
+
+#[test]
+fn a_link_that_is_too_quick_is_caught() {
+    let up = problems(millis(100), Mischief { quicker_up: NANOSECOND, ..Mischief::default() });
+    assert!(matches!(&up[..], [Problem::Bandwidth(text)] if text.contains("uplink of alice")));
+    let down = problems(millis(100), Mischief { quicker_down: NANOSECOND, ..Mischief::default() });
+    assert!(matches!(&down[..], [Problem::Bandwidth(text)] if text.contains("downlink of carol")));
+}
+
+#[test]
+fn a_link_is_held_to_the_rate_in_force_when_a_packet_starts() {
+    assert_eq!(problems(SLOWDOWN, Mischief::default()).len(), 2);
+    let straddling = problems(SLOWDOWN - NANOSECOND, Mischief::default());
+    assert!(matches!(&straddling[..], [Problem::Bandwidth(text)] if text.contains("downlink")));
+}

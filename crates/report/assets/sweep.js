@@ -1,0 +1,78 @@
+// A sweep: the totals, the failures by signature, and a map with a cell for every seed.
+
+const seeds = data.groups.flatMap((group) => group.seeds.map((seed, place) => ({ seed, group, place })));
+seeds.sort((a, b) => a.seed.length - b.seed.length || (a.seed < b.seed ? -1 : 1));
+const isFine = (group) => group.outcome === "passed" || group.outcome === "screened";
+const outcomeOf = (group) => html("span", { class: group.outcome }, group.outcome);
+
+function totals() {
+  const byOutcome = new Map();
+  for (const { outcome, seeds } of data.groups) byOutcome.set(outcome, (byOutcome.get(outcome) ?? 0) + seeds.length);
+  return html("section", { id: "verdict" },
+    html("h1", {}, "Sweep of ", data.title),
+    figures([[count(seeds.length), "seeds"], ...[...byOutcome].map(([name, total]) => [count(total), name, name])]),
+    data.notes.map((text) => html("p", { class: "failed" }, text)));
+}
+
+function failures() {
+  const groups = data.groups.filter((group) => !isFine(group));
+  if (!groups.length) return section("failures", "Failures by signature", note("No seed failed."));
+  const detail = html("div", {});
+  const choose = (group) => show(detail,
+    html("h3", {}, plural(group.seeds.length, "seed"), ": ", group.signature ?? group.outcome),
+    table([
+      ["Seed", (place) => group.seeds[place], "number"],
+      ["Replay", (place) => group.replays[place] && command(group.replays[place])],
+    ], [...group.seeds.keys()], { first: 5 }));
+  return section("failures", "Failures by signature", table([
+    ["Outcome", outcomeOf],
+    ["Signature", (group) => group.signature],
+    ["Seeds", (group) => count(group.seeds.length), "number"],
+    ["Rate", (group) => `1 in ${count(Number((seeds.length / group.seeds.length).toPrecision(3)))}`, "number"],
+    ["First", (group) => group.seeds[0], "number"],
+  ], groups, { choose }), detail);
+}
+
+function seedMap() {
+  const WIDTH = 1100;
+  const size = Math.max(2, Math.min(22, Math.floor(Math.sqrt((WIDTH * 400) / (seeds.length || 1)))));
+  const columns = Math.floor(WIDTH / size);
+  const canvas = html("canvas", { width: WIDTH, height: Math.ceil(seeds.length / columns) * size });
+  const detail = html("div", {}, note("Point at a cell, or type a seed."));
+  const describe = ({ seed, group, place }) => show(detail,
+    html("p", {}, `Seed ${seed}: `, outcomeOf(group), " ", group.signature),
+    group.replays[place] && command(group.replays[place]));
+  canvas.addEventListener("mousemove", ({ offsetX, offsetY }) => {
+    const cell = (offset) => Math.floor((offset * WIDTH) / canvas.clientWidth / size);
+    const entry = cell(offsetX) < columns && seeds[cell(offsetY) * columns + cell(offsetX)];
+    if (entry) describe(entry);
+  });
+  const oninput = ({ target }) => {
+    const entry = seeds.find(({ seed }) => seed === target.value.trim());
+    entry ? describe(entry) : show(detail, note("The sweep has no such seed."));
+  };
+  document.body.append(section("seeds", "Every seed", canvas,
+    html("input", { placeholder: "Seed", "aria-label": "Seed", oninput }), detail));
+  paintSeeds(canvas, size, columns);
+}
+
+// Failures go on top, and are never so small that one among 100,000 can't be seen.
+function paintSeeds(canvas, size, columns) {
+  const context = canvas.getContext("2d");
+  const side = size > 4 ? size - 1 : size;
+  for (const outcome of new Set(data.groups.map((group) => group.outcome).reverse())) {
+    canvas.className = outcome;
+    context.fillStyle = getComputedStyle(canvas).color;
+    const isQuiet = isFine({ outcome }) || outcome === "unfinished";
+    context.globalAlpha = isQuiet ? 0.3 : 1;
+    const drawn = isQuiet ? side : Math.max(side, 4);
+    seeds.forEach(({ group }, place) => {
+      if (group.outcome !== outcome) return;
+      context.fillRect((place % columns) * size, Math.floor(place / columns) * size, drawn, drawn);
+    });
+  }
+}
+
+document.title = `Sweep of ${data.title}`;
+document.body.append(totals(), failures());
+seedMap();

@@ -1,0 +1,11 @@
+//! A run or a sweep as one self-contained web page.
+//!
+//! This side boils the facts down to a bounded amount of JSON. The scripts in `assets` draw it,
+//! a screenful at a time, and only ever as text nodes.
+
+mod page;
+mod run;
+mod sweep;
+
+pub use run::run_report;
+pub use sweep::{Seed, SeedOutcome, sweep_report};

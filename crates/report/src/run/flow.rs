@@ -1,0 +1,86 @@
+//! One direction of a TCP connection, as its sender's packets show it.
+
+use tidelock_protocol::{HostId, Instant};
+use tidelock_trace::headers::Tcp;
+
+#[derive(Clone, Copy)]
+pub struct Flow {
+    pub peer: HostId,
+    pub opened: Instant,
+    /// When it last sent, or acknowledged, something for the first time; not counting the close.
+    pub progressed: Instant,
+    /// When it first sent a FIN or a reset.
+    pub closed: Option<Instant>,
+    pub was_reset: bool,
+    pub bytes: u64,
+    pub retransmissions: u64,
+    first_sequence: u32,
+    next_sequence: u32,
+    acknowledged: Option<u32>,
+    window: u16,
+}
+
+/// How far `later` is ahead in sequence space, or 0 if it is behind.
+fn ahead(later: u32, earlier: u32) -> u32 {
+    (later.wrapping_sub(earlier) as i32).max(0) as u32
+}
+
+impl Flow {
+    pub fn new(peer: HostId, at: Instant, first: &Tcp) -> Self {
+        Self {
+            peer,
+            opened: at,
+            progressed: at,
+            closed: None,
+            was_reset: false,
+            bytes: 0,
+            retransmissions: 0,
+            first_sequence: first.sequence,
+            next_sequence: first.sequence,
+            acknowledged: None,
+            window: first.window,
+        }
+    }
+
+    /// Whether `tcp` opens another connection between the same ports.
+    pub fn is_replaced_by(&self, tcp: &Tcp) -> bool {
+        tcp.syn && tcp.sequence != self.first_sequence
+    }
+
+    pub fn observe(&mut self, at: Instant, tcp: &Tcp, payload_bytes: u32) {
+        if tcp.fin || tcp.reset {
+            self.closed.get_or_insert(at);
+            self.was_reset |= tcp.reset;
+        }
+        let length = payload_bytes + u32::from(tcp.syn) + u32::from(tcp.fin);
+        let new = ahead(tcp.sequence.wrapping_add(length), self.next_sequence).min(length);
+        if new > 0 {
+            self.next_sequence = tcp.sequence.wrapping_add(length);
+        }
+        let new_bytes = new.saturating_sub(u32::from(tcp.syn) + u32::from(tcp.fin));
+        self.bytes += u64::from(new_bytes);
+        self.retransmissions += u64::from(new < length);
+        // An acknowledgment that moves by one is likely that of a FIN.
+        let moved = tcp.acknowledgment.zip(self.acknowledged).map_or(0, |(now, was)| ahead(now, was));
+        if new_bytes > 0 || moved > 1 {
+            self.progressed = at;
+        }
+        if !tcp.reset {
+            self.acknowledged = tcp.acknowledgment.or(self.acknowledged);
+            self.window = tcp.window;
+        }
+    }
+
+    /// What this end needs from the network, if anything. `other` is the opposite direction.
+    pub fn needs(&self, other: Option<&Self>) -> Option<String> {
+        let Some((other, acknowledged)) = other.and_then(|it| Some((it, it.acknowledged?))) else {
+            return Some("an answer to its SYN".into());
+        };
+        match ahead(self.next_sequence, acknowledged) {
+            _ if self.was_reset || other.was_reset => None,
+            _ if other.window == 0 => Some("the other end to read: its window is full".into()),
+            0 => None,
+            bytes => Some(format!("an acknowledgment of {bytes} bytes")),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! All that the report learns from one pass over one host's records.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use serde::Serialize;
+use tidelock_protocol::record::{Crossing, Event, Record, Sent, Stream};
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_trace::headers::{Headers, Transport};
+use tidelock_trace::show::{Line, Signatures};
+use tidelock_trace::{Entry, HostSummary, Result, Run};
+
+use super::flow::Flow;
+use super::timeline::Traffic;
+
+const MAX_WAITING: usize = 8;
+const MAX_FAULTS: usize = 1000;
+const LAST_CALLS: usize = 16;
+
+pub struct Scan {
+    pub host: Host,
+    pub summary: HostSummary,
+    pub traffic: Traffic,
+    pub faults: Vec<(Instant, String)>,
+    /// By source and destination.
+    pub flows: BTreeMap<(SocketAddr, SocketAddr), Flow>,
+}
+
+/// What the page knows of a host.
+#[derive(Serialize)]
+pub struct Host {
+    name: String,
+    address: Ipv4Addr,
+    syscalls: u64,
+    up: Link,
+    down: Link,
+    processes: Vec<String>,
+    /// The calls that were blocked when the run ended.
+    waiting: Vec<String>,
+    /// If it failed, the calls before that.
+    last_calls: Vec<String>,
+    output: Tail,
+}
+
+#[derive(Default, Serialize)]
+struct Link {
+    /// At the start.
+    bits_per_second: u64,
+    bytes: u64,
+    busy_ns: Span,
+    longest_wait_ns: Span,
+    drops: u64,
+}
+
+/// The end of what a host printed.
+#[derive(Default, Serialize)]
+struct Tail {
+    /// Each has its time, and whether it went to stderr.
+    pieces: VecDeque<(Instant, bool, String)>,
+    is_cut: bool,
+    #[serde(skip)]
+    bytes: usize,
+}
+
+impl Scan {
+    pub fn of(
+        run: &Run,
+        signatures: Signatures,
+        id: HostId,
+        output_bytes: usize,
+        failed_at: Option<Instant>,
+    ) -> Result<Self> {
+        let mut scan = Self::new(run, id);
+        let mut last_calls = VecDeque::new();
+        let mut cursor = run.records(id);
+        while let Some(entry) = cursor.read()? {
+            let Entry { at, record, .. } = entry;
+            scan.summary.observe(at, &record);
+            scan.traffic.observe(at, &record);
+            match record {
+                Record::Call(_) if failed_at.is_some_and(|failed_at| at <= failed_at) => {
+                    last_calls.push_back((at, entry.number));
+                    last_calls.drain(..last_calls.len().saturating_sub(LAST_CALLS));
+                }
+                Record::Sent(sent) => scan.sent(at, &sent),
+                Record::Received(it) => {
+                    scan.host.down.observe(it.arrival, it.length.into(), it.down, it.dropped.is_some());
+                }
+                Record::Event(Event::Output { stream, bytes, .. }) => {
+                    scan.host.output.push(at, stream, bytes, output_bytes);
+                }
+                Record::Event(Event::Fault { text }) if scan.faults.len() < MAX_FAULTS => {
+                    scan.faults.push((at, text.into()));
+                }
+                Record::Event(Event::Waiting { .. }) if scan.host.waiting.len() < MAX_WAITING => {
+                    let line = Line { run, signatures, host: id, entry: &entry };
+                    scan.host.waiting.push(format!("{line:#}"));
+                }
+                _ => {}
+            }
+        }
+        scan.host.last_calls = describe_records(run, signatures, id, last_calls)?;
+        scan.describe_processes();
+        Ok(scan)
+    }
+
+    fn new(run: &Run, id: HostId) -> Self {
+        let rates = run.world().link(id, Instant::ZERO);
+        let host = Host {
+            name: run.name(id).into(),
+            address: run.world().ipv4(id),
+            syscalls: 0,
+            up: Link { bits_per_second: rates.up_bits_per_second, ..Link::default() },
+            down: Link { bits_per_second: rates.down_bits_per_second, ..Link::default() },
+            processes: Vec::new(),
+            waiting: Vec::new(),
+            last_calls: Vec::new(),
+            output: Tail::default(),
+        };
+        let traffic = Traffic::new(run.manifest().ended_ns);
+        let summary = HostSummary::default();
+        Self { host, summary, traffic, faults: Vec::new(), flows: BTreeMap::new() }
+    }
+
+    fn sent(&mut self, at: Instant, sent: &Sent<'_>) {
+        self.host.up.observe(at, sent.packet.length(), sent.up, sent.dropped.is_some());
+        if let Some(Headers { source, destination, transport: Transport::Tcp(tcp) }) =
+            Headers::parse(sent.packet.headers())
+        {
+            let new = || Flow::new(sent.destination, at, &tcp);
+            let flow = self.flows.entry((source, destination)).or_insert_with(new);
+            if flow.is_replaced_by(&tcp) {
+                *flow = new();
+            }
+            flow.observe(at, &tcp, sent.packet.payload_bytes() as u32);
+        }
+    }
+
+    fn describe_processes(&mut self) {
+        self.host.syscalls = self.summary.counts.syscalls;
+        let planned = self.summary.processes.iter().map(|it| (it.label(), it.end.as_ref()));
+        let crashed = self.summary.crashes.iter().map(|(id, end)| (self.summary.label(*id), Some(end)));
+        let described = planned.chain(crashed).map(|(label, end)| match end {
+            Some(end) => format!("{label} {} at {}\n{}", end.status, end.at, end.backtrace),
+            None => label,
+        });
+        self.host.processes = described.map(|text| text.trim_end().into()).collect();
+    }
+}
+
+/// `wanted` has the times and numbers of records, in order.
+fn describe_records(
+    run: &Run,
+    signatures: Signatures,
+    host: HostId,
+    mut wanted: VecDeque<(Instant, u64)>,
+) -> Result<Vec<String>> {
+    let from = wanted.front().map_or(Instant::NEVER, |&(at, _)| at);
+    let (mut cursor, mut lines) = (run.records_between(host, from, Instant::NEVER), Vec::new());
+    while !wanted.is_empty()
+        && let Some(entry) = cursor.read()?
+    {
+        if wanted.pop_front_if(|&mut (_, number)| number == entry.number).is_some() {
+            lines.push(format!("{} {:#}", entry.at, Line { run, signatures, host, entry: &entry }));
+        }
+    }
+    Ok(lines)
+}
+
+impl Link {
+    fn observe(&mut self, ready: Instant, bytes: usize, crossing: Option<Crossing>, dropped: bool) {
+        self.drops += u64::from(dropped);
+        if let Some(Crossing { start, end }) = crossing {
+            self.bytes += bytes as u64;
+            self.busy_ns += end - start;
+            self.longest_wait_ns = self.longest_wait_ns.max(start - ready);
+        }
+    }
+}
+
+impl Tail {
+    /// What a piece takes in the page besides its text.
+    const PIECE_BYTES: usize = 24;
+
+    fn push(&mut self, at: Instant, stream: Stream, bytes: &[u8], limit: usize) {
+        let kept = &bytes[bytes.len().saturating_sub(limit)..];
+        self.is_cut |= kept.len() < bytes.len();
+        let text = String::from_utf8_lossy(kept).into_owned();
+        self.bytes += text.len() + Self::PIECE_BYTES;
+        while self.bytes > limit
+            && let Some((.., oldest)) = self.pieces.pop_front()
+        {
+            self.bytes -= oldest.len() + Self::PIECE_BYTES;
+            self.is_cut = true;
+        }
+        self.pieces.push_back((at, stream == Stream::Stderr, text));
+    }
+}

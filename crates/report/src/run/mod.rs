@@ -1,0 +1,88 @@
+//! The report of a run. Every host's stream is read once, in parallel; then the few connections
+//! and hosts that deserve a closer look are read again.
+
+mod connections;
+mod flow;
+mod host;
+mod timeline;
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use serde::Serialize;
+use tidelock_protocol::{HostId, Instant};
+use tidelock_trace::show::Signatures;
+use tidelock_trace::{Counts, Digest, Result, Run, Verdict};
+
+use self::connections::Connections;
+use self::host::{Host, Scan};
+use self::timeline::{Mark, Traffic};
+use crate::page::page;
+
+/// How much output the page holds, shared among the hosts.
+const OUTPUT_BYTES: usize = 3 << 20;
+/// The first so many hosts that failed get more room, and their last calls.
+const MAX_SUSPECTS: usize = 40;
+const SUSPECT_OUTPUT_BYTES: usize = 32 << 10;
+
+#[derive(Serialize)]
+struct Data<'a> {
+    folder: String,
+    seed: String,
+    digest: Digest,
+    version: &'a str,
+    #[serde(flatten)]
+    verdict: &'a Verdict,
+    ended_ns: Instant,
+    counts: Counts,
+    traffic: Traffic,
+    marks: Vec<Mark>,
+    connections: Connections,
+    hosts: Vec<Host>,
+}
+
+pub fn run_report(run: &Run, signatures: Signatures) -> Result<String> {
+    let manifest = run.manifest();
+    let suspects = suspects(run);
+    let share = (OUTPUT_BYTES / manifest.hosts.len().max(1)).clamp(256, 256 << 10);
+    let scans = run.hosts().into_par_iter().map(|host| {
+        let failed_at = suspects.get(&host).copied();
+        let output_bytes = share.max(failed_at.map_or(0, |_| SUSPECT_OUTPUT_BYTES));
+        Scan::of(run, signatures, host, output_bytes, failed_at)
+    });
+    let scans: Vec<Scan> = scans.collect::<Result<_>>()?;
+
+    let (mut counts, mut traffic) = (Counts::default(), Traffic::new(manifest.ended_ns));
+    for scan in &scans {
+        counts += scan.summary.counts;
+        traffic.add(&scan.traffic);
+    }
+    let data = Data {
+        folder: run.folder().display().to_string(),
+        seed: manifest.seed.to_string(),
+        digest: manifest.digest,
+        version: &manifest.version,
+        verdict: &manifest.verdict,
+        ended_ns: manifest.ended_ns,
+        counts,
+        traffic,
+        marks: timeline::marks(&scans),
+        connections: Connections::choose(run, &scans, &suspects)?,
+        hosts: scans.into_iter().map(|scan| scan.host).collect(),
+    };
+    let scripts = [
+        include_str!("../../assets/timeline.js"),
+        include_str!("../../assets/connections.js"),
+        include_str!("../../assets/run.js"),
+    ];
+    Ok(page(&data, &scripts))
+}
+
+/// The hosts that the verdict blames, each with the time of its first failure.
+fn suspects(run: &Run) -> BTreeMap<HostId, Instant> {
+    let manifest = run.manifest();
+    let blamed = manifest.verdict.failures.iter().filter_map(|failure| {
+        Some((run.host(failure.host.as_ref()?).ok()?, failure.at_ns.unwrap_or(manifest.ended_ns)))
+    });
+    blamed.take(MAX_SUSPECTS).collect::<Vec<_>>().into_iter().rev().collect()
+}

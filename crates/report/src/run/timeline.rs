@@ -1,0 +1,99 @@
+//! What happened when: traffic in equal steps of time, and marks for single events.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tidelock_protocol::record::{Record, Status};
+use tidelock_protocol::{HostId, Instant};
+
+use super::host::Scan;
+
+const STEPS: usize = 240;
+/// Of each kind.
+const MAX_MARKS: usize = 4000;
+
+#[derive(Serialize)]
+pub struct Traffic {
+    step_ns: u64,
+    steps: Vec<Step>,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct Step {
+    bytes: u64,
+    drops: u64,
+    syscalls: u64,
+}
+
+impl Traffic {
+    pub fn new(ended: Instant) -> Self {
+        let step_ns = ended.as_nanos().div_ceil(STEPS as u64).max(1);
+        Self { step_ns, steps: vec![Step::default(); STEPS] }
+    }
+
+    pub fn observe(&mut self, at: Instant, record: &Record<'_>) {
+        let step = &mut self.steps[((at.as_nanos() / self.step_ns) as usize).min(STEPS - 1)];
+        match record {
+            Record::Call(_) => step.syscalls += 1,
+            Record::Sent(sent) => {
+                step.bytes += sent.up.map_or(0, |_| sent.packet.length() as u64);
+                step.drops += u64::from(sent.dropped.is_some());
+            }
+            Record::Received(received) => step.drops += u64::from(received.dropped.is_some()),
+            _ => {}
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        for (step, more) in self.steps.iter_mut().zip(&other.steps) {
+            step.bytes += more.bytes;
+            step.drops += more.drops;
+            step.syscalls += more.syscalls;
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Mark {
+    kind: Kind,
+    at_ns: Instant,
+    text: String,
+    /// The first host to which it happened, and to how many it did.
+    host: HostId,
+    hosts: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Fault,
+    Exit,
+    BadExit,
+    Spin,
+}
+
+/// In order of time. What happened to many hosts at once is one mark.
+pub fn marks(scans: &[Scan]) -> Vec<Mark> {
+    let mut merged = BTreeMap::new();
+    for (host, scan) in (0..).map(HostId).zip(scans) {
+        let summary = &scan.summary;
+        let faults = scan.faults.iter().map(|(at, text)| (*at, Kind::Fault, text.clone()));
+        let exits = summary.processes.iter().filter_map(|process| {
+            let end = process.end.as_ref().filter(|end| end.status != Status::Running)?;
+            let kind = if end.status == Status::Exited(0) { Kind::Exit } else { Kind::BadExit };
+            Some((end.at, kind, format!("{} {}", process.label(), end.status)))
+        });
+        let spins = summary.spinners.iter().map(|spinner| {
+            (spinner.since, Kind::Spin, format!("{} is spinning", summary.label(spinner.process)))
+        });
+        for key in faults.chain(exits).chain(spins) {
+            merged.entry(key).or_insert((host, 0)).1 += 1;
+        }
+    }
+    let mut counts = BTreeMap::new();
+    let marks = merged.into_iter().filter_map(|((at_ns, kind, text), (host, hosts))| {
+        let count = counts.entry(kind).and_modify(|count| *count += 1).or_insert(1);
+        (*count <= MAX_MARKS).then_some(Mark { kind, at_ns, text, host, hosts })
+    });
+    marks.collect()
+}

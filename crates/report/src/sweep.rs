@@ -1,0 +1,79 @@
+//! The report of a sweep: every seed's outcome, and the failures by signature.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tidelock_trace::Outcome;
+
+use crate::page::page;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seed {
+    pub seed: u64,
+    pub outcome: SeedOutcome,
+    /// Why it didn't pass. Seeds with the same outcome and signature are shown together.
+    pub signature: Option<String>,
+    /// The command that replays it. Those of seeds that passed are left out of the page.
+    pub replay: String,
+}
+
+/// The gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeedOutcome {
+    /// It gave two digests.
+    Diverged,
+    Failed,
+    Stopped,
+    /// It has no result yet, or was set aside.
+    Unfinished,
+    /// It passed, and its trace was not kept.
+    Screened,
+    Passed,
+}
+
+impl From<Outcome> for SeedOutcome {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Passed => Self::Passed,
+            Outcome::Failed => Self::Failed,
+            Outcome::Stopped => Self::Stopped,
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Data<'a> {
+    title: &'a str,
+    notes: &'a [String],
+    groups: Vec<Group<'a>>,
+}
+
+#[derive(Serialize)]
+struct Group<'a> {
+    outcome: SeedOutcome,
+    signature: Option<&'a str>,
+    /// In order, and as text, because a script's numbers have only 53 bits.
+    seeds: Vec<String>,
+    /// One for each seed, or none.
+    replays: Vec<&'a str>,
+}
+
+/// `notes` are findings about the sweep as a whole, such as an assertion that no seed reached.
+pub fn sweep_report(title: &str, seeds: &[Seed], notes: &[String]) -> String {
+    let mut sorted: Vec<&Seed> = seeds.iter().collect();
+    sorted.sort_by_key(|seed| seed.seed);
+    let mut groups = BTreeMap::new();
+    for Seed { seed, outcome, signature, replay } in sorted {
+        let (outcome, signature) = (*outcome, signature.as_deref());
+        let empty = || Group { outcome, signature, seeds: Vec::new(), replays: Vec::new() };
+        let group = groups.entry((outcome, signature)).or_insert_with(empty);
+        group.seeds.push(seed.to_string());
+        if outcome < SeedOutcome::Unfinished {
+            group.replays.push(replay);
+        }
+    }
+    let mut groups: Vec<_> = groups.into_values().collect();
+    groups.sort_by_key(|group| (group.outcome, std::cmp::Reverse(group.seeds.len())));
+    page(&Data { title, notes, groups }, &[include_str!("../assets/sweep.js")])
+}

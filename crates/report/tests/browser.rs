@@ -1,0 +1,113 @@
+//! Reports as headless Chromium shows them.
+
+#[path = "../../trace/tests/run/fixture.rs"]
+#[expect(dead_code, reason = "the trace's own tests use the rest")]
+mod fixture;
+
+use std::fs;
+use std::process::Command;
+
+use tidelock_protocol::record::{Arguments, Event, Record, Returned};
+use tidelock_report::{Seed, SeedOutcome, run_report, sweep_report};
+use tidelock_trace::{Durability, Failure, Outcome, Publication, Run, Verdict};
+
+use self::fixture::*;
+
+const HOSTILE: &str = "</script><!--<img src=x onerror=\"document.body.id='owned'\">";
+
+/// The page's body once its scripts have run, and then `actions`; without the scripts.
+fn shown(page: &str, actions: &str) -> String {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = scratch.path().join("report.html");
+    let script = format!("<script>{actions}; [...document.scripts].forEach(it => it.remove())</script>");
+    fs::write(&path, page.replace("</body>", &(script + "</body>"))).unwrap();
+    let output = Command::new("chromium")
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--enable-logging=stderr", "--dump-dom"])
+        .args(["--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND"])
+        .arg(format!("--user-data-dir={}", scratch.path().join("profile").display()))
+        .arg(&path)
+        .output()
+        .expect("this test needs chromium");
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !log.contains(":CONSOLE"), "{log}");
+    let dom = String::from_utf8(output.stdout).unwrap();
+    let body = dom.split_once("<body>").expect("nothing changed the body's tag").1;
+    assert!(!body.contains("<img") && !body.contains("<script"));
+    body.into()
+}
+
+fn assert_has(body: &str, parts: &[&str]) {
+    parts.iter().for_each(|part| assert!(body.contains(part), "no {part:?} in {body}"));
+}
+
+fn type_in(text: &str) -> String {
+    format!(
+        "const box = document.querySelector('input'); box.value = '{text}';
+         box.dispatchEvent(new Event('input'))"
+    )
+}
+
+/// Bob's answer to Alice is never acknowledged, and Carol prints an attack.
+fn failed_run_report() -> String {
+    let mut script = Script::chat(false);
+    script.event(BOB, millis(40), Event::Fault { text: HOSTILE });
+    script.print(CAROL, millis(50), format!("needle {HOSTILE}\x1b[2J\n").as_bytes());
+    script.record(CAROL, millis(51), Record::Call(read_call(millis(51), 9, Returned::Value(0))));
+    let (arguments, since) = (Arguments::new(&[3, 0, 512]), millis(33));
+    let waiting = Event::Waiting { process: PID, thread: PID, number: 0, arguments, since };
+    script.event(BOB, millis(9000), waiting);
+
+    let failure = Failure { host: Some("alice".into()), at_ns: Some(millis(60)), text: HOSTILE.into() };
+    let (signature, failures) = (Some(HOSTILE.into()), vec![failure]);
+    let publication = Publication {
+        verdict: Verdict { outcome: Outcome::Failed, signature, failures },
+        ended: millis(9000),
+        durability: Durability::Scratch,
+        ..Publication::default()
+    };
+    let scratch = tempfile::tempdir().unwrap();
+    let path = scratch.path().join("run");
+    script.draft(&path, 1).publish(publication).unwrap();
+    run_report(&Run::open(&path).unwrap(), signatures).unwrap()
+}
+
+#[test]
+fn a_run_shows_its_failure_and_what_a_stalled_connection_waits_for() {
+    let body = shown(&failed_run_report(), "");
+    assert_has(
+        &body,
+        &[
+            r#"Seed 41 <span class="failed">failed</span>"#,
+            "chat.1000 exited with 3",
+            "Stopped making progress: 2 of 2",
+            "TCP is waiting for an acknowledgment of 4 bytes.",
+            "read(3, NULL, 512) &lt;still waiting, since 0.033000000s&gt;",
+            "--connection alice:41000,bob:41001",
+            ">4 bytes</text>",
+            "Output of alice",
+            "= -1 ENOENT",
+        ],
+    );
+}
+
+#[test]
+fn output_can_be_searched_and_is_only_text() {
+    let body = shown(&failed_run_report(), &type_in("needle"));
+    assert_has(&body, &["Output of carol", "needle &lt;/script&gt;&lt;!--&lt;img", r"\u{1b}[2J"]);
+}
+
+#[test]
+fn a_sweep_of_100_000_seeds_makes_a_small_page() {
+    let seed = |seed: u64| {
+        let outcome = if seed % 2000 == 41 { SeedOutcome::Failed } else { SeedOutcome::Passed };
+        let signature = (outcome == SeedOutcome::Failed).then(|| HOSTILE.into());
+        Seed { seed, outcome, signature, replay: format!("replay seed {seed}!") }
+    };
+    let seeds: Vec<_> = (1..100_000).chain([u64::MAX]).map(seed).collect();
+    let page = sweep_report(HOSTILE, &seeds, &["a note".into()]);
+    assert!(page.len() < 1 << 20);
+    let body = shown(&page, &type_in("98041"));
+    assert_has(&body, &["99,950", "1 in 2,000", "replay seed 41!", "replay seed 98041!", "a note"]);
+    assert!(body.len() < 10_000);
+    assert_has(&shown(&page, &type_in(&u64::MAX.to_string())), &["Seed 18446744073709551615: "]);
+}

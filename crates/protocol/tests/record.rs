@@ -2,8 +2,8 @@
 
 use proptest::prelude::*;
 use tidelock_protocol::record::{
-    Arguments, Call, Crossing, Decoder, Dropped, Encoder, Event, Packet, Received, Record, Returned,
-    Sent, Stream,
+    Arguments, Call, Crossing, Decoder, Dropped, Encoder, Event, Packet, Received, Record,
+    Returned, Sent, Stream,
 };
 use tidelock_protocol::{HostId, Instant};
 
@@ -31,7 +31,8 @@ fn record((kind, numbers, bytes): &Makings) -> (Instant, Record<'_>) {
             arguments: Arguments::new(&numbers[6..][..e as usize % 7]),
             started: end,
             blocked: a % 2 == 0,
-            result: [Returned::Value(d), Returned::Errno(d as u16), Returned::Never][b as usize % 3],
+            result: [Returned::Value(d), Returned::Errno(d as u16), Returned::Never]
+                [b as usize % 3],
             data_hash: (c % 2 == 0).then_some(e as u32),
             text: bytes,
         }),

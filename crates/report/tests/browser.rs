@@ -19,10 +19,17 @@ const HOSTILE: &str = "</script><!--<img src=x onerror=\"document.body.id='owned
 fn shown(page: &str, actions: &str) -> String {
     let scratch = tempfile::tempdir().unwrap();
     let path = scratch.path().join("report.html");
-    let script = format!("<script>{actions}; [...document.scripts].forEach(it => it.remove())</script>");
+    let script =
+        format!("<script>{actions}; [...document.scripts].forEach(it => it.remove())</script>");
     fs::write(&path, page.replace("</body>", &(script + "</body>"))).unwrap();
     let output = Command::new("chromium")
-        .args(["--headless", "--no-sandbox", "--disable-gpu", "--enable-logging=stderr", "--dump-dom"])
+        .args([
+            "--headless",
+            "--no-sandbox",
+            "--disable-gpu",
+            "--enable-logging=stderr",
+            "--dump-dom",
+        ])
         .args(["--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND"])
         .arg(format!("--user-data-dir={}", scratch.path().join("profile").display()))
         .arg(&path)
@@ -57,7 +64,8 @@ fn failed_run_report() -> String {
     let waiting = Event::Waiting { process: PID, thread: PID, number: 0, arguments, since };
     script.event(BOB, millis(9000), waiting);
 
-    let failure = Failure { host: Some("alice".into()), at_ns: Some(millis(60)), text: HOSTILE.into() };
+    let failure =
+        Failure { host: Some("alice".into()), at_ns: Some(millis(60)), text: HOSTILE.into() };
     let (signature, failures) = (Some(HOSTILE.into()), vec![failure]);
     let publication = Publication {
         verdict: Verdict { outcome: Outcome::Failed, signature, failures },

@@ -50,6 +50,8 @@ enum Command {
 
     Doctor(commands::doctor::Doctor),
 
+    Report(commands::report::Report),
+
     Completions(commands::completions::Completions),
 }
 
@@ -69,6 +71,8 @@ impl Command {
             Self::Trace(command) => command.execute(),
 
             Self::Doctor(command) => command.execute(),
+
+            Self::Report(command) => command.execute(),
 
             Self::Completions(command) => command.execute(),
         }

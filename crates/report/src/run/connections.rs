@@ -106,8 +106,8 @@ impl Shown {
         };
         let flows = || [Some(flow), other].into_iter().flatten();
         let progressed_ns = flows().map(|it| it.progressed).fold(flow.opened, Instant::max);
-        let is_over = flows().any(|it| it.was_reset)
-            || flows().filter(|it| it.closed.is_some()).count() == 2;
+        let is_over =
+            flows().any(|it| it.was_reset) || flows().filter(|it| it.closed.is_some()).count() == 2;
         let closes = flows().filter_map(|it| it.closed).filter(|_| is_over);
         let closed_ns = closes.map(|closed| (closed < progressed_ns, closed)).min().map(|it| it.1);
         Self {
@@ -124,7 +124,8 @@ impl Shown {
     fn is_stalled(&self, run: &Run) -> bool {
         let [first, second] = self.ends.each_ref().map(|end| end.host);
         let latency = run.world().path(first, second, self.progressed_ns).latency;
-        (self.closed_ns.is_none() || self.is_suspect) && self.silence_ns > LEAST_SILENCE + latency * 4
+        (self.closed_ns.is_none() || self.is_suspect)
+            && self.silence_ns > LEAST_SILENCE + latency * 4
     }
 
     /// Rather than idle.
@@ -175,5 +176,9 @@ fn label(tcp: &Tcp, payload_bytes: usize) -> String {
         (tcp.acknowledgment.is_some() && (is_bare || tcp.syn), "ACK"),
         (tcp.window == 0 && !tcp.reset, "window 0"),
     ];
-    words.iter().filter_map(|&(applies, word)| applies.then_some(word)).collect::<Vec<_>>().join(", ")
+    words
+        .iter()
+        .filter_map(|&(applies, word)| applies.then_some(word))
+        .collect::<Vec<_>>()
+        .join(", ")
 }

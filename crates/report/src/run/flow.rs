@@ -61,7 +61,8 @@ impl Flow {
         self.bytes += u64::from(new_bytes);
         self.retransmissions += u64::from(new < length);
         // An acknowledgment that moves by one is likely that of a FIN.
-        let moved = tcp.acknowledgment.zip(self.acknowledged).map_or(0, |(now, was)| ahead(now, was));
+        let moved =
+            tcp.acknowledgment.zip(self.acknowledged).map_or(0, |(now, was)| ahead(now, was));
         if new_bytes > 0 || moved > 1 {
             self.progressed = at;
         }

@@ -84,7 +84,12 @@ impl Scan {
                 }
                 Record::Sent(sent) => scan.sent(at, &sent),
                 Record::Received(it) => {
-                    scan.host.down.observe(it.arrival, it.length.into(), it.down, it.dropped.is_some());
+                    scan.host.down.observe(
+                        it.arrival,
+                        it.length.into(),
+                        it.down,
+                        it.dropped.is_some(),
+                    );
                 }
                 Record::Event(Event::Output { stream, bytes, .. }) => {
                     scan.host.output.push(at, stream, bytes, output_bytes);
@@ -139,7 +144,8 @@ impl Scan {
     fn describe_processes(&mut self) {
         self.host.syscalls = self.summary.counts.syscalls;
         let planned = self.summary.processes.iter().map(|it| (it.label(), it.end.as_ref()));
-        let crashed = self.summary.crashes.iter().map(|(id, end)| (self.summary.label(*id), Some(end)));
+        let crashed =
+            self.summary.crashes.iter().map(|(id, end)| (self.summary.label(*id), Some(end)));
         let described = planned.chain(crashed).map(|(label, end)| match end {
             Some(end) => format!("{label} {} at {}\n{}", end.status, end.at, end.backtrace),
             None => label,

@@ -12,6 +12,8 @@ pub mod replay;
 
 pub mod run;
 
+pub mod report;
+
 pub mod trace;
 
 pub mod verify;

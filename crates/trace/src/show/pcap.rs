@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
+use tidelock_net::wire::fill_checksums;
 use tidelock_protocol::Instant;
 use tidelock_protocol::time::START_OF_RUN;
 
@@ -40,6 +41,7 @@ fn write_packet(out: &mut dyn Write, seen: Instant, journey: Journey) -> io::Res
     let Journey { mut captured, length, .. } = journey;
     let captured_bytes = captured.len();
     captured.resize(length, 0);
+    fill_checksums(&mut captured);
     let time = START_OF_RUN + (seen - Instant::ZERO);
     let (seconds, nanos) = (time.as_secs() as u32, time.subsec_nanos() as u32);
     write_words(out, &[seconds, nanos, captured_bytes as u32, length as u32])?;

@@ -100,7 +100,11 @@ impl Script {
         let mut script = Self { hosts: [(); 3].map(|()| (Encoder::new(payloads), 0, Vec::new())) };
         for host in [ALICE, BOB, CAROL] {
             let (planned, program) = (Some(0), "/bin/chat");
-            script.event(host, millis(0), Event::ProcessStarted { process: PID, parent: 1, planned, program });
+            script.event(
+                host,
+                millis(0),
+                Event::ProcessStarted { process: PID, parent: 1, planned, program },
+            );
         }
         script
     }
@@ -115,13 +119,25 @@ impl Script {
         script.print(ALICE, millis(2), b"hel");
         script.print(BOB, millis(3), b"listening\n");
         script.print(ALICE, millis(4), b"lo\n");
-        script.send(ALICE, BOB, millis(10), &segment(ALICE, BOB, 1, 1, b"ping"), Mischief::default());
+        script.send(
+            ALICE,
+            BOB,
+            millis(10),
+            &segment(ALICE, BOB, 1, 1, b"ping"),
+            Mischief::default(),
+        );
         let lost = Mischief { lost: true, ..Mischief::default() };
         script.send(CAROL, BOB, millis(11), &segment(CAROL, BOB, 1, 1, b"psst"), lost);
         let read = read_call(millis(5), 3, Returned::Value(4));
         let read = Call { blocked: true, data_hash: Some(0xfeed), ..read };
         script.record(BOB, millis(31), Record::Call(read));
-        script.send(BOB, ALICE, millis(32), &segment(BOB, ALICE, 1, 5, b"pong"), Mischief::default());
+        script.send(
+            BOB,
+            ALICE,
+            millis(32),
+            &segment(BOB, ALICE, 1, 5, b"pong"),
+            Mischief::default(),
+        );
         let ended = Event::ProcessEnded { process: PID, status: Status::Exited(3), backtrace: "" };
         script.event(ALICE, millis(60), ended);
         script
@@ -143,7 +159,14 @@ impl Script {
     }
 
     /// The packet crosses both links at a byte a microsecond.
-    pub fn send(&mut self, source: HostId, destination: HostId, at: Instant, bytes: &[u8], how: Mischief) {
+    pub fn send(
+        &mut self,
+        source: HostId,
+        destination: HostId,
+        at: Instant,
+        bytes: &[u8],
+        how: Mischief,
+    ) {
         let sequence = self.hosts[source.index()].1;
         self.hosts[source.index()].1 += 1;
         let duration = Span::from_micros(bytes.len() as u64);
@@ -155,7 +178,8 @@ impl Script {
         }
         if !how.lost {
             let (arrival, length) = (up.end + LATENCY - how.early, bytes.len() as u16);
-            let down = Some(Crossing { start: arrival, end: arrival + duration - how.quicker_down });
+            let down =
+                Some(Crossing { start: arrival, end: arrival + duration - how.quicker_down });
             let received = Received { source, sequence, length, arrival, down, dropped };
             self.record(destination, arrival, Record::Received(received));
         }

@@ -63,7 +63,10 @@ fn packets_join_both_ends() {
     assert_eq!(rows(Filter { to: millis(10), ..Filter::default() }), all[..1]);
     for text in ["alice,bob:41001", "11.0.0.1:41000", ":41000"] {
         let connection = Some(Connection::parse(run, text).unwrap());
-        assert_eq!(rows(Filter { connection, ..Filter::default() }), [&all[0], &all[2]].map(Value::clone));
+        assert_eq!(
+            rows(Filter { connection, ..Filter::default() }),
+            [&all[0], &all[2]].map(Value::clone)
+        );
     }
 }
 
@@ -73,7 +76,10 @@ fn a_time_range_is_read_without_the_blocks_before_it() {
     let late = Filter { hosts: vec![ALICE], from: millis(79_000), ..Filter::default() };
     let list = |run| printed(|out| show::syscalls(&run, &late, signatures, Style::Json, out));
     let rows = objects(&list(stored.open()));
-    assert_eq!((rows.len(), &rows[0]["result"], &rows[0]["record"]), (500, &json!(39_500), &json!(79_001)));
+    assert_eq!(
+        (rows.len(), &rows[0]["result"], &rows[0]["record"]),
+        (500, &json!(39_500), &json!(79_001))
+    );
 
     let path = stored.path.join("trace/blocks");
     let mut blocks = fs::read(&path).unwrap();
@@ -141,7 +147,9 @@ fn tshark_reads_the_capture_without_complaint() {
         assert!(output.status.success());
         assert_eq!(
             String::from_utf8(output.stdout).unwrap(),
-            format!("946684800.030088000\t1\t{status}\t4\t\n946684800.032000000\t1\t{status}\t4\t\n")
+            format!(
+                "946684800.030088000\t1\t{status}\t4\t\n946684800.032000000\t1\t{status}\t4\t\n"
+            )
         );
     }
 }

@@ -1,25 +1,8 @@
-// What the file system guests share: each line of output is a call and Linux's answer.
+// What the file system guests share.
+#include "guest.h"
+
 #include <dirent.h>
-#include <errno.h>
-#include <fcntl.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-static inline long report(const char *call, long result, int with_value) {
-    if (result < 0) printf("%s: %s\n", call, strerrorname_np(errno));
-    else if (with_value) printf("%s: %ld\n", call, result);
-    else printf("%s: ok\n", call);
-    fflush(stdout);
-    return result;
-}
-
-#define VALUE(call) report(#call, (long)(call), 1)
-#define TRY(call) report(#call, (long)(call), 0)
 
 static inline void put(const char *path, const char *text) {
     int fd = open(path, O_WRONLY | O_CREAT | O_TRUNC, 0644);

@@ -24,11 +24,11 @@ static void permissions(void) {
     TRY(chown("d/f", getuid(), getgid()));
     TRY(chmod("d/f", 06755));
     TRY(chown("d/f", -1, getgid()));
-    VALUE(status("d/f").st_mode);
+    SHOW(status("d/f").st_mode);
     TRY(chmod("/dev/null", 0666));
     TRY(mknod("device", S_IFCHR | 0600, 0x103));
     TRY(chroot("d"));
-    VALUE(write(open("unwritable", O_WRONLY | O_CREAT, 0), "x", 1));
+    SHOW(write(open("unwritable", O_WRONLY | O_CREAT, 0), "x", 1));
 }
 
 static void times(void) {
@@ -36,17 +36,17 @@ static void times(void) {
     TRY(utimensat(AT_FDCWD, "f", set, 0));
     set[0].tv_nsec = UTIME_OMIT, set[1].tv_sec = -300;
     TRY(futimens(open("f", O_RDONLY), set));
-    VALUE(status("f").st_atim.tv_nsec);
-    VALUE(-status("f").st_mtime);
+    SHOW(status("f").st_atim.tv_nsec);
+    SHOW(status("f").st_mtime);
     set[1].tv_nsec = 1000000000;
     TRY(utimensat(AT_FDCWD, "f", set, 0));
     struct timeval coarse[2] = {{1, 2}, {3, 4}};
     TRY(syscall(SYS_utimes, "f", coarse));
-    VALUE(status("f").st_mtim.tv_nsec);
+    SHOW(status("f").st_mtim.tv_nsec);
     TRY(syscall(SYS_utime, ".", (long[]){8, 9}));
-    VALUE(status(".").st_mtime);
+    SHOW(status(".").st_mtime);
     put("f", "new"), put("g", "");
-    VALUE(status("f").st_mtime > 1000 && status(".").st_mtime > 1000);
+    SHOW(status("f").st_mtime > 1000 && status(".").st_mtime > 1000);
 }
 
 static void extended_attributes(void) {
@@ -58,9 +58,9 @@ static void extended_attributes(void) {
     TRY(setxattr("f", "nowhere.a", "", 0, 0));
     TRY(setxattr("f", "trusted.a", "", 0, 0));
     TRY(setxattr("f", "", "", 0, 0));
-    VALUE(getxattr("f", "user.a", NULL, 0));
+    SHOW(getxattr("f", "user.a", NULL, 0));
     TRY(getxattr("f", "user.a", value, 2));
-    VALUE(fgetxattr(open("f", O_RDONLY), "user.a", value, sizeof value));
+    SHOW(fgetxattr(open("f", O_RDONLY), "user.a", value, sizeof value));
     puts(value);
     TRY(getxattr("f", "system.posix_acl_access", value, sizeof value));
     TRY(removexattr("f", "user.a"));
@@ -70,19 +70,19 @@ static void extended_attributes(void) {
 int main(void) {
     become_ordinary_user();
     umask(027);
-    VALUE(umask(027));
+    SHOW(umask(027));
     put("f", "four"), mkdir("masked", 0777);
-    VALUE(status("f").st_mode);
-    VALUE(status("masked").st_mode & 0777);
-    VALUE(status("f").st_uid == getuid());
+    SHOW(status("f").st_mode);
+    SHOW(status("masked").st_mode & 0777);
+    SHOW(status("f").st_uid == getuid());
     struct statx extended;
     TRY(statx(AT_FDCWD, "f", 0, STATX_BASIC_STATS, &extended));
-    VALUE(extended.stx_size);
-    VALUE(extended.stx_ino == status("f").st_ino);
+    SHOW(extended.stx_size);
+    SHOW(extended.stx_ino == status("f").st_ino);
     TRY(statx(AT_FDCWD, "f", 0, STATX__RESERVED, &extended));
     struct statfs volume;
-    VALUE(statfs("/proc", &volume) + volume.f_type);
-    VALUE(statfs(".", &volume) + volume.f_namelen);
+    SHOW(statfs("/proc", &volume) + volume.f_type);
+    SHOW(statfs(".", &volume) + volume.f_namelen);
     permissions();
     times();
     extended_attributes();

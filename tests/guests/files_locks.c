@@ -51,6 +51,6 @@ int main(void) {
     usleep(10000);
     close(b);
     wait(&outcome);
-    VALUE(outcome);
+    SHOW(outcome);
     TRY(lock(a, F_SETLK, F_WRLCK, 0, 2));
 }

@@ -26,7 +26,7 @@ static void renames(void) {
     TRY(renameat2(AT_FDCWD, "x", AT_FDCWD, "y", RENAME_EXCHANGE | RENAME_NOREPLACE));
     TRY(renameat2(AT_FDCWD, "x", AT_FDCWD, "a/b", RENAME_EXCHANGE));
     show("a/b");
-    VALUE(status("x/..").st_ino == status(".").st_ino);
+    SHOW(status("x/..").st_ino == status(".").st_ino);
     TRY(rename("a/", "empty/"));
     TRY(rename("y", "empty/b"));
     show("empty/b");
@@ -42,11 +42,11 @@ static void removal_while_listing(void) {
     long place = telldir(folder);
     strcpy(name, readdir(folder)->d_name);
     seekdir(folder, place);
-    VALUE(strcmp(name, readdir(folder)->d_name));
+    SHOW(strcmp(name, readdir(folder)->d_name));
     rewinddir(folder);
     int removed = 0;
     for (struct dirent *entry; (entry = readdir(folder));) removed += unlinkat(dirfd(folder), entry->d_name, 0) == 0;
-    VALUE(removed);
+    SHOW(removed);
     TRY(rmdir("many"));
     TRY(syscall(SYS_getdents64, dirfd(folder), name, sizeof name));
     TRY(syscall(SYS_getdents64, open(".", O_RDONLY), name, 8));
@@ -61,17 +61,17 @@ int main(void) {
     TRY(link("one", "two"));
     TRY(link("one", "two"));
     TRY(link("empty", "three"));
-    VALUE(status("one").st_nlink);
+    SHOW(status("one").st_nlink);
     TRY(rename("one", "two"));
     int fd = open("one", O_RDONLY);
     TRY(unlink("one/"));
     TRY(unlink("one"));
     TRY(rmdir("two"));
     TRY(unlink("two"));
-    VALUE(status_of(fd).st_nlink);
+    SHOW(status_of(fd).st_nlink);
     sprintf(path, "/proc/self/fd/%d", fd);
     TRY(linkat(AT_FDCWD, path, AT_FDCWD, "back", AT_SYMLINK_FOLLOW));
-    VALUE(read(open(path, O_RDONLY), path, 20));
+    SHOW(read(open(path, O_RDONLY), path, 20));
     TRY(unlink("empty"));
     TRY(unlink("."));
     TRY(rmdir("empty"));
@@ -82,7 +82,7 @@ int main(void) {
 
     TRY(open(".", O_TMPFILE | O_RDONLY, 0600));
     fd = open(".", O_TMPFILE | O_RDWR, 0600);
-    VALUE(write(fd, "nameless", 8));
+    SHOW(write(fd, "nameless", 8));
     sprintf(path, "/proc/self/fd/%d", fd);
     TRY(linkat(AT_FDCWD, path, AT_FDCWD, "named", AT_SYMLINK_FOLLOW));
     show("named");

@@ -25,7 +25,7 @@ int main(void) {
         printf("'%s'\n", paths[i]);
         TRY(stat(paths[i], &unused));
         TRY(lstat(paths[i], &unused));
-        VALUE(readlink(paths[i], buffer, 100));
+        SHOW(readlink(paths[i], buffer, 100));
         TRY(open(paths[i], O_RDONLY | O_NOFOLLOW));
         TRY(open(paths[i], O_RDONLY | O_DIRECTORY));
         TRY(open(paths[i], O_RDONLY | O_CREAT | O_EXCL, 0644));
@@ -36,8 +36,8 @@ int main(void) {
     TRY(open("fresh/", O_WRONLY | O_CREAT, 0644));
     TRY(open("d", O_RDONLY | O_CREAT, 0644));
     TRY(open("d", O_WRONLY));
-    VALUE(readlink("to_f", buffer, 2));
-    VALUE(syscall(SYS_readlink, "to_f", buffer, 0));
+    SHOW(readlink("to_f", buffer, 2));
+    SHOW(syscall(SYS_readlink, "to_f", buffer, 0));
     memset(buffer, 'a', sizeof buffer);
     buffer[4999] = 0;
     TRY(access(buffer, F_OK));
@@ -55,9 +55,9 @@ int main(void) {
     TRY(fstatat(f, "", &found, 0));
     TRY(fstatat(f, "", &found, AT_EMPTY_PATH));
     TRY(fstatat(d, "f", &found, 0x40000));
-    VALUE(S_ISLNK(status_of(link).st_mode));
-    VALUE(readlinkat(link, "", buffer, 100));
-    VALUE(readlinkat(f, "", buffer, 100));
+    SHOW(S_ISLNK(status_of(link).st_mode));
+    SHOW(readlinkat(link, "", buffer, 100));
+    SHOW(readlinkat(f, "", buffer, 100));
     TRY(read(link, buffer, 1));
     TRY(fchmod(d, 0755));
     TRY(open2(d, "e/../f", O_RDONLY, RESOLVE_BENEATH));

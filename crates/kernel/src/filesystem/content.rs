@@ -126,11 +126,8 @@ impl Regular<'_> {
             WRITE_SEALS | self.seal_against(range.end.max(self.node.size())),
             range.clone(),
         )?;
-        let image = &mut self.content.borrow_mut().image;
-        if !image.has_room_for(kernel, range) {
-            return Err(Errno::ENOSPC);
-        }
-        image.write(kernel, offset, bytes)
+        self.reserve(kernel, range)?;
+        self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
@@ -138,7 +135,7 @@ impl Regular<'_> {
             Self::limit(kernel, size)?;
         }
         self.prepare_change(kernel, self.seal_against(size), size..self.node.size())?;
-        self.content.borrow_mut().image.resize(kernel, size)?;
+        self.edit(kernel, |kernel, image| image.resize(kernel, size))?;
         self.finish_change(kernel);
         Ok(())
     }
@@ -193,6 +190,19 @@ impl Regular<'_> {
             durable.dirty.clear();
             *image = durable.image.duplicate(kernel).unwrap_or_default();
         }
+    }
+
+    /// Makes a change that may move the end of the file, which mappings must follow.
+    fn edit(
+        self,
+        kernel: &mut Kernel,
+        change: impl FnOnce(&mut Kernel, &mut Image) -> Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        let old_size = self.node.size();
+        change(kernel, &mut self.content.borrow_mut().image)?;
+        let Some(extent) = self.content.borrow().image.mapped_extent() else { return Ok(()) };
+        crate::memory::file_resized(kernel, &extent, old_size, self.node.size());
+        Ok(())
     }
 
     fn seal_against(self, size: u64) -> u32 {

@@ -103,7 +103,7 @@ impl Image {
 
     /// Whether a mapping that could write to it may still exist.
     pub fn has_writable_mapping(&self) -> bool {
-        matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared && Rc::strong_count(&stored.extent) > 1)
+        self.is_mapped_shared() && self.mapped_extent().is_some()
     }
 
     /// The parts of `range` that are neither holes nor beyond the end.
@@ -191,6 +191,12 @@ impl Image {
             stored.extent.erase(range);
         }
         Ok(())
+    }
+
+    /// The extent, if something has it mapped.
+    pub fn mapped_extent(&self) -> Option<Rc<Extent>> {
+        let Source::Stored(Stored { extent, .. }) = &self.source else { return None };
+        (Rc::strong_count(extent) > 1).then(|| extent.clone())
     }
 
     /// The extent, for a mapping.

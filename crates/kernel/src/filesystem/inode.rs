@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::content::Content;
 use super::folder::Folder;
 use super::made::Made;
-use crate::file::Object;
+use crate::file::{Object, Pipe};
 use crate::prelude::*;
 
 pub struct Inode {
@@ -29,7 +29,8 @@ pub enum Body {
     Regular(RefCell<Content>),
     Folder(RefCell<Folder>),
     Link(Box<[u8]>),
-    /// With its device number, which is zero for a FIFO or a socket. The mode tells which it is.
+    Fifo(Rc<Pipe>),
+    /// With its device number, which is zero for a socket. The mode tells which it is.
     Special(u32),
     Made(Made),
     /// An object outside the tree, as reached through `/proc/PID/fd`.
@@ -170,7 +171,7 @@ impl Inode {
             Body::Regular(content) => content.borrow().size(),
             Body::Folder(_) => 4096,
             Body::Link(target) => target.len() as u64,
-            Body::Special(_) | Body::Made(_) | Body::Foreign(_) => 0,
+            Body::Fifo(_) | Body::Special(_) | Body::Made(_) | Body::Foreign(_) => 0,
         }
     }
 

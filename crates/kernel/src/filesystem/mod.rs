@@ -77,32 +77,21 @@ pub fn node_of(kernel: &Kernel, file: FileId) -> Node {
     file.node.clone().unwrap_or_else(|| Node::foreign(kernel, file.object.clone()))
 }
 
-/// The open file behind a descriptor, for the many calls that refuse `O_PATH`.
-pub fn usable_file(kernel: &mut Kernel, fd: Fd) -> Result<FileId> {
-    let file = kernel.process().descriptors.get(fd)?.file;
-    if kernel.files[file].flags & linux_raw_sys::general::O_PATH != 0 {
-        return Err(Errno::EBADF.into());
-    }
-    Ok(file)
-}
-
 pub fn usable_node(kernel: &mut Kernel, fd: Fd) -> Result<Node> {
-    let file = usable_file(kernel, fd)?;
+    let file = kernel.usable_file(fd)?;
     Ok(node_of(kernel, file))
 }
 
 /// The commands of `fcntl` that concern the file rather than the descriptor.
 pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outcome {
     use linux_raw_sys::general::*;
-    let file = usable_file(kernel, fd)?;
+    let file = kernel.usable_file(fd)?;
     match command {
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
             locks::control(kernel, file, command, UserPtr::new(argument))
         }
         F_GET_SEALS => Ok(node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seals()?.into()),
-        F_ADD_SEALS if !Access::of_flags(kernel.files[file].flags).contains(Access::WRITE) => {
-            Err(Errno::EPERM.into())
-        }
+        F_ADD_SEALS if !kernel.files[file].is_writable() => Err(Errno::EPERM.into()),
         F_ADD_SEALS => {
             node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seal(argument as u32)?;
             Ok(0)

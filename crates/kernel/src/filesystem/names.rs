@@ -10,6 +10,7 @@ use super::inode::{Access, Attributes, Body, Inode, Stamp, Volume};
 use super::inotify;
 use super::node::Node;
 use super::walk::{Last, Walk};
+use crate::file::Pipe;
 use crate::prelude::*;
 
 /// What to create.
@@ -197,7 +198,7 @@ fn relocate(kernel: &mut Kernel, node: &Node, from: &Last, to: &Last) {
 
 fn next_number(kernel: &mut Kernel) -> u64 {
     // Well above the numbers of pipes and sockets.
-    const FIRST: u64 = 1 << 28;
+    const FIRST: u64 = 1 << 31;
     kernel.filesystem.inodes_created += 1;
     FIRST + kernel.filesystem.inodes_created
 }
@@ -209,6 +210,7 @@ fn new_inode(kernel: &mut Kernel, folder: &Node, shape: Shape, permissions: u32)
         Shape::Regular => (S_IFREG | permissions, Content::body(Image::default())),
         Shape::Folder => (S_IFDIR | permissions & 0o1777 | inherited, Folder::body(None)),
         Shape::Link(target) => (S_IFLNK | 0o777, Body::Link(target.into())),
+        Shape::Special(S_IFIFO, _) => (S_IFIFO | permissions, Body::Fifo(Pipe::new(kernel))),
         Shape::Special(kind, device) => (kind | permissions, Body::Special(device)),
     };
     let who = kernel.credentials();

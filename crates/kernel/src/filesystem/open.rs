@@ -62,7 +62,7 @@ impl Opening {
             (_, S_IFDIR) => open(Rc::new(FolderHandle::new(node.clone()))),
             (Body::Regular(_), _) => open(Rc::new(RegularHandle(node.clone()))),
             (Body::Made(made), _) => open(Rc::new(MadeHandle::new(node.clone(), *made))),
-            (_, S_IFIFO) => return Err(Error::unsupported("open:S_IFIFO", Errno::ENXIO)),
+            (Body::Fifo(pipe), _) => crate::file::open_fifo(kernel, pipe, flags)?,
             (&Body::Special(number), S_IFCHR) => device::open(kernel, node, number, flags)?,
             _ => return Err(Errno::ENXIO.into()),
         };

@@ -88,6 +88,6 @@ fn export_node(kernel: &mut Kernel, node: &Node, path: &[u8]) {
                 record(kernel, FileKind::Regular, image.size(), b"");
             }
         }
-        Body::Special(_) | Body::Made(_) | Body::Foreign(_) => {}
+        Body::Fifo(_) | Body::Special(_) | Body::Made(_) | Body::Foreign(_) => {}
     }
 }

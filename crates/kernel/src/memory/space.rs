@@ -35,6 +35,9 @@ pub struct AddressSpace {
     /// Where the strings of the arguments and of the environment are.
     pub arguments: Range<u64>,
     pub environment: Range<u64>,
+    /// Those strings as they were at the start, for other processes to read.
+    pub first_strings: Rc<[u8]>,
+    pub executable: Option<crate::filesystem::Node>,
     /// The stack pointer with which the program started.
     pub stack_start: u64,
 }
@@ -53,6 +56,8 @@ impl Default for AddressSpace {
             auxiliary_vector: Vec::new(),
             arguments: 0..0,
             environment: 0..0,
+            first_strings: Rc::default(),
+            executable: None,
             stack_start: 0,
         }
     }

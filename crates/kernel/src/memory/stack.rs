@@ -56,12 +56,14 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     let stack_start = (random - table.as_bytes().len() as u64) & !15;
     let mut contents = table.as_bytes().to_vec();
     contents.resize((random - stack_start) as usize, 0);
-    contents.extend(data);
+    contents.extend(&data);
 
     let space = kernel.spaces.memory_here();
     space.auxiliary_vector = vector;
     space.arguments = strings[0]..strings[argument_count];
     space.environment = strings[argument_count]..pointers.path;
+    space.first_strings = data[offsets[0] as usize..offsets[path_index] as usize].into();
+    space.executable = Some(program.node.clone());
     space.stack_start = stack_start;
     contents
 }

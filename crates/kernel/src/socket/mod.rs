@@ -6,7 +6,7 @@
 
 mod control;
 mod inet;
-mod interfaces;
+pub mod interfaces;
 mod ioctl;
 mod message;
 mod netlink;
@@ -23,14 +23,12 @@ use tidelock_net::{Queues, SocketId};
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
 
-pub use inet::announce;
+pub use inet::{announce, inode_of};
 pub use message::{Address, Incoming, MessageFlags, Outgoing};
 pub use open::{open, open_pair};
 
 #[derive(Default)]
 pub struct Sockets {
-    /// How many have been opened, which gives each its inode number.
-    opened: u64,
     inet: inet::Channels,
     unix: unix::Table,
     netlink_ports: BTreeSet<u32>,
@@ -111,16 +109,8 @@ pub trait Endpoint {
 }
 
 impl Socket {
-    fn new(
-        kernel: &mut Kernel,
-        identity: Identity,
-        channel: Channel,
-        endpoint: Box<dyn Endpoint>,
-    ) -> Self {
-        /// Clear of the numbers that pipes and anonymous files get.
-        const FIRST_INODE: u64 = 1 << 24;
-        kernel.sockets.opened += 1;
-        let inode = FIRST_INODE + kernel.sockets.opened;
+    fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {
+        let inode = channel.number();
         let (waiting, settings) = Default::default();
         Self { endpoint, identity, channel, inode, waiting, settings }
     }
@@ -129,7 +119,7 @@ impl Socket {
     pub fn accept(&self, kernel: &mut Kernel, flags: MessageFlags) -> Result<(Self, Address)> {
         match self.endpoint.accept(kernel) {
             Ok((endpoint, channel, peer)) => {
-                let socket = Self::new(kernel, self.identity, channel, endpoint);
+                let socket = Self::new(self.identity, channel, endpoint);
                 let (waiting, settings) = (self.waiting.clone(), self.settings.clone());
                 Ok((Self { waiting, settings, ..socket }, peer))
             }

@@ -26,7 +26,7 @@ pub fn open(kernel: &mut Kernel, family: u32, kind: u32, protocol: u32) -> Resul
         AF_PACKET => return Err(refuse_raw(kernel, "socket:AF_PACKET")),
         _ => return Err(Error::unsupported(family_feature(family), Errno::EAFNOSUPPORT)),
     };
-    Ok(Socket::new(kernel, identity, channel, endpoint))
+    Ok(Socket::new(identity, channel, endpoint))
 }
 
 pub fn open_pair(

@@ -40,7 +40,7 @@ fn ftruncate(kernel: &mut Kernel, fd: Fd, size: i64) -> Outcome {
 }
 
 fn may(kernel: &mut Kernel, fd: Fd, access: Access) -> Result<bool> {
-    let file = filesystem::usable_file(kernel, fd)?;
+    let file = kernel.usable_file(fd)?;
     Ok(Access::of_flags(kernel.files[file].flags).contains(access))
 }
 
@@ -94,7 +94,7 @@ fn sync(kernel: &mut Kernel) -> Outcome {
 }
 
 fn syncfs(kernel: &mut Kernel, fd: Fd) -> Outcome {
-    filesystem::usable_file(kernel, fd)?;
+    kernel.usable_file(fd)?;
     sync(kernel)
 }
 
@@ -131,7 +131,7 @@ fn flock(kernel: &mut Kernel, fd: Fd, operation: u32) -> Outcome {
         LOCK_UN => F_UNLCK,
         _ => return Err(Errno::EINVAL.into()),
     };
-    let file = filesystem::usable_file(kernel, fd)?;
+    let file = kernel.usable_file(fd)?;
     locks::flock(kernel, file, kind, operation & LOCK_NB == 0)
 }
 

@@ -3,7 +3,7 @@
 use linux_raw_sys::general::*;
 
 use crate::filesystem::inotify::Inotify;
-use crate::filesystem::{self, Access, Walk};
+use crate::filesystem::{Access, Walk};
 use crate::prelude::*;
 
 syscalls![inotify_init, inotify_init1, inotify_add_watch, inotify_rm_watch];
@@ -28,7 +28,7 @@ fn inotify_add_watch(kernel: &mut Kernel, fd: Fd, path: Text, mask: u32) -> Outc
     if mask == 0 || mask & MODES == MODES {
         return Err(Errno::EINVAL.into());
     }
-    let instance = instance(kernel, fd)?;
+    let (_, instance) = kernel.object_at::<Inotify>(fd)?;
     let flags = if mask & IN_DONT_FOLLOW != 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
     let node = Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, flags)?;
     if mask & IN_ONLYDIR != 0 && !node.is_folder() {
@@ -39,10 +39,5 @@ fn inotify_add_watch(kernel: &mut Kernel, fd: Fd, path: Text, mask: u32) -> Outc
 }
 
 fn inotify_rm_watch(kernel: &mut Kernel, fd: Fd, watch: i32) -> Outcome {
-    instance(kernel, fd)?.remove_watch(kernel, watch)
-}
-
-fn instance(kernel: &mut Kernel, fd: Fd) -> Result<Rc<Inotify>> {
-    let file = filesystem::usable_file(kernel, fd)?;
-    Ok(kernel.files[file].object_as().ok_or(Errno::EINVAL)?)
+    kernel.object_at::<Inotify>(fd)?.1.remove_watch(kernel, watch)
 }

@@ -162,7 +162,7 @@ fn read_folder(
     finish: fn(&mut [u8], &[u8], u8),
 ) -> Outcome {
     const HEAD_BYTES: usize = 18;
-    let file = filesystem::usable_file(kernel, fd)?;
+    let file = kernel.usable_file(fd)?;
     let folder = kernel.files[file].object_as::<FolderHandle>().ok_or(Errno::ENOTDIR)?;
     let mut records = Vec::new();
     let has_more = folder.read_entries(kernel, file, |entry: &Listed, next| {

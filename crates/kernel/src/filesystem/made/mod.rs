@@ -2,7 +2,10 @@
 //! made at each look-up and text at each read, so a host pays nothing for having them.
 
 mod machine;
+mod network;
+mod process;
 mod sys;
+mod sysctl;
 
 use core::cell::RefCell;
 
@@ -23,8 +26,11 @@ pub enum Shape {
     Mount(Volume, &'static Shape),
     /// Not one entry, but one for each subject: the table's name, and then the subject's number.
     Each(fn(&Kernel, Subject) -> Vec<Subject>, &'static Shape),
+    /// An entry whose subject has this number.
+    About(u32, &'static Shape),
+    /// One line, or nothing.
     Fixed(&'static str),
-    Text(Reader),
+    Composed(Reader),
     /// A file that only remembers what is written to it, since nothing simulated depends on that.
     Setting(&'static str),
     Control(Reader, fn(&mut Kernel, Subject, &[u8]) -> Result<()>),
@@ -43,6 +49,8 @@ pub struct Subject {
     /// The process and the thread, or zero.
     pid: Pid,
     tid: Tid,
+    /// Whether it is about the thread alone.
+    is_thread: bool,
     /// The number in the name of the nearest numbered entry: a descriptor's, say.
     number: u32,
 }
@@ -55,13 +63,15 @@ pub struct Made {
 
 impl Made {
     pub fn top(shape: &'static Shape) -> Self {
-        Self { shape, subject: Subject { pid: Pid(0), tid: Tid(0), number: 0 } }
+        Self { shape, subject: Subject { pid: Pid(0), tid: Tid(0), is_thread: false, number: 0 } }
     }
 
     fn mode(self) -> u32 {
         match self.shape {
-            Shape::Folder(_) | Shape::Mount(..) | Shape::Each(..) => S_IFDIR | 0o555,
-            Shape::Fixed(_) | Shape::Text(_) => S_IFREG | 0o444,
+            Shape::Folder(_) | Shape::Mount(..) | Shape::Each(..) | Shape::About(..) => {
+                S_IFDIR | 0o555
+            }
+            Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
             Shape::Setting(_) | Shape::Control(..) => S_IFREG | 0o644,
             Shape::Link(_) | Shape::Jump(_) => S_IFLNK | 0o777,
             Shape::Device(_) => S_IFCHR | 0o620,
@@ -79,6 +89,10 @@ impl Made {
                         (format!("{name}{}", subject.number), Made { shape, subject })
                     }))
                 }
+                Shape::About(number, shape) => entries.push((
+                    String::from(*name),
+                    Made { shape, subject: Subject { number, ..self.subject } },
+                )),
                 _ => entries.push((String::from(*name), Made { shape, ..self })),
             }
         }
@@ -151,7 +165,7 @@ impl MadeHandle {
         match *self.made.shape {
             Shape::Fixed("") => Ok(Vec::new()),
             Shape::Fixed(line) | Shape::Setting(line) => Ok(format!("{line}\n").into()),
-            Shape::Text(read) | Shape::Control(read, _) => read(kernel, self.made.subject),
+            Shape::Composed(read) | Shape::Control(read, _) => read(kernel, self.made.subject),
             _ => Err(Errno::EINVAL.into()),
         }
     }

@@ -40,6 +40,11 @@ pub fn announce(kernel: &mut Kernel, id: SocketId, events: net::Events) {
     }
 }
 
+/// Zero if no file is open on it.
+pub fn inode_of(kernel: &Kernel, id: SocketId) -> u64 {
+    kernel.sockets.inet.0.get(id.index()).copied().flatten().map_or(0, Channel::number)
+}
+
 fn poll_events(events: net::Events) -> Events {
     let mut events = Events::from_bits_retain(events.bits());
     events.set(Events::RDNORM, events.contains(Events::IN));

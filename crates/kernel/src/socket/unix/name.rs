@@ -64,7 +64,7 @@ pub fn bind(kernel: &mut Kernel, id: Channel, address: &[u8]) -> Result<()> {
 /// Gives a socket an abstract name of five hexadecimal digits.
 pub fn bind_if_nameless(kernel: &mut Kernel, id: Channel) {
     let kind = kernel.sockets.unix[id].kind;
-    let mut number = kernel.sockets.opened;
+    let mut number = id.number();
     while kernel.sockets.unix[id].name.0.is_none() {
         let name = format!("\0{:05x}", number % (1 << 20)).into_bytes();
         claim(kernel, id, Key::Abstract(kind, name.clone()), &name);

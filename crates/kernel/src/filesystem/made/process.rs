@@ -1,0 +1,339 @@
+//! `/proc/PID`, as proc_pid(5) and its neighbours describe it.
+//!
+//! Which pages are resident is the real machine's business, so all committed memory counts as such.
+
+use linux_raw_sys::general::*;
+
+use super::Shape::{self, *};
+use super::{Subject, line, machine, network, sys};
+use crate::filesystem::{self, Node};
+use crate::memory::AddressSpace;
+use crate::prelude::*;
+use crate::signal::SignalSet;
+use crate::task::{Ids, Limits, Name, Process, Thread};
+use crate::time::{self, Clock};
+
+/// What a process and its threads both have, and then the entries that are given.
+macro_rules! task {
+    ($($more:expr),*) => {Folder(&[
+        ("auxv", Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into()))),
+        ("cgroup", Fixed("0::/")),
+        ("children", Composed(children)),
+        ("cmdline", Composed(|kernel, subject| Ok(subject.strings(kernel).0))),
+        ("comm", Control(|kernel, subject| Ok([subject.thread(kernel)?.name.text(), b"\n"].concat()), rename)),
+        ("coredump_filter", Setting("00000033")),
+        ("cpuset", Fixed("/")),
+        ("cwd", Jump(|kernel, subject| Ok(subject.process(kernel)?.place.directory.clone()))),
+        ("environ", Composed(|kernel, subject| Ok(subject.strings(kernel).1))),
+        ("exe", Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?))),
+        ("fd", Folder(&[("", Each(descriptors, &Jump(open_node)))])),
+        ("fdinfo", Folder(&[("", Each(descriptors, &Composed(descriptor_details)))])),
+        ("gid_map", IDENTITY_MAP),
+        ("io", Fixed("rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0")),
+        ("limits", Composed(limits)),
+        ("maps", Composed(|kernel, subject| Ok(subject.memory(kernel)?.listing()))),
+        ("mountinfo", Composed(machine::mount_details)),
+        ("mounts", Composed(machine::mounts)),
+        ("net", Folder(network::TABLES)),
+        ("oom_score", Fixed("0")),
+        ("oom_score_adj", Setting("0")),
+        ("root", Jump(|kernel, subject| Ok(subject.process(kernel)?.place.root.clone()))),
+        ("smaps", Composed(mapping_details)),
+        ("stat", Composed(stat)),
+        ("statm", Composed(statm)),
+        ("status", Composed(status)),
+        ("uid_map", IDENTITY_MAP),
+        $($more),*
+    ])};
+}
+
+pub static PROCESS: Shape = task![("task", Folder(&[("", Each(threads, &THREAD))]))];
+static THREAD: Shape = task![];
+
+const IDENTITY_MAP: Shape = Fixed("         0          0 4294967295");
+
+impl Subject {
+    fn process(self, kernel: &Kernel) -> Result<&Process, Errno> {
+        kernel.tasks.process(self.pid).ok_or(Errno::ESRCH)
+    }
+
+    fn thread(self, kernel: &Kernel) -> Result<&Thread, Errno> {
+        kernel.tasks.thread(self.tid).ok_or(Errno::ESRCH)
+    }
+
+    fn memory(self, kernel: &Kernel) -> Result<&AddressSpace, Errno> {
+        let context =
+            self.process(kernel)?.threads.iter().find_map(|&tid| kernel.scheduler.get(tid));
+        Ok(kernel.spaces.memory(context.ok_or(Errno::ENOENT)?.space()))
+    }
+
+    /// The arguments and the environment. Only the caller's memory is within reach, so those of
+    /// another process are as it got them.
+    fn strings(self, kernel: &Kernel) -> (Vec<u8>, Vec<u8>) {
+        let Ok(memory) = self.memory(kernel) else { return Default::default() };
+        let mut arguments = memory.first_strings.to_vec();
+        if self.pid == kernel.pid()
+            && kernel.user.peek(memory.arguments.start, &mut arguments).is_err()
+        {
+            return Default::default();
+        }
+        let environment =
+            arguments.split_off((memory.arguments.end - memory.arguments.start) as usize);
+        (arguments, environment)
+    }
+
+    /// All that is mapped, and what counts as resident.
+    fn memory_bytes(self, kernel: &Kernel) -> (u64, u64) {
+        self.memory(kernel)
+            .map_or((0, 0), |memory| (memory.mapped_bytes(), memory.committed_bytes()))
+    }
+
+    fn state(self, kernel: &Kernel) -> Result<&'static str, Errno> {
+        Ok(match kernel.scheduler.get(self.tid) {
+            None => "Z (zombie)",
+            Some(_) if self.process(kernel)?.is_stopped => "T (stopped)",
+            Some(context) if context.is_blocked() => "S (sleeping)",
+            Some(_) => "R (running)",
+        })
+    }
+}
+
+pub fn all(kernel: &Kernel, _: Subject) -> Vec<Subject> {
+    kernel
+        .tasks
+        .processes()
+        .map(|(pid, _)| Subject { pid, tid: Tid(pid.0), number: pid.0, is_thread: false })
+        .collect()
+}
+
+fn threads(kernel: &Kernel, subject: Subject) -> Vec<Subject> {
+    let threads = subject.process(kernel).into_iter().flat_map(|process| &process.threads);
+    threads.map(|&tid| Subject { tid, number: tid.0, is_thread: true, ..subject }).collect()
+}
+
+fn children(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let children = kernel.tasks.select(|process| process.parent_thread == subject.tid);
+    Ok(children.iter().map(|pid| format!("{} ", pid.0)).collect::<String>().into())
+}
+
+fn rename(kernel: &mut Kernel, subject: Subject, name: &[u8]) -> Result<()> {
+    if subject.pid != kernel.pid() {
+        return Err(Errno::EINVAL.into());
+    }
+    kernel.tasks.thread_mut(subject.tid).ok_or(Errno::ESRCH)?.name = Name::new(name);
+    Ok(())
+}
+
+fn descriptors(kernel: &Kernel, subject: Subject) -> Vec<Subject> {
+    let open = subject.process(kernel).into_iter().flat_map(|process| process.descriptors.iter());
+    open.map(|(fd, _)| Subject { number: fd.0 as u32, ..subject }).collect()
+}
+
+fn descriptor(kernel: &Kernel, subject: Subject) -> Result<crate::file::Descriptor, Errno> {
+    subject.process(kernel)?.descriptors.get(Fd(subject.number as i32)).map_err(|_| Errno::ENOENT)
+}
+
+fn open_node(kernel: &mut Kernel, subject: Subject) -> Result<Node> {
+    Ok(filesystem::node_of(kernel, descriptor(kernel, subject)?.file))
+}
+
+fn descriptor_details(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (descriptor, node) = (descriptor(kernel, subject)?, open_node(kernel, subject)?);
+    let file = &kernel.files[descriptor.file];
+    let flags = file.flags | if descriptor.close_on_exec { O_CLOEXEC } else { 0 };
+    let mount = node.volume.mount_id();
+    line(format_args!(
+        "pos:\t{}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\nino:\t{}",
+        file.position, node.number
+    ))
+}
+
+fn limits(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    const RESOURCES: [(&str, &str); RLIM_NLIMITS as usize] = [
+        ("cpu time", "seconds"),
+        ("file size", "bytes"),
+        ("data size", "bytes"),
+        ("stack size", "bytes"),
+        ("core file size", "bytes"),
+        ("resident set", "bytes"),
+        ("processes", "processes"),
+        ("open files", "files"),
+        ("locked memory", "bytes"),
+        ("address space", "bytes"),
+        ("file locks", "locks"),
+        ("pending signals", "signals"),
+        ("msgqueue size", "bytes"),
+        ("nice priority", ""),
+        ("realtime priority", ""),
+        ("realtime timeout", "us"),
+    ];
+    let row = |name: &str, soft: &str, hard: &str, unit: &str| {
+        format!("{name:<25} {soft:<20} {hard:<20} {unit:<10}\n")
+    };
+    let amount =
+        |value| if value == Limits::UNLIMITED { "unlimited".into() } else { format!("{value}") };
+    let limits = &subject.process(kernel)?.limits;
+    let mut text = row("Limit", "Soft Limit", "Hard Limit", "Units");
+    for (limit, (name, unit)) in (0..).map_while(|resource| limits.get(resource)).zip(RESOURCES) {
+        text += &row(&format!("Max {name}"), &amount(limit.current), &amount(limit.maximum), unit);
+    }
+    Ok(text.into())
+}
+
+fn mapping_details(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let mut text = Vec::new();
+    for (pages, mapping) in subject.memory(kernel)?.iter() {
+        text.extend(mapping.line(pages));
+        let unknown = [
+            "Rss:",
+            "Pss:",
+            "Shared_Clean:",
+            "Shared_Dirty:",
+            "Private_Clean:",
+            "Private_Dirty:",
+            "Swap:",
+        ];
+        let known = [
+            ("Size:", (pages.end - pages.start) >> 10),
+            ("KernelPageSize:", 4),
+            ("MMUPageSize:", 4),
+        ];
+        for (name, size) in known.into_iter().chain(unknown.map(|name| (name, 0))) {
+            text.extend(format!("{name:<15} {size:>8} kB\n").bytes());
+        }
+    }
+    Ok(text)
+}
+
+fn statm(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (mapped, resident) = subject.memory_bytes(kernel);
+    line(format_args!("{} {1} 0 0 0 {1} 0", mapped >> 12, resident >> 12))
+}
+
+/// The signals that the process ignores, and those that it catches.
+fn dispositions(process: &Process) -> (u64, u64) {
+    SignalSet(u64::MAX).members().fold((0, 0), |(ignored, caught), signal| {
+        let bit = |is_set: bool| u64::from(is_set) << (signal.number() - 1);
+        (
+            ignored | bit(process.signals.ignores(signal)),
+            caught | bit(process.signals.fate(signal).is_none()),
+        )
+    })
+}
+
+fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (process, thread) = (subject.process(kernel)?, subject.thread(kernel)?);
+    let ((mapped, resident), (ignored, caught)) =
+        (subject.memory_bytes(kernel), dispositions(process));
+    let clock = if subject.is_thread {
+        Clock::ThreadCpu(subject.tid)
+    } else {
+        Clock::ProcessCpu(subject.pid)
+    };
+    let mut fields = [0_i128; 53];
+    let mut set =
+        |first: usize, values: &[i128]| fields[first..][..values.len()].copy_from_slice(values);
+    let (scheduling, wide) = (&thread.scheduling, i128::from);
+    // The indices are the numbers that proc_pid_stat(5) gives the fields.
+    set(4, &[process.parent.0.into(), process.group.0.into(), process.session.0.into(), 0, -1]);
+    set(14, &[time::ticks(kernel.clock(clock)), 0, time::ticks(process.children_time)].map(wide));
+    set(
+        18,
+        &[
+            (20 + scheduling.nice).into(),
+            scheduling.nice.into(),
+            process.threads.len().max(1) as i128,
+        ],
+    );
+    set(
+        22,
+        &[time::ticks(process.started), mapped, resident >> 12, process.limits.current(RLIMIT_RSS)]
+            .map(wide),
+    );
+    set(
+        31,
+        &[thread.signals.pending.set().0, thread.signals.mask.0, ignored, caught]
+            .map(|set| wide(set & 0x7fff_ffff)),
+    );
+    let exit_signal = process.exit_signal.map_or(0, |signal| signal.number().into());
+    set(
+        38,
+        &[exit_signal, scheduling.cpu(), scheduling.priority, scheduling.policy].map(i128::from),
+    );
+    if let Ok(AddressSpace { heap, arguments, environment, stack_start, .. }) =
+        subject.memory(kernel)
+    {
+        set(28, &[wide(*stack_start)]);
+        set(
+            47,
+            &[heap.start, arguments.start, arguments.end, environment.start, environment.end]
+                .map(wide),
+        );
+    }
+    let rest: String = fields[4..].iter().map(|field| format!(" {field}")).collect();
+    let (head, tail) =
+        (format!("{} (", subject.tid.0), format!(") {}{rest}\n", &subject.state(kernel)?[..1]));
+    Ok([head.as_bytes(), thread.name.text(), tail.as_bytes()].concat())
+}
+
+fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (process, thread) = (subject.process(kernel)?, subject.thread(kernel)?);
+    let ((mapped, resident), (ignored, caught)) =
+        (subject.memory_bytes(kernel), dispositions(process));
+    let (who, capabilities) = (&thread.credentials, &thread.credentials.capabilities);
+    let ids =
+        |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.filesystem);
+    let (size, bits) =
+        (|bytes: u64| format!("{:>8} kB", bytes >> 10), |bits: u64| format!("{bits:016x}"));
+    let number = |number: u32| format!("{number}");
+    let affinity = thread.scheduling.affinity.as_deref();
+    let may_use = |cpu: u32| {
+        affinity.is_none_or(|set| {
+            set.get(cpu as usize / 8).is_some_and(|byte| byte >> (cpu % 8) & 1 != 0)
+        })
+    };
+    let highest_fd = process.descriptors.iter().last().map_or(0, |(fd, _)| fd.0 as u32);
+    let rows = [
+        ("Name", String::from_utf8_lossy(thread.name.text()).replace('\n', "\\n")),
+        ("Umask", format!("{:04o}", process.place.umask)),
+        ("State", subject.state(kernel)?.into()),
+        ("Tgid", number(subject.pid.0)),
+        ("Pid", number(subject.tid.0)),
+        ("PPid", number(process.parent.0)),
+        ("TracerPid", number(0)),
+        ("Uid", ids(who.uid)),
+        ("Gid", ids(who.gid)),
+        ("FDSize", number((highest_fd + 1).next_power_of_two().max(64))),
+        ("Groups", who.groups.iter().map(|group| format!("{group} ")).collect()),
+        ("NSpid", number(subject.tid.0)),
+        ("VmPeak", size(mapped)),
+        ("VmSize", size(mapped)),
+        ("VmHWM", size(resident)),
+        ("VmRSS", size(resident)),
+        ("RssAnon", size(resident)),
+        ("RssFile", size(0)),
+        ("RssShmem", size(0)),
+        ("VmData", size(resident)),
+        ("VmSwap", size(0)),
+        ("Threads", number(process.threads.len().max(1) as u32)),
+        ("SigPnd", bits(thread.signals.pending.set().0)),
+        ("ShdPnd", bits(process.signals.pending.set().0)),
+        ("SigBlk", bits(thread.signals.mask.0)),
+        ("SigIgn", bits(ignored)),
+        ("SigCgt", bits(caught)),
+        ("CapInh", bits(capabilities.inheritable)),
+        ("CapPrm", bits(capabilities.permitted)),
+        ("CapEff", bits(capabilities.effective)),
+        ("CapBnd", bits(capabilities.bounding)),
+        ("CapAmb", bits(capabilities.ambient)),
+        ("NoNewPrivs", number(who.has_no_new_privileges.into())),
+        ("Seccomp", number(0)),
+        ("Cpus_allowed", sys::mask(kernel, may_use)),
+        ("Cpus_allowed_list", sys::list(kernel, may_use)),
+        ("Mems_allowed", "00000001".into()),
+        ("Mems_allowed_list", number(0)),
+        ("voluntary_ctxt_switches", number(0)),
+        ("nonvoluntary_ctxt_switches", number(0)),
+    ];
+    Ok(rows.map(|(name, value)| format!("{name}:\t{value}\n")).concat().into())
+}

@@ -1,0 +1,120 @@
+//! `/proc/sys`. It tells how the simulated kernel behaves, so that most of it can't be changed.
+
+use super::Shape::{self, *};
+use super::line;
+use crate::filesystem::etc::machine_id;
+use crate::prelude::*;
+use crate::task::{Limits, RELEASE, VERSION};
+
+pub const ENTRIES: &[(&str, Shape)] = &[
+    ("fs", Folder(FILES)),
+    ("kernel", Folder(KERNEL)),
+    ("net", Folder(&[("core", Folder(SOCKETS)), ("ipv4", Folder(IPV4)), ("ipv6", Folder(IPV6))])),
+    ("vm", Folder(MEMORY)),
+];
+
+const FILES: &[(&str, Shape)] = &[
+    ("file-max", Setting("9223372036854775807")),
+    ("file-nr", Fixed("0\t0\t9223372036854775807")),
+    (
+        "inotify",
+        Folder(&[
+            ("max_queued_events", Fixed("16384")),
+            ("max_user_instances", Setting("1024")),
+            ("max_user_watches", Setting("1048576")),
+        ]),
+    ),
+    ("nr_open", Composed(|_, _| line(Limits::MOST_DESCRIPTORS))),
+    ("pipe-max-size", Fixed("1048576")),
+    ("protected_hardlinks", Fixed("0")),
+    ("protected_symlinks", Fixed("0")),
+];
+
+const KERNEL: &[(&str, Shape)] = &[
+    ("cap_last_cap", Composed(|_, _| line(linux_raw_sys::general::CAP_LAST_CAP))),
+    ("core_pattern", Setting("core")),
+    ("core_uses_pid", Setting("0")),
+    ("domainname", Composed(|kernel, _| line(kernel.tasks.domain_name.escape_ascii()))),
+    ("hostname", Composed(|kernel, _| line(kernel.tasks.host_name.escape_ascii()))),
+    ("ngroups_max", Fixed("65536")),
+    ("osrelease", Fixed(RELEASE)),
+    ("ostype", Fixed("Linux")),
+    ("pid_max", Composed(|_, _| line(Pid::END))),
+    (
+        "random",
+        Folder(&[
+            ("boot_id", Composed(|kernel, _| uuid(machine_id(kernel).reverse_bits()))),
+            ("entropy_avail", Fixed("256")),
+            ("poolsize", Fixed("256")),
+            (
+                "uuid",
+                Composed(|kernel, _| {
+                    uuid(
+                        u128::from(kernel.entropy.draw()) << 64 | u128::from(kernel.entropy.draw()),
+                    )
+                }),
+            ),
+        ]),
+    ),
+    ("randomize_va_space", Fixed("0")),
+    ("threads-max", Composed(|_, _| line(Pid::END))),
+    ("version", Fixed(VERSION)),
+];
+
+const SOCKETS: &[(&str, Shape)] = &[
+    ("optmem_max", Fixed("131072")),
+    ("rmem_default", Fixed("212992")),
+    ("rmem_max", Fixed("4194304")),
+    ("somaxconn", Fixed("4096")),
+    ("wmem_default", Fixed("212992")),
+    ("wmem_max", Fixed("4194304")),
+];
+
+const IPV4: &[(&str, Shape)] = &[
+    ("ip_default_ttl", Fixed("64")),
+    ("ip_forward", Fixed("0")),
+    ("ip_local_port_range", Fixed("32768\t60999")),
+    ("ping_group_range", Fixed("0\t2147483647")),
+    ("tcp_congestion_control", Fixed("cubic")),
+    ("tcp_fastopen", Fixed("0")),
+    ("tcp_fin_timeout", Fixed("60")),
+    ("tcp_keepalive_intvl", Fixed("75")),
+    ("tcp_keepalive_probes", Fixed("9")),
+    ("tcp_keepalive_time", Fixed("7200")),
+    ("tcp_max_syn_backlog", Fixed("4096")),
+    ("tcp_rmem", Fixed("4096\t131072\t6291456")),
+    ("tcp_sack", Fixed("1")),
+    ("tcp_window_scaling", Fixed("1")),
+    ("tcp_wmem", Fixed("4096\t16384\t4194304")),
+];
+
+const IPV6: &[(&str, Shape)] = &[
+    ("bindv6only", Fixed("0")),
+    (
+        "conf",
+        Folder(&[
+            ("all", IPV6_INTERFACE),
+            ("default", IPV6_INTERFACE),
+            ("eth0", IPV6_INTERFACE),
+            ("lo", IPV6_INTERFACE),
+        ]),
+    ),
+];
+
+const IPV6_INTERFACE: Shape = Folder(&[("disable_ipv6", Fixed("0")), ("hop_limit", Fixed("64"))]);
+
+const MEMORY: &[(&str, Shape)] = &[
+    ("drop_caches", Setting("0")),
+    ("max_map_count", Setting("1048576")),
+    ("mmap_min_addr", Fixed("65536")),
+    ("nr_hugepages", Fixed("0")),
+    ("overcommit_memory", Fixed("1")),
+    ("overcommit_ratio", Setting("50")),
+    ("swappiness", Setting("60")),
+];
+
+/// RFC 9562, version 4.
+fn uuid(bits: u128) -> Result<Vec<u8>> {
+    let digits = format!("{:032x}", bits & !(0xf << 76 | 0x3 << 62) | 0x4 << 76 | 0x2 << 62);
+    line([0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"))
+}

@@ -1,0 +1,207 @@
+//! However a run is computed, it comes out the same; and one that can't be finished leaves nothing.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use tidelock_tests::{Bench, Ended, alone, binary, execute};
+
+const CHATTER: &str = "
+general: { stop_time: 4s }
+hosts:
+  peer:
+    count: 40
+    latency: 1ms..120ms
+    bandwidth: 1Mbit..100Mbit
+    jitter: 2ms
+    loss: 1%
+    processes: [{ path: ./chatter, args: '{index} 40', expected_final_state: running }]
+";
+
+/// Takes far longer than any test waits.
+const ENDLESS: &str = "
+general: { stop_time: 1000h }
+hosts:
+  host:
+    count: 3
+    processes: [{ path: ./trouble, args: busy, expected_final_state: running }]
+";
+
+fn bench_with(program: &str) -> Bench {
+    let bench = Bench::default();
+    bench.compile(&format!("programs/{program}.c"), &[]);
+    bench
+}
+
+/// `tidelock`, started by a shell after `setup`.
+fn after(bench: &Bench, setup: &str, arguments: &str) -> Ended {
+    let script = format!("{setup} {} {arguments}", binary("tidelock").display());
+    execute(Command::new("bash").args(["-c", &script]).current_dir(bench.path("")))
+}
+
+#[test]
+fn the_digest_depends_on_the_seed_and_on_nothing_else() {
+    let bench = bench_with("chatter");
+    bench.run(CHATTER, "one", "--workers 1 --strict-lockstep").expect(0);
+    assert!(bench.json("one/stats.json")["packets"].as_u64() > Some(10_000));
+    bench.tidelock("verify one").expect(0);
+    for workers in [1, 2, 7, 32, 100] {
+        bench.tidelock(&format!("replay one --workers {workers}")).expect(0);
+        bench.tidelock(&format!("replay one --workers {workers} --strict-lockstep")).expect(0);
+    }
+    bench.tidelock("replay one --payloads --no-fast-path --no-cpuid-faulting").expect(0);
+
+    bench.run(CHATTER, "other", "--seed 2").expect(0);
+    assert_ne!(bench.digest("one"), bench.digest("other"));
+    bench.tidelock("diff one other").expect(1);
+}
+
+#[test]
+fn contention_for_processors_changes_nothing() {
+    let bench = bench_with("chatter");
+    bench.run(CHATTER, "calm", "").expect(0);
+    let is_over = AtomicBool::new(false);
+    let ended = thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(2, usize::from) {
+            scope.spawn(|| while !is_over.load(Ordering::Relaxed) {});
+        }
+        let first_cpu = "taskset -c $(taskset -cp $$ | grep -o ': [0-9]*' | tr -d ': ')";
+        let ended = [
+            bench.tidelock("replay calm --workers 7"),
+            after(&bench, first_cpu, "replay calm --workers 7"),
+        ];
+        is_over.store(true, Ordering::Relaxed);
+        ended
+    });
+    for ended in ended {
+        ended.expect(0);
+    }
+}
+
+#[test]
+fn thousands_of_hosts_need_few_descriptors() {
+    let bench = bench_with("trouble");
+    bench.write(
+        "many.yaml",
+        ENDLESS.replace("1000h", "3s").replace("3\n", "3900\n").replace("busy", "idle"),
+    );
+    after(&bench, "ulimit -n 1024;", "run many.yaml --out many").expect(0);
+    assert_eq!(bench.json("many/manifest.json")["hosts"].as_array().map(Vec::len), Some(3900));
+}
+
+#[test]
+fn an_unsupported_call_stops_the_run_by_name_and_the_earliest_is_reported() {
+    let bench = bench_with("trouble");
+    let scenario = "
+general: { stop_time: 10s }
+hosts:
+  early: { latency: 300ms, processes: [{ path: ./trouble, args: unsupported 1000 }] }
+  late: { latency: 1ms, processes: [{ path: ./trouble, args: unsupported 1001 }] }
+  other: { latency: 50ms, processes: [{ path: ./trouble, args: idle }] }
+";
+    let ended = bench.run(scenario, "stopped", "--workers 1").expect(3);
+    let ended = ended.says("UnsupportedSyscall").says("early").says("trouble.").says("1.000");
+    ended.says("syscall_1246(0x7").says("absent: [\"syscall_1246\"]");
+    bench.tidelock("verify stopped").expect(0);
+    bench.tidelock("replay stopped --workers 3").expect(0);
+    bench.tidelock("replay stopped --strict-lockstep").expect(0);
+
+    let absent =
+        alone("./trouble", "unsupported 0").replace("10 min", "1s, absent: [syscall_1246]");
+    bench.run(&absent, "absent", "").expect(0);
+    assert_eq!(bench.output("absent", "host", "stdout"), "-1 Function not implemented\n");
+}
+
+#[test]
+fn a_changed_input_is_named_and_nothing_is_overwritten() {
+    let bench = bench_with("trouble");
+    bench.run(&alone("./trouble", "none"), "run", "").expect(0);
+    let digest = bench.digest("run");
+    bench.run(&alone("./trouble", "none"), "run", "--seed 9").expect(2);
+    assert_eq!(bench.digest("run"), digest);
+
+    bench.compile("programs/trouble.c", &["-O0"]);
+    bench.tidelock("replay run").expect(2).says("trouble");
+}
+
+/// The processes whose parent is one of `parent`'s threads.
+fn children_of(parent: u32) -> Vec<u32> {
+    let is_child = |pid: &u32| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.contains(&format!("PPid:\t{parent}\n"))
+    };
+    let all = fs::read_dir("/proc").expect("/proc");
+    all.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        .filter(is_child)
+        .collect()
+}
+
+fn is_alive(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+fn wait_until(what: &str, is_so: impl Fn() -> bool) {
+    let came_true = (0..6000).any(|_| {
+        thread::sleep(Duration::from_millis(10));
+        is_so()
+    });
+    assert!(came_true, "gave up waiting until {what}");
+}
+
+fn start_endless(bench: &Bench) -> (Child, Vec<u32>) {
+    bench.write("endless.yaml", ENDLESS);
+    let mut command = bench.command(["run", "endless.yaml", "--out", "run"]);
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().expect("it starts");
+    wait_until("the guests run", || children_of(child.id()).len() == 3);
+    let guests = children_of(child.id());
+    (child, guests)
+}
+
+fn signal(name: &str, pid: u32) {
+    execute(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")])).expect(0);
+}
+
+#[track_caller]
+fn assert_no_run(bench: &Bench) {
+    let names =
+        fs::read_dir(bench.path("")).expect("the folder").map(|entry| entry.expect("an entry"));
+    let folders: Vec<_> = names.filter(|entry| entry.path().is_dir()).collect();
+    assert!(folders.is_empty(), "{folders:?}");
+}
+
+#[test]
+fn an_interrupt_or_a_killed_guest_gives_no_result() {
+    for (name, is_for_guest) in [("INT", false), ("TERM", false), ("KILL", true), ("SEGV", true)] {
+        let bench = bench_with("trouble");
+        let (child, guests) = start_endless(&bench);
+        signal(name, if is_for_guest { guests[1] } else { child.id() });
+        Ended::from(child.wait_with_output().expect("it ends")).expect(4);
+        assert!(!guests.into_iter().any(is_alive));
+        assert_no_run(&bench);
+    }
+}
+
+#[test]
+fn guests_die_with_the_simulator() {
+    let bench = bench_with("trouble");
+    let (mut child, guests) = start_endless(&bench);
+    child.kill().and_then(|()| child.wait()).expect("it is killed");
+    wait_until("the guests are gone", || !guests.iter().copied().any(is_alive));
+    assert!(!bench.path("run").exists());
+}
+
+#[test]
+fn a_full_disk_gives_no_result() {
+    let bench = bench_with("trouble");
+    bench.write("noise.yaml", ENDLESS.replace("busy", "noise"));
+    fs::create_dir(bench.path("disk")).expect("the folder is writable");
+    let script = format!(
+        "mount -t tmpfs -o size=2m small disk && {} run noise.yaml --out disk/run; echo exit $?; ls -A disk",
+        binary("tidelock").display()
+    );
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", &script]).current_dir(bench.path(""));
+    assert_eq!(execute(&mut command).says("No space left").stdout, "exit 4\n");
+}

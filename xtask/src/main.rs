@@ -1,0 +1,34 @@
+//! The project's chores. Each does all of its own set-up.
+
+mod setup;
+
+use anyhow::Result;
+use clap::Parser;
+use xshell::{Shell, cmd};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install what the tests need, then check formatting and lints, and run every test
+    Test,
+}
+
+fn main() -> Result<()> {
+    let task = Task::parse();
+    let shell = Shell::new()?;
+    shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."));
+    match task {
+        Task::Test => test(&shell),
+    }
+}
+
+fn test(shell: &Shell) -> Result<()> {
+    setup::install_packages(shell)?;
+    cmd!(shell, "cargo fmt --all --check").run()?;
+    cmd!(shell, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
+    let shim = ["--package=tidelock-shim", "--features=freestanding", "--profile=shim"];
+    cmd!(shell, "cargo clippy --locked {shim...} -- -D warnings").run()?;
+    cmd!(shell, "cargo build --locked --release").run()?;
+    cmd!(shell, "cargo test --locked --workspace --no-fail-fast").run()?;
+    Ok(())
+}

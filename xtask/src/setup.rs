@@ -1,0 +1,25 @@
+//! What the tests need beyond Rust. A missing dependency is installed, or fails the run.
+
+use anyhow::{Context, Result};
+use xshell::{Shell, cmd};
+
+pub fn install_packages(shell: &Shell) -> Result<()> {
+    let list = shell.read_file("tests/packages.txt")?;
+    let wanted = list.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let is_installed = |package: &&str| {
+        let format = "${db:Status-Status}";
+        let query = cmd!(shell, "dpkg-query --show --showformat {format} {package}");
+        query.ignore_stderr().read().is_ok_and(|status| status.starts_with("installed"))
+    };
+    let missing: Vec<&str> = wanted.filter(|package| !is_installed(package)).collect();
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let sudo = (cmd!(shell, "id -u").read()? != "0").then_some("sudo");
+    let advice = format!("the tests need these packages of Debian 12: {}", missing.join(" "));
+    let apt: Vec<&str> =
+        sudo.into_iter().chain(["env", "DEBIAN_FRONTEND=noninteractive", "apt-get"]).collect();
+    let run = |arguments: &[&str]| shell.cmd(apt[0]).args(&apt[1..]).args(arguments).run();
+    run(&["update"]).context(advice.clone())?;
+    run(&[&["install", "--yes", "--no-install-recommends"], &missing[..]].concat()).context(advice)
+}

@@ -4,6 +4,7 @@
 //! in which a file lists its hosts changes nothing.
 
 use std::collections::{BTreeMap, HashMap};
+use std::iter::successors;
 use std::net::Ipv4Addr;
 use std::ops::Range;
 
@@ -91,17 +92,17 @@ impl Hosts {
 
     fn assign_addresses(&mut self, document: &Document) -> Result<()> {
         let mut taken = BTreeMap::new();
+        let mut previous = FIRST_ADDRESS;
         for host in &mut self.all {
             let Some(given) = &host.written(document).ip_addr else { continue };
-            host.address = Ipv4Addr::from_bits(given.0.to_bits() + host.index.unwrap_or(0));
+            host.address = if host.index > Some(0) { address_after(previous) } else { given.0 };
+            previous = host.address;
             if let Some(other) = taken.insert(host.address, host.name.clone()) {
                 let message = format!("{other} and {} both have {}", host.name, host.address);
                 return Err(given.mistake(message, "change one, or leave `ip_addr` out"));
             }
         }
-        let free = (FIRST_ADDRESS.to_bits()..)
-            .map(Ipv4Addr::from_bits)
-            .filter(|address| !matches!(address.octets()[3], 0 | 255))
+        let free = successors(Some(FIRST_ADDRESS), |&address| Some(address_after(address)))
             .filter(|address| !taken.contains_key(address));
         let waiting = self.all.iter_mut().filter(|host| host.address.is_unspecified());
         waiting.zip(free).for_each(|(host, address)| host.address = address);
@@ -126,6 +127,12 @@ impl Hosts {
         ids.dedup();
         Ok(ids)
     }
+}
+
+/// Skips those that end in 0 or 255, because a host's interface has a /24.
+fn address_after(address: Ipv4Addr) -> Ipv4Addr {
+    let bits = address.to_bits();
+    Ipv4Addr::from_bits(if bits & 255 < 254 { bits + 1 } else { (bits | 255) + 2 })
 }
 
 fn check_entry(document: &Document, key: &Located<String>, host: &document::Host) -> Result<()> {

@@ -85,6 +85,14 @@ fn a_group_becomes_hosts_with_names_addresses_and_arguments() {
 }
 
 #[test]
+fn a_group_counts_up_from_its_address() {
+    let resolved = resolve(&GROUPS.replace("count: 900", "count: 3\n    ip_addr: 10.1.0.253"), 1);
+    let world = resolved.world();
+    let addresses: Vec<_> = world.hosts().map(|host| world.ipv4(host).to_string()).collect();
+    assert_eq!(addresses, ["10.1.0.253", "10.1.0.254", "10.1.1.1"]);
+}
+
+#[test]
 fn draws_fill_their_range_and_depend_only_on_seed_and_name() {
     let latencies = |text: &str, seed| {
         let resolved = resolve(text, seed);

@@ -21,12 +21,18 @@ impl Directory {
 
     pub fn choose(&self, random: &mut impl Rng, except: &[SocketAddrV4]) -> SocketAddrV4 {
         loop {
-            let index = random.sample(self.ranks) as u32 - 1;
-            let address = Ipv4Addr::from_bits(self.first.ip().to_bits().wrapping_add(index));
-            let relay = SocketAddrV4::new(address, self.first.port());
+            let relay = self.relay(random.sample(self.ranks) as u32 - 1);
             if !except.contains(&relay) {
                 return relay;
             }
         }
+    }
+
+    /// Each /24 holds 254 relays, because no machine's address ends in 0 or 255.
+    fn relay(&self, index: u32) -> SocketAddrV4 {
+        let first = self.first.ip().to_bits();
+        let place = (first & 255).saturating_sub(1) + index;
+        let address = ((first >> 8) + place / 254) << 8 | (place % 254 + 1);
+        SocketAddrV4::new(Ipv4Addr::from_bits(address), self.first.port())
     }
 }

@@ -15,8 +15,8 @@ use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
 use crate::collections::PacketQueue;
 use crate::dns::Resolver;
-use crate::link::Wire;
-use crate::wire::IpHeader;
+use crate::link::{Load, Wire};
+use crate::wire::{self, IpHeader};
 use crate::{RESOLVER, Stack};
 
 /// After a large packet, the stack gets nothing more for this long, and then all that has come.
@@ -83,7 +83,10 @@ impl<'a> Node<'a> {
         let rate_at = |start| self.world.link(self.host, start).down_bits_per_second;
         let down = match self.is_down {
             true => Err(Dropped::HostDown),
-            false => self.downlink.carry(arrival, packet.len(), rate_at).ok_or(Dropped::QueueFull),
+            false => self
+                .downlink
+                .carry(arrival, load(source, packet), rate_at)
+                .ok_or(Dropped::QueueFull),
         };
         if let Ok(crossing) = down {
             self.inbound.push(crossing.end, &[packet]);
@@ -162,7 +165,8 @@ impl<'a> Node<'a> {
         outside: &mut impl Outside,
     ) -> bool {
         let rate_at = |start| self.world.link(self.host, start).up_bits_per_second;
-        let Some(up) = self.uplink.carry(now, bytes.len(), rate_at) else {
+        let Some(up) = self.uplink.carry(now, Load { flow: 0, bytes: bytes.len() as u64 }, rate_at)
+        else {
             self.discard(destination, bytes, Dropped::QueueFull, outside);
             return false;
         };
@@ -221,4 +225,16 @@ impl<'a> Node<'a> {
         self.sent += 1;
         self.sent - 1
     }
+}
+
+/// A flow is a source, and the ports if the packet shows any.
+fn load(source: HostId, packet: &[u8]) -> Load {
+    let has_ports = |header: &IpHeader| {
+        header.fragment.is_none() && matches!(header.protocol, wire::TCP | wire::UDP)
+    };
+    let transport = IpHeader::parse(packet).filter(|(header, _)| has_ports(header));
+    let ports = transport
+        .and_then(|(_, payload)| payload.first_chunk().copied())
+        .map_or(0, u32::from_be_bytes);
+    Load { flow: u64::from(source.0) << 32 | u64::from(ports), bytes: packet.len() as u64 }
 }

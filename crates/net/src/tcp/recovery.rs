@@ -133,7 +133,7 @@ impl Recovery {
         self.detect_losses(now, flight);
         if self.phase == Phase::FastRecovery {
             self.meter(news.delivered, advanced && self.scoreboard.lost() == lost_before);
-        } else if self.window_was_used() {
+        } else if self.window_was_used() && (advanced || self.scoreboard.reordering_seen()) {
             self.cubic.grow(now, news.delivered, self.round_trip.least());
         }
     }

@@ -1,0 +1,111 @@
+//! The promises about latency and bandwidth, and what faults do to packets.
+
+use proptest::prelude::*;
+use tidelock_net::{Error, Protocol};
+use tidelock_protocol::record::Dropped;
+use tidelock_protocol::world::{Conditions, Link};
+use tidelock_protocol::{HostId, Instant, Span};
+
+use crate::support::{Bytes, Flow, Network, address, at_millis, bound, link, run_flows, to};
+
+fn timeline() -> impl Strategy<Value = [Conditions; 2]> {
+    let conditions = || {
+        (1..50_u64, 100_000..1_000_000_000_u64, 100_000..1_000_000_000_u64, 0..10_u32).prop_map(
+            |(latency, up, down, shift)| {
+                let link =
+                    Link { up_bits_per_second: up >> shift, down_bits_per_second: down >> shift };
+                Conditions::clean(Span::from_millis(latency), link)
+            },
+        )
+    };
+    (conditions(), conditions(), 1..20_u64).prop_map(|(first, second, millis)| {
+        [first, Conditions { since: at_millis(millis), ..second }]
+    })
+}
+
+proptest! {
+    #[test]
+    fn packets_take_their_time_one_after_another(
+        sender in timeline(),
+        receiver in timeline(),
+        lengths in prop::collection::vec(0..1472_usize, 1..40),
+    ) {
+        let mut network = Network::with_timelines(1, &[&sender, &receiver]);
+        (network.wires.uplinks, network.wires.downlinks) = (Some(Vec::new()), Some(Vec::new()));
+        let [socket, _] = [0, 1].map(|host| bound(network.stack(host), Protocol::Udp, address("0.0.0.0:7")));
+        for &length in &lengths {
+            network.stack(0).write_datagram(Instant::ZERO, socket, &vec![0; length], to(address("11.0.0.2:7"))).unwrap();
+        }
+        network.run_for(Span::from_secs(100_000));
+        let (world, up, down) = (network.world, network.wires.uplinks.unwrap(), network.wires.downlinks.unwrap());
+        prop_assert_eq!((up.len(), down.len()), (lengths.len(), lengths.len()));
+        for (host, carried) in [(HostId(0), &up), (HostId(1), &down)] {
+            prop_assert!(carried.is_sorted_by(|first, second| first.crossing.end <= second.crossing.start));
+            for packet in carried {
+                let link = world.link(host, packet.crossing.start);
+                let rate = if host.0 == 0 { link.up_bits_per_second } else { link.down_bits_per_second };
+                let (nanos, needed) = ((packet.crossing.end - packet.crossing.start).as_nanos(), packet.bytes as u64 * 8_000_000_000);
+                prop_assert!((nanos - 1) * rate < needed && needed <= nanos * rate);
+            }
+        }
+        let mut arrivals: Vec<_> = up.iter().map(|packet| packet.crossing.end).map(|end| end + world.path(HostId(0), HostId(1), end).latency).collect();
+        arrivals.sort();
+        prop_assert!(arrivals.iter().zip(&down).all(|(&arrival, packet)| arrival <= packet.crossing.start));
+    }
+}
+
+#[test]
+fn a_downlink_drops_what_its_queue_cannot_hold() {
+    let mut network = Network::new(1, &[link(10, 1000), link(10, 1)]);
+    let [sender, receiver] =
+        [0, 1].map(|host| bound(network.stack(host), Protocol::Udp, address("0.0.0.0:7")));
+    for _ in 0..90 {
+        network
+            .stack(0)
+            .write_datagram(Instant::ZERO, sender, &[0; 1472], to(address("11.0.0.2:7")))
+            .unwrap();
+    }
+    network.run_for(Span::from_secs(2));
+    assert_eq!(std::iter::from_fn(|| network.stack(1).read_datagram(receiver).ok()).count(), 66);
+    assert_eq!(network.wires.dropped, [Dropped::QueueFull; 24]);
+}
+
+#[test]
+fn a_small_message_does_not_wait_behind_a_bulk_flow() {
+    let mut network = Network::new(1, &[link(10, 10), link(10, 100)]);
+    let [sender, receiver] =
+        [0, 1].map(|host| bound(network.stack(host), Protocol::Udp, address("0.0.0.0:7")));
+    let mut flows = [Flow::bulk(&mut network, 0, 1, 80)];
+    run_flows(&mut network, &mut flows, at_millis(5000));
+    network
+        .stack(0)
+        .write_datagram(at_millis(5000), sender, b"hello", to(address("11.0.0.2:7")))
+        .unwrap();
+    network.run_for(Span::from_millis(30));
+    assert!(network.stack(1).read_datagram(receiver).is_ok());
+    assert_eq!(network.wires.dropped, []);
+}
+
+#[test]
+fn a_rebooted_host_resets_its_old_peers() {
+    let mut network = Network::new(1, &[link(10, 10); 2]);
+    let mut flows = [Flow::bulk(&mut network, 0, 1, 80)];
+    run_flows(&mut network, &mut flows, at_millis(1000));
+    network.nodes[1].crash();
+    network.run_for(Span::from_secs(1));
+    let client = flows[0].client.socket.unwrap();
+    assert!(network.wires.dropped.contains(&Dropped::HostDown));
+    assert_eq!(network.stack(0).take_error(client), None);
+    network.nodes[1].boot();
+    network.run_for(Span::from_secs(5));
+    assert_eq!(network.stack(0).take_error(client), Some(Error::BrokenPipe));
+}
+
+#[test]
+fn a_packet_to_nobody_is_recorded() {
+    let mut network = Network::new(1, &[link(10, 10)]);
+    let socket = bound(network.stack(0), Protocol::Udp, address("0.0.0.0:7"));
+    network.stack(0).write_datagram(Instant::ZERO, socket, b"", to(address("8.8.8.8:53"))).unwrap();
+    network.run_for(Span::from_secs(1));
+    assert_eq!(network.wires.dropped, [Dropped::NoRoute]);
+}

@@ -1,0 +1,10 @@
+//! The crate through its public interface, in virtual time.
+
+mod datagrams;
+mod dns;
+mod hostile;
+mod links;
+mod scripts;
+mod sockets;
+mod support;
+mod throughput;

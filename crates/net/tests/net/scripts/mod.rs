@@ -1,0 +1,6 @@
+//! TCP, segment by segment.
+
+mod closing;
+mod opening;
+mod receiving;
+mod sending;

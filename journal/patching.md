@@ -23,13 +23,16 @@ and Go's `pclntab`. That leaves out stripped musl and hand-written assembly, so 
 plausible instructions on each side. It covers Go too, and no reader for `pclntab` was written.
 
 We compared with `objdump -d` on the 1,705 ELF files under `/usr` of a Debian 12 machine that lie between 20 KB and 45 MB.
-No edit fell anywhere but on an instruction that objdump also saw. Apart from 32-bit programs, there were two kinds of
-disagreement:
+No edit fell anywhere but on an instruction that objdump also saw. Then we did the same with the larger ones. Apart from
+32-bit programs, these were the disagreements:
 
 - objdump finds two `cpuid`s, an `rdtsc`, an `lsl` and an `sgdt` in libcrypto, and an `sgdt` in NSS, that we leave. Those that
   we dumped are in tables. A patcher that decoded linearly would have changed OpenSSL's constants.
 - We missed three real `cpuid`s in GnuTLS, in a function with no unwind entry that follows a string. Alignment padding now
   starts the context afresh.
+- We missed three in Chromium: a rule against repetitive tables wanted a `ret` or a call among the 97 instructions, and
+  Rust's feature detection runs straight for longer. The rule now looks as far as the code stays plausible.
+- Once objdump was the one that was wrong: zeros between two functions hid a real `rdtsc` from it.
 
 glibc's unwind entry for its signal trampoline starts one byte early, inside a `nop`. Decoding from there gives three
 instructions that aren't, and then the real `syscall`. Such entries are ignored.

@@ -4,6 +4,7 @@
 //! that names them. Every byte that is used is checked, and the same inputs give the same file.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -155,6 +156,15 @@ impl<W: Write> Writer<W> {
     fn finish(self) -> io::Result<()> {
         self.tar.into_inner()?.flush()
     }
+}
+
+/// A tar file is whole blocks, and starts with the name of its first member.
+pub(crate) fn is_bundle(path: &Path, size: u64) -> bool {
+    let mut start = [0; HEAD.len()];
+    size.is_multiple_of(size_of::<tar::Header>() as u64)
+        && size != 0
+        && File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
+        && start == HEAD.as_bytes()
 }
 
 fn member_name(hash: Hash) -> String {

@@ -11,11 +11,12 @@ use std::path::{Component, Path, PathBuf};
 use rustix::io::Errno;
 use tidelock_protocol::lower::Question;
 
+use crate::bundle::is_bundle;
 use crate::source::{Found, Tree};
 use crate::{Error, Fact, Result};
 
 /// Guests don't see a folder that holds a file of this name. Without that, a run stored beside its
-/// scenario would change the inputs of its own replay.
+/// scenario would change the inputs of its own replay. Bundles are hidden for the same reason.
 pub const MARKER: &str = ".tidelock-run";
 
 /// Nor do they see a name that starts like this, which covers a folder not yet marked.
@@ -60,7 +61,7 @@ impl Folder {
     }
 
     fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
-        if metadata.is_file() {
+        if metadata.is_file() && !is_bundle(real, metadata.len()) {
             Fact::File { size: metadata.len(), executable: metadata.mode() & 0o111 != 0 }
         } else if metadata.is_dir() && (real == self.root || !real.join(MARKER).exists()) {
             Fact::Directory

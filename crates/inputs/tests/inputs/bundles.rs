@@ -48,6 +48,14 @@ fn a_bundle_answers_without_the_files() {
 }
 
 #[test]
+fn a_bundle_beside_its_inputs_changes_none() {
+    let root = folder(&FILES);
+    let (listing, source) = record(root.path());
+    fs::write(root.path().join("any name"), &*BUNDLE).unwrap();
+    assert_eq!(listing.changes(&source).unwrap(), []);
+}
+
+#[test]
 fn nothing_is_left_of_a_failure_and_nothing_is_replaced() {
     let (root, out) = (folder(&FILES), folder(&[("taken", "mine")]));
     let (listing, source) = record(root.path());

@@ -1,0 +1,105 @@
+//! What guests learn of the world: files are recorded and can be bundled, and the processor is fixed.
+
+use std::fs;
+use std::process::Command;
+
+use tidelock_tests::{Bench, alone, execute};
+
+const PROCESSOR: &str = "\
+Tidelock x86-64-v3 Processor
+leaf 1: 00800f12 00010800 3ed83203 07888111
+leaf 7: 00000000 00000128 00000000 00000000
+xcr0: 7, hwcap2: 0
+processor: 0 0 0, table: fffffffe00000000
+xsave: 832 bytes, in use 7, mask ffff
+for binding: 70000ffff
+";
+
+fn on_one_cpu(program: &str) -> String {
+    alone(program, "").replace("{ processes", "{ cpus: 1, processes")
+}
+
+#[test]
+fn every_kind_of_program_sees_the_model_however_it_is_caught() {
+    for linking in ["-pie", "-no-pie", "-static", "-static-pie"] {
+        let bench = Bench::default();
+        bench.compile("programs/processor.c", &[linking, "-s"]);
+        bench.run(&on_one_cpu("./processor"), "run", "").expect(0);
+        assert_eq!(bench.output("run", "host", "stdout"), PROCESSOR, "{linking}");
+        for option in ["--no-fast-path", "--no-cpuid-faulting"] {
+            bench.tidelock(&format!("replay run {option}")).expect(0);
+        }
+    }
+}
+
+#[test]
+fn the_seed_decides_rdrand() {
+    let bench = Bench::default();
+    bench.compile("programs/processor.c", &[]);
+    let draws = [("a", 1), ("b", 1), ("c", 2)].map(|(run, seed)| {
+        bench.run(&alone("./processor", ""), run, &format!("--seed {seed}")).expect(0);
+        bench.output(run, "host", "stderr")
+    });
+    assert_eq!(draws[0], draws[1]);
+    assert_ne!(draws[0], draws[2]);
+}
+
+/// Reads one file, misses another, and lists the folder in which its own run is stored.
+fn reader() -> Bench {
+    let bench = Bench::default();
+    bench.write("data", "first\n");
+    let script = "-c 'cat /scenario/data /scenario/absent; ls -A /scenario'";
+    bench.run(&alone("/bin/sh", script), "stored", "").expect(0);
+    assert_eq!(bench.output("stored", "host", "stdout"), "first\ndata\nrun\nscenario.yaml\n");
+    bench
+}
+
+#[test]
+fn replay_names_each_input_that_has_changed() {
+    let bench = reader();
+    bench.tidelock("replay stored").expect(0);
+    bench.write("data", "other\n");
+    bench.write("absent", "");
+    for command in ["replay stored", "bundle stored"] {
+        let ended = bench.tidelock(command).expect(2).says("/scenario/data was a file with hash");
+        ended.says("/scenario/absent was missing").says("/scenario has gained absent");
+    }
+}
+
+#[test]
+fn a_bundle_replays_when_all_else_is_gone() {
+    let (bench, elsewhere) = (reader(), Bench::default());
+    let bundle = elsewhere.path("bundle");
+    let make = || execute(bench.command(["bundle", "stored", "--out"]).arg(&bundle));
+    make().expect(0);
+    make().expect(2).says("already exists");
+    let digest = bench.digest("stored");
+    drop(bench);
+
+    elsewhere.tidelock("replay bundle --out again").expect(0);
+    assert_eq!(elsewhere.digest("again"), digest);
+
+    let bytes = fs::read(&bundle).unwrap();
+    elsewhere.write("cut", &bytes[..bytes.len() / 2]);
+    elsewhere.tidelock("replay cut").expect(2);
+    elsewhere.tidelock("replay again/stats.json").expect(2).says("no bundle");
+}
+
+#[test]
+fn a_folder_and_an_image_of_it_give_one_digest() {
+    let bench = Bench::default();
+    bench.compile("programs/processor.c", &["-static"]);
+    fs::create_dir_all(bench.path("root/usr/bin")).unwrap();
+    fs::rename(bench.path("processor"), bench.path("root/usr/bin/only-here")).unwrap();
+    std::os::unix::fs::symlink("/usr/bin/only-here", bench.path("root/usr/bin/link")).unwrap();
+    bench.write("manifest.json", r#"[{ "Layers": ["layer.tar"] }]"#);
+    for arguments in ["-cf layer.tar -C root .", "-cf image.tar manifest.json layer.tar"] {
+        execute(Command::new("tar").args(arguments.split(' ')).current_dir(bench.path(""))).expect(0);
+    }
+    for (root, run) in [("root", "from-folder"), ("image.tar", "from-image")] {
+        let general = format!("{{ root: {root}, stop_time");
+        bench.run(&on_one_cpu("link").replace("{ stop_time", &general), run, "").expect(0);
+        assert_eq!(bench.output(run, "host", "stdout"), PROCESSOR);
+    }
+    assert_eq!(bench.digest("from-folder"), bench.digest("from-image"));
+}

@@ -9,17 +9,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use rustix::io::Errno;
-use tidelock_protocol::lower::Question;
+use tidelock_protocol::lower::{MARKER, Question};
 
 use crate::bundle::is_bundle;
 use crate::source::{Found, Tree};
 use crate::{Error, Fact, Result};
 
-/// Guests don't see a folder that holds a file of this name. Without that, a run stored beside its
-/// scenario would change the inputs of its own replay. Bundles are hidden for the same reason.
-pub const MARKER: &str = ".tidelock-run";
-
-/// Nor do they see a name that starts like this, which covers a folder not yet marked.
+/// Guests see no name that starts like this, which covers a folder that has no [`MARKER`] yet.
 const HIDDEN_PREFIX: &[u8] = b".tidelock-";
 
 #[derive(Clone, Debug)]

@@ -20,10 +20,10 @@ mod source;
 
 pub use bundle::Bundle;
 pub use error::{Error, Result};
-pub use folder::MARKER;
 pub use hash::Hash;
 pub use inputs::{Inputs, Options};
 pub use listing::{Change, Fact, Listing};
 pub use name::Name;
 pub use recorded::{ContentFolder, Contents};
 pub use source::Source;
+pub use tidelock_protocol::lower::MARKER;

@@ -4,7 +4,7 @@ use tidelock_protocol::{HostId, Instant};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// Written first. Guests are never shown a folder that has one.
-pub const MARKER: &str = ".tidelock-run";
+pub use tidelock_protocol::lower::MARKER;
 /// Written last.
 pub const MANIFEST: &str = "manifest.json";
 pub const STATS: &str = "stats.json";

@@ -17,6 +17,10 @@ pub use listing::{Entries, Kind, push_entry};
 
 use serde::{Deserialize, Serialize};
 
+/// The lower layer omits any folder that holds a file of this name. Without that, a run stored
+/// beside its scenario would change the inputs of its own replay.
+pub const MARKER: &str = ".tidelock-run";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Question {

@@ -94,7 +94,8 @@ fn a_folder_and_an_image_of_it_give_one_digest() {
     std::os::unix::fs::symlink("/usr/bin/only-here", bench.path("root/usr/bin/link")).unwrap();
     bench.write("manifest.json", r#"[{ "Layers": ["layer.tar"] }]"#);
     for arguments in ["-cf layer.tar -C root .", "-cf image.tar manifest.json layer.tar"] {
-        execute(Command::new("tar").args(arguments.split(' ')).current_dir(bench.path(""))).expect(0);
+        execute(Command::new("tar").args(arguments.split(' ')).current_dir(bench.path("")))
+            .expect(0);
     }
     for (root, run) in [("root", "from-folder"), ("image.tar", "from-image")] {
         let general = format!("{{ root: {root}, stop_time");

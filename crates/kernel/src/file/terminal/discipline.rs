@@ -1,0 +1,291 @@
+//! The line discipline: what happens to bytes between a terminal's keyboard and its program, and
+//! on the way back to its screen. It knows nothing of files or processes.
+
+use linux_raw_sys::general::*;
+
+use crate::prelude::*;
+use crate::signal::Signal;
+
+/// Each direction takes no more once it holds this much.
+const QUEUE_BYTES: usize = 16 << 10;
+const LONGEST_LINE_BYTES: usize = 4095;
+const TAB_COLUMNS: usize = 8;
+const DELETE: u8 = 0x7f;
+const BACKSPACE: u8 = 8;
+
+/// `struct termios2`. The older `struct termios` lacks the speeds.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Settings {
+    pub input: u32,
+    pub output: u32,
+    pub control: u32,
+    pub local: u32,
+    pub discipline: u8,
+    pub keys: [u8; 19],
+    pub speeds: [u32; 2],
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            input: ICRNL | IXON,
+            output: OPOST | ONLCR,
+            control: B38400 | CS8 | CREAD,
+            local: ISIG | ICANON | ECHO | ECHOE | ECHOK | ECHOCTL | ECHOKE | IEXTEN,
+            discipline: 0,
+            keys: *b"\x03\x1c\x7f\x15\x04\0\x01\0\x11\x13\x1a\0\x12\x0f\x17\x16\0\0\0",
+            speeds: [38400; 2],
+        }
+    }
+}
+
+impl Settings {
+    pub fn has(&self, local_flags: u32) -> bool {
+        self.local & local_flags == local_flags
+    }
+
+    /// A key that is set to zero is switched off.
+    fn is_key(&self, key: u32, byte: u8) -> bool {
+        byte != 0 && self.keys[key as usize] == byte
+    }
+}
+
+#[derive(Default)]
+pub struct Discipline {
+    settings: Settings,
+    /// What the program may read.
+    input: VecDeque<u8>,
+    /// In canonical mode, the lengths of the lines in `input`. An empty one is an end of file.
+    lines: VecDeque<usize>,
+    /// The line that is being typed.
+    line: Vec<u8>,
+    is_quoting: bool,
+    pub output: VecDeque<u8>,
+    pub is_stopped: bool,
+    column: usize,
+    /// Where `line` began.
+    line_column: usize,
+}
+
+impl Discipline {
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
+    pub fn configure(&mut self, settings: Settings) {
+        if settings.has(ICANON) != self.settings.has(ICANON) {
+            self.input.extend(self.line.drain(..));
+            self.lines.clear();
+            self.lines.extend(Some(self.input.len()).filter(|&bytes| bytes > 0 && settings.has(ICANON)));
+        }
+        self.is_stopped &= settings.input & IXON >= self.settings.input & IXON;
+        self.settings = settings;
+    }
+
+    pub fn flush_input(&mut self) {
+        self.input.clear();
+        self.lines.clear();
+        self.line.clear();
+    }
+
+    pub fn input_bytes(&self) -> usize {
+        self.input.len()
+    }
+
+    pub fn has_line(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    pub fn takes_input(&self) -> bool {
+        self.input.len() + self.lines.len() < QUEUE_BYTES
+    }
+
+    pub fn takes_output(&self) -> bool {
+        self.output.len() < QUEUE_BYTES && !self.is_stopped
+    }
+
+    /// What one read by the program takes.
+    pub fn read(&mut self, most_bytes: usize) -> Vec<u8> {
+        let bytes = most_bytes.min(*self.lines.front().unwrap_or(&self.input.len()));
+        if let Some(rest) = self.lines.pop_front().map(|line| line - bytes).filter(|&rest| rest > 0) {
+            self.lines.push_front(rest);
+        }
+        self.input.drain(..bytes).collect()
+    }
+
+    /// A byte from the keyboard. Returns the signal that it raises.
+    pub fn receive(&mut self, typed: u8) -> Option<Signal> {
+        let settings = self.settings;
+        let byte = if settings.input & ISTRIP != 0 { typed & 0x7f } else { typed };
+        if core::mem::take(&mut self.is_quoting) {
+            self.append(byte);
+            return None;
+        }
+        if self.controls_flow(byte) {
+            return None;
+        }
+        let signals = [(VINTR, Signal::SIGINT), (VQUIT, Signal::SIGQUIT), (VSUSP, Signal::SIGTSTP)];
+        if let Some((_, signal)) = signals.into_iter().find(|&(key, _)| settings.has(ISIG) && settings.is_key(key, byte)) {
+            if !settings.has(NOFLSH) {
+                self.flush_input();
+            }
+            self.is_stopped &= settings.input & IXON == 0;
+            self.echo(byte);
+            return Some(signal);
+        }
+        let translated = match byte {
+            b'\r' if settings.input & IGNCR != 0 => return None,
+            b'\r' if settings.input & ICRNL != 0 => b'\n',
+            b'\n' if settings.input & INLCR != 0 => b'\r',
+            _ => byte,
+        };
+        if settings.has(ICANON) {
+            self.edit(translated);
+        } else {
+            if translated == b'\n' && byte == b'\r' { self.echo_as_is(b"\n") } else { self.echo(translated) }
+            self.input.push_back(translated);
+        }
+        None
+    }
+
+    fn controls_flow(&mut self, byte: u8) -> bool {
+        let settings = &self.settings;
+        if settings.input & IXON == 0 {
+            return false;
+        }
+        let (starts, stops) = (settings.is_key(VSTART, byte), settings.is_key(VSTOP, byte));
+        self.is_stopped = !starts && (stops || (self.is_stopped && settings.input & IXANY == 0));
+        starts || stops
+    }
+
+    fn edit(&mut self, byte: u8) {
+        let settings = self.settings;
+        let is = |key| settings.is_key(key, byte);
+        let is_extended = |key| settings.has(IEXTEN) && is(key);
+        if is(VERASE) {
+            self.erase();
+        } else if is(VKILL) {
+            self.erase_line(byte);
+        } else if is_extended(VWERASE) {
+            self.erase_word();
+        } else if is_extended(VLNEXT) {
+            self.is_quoting = true;
+            self.echo_as_is(if settings.has(ECHOCTL) { b"^\x08" } else { b"" });
+        } else if is_extended(VREPRINT) && settings.has(ECHO) {
+            self.echo(byte);
+            self.echo_as_is(b"\n");
+            core::mem::take(&mut self.line).into_iter().for_each(|byte| self.append(byte));
+        } else if byte == b'\n' {
+            if settings.local & (ECHO | ECHONL) != 0 && self.output.len() < QUEUE_BYTES {
+                self.send(byte);
+            }
+            self.end_line(&[byte]);
+        } else if is(VEOF) {
+            self.end_line(&[]);
+        } else if is(VEOL) || is_extended(VEOL2) {
+            self.echo(byte);
+            self.end_line(&[byte]);
+        } else {
+            self.append(byte);
+        }
+    }
+
+    fn append(&mut self, byte: u8) {
+        if self.line.is_empty() {
+            self.line_column = self.column;
+        }
+        self.echo(byte);
+        if self.line.len() < LONGEST_LINE_BYTES {
+            self.line.push(byte);
+        }
+    }
+
+    fn end_line(&mut self, ending: &[u8]) {
+        self.lines.push_back(self.line.len() + ending.len());
+        self.input.extend(self.line.drain(..).chain(ending.iter().copied()));
+    }
+
+    /// Takes back one character.
+    fn erase(&mut self) {
+        let Some(start) = self.line.iter().rposition(|&byte| !self.continues_character(byte)) else { return };
+        let byte = self.line[start];
+        self.line.truncate(start);
+        if !self.settings.has(ECHOE) {
+            return self.echo(self.settings.keys[VERASE as usize]);
+        }
+        let column = self.line.iter().fold(self.line_column, |column, &byte| column + self.echo_columns(byte, column));
+        for _ in 0..self.echo_columns(byte, column) {
+            self.echo_as_is(if byte == b'\t' { b"\x08" } else { b"\x08 \x08" });
+        }
+    }
+
+    fn erase_word(&mut self) {
+        let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+        for wanted in [false, true] {
+            let keep = self.line.iter().rposition(|byte| is_in_word(byte) != wanted).map_or(0, |last| last + 1);
+            self.erase_down_to(keep);
+        }
+    }
+
+    fn erase_line(&mut self, key: u8) {
+        if self.settings.has(ECHOE | ECHOK | ECHOKE) {
+            self.erase_down_to(0);
+        } else if !self.line.is_empty() {
+            self.line.clear();
+            self.echo(key);
+            self.echo_as_is(if self.settings.has(ECHOK) { b"\n" } else { b"" });
+        }
+    }
+
+    fn erase_down_to(&mut self, bytes: usize) {
+        (bytes..self.line.len()).for_each(|_| if self.line.len() > bytes { self.erase() });
+    }
+
+    fn continues_character(&self, byte: u8) -> bool {
+        self.settings.input & IUTF8 != 0 && byte & 0xc0 == 0x80
+    }
+
+    fn echo_columns(&self, byte: u8, column: usize) -> usize {
+        match byte {
+            b'\t' => TAB_COLUMNS - column % TAB_COLUMNS,
+            ..b' ' | DELETE => 2 * usize::from(self.settings.has(ECHOCTL)),
+            _ => usize::from(!self.continues_character(byte)),
+        }
+    }
+
+    fn echo(&mut self, byte: u8) {
+        match byte.is_ascii_control() && byte != b'\t' && self.settings.has(ECHOCTL) {
+            true => self.echo_as_is(&[b'^', byte ^ 0x40]),
+            false => self.echo_as_is(&[byte]),
+        }
+    }
+
+    /// An echo that finds no room is lost.
+    fn echo_as_is(&mut self, bytes: &[u8]) {
+        if self.settings.has(ECHO) && self.output.len() < QUEUE_BYTES {
+            bytes.iter().for_each(|&byte| self.send(byte));
+        }
+    }
+
+    /// A byte for the screen.
+    pub fn send(&mut self, byte: u8) {
+        let has = |flag: u32| self.settings.output & flag == flag;
+        let tab_columns = TAB_COLUMNS - self.column % TAB_COLUMNS;
+        let (bytes, column): (&[u8], _) = match byte {
+            _ if !has(OPOST) => (&[byte], self.column),
+            b'\n' if has(ONLCR) => (b"\r\n", 0),
+            b'\n' => (b"\n", if has(ONLRET) { 0 } else { self.column }),
+            b'\r' if has(ONOCR) && self.column == 0 => (b"", 0),
+            b'\r' if has(OCRNL) => (b"\n", if has(ONLRET) { 0 } else { self.column }),
+            b'\r' => (b"\r", 0),
+            b'\t' => (if has(XTABS) { &b"        "[..tab_columns] } else { b"\t" }, self.column + tab_columns),
+            BACKSPACE => (&[byte], self.column.saturating_sub(1)),
+            _ if byte.is_ascii_control() || self.continues_character(byte) => (&[byte], self.column),
+            _ if has(OLCUC) => (&[byte.to_ascii_uppercase()], self.column + 1),
+            _ => (&[byte], self.column + 1),
+        };
+        self.output.extend(bytes);
+        self.column = column;
+    }
+}

@@ -1,0 +1,261 @@
+//! Pseudo-terminals. The master stands for the keyboard and the screen; the program that believes
+//! in them has the slave. Between the two is a [`Discipline`].
+//!
+//! A terminal remembers the session that it controls, so a process's controlling terminal is found
+//! by its session and needs no inheriting.
+
+mod control;
+mod discipline;
+mod job;
+
+use core::cell::{Cell, RefCell};
+
+use linux_raw_sys::general::{ICANON, TOSTOP, VMIN, VTIME};
+
+use self::discipline::Discipline;
+use super::{Object, Transfer};
+use crate::prelude::*;
+use crate::signal::Signal;
+
+pub use job::end_session;
+
+/// `kernel.pty.max`.
+const MOST_TERMINALS: u32 = 4096;
+const PIECE_BYTES: usize = 1024;
+
+/// Those whose master is open, by number.
+pub type Terminals = BTreeMap<u32, Rc<Terminal>>;
+
+pub struct Terminal {
+    number: u32,
+    master_channel: Channel,
+    slave_channel: Channel,
+    discipline: RefCell<Discipline>,
+    last_typed_at: Cell<Instant>,
+    /// `struct winsize`.
+    window: Cell<[u16; 4]>,
+    is_locked: Cell<bool>,
+    /// The master has been closed.
+    is_hung_up: Cell<bool>,
+    /// `None` until the slave is first opened.
+    open_slaves: Cell<Option<u32>>,
+    control: Cell<Option<job::Control>>,
+    /// In packet mode, the changes that the master has yet to read.
+    packet_status: Cell<Option<u8>>,
+}
+
+struct Master(Rc<Terminal>);
+struct Slave(Rc<Terminal>);
+
+/// Opens `/dev/ptmx`.
+pub fn open_master(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
+    let number = (0..MOST_TERMINALS).find(|number| !kernel.terminals.contains_key(number)).ok_or(Errno::ENOSPC)?;
+    let terminal = Rc::new(Terminal {
+        number,
+        master_channel: kernel.waits.channel(),
+        slave_channel: kernel.waits.channel(),
+        discipline: RefCell::default(),
+        last_typed_at: Cell::default(),
+        window: Cell::default(),
+        is_locked: Cell::new(true),
+        is_hung_up: Cell::new(false),
+        open_slaves: Cell::new(None),
+        control: Cell::new(None),
+        packet_status: Cell::new(None),
+    });
+    kernel.terminals.insert(number, terminal.clone());
+    Ok(kernel.files.open(Rc::new(Master(terminal)), flags))
+}
+
+/// Opens `/dev/pts/NUMBER`. A session leader that has no terminal takes it, if `may_take_control`.
+pub fn open_slave(kernel: &mut Kernel, number: u32, flags: u32, may_take_control: bool) -> Result<FileId> {
+    let terminal = kernel.terminals.get(&number).filter(|terminal| !terminal.is_locked.get()).ok_or(Errno::EIO)?.clone();
+    terminal.open_slaves.update(|open| Some(open.unwrap_or(0) + 1));
+    let file = kernel.files.open(Rc::new(Slave(terminal.clone())), flags);
+    if may_take_control && kernel.files[file].is_readable() {
+        let _most_openers_may_not = terminal.take_control(kernel);
+    }
+    Ok(file)
+}
+
+/// Opens `/dev/tty`.
+pub fn open_own(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
+    let session = kernel.process().session;
+    let number = job::terminal_of(kernel, session).ok_or(Errno::ENXIO)?.number;
+    open_slave(kernel, number, flags, false)
+}
+
+impl Terminal {
+    /// Tells each side of what it is ready for. Terminals are too slow for it to matter that this
+    /// may be no news.
+    fn announce(&self, kernel: &mut Kernel) {
+        kernel.notify(self.master_channel, self.master_readiness());
+        kernel.notify(self.slave_channel, self.slave_readiness(1));
+    }
+
+    fn master_readiness(&self) -> Events {
+        let discipline = self.discipline.borrow();
+        let has_status = self.packet_status.get().is_some_and(|status| status != 0);
+        let mut events = Events::empty();
+        events.set(Events::READABLE, !discipline.output.is_empty() || has_status);
+        events.set(Events::PRI, has_status);
+        events.set(Events::WRITABLE, discipline.takes_input());
+        events.set(Events::HUP, self.open_slaves.get() == Some(0));
+        events
+    }
+
+    /// Outside canonical mode it is readable once it has `least_bytes`.
+    fn slave_readiness(&self, least_bytes: usize) -> Events {
+        if self.is_hung_up.get() {
+            return Events::READABLE | Events::WRITABLE | Events::ERR | Events::HUP;
+        }
+        let discipline = self.discipline.borrow();
+        let mut events = Events::empty();
+        events.set(Events::READABLE, match discipline.settings().has(ICANON) {
+            true => discipline.has_line(),
+            false => discipline.input_bytes() >= least_bytes,
+        });
+        events.set(Events::WRITABLE, discipline.takes_output());
+        events
+    }
+
+    /// When a read by the slave returns, if nothing more is typed.
+    fn read_deadline(&self, kernel: &mut Kernel, wanted_bytes: usize) -> Instant {
+        let discipline = self.discipline.borrow();
+        let (settings, bytes) = (discipline.settings(), discipline.input_bytes());
+        let patience = Span::from_millis(100) * settings.keys[VTIME as usize].into();
+        let started = kernel.call().started;
+        match usize::from(settings.keys[VMIN as usize]).min(wanted_bytes) {
+            _ if settings.has(ICANON) => if discipline.has_line() { started } else { Instant::NEVER },
+            least if bytes >= least.max(1) => started,
+            0 => started + patience,
+            _ if bytes > 0 && patience != Span::ZERO => self.last_typed_at.get().max(started) + patience,
+            _ => Instant::NEVER,
+        }
+    }
+
+    /// Gives pieces of the caller's bytes to `take` for as long as there is room.
+    fn write(&self, kernel: &mut Kernel, transfer: &mut Transfer, channel: Channel, has_room: fn(&Discipline) -> bool, take: fn(&mut Discipline, u8) -> Option<Signal>) -> Outcome {
+        let earlier = kernel.call().progress as usize;
+        transfer.buffer.skip(earlier);
+        while transfer.buffer.remaining() > 0 {
+            if !has_room(&self.discipline.borrow()) {
+                return transfer.wait_for_room(kernel, channel);
+            }
+            let mut piece = vec![0; transfer.buffer.remaining().min(PIECE_BYTES)];
+            if let Err(error) = transfer.buffer.take(&kernel.user, &mut piece) {
+                return transfer.end_with(error);
+            }
+            let signals: Vec<_> = piece.into_iter().filter_map(|byte| take(&mut self.discipline.borrow_mut(), byte)).collect();
+            signals.into_iter().for_each(|signal| self.signal_foreground(kernel, signal));
+            self.announce(kernel);
+        }
+        Ok(transfer.buffer.done() as u64)
+    }
+}
+
+impl Object for Master {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        b"/dev/ptmx".into()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let (terminal, readiness) = (&self.0, self.0.master_readiness());
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        if !readiness.contains(Events::IN) {
+            let is_over = readiness.contains(Events::HUP);
+            return Err(if is_over { Errno::EIO.into() } else { transfer.wait(kernel, terminal.master_channel, Events::IN) });
+        }
+        let status = terminal.packet_status.replace(terminal.packet_status.get().map(|_| 0));
+        let mut bytes = Vec::from_iter(status);
+        if status.unwrap_or(0) == 0 {
+            let output = &mut terminal.discipline.borrow_mut().output;
+            bytes.extend(output.drain(..output.len().min(transfer.buffer.remaining() - bytes.len())));
+        }
+        kernel.notify(terminal.slave_channel, terminal.slave_readiness(1) & Events::WRITABLE);
+        transfer.buffer.put(&kernel.user, &bytes)?;
+        Ok(bytes.len() as u64)
+    }
+
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        self.0.last_typed_at.set(kernel.now);
+        self.0.write(kernel, transfer, self.0.master_channel, Discipline::takes_input, Discipline::receive)
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.0.master_channel)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        self.0.master_readiness()
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {
+        self.0.control_master(kernel, request, argument)
+    }
+
+    fn release(&self, kernel: &mut Kernel, _: FileId) {
+        kernel.terminals.remove(&self.0.number);
+        self.0.is_hung_up.set(true);
+        self.0.hang_up(kernel);
+        self.0.announce(kernel);
+    }
+}
+
+impl Object for Slave {
+    fn describe(&self, _: &Kernel) -> Vec<u8> {
+        format!("/dev/pts/{}", self.0.number).into_bytes()
+    }
+
+    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        let (terminal, wanted_bytes) = (&self.0, transfer.buffer.remaining());
+        if terminal.is_hung_up.get() || wanted_bytes == 0 {
+            return Ok(0);
+        }
+        terminal.require_foreground(kernel, Signal::SIGTTIN)?;
+        let deadline = terminal.read_deadline(kernel, wanted_bytes);
+        let takes_any = transfer.is_nonblocking && terminal.slave_readiness(1).contains(Events::IN);
+        if kernel.now < deadline && !takes_any {
+            kernel.wake_at(deadline);
+            return Err(transfer.wait(kernel, terminal.slave_channel, Events::IN));
+        }
+        let bytes = terminal.discipline.borrow_mut().read(wanted_bytes);
+        kernel.notify(terminal.master_channel, terminal.master_readiness() & Events::WRITABLE);
+        transfer.buffer.put(&kernel.user, &bytes)?;
+        Ok(bytes.len() as u64)
+    }
+
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+        if self.0.is_hung_up.get() {
+            return Err(Errno::EIO.into());
+        }
+        if self.0.discipline.borrow().settings().has(TOSTOP) {
+            self.0.require_foreground(kernel, Signal::SIGTTOU)?;
+        }
+        self.0.write(kernel, transfer, self.0.slave_channel, Discipline::takes_output, |discipline, byte| {
+            discipline.send(byte);
+            None
+        })
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        Some(self.0.slave_channel)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        let keys = self.0.discipline.borrow().settings().keys;
+        let least_bytes = if keys[VTIME as usize] == 0 { keys[VMIN as usize].max(1) } else { 1 };
+        self.0.slave_readiness(least_bytes.into())
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {
+        self.0.control_slave(kernel, request, argument)
+    }
+
+    fn release(&self, kernel: &mut Kernel, _: FileId) {
+        self.0.open_slaves.update(|open| open.map(|open| open - 1));
+        kernel.notify(self.0.master_channel, self.0.master_readiness() & Events::HUP);
+    }
+}

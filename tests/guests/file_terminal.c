@@ -1,0 +1,125 @@
+// Pseudo-terminals: the line discipline, hang-ups, and job control.
+#include "guest.h"
+#include <poll.h>
+#include <pty.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+static int master, slave;
+
+// Linux moves the bytes in the background, so a reader must say how many it expects.
+static void expect(const char *what, int fd, int count, int pieces) {
+    unsigned char bytes[256];
+    printf("%s:", what);
+    for (int got; count > 0 || pieces > 0; count -= got, pieces--) {
+        got = MUST(read(fd, bytes, pieces > 0 ? (int)sizeof bytes : count));
+        for (int i = 0; i < got; i++) printf(bytes[i] < ' ' || bytes[i] > '~' ? "\\%o" : "%c", bytes[i]);
+        if (pieces > 0) printf("|");
+    }
+    printf("\n");
+}
+
+static void type(const char *text) { MUST(write(master, text, strlen(text))); }
+
+static int events(int fd) {
+    struct pollfd entry = {fd, POLLIN | POLLOUT};
+    MUST(poll(&entry, 1, 0));
+    return entry.revents;
+}
+
+static void opening(void) {
+    struct termios settings;
+    struct stat status;
+    master = MUST(posix_openpt(O_RDWR | O_NOCTTY));
+    TRY(open(ptsname(master), O_RDWR | O_NOCTTY));
+    SHOW(grantpt(master) + unlockpt(master));
+    slave = MUST(open(ptsname(master), O_RDWR | O_NOCTTY));
+    SHOW(strcmp(ttyname(slave), ptsname(master)));
+    SHOW(fstat(slave, &status) ?: S_ISCHR(status.st_mode));
+    SHOW(tcgetattr(slave, &settings));
+    printf("%o %o %o %o\n", settings.c_iflag, settings.c_oflag, settings.c_cflag, settings.c_lflag);
+    for (int i = 0; i < 17; i++) printf("%d ", settings.c_cc[i]);
+    SHOW(tcgetpgrp(slave));
+    SHOW(lseek(slave, 0, SEEK_CUR));
+    SHOW(events(master) * 100 + events(slave));
+}
+
+static void lines(void) {
+    type("ab\177c\rtwo w\027x\025\1\177y\026\177\4\4");
+    expect("lines", slave, 0, 3);
+    expect("echo", master, 45, 0);
+    MUST(write(slave, "a\tb\n", 4));
+    expect("output", master, 5, 0);
+}
+
+static void raw(void) {
+    struct termios settings;
+    tcgetattr(slave, &settings);
+    cfmakeraw(&settings);
+    settings.c_cc[VMIN] = 3;
+    MUST(tcsetattr(slave, TCSAFLUSH, &settings));
+    type("\r\3\177");
+    expect("raw", slave, 0, 1);
+    settings.c_cc[VMIN] = 0;
+    MUST(tcsetattr(slave, TCSANOW, &settings));
+    expect("nothing", slave, 0, 1);
+    settings.c_cc[VTIME] = 1;
+    MUST(tcsetattr(slave, TCSANOW, &settings));
+    expect("nothing in time", slave, 0, 1);
+}
+
+static void hanging_up(void) {
+    char byte;
+    MUST(write(slave, "z", 1));
+    close(slave);
+    expect("last", master, 1, 0);
+    SHOW(read(master, &byte, 1));
+    SHOW(events(master));
+    slave = MUST(open(ptsname(master), O_RDWR | O_NOCTTY));
+    close(master);
+    SHOW(events(slave));
+    SHOW(read(slave, &byte, 1));
+    SHOW(write(slave, &byte, 1));
+    SHOW(isatty(slave));
+}
+
+static void background_job(void) {
+    int status;
+    char byte;
+    pid_t job = fork();
+    if (job == 0) signal(SIGTTIN, SIG_DFL), setpgid(0, 0), _exit(read(slave, &byte, 1));
+    waitpid(job, &status, WUNTRACED);
+    SHOW(WIFSTOPPED(status) && WSTOPSIG(status) == SIGTTIN);
+    SHOW(tcsetpgrp(slave, job));
+    kill(job, SIGCONT);
+    type("\n");
+    waitpid(job, &status, 0);
+    SHOW(status);
+}
+
+static void session(void) {
+    sigset_t set;
+    sigemptyset(&set), sigaddset(&set, SIGINT), sigaddset(&set, SIGWINCH), sigaddset(&set, SIGHUP);
+    sigprocmask(SIG_BLOCK, &set, NULL);
+    MUST(setsid());
+    TRY(open("/dev/tty", O_RDWR));
+    MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    SHOW(ioctl(slave, TIOCSCTTY, 0));
+    SHOW(tcgetpgrp(open("/dev/tty", O_RDWR)) == getpid());
+    type("\3");
+    SHOW(sigwaitinfo(&set, NULL));
+    SHOW(ioctl(master, TIOCSWINSZ, &(struct winsize){24, 80}));
+    SHOW(sigwaitinfo(&set, NULL));
+    background_job();
+    close(master);
+    SHOW(sigwaitinfo(&set, NULL));
+}
+
+int main(void) {
+    opening();
+    lines();
+    raw();
+    hanging_up();
+    IN_CHILD(session());
+    return 0;
+}

@@ -99,6 +99,7 @@ pub struct Kernel {
     clocks: time::Clocks,
 
     files: file::OpenFiles,
+    terminals: file::terminal::Terminals,
 
     filesystem: filesystem::Filesystem,
 
@@ -131,6 +132,7 @@ impl Kernel {
             clocks: time::Clocks::default(),
 
             files: file::OpenFiles::default(),
+            terminals: file::terminal::Terminals::new(),
 
             filesystem: filesystem::Filesystem::default(),
 

@@ -9,6 +9,7 @@ mod output;
 pub mod owner;
 mod pipe;
 pub mod splice;
+pub mod terminal;
 mod timer;
 
 use core::any::Any;

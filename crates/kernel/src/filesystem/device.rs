@@ -2,7 +2,7 @@
 
 use super::handle::in_pieces;
 use super::node::Node;
-use crate::file::{Object, Transfer};
+use crate::file::{Object, Transfer, terminal};
 use crate::prelude::*;
 
 pub const NULL: u32 = 0x103;
@@ -21,12 +21,22 @@ struct Device {
     number: u32,
 }
 
-pub fn open(kernel: &mut Kernel, node: &Node, number: u32, flags: u32) -> Result<FileId> {
+pub fn open(
+    kernel: &mut Kernel,
+    node: &Node,
+    number: u32,
+    flags: u32,
+    may_take_control: bool,
+) -> Result<FileId> {
     match number {
         NULL | ZERO | FULL | RANDOM | URANDOM => {
             Ok(kernel.files.open(Rc::new(Device { node: node.clone(), number }), flags))
         }
-        TERMINAL_MULTIPLEXER => Err(Error::unsupported("open:/dev/ptmx", Errno::ENOENT)),
+        TERMINAL_MULTIPLEXER => terminal::open_master(kernel, flags),
+        OWN_TERMINAL => terminal::open_own(kernel, flags),
+        FIRST_TERMINAL.. => {
+            terminal::open_slave(kernel, number - FIRST_TERMINAL, flags, may_take_control)
+        }
         _ => Err(Errno::ENXIO.into()),
     }
 }

@@ -63,7 +63,9 @@ impl Opening {
             (Body::Regular(_), _) => open(Rc::new(RegularHandle(node.clone()))),
             (Body::Made(made), _) => open(Rc::new(MadeHandle::new(node.clone(), *made))),
             (Body::Fifo(pipe), _) => crate::file::open_fifo(kernel, pipe, flags)?,
-            (&Body::Special(number), S_IFCHR) => device::open(kernel, node, number, flags)?,
+            (&Body::Special(number), S_IFCHR) => {
+                device::open(kernel, node, number, flags, !self.has(O_NOCTTY))?
+            }
             _ => return Err(Errno::ENXIO.into()),
         };
         if self.has(O_PATH) || !matches!(node.body, Body::Foreign(_)) {

@@ -42,6 +42,7 @@ pub fn end_process(kernel: &mut Kernel, ending: Change) {
         remove_thread(kernel, tid);
     }
 
+    crate::file::terminal::end_session(kernel, pid);
     let anchored = anchored_groups(kernel, pid);
     let process = kernel.process();
     (process.life, process.is_stopped, process.unreported) = (Life::Zombie(ending), false, None);

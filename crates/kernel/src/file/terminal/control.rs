@@ -2,7 +2,10 @@
 
 use core::mem::offset_of;
 
-use linux_raw_sys::general::{CREAD, CS8, CSIZE, EXTPROC, IXON, O_CLOEXEC, PARENB, TCIFLUSH, TCIOFLUSH, TCOFLUSH, TCOOFF, TCOON};
+use linux_raw_sys::general::{
+    CREAD, CS8, CSIZE, EXTPROC, IXON, O_CLOEXEC, PARENB, TCIFLUSH, TCIOFLUSH, TCOFLUSH, TCOOFF,
+    TCOON,
+};
 use linux_raw_sys::ioctl::*;
 
 use super::discipline::Settings;
@@ -32,20 +35,31 @@ fn number_at(kernel: &Kernel, address: u64) -> Result<i32> {
 }
 
 impl Terminal {
-    pub(super) fn control_master(&self, kernel: &mut Kernel, request: u32, argument: u64) -> Outcome {
+    pub(super) fn control_master(
+        &self,
+        kernel: &mut Kernel,
+        request: u32,
+        argument: u64,
+    ) -> Outcome {
         let control = self.control.get();
         match request {
             TIOCGPTN => return answer(kernel, argument, self.number),
             TIOCGPTLCK => return answer(kernel, argument, self.is_locked.get().into()),
             TIOCGPKT => return answer(kernel, argument, self.packet_status.get().is_some().into()),
-            FIONREAD => return answer(kernel, argument, self.discipline.borrow().output.len() as u32),
-            TIOCGPGRP => return answer(kernel, argument, control.map_or(0, |control| control.foreground.0)),
+            FIONREAD => {
+                return answer(kernel, argument, self.discipline.borrow().output.len() as u32);
+            }
+            TIOCGPGRP => {
+                return answer(kernel, argument, control.map_or(0, |control| control.foreground.0));
+            }
             TIOCGSID => return answer(kernel, argument, control.ok_or(Errno::ENOTTY)?.session.0),
             TIOCGPTPEER => return self.open_peer(kernel, argument as u32),
             TIOCSPTLCK => self.is_locked.set(number_at(kernel, argument)? != 0),
             TIOCPKT => self.packet_status.set((number_at(kernel, argument)? != 0).then_some(0)),
             TIOCSIG => match Signal::new(argument as i32)? {
-                signal @ (Signal::SIGINT | Signal::SIGQUIT | Signal::SIGTSTP) => self.signal_foreground(kernel, signal),
+                signal @ (Signal::SIGINT | Signal::SIGQUIT | Signal::SIGTSTP) => {
+                    self.signal_foreground(kernel, signal)
+                }
                 _ => return Err(Errno::EINVAL.into()),
             },
             TCFLSH if argument > TCIOFLUSH.into() => return Err(Errno::EINVAL.into()),
@@ -59,16 +73,26 @@ impl Terminal {
         Ok(0)
     }
 
-    pub(super) fn control_slave(&self, kernel: &mut Kernel, request: u32, argument: u64) -> Outcome {
+    pub(super) fn control_slave(
+        &self,
+        kernel: &mut Kernel,
+        request: u32,
+        argument: u64,
+    ) -> Outcome {
         if self.is_hung_up.get() {
             return Err(Errno::EIO.into());
         }
         let control = self.callers_control(kernel).ok_or(Errno::ENOTTY);
         match (request, argument as u32) {
-            (FIONREAD, _) => return answer(kernel, argument, self.discipline.borrow().input_bytes() as u32),
+            (FIONREAD, _) => {
+                return answer(kernel, argument, self.discipline.borrow().input_bytes() as u32);
+            }
             (TIOCGPGRP, _) => return answer(kernel, argument, control?.foreground.0),
             (TIOCGSID, _) => return answer(kernel, argument, control?.session.0),
-            (TIOCGPTN | TIOCGPTLCK | TIOCSPTLCK | TIOCPKT | TIOCGPKT | TIOCSIG | TIOCGPTPEER, _) => return Err(Errno::ENOTTY.into()),
+            (
+                TIOCGPTN | TIOCGPTLCK | TIOCSPTLCK | TIOCPKT | TIOCGPKT | TIOCSIG | TIOCGPTPEER,
+                _,
+            ) => return Err(Errno::ENOTTY.into()),
             (TIOCSCTTY, _) => self.take_control(kernel)?,
             (TIOCNOTTY, _) => control.map(|_| job::end_session(kernel, kernel.pid()))?,
             (TCFLSH, TCIFLUSH) => self.flush(INPUT_FLUSHED),
@@ -88,10 +112,13 @@ impl Terminal {
 
     fn control_either(&self, kernel: &mut Kernel, request: u32, argument: u64) -> Outcome {
         let has_speeds = matches!(request, TCGETS2 | TCSETS2 | TCSETSW2 | TCSETSF2);
-        let settings_bytes = if has_speeds { size_of::<Settings>() } else { offset_of!(Settings, speeds) };
+        let settings_bytes =
+            if has_speeds { size_of::<Settings>() } else { offset_of!(Settings, speeds) };
         let mut settings = self.discipline.borrow().settings();
         match request {
-            TCGETS | TCGETS2 => kernel.user.write_bytes(argument, &settings.as_bytes()[..settings_bytes])?,
+            TCGETS | TCGETS2 => {
+                kernel.user.write_bytes(argument, &settings.as_bytes()[..settings_bytes])?
+            }
             TCSETS | TCSETSW | TCSETSF | TCSETS2 | TCSETSW2 | TCSETSF2 => {
                 self.require_foreground(kernel, Signal::SIGTTOU)?;
                 kernel.user.read_bytes(argument, &mut settings.as_mut_bytes()[..settings_bytes])?;
@@ -112,8 +139,12 @@ impl Terminal {
             TIOCOUTQ | TIOCGETD | TIOCGEXCL => return answer(kernel, argument, 0),
             TCSBRK | TCSBRKP | TIOCSBRK | TIOCCBRK | TIOCNXCL => {}
             // A pseudo-terminal has no modem.
-            TIOCMGET | TIOCMSET | TIOCMBIS | TIOCMBIC | TIOCGSERIAL | TIOCSSERIAL => return Err(Errno::ENOTTY.into()),
-            _ if (request >> 8) & 0xff == FAMILY => return Err(Error::unsupported(format!("ioctl:{request:#x}"), Errno::ENOTTY)),
+            TIOCMGET | TIOCMSET | TIOCMBIS | TIOCMBIC | TIOCGSERIAL | TIOCSSERIAL => {
+                return Err(Errno::ENOTTY.into());
+            }
+            _ if (request >> 8) & 0xff == FAMILY => {
+                return Err(Error::unsupported(format!("ioctl:{request:#x}"), Errno::ENOTTY));
+            }
             _ => return Err(Errno::ENOTTY.into()),
         }
         Ok(0)
@@ -128,7 +159,11 @@ impl Terminal {
         }
         let mut discipline = self.discipline.borrow_mut();
         if (discipline.settings().input ^ settings.input) & IXON != 0 {
-            self.report(if settings.input & IXON != 0 { FLOW_CONTROL_ON } else { FLOW_CONTROL_OFF });
+            self.report(if settings.input & IXON != 0 {
+                FLOW_CONTROL_ON
+            } else {
+                FLOW_CONTROL_OFF
+            });
         }
         settings.control = (settings.control & !(CSIZE | PARENB)) | CS8 | CREAD;
         discipline.configure(settings);
@@ -150,7 +185,8 @@ impl Terminal {
     fn send_flow_key(&self, action: u32) {
         use linux_raw_sys::general::{TCIOFF, VSTART, VSTOP};
         let mut discipline = self.discipline.borrow_mut();
-        let key = discipline.settings().keys[if action == TCIOFF { VSTOP } else { VSTART } as usize];
+        let key =
+            discipline.settings().keys[if action == TCIOFF { VSTOP } else { VSTART } as usize];
         if key != 0 && discipline.takes_output() {
             discipline.output.push_back(key);
         }
@@ -158,7 +194,8 @@ impl Terminal {
 
     fn open_peer(&self, kernel: &mut Kernel, flags: u32) -> Outcome {
         let path = format!("/dev/pts/{}", self.number);
-        let file = Opening::with_flags(flags).open(kernel, Fd::WORKING_DIRECTORY, path.as_bytes())?;
+        let file =
+            Opening::with_flags(flags).open(kernel, Fd::WORKING_DIRECTORY, path.as_bytes())?;
         Ok(kernel.install(file, flags & O_CLOEXEC != 0)?.0 as u64)
     }
 }

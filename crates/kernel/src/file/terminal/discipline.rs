@@ -77,7 +77,8 @@ impl Discipline {
         if settings.has(ICANON) != self.settings.has(ICANON) {
             self.input.extend(self.line.drain(..));
             self.lines.clear();
-            self.lines.extend(Some(self.input.len()).filter(|&bytes| bytes > 0 && settings.has(ICANON)));
+            self.lines
+                .extend(Some(self.input.len()).filter(|&bytes| bytes > 0 && settings.has(ICANON)));
         }
         self.is_stopped &= settings.input & IXON >= self.settings.input & IXON;
         self.settings = settings;
@@ -108,7 +109,8 @@ impl Discipline {
     /// What one read by the program takes.
     pub fn read(&mut self, most_bytes: usize) -> Vec<u8> {
         let bytes = most_bytes.min(*self.lines.front().unwrap_or(&self.input.len()));
-        if let Some(rest) = self.lines.pop_front().map(|line| line - bytes).filter(|&rest| rest > 0) {
+        if let Some(rest) = self.lines.pop_front().map(|line| line - bytes).filter(|&rest| rest > 0)
+        {
             self.lines.push_front(rest);
         }
         self.input.drain(..bytes).collect()
@@ -126,7 +128,9 @@ impl Discipline {
             return None;
         }
         let signals = [(VINTR, Signal::SIGINT), (VQUIT, Signal::SIGQUIT), (VSUSP, Signal::SIGTSTP)];
-        if let Some((_, signal)) = signals.into_iter().find(|&(key, _)| settings.has(ISIG) && settings.is_key(key, byte)) {
+        if let Some((_, signal)) =
+            signals.into_iter().find(|&(key, _)| settings.has(ISIG) && settings.is_key(key, byte))
+        {
             if !settings.has(NOFLSH) {
                 self.flush_input();
             }
@@ -143,7 +147,11 @@ impl Discipline {
         if settings.has(ICANON) {
             self.edit(translated);
         } else {
-            if translated == b'\n' && byte == b'\r' { self.echo_as_is(b"\n") } else { self.echo(translated) }
+            if translated == b'\n' && byte == b'\r' {
+                self.echo_as_is(b"\n")
+            } else {
+                self.echo(translated)
+            }
             self.input.push_back(translated);
         }
         None
@@ -208,13 +216,19 @@ impl Discipline {
 
     /// Takes back one character.
     fn erase(&mut self) {
-        let Some(start) = self.line.iter().rposition(|&byte| !self.continues_character(byte)) else { return };
+        let Some(start) = self.line.iter().rposition(|&byte| !self.continues_character(byte))
+        else {
+            return;
+        };
         let byte = self.line[start];
         self.line.truncate(start);
         if !self.settings.has(ECHOE) {
             return self.echo(self.settings.keys[VERASE as usize]);
         }
-        let column = self.line.iter().fold(self.line_column, |column, &byte| column + self.echo_columns(byte, column));
+        let column = self
+            .line
+            .iter()
+            .fold(self.line_column, |column, &byte| column + self.echo_columns(byte, column));
         for _ in 0..self.echo_columns(byte, column) {
             self.echo_as_is(if byte == b'\t' { b"\x08" } else { b"\x08 \x08" });
         }
@@ -223,7 +237,11 @@ impl Discipline {
     fn erase_word(&mut self) {
         let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
         for wanted in [false, true] {
-            let keep = self.line.iter().rposition(|byte| is_in_word(byte) != wanted).map_or(0, |last| last + 1);
+            let keep = self
+                .line
+                .iter()
+                .rposition(|byte| is_in_word(byte) != wanted)
+                .map_or(0, |last| last + 1);
             self.erase_down_to(keep);
         }
     }
@@ -239,7 +257,11 @@ impl Discipline {
     }
 
     fn erase_down_to(&mut self, bytes: usize) {
-        (bytes..self.line.len()).for_each(|_| if self.line.len() > bytes { self.erase() });
+        (bytes..self.line.len()).for_each(|_| {
+            if self.line.len() > bytes {
+                self.erase()
+            }
+        });
     }
 
     fn continues_character(&self, byte: u8) -> bool {
@@ -279,9 +301,14 @@ impl Discipline {
             b'\r' if has(ONOCR) && self.column == 0 => (b"", 0),
             b'\r' if has(OCRNL) => (b"\n", if has(ONLRET) { 0 } else { self.column }),
             b'\r' => (b"\r", 0),
-            b'\t' => (if has(XTABS) { &b"        "[..tab_columns] } else { b"\t" }, self.column + tab_columns),
+            b'\t' => (
+                if has(XTABS) { &b"        "[..tab_columns] } else { b"\t" },
+                self.column + tab_columns,
+            ),
             BACKSPACE => (&[byte], self.column.saturating_sub(1)),
-            _ if byte.is_ascii_control() || self.continues_character(byte) => (&[byte], self.column),
+            _ if byte.is_ascii_control() || self.continues_character(byte) => {
+                (&[byte], self.column)
+            }
             _ if has(OLCUC) => (&[byte.to_ascii_uppercase()], self.column + 1),
             _ => (&[byte], self.column + 1),
         };

@@ -12,7 +12,9 @@ pub(super) struct Control {
 }
 
 pub(super) fn terminal_of(kernel: &Kernel, session: Pid) -> Option<Rc<Terminal>> {
-    let controls = |terminal: &&Rc<Terminal>| terminal.control.get().is_some_and(|control| control.session == session);
+    let controls = |terminal: &&Rc<Terminal>| {
+        terminal.control.get().is_some_and(|control| control.session == session)
+    };
     kernel.terminals.values().find(controls).cloned()
 }
 
@@ -35,7 +37,8 @@ impl Terminal {
         if pid == session && self.callers_control(kernel).is_some() {
             return Ok(());
         }
-        if pid != session || self.control.get().is_some() || terminal_of(kernel, session).is_some() {
+        if pid != session || self.control.get().is_some() || terminal_of(kernel, session).is_some()
+        {
             return Err(Errno::EPERM);
         }
         self.control.set(Some(Control { session, foreground: kernel.process().group }));
@@ -45,7 +48,10 @@ impl Terminal {
     pub(super) fn set_foreground(&self, kernel: &mut Kernel, group: i32) -> Result<(), Errno> {
         let session = self.callers_control(kernel).ok_or(Errno::ENOTTY)?.session;
         let foreground = Pid(u32::try_from(group).map_err(|_| Errno::EINVAL)?);
-        let member = kernel.tasks.processes().find(|(pid, process)| process.group == foreground || *pid == foreground);
+        let member = kernel
+            .tasks
+            .processes()
+            .find(|(pid, process)| process.group == foreground || *pid == foreground);
         if member.ok_or(Errno::ESRCH)?.1.session != session {
             return Err(Errno::EPERM);
         }
@@ -72,7 +78,8 @@ impl Terminal {
         if self.callers_control(kernel).is_none_or(|control| control.foreground == group) {
             return Ok(());
         }
-        let is_deaf = kernel.process().signals.ignores(signal) || kernel.thread().signals.mask.contains(signal);
+        let is_deaf = kernel.process().signals.ignores(signal)
+            || kernel.thread().signals.mask.contains(signal);
         if is_deaf && signal == Signal::SIGTTOU {
             return Ok(());
         }

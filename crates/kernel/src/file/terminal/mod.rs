@@ -49,7 +49,9 @@ struct Slave(Rc<Terminal>);
 
 /// Opens `/dev/ptmx`.
 pub fn open_master(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
-    let number = (0..MOST_TERMINALS).find(|number| !kernel.terminals.contains_key(number)).ok_or(Errno::ENOSPC)?;
+    let number = (0..MOST_TERMINALS)
+        .find(|number| !kernel.terminals.contains_key(number))
+        .ok_or(Errno::ENOSPC)?;
     let terminal = Rc::new(Terminal {
         number,
         master_channel: kernel.waits.channel(),
@@ -68,8 +70,18 @@ pub fn open_master(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
 }
 
 /// Opens `/dev/pts/NUMBER`. A session leader that has no terminal takes it, if `may_take_control`.
-pub fn open_slave(kernel: &mut Kernel, number: u32, flags: u32, may_take_control: bool) -> Result<FileId> {
-    let terminal = kernel.terminals.get(&number).filter(|terminal| !terminal.is_locked.get()).ok_or(Errno::EIO)?.clone();
+pub fn open_slave(
+    kernel: &mut Kernel,
+    number: u32,
+    flags: u32,
+    may_take_control: bool,
+) -> Result<FileId> {
+    let terminal = kernel
+        .terminals
+        .get(&number)
+        .filter(|terminal| !terminal.is_locked.get())
+        .ok_or(Errno::EIO)?
+        .clone();
     terminal.open_slaves.update(|open| Some(open.unwrap_or(0) + 1));
     let file = kernel.files.open(Rc::new(Slave(terminal.clone())), flags);
     if may_take_control && kernel.files[file].is_readable() {
@@ -111,10 +123,13 @@ impl Terminal {
         }
         let discipline = self.discipline.borrow();
         let mut events = Events::empty();
-        events.set(Events::READABLE, match discipline.settings().has(ICANON) {
-            true => discipline.has_line(),
-            false => discipline.input_bytes() >= least_bytes,
-        });
+        events.set(
+            Events::READABLE,
+            match discipline.settings().has(ICANON) {
+                true => discipline.has_line(),
+                false => discipline.input_bytes() >= least_bytes,
+            },
+        );
         events.set(Events::WRITABLE, discipline.takes_output());
         events
     }
@@ -126,16 +141,31 @@ impl Terminal {
         let patience = Span::from_millis(100) * settings.keys[VTIME as usize].into();
         let started = kernel.call().started;
         match usize::from(settings.keys[VMIN as usize]).min(wanted_bytes) {
-            _ if settings.has(ICANON) => if discipline.has_line() { started } else { Instant::NEVER },
+            _ if settings.has(ICANON) => {
+                if discipline.has_line() {
+                    started
+                } else {
+                    Instant::NEVER
+                }
+            }
             least if bytes >= least.max(1) => started,
             0 => started + patience,
-            _ if bytes > 0 && patience != Span::ZERO => self.last_typed_at.get().max(started) + patience,
+            _ if bytes > 0 && patience != Span::ZERO => {
+                self.last_typed_at.get().max(started) + patience
+            }
             _ => Instant::NEVER,
         }
     }
 
     /// Gives pieces of the caller's bytes to `take` for as long as there is room.
-    fn write(&self, kernel: &mut Kernel, transfer: &mut Transfer, channel: Channel, has_room: fn(&Discipline) -> bool, take: fn(&mut Discipline, u8) -> Option<Signal>) -> Outcome {
+    fn write(
+        &self,
+        kernel: &mut Kernel,
+        transfer: &mut Transfer,
+        channel: Channel,
+        has_room: fn(&Discipline) -> bool,
+        take: fn(&mut Discipline, u8) -> Option<Signal>,
+    ) -> Outcome {
         let earlier = kernel.call().progress as usize;
         transfer.buffer.skip(earlier);
         while transfer.buffer.remaining() > 0 {
@@ -146,7 +176,10 @@ impl Terminal {
             if let Err(error) = transfer.buffer.take(&kernel.user, &mut piece) {
                 return transfer.end_with(error);
             }
-            let signals: Vec<_> = piece.into_iter().filter_map(|byte| take(&mut self.discipline.borrow_mut(), byte)).collect();
+            let signals: Vec<_> = piece
+                .into_iter()
+                .filter_map(|byte| take(&mut self.discipline.borrow_mut(), byte))
+                .collect();
             signals.into_iter().for_each(|signal| self.signal_foreground(kernel, signal));
             self.announce(kernel);
         }
@@ -166,13 +199,19 @@ impl Object for Master {
         }
         if !readiness.contains(Events::IN) {
             let is_over = readiness.contains(Events::HUP);
-            return Err(if is_over { Errno::EIO.into() } else { transfer.wait(kernel, terminal.master_channel, Events::IN) });
+            return Err(if is_over {
+                Errno::EIO.into()
+            } else {
+                transfer.wait(kernel, terminal.master_channel, Events::IN)
+            });
         }
         let status = terminal.packet_status.replace(terminal.packet_status.get().map(|_| 0));
         let mut bytes = Vec::from_iter(status);
         if status.unwrap_or(0) == 0 {
             let output = &mut terminal.discipline.borrow_mut().output;
-            bytes.extend(output.drain(..output.len().min(transfer.buffer.remaining() - bytes.len())));
+            bytes.extend(
+                output.drain(..output.len().min(transfer.buffer.remaining() - bytes.len())),
+            );
         }
         kernel.notify(terminal.slave_channel, terminal.slave_readiness(1) & Events::WRITABLE);
         transfer.buffer.put(&kernel.user, &bytes)?;
@@ -181,7 +220,13 @@ impl Object for Master {
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
         self.0.last_typed_at.set(kernel.now);
-        self.0.write(kernel, transfer, self.0.master_channel, Discipline::takes_input, Discipline::receive)
+        self.0.write(
+            kernel,
+            transfer,
+            self.0.master_channel,
+            Discipline::takes_input,
+            Discipline::receive,
+        )
     }
 
     fn channel(&self) -> Option<Channel> {
@@ -234,10 +279,16 @@ impl Object for Slave {
         if self.0.discipline.borrow().settings().has(TOSTOP) {
             self.0.require_foreground(kernel, Signal::SIGTTOU)?;
         }
-        self.0.write(kernel, transfer, self.0.slave_channel, Discipline::takes_output, |discipline, byte| {
-            discipline.send(byte);
-            None
-        })
+        self.0.write(
+            kernel,
+            transfer,
+            self.0.slave_channel,
+            Discipline::takes_output,
+            |discipline, byte| {
+                discipline.send(byte);
+                None
+            },
+        )
     }
 
     fn channel(&self) -> Option<Channel> {

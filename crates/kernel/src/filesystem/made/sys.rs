@@ -4,9 +4,10 @@
 use super::Shape::{self, *};
 use super::{Subject, line, network};
 use crate::filesystem::Volume;
+use crate::filesystem::device::FIRST_TERMINAL;
 use crate::prelude::*;
 
-pub static TERMINALS: Shape = Folder(&[]);
+pub static TERMINALS: Shape = Folder(&[("", Each(terminals, &Device(FIRST_TERMINAL)))]);
 
 pub static SYS: Shape = Folder(&[
     ("block", Folder(&[])),
@@ -102,6 +103,10 @@ const CONTROL_GROUP: &[(&str, Shape)] = &[
 
 const ALL_PROCESSORS: Shape = Composed(|kernel, _| line(list(kernel, |_| true)));
 const OWN_NUMBER: Shape = Composed(|_, subject| line(subject.number));
+
+fn terminals(kernel: &Kernel, subject: Subject) -> Vec<Subject> {
+    kernel.terminals.keys().map(|&number| Subject { number, ..subject }).collect()
+}
 
 fn processors(kernel: &Kernel, subject: Subject) -> Vec<Subject> {
     (0..kernel.plan.cpus).map(|number| Subject { number, ..subject }).collect()

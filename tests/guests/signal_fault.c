@@ -10,7 +10,7 @@ static void escape(int signal, siginfo_t *info, void *context) {
     greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
     stack_t stack;
     sigaltstack(0, &stack);
-    dprintf(1, "signal %d code %d address %d trap %lld stack %d\n", signal, info->si_code,
+    printf("signal %d code %d address %d trap %lld stack %d\n", signal, info->si_code,
             info->si_addr == expected || info->si_addr == (void *)registers[REG_RIP], registers[REG_TRAPNO],
             stack.ss_flags);
     siglongjmp(back, 1);
@@ -20,9 +20,9 @@ static void mend(int signal, siginfo_t *info, void *pointer) {
     ucontext_t *context = pointer;
     unsigned control;
     __asm__ volatile("stmxcsr %0; pxor %%xmm7, %%xmm7" : "=m"(control)::"xmm7");
-    SEE(control), SEE(context->uc_flags), SEE(context->uc_mcontext.gregs[REG_CSGSFS]);
-    SEE(context->uc_mcontext.fpregs->_xmm[7].element[0]), SEE((uintptr_t)context % 16);
-    SEE((char *)info - (char *)context);
+    SHOW(control), SHOW(context->uc_flags), SHOW(context->uc_mcontext.gregs[REG_CSGSFS]);
+    SHOW(context->uc_mcontext.fpregs->_xmm[7].element[0]), SHOW((uintptr_t)context % 16);
+    SHOW((char *)info - (char *)context);
     context->uc_mcontext.gregs[REG_RIP] += 2;
     context->uc_mcontext.gregs[REG_RCX] = 77;
 }
@@ -48,15 +48,15 @@ int main(void) {
     handle(SIGILL, mend, 0);
     long vector, counter = 1;
     __asm__ volatile("movq %2, %%xmm7; ud2; movq %%xmm7, %0" : "=r"(vector), "+c"(counter) : "r"(1234L) : "xmm7");
-    SEE(vector), SEE(counter);
+    SHOW(vector), SHOW(counter);
 
-    SEE(sigaltstack(&(stack_t){alternate, 0, 100}, 0));
-    SEE(sigaltstack(&(stack_t){alternate, 8, sizeof alternate}, 0));
-    SEE(sigaltstack(&(stack_t){alternate, 0, sizeof alternate}, 0));
+    SHOW(sigaltstack(&(stack_t){alternate, 0, 100}, 0));
+    SHOW(sigaltstack(&(stack_t){alternate, 8, sizeof alternate}, 0));
+    SHOW(sigaltstack(&(stack_t){alternate, 0, sizeof alternate}, 0));
     FAULT(*(volatile char *)expected = 1);
-    IN_CHILD("overflow", if (!sigsetjmp(back, 1)) recurse(""));
-    IN_CHILD("overflow with nowhere to go", sigaltstack(&(stack_t){0, SS_DISABLE}, 0), recurse(""));
-    IN_CHILD("blocked", mask(SIG_BLOCK, SIGSEGV), *(volatile char *)expected = 1);
-    IN_CHILD("ignored", signal(SIGFPE, SIG_IGN), zero = ten / zero);
-    IN_CHILD("bad frame", signal(SIGSEGV, SIG_DFL); __asm__("mov $8, %esp; mov $15, %eax; syscall"));
+    IN_CHILD(if (!sigsetjmp(back, 1)) recurse(""));
+    IN_CHILD(sigaltstack(&(stack_t){0, SS_DISABLE}, 0), recurse(""));
+    IN_CHILD(mask(SIG_BLOCK, SIGSEGV), *(volatile char *)expected = 1);
+    IN_CHILD(signal(SIGFPE, SIG_IGN), zero = ten / zero);
+    IN_CHILD(signal(SIGSEGV, SIG_DFL); __asm__("mov $8, %esp; mov $15, %eax; syscall"));
 }

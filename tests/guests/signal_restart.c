@@ -22,16 +22,16 @@ int main(void) {
     struct timespec left;
     pipe(ends);
     start_ticking(0);
-    SEE(read(ends[0], &byte, 1));
-    SEE(syscall(SYS_futex, &word, FUTEX_WAIT, 0, 0));
-    SEE(pause());
+    SHOW(read(ends[0], &byte, 1));
+    SHOW(syscall(SYS_futex, &word, FUTEX_WAIT, 0, 0));
+    SHOW(pause());
     start_ticking(SA_RESTART);
-    SEE(read(ends[0], &byte, 1));
-    SEE(poll(0, 0, -1));
-    SEE(syscall(SYS_futex, &word, FUTEX_WAIT, 1, &(struct timespec){100}));
-    SEE(nanosleep(&(struct timespec){100}, &left)), SEE(left.tv_sec > 50 && left.tv_sec < 101);
+    SHOW(read(ends[0], &byte, 1));
+    SHOW(poll(0, 0, -1));
+    SHOW(syscall(SYS_futex, &word, FUTEX_WAIT, 1, &(struct timespec){100}));
+    SHOW(nanosleep(&(struct timespec){100}, &left)), SHOW(left.tv_sec > 50 && left.tv_sec < 101);
     if (fork() == 0) usleep(10000), _exit(0);
-    SEE(wait(0) > 0);
+    SHOW(wait(0) > 0);
     alarm(0);
 
     // Stopping and continuing runs no handler, so the sleep goes on.
@@ -39,5 +39,5 @@ int main(void) {
     pid_t child = fork();
     if (child == 0) _exit(usleep(30000) || read(ends[0], &byte, 1) != 1);
     usleep(5000), kill(child, SIGSTOP), waitpid(child, 0, WUNTRACED), kill(child, SIGCONT);
-    write(ends[1], "", 1), wait(&status), SEE(status);
+    write(ends[1], "", 1), wait(&status), SHOW(status);
 }

@@ -52,17 +52,17 @@ static void exercise_mutex(int protocol) {
     pthread_mutex_init(&mutex, &attributes);
     for (int i = 0; i < 3; i++) pthread_create(&threads[i], 0, add, 0);
     for (int i = 0; i < 3; i++) pthread_join(threads[i], 0);
-    SEE(total);
+    SHOW(total);
     pthread_create(&threads[0], 0, die_holding, 0);
     pthread_join(threads[0], 0);
-    SEE(pthread_mutex_lock(&mutex) == EOWNERDEAD);
+    SHOW(pthread_mutex_lock(&mutex) == EOWNERDEAD);
     pthread_mutex_consistent(&mutex);
     pthread_mutex_unlock(&mutex);
 }
 
 static void *wait_then_own(void *unused) {
     long result = futex(&first, FUTEX_WAIT_REQUEUE_PI_PRIVATE, 0, 0, &second, 0);
-    SEE(result == 0 && (second & FUTEX_TID_MASK) == gettid());
+    SHOW(result == 0 && (second & FUTEX_TID_MASK) == gettid());
     return (void *)futex(&second, FUTEX_UNLOCK_PI_PRIVATE, 0, 0, 0, 0);
 }
 
@@ -70,43 +70,43 @@ int main(void) {
     pthread_t threads[3];
     void *result;
     struct timespec brief = {0, 1000}, invalid = {0, 1000000000};
-    SEE(futex(&first, FUTEX_WAIT, 1, 0, 0, 0));
-    SEE(futex(&first, FUTEX_WAIT, 0, &brief, 0, 0));
-    SEE(futex(&first, FUTEX_WAIT, 0, &invalid, 0, 0));
-    SEE(futex(&first, FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME, 0, &brief, 0, 1));
-    SEE(futex(&first, FUTEX_WAIT_BITSET, 0, 0, 0, 0));
-    SEE(futex(&first, FUTEX_WAKE | FUTEX_CLOCK_REALTIME, 0, 0, 0, 0));
-    SEE(futex((uint32_t *)((char *)&first + 1), FUTEX_WAKE, 1, 0, 0, 0));
-    SEE(futex(0, FUTEX_WAIT_PRIVATE, 0, 0, 0, 0));
-    SEE(futex(0, FUTEX_WAKE_PRIVATE, 1, 0, 0, 0));
-    SEE(futex(&first, 77, 0, 0, 0, 0));
-    SEE(futex(&first, FUTEX_CMP_REQUEUE, 1, 0, &second, 5));
+    SHOW(futex(&first, FUTEX_WAIT, 1, 0, 0, 0));
+    SHOW(futex(&first, FUTEX_WAIT, 0, &brief, 0, 0));
+    SHOW(futex(&first, FUTEX_WAIT, 0, &invalid, 0, 0));
+    SHOW(futex(&first, FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME, 0, &brief, 0, 1));
+    SHOW(futex(&first, FUTEX_WAIT_BITSET, 0, 0, 0, 0));
+    SHOW(futex(&first, FUTEX_WAKE | FUTEX_CLOCK_REALTIME, 0, 0, 0, 0));
+    SHOW(futex((uint32_t *)((char *)&first + 1), FUTEX_WAKE, 1, 0, 0, 0));
+    SHOW(futex(0, FUTEX_WAIT_PRIVATE, 0, 0, 0, 0));
+    SHOW(futex(0, FUTEX_WAKE_PRIVATE, 1, 0, 0, 0));
+    SHOW(futex(&first, 77, 0, 0, 0, 0));
+    SHOW(futex(&first, FUTEX_CMP_REQUEUE, 1, 0, &second, 5));
 
     for (long i = 0; i < 3; i++) pthread_create(&threads[i], 0, waiter, (void *)(1L << i));
     park(3);
-    SEE(futex(&first, FUTEX_WAKE_PRIVATE, 9, 0, 0, 0));
-    SEE(futex(&parked, FUTEX_WAKE, 9, 0, 0, 0));
-    SEE(futex(&parked, FUTEX_WAKE_BITSET_PRIVATE, 9, 0, 0, 2));
-    SEE(futex(&second, FUTEX_WAKE_OP_PRIVATE, 1, (void *)1, &parked, FUTEX_OP(FUTEX_OP_ADD, 5, FUTEX_OP_CMP_NE, 0)));
-    SEE(futex(&second, FUTEX_WAKE_OP_PRIVATE, 1, (void *)1, &parked, FUTEX_OP(FUTEX_OP_XOR, 1, FUTEX_OP_CMP_EQ, 5)));
-    SEE(parked);
-    SEE(futex(&parked, FUTEX_WAKE_PRIVATE, 0, 0, 0, 0));
-    for (int i = 0; i < 3; i++) pthread_join(threads[i], &result), SEE(result);
+    SHOW(futex(&first, FUTEX_WAKE_PRIVATE, 9, 0, 0, 0));
+    SHOW(futex(&parked, FUTEX_WAKE, 9, 0, 0, 0));
+    SHOW(futex(&parked, FUTEX_WAKE_BITSET_PRIVATE, 9, 0, 0, 2));
+    SHOW(futex(&second, FUTEX_WAKE_OP_PRIVATE, 1, (void *)1, &parked, FUTEX_OP(FUTEX_OP_ADD, 5, FUTEX_OP_CMP_NE, 0)));
+    SHOW(futex(&second, FUTEX_WAKE_OP_PRIVATE, 1, (void *)1, &parked, FUTEX_OP(FUTEX_OP_XOR, 1, FUTEX_OP_CMP_EQ, 5)));
+    SHOW(parked);
+    SHOW(futex(&parked, FUTEX_WAKE_PRIVATE, 0, 0, 0, 0));
+    for (int i = 0; i < 3; i++) pthread_join(threads[i], &result), SHOW(result);
 
     pthread_create(&threads[0], 0, wait_for_either, 0);
     while (!futex(&first, FUTEX_WAKE_PRIVATE, 1, 0, 0, 0)) usleep(100);
     pthread_join(threads[0], &result);
-    SEE(result);
+    SHOW(result);
 
-    SEE(futex(&second, FUTEX_UNLOCK_PI, 0, 0, 0, 0));
-    SEE(futex(&second, FUTEX_LOCK_PI, 0, 0, 0, 0));
-    SEE(second == gettid());
-    SEE(futex(&second, FUTEX_TRYLOCK_PI, 0, 0, 0, 0));
-    SEE(futex(&second, FUTEX_UNLOCK_PI, 0, 0, 0, 0));
+    SHOW(futex(&second, FUTEX_UNLOCK_PI, 0, 0, 0, 0));
+    SHOW(futex(&second, FUTEX_LOCK_PI, 0, 0, 0, 0));
+    SHOW(second == gettid());
+    SHOW(futex(&second, FUTEX_TRYLOCK_PI, 0, 0, 0, 0));
+    SHOW(futex(&second, FUTEX_UNLOCK_PI, 0, 0, 0, 0));
     pthread_create(&threads[0], 0, wait_then_own, 0);
     while (!futex(&first, FUTEX_CMP_REQUEUE_PI_PRIVATE, 1, 0, &second, 0)) usleep(100);
     pthread_join(threads[0], &result);
-    SEE(result);
+    SHOW(result);
     exercise_mutex(PTHREAD_PRIO_NONE);
     exercise_mutex(PTHREAD_PRIO_INHERIT);
 
@@ -115,5 +115,5 @@ int main(void) {
     while (!futex(shared, FUTEX_WAKE, 1, 0, 0, 0)) usleep(100);
     int status;
     wait(&status);
-    SEE(status);
+    SHOW(status);
 }

@@ -22,6 +22,8 @@ mod file;
 
 mod filesystem;
 
+mod ipc;
+
 mod memory;
 
 mod network;
@@ -97,6 +99,7 @@ pub struct Kernel {
     tasks: task::Tasks,
     signals: signal::Signals,
     clocks: time::Clocks,
+    ipc: ipc::Ipc,
 
     files: file::OpenFiles,
     terminals: file::terminal::Terminals,
@@ -130,6 +133,7 @@ impl Kernel {
             tasks: task::Tasks::new(&plan.name),
             signals: signal::Signals::default(),
             clocks: time::Clocks::default(),
+            ipc: ipc::Ipc::default(),
 
             files: file::OpenFiles::default(),
             terminals: file::terminal::Terminals::new(),

@@ -1,5 +1,7 @@
 //! A process's table of descriptors. Each entry holds one reference to its open file.
 
+use core::cell::RefCell;
+
 use crate::prelude::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,48 +16,96 @@ pub struct Descriptor {
     pub close_on_exec: bool,
 }
 
-#[derive(Default)]
-pub struct Descriptors {
+/// Only `CLONE_FILES` between processes shares a table, so nobody else pays for the indirection.
+pub enum Descriptors {
+    Own(Table),
+    Shared(Rc<RefCell<Table>>),
+}
+
+#[derive(Clone, Default)]
+pub struct Table {
     slots: Vec<Option<Descriptor>>,
     /// No slot below this one is free.
     search_from: usize,
 }
 
+impl Default for Descriptors {
+    fn default() -> Self {
+        Self::Own(Table::default())
+    }
+}
+
 impl Descriptors {
+    fn read<T>(&self, read: impl FnOnce(&Table) -> T) -> T {
+        match self {
+            Self::Own(table) => read(table),
+            Self::Shared(table) => read(&table.borrow()),
+        }
+    }
+
+    fn change<T>(&mut self, change: impl FnOnce(&mut Table) -> T) -> T {
+        match self {
+            Self::Own(table) => change(table),
+            Self::Shared(table) => change(&mut table.borrow_mut()),
+        }
+    }
+
     pub fn get(&self, fd: Fd) -> Result<Descriptor, Errno> {
-        self.slots.get(fd.0 as usize).copied().flatten().ok_or(Errno::EBADF)
+        self.read(|table| table.slots.get(fd.0 as usize).copied()).flatten().ok_or(Errno::EBADF)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Fd, Descriptor)> {
-        (0..).map(Fd).zip(&self.slots).filter_map(|(fd, slot)| Some((fd, (*slot)?)))
+        let all = (0..self.read(|table| table.slots.len() as i32)).map(Fd);
+        all.filter_map(|fd| Some((fd, self.get(fd).ok()?)))
     }
 
     /// The size that Linux's table would have grown to.
     pub fn capacity(&self) -> usize {
-        self.slots.len().next_power_of_two().max(64)
+        self.read(|table| table.slots.len()).next_power_of_two().max(64)
     }
 
     pub fn lowest_free(&mut self, least: usize) -> usize {
-        let is_free = |index: &usize| self.slots.get(*index).is_none_or(Option::is_none);
-        let lowest = |from| (from..).find(is_free).expect("the table is finite");
-        self.search_from = lowest(self.search_from);
-        lowest(least.max(self.search_from))
+        self.change(|Table { slots, search_from }| {
+            let is_free = |index: &usize| slots.get(*index).is_none_or(Option::is_none);
+            let lowest = |from| (from..).find(is_free).expect("the table is finite");
+            *search_from = lowest(*search_from);
+            lowest(least.max(*search_from))
+        })
     }
 
     /// Returns what was there, whose reference is now the caller's.
     pub fn set(&mut self, fd: Fd, descriptor: Option<Descriptor>) -> Option<Descriptor> {
         let index = fd.0 as usize;
-        if index >= self.slots.len() {
-            self.slots.resize(index + 1, None);
-        }
-        self.search_from = self.search_from.min(index);
-        core::mem::replace(&mut self.slots[index], descriptor)
+        self.change(|Table { slots, search_from }| {
+            if index >= slots.len() {
+                slots.resize(index + 1, None);
+            }
+            *search_from = index.min(*search_from);
+            core::mem::replace(&mut slots[index], descriptor)
+        })
     }
 
     /// The table of a child process.
     pub fn inherit(&self, files: &mut super::OpenFiles) -> Self {
         self.iter().for_each(|(_, descriptor)| files.retain(descriptor.file));
-        Self { slots: self.slots.clone(), search_from: self.search_from }
+        Self::Own(self.read(Table::clone))
+    }
+
+    /// The same table, for another process.
+    pub fn share(&mut self) -> Self {
+        let table = match self {
+            Self::Own(table) => Rc::new(RefCell::new(core::mem::take(table))),
+            Self::Shared(table) => table.clone(),
+        };
+        *self = Self::Shared(table.clone());
+        Self::Shared(table)
+    }
+
+    /// Makes this a copy, if another process has the table too.
+    pub fn unshare(&mut self, files: &mut super::OpenFiles) {
+        if matches!(self, Self::Shared(table) if Rc::strong_count(table) > 1) {
+            *self = self.inherit(files);
+        }
     }
 }
 

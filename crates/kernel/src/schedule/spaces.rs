@@ -168,8 +168,13 @@ impl Kernel {
 
     /// The current thread's vector registers and segment bases, to read or to change.
     pub(crate) fn cpu_state(&mut self) -> &mut CpuState {
+        self.cpu_state_of(self.tid())
+    }
+
+    /// The same for any thread of this address space.
+    pub(crate) fn cpu_state_of(&mut self, tid: Tid) -> &mut CpuState {
         self.unload_cpu();
-        &mut self.context().cpu
+        &mut self.scheduler.context_of(tid).cpu
     }
 
     fn unload_cpu(&mut self) {

@@ -81,6 +81,10 @@ impl Waits {
         })
     }
 
+    pub fn is_watched(&self, channel: Channel) -> bool {
+        self.watchers.range(Self::all_of(channel)).next().is_some()
+    }
+
     fn all_of(channel: Channel) -> RangeInclusive<(Channel, Watcher)> {
         (channel, Watcher::Thread(Tid(0)))..=(channel, Watcher::File(FileId::MAX, u64::MAX))
     }

@@ -29,8 +29,11 @@ fn close_range(kernel: &mut Kernel, first: Fd, last: Fd, flags: u32) -> Outcome 
     if range.is_empty() || flags & !(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC) != 0 {
         return Err(Errno::EINVAL.into());
     }
-    if flags & CLOSE_RANGE_UNSHARE != 0 && kernel.process().threads.len() > 1 {
-        return Err(Error::unsupported("close_range:CLOSE_RANGE_UNSHARE", Errno::EINVAL));
+    if flags & CLOSE_RANGE_UNSHARE != 0 {
+        if kernel.process().threads.len() > 1 {
+            return Err(Error::unsupported("close_range:CLOSE_RANGE_UNSHARE", Errno::EINVAL));
+        }
+        kernel.unshare_descriptors(kernel.pid());
     }
     let open = kernel.process().descriptors.iter().map(|(fd, _)| fd);
     for fd in open.filter(|fd| range.contains(&(fd.0 as u32))).collect::<Vec<_>>() {

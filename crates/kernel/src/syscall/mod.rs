@@ -27,7 +27,9 @@ mod attributes;
 mod clock;
 mod credentials;
 mod futex;
+mod ipc;
 mod process;
+mod ptrace;
 mod scheduling;
 mod signal;
 mod system;
@@ -65,7 +67,9 @@ const FAMILIES: &[&[Syscall]] = &[
     clock::SYSCALLS,
     credentials::SYSCALLS,
     futex::SYSCALLS,
+    ipc::SYSCALLS,
     process::SYSCALLS,
+    ptrace::SYSCALLS,
     scheduling::SYSCALLS,
     signal::SYSCALLS,
     system::SYSCALLS,

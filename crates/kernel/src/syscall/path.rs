@@ -203,13 +203,17 @@ fn getcwd(kernel: &mut Kernel, into: UserPtr<u8>, size: usize) -> Outcome {
 
 fn chdir(kernel: &mut Kernel, path: Text) -> Outcome {
     let node = Walk::find_text(kernel, HERE, path, 0)?;
-    kernel.process().place.directory = searchable(kernel, node)?;
-    Ok(0)
+    enter(kernel, node)
 }
 
 fn fchdir(kernel: &mut Kernel, fd: Fd) -> Outcome {
     let file = kernel.process().descriptors.get(fd)?.file;
-    kernel.process().place.directory = searchable(kernel, filesystem::node_of(kernel, file))?;
+    enter(kernel, filesystem::node_of(kernel, file))
+}
+
+fn enter(kernel: &mut Kernel, node: Node) -> Outcome {
+    let directory = searchable(kernel, node)?;
+    kernel.change_place(|place| place.directory = directory.clone());
     Ok(0)
 }
 
@@ -219,7 +223,7 @@ fn chroot(kernel: &mut Kernel, path: Text) -> Outcome {
     if !kernel.credentials().can(CAP_SYS_CHROOT) {
         return Err(Errno::EPERM.into());
     }
-    kernel.process().place.root = root;
+    kernel.change_place(|place| place.root = root.clone());
     Ok(0)
 }
 
@@ -231,7 +235,9 @@ fn searchable(kernel: &Kernel, node: Node) -> Result<Node, Errno> {
 }
 
 fn umask(kernel: &mut Kernel, mask: u32) -> Outcome {
-    Ok(core::mem::replace(&mut kernel.process().place.umask, mask & 0o777).into())
+    let before = kernel.process().place.umask;
+    kernel.change_place(|place| place.umask = mask & 0o777);
+    Ok(before.into())
 }
 
 /// Answers as for any file system that can't be exported.

@@ -42,13 +42,6 @@ const NAMESPACES: u32 = linux::CLONE_NEWNS
     | linux::CLONE_NEWNET
     | linux::CLONE_NEWTIME;
 
-/// What is shared within a process, and never between two.
-const PROCESS_WIDE: [(u32, &str); 3] = [
-    (linux::CLONE_FILES, "CLONE_FILES"),
-    (linux::CLONE_FS, "CLONE_FS"),
-    (linux::CLONE_SIGHAND, "CLONE_SIGHAND"),
-];
-
 fn clone(
     kernel: &mut Kernel,
     flags: u32,
@@ -146,13 +139,15 @@ fn start(kernel: &mut Kernel, request: &Request) -> Outcome {
     if has(NAMESPACES) || request.has(linux::CLONE_INTO_CGROUP) {
         return Err(Error::unsupported("clone:namespaces", Errno::EINVAL));
     }
-    if let Some((_, name)) = PROCESS_WIDE.into_iter().find(|&(flag, _)| has(flag) != is_thread) {
-        return Err(Error::unsupported(format!("clone:{name}"), Errno::EINVAL));
+    if is_thread && !(has(linux::CLONE_FILES) && has(linux::CLONE_FS)) {
+        return Err(Error::unsupported("clone:unshared_thread", Errno::EINVAL));
+    }
+    if !is_thread && has(linux::CLONE_SIGHAND) {
+        return Err(Error::unsupported("clone:CLONE_SIGHAND", Errno::EINVAL));
     }
     create(kernel, request)
 }
 
-/// A process with one thread shares nothing, so there is nothing to do.
 fn unshare(kernel: &mut Kernel, flags: u32) -> Outcome {
     let needs_one_thread = linux::CLONE_THREAD | linux::CLONE_SIGHAND | linux::CLONE_VM;
     let copied = linux::CLONE_FS | linux::CLONE_FILES | linux::CLONE_SYSVSEM;
@@ -166,6 +161,12 @@ fn unshare(kernel: &mut Kernel, flags: u32) -> Outcome {
     } else if flags != 0 && !is_alone {
         Err(Error::unsupported("unshare:threads", Errno::EINVAL))
     } else {
+        if flags & linux::CLONE_FILES != 0 {
+            kernel.unshare_descriptors(kernel.pid());
+        }
+        if flags & linux::CLONE_FS != 0 {
+            kernel.process().place_token = Rc::default();
+        }
         Ok(0)
     }
 }

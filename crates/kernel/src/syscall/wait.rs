@@ -7,7 +7,7 @@ use linux_raw_sys::general::{
 use crate::prelude::*;
 use crate::signal::{Info, Signal};
 use crate::task::pidfd::PidFile;
-use crate::task::{self, Change, Life, Process};
+use crate::task::{self, Change, Life, Process, inspect};
 use crate::time::{self, Clock, Timeval};
 
 syscalls![wait4, waitid, getrusage, times];
@@ -58,6 +58,10 @@ fn wait4(
         ..0 => Which::Group(Pid(id.unsigned_abs())),
         1.. => Which::Process(Pid(id as u32)),
     };
+    if inspect::take_news(kernel, Tid(id as u32)) {
+        kernel.user.write_optional(status, &Change::Stopped(Signal::SIGSTOP).status_word())?;
+        return Ok(id as u64);
+    }
     let Some(report) = wait(kernel, which, options | WEXITED)? else { return Ok(0) };
     kernel.user.write_optional(status, &report.change.status_word())?;
     kernel.user.write_optional(usage, &report.time.into())?;

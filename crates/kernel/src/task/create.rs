@@ -107,7 +107,11 @@ fn inherit_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Process 
     let credentials = kernel.thread().credentials.clone();
     let (origin, place) = (kernel.process().origin, kernel.process().place.clone());
     let fresh = Process::new(kernel, pid, origin, place, credentials);
-    let caller = &kernel.tasks.processes[&caller_pid];
+    let caller = kernel.tasks.processes.get_mut(&caller_pid).expect("the caller is live");
+    let descriptors = match request.has(linux::CLONE_FILES) {
+        true => caller.descriptors.share(),
+        false => caller.descriptors.inherit(&mut kernel.files),
+    };
     let (parent, parent_thread, exit_signal) = match request.has(linux::CLONE_PARENT) {
         true => (caller.parent, caller.parent_thread, caller.exit_signal),
         false => (caller_pid, caller_tid, request.exit_signal),
@@ -117,7 +121,12 @@ fn inherit_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Process 
         signals.clear_handlers();
     }
     Process {
-        descriptors: caller.descriptors.inherit(&mut kernel.files),
+        descriptors,
+        place_token: if request.has(linux::CLONE_FS) {
+            caller.place_token.clone()
+        } else {
+            Rc::default()
+        },
         limits: caller.limits.clone(),
         signals,
         parent,

@@ -5,7 +5,8 @@
 
 use tidelock_protocol::record::{Event, Status};
 
-use super::{Change, Life, backtrace, futex, job};
+use super::{Change, Life, backtrace, futex, inspect, job};
+use crate::ipc::semaphores;
 use crate::prelude::*;
 use crate::signal::{self, DefaultAction, Info, Signal};
 use crate::time::{Clock, timer};
@@ -43,6 +44,9 @@ pub fn end_process(kernel: &mut Kernel, ending: Change) {
     }
 
     crate::file::terminal::end_session(kernel, pid);
+    semaphores::undo(kernel, pid);
+    inspect::detach_all(kernel, pid);
+
     let anchored = anchored_groups(kernel, pid);
     let process = kernel.process();
     (process.life, process.is_stopped, process.unreported) = (Life::Zombie(ending), false, None);
@@ -65,6 +69,7 @@ fn record_ending(kernel: &mut Kernel, ending: Change) {
 
 /// Closes those of a process's descriptors that are chosen by their close-on-exec flag.
 pub(super) fn close_descriptors(kernel: &mut Kernel, pid: Pid, is_doomed: impl Fn(bool) -> bool) {
+    kernel.unshare_descriptors(pid);
     let doomed =
         kernel.process_of(pid).descriptors.iter().filter(|(_, it)| is_doomed(it.close_on_exec));
     for fd in doomed.map(|(fd, _)| fd).collect::<Vec<_>>() {
@@ -82,6 +87,7 @@ pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
     let heir = process.threads.first().copied().unwrap_or(tid);
     kernel.tasks.threads.remove(&tid);
     kernel.signals.forget(tid);
+    semaphores::forget_waiter(kernel, tid);
     kernel.remove_context(tid);
 
     for child in kernel.tasks.select(|child| child.parent == pid && child.parent_thread == tid) {

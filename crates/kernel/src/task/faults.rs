@@ -8,6 +8,7 @@ use tidelock_protocol::world::HostFault;
 
 use super::{Life, Tasks, exit, job, launch};
 use crate::filesystem;
+use crate::ipc::Ipc;
 use crate::prelude::*;
 use crate::signal::{Signal, Signals};
 use crate::time::{self, timer};
@@ -120,6 +121,7 @@ fn crash(kernel: &mut Kernel) {
     let (planned, last_id) = (core::mem::take(&mut kernel.tasks.planned), kernel.tasks.last_id);
     kernel.tasks = Tasks { is_down: true, planned, last_id, ..Tasks::new(&kernel.plan.name) };
     kernel.signals = Signals::default();
+    kernel.ipc = Ipc::default();
     kernel.network.crash();
     filesystem::crash(kernel);
 }

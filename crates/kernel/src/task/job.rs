@@ -41,7 +41,8 @@ pub(super) fn update_threads(kernel: &mut Kernel, pid: Pid) {
     let process = kernel.process_of(pid);
     let is_suspended = process.is_suspended();
     for tid in process.threads.clone() {
-        kernel.set_suspended(tid, is_suspended);
+        let is_inspected = kernel.thread_of(tid).inspection.is_some();
+        kernel.set_suspended(tid, is_suspended || is_inspected);
         if !is_suspended {
             signal::alert(kernel, tid);
         }

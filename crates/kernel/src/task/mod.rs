@@ -11,6 +11,7 @@ pub mod exec;
 mod exit;
 mod faults;
 pub mod futex;
+pub mod inspect;
 pub mod job;
 mod launch;
 mod limits;
@@ -19,6 +20,7 @@ mod process;
 pub mod rseq;
 mod thread;
 
+use crate::filesystem::Place;
 use crate::prelude::*;
 
 pub use credentials::{Capabilities, Credentials, Ids};
@@ -143,6 +145,19 @@ impl Kernel {
     pub(crate) fn change_credentials(&mut self, change: impl FnOnce(&mut Credentials)) {
         change(Rc::make_mut(&mut self.thread().credentials));
         self.process().credentials = self.thread().credentials.clone();
+    }
+
+    /// Changes the caller's working directory, root or umask, for all who share them.
+    pub(crate) fn change_place(&mut self, change: impl Fn(&mut Place)) {
+        let token = self.process().place_token.clone();
+        let sharers =
+            self.tasks.processes.values_mut().filter(|it| Rc::ptr_eq(&it.place_token, &token));
+        sharers.for_each(|process| change(&mut process.place));
+    }
+
+    pub(crate) fn unshare_descriptors(&mut self, pid: Pid) {
+        let process = self.tasks.processes.get_mut(&pid).expect("the process is live");
+        process.descriptors.unshare(&mut self.files);
     }
 
     /// The thread that a call names, where 0 is the caller.

@@ -13,6 +13,8 @@ pub struct Process {
     pub descriptors: Descriptors,
     /// The working directory, root and umask.
     pub place: Place,
+    /// Processes that share their place, by `CLONE_FS`, hold the same token.
+    pub place_token: Rc<()>,
     pub limits: Limits,
     pub signals: ProcessSignals,
     pub timers: time::timer::Timers,
@@ -87,6 +89,7 @@ impl Process {
         Self {
             descriptors: Descriptors::default(),
             place,
+            place_token: Rc::default(),
             limits: Limits::default(),
             signals: ProcessSignals::default(),
             timers: time::timer::Timers::default(),

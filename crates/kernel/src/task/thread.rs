@@ -1,5 +1,6 @@
 //! What Linux keeps for a thread, besides its registers.
 
+use super::inspect::Inspection;
 use super::{Credentials, futex, rseq};
 use crate::prelude::*;
 use crate::signal::ThreadSignals;
@@ -17,6 +18,7 @@ pub struct Thread {
     pub rseq: Option<rseq::Registration>,
     /// The thread that waits in `vfork` until this one execs or ends.
     pub vfork_parent: Option<Tid>,
+    pub inspection: Option<Inspection>,
 }
 
 impl Thread {
@@ -32,6 +34,7 @@ impl Thread {
             futex: futex::Waiting::default(),
             rseq: None,
             vfork_parent: None,
+            inspection: None,
         }
     }
 }

@@ -1,0 +1,29 @@
+//! System V shared memory, semaphores and message queues, and POSIX message queues. They belong to
+//! the host, outlive the processes that use them, and are lost in a crash.
+
+pub mod messages;
+pub mod named;
+pub mod semaphores;
+pub mod shared;
+mod table;
+
+use crate::prelude::*;
+
+pub use table::Kind;
+use table::{Permissions, READ, Table, WRITE};
+
+#[derive(Default)]
+pub struct Ipc {
+    segments: Table<shared::Segment>,
+    semaphores: Table<semaphores::Set>,
+    queues: Table<messages::Queue>,
+    named: BTreeMap<Vec<u8>, Rc<named::Queue>>,
+}
+
+/// The flag of System V calls that forbids blocking.
+const NO_WAIT: u32 = 0o4000;
+
+/// The stamp that System V objects carry.
+fn seconds(kernel: &Kernel) -> u64 {
+    kernel.calendar().as_secs()
+}

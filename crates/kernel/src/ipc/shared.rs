@@ -1,0 +1,128 @@
+//! System V shared memory. The mappings themselves are the record of who is attached, so `fork`,
+//! `execve`, `munmap` and exit need no bookkeeping here.
+
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use super::{Kind, Permissions, READ, Table, WRITE, seconds};
+use crate::memory;
+use crate::platform::Protection;
+use crate::prelude::*;
+use crate::store::Extent;
+
+/// In a segment's mode: it goes with its last attachment.
+const DOOMED: u32 = 0o1000;
+
+pub struct Segment {
+    extent: Rc<Extent>,
+    bytes: u64,
+    attached_s: u64,
+    detached_s: u64,
+    creator: Pid,
+    last_user: Pid,
+}
+
+/// `struct shmid64_ds`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Status {
+    permissions: Permissions,
+    bytes: u64,
+    times_s: [u64; 3],
+    pids: [u32; 2],
+    attachments: u64,
+    unused: [u64; 2],
+}
+
+impl Kind for Segment {
+    /// Doomed segments are dropped when somebody next looks.
+    fn table(kernel: &mut Kernel) -> &mut Table<Self> {
+        let mut table = core::mem::take(&mut kernel.ipc.segments);
+        table.entries.retain(|_, entry| {
+            entry.permissions.mode & DOOMED == 0
+                || memory::attachments(kernel, &entry.body.extent) > 0
+        });
+        kernel.ipc.segments = table;
+        &mut kernel.ipc.segments
+    }
+}
+
+pub fn get(kernel: &mut Kernel, key: i32, bytes: u64, flags: u32) -> Outcome {
+    const HUGE_PAGES: u32 = 0o4000;
+    let make = |kernel: &mut Kernel| match bytes {
+        0 => Err(Errno::EINVAL.into()),
+        // The host has no huge pages set aside.
+        _ if bytes > memory::HOST_BYTES || flags & HUGE_PAGES != 0 => Err(Errno::ENOMEM.into()),
+        _ => {
+            let (extent, creator) = (kernel.store.allocate(), kernel.pid());
+            Ok(Segment { extent, bytes, attached_s: 0, detached_s: 0, creator, last_user: Pid(0) })
+        }
+    };
+    Segment::get(kernel, key, flags, |segment| bytes <= segment.bytes, make)
+}
+
+pub fn attach(kernel: &mut Kernel, id: i32, address: u64, flags: u32) -> Outcome {
+    const READ_ONLY: u32 = 0o10000;
+    const ROUND: u32 = 0o20000;
+    const REPLACE: u32 = 0o40000;
+    const EXECUTABLE: u32 = 0o100000;
+    let has = |flag| flags & flag != 0;
+    let address = if has(ROUND) { address & !(PAGE_BYTES - 1) } else { address };
+    if !address.is_multiple_of(PAGE_BYTES) || (address == 0 && has(REPLACE)) {
+        return Err(Errno::EINVAL.into());
+    }
+    let mut protection = Protection::READ;
+    protection.set(Protection::WRITE, !has(READ_ONLY));
+    protection.set(Protection::EXECUTE, has(EXECUTABLE));
+
+    let (pid, now) = (kernel.pid(), seconds(kernel));
+    let entry = Segment::open(kernel, id, if has(READ_ONLY) { READ } else { READ | WRITE })?;
+    (entry.body.last_user, entry.body.attached_s) = (pid, now);
+    let (extent, bytes) = (entry.body.extent.clone(), entry.body.bytes);
+    let name = format!("/SYSV{:08x}", entry.permissions.key).into_bytes();
+    memory::attach(
+        kernel,
+        (address != 0).then_some(address),
+        has(REPLACE),
+        extent,
+        bytes,
+        protection,
+        name,
+    )
+}
+
+pub fn detach(kernel: &mut Kernel, address: u64) -> Outcome {
+    let (pid, now) = (kernel.pid(), seconds(kernel));
+    let extent = memory::detach(kernel, address).ok_or(Errno::EINVAL)?;
+    let mut segments = Segment::table(kernel).entries.values_mut().map(|entry| &mut entry.body);
+    if let Some(segment) = segments.find(|segment| segment.extent.id() == extent) {
+        (segment.last_user, segment.detached_s) = (pid, now);
+    }
+    Ok(0)
+}
+
+pub fn remove(kernel: &mut Kernel, id: i32) -> Outcome {
+    let permissions = &mut Segment::own(kernel, id)?.permissions;
+    (permissions.key, permissions.mode) = (0, permissions.mode | DOOMED);
+    Ok(0)
+}
+
+/// Nothing is ever swapped out, so only the mode shows it.
+pub fn set_locked(kernel: &mut Kernel, id: i32, is_locked: bool) -> Outcome {
+    const LOCKED: u32 = 0o2000;
+    let mode = &mut Segment::own(kernel, id)?.permissions.mode;
+    *mode = *mode & !LOCKED | if is_locked { LOCKED } else { 0 };
+    Ok(0)
+}
+
+pub fn status(kernel: &mut Kernel, id: i32) -> Result<Status> {
+    let entry = Segment::open(kernel, id, READ)?;
+    let (segment, extent) = (&entry.body, entry.body.extent.clone());
+    Ok(Status {
+        permissions: entry.permissions,
+        bytes: segment.bytes,
+        times_s: [segment.attached_s, segment.detached_s, entry.changed_s],
+        pids: [segment.creator.0, segment.last_user.0],
+        attachments: memory::attachments(kernel, &extent) as u64,
+        unused: [0; 2],
+    })
+}

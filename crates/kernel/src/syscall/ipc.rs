@@ -1,0 +1,286 @@
+//! System V shared memory, semaphores and messages, and POSIX message queues.
+
+use linux_raw_sys::general::{
+    O_ACCMODE, O_CREAT, O_NONBLOCK, O_RDONLY, O_WRONLY, SIGEV_NONE, SIGEV_SIGNAL, SIGEV_THREAD,
+};
+
+use crate::ipc::named::{self, Attributes, Subscriber};
+use crate::ipc::semaphores::{self, Operation};
+use crate::ipc::{Kind, messages, shared};
+use crate::prelude::*;
+use crate::signal::{Signal, SignalEvent};
+use crate::time::{Clock, Timespec};
+
+syscalls![
+    shmget,
+    shmat,
+    shmdt,
+    shmctl,
+    semget,
+    semop,
+    semtimedop,
+    semctl,
+    msgget,
+    msgsnd,
+    msgrcv,
+    msgctl,
+    mq_open,
+    mq_unlink,
+    mq_timedsend,
+    mq_timedreceive,
+    mq_notify,
+    mq_getsetattr,
+];
+
+// The commands that every kind of object has.
+const REMOVE: i32 = 0;
+const SET: i32 = 1;
+const STATUS: i32 = 2;
+const LIMITS: i32 = 3;
+
+fn report(kernel: &Kernel, into: u64, status: impl IntoBytes + Immutable) -> Outcome {
+    kernel.user.write(UserPtr::new(into), &status)?;
+    Ok(0)
+}
+
+/// The commands with which `ipcs` lists a host's objects.
+fn listing(call: &str) -> Outcome {
+    Err(Error::unsupported(format!("{call}:listing"), Errno::EINVAL))
+}
+
+fn shmget(kernel: &mut Kernel, key: i32, bytes: usize, flags: u32) -> Outcome {
+    shared::get(kernel, key, bytes as u64, flags)
+}
+
+fn shmat(kernel: &mut Kernel, id: i32, address: u64, flags: u32) -> Outcome {
+    shared::attach(kernel, id, address, flags)
+}
+
+fn shmdt(kernel: &mut Kernel, address: u64) -> Outcome {
+    shared::detach(kernel, address)
+}
+
+fn shmctl(kernel: &mut Kernel, id: i32, command: i32, argument: u64) -> Outcome {
+    const LOCK: i32 = 11;
+    const UNLOCK: i32 = 12;
+    match command {
+        REMOVE => shared::remove(kernel, id),
+        SET => shared::Segment::set_permissions(kernel, id, argument),
+        STATUS => shared::status(kernel, id).and_then(|status| report(kernel, argument, status)),
+        LOCK | UNLOCK => shared::set_locked(kernel, id, command == LOCK),
+        LIMITS | 13..=15 => listing("shmctl"),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn semget(kernel: &mut Kernel, key: i32, count: i32, flags: u32) -> Outcome {
+    semaphores::get(kernel, key, count, flags)
+}
+
+fn semop(kernel: &mut Kernel, id: i32, operations: UserPtr<Operation>, count: i32) -> Outcome {
+    semtimedop(kernel, id, operations, count, UserPtr::NULL)
+}
+
+fn semtimedop(
+    kernel: &mut Kernel,
+    id: i32,
+    operations: UserPtr<Operation>,
+    count: i32,
+    timeout: UserPtr<Timespec>,
+) -> Outcome {
+    let operations = match count {
+        0 => return Err(Errno::EINVAL.into()),
+        1..=500 => kernel.user.read_array(operations, count as usize)?,
+        _ => return Err(Errno::E2BIG.into()),
+    };
+    let timeout = kernel.user.read_optional(timeout)?.map_or(Ok(Span::MAX), Timespec::span)?;
+    let deadline = kernel.deadline_after(timeout);
+    semaphores::operate(kernel, id, operations, deadline)
+}
+
+fn semctl(kernel: &mut Kernel, id: i32, index: i32, command: i32, argument: u64) -> Outcome {
+    const GET_USER: i32 = 11;
+    const GET_VALUE: i32 = 12;
+    const GET_ALL: i32 = 13;
+    const COUNT_WAITERS: i32 = 14;
+    const COUNT_WAITERS_FOR_ZERO: i32 = 15;
+    const SET_VALUE: i32 = 16;
+    const SET_ALL: i32 = 17;
+    let index = index as u32 as usize;
+    match command {
+        REMOVE => semaphores::remove(kernel, id),
+        SET => semaphores::Set::set_permissions(kernel, id, argument),
+        STATUS => {
+            semaphores::status(kernel, id).and_then(|status| report(kernel, argument, status))
+        }
+        GET_USER | GET_VALUE | COUNT_WAITERS | COUNT_WAITERS_FOR_ZERO => {
+            let set = semaphores::read(kernel, id)?;
+            let semaphore = set.semaphores.get(index).ok_or(Errno::EINVAL)?;
+            Ok(match command {
+                GET_USER => semaphore.last_user.into(),
+                GET_VALUE => semaphore.value.into(),
+                _ => set.count_waiters(index, command == COUNT_WAITERS_FOR_ZERO) as u64,
+            })
+        }
+        GET_ALL => {
+            let values: Vec<u16> =
+                semaphores::read(kernel, id)?.semaphores.iter().map(|it| it.value).collect();
+            kernel.user.write_bytes(argument, values.as_bytes())?;
+            Ok(0)
+        }
+        SET_VALUE => semaphores::assign(kernel, id, index, &[argument as i32]),
+        SET_ALL => {
+            let count = semaphores::Set::open(kernel, id, 0)?.body.semaphores.len();
+            let values = kernel.user.read_array(UserPtr::<u16>::new(argument), count)?;
+            semaphores::assign(
+                kernel,
+                id,
+                0,
+                &values.into_iter().map(i32::from).collect::<Vec<_>>(),
+            )
+        }
+        LIMITS | 18..=20 => listing("semctl"),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn msgget(kernel: &mut Kernel, key: i32, flags: u32) -> Outcome {
+    messages::get(kernel, key, flags)
+}
+
+fn msgsnd(
+    kernel: &mut Kernel,
+    id: i32,
+    message: UserPtr<i64>,
+    bytes: usize,
+    flags: u32,
+) -> Outcome {
+    messages::send(kernel, id, message, bytes, flags)
+}
+
+fn msgrcv(
+    kernel: &mut Kernel,
+    id: i32,
+    into: UserPtr<i64>,
+    room: usize,
+    wanted: i64,
+    flags: u32,
+) -> Outcome {
+    messages::receive(kernel, id, into, room, wanted, flags)
+}
+
+fn msgctl(kernel: &mut Kernel, id: i32, command: i32, argument: u64) -> Outcome {
+    match command {
+        REMOVE => messages::remove(kernel, id),
+        SET => messages::configure(kernel, id, argument),
+        STATUS => messages::status(kernel, id).and_then(|status| report(kernel, argument, status)),
+        LIMITS | 11..=13 => listing("msgctl"),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn mq_open(
+    kernel: &mut Kernel,
+    name: Text,
+    flags: u32,
+    mode: u32,
+    sizes: UserPtr<Attributes>,
+) -> Outcome {
+    let sizes = if flags & O_CREAT != 0 { kernel.user.read_optional(sizes)? } else { None };
+    named::open(kernel, kernel.user.read_path(name)?, flags, mode, sizes)
+}
+
+fn mq_unlink(kernel: &mut Kernel, name: Text) -> Outcome {
+    named::unlink(kernel, &kernel.user.read_path(name)?)
+}
+
+fn named_queue(kernel: &mut Kernel, fd: Fd) -> Result<(FileId, Rc<named::Queue>)> {
+    let file = kernel.file(fd)?;
+    Ok((file, kernel.files[file].object_as().ok_or(Errno::EBADF)?))
+}
+
+/// Tries `transfer` on a queue that was not opened as `wrong_mode`, waiting until `deadline`.
+fn exchange(
+    kernel: &mut Kernel,
+    fd: Fd,
+    wrong_mode: u32,
+    deadline: UserPtr<Timespec>,
+    transfer: impl FnOnce(&mut Kernel, &named::Queue) -> Result<Option<u64>>,
+) -> Outcome {
+    let deadline = kernel.user.read_optional(deadline)?.map_or(Ok(Span::MAX), Timespec::span)?;
+    let (file, queue) = named_queue(kernel, fd)?;
+    if kernel.files[file].flags & O_ACCMODE == wrong_mode {
+        return Err(Errno::EBADF.into());
+    }
+    match transfer(kernel, &queue)? {
+        Some(result) => Ok(result),
+        None if kernel.files[file].is_nonblocking() => Err(Errno::EAGAIN.into()),
+        None if deadline <= kernel.calendar() => Err(Errno::ETIMEDOUT.into()),
+        None => {
+            kernel.wake_at(kernel.instant_of(Clock::Calendar, deadline));
+            Err(Error::Block(Interruption::Restartable))
+        }
+    }
+}
+
+fn mq_timedsend(
+    kernel: &mut Kernel,
+    fd: Fd,
+    from: UserPtr<u8>,
+    bytes: usize,
+    priority: i32,
+    deadline: UserPtr<Timespec>,
+) -> Outcome {
+    if !(0..32_768).contains(&priority) {
+        return Err(Errno::EINVAL.into());
+    }
+    exchange(kernel, fd, O_RDONLY, deadline, |kernel, queue| {
+        queue.send(kernel, from, bytes, priority as u32)
+    })
+}
+
+fn mq_timedreceive(
+    kernel: &mut Kernel,
+    fd: Fd,
+    into: u64,
+    room: usize,
+    priority: UserPtr<u32>,
+    deadline: UserPtr<Timespec>,
+) -> Outcome {
+    exchange(kernel, fd, O_WRONLY, deadline, |kernel, queue| {
+        queue.receive(kernel, into, room, priority)
+    })
+}
+
+fn mq_notify(kernel: &mut Kernel, fd: Fd, event: UserPtr<SignalEvent>) -> Outcome {
+    let (pid, (_, queue)) = (kernel.pid(), named_queue(kernel, fd)?);
+    let Some(event) = SignalEvent::read(kernel, event)? else {
+        queue.unsubscribe(pid);
+        return Ok(0);
+    };
+    let signal = match event.kind {
+        SIGEV_NONE => None,
+        SIGEV_SIGNAL => Signal::optional(event.number)?,
+        SIGEV_THREAD => return Err(Error::unsupported("mq_notify:SIGEV_THREAD", Errno::ENOSYS)),
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    queue.subscribe(Subscriber { pid, signal, value: event.value })?;
+    Ok(0)
+}
+
+fn mq_getsetattr(
+    kernel: &mut Kernel,
+    fd: Fd,
+    new: UserPtr<u64>,
+    old: UserPtr<Attributes>,
+) -> Outcome {
+    let new = kernel.user.read_optional(new)?;
+    if new.is_some_and(|flags| flags & !u64::from(O_NONBLOCK) != 0) {
+        return Err(Errno::EINVAL.into());
+    }
+    let (file, queue) = named_queue(kernel, fd)?;
+    let flags = kernel.files[file].flags;
+    kernel.files[file].flags = new.map_or(flags, |new| flags & !O_NONBLOCK | new as u32);
+    kernel.user.write_optional(old, &queue.attributes(flags))?;
+    Ok(0)
+}

@@ -109,7 +109,7 @@ hosts:
     bench.tidelock("replay stopped --strict-lockstep").expect(0);
 
     let absent =
-        alone("./trouble", "unsupported 0").replace("10 min", "1s, absent: [syscall_1246]");
+        alone("./trouble", "unsupported 0") + "host_option_defaults: { absent: [syscall_1246] }";
     bench.run(&absent, "absent", "").expect(0);
     assert_eq!(bench.output("absent", "host", "stdout"), "-1 Function not implemented\n");
 }

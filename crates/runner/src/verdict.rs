@@ -66,7 +66,7 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Finding {
     if name == "UnsupportedSyscall" {
         text +=
             "\nIf the program can do without it, have it reported as absent, as by an older Linux:";
-        text += &format!("\n  general:\n    absent: [\"{feature}\"]");
+        text += &format!("\n  host_option_defaults:\n    absent: [\"{feature}\"]");
     }
     Finding {
         failure: Failure { host: Some(host.into()), at_ns: Some(*at), text },

@@ -1,0 +1,15 @@
+# nginx with four workers and TLS, reloaded half-way, against three hosts that run curl.
+general: { stop_time: 1 min }
+host_option_defaults: { latency: 5ms..40ms, bandwidth: 100Mbit }
+hosts:
+  web:
+    processes:
+      - { path: ./serve.sh, shutdown_time: 50s, shutdown_signal: SIGQUIT }
+      - { path: nginx, args: -p . -c nginx.conf -s reload, start_time: 6s }
+  client:
+    count: 3
+    loss: 0.5%
+    processes:
+      - { path: ./fetch.sh, start_time: 5s }
+checks:
+  - { must_print: '^15 downloads were intact$', hosts: client }

@@ -31,6 +31,8 @@ pub enum Protocol {
     Udp,
     /// ICMP echo through a datagram socket. The port is the echo's identifier.
     Ping,
+    /// Sends any ICMP message and receives all, those of IPv4 behind their IP header.
+    RawIcmp,
 }
 
 bitflags! {

@@ -66,6 +66,9 @@ fn open_inet(
         (SOCK_STREAM, 0 | TCP) => (Protocol::Tcp, TCP),
         (SOCK_DGRAM, 0 | UDP) => (Protocol::Udp, UDP),
         (SOCK_DGRAM, number) if number == icmp => (Protocol::Ping, icmp),
+        (SOCK_RAW, number) if number == icmp && kernel.credentials().can(CAP_NET_RAW) => {
+            (Protocol::RawIcmp, icmp)
+        }
         // As with `net.mptcp.enabled = 0`. Programs that ask for it fall back to TCP.
         (SOCK_STREAM, MULTIPATH_TCP) => return Err(Errno::ENOPROTOOPT.into()),
         (SOCK_STREAM, SCTP) | (SOCK_SEQPACKET, 0 | SCTP) => return lacking("socket:IPPROTO_SCTP"),

@@ -233,7 +233,7 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcom
             .node()
             .filter(|_| flags & MS_SYNC != 0 && mapping.traits.contains(Traits::SHARED))
         {
-            node.sync(kernel);
+            node.sync(kernel)?;
         }
     }
     kernel.spaces.memory_here().require_mapped(pages)?;

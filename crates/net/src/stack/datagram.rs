@@ -156,6 +156,7 @@ impl Stack {
         }
         match self.sockets[id].protocol {
             Protocol::Ping => self.send_echo(id, envelope.header, &payload)?,
+            Protocol::RawIcmp => self.send_raw(id, envelope.header, &payload)?,
             _ if outgoing.more => self.sockets[id].mailbox()?.0.corked = Some((envelope, payload)),
             _ if envelope.segment_bytes == 0 || length == 0 => {
                 self.send_udp(id, &envelope, &payload)

@@ -7,6 +7,7 @@ use tidelock_protocol::Instant;
 
 use super::Stack;
 use super::input::reply_to;
+use super::ports::Claim;
 use super::routes::is_group;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{Error, Events, Protocol, QueuedError, SocketId};
@@ -66,6 +67,41 @@ impl Stack {
         Ok(())
     }
 
+    /// Raw sockets all have their protocol's number as their port, as on Linux.
+    pub(super) fn attach_raw(&mut self, id: SocketId, address: IpAddr) {
+        let socket = &mut self.sockets[id];
+        socket.bound = SocketAddr::new(address, protocol(address).into());
+        socket.local = socket.bound;
+        self.set_claim(id, Some(Claim::Receiving));
+    }
+
+    pub(super) fn send_raw(
+        &mut self,
+        id: SocketId,
+        header: IpHeader,
+        message: &[u8],
+    ) -> Result<(), Error> {
+        let (&[kind, code, ..], rest) = message.split_first_chunk::<4>().ok_or(Error::Invalid)?;
+        // Checksums are only filled in for those who look.
+        self.emit_datagram(id, header, [&[kind, code, 0, 0], rest]);
+        Ok(())
+    }
+
+    fn deliver_raw(&mut self, now: Instant, header: &IpHeader, message: &[u8]) {
+        let local = SocketAddr::new(header.destination, header.protocol.into());
+        let remote = SocketAddr::new(header.source, 0);
+        for id in self.receivers(Protocol::RawIcmp, local, remote).collect::<Vec<_>>() {
+            if self.sockets[id].remote.is_none_or(|peer| peer.ip() == header.source) {
+                let mut packet = Vec::new();
+                header.emit(&mut packet, message.len());
+                packet.extend_from_slice(message);
+                wire::fill_checksums(&mut packet);
+                let hidden = if header.source.is_ipv4() { 0 } else { header.bytes() };
+                self.deliver(now, id, header, remote, &packet[hidden..]);
+            }
+        }
+    }
+
     pub(super) fn send_port_unreachable(&mut self, header: &IpHeader, datagram: &[u8]) {
         let dialect = dialect(header.source);
         let mut quoted = Vec::new();
@@ -81,6 +117,7 @@ impl Stack {
         let Some((fields, body)) = message.split_first_chunk::<DATAGRAM_HEADER_BYTES>() else {
             return;
         };
+        self.deliver_raw(now, header, message);
         let (dialect, kind) = (dialect(header.source), [fields[0], fields[1]]);
         if kind == dialect.echo_request && !is_group(header.destination) {
             let reply = IpHeader { traffic_class: header.traffic_class, ..reply_to(header) };

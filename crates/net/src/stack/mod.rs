@@ -74,7 +74,11 @@ impl Stack {
     }
 
     pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
-        self.sockets.insert(Socket::new(family, protocol, Options::default()))
+        let id = self.sockets.insert(Socket::new(family, protocol, Options::default()));
+        if protocol == Protocol::RawIcmp {
+            self.attach_raw(id, self.sockets[id].local.ip());
+        }
+        id
     }
 
     /// The id is void afterwards. A connection goes on by itself until it has said goodbye.

@@ -61,6 +61,10 @@ impl Stack {
         {
             return Err(Error::AddressNotAvailable);
         }
+        if socket.protocol == Protocol::RawIcmp {
+            self.attach_raw(id, ip);
+            return Ok(());
+        }
         if socket.claim.is_some() {
             return Err(Error::Invalid);
         }
@@ -203,8 +207,8 @@ impl Stack {
     ) -> impl Iterator<Item = SocketId> + Clone {
         self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
             let socket = &self.sockets[id];
-            let is_peer =
-                protocol == Protocol::Ping || socket.remote.is_none_or(|peer| peer == remote);
+            let is_peer = matches!(protocol, Protocol::Ping | Protocol::RawIcmp)
+                || socket.remote.is_none_or(|peer| peer == remote);
             is_peer && socket.covers(local.ip())
         })
     }

@@ -128,6 +128,8 @@ static UDP: Level = Level::plain(
     named![UDP_ENCAP],
 );
 
+static RAW_ICMP: Level = Level::plain(&[], &[(1, "ICMP_FILTER")]);
+
 /// Interfaces never change, so no group has anything to tell, and no reply has an extension.
 static NETLINK: Level = {
     use linux_raw_sys::netlink::*;
@@ -154,6 +156,7 @@ fn level_of(socket: &Socket, level: u32) -> Option<&'static Level> {
         (SOL_IPV6, AF_INET6) => Some(&ip::V6),
         (SOL_TCP, AF_INET | AF_INET6) if identity.protocol == level => Some(&tcp::LEVEL),
         (SOL_UDP, AF_INET | AF_INET6) if identity.protocol == level => Some(&UDP),
+        (SOL_RAW, AF_INET) | (SOL_ICMPV6, AF_INET6) if identity.kind == SOCK_RAW => Some(&RAW_ICMP),
         (SOL_NETLINK, AF_NETLINK) => Some(&NETLINK),
         _ => None,
     }

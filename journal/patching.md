@@ -37,7 +37,18 @@ No edit fell anywhere but on an instruction that objdump also saw. Then we did t
 glibc's unwind entry for its signal trampoline starts one byte early, inside a `nop`. Decoding from there gives three
 instructions that aren't, and then the real `syscall`. Such entries are ignored.
 
-**Lazy binding** runs `xsave` and `xrstor` for each symbol, which as traps would cost 5 µs a symbol. Their mask is a constant
+**Which byte traps.** The first choice was `06`, an invalid opcode. But a trapped `rdtsc` turned out to cost 13 µs that way,
+and 6 when the real kernel trapped it: KVM intercepts invalid opcodes, to try emulating them. A signal's round trip, on a
+loaded machine:
+
+| byte | `06`, invalid | `F4`, `hlt` | `FA`, `cli` | `CC`, `int3` |
+|---|---|---|---|---|
+| µs | 11.7 | 3.5 | 3.5 | 3.1 |
+
+Programs use `hlt` and `int3` to crash, and the next byte could make one look like a patch, so it is `cli`. A glibc process
+takes 45 such traps to start.
+
+**Lazy binding** runs `xsave` and `xrstor` for each symbol, which as traps would cost 7 µs a symbol. Their mask is a constant
 there, so a trampoline runs them natively with a smaller mask, and overwrites the two fields that would show the processor.
 
 **The slow variant** has the same jumps, and its trampolines go back to the `syscall`. So `--no-fast-path` changes no byte of

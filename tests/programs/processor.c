@@ -1,7 +1,9 @@
 // Prints what would tell one real processor from another.
 #include <cpuid.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
 
@@ -14,6 +16,11 @@ __asm__(".text; save_for_binding: .cfi_startproc; push %rbx; mov %rsp, %rbx; sub
         "and $-64, %rsp; movq $1, 512(%rsp); vzeroall; mov $0xee, %eax; xor %edx, %edx;"
         "xsave (%rsp); mov 512(%rsp), %rax; shl $32, %rax; mov 28(%rsp), %ecx; or %rcx, %rax;"
         "mov %rbx, %rsp; pop %rbx; ret; .cfi_endproc");
+
+static void on_illegal(int signal) {
+    puts("no protection keys");
+    exit(0);
+}
 
 int main(void) {
     unsigned a, b, c, d, brand[13] = {0};
@@ -45,4 +52,7 @@ int main(void) {
     uint64_t random, seed;
     __asm__ volatile("rdrand %0; rdseed %1" : "=r"(random), "=r"(seed) : : "cc");
     fprintf(stderr, "%lx %lx\n", random, seed);
+
+    signal(SIGILL, on_illegal);
+    __asm__ volatile("rdpkru" : "=a"(a), "=d"(d) : "c"(0));
 }

@@ -13,6 +13,7 @@ xcr0: 7, hwcap2: 0
 processor: 0 0 0, table: fffffffe00000000
 xsave: 832 bytes, in use 7, mask ffff
 for binding: 70000ffff
+no protection keys
 ";
 
 fn on_one_cpu(program: &str) -> String {

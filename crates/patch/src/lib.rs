@@ -1,6 +1,6 @@
 //! Rewrites the code in an ELF file, as a pure function of its bytes. There are two changes.
 //!
-//! A **trap** makes an instruction that would show the real CPU invalid, so that the kernel can
+//! A **trap** makes an instruction that would show the real CPU fault, so that the kernel can
 //! emulate it. It changes one byte, from which the kernel can tell what was there.
 //!
 //! A **detour** makes a hot instruction cheap. An instruction shortly before the site becomes a

@@ -17,9 +17,10 @@ pub const SHIM: Range<u64> = 0x6f00_0000_0000..0x6f80_0000_0000;
 /// touches neither the guest's stack nor its flags, and leaves the flags in `r11`.
 pub const SYSCALL_ENTRY: u64 = SHIM.start;
 
-/// What the patcher writes over the `0F` of an instruction that the kernel must emulate. It is
-/// invalid in 64-bit code, and the bytes around it still say what the instruction was.
-pub const TRAP_OPCODE: u8 = 0x06;
+/// What the patcher writes over the `0F` of an instruction that the kernel must emulate. The bytes
+/// around it still say what the instruction was. It is `cli`, which no program may run. An invalid
+/// opcode would cost three times as much in a virtual machine, whose hypervisor looks at those.
+pub const TRAP_OPCODE: u8 = 0xfa;
 
 /// A part of the run's memory file, which the engine fills and every guest maps.
 #[derive(Clone, Copy)]

@@ -37,6 +37,8 @@ pub enum Operation {
     Save { into: Memory, format: Format },
     /// `xrstor`
     Restore(Memory),
+    /// `rdpkru`, `wrpkru` and `rdpru`, which the model lacks
+    Absent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,6 +169,7 @@ impl Decoder<'_> {
         Some(match (opcode, group, operand) {
             (0x01, ..) if modrm == 0xd0 => Operation::ReadControl,
             (0x01, ..) if modrm == 0xf9 => Operation::ReadTime { with_processor: true },
+            (0x01, ..) if matches!(modrm, 0xee | 0xef | 0xfd) => Operation::Absent,
             (0x01, 0 | 1, Operand::Memory(into)) => {
                 let base = if group == 0 { GLOBAL_TABLE } else { INTERRUPT_TABLE };
                 Operation::StoreTable { into, base }
@@ -255,13 +258,13 @@ mod tests {
     #[test]
     fn finds_the_address_in_every_form() {
         let cases: [(&[u8], u64); 7] = [
-            (&[0x06, 0xae, 0x6c, 0x24, 0xc0], 0x1000 - 0x40), // [rsp - 0x40]
+            (&[0xfa, 0xae, 0x6c, 0x24, 0xc0], 0x1000 - 0x40), // [rsp - 0x40]
             (&[0x0f, 0xae, 0x2d, 0x10, 0, 0, 0], 0x5017),     // [rip + 0x10]
-            (&[0x41, 0x06, 0xae, 0x6d, 0], 0x300),            // [r13]
-            (&[0x43, 0x06, 0xae, 0x6c, 0xa5, 1], 0x381),      // [r13 + r12 * 4 + 1]
-            (&[0x06, 0xae, 0x2c, 0x25, 0, 1, 0, 0], 0x100),   // [0x100]
-            (&[0x67, 0x06, 0xae, 0x28], 1),                   // [eax]
-            (&[0x41, 0x3e, 0x06, 0xae, 0x28], 1 << 32 | 1),   // [rax], and a REX too early
+            (&[0x41, 0xfa, 0xae, 0x6d, 0], 0x300),            // [r13]
+            (&[0x43, 0xfa, 0xae, 0x6c, 0xa5, 1], 0x381),      // [r13 + r12 * 4 + 1]
+            (&[0xfa, 0xae, 0x2c, 0x25, 0, 1, 0, 0], 0x100),   // [0x100]
+            (&[0x67, 0xfa, 0xae, 0x28], 1),                   // [eax]
+            (&[0x41, 0x3e, 0xfa, 0xae, 0x28], 1 << 32 | 1),   // [rax], and a REX too early
         ];
         for (bytes, offset) in cases {
             let operation = Operation::Restore(Memory { segment: Segment::Flat, offset });
@@ -276,8 +279,8 @@ mod tests {
         let ud2: &[u8] = &[0x0f, 0x0b, 0x90];
         let cmpxchg16b = &[0x48, 0x0f, 0xc7, 0x08];
         let clwb = &[0x66, 0x0f, 0xae, 0x30];
-        let rdpkru = &[0x06, 0x01, 0xee];
-        for bytes in [ud2, cmpxchg16b, clwb, rdpkru] {
+        let hlt = &[0xf4, 0x31, 0xc0];
+        for bytes in [ud2, cmpxchg16b, clwb, hlt] {
             assert_eq!(decode(bytes, &registers()), None, "{bytes:x?}");
         }
     }

@@ -1,13 +1,13 @@
 //! The simulated processor: one fixed model, and the instructions that would show the real one.
 //!
-//! Those instructions fault, because the patcher made them invalid or because the real kernel was
+//! Those instructions fault, because the patcher made them privileged or because the real kernel was
 //! asked to trap them. Either way we carry them out here, and the guest can't tell which it was.
 
 mod decode;
 mod model;
 mod save;
 
-use linux_raw_sys::general::{SEGV_ACCERR, SEGV_MAPERR, SI_KERNEL, SIGILL, SIGSEGV};
+use linux_raw_sys::general::{ILL_ILLOPN, SEGV_ACCERR, SEGV_MAPERR, SI_KERNEL, SIGILL, SIGSEGV};
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::xsave;
 
@@ -22,18 +22,20 @@ const CARRY: u64 = 1;
 const ZERO: u64 = 1 << 6;
 const ARITHMETIC_FLAGS: u64 = 0x8d5;
 
+const INVALID_OPCODE: u64 = 6;
 const GENERAL_PROTECTION: u64 = 13;
 const PAGE_FAULT: u64 = 14;
 
 /// Why an emulated instruction fails, as the real one would.
 enum Fault {
+    Invalid,
     Protection,
     Page { address: u64, is_write: bool },
 }
 
 /// Carries out the current thread's faulting instruction, if it is one that is trapped on purpose.
 pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> bool {
-    if exception.signal != SIGILL as i32 && exception.trap_number != GENERAL_PROTECTION {
+    if !matches!(exception.trap_number, INVALID_OPCODE | GENERAL_PROTECTION) {
         return false;
     }
     let Some(instruction) = fetch(kernel) else { return false };
@@ -72,6 +74,7 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
             let words = model::cpuid(registers.rax as u32, registers.rcx as u32, cpus);
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = words.map(u64::from);
         }
+        Operation::Absent => return Err(Fault::Invalid),
         Operation::ReadControl if registers.rcx as u32 != 0 => return Err(Fault::Protection),
         Operation::ReadControl => (registers.rax, registers.rdx) = (xsave::COMPONENTS.into(), 0),
         Operation::ReadTime { with_processor } => {
@@ -150,17 +153,19 @@ fn write(kernel: &Kernel, address: u64, from: &[u8]) -> Result<(), Fault> {
 }
 
 impl Fault {
-    fn exception(self, kernel: &Kernel) -> Exception {
+    fn exception(self, kernel: &mut Kernel) -> Exception {
         const WRITE: u64 = 2;
         const USER: u64 = 4;
-        let (code, address, trap_number, error_code) = match self {
-            Self::Protection => (SI_KERNEL, 0, GENERAL_PROTECTION, 0),
+        let rip = kernel.context().registers.rip;
+        let (signal, code, address, trap_number, error_code) = match self {
+            Self::Invalid => (SIGILL, ILL_ILLOPN, rip, INVALID_OPCODE, 0),
+            Self::Protection => (SIGSEGV, SI_KERNEL, 0, GENERAL_PROTECTION, 0),
             Self::Page { address, is_write } => {
                 let is_mapped = kernel.user.peek(address, &mut [0]).is_ok();
                 let code = if is_mapped { SEGV_ACCERR } else { SEGV_MAPERR };
-                (code, address, PAGE_FAULT, if is_write { USER | WRITE } else { USER })
+                (SIGSEGV, code, address, PAGE_FAULT, if is_write { USER | WRITE } else { USER })
             }
         };
-        Exception { signal: SIGSEGV as i32, code: code as i32, address, trap_number, error_code }
+        Exception { signal: signal as i32, code: code as i32, address, trap_number, error_code }
     }
 }

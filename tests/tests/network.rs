@@ -1,0 +1,104 @@
+//! Real programs over the simulated network.
+
+use std::process::Command;
+
+use tidelock_tests::{Bench, execute, root};
+
+/// `server` is the receiver's settings, and `clients` those of each of `count` senders. Returns each
+/// flow's Mbit/s, once the run has kept the link promises and replayed on other workers.
+fn transfer(server: &str, clients: &str, count: usize, target: &str, bytes: u64) -> Vec<f64> {
+    let bench = Bench::default();
+    bench.compile("programs/stream.c", &[]);
+    let scenario = format!(
+        "general: {{ stop_time: 30 min }}
+hosts:
+  server: {{ {server}, ip_addr: 11.1.1.1, processes: [{{ path: ./stream, args: receive {count} }}] }}
+  client:
+    {{ {clients}, count: {count}, processes: [{{ path: ./stream, args: 'send {target} {bytes}', start_time: 1s }}] }}
+"
+    );
+    bench.run(&scenario, "run", "--workers 1").expect(0);
+    bench.tidelock("verify run").expect(0);
+    bench.tidelock("replay run --workers 3").expect(0);
+    let rate = |line: &str| {
+        let (received, micros) = line.split_once(' ').unwrap();
+        assert_eq!(received, bytes.to_string());
+        8.0 * bytes as f64 / micros.parse::<f64>().unwrap()
+    };
+    let rates: Vec<_> = bench.output("run", "server", "stdout").lines().map(rate).collect();
+    assert_eq!(rates.len(), count);
+    rates
+}
+
+#[test]
+fn one_flow_fills_the_slower_link() {
+    let fast = "latency: 5ms, bandwidth: 1Gbit";
+    for (server, client, megabits) in [
+        ("latency: 50ms, bandwidth: 1Mbit", fast, 1),
+        (fast, "latency: 20ms, bandwidth: 10Mbit", 10),
+        ("latency: 5ms, bandwidth: 100Mbit", fast, 100),
+    ] {
+        let rate = transfer(server, client, 1, "server", megabits * 2_000_000)[0];
+        assert!((0.9..1.0).contains(&(rate / megabits as f64)), "{rate} of {megabits} Mbit/s");
+    }
+}
+
+#[test]
+fn flows_share_a_link() {
+    let rates =
+        transfer("latency: 10ms, bandwidth: 20Mbit", "latency: 5ms..50ms", 4, "server", 20_000_000);
+    assert!(rates.iter().all(|rate| (4.5..5.5).contains(rate)), "{rates:?}");
+}
+
+#[test]
+fn every_byte_arrives_over_a_bad_link_in_either_family() {
+    for target in ["11.1.1.1", "fd00::11.1.1.1"] {
+        transfer("latency: 20ms, loss: 5%", "jitter: 30ms, loss: 5%", 3, target, 500_000);
+    }
+}
+
+/// What `program` prints on a host whose peer is called `peer`.
+fn look_up(bench: &Bench, program: &str, settings: &str, faults: &str) -> String {
+    let scenario = format!(
+        "general: {{ stop_time: 1 min }}
+faults: [{faults}]
+hosts:
+  asker: {{ processes: [{{ path: ./{program}, args: PEER nobody, start_time: 1s, {settings} }}] }}
+  peer: {{ processes: [{{ path: /bin/true }}] }}
+"
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    let printed = bench.output("run", "asker", "stdout");
+    std::fs::remove_dir_all(bench.path("run")).unwrap();
+    printed
+}
+
+const FOUND: &str = "11.0.0.2 peer\nfd00::b00:2 peer\nunknown\n";
+
+#[test]
+fn glibc_resolves_over_udp_and_tcp_until_dns_fails() {
+    let bench = Bench::default();
+    bench.compile("programs/lookup.c", &[]);
+    assert_eq!(look_up(&bench, "lookup", "", ""), FOUND);
+    for option in ["use-vc", "edns0"] {
+        let settings = format!("environment: {{ RES_OPTIONS: {option} }}");
+        assert_eq!(look_up(&bench, "lookup", &settings, ""), FOUND);
+    }
+    assert_eq!(look_up(&bench, "lookup", "", "{ do: dns_failure, at: 0s }"), "failed\nfailed\n");
+}
+
+#[test]
+fn musl_and_go_resolve() {
+    let (bench, programs) = (Bench::default(), root().join("tests/programs"));
+    let mut musl = Command::new("musl-gcc");
+    musl.arg("-static").arg(programs.join("lookup.c")).arg("-o").arg(bench.path("musl"));
+    let mut go = Command::new("go");
+    go.env("CGO_ENABLED", "0")
+        .args(["build", "-o"])
+        .arg(bench.path("go"))
+        .arg(programs.join("lookup.go"));
+    for (program, compiler) in [("musl", &mut musl), ("go", &mut go)] {
+        execute(compiler).expect(0);
+        assert_eq!(look_up(&bench, program, "", ""), FOUND, "{program}");
+    }
+}

@@ -1,0 +1,69 @@
+//! The life of the scenario's processes, where Linux is no guide.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use tidelock_tests::{Bench, alone, execute};
+
+fn family(flags: &[&str]) -> Bench {
+    let bench = Bench::default();
+    bench.compile("programs/family.c", flags);
+    bench
+}
+
+#[test]
+fn the_seed_decides_how_threads_interleave() {
+    let bench = family(&[]);
+    let order = |seed: u32, out: &str| {
+        bench.run(&alone("./family", "interleave"), out, &format!("--seed {seed}")).expect(0);
+        bench.output(out, "host", "stdout")
+    };
+    let orders: BTreeSet<_> = (1..=8).map(|seed| order(seed, &format!("run{seed}"))).collect();
+    assert!(orders.len() > 4, "{orders:?}");
+    assert_eq!(order(1, "again"), bench.output("run1", "host", "stdout"));
+}
+
+#[test]
+fn a_crash_is_a_result_with_a_backtrace() {
+    let bench = family(&[]);
+    let ended = bench.run(&alone("./family", "crash"), "run", "").expect(1).says("signal 11");
+    let offsets = ended.stderr.lines().filter_map(|line| Some(line.split_once("/family+")?.1));
+    let mut lookup = Command::new("addr2line");
+    let found = execute(lookup.arg("-fe").arg(bench.path("family")).args(offsets)).expect(0).stdout;
+    let functions: Vec<_> = found.lines().step_by(2).collect();
+    assert_eq!(functions, ["guilty", "accomplice", "main", "_start"]);
+}
+
+#[test]
+fn a_fork_bomb_ends_in_a_named_error() {
+    family(&[]).run(&alone("./family", "bomb"), "run", "").expect(3).says("TooManyProcesses");
+}
+
+#[test]
+fn a_daemon_outlives_the_process_that_was_started() {
+    let bench = family(&[]);
+    bench.run(&alone("./family", "daemon"), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "parent 1\n");
+}
+
+#[test]
+fn the_shutdown_signal_comes_on_time() {
+    let bench = family(&[]);
+    let scenario = "
+general: { stop_time: 9s }
+hosts:
+  host:
+    processes:
+      - { path: ./family, args: linger, shutdown_time: 7s, expected_final_state: { exited: 3 } }
+";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "signal 15 from 1 at 7\n");
+}
+
+#[test]
+fn leak_sanitizer_can_stop_the_threads_and_search_them() {
+    let bench = family(&["-fsanitize=address", "-fno-builtin"]);
+    bench.run(&alone("./family", "leak"), "run", "").expect(1);
+    let report = bench.output("run", "host", "stderr");
+    assert!(report.contains("byte(s) leaked") && !report.contains("1000 byte(s)"), "{report}");
+}

@@ -19,6 +19,7 @@ pub const EM_386: u16 = 3;
 pub const PT_LOAD: u32 = 1;
 pub const PT_DYNAMIC: u32 = 2;
 const PT_INTERP: u32 = 3;
+const PT_GNU_EH_FRAME: u32 = 0x6474_e550;
 const PT_GNU_STACK: u32 = 0x6474_e551;
 pub const PF_X: u32 = 1;
 const PF_W: u32 = 2;
@@ -90,6 +91,8 @@ pub struct Image {
     pub alignment: u64,
     /// Where in the file the path of the dynamic linker is, with its NUL.
     pub interpreter: Option<Range<u64>>,
+    /// The addresses of `.eh_frame_hdr`, unchecked.
+    pub unwinding_index: Option<Range<u64>>,
     pub executable_stack: bool,
     pub program_headers_address: u64,
     pub program_header_count: u16,
@@ -127,6 +130,7 @@ impl Image {
             extent: Range { start: u64::MAX, end: 0 },
             alignment: PAGE_BYTES,
             interpreter: None,
+            unwinding_index: None,
             executable_stack: false,
             program_headers_address: 0,
             program_header_count: header.program_header_count,
@@ -137,6 +141,10 @@ impl Image {
                 PT_INTERP if image.interpreter.is_none() => {
                     require((2..=MAX_PATH_BYTES).contains(&entry.file_bytes))?;
                     image.interpreter = Some(within(entry.offset, entry.file_bytes, file_bytes)?);
+                }
+                PT_GNU_EH_FRAME => {
+                    image.unwinding_index =
+                        Some(entry.address..entry.address.wrapping_add(entry.file_bytes))
                 }
                 PT_GNU_STACK => image.executable_stack = entry.flags & PF_X != 0,
                 _ => {}

@@ -65,3 +65,24 @@ pub fn locate(kernel: &mut Kernel, address: u64) -> Option<(Vec<u8>, u64)> {
     let node = mapping.node().filter(|_| mapping.protection.contains(Protection::EXECUTE))?;
     Some((node.path(), mapping.offset_at(address)))
 }
+
+/// An ELF file whose code is mapped.
+pub struct Module {
+    pub path: Vec<u8>,
+    /// Added (wrapping) to an address that it was linked for, gives the one in memory.
+    pub bias: u64,
+    /// Where its `.eh_frame_hdr` is in memory.
+    pub unwinding_index: Option<Range<u64>>,
+}
+
+pub fn module_at(kernel: &mut Kernel, address: u64) -> Option<Module> {
+    let (_, mapping) = kernel.spaces.memory_here().at(address)?;
+    let (node, offset) = (mapping.node()?.clone(), mapping.offset_at(address));
+    let image = super::program::read_image(kernel, &node).ok()?.ok()?;
+    let mut segments = image.segments.iter();
+    let segment = segments.find(|it| offset.wrapping_sub(it.offset) < it.file_bytes)?;
+    let bias = address.wrapping_sub(segment.address + (offset - segment.offset));
+    let index = image.unwinding_index;
+    let unwinding_index = index.map(|it| it.start.wrapping_add(bias)..it.end.wrapping_add(bias));
+    Some(Module { path: node.path(), bias, unwinding_index })
+}

@@ -113,15 +113,18 @@ fn refuse_32_bit(head: &[u8]) -> Result<()> {
     }
 }
 
-fn read_binary(kernel: &mut Kernel, node: &Node) -> Result<Result<Binary, Malformed>> {
+pub(super) fn read_image(kernel: &mut Kernel, node: &Node) -> Result<Result<Image, Malformed>> {
     let mut outcome = Ok(());
     let image = Image::read(node.size(), |offset, into| {
         if let Err(error) = node.read_at(kernel, offset, into) {
             outcome = Err(error);
         }
     });
-    outcome?;
-    let Ok(image) = image else { return Ok(Err(Malformed)) };
+    outcome.map(|()| image)
+}
+
+fn read_binary(kernel: &mut Kernel, node: &Node) -> Result<Result<Binary, Malformed>> {
+    let Ok(image) = read_image(kernel, node)? else { return Ok(Err(Malformed)) };
     let zeros = image.segments.iter().map(|segment| segment.memory_bytes - segment.file_bytes);
     let has_room = match image.movable {
         true => image.extent.end.max(image.alignment) <= LARGEST_IMAGE_BYTES,

@@ -133,6 +133,12 @@ fn describe(xsave: &[u8; xsave::AREA_BYTES]) -> [u8; VECTORS_BYTES] {
     vectors
 }
 
+/// For a backtrace: what the frame holds to which a handler returns with `stack_pointer`.
+pub fn interrupted_registers(kernel: &Kernel, stack_pointer: u64) -> Option<Registers> {
+    let mut context = UserContext::new_zeroed();
+    kernel.user.peek(stack_pointer, context.as_mut_bytes()).ok().map(|()| context.registers)
+}
+
 /// `rt_sigreturn`. The error is the call's: it never has a result.
 pub fn pop_frame(kernel: &mut Kernel) -> Error {
     match restore(kernel) {

@@ -21,7 +21,7 @@ use crate::prelude::*;
 
 pub use deliver::{Verdict, deliver, interrupt, is_interrupted, raise_exception, take};
 pub use event::SignalEvent;
-pub use frame::pop_frame;
+pub use frame::{interrupted_registers, pop_frame};
 pub use info::Info;
 pub use number::{DefaultAction, Signal, SignalSet};
 use pending::Pending;

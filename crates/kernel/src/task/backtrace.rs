@@ -1,42 +1,147 @@
-//! Where the current thread is, as lines of `file+offset`, innermost first.
+//! Where the current thread is: a line of `file+address` for each frame, innermost first. The
+//! addresses are those that the file was linked for, as `addr2line` wants them.
 //!
-//! Few programs keep frame pointers, so the stack is searched for words that point just past a
-//! call instruction. That misses no frame, and may show one that has returned.
+//! Frames are found by the files' unwinding tables, and by frame pointers in code that has none,
+//! such as Go's and generated code. All of it is read from the guest, so nothing is trusted.
 
 use core::fmt::Write;
+use core::ops::Range;
 
-use crate::memory;
+use gimli::{
+    BaseAddresses, CfaRule, EhFrame, EhFrameHdr, EhFrameOffset, LittleEndian, RegisterRule,
+    UnwindContext, UnwindSection, X86_64,
+};
+
+use crate::platform::Registers;
 use crate::prelude::*;
+use crate::{memory, signal};
 
 const MOST_FRAMES: usize = 32;
-const SEARCHED_BYTES: u64 = 64 << 10;
+const MOST_TABLE_BYTES: u64 = 16 << 20;
+
+/// The registers by which compilers find a frame.
+#[derive(Clone, Copy)]
+struct Frame {
+    /// In a caller, this is inside its call instruction, which may be the last of its function.
+    place: u64,
+    stack: u64,
+    base: u64,
+}
+
+impl From<Registers> for Frame {
+    fn from(registers: Registers) -> Self {
+        Self { place: registers.rip, stack: registers.rsp, base: registers.rbp }
+    }
+}
 
 pub fn capture(kernel: &mut Kernel) -> String {
-    let registers = kernel.context().registers;
-    let words = (0..SEARCHED_BYTES).step_by(8).map_while(|offset| {
-        let mut word = 0_u64;
-        kernel
-            .user
-            .peek(registers.rsp.wrapping_add(offset), word.as_mut_bytes())
-            .ok()
-            .map(|()| word)
-    });
-    let returns: Vec<u64> = words.filter(|&word| follows_call(kernel, word)).collect();
-
+    let mut frame = Frame::from(kernel.context().registers);
     let mut text = String::new();
-    let places =
-        [registers.rip].into_iter().chain(returns).filter_map(|it| memory::locate(kernel, it));
-    for (path, offset) in places.take(MOST_FRAMES) {
-        let _never_fails = writeln!(text, "{}+{offset:#x}", String::from_utf8_lossy(&path));
+    for depth in 0..MOST_FRAMES {
+        let module = memory::module_at(kernel, frame.place);
+        let _never_fails = match &module {
+            Some(it) => writeln!(
+                text,
+                "{}+{:#x}",
+                String::from_utf8_lossy(&it.path),
+                frame.place.wrapping_sub(it.bias)
+            ),
+            None => writeln!(text, "{:#x}", frame.place),
+        };
+        let entry = module.and_then(|it| find_entry(kernel, it.unwinding_index?, frame.place));
+        let caller = match entry {
+            Some(entry) => step_by_table(kernel, entry, frame),
+            // A call through a bad pointer has pushed nothing but its return address.
+            None if depth == 0 && word(kernel, frame.place).is_none() => {
+                caller_at(kernel, frame.stack, frame.base)
+            }
+            None => {
+                word(kernel, frame.base).and_then(|base| caller_at(kernel, frame.base + 8, base))
+            }
+        };
+        let Some(caller) = caller else { break };
+        frame = caller;
     }
     text
 }
 
-fn follows_call(kernel: &Kernel, address: u64) -> bool {
-    const DIRECT: u8 = 0xe8;
-    const INDIRECT: u8 = 0xff;
-    let mut code = [0; 7];
-    let is_indirect = |pair: &[u8]| pair[0] == INDIRECT && pair[1] >> 3 & 7 == 2;
-    kernel.user.peek(address.wrapping_sub(code.len() as u64), &mut code).is_ok()
-        && (code[2] == DIRECT || code.windows(2).any(is_indirect))
+fn word(kernel: &Kernel, address: u64) -> Option<u64> {
+    let mut word = 0_u64;
+    kernel.user.peek(address, word.as_mut_bytes()).ok().map(|()| word)
+}
+
+fn bytes(kernel: &Kernel, range: Range<u64>) -> Option<Vec<u8>> {
+    let length = range.end.checked_sub(range.start).filter(|&length| length <= MOST_TABLE_BYTES)?;
+    let mut bytes = vec![0; length as usize];
+    kernel.user.peek(range.start, &mut bytes).ok().map(|()| bytes)
+}
+
+/// The frame whose return address is stored at `slot`.
+fn caller_at(kernel: &Kernel, slot: u64, base: u64) -> Option<Frame> {
+    Some(Frame { place: word(kernel, slot)?.checked_sub(1)?, stack: slot + 8, base })
+}
+
+/// An entry of `.eh_frame`, in a copy of the section from its common entry on.
+struct Entry {
+    section: Vec<u8>,
+    bases: BaseAddresses,
+    offset: EhFrameOffset,
+}
+
+impl Entry {
+    fn read(kernel: &Kernel, address: u64) -> Option<Self> {
+        let head = word(kernel, address)?;
+        let (start, end) =
+            ((address + 4).checked_sub(head >> 32)?, address + 4 + (head & 0xffff_ffff));
+        let (bases, offset) =
+            (BaseAddresses::default().set_eh_frame(start), address.checked_sub(start)?);
+        Some(Self {
+            section: bytes(kernel, start..end)?,
+            bases,
+            offset: EhFrameOffset(offset as usize),
+        })
+    }
+
+    fn parse(&self) -> Option<(EhFrame<Slice<'_>>, gimli::FrameDescriptionEntry<Slice<'_>>)> {
+        let section = EhFrame::new(&self.section, LittleEndian);
+        Some((
+            section,
+            section.fde_from_offset(&self.bases, self.offset, EhFrame::cie_from_offset).ok()?,
+        ))
+    }
+}
+
+type Slice<'a> = gimli::EndianSlice<'a, LittleEndian>;
+
+fn find_entry(kernel: &Kernel, index: Range<u64>, place: u64) -> Option<Entry> {
+    let (bases, index) =
+        (BaseAddresses::default().set_eh_frame_hdr(index.start), bytes(kernel, index)?);
+    let index = EhFrameHdr::new(&index, LittleEndian).parse(&bases, 8).ok()?;
+    let entry = Entry::read(kernel, index.table()?.lookup(place, &bases).ok()?.direct().ok()?)?;
+    entry.parse()?.1.contains(place).then_some(entry)
+}
+
+fn step_by_table(kernel: &Kernel, entry: Entry, frame: Frame) -> Option<Frame> {
+    let (section, function) = entry.parse()?;
+    if function.is_signal_trampoline() {
+        return signal::interrupted_registers(kernel, frame.stack).map(Frame::from);
+    }
+    let mut context = Box::new(UnwindContext::new());
+    let row =
+        function.unwind_info_for_address(&section, &entry.bases, &mut context, frame.place).ok()?;
+    let top = match *row.cfa() {
+        CfaRule::RegisterAndOffset { register: X86_64::RSP, offset } => {
+            frame.stack.wrapping_add_signed(offset)
+        }
+        CfaRule::RegisterAndOffset { register: X86_64::RBP, offset } => {
+            frame.base.wrapping_add_signed(offset)
+        }
+        _ => return None,
+    };
+    let slot = |register| match row.register(register) {
+        Some(RegisterRule::Offset(offset)) => Some(top.wrapping_add_signed(offset)),
+        _ => None,
+    };
+    let base = slot(X86_64::RBP).map_or(Some(frame.base), |slot| word(kernel, slot))?;
+    Some(Frame { stack: top, ..caller_at(kernel, slot(X86_64::RA)?, base)? })
 }

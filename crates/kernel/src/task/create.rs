@@ -61,9 +61,17 @@ fn add_task(kernel: &mut Kernel, request: &Request) -> Result<Tid> {
     let context = inherit_context(kernel, pid, request);
     kernel.add_context(tid, context);
     if request.has(linux::CLONE_PARENT_SETTID) {
-        let _linux_ignores_it = kernel.user.write(request.tid_in_parent, &tid.0);
+        tell_parent(kernel, request, request.tid_in_parent, tid.0);
     }
     Ok(tid)
+}
+
+/// The real fork comes after this handler, and a child with its own memory must not see the value.
+fn tell_parent(kernel: &mut Kernel, request: &Request, word: UserPtr<u32>, value: u32) {
+    let write = move |kernel: &mut Kernel| {
+        let _linux_ignores_it = kernel.user.write(word, &value);
+    };
+    if request.has(linux::CLONE_VM) { write(kernel) } else { kernel.divert(kernel.tid(), write) }
 }
 
 fn check_room(kernel: &mut Kernel, request: &Request) -> Result<()> {

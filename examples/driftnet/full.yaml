@@ -13,13 +13,13 @@ hosts:
     ip_addr: 10.1.0.1
     processes:
       - path: ../../target/release/driftnet-relay
-        args: --credit-delay-us 100
+        args: --credit-delay-us 80
         expected_final_state: running
 
   client:
     count: 3000
     processes:
       - path: ../../target/release/driftnet-client
-        args: --first-relay 10.1.0.1:9001 --relays 900 --cell-gap-ms 130 --circuit-life-ms 10000
+        args: --first-relay 10.1.0.1:9001 --relays 900 --cell-gap-ms 125 --circuit-life-ms 10000
         start_time: 0..500ms
         expected_final_state: running

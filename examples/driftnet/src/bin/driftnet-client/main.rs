@@ -31,7 +31,7 @@ struct Options {
     relays: u16,
 
     /// the mean time between two cells, in milliseconds
-    #[argh(option, default = "130")]
+    #[argh(option, default = "125")]
     cell_gap_ms: u64,
 
     /// the mean life of a circuit, in milliseconds

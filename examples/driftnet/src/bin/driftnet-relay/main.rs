@@ -33,7 +33,7 @@ struct Options {
     listen: SocketAddrV4,
 
     /// how long a credit may wait to share a packet with another cell, in microseconds
-    #[argh(option, default = "100")]
+    #[argh(option, default = "80")]
     credit_delay_us: u64,
 
     /// fix the bug that stalls circuits

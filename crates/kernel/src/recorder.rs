@@ -48,8 +48,7 @@ impl Recorder {
 
     pub fn flush(&mut self) {
         if let Some(ClockReads { thread, count, last_at }) = self.clock_reads.take() {
-            let last = last_at.as_nanos();
-            self.write(last_at, &Record::ClockReads { thread: thread.0, count, last });
+            self.write(last_at, &Record::ClockReads { thread: thread.0, count });
         }
     }
 

@@ -36,7 +36,7 @@ fn record((kind, numbers, bytes): &Makings) -> (Instant, Record<'_>) {
             data_hash: (c % 2 == 0).then_some(e as u32),
             text: bytes,
         }),
-        1 => Record::ClockReads { thread: process, count: b, last: c },
+        1 => Record::ClockReads { thread: process, count: b },
         2 => {
             let packet = Packet::new(bytes);
             Record::Sent(Sent { destination: host, sequence: b, packet, up: crossing, dropped })

@@ -57,18 +57,18 @@ function endDetail(end) {
 }
 
 function connectionsSection() {
-  const { total, total_stalled, stalled, busiest } = data.connections;
+  const { total, total_stalled, suspect, stalled, busiest } = data.connections;
   if (!total) return section("connections", "Connections", note("No TCP connection was made between hosts."));
   const detail = html("div", { id: "connection" });
   const choose = (connection) => show(detail, html("div", { class: "halves" },
     html("div", {}, html("h3", {}, "Packets around its last progress"), sequenceDiagram(connection)),
     html("div", {}, connection.ends.map(endDetail), html("h3", {}, "All its packets"),
       command(`tidelock trace packets ${quoted(data.folder)} --connection ${quoted(connection.ends.map(endName).join(","))}`))));
-  const state = (it) => [
-    it.closed_ns !== null ? `closed at ${seconds(it.closed_ns)}`
-      : it.ends.some((end) => end.needs) ? html("span", { class: "stopped" }, "waiting for its peer") : "open",
-    it.is_suspect && html("span", { class: "failed" }, ", on a host that failed"),
-  ];
+  const state = (it) => {
+    if (it.closed_ns !== null) return `closed at ${seconds(it.closed_ns)}`;
+    if (!it.is_silent) return "open";
+    return it.ends.some((end) => end.needs) ? html("span", { class: "stopped" }, "stuck") : "idle";
+  };
   const columns = [
     ["From", (it) => endName(it.ends[0])],
     ["To", (it) => endName(it.ends[1])],
@@ -77,10 +77,14 @@ function connectionsSection() {
     ["Then silent for", (it) => duration(it.silence_ns), "number"],
     ["State", state],
   ];
-  return section("connections", "Connections",
-    html("h3", {}, `Stopped making progress: ${count(total_stalled)} of ${count(total)}`),
-    stalled.length > 0 && table(columns, stalled, { first: 6, choose }),
-    html("h3", {}, "Busiest"),
-    table(columns, busiest, { first: 3, choose, chooseFirst: !stalled.length }),
-    detail);
+  const lists = [
+    suspect.length > 0 && ["Of the hosts that failed", suspect],
+    [`Stopped making progress: ${count(total_stalled)} of ${count(total)}`, stalled],
+    ["Busiest", busiest],
+  ].filter(Boolean);
+  const [, leading] = lists.find(([, rows]) => rows.length);
+  return section("connections", "Connections", lists.map(([title, rows]) => [
+    html("h3", {}, title),
+    rows.length > 0 && table(columns, rows, { first: 4, choose, chooseFirst: rows === leading }),
+  ]), detail);
 }

@@ -13,6 +13,14 @@ function hostLink(number) {
   return html("button", { onclick }, data.hosts[number].name);
 }
 
+// The last line that the host wrote to stderr before it failed.
+function lastWords({ host, at_ns }) {
+  const pieces = data.hosts[hostNumbers.get(host)]?.output.pieces ?? [];
+  const said = pieces.filter(([ns, isError]) => isError && ns <= at_ns).map(([, , text]) => text).join("");
+  const line = harmless(said).trimEnd().split("\n").at(-1);
+  return line && html("span", { class: "stderr" }, "\n", line);
+}
+
 function verdictSection() {
   return html("section", { id: "verdict" },
     html("h1", {}, `Seed ${data.seed} `, html("span", { class: data.outcome }, data.outcome)),
@@ -27,7 +35,7 @@ function verdictSection() {
     data.failures.length > 0 && table([
       ["Time", (failure) => failure.at_ns !== null && seconds(failure.at_ns), "number"],
       ["Host", ({ host }) => (hostNumbers.has(host) ? hostLink(hostNumbers.get(host)) : host)],
-      ["Failure", (failure) => html("pre", {}, failure.text)],
+      ["Failure", (failure) => html("pre", {}, harmless(failure.text), lastWords(failure))],
     ], data.failures, { first: 5 }),
     command(`tidelock replay ${quoted(data.folder)}`),
     note("Digest ", html("code", {}, data.digest), data.version && `, from Tidelock ${data.version}`));

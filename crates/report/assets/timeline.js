@@ -39,7 +39,7 @@ function timelineSection() {
   const failures = data.failures.filter((failure) => failure.at_ns !== null)
     .map((failure) => ({ ...failure, kind: "failure", host: hostNumbers.get(failure.host) }));
   const marks = [...failures, ...data.marks];
-  const lanes = [["Failures", "failure"], ["Faults", "fault"], ["Other exits", "bad_exit"], ["Clean exits", "exit"], ["Spins", "spin"]]
+  const lanes = [["Failures", "failure"], ["Faults", "fault"], ["Unclean exits", "bad_exit"], ["Clean exits", "exit"], ["Spins", "spin"]]
     .map(([name, kind]) => [name, kind, marks.filter((mark) => mark.kind === kind)])
     .filter(([, , marks]) => marks.length);
   const charts = [

@@ -87,6 +87,7 @@ fn a_run_shows_its_failure_and_what_a_stalled_connection_waits_for() {
         &[
             r#"Seed 41 <span class="failed">failed</span>"#,
             "chat.1000 exited with 3",
+            "Of the hosts that failed",
             "Stopped making progress: 2 of 2",
             "TCP is waiting for an acknowledgment of 4 bytes.",
             "read(3, NULL, 512) &lt;still waiting, since 0.033000000s&gt;",

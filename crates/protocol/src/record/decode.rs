@@ -89,10 +89,9 @@ fn call<'a>(model: &mut Model, input: &mut Input<'a>, slot: u8) -> Timed<'a> {
 
 fn clock_reads(model: &mut Model, input: &mut Input<'_>) -> Timed<'static> {
     input.row(&model::CLOCK_READS, &mut model.clock_reads)?;
-    let [elapsed, count, offset, thread] = model.clock_reads;
+    let [elapsed, count, thread] = model.clock_reads;
     model.now = after(model.now, elapsed);
-    let last = offset.wrapping_add(model.now.as_nanos());
-    Ok((model.now, Record::ClockReads { thread: thread as u32, count, last }))
+    Ok((model.now, Record::ClockReads { thread: thread as u32, count }))
 }
 
 fn sent<'a>(model: &'a mut Model, input: &mut Input<'_>, payload: Option<&'a [u8]>) -> Timed<'a> {

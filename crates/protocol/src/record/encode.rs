@@ -52,8 +52,8 @@ impl Encoder {
         self.model.now = at;
         match record {
             Record::Call(call) => self.call(elapsed, call, out),
-            Record::ClockReads { thread, count, last } => {
-                let row = [elapsed, *count, last.wrapping_sub(at.as_nanos()), u64::from(*thread)];
+            Record::ClockReads { thread, count } => {
+                let row = [elapsed, *count, u64::from(*thread)];
                 out.push(tag::CLOCK_READS);
                 put_row(out, &model::CLOCK_READS, &self.model.clock_reads, &row);
                 self.model.clock_reads = row;

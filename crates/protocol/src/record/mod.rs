@@ -24,11 +24,10 @@ use crate::Instant;
 pub enum Record<'a> {
     /// Timed by the call's return.
     Call(Call<'a>),
-    /// Clock reads that made no syscall, timed by the last of them, which gave `last`.
+    /// Clock reads that made no syscall, timed by the last of them.
     ClockReads {
         thread: u32,
         count: u64,
-        last: u64,
     },
     /// Timed by the moment when the packet was handed to the link.
     Sent(Sent<'a>),

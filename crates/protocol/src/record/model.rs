@@ -20,8 +20,8 @@ use Field::{Either, Hash, Near, Plain};
 pub(super) const CALL: [Field; 13] = [
     Plain, Either, Hash, Either, Either, Either, Plain, Either, Either, Either, Plain, Plain, Plain,
 ];
-/// Elapsed, count, value less the time, thread.
-pub(super) const CLOCK_READS: [Field; 4] = [Plain, Plain, Near, Plain];
+/// Elapsed, count, thread.
+pub(super) const CLOCK_READS: [Field; 3] = [Plain; 3];
 /// Elapsed, hash, payload length, wait, error of the duration, skipped numbers, shape; destination.
 pub(super) const SENT: [Field; 8] = [Plain, Hash, Plain, Plain, Plain, Plain, Plain, Plain];
 pub(super) const HEADER: [Field; HEADER_WORDS] = [Near; HEADER_WORDS];

@@ -1,7 +1,5 @@
-//! The connections worth a look: those that stopped making progress, and the busiest.
-//!
-//! A program that gives up on a silent connection closes it. So a closed connection is listed too
-//! if one of its hosts failed, with the silence that came before the close.
+//! The connections worth a look: the last ones of hosts that failed, those that are open but have
+//! stopped making progress, and the busiest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -16,6 +14,7 @@ use tidelock_trace::{Connection, Endpoint, Filter, Result, Run};
 use super::flow::Flow;
 use super::host::Scan;
 
+const MAX_SUSPECT: usize = 20;
 const MAX_STALLED: usize = 60;
 const MAX_BUSIEST: usize = 15;
 /// A silence counts if it is this much longer than two round trips.
@@ -28,6 +27,7 @@ const PACKETS_AFTER: usize = 14;
 pub struct Connections {
     total: usize,
     total_stalled: usize,
+    suspect: Vec<Shown>,
     stalled: Vec<Shown>,
     busiest: Vec<Shown>,
 }
@@ -40,7 +40,8 @@ struct Shown {
     progressed_ns: Instant,
     silence_ns: Span,
     closed_ns: Option<Instant>,
-    is_suspect: bool,
+    /// The silence is more than round trips explain.
+    is_silent: bool,
     packets: Vec<Arrow>,
 }
 
@@ -72,15 +73,16 @@ impl Connections {
                 let other = peer.flows.get(&(destination, source));
                 if other.is_none_or(|other| (flow.opened, source) < (other.opened, destination)) {
                     let ends = [(host, source.port()), (flow.peer, destination.port())];
-                    let mut shown = Shown::new(ends, flow, other, run.manifest().ended_ns);
-                    shown.is_suspect = ends.iter().any(|(host, _)| suspects.contains_key(host));
-                    all.push(shown);
+                    all.push(Shown::new(run, ends, flow, other));
                 }
             }
         }
 
-        let mut stalled: Vec<&Shown> = all.iter().filter(|it| it.is_stalled(run)).collect();
-        stalled.sort_by_key(|it| Reverse((it.is_suspect, it.is_stuck(), it.silence_ns)));
+        let mut suspect: Vec<&Shown> = all.iter().filter(|it| it.lead(suspects).is_some()).collect();
+        suspect.sort_by_key(|it| it.lead(suspects));
+        let mut stalled: Vec<&Shown> =
+            all.iter().filter(|it| it.is_silent && it.closed_ns.is_none()).collect();
+        stalled.sort_by_key(|it| Reverse((it.is_stuck(), it.silence_ns)));
         let mut busiest: Vec<&Shown> = all.iter().collect();
         busiest.sort_by_key(|it| Reverse(it.ends[0].bytes + it.ends[1].bytes));
         let draw = |chosen: &[&Shown], count| -> Result<_> {
@@ -89,6 +91,7 @@ impl Connections {
         Ok(Self {
             total: all.len(),
             total_stalled: stalled.len(),
+            suspect: draw(&suspect, MAX_SUSPECT)?,
             stalled: draw(&stalled, MAX_STALLED)?,
             busiest: draw(&busiest, MAX_BUSIEST)?,
         })
@@ -96,7 +99,7 @@ impl Connections {
 }
 
 impl Shown {
-    fn new(ends: [(HostId, u16); 2], flow: &Flow, other: Option<&Flow>, ended: Instant) -> Self {
+    fn new(run: &Run, ends: [(HostId, u16); 2], flow: &Flow, other: Option<&Flow>) -> Self {
         let end = |(host, port), own: Option<&Flow>, opposite| End {
             host,
             port,
@@ -110,22 +113,23 @@ impl Shown {
             flows().any(|it| it.was_reset) || flows().filter(|it| it.closed.is_some()).count() == 2;
         let closes = flows().filter_map(|it| it.closed).filter(|_| is_over);
         let closed_ns = closes.map(|closed| (closed < progressed_ns, closed)).min().map(|it| it.1);
+        let silence_ns = closed_ns.unwrap_or(run.manifest().ended_ns) - progressed_ns;
+        let latency = run.world().path(ends[0].0, ends[1].0, progressed_ns).latency;
         Self {
             ends: [end(ends[0], Some(flow), other), end(ends[1], other, Some(flow))],
             opened_ns: flow.opened,
             progressed_ns,
-            silence_ns: closed_ns.unwrap_or(ended) - progressed_ns,
+            silence_ns,
             closed_ns,
-            is_suspect: false,
+            is_silent: silence_ns > LEAST_SILENCE + latency * 4,
             packets: Vec::new(),
         }
     }
 
-    fn is_stalled(&self, run: &Run) -> bool {
-        let [first, second] = self.ends.each_ref().map(|end| end.host);
-        let latency = run.world().path(first, second, self.progressed_ns).latency;
-        (self.closed_ns.is_none() || self.is_suspect)
-            && self.silence_ns > LEAST_SILENCE + latency * 4
+    /// If one of its hosts failed after it was opened: when, and how long after it was closed.
+    fn lead(&self, suspects: &BTreeMap<HostId, Instant>) -> Option<(Instant, Span)> {
+        let failed = *self.ends.iter().filter_map(|end| suspects.get(&end.host)).min()?;
+        (self.opened_ns <= failed).then(|| (failed, failed - self.closed_ns.unwrap_or(failed)))
     }
 
     /// Rather than idle.

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::Serialize;
-use tidelock_protocol::record::{Crossing, Event, Record, Sent, Stream};
+use tidelock_protocol::record::{Crossing, Event, Record, Sent, Status, Stream};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::headers::{Headers, Transport};
-use tidelock_trace::show::{Line, Signatures};
+use tidelock_trace::show::{Line, Signatures, link_changes};
 use tidelock_trace::{Entry, HostSummary, Result, Run};
 
 use super::flow::Flow;
@@ -124,7 +124,7 @@ impl Scan {
         };
         let traffic = Traffic::new(run.manifest().ended_ns);
         let summary = HostSummary::default();
-        Self { host, summary, traffic, faults: Vec::new(), flows: BTreeMap::new() }
+        Self { host, summary, traffic, faults: link_changes(run, id), flows: BTreeMap::new() }
     }
 
     fn sent(&mut self, at: Instant, sent: &Sent<'_>) {
@@ -147,6 +147,7 @@ impl Scan {
         let crashed =
             self.summary.crashes.iter().map(|(id, end)| (self.summary.label(*id), Some(end)));
         let described = planned.chain(crashed).map(|(label, end)| match end {
+            Some(end) if end.status == Status::Running => format!("{label} {}", end.status),
             Some(end) => format!("{label} {} at {}\n{}", end.status, end.at, end.backtrace),
             None => label,
         });

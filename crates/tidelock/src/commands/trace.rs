@@ -9,7 +9,7 @@ use tidelock_trace::{Connection, Filter, Run};
 use crate::error::{Exit, Result};
 use crate::{arguments, output};
 
-/// Read a run's calls, packets or output
+/// Read a run's calls, packets, output or faults
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -56,6 +56,14 @@ enum View {
         /// Only the scenario's process with this id
         #[arg(long, value_name = "PID")]
         process: Option<u32>,
+        /// Print a JSON object on each line
+        #[arg(long)]
+        json: bool,
+    },
+    /// List the faults that took effect, on hosts and on their links
+    Faults {
+        #[command(flatten)]
+        part: Part,
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -119,6 +127,9 @@ impl Trace {
             View::Output { part, process, json } => part.show(None, |run, filter, out| {
                 show::output(run, &Filter { process, ..filter }, style(json), out)
             }),
+            View::Faults { part, json } => {
+                part.show(None, |run, filter, out| show::faults(run, &filter, style(json), out))
+            }
             View::Perfetto { part, calls, out } => part.show(out.as_deref(), |run, filter, out| {
                 show::perfetto(run, &calls.narrow(filter), signature, out)
             }),

@@ -27,8 +27,8 @@ impl fmt::Display for Line<'_> {
         }
         match &self.entry.record {
             Record::Call(call) => self.call(f, call),
-            Record::ClockReads { thread, count, last } => {
-                write!(f, "[{thread}] --- read the clock {count} times, last {last} ---")
+            Record::ClockReads { thread, count } => {
+                write!(f, "[{thread}] --- clock reads: {count} ---")
             }
             Record::Sent(sent) => self.sent(f, sent),
             Record::Received(Received { source, sequence, length, arrival, down, dropped }) => {

@@ -1,6 +1,7 @@
 //! A trace in the forms that people and other tools read.
 
 mod call;
+mod faults;
 mod line;
 mod output;
 mod packets;
@@ -13,6 +14,7 @@ use std::io::Write;
 use serde::Serialize;
 
 pub use self::call::{Invocation, Signatures, call_name, call_number};
+pub use self::faults::{faults, link_changes};
 pub use self::line::Line;
 pub use self::output::output;
 pub use self::packets::packets;

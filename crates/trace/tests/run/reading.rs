@@ -5,6 +5,7 @@ use std::io::Write;
 use std::process::Command;
 
 use serde_json::{Value, json};
+use tidelock_protocol::record::Event;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Difference, Filter, Result, diff};
 
@@ -96,6 +97,17 @@ fn output_is_merged_in_whole_lines() {
     assert_eq!(
         printed(|out| show::output(&stored.open(), &Filter::default(), Style::Text, out)),
         "0.003000000s bob [1000] stdout: listening\n0.004000000s alice [1000] stdout: hello\n"
+    );
+}
+
+#[test]
+fn faults_of_hosts_and_of_links_are_listed_together() {
+    let mut script = Script::chat(false);
+    script.event(BOB, millis(70), Event::Fault { text: "crash" });
+    let (stored, filter) = (script.store(), Filter { hosts: vec![BOB], ..Filter::default() });
+    assert_eq!(
+        printed(|out| show::faults(&stored.open(), &filter, Style::Text, out)),
+        "0.070000000s bob crash\n1000.000000000s bob uplink 4000000 bit/s, downlink 4000000 bit/s\n"
     );
 }
 

@@ -78,7 +78,8 @@ impl Connections {
             }
         }
 
-        let mut suspect: Vec<&Shown> = all.iter().filter(|it| it.lead(suspects).is_some()).collect();
+        let mut suspect: Vec<&Shown> =
+            all.iter().filter(|it| it.lead(suspects).is_some()).collect();
         suspect.sort_by_key(|it| it.lead(suspects));
         let mut stalled: Vec<&Shown> =
             all.iter().filter(|it| it.is_silent && it.closed_ns.is_none()).collect();

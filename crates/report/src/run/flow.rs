@@ -81,6 +81,7 @@ impl Flow {
             _ if self.was_reset || other.was_reset => None,
             _ if other.window == 0 => Some("the other end to read: its window is full".into()),
             0 => None,
+            1 if self.closed.is_some() => Some("an acknowledgment of its FIN".into()),
             bytes => Some(format!("an acknowledgment of {bytes} bytes")),
         }
     }

@@ -21,7 +21,9 @@ struct Row<'a> {
 
 pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
     let struck = run.merged(filter, |host, entry| match entry.record {
-        Record::Event(Event::Fault { text }) => Some((entry.at, host, text.escape_debug().to_string())),
+        Record::Event(Event::Fault { text }) => {
+            Some((entry.at, host, text.escape_debug().to_string()))
+        }
         _ => None,
     })?;
     let mut all = struck.collect::<Result<Vec<_>>>()?;
@@ -44,9 +46,9 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
 pub fn link_changes(run: &Run, host: HostId) -> Vec<(Instant, String)> {
     let timeline: Vec<Conditions> = run.world().timeline(host).collect();
     // At the start, only what no scenario can give a link in the first place is known for a fault.
-    let start = timeline.first().map(|&first| {
-        [Conditions { cuts_out: 0, cuts_in: 0, dns_faults: 0, ..first }, first]
-    });
+    let start = timeline
+        .first()
+        .map(|&first| [Conditions { cuts_out: 0, cuts_in: 0, dns_faults: 0, ..first }, first]);
     let steps = start.iter().chain(timeline.array_windows());
     let steps = steps.filter(|[_, now]| now.since <= run.manifest().ended_ns);
     let changes = steps.map(|[before, now]| (now.since, describe(before, now)));

@@ -204,7 +204,11 @@ impl Script {
     pub fn store(&self) -> Stored {
         let scratch = tempfile::tempdir().unwrap();
         let path = scratch.path().join("run");
-        let publication = Publication { ended: SLOWDOWN, durability: Durability::Scratch, ..Publication::default() };
+        let publication = Publication {
+            ended: SLOWDOWN,
+            durability: Durability::Scratch,
+            ..Publication::default()
+        };
         self.draft(&path, 7).publish(publication).unwrap();
         Stored { scratch, path }
     }

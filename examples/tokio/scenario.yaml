@@ -6,13 +6,13 @@ host_option_defaults: { latency: 5ms..40ms, bandwidth: 50Mbit, loss: 0.5%, cpus:
 hosts:
   server:
     processes:
-      - path: target/release/tickets
+      - path: target/bin/tickets
         args: serve
         expected_final_state: running
   client:
     count: 3
     processes:
-      - path: target/release/tickets
+      - path: target/bin/tickets
         args: ask server
         start_time: 3s..4s
 

@@ -46,7 +46,6 @@ pub static LEVEL: Level = Level {
         SO_WIFI_STATUS,
         SO_NOFCS,
         SO_CNX_ADVICE,
-        SO_INCOMING_NAPI_ID,
         SO_PREFER_BUSY_POLL,
         SO_BUSY_POLL_BUDGET,
         SO_NETNS_COOKIE,
@@ -96,6 +95,8 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
         SO_ERROR => bytes_of(socket.endpoint.take_error(kernel).map_or(0, Errno::into_raw)),
         SO_ACCEPTCONN => bytes_of(u32::from(socket.endpoint.is_listening(kernel))),
         SO_SNDLOWAT => bytes_of(1_u32),
+        // As for a driver that doesn't poll.
+        SO_INCOMING_NAPI_ID => bytes_of(0_u32),
         SO_SNDBUF | SO_RCVBUF if stored(name) != 0 => bytes_of(stored(name)),
         SO_SNDBUF => bytes_of(socket.endpoint.queues(kernel).send_capacity),
         SO_RCVBUF => bytes_of(socket.endpoint.queues(kernel).receive_capacity),

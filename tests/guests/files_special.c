@@ -66,6 +66,7 @@ int main(int count, char **arguments) {
     SHOW(strstr(slurp("/proc/self/maps"), "[stack]\n") != NULL);
     SHOW(strstr(slurp("/proc/self/limits"), "Max open files") != NULL);
     SHOW(strncmp(slurp("/proc/self/exe"), "\177ELF", 4));
+    TRY(open("/proc/self/exe", O_WRONLY));
     show("/proc/self/cwd/f");
     SHOW(status("/proc/self/task").st_nlink);
     SHOW(status("/proc/self/status").st_size);

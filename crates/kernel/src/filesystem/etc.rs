@@ -1,8 +1,10 @@
 //! The files in `/etc` that tell one machine from another. They are ordinary files once made.
 
+use tidelock_protocol::lower::{Answer, Question};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::layout::Seed;
+use super::lower::read_input;
 use crate::prelude::*;
 
 pub const ENTRIES: &[(&str, Seed)] = &[
@@ -68,10 +70,21 @@ fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {
 
 fn users(kernel: &Kernel) -> String {
     let home = &kernel.plan.working_directory;
-    let line = |(id, (user, _))| format!("{user}:x:{id}:{id}:{user}:{home}:/bin/sh\n");
-    accounts(kernel).into_iter().map(line).collect()
+    database(kernel, b"/etc/passwd", |id, (user, _)| format!("{user}:x:{id}:{id}:{user}:{home}:/bin/sh\n"))
 }
 
 fn groups(kernel: &Kernel) -> String {
-    accounts(kernel).into_iter().map(|(id, (_, group))| format!("{group}:x:{id}:\n")).collect()
+    database(kernel, b"/etc/group", |id, (_, group)| format!("{group}:x:{id}:\n"))
+}
+
+/// An image's own entries, if there is one, and then those of ours that it lacks.
+fn database(kernel: &Kernel, path: &[u8], line: impl Fn(u32, (String, String)) -> String) -> String {
+    let theirs = match kernel.plan.has_own_root.then(|| kernel.platform.ask(Question::Content, path)) {
+        Some(Answer::Content(content)) => read_input(kernel, content.original),
+        _ => Vec::new(),
+    };
+    let theirs = String::from_utf8_lossy(&theirs);
+    let taken: BTreeSet<u32> = theirs.lines().filter_map(|entry| entry.split(':').nth(2)?.parse().ok()).collect();
+    let ours = accounts(kernel).into_iter().filter(|(id, _)| !taken.contains(id));
+    theirs.lines().map(|entry| format!("{entry}\n")).chain(ours.map(|(id, names)| line(id, names))).collect()
 }

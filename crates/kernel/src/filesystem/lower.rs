@@ -140,7 +140,7 @@ fn type_bits(kind: Kind) -> u32 {
     }
 }
 
-fn read_input(kernel: &Kernel, extent: Extent) -> Vec<u8> {
+pub fn read_input(kernel: &Kernel, extent: Extent) -> Vec<u8> {
     let mut bytes = vec![0; extent.length as usize];
     kernel.platform.read_input(extent.offset, &mut bytes);
     bytes

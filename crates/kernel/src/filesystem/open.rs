@@ -120,6 +120,9 @@ impl Opening {
         if self.has(O_NOATIME) && !node.is_callers(kernel) {
             return Err(Errno::EPERM);
         }
+        if access.contains(Access::WRITE) && node.is_running(kernel) {
+            return Err(Errno::ETXTBSY);
+        }
         match node.regular() {
             Some(regular) if access.contains(Access::READ) && !self.has(O_TRUNC) => {
                 regular.fetch(kernel)

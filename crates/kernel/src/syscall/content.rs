@@ -27,6 +27,9 @@ fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> Outcome {
     let file =
         node.regular().ok_or(if node.is_folder() { Errno::EISDIR } else { Errno::EINVAL })?;
     node.require(kernel, Access::WRITE)?;
+    if node.is_running(kernel) {
+        return Err(Errno::ETXTBSY.into());
+    }
     file.resize(kernel, size)?;
     Ok(0)
 }
@@ -76,7 +79,6 @@ fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -
 
 fn fsync(kernel: &mut Kernel, fd: Fd) -> Outcome {
     let node = filesystem::usable_node(kernel, fd)?;
-    // Captured output is a regular file outside the tree.
     if matches!(node.body, Body::Made(_)) || !matches!(node.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }

@@ -13,6 +13,8 @@ pub struct HostPlan {
     pub working_directory: String,
     /// A folder of the lower layer. The working directory starts with its contents.
     pub template: Option<String>,
+    /// The scenario names a root folder or an image, whose accounts are no part of the machine.
+    pub has_own_root: bool,
     pub cpus: u32,
     /// Who owns the working directory.
     pub uid: u32,

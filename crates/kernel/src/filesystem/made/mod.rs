@@ -78,32 +78,37 @@ impl Made {
         }
     }
 
-    /// The entries whose name in the table `is_wanted`.
-    fn entries(self, kernel: &Kernel, is_wanted: impl Fn(&str) -> bool) -> Vec<(String, Made)> {
-        let Shape::Folder(table) = self.shape else { return Vec::new() };
-        let mut entries = Vec::new();
-        for (name, shape) in table.iter().filter(|(name, _)| is_wanted(name)) {
-            match *shape {
-                Shape::Each(subjects, shape) => {
-                    entries.extend((subjects(kernel, self.subject).into_iter()).map(|subject| {
-                        (format!("{name}{}", subject.number), Made { shape, subject })
-                    }))
-                }
-                Shape::About(number, shape) => entries.push((
-                    String::from(*name),
-                    Made { shape, subject: Subject { number, ..self.subject } },
-                )),
-                _ => entries.push((String::from(*name), Made { shape, ..self })),
-            }
+    fn table(self) -> &'static [(&'static str, Shape)] {
+        if let Shape::Folder(table) = self.shape { table } else { &[] }
+    }
+
+    /// What a row of the table stands for, each with the number that ends its name.
+    fn expand(self, kernel: &Kernel, row: &'static Shape) -> Vec<(Option<u32>, Made)> {
+        let entry = |shape, subject| Made { shape, subject };
+        match *row {
+            Shape::Each(subjects, shape) => (subjects(kernel, self.subject).into_iter())
+                .map(|subject| (Some(subject.number), entry(shape, subject)))
+                .collect(),
+            Shape::About(number, shape) => vec![(None, entry(shape, Subject { number, ..self.subject }))],
+            _ => vec![(None, entry(row, self.subject))],
         }
-        entries
+    }
+
+    fn find(self, kernel: &Kernel, name: &str) -> Option<Made> {
+        self.table().iter().find_map(|(stem, row)| {
+            let wanted = match name.strip_prefix(stem)? {
+                "" => None,
+                digits => Some(digits.parse().ok().filter(|number| format!("{number}") == digits)?),
+            };
+            if wanted.is_some() != matches!(row, Shape::Each(..)) {
+                return None;
+            }
+            self.expand(kernel, row).into_iter().find_map(|(number, made)| (number == wanted).then_some(made))
+        })
     }
 
     pub fn child(self, kernel: &Kernel, folder: &Node, name: &[u8]) -> Option<Node> {
-        let stem =
-            &name[..name.iter().rposition(|byte| !byte.is_ascii_digit()).map_or(0, |at| at + 1)];
-        let candidates = self.entries(kernel, |entry| [name, stem].contains(&entry.as_bytes()));
-        let (_, made) = candidates.into_iter().find(|(entry, _)| entry.as_bytes() == name)?;
+        let made = self.find(kernel, str::from_utf8(name).ok()?)?;
         let (volume, body) = match *made.shape {
             Shape::Mount(volume, shape) => (volume, Body::Made(Made { shape, ..made })),
             Shape::Device(first) => (folder.volume, Body::Special(first + made.subject.number)),
@@ -124,8 +129,13 @@ impl Made {
 
     /// Each entry's name and type.
     pub fn list(self, kernel: &Kernel) -> Vec<(Box<[u8]>, u32)> {
-        let entries = self.entries(kernel, |_| true).into_iter();
-        entries.map(|(name, made)| (name.into_bytes().into(), made.mode() & S_IFMT)).collect()
+        let entries = self.table().iter().flat_map(|&(stem, ref row)| {
+            self.expand(kernel, row).into_iter().map(move |(number, made)| {
+                let name = number.map_or_else(|| stem.into(), |number| format!("{stem}{number}"));
+                (name.into_bytes().into(), made.mode() & S_IFMT)
+            })
+        });
+        entries.collect()
     }
 
     pub fn links(self, kernel: &Kernel) -> u32 {

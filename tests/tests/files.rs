@@ -1,0 +1,123 @@
+//! What only a simulated file system does: it keeps hosts apart, hides the machine, loses what a
+//! crash would lose, and writes the working directory out.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::time::SystemTime;
+
+use tidelock_tests::{Bench, alone};
+
+/// Runs a shell script on one host, with `extra` lines of scenario, and returns what it printed.
+fn shell(bench: &Bench, script: &str, extra: &str, out: &str) -> String {
+    bench.write("script", script);
+    bench.run(&(alone("/bin/sh", "-e /scenario/script") + extra), out, "").expect(0);
+    bench.output(out, "host", "stdout")
+}
+
+#[test]
+fn each_host_writes_to_a_layer_of_its_own() {
+    let bench = Bench::default();
+    bench.write("shared", "original\n");
+    bench.write("script", "mkdir /var/lib/tidelock-test; echo $1 >> /scenario/shared; sleep 1; cat /scenario/shared");
+    let scenario = "
+general: { stop_time: 1 min }
+hosts: { host: { count: 2, processes: [{ path: sh, args: '-e /scenario/script {name}' }] } }";
+    bench.run(scenario, "out", "").expect(0);
+    assert_eq!(bench.output("out", "host0", "stdout"), "original\nhost0\n");
+    assert_eq!(bench.output("out", "host1", "stdout"), "original\nhost1\n");
+    assert_eq!(fs::read_to_string(bench.path("shared")).unwrap(), "original\n");
+    assert!(!fs::exists("/var/lib/tidelock-test").unwrap());
+}
+
+#[test]
+fn lower_folders_can_be_renamed_emptied_and_made_again() {
+    let bench = Bench::default();
+    bench.write("old/inner/file", "bytes\n");
+    let script = "cd /scenario; mv old new; cat new/inner/file; rmdir new/inner && exit 1; rm -r new; mkdir old; ls -A old; ls -d [no]*";
+    assert_eq!(shell(&bench, script, "", "run"), "bytes\nold\n");
+}
+
+#[test]
+fn no_metadata_of_the_machine_shows() {
+    let script = "cd /scenario/data; stat . *; stat -f .; ls -fi";
+    let digest = |names: [&str; 3], mode, modified| {
+        let bench = Bench::default();
+        for name in names {
+            bench.write(&format!("data/{name}"), name);
+            let file = File::open(bench.path("data").join(name)).unwrap();
+            file.set_modified(modified).unwrap();
+            file.set_permissions(Permissions::from_mode(mode)).unwrap();
+        }
+        fs::hard_link(bench.path("data").join(names[0]), bench.path("link")).unwrap();
+        assert!(shell(&bench, script, "", "out").contains("Modify: 1999-12-31"));
+        bench.digest("out")
+    };
+    assert_eq!(digest(["a", "b", "c"], 0o600, SystemTime::now()), digest(["c", "b", "a"], 0o666, SystemTime::UNIX_EPOCH));
+}
+
+#[test]
+fn tmp_holds_only_what_the_scenario_names() {
+    let bench = Bench::default();
+    let [named, linked, litter] = [(); 3].map(|()| tempfile::NamedTempFile::new_in("/tmp").unwrap());
+    symlink(linked.path(), bench.path("link")).unwrap();
+    let [named, linked, litter] = [&named, &linked, &litter].map(|file| file.path().display());
+    let script = format!("test ! -e {litter}; find /tmp -type f; cat /scenario/link; test -e {linked}");
+    bench.write("script", script);
+    bench.run(&alone("/bin/sh", &format!("-e /scenario/script {named}")), "out", "").expect(0);
+    assert_eq!(bench.output("out", "host", "stdout"), format!("{named}\n"));
+}
+
+#[test]
+fn a_crash_loses_what_was_not_synced() {
+    let bench = Bench::default();
+    bench.write("lower", "as installed");
+    let script = r#"
+        if [ -e synced ]; then
+            for file in synced unsynced appended shortened /scenario/lower; do echo "$file: $(cat $file)"; done
+            ls /dev/shm /run
+            exit
+        fi
+        for file in synced appended shortened /dev/shm/file /run/file; do echo safe > $file; sync $file; done
+        for file in unsynced appended /scenario/lower; do echo lost >> $file; done
+        : > shortened
+        sleep 100"#;
+    let printed = shell(&bench, script, "faults: [{ do: crash, at: 5s, for: 1s }]", "out");
+    let expected = "synced: safe\nunsynced: \nappended: safe\nshortened: safe\n/scenario/lower: as installed\n/dev/shm:\n\n/run:\nlock\n";
+    assert_eq!(printed, expected);
+}
+
+#[test]
+fn what_a_host_wrote_is_stored_with_the_run() {
+    let bench = Bench::default();
+    for name in ["changed", "untouched", "moved"] {
+        bench.write(&format!("shadow.data.template/hosts/host/old/{name}"), "template\n");
+    }
+    let script = "echo more >> old/changed; cat old/untouched; mv old/moved here; mkdir empty; ln -s here link
+        seq 300000 > big; truncate -s 3M sparse; : > nothing; echo > gone; rm gone";
+    assert_eq!(shell(&bench, script, "", "out"), "template\n");
+    let path = |name| bench.path("out/hosts/host").join(name);
+    let text = |name| fs::read_to_string(path(name)).unwrap();
+    assert_eq!([text("old/changed"), text("link"), text("nothing")], ["template\nmore\n", "template\n", ""]);
+    assert!(text("big") == (1..=300_000).map(|number| format!("{number}\n")).collect::<String>());
+    assert!(text("sparse") == "\0".repeat(3 << 20));
+    assert!(path("empty").is_dir() && !path("gone").exists() && !path("old/untouched").exists());
+}
+
+#[test]
+fn endless_writing_fills_the_disk_and_removing_frees_it() {
+    let script = "cat /dev/zero 2>&1 > /tmp/full || du -BG /tmp/full; rm /tmp/full; echo again > /tmp/new";
+    let printed = shell(&Bench::default(), script, "", "out");
+    assert_eq!(printed, "cat: write error: No space left on device\n4G\t/tmp/full\n");
+}
+
+#[test]
+fn an_image_keeps_its_accounts() {
+    let bench = Bench::default();
+    bench.write("image/etc/passwd", "service:x:70:70::/:/bin/sh");
+    fs::copy("/bin/busybox", bench.path("image/busybox")).unwrap();
+    let scenario = "
+general: { stop_time: 1 min, root: image }
+hosts: { host: { processes: [{ path: /busybox, args: 'grep -o ^[su][a-z]*:x:[0-9]* /etc/passwd' }] } }";
+    bench.run(scenario, "out", "").expect(0);
+    assert_eq!(bench.output("out", "host", "stdout"), "service:x:70\nuser:x:1000\n");
+}

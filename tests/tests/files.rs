@@ -18,7 +18,10 @@ fn shell(bench: &Bench, script: &str, extra: &str, out: &str) -> String {
 fn each_host_writes_to_a_layer_of_its_own() {
     let bench = Bench::default();
     bench.write("shared", "original\n");
-    bench.write("script", "mkdir /var/lib/tidelock-test; echo $1 >> /scenario/shared; sleep 1; cat /scenario/shared");
+    bench.write(
+        "script",
+        "mkdir /var/lib/tidelock-test; echo $1 >> /scenario/shared; sleep 1; cat /scenario/shared",
+    );
     let scenario = "
 general: { stop_time: 1 min }
 hosts: { host: { count: 2, processes: [{ path: sh, args: '-e /scenario/script {name}' }] } }";
@@ -52,16 +55,21 @@ fn no_metadata_of_the_machine_shows() {
         assert!(shell(&bench, script, "", "out").contains("Modify: 1999-12-31"));
         bench.digest("out")
     };
-    assert_eq!(digest(["a", "b", "c"], 0o600, SystemTime::now()), digest(["c", "b", "a"], 0o666, SystemTime::UNIX_EPOCH));
+    assert_eq!(
+        digest(["a", "b", "c"], 0o600, SystemTime::now()),
+        digest(["c", "b", "a"], 0o666, SystemTime::UNIX_EPOCH)
+    );
 }
 
 #[test]
 fn tmp_holds_only_what_the_scenario_names() {
     let bench = Bench::default();
-    let [named, linked, litter] = [(); 3].map(|()| tempfile::NamedTempFile::new_in("/tmp").unwrap());
+    let [named, linked, litter] =
+        [(); 3].map(|()| tempfile::NamedTempFile::new_in("/tmp").unwrap());
     symlink(linked.path(), bench.path("link")).unwrap();
     let [named, linked, litter] = [&named, &linked, &litter].map(|file| file.path().display());
-    let script = format!("test ! -e {litter}; find /tmp -type f; cat /scenario/link; test -e {linked}");
+    let script =
+        format!("test ! -e {litter}; find /tmp -type f; cat /scenario/link; test -e {linked}");
     bench.write("script", script);
     bench.run(&alone("/bin/sh", &format!("-e /scenario/script {named}")), "out", "").expect(0);
     assert_eq!(bench.output("out", "host", "stdout"), format!("{named}\n"));
@@ -97,7 +105,10 @@ fn what_a_host_wrote_is_stored_with_the_run() {
     assert_eq!(shell(&bench, script, "", "out"), "template\n");
     let path = |name| bench.path("out/hosts/host").join(name);
     let text = |name| fs::read_to_string(path(name)).unwrap();
-    assert_eq!([text("old/changed"), text("link"), text("nothing")], ["template\nmore\n", "template\n", ""]);
+    assert_eq!(
+        [text("old/changed"), text("link"), text("nothing")],
+        ["template\nmore\n", "template\n", ""]
+    );
     assert!(text("big") == (1..=300_000).map(|number| format!("{number}\n")).collect::<String>());
     assert!(text("sparse") == "\0".repeat(3 << 20));
     assert!(path("empty").is_dir() && !path("gone").exists() && !path("old/untouched").exists());
@@ -105,7 +116,8 @@ fn what_a_host_wrote_is_stored_with_the_run() {
 
 #[test]
 fn endless_writing_fills_the_disk_and_removing_frees_it() {
-    let script = "cat /dev/zero 2>&1 > /tmp/full || du -BG /tmp/full; rm /tmp/full; echo again > /tmp/new";
+    let script =
+        "cat /dev/zero 2>&1 > /tmp/full || du -BG /tmp/full; rm /tmp/full; echo again > /tmp/new";
     let printed = shell(&Bench::default(), script, "", "out");
     assert_eq!(printed, "cat: write error: No space left on device\n4G\t/tmp/full\n");
 }

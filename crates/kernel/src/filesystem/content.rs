@@ -85,7 +85,8 @@ impl Node {
 
     /// Whether it is some process's program, which may not be written meanwhile.
     pub fn is_running(&self, kernel: &Kernel) -> bool {
-        let mut programs = kernel.spaces.in_use().filter_map(|(_, space)| space.executable.as_ref());
+        let mut programs =
+            kernel.spaces.in_use().filter_map(|(_, space)| space.executable.as_ref());
         self.mode() & 0o111 != 0 && programs.any(|program| program.is_same_file(self))
     }
 

@@ -70,7 +70,9 @@ fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {
 
 fn users(kernel: &Kernel) -> String {
     let home = &kernel.plan.working_directory;
-    database(kernel, b"/etc/passwd", |id, (user, _)| format!("{user}:x:{id}:{id}:{user}:{home}:/bin/sh\n"))
+    database(kernel, b"/etc/passwd", |id, (user, _)| {
+        format!("{user}:x:{id}:{id}:{user}:{home}:/bin/sh\n")
+    })
 }
 
 fn groups(kernel: &Kernel) -> String {
@@ -78,13 +80,23 @@ fn groups(kernel: &Kernel) -> String {
 }
 
 /// An image's own entries, if there is one, and then those of ours that it lacks.
-fn database(kernel: &Kernel, path: &[u8], line: impl Fn(u32, (String, String)) -> String) -> String {
-    let theirs = match kernel.plan.has_own_root.then(|| kernel.platform.ask(Question::Content, path)) {
-        Some(Answer::Content(content)) => read_input(kernel, content.original),
-        _ => Vec::new(),
-    };
+fn database(
+    kernel: &Kernel,
+    path: &[u8],
+    line: impl Fn(u32, (String, String)) -> String,
+) -> String {
+    let theirs =
+        match kernel.plan.has_own_root.then(|| kernel.platform.ask(Question::Content, path)) {
+            Some(Answer::Content(content)) => read_input(kernel, content.original),
+            _ => Vec::new(),
+        };
     let theirs = String::from_utf8_lossy(&theirs);
-    let taken: BTreeSet<u32> = theirs.lines().filter_map(|entry| entry.split(':').nth(2)?.parse().ok()).collect();
+    let taken: BTreeSet<u32> =
+        theirs.lines().filter_map(|entry| entry.split(':').nth(2)?.parse().ok()).collect();
     let ours = accounts(kernel).into_iter().filter(|(id, _)| !taken.contains(id));
-    theirs.lines().map(|entry| format!("{entry}\n")).chain(ours.map(|(id, names)| line(id, names))).collect()
+    theirs
+        .lines()
+        .map(|entry| format!("{entry}\n"))
+        .chain(ours.map(|(id, names)| line(id, names)))
+        .collect()
 }

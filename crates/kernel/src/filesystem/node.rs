@@ -20,6 +20,16 @@ struct Entry {
     is_removed: Cell<bool>,
 }
 
+/// A chain of removed folders may be too long to drop by recursion.
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let mut above = self.parent.take();
+        while let Some(entry) = above.and_then(|node| Rc::into_inner(node.0)) {
+            above = entry.parent.take();
+        }
+    }
+}
+
 impl Deref for Node {
     type Target = Inode;
 

@@ -89,7 +89,9 @@ impl Made {
             Shape::Each(subjects, shape) => (subjects(kernel, self.subject).into_iter())
                 .map(|subject| (Some(subject.number), entry(shape, subject)))
                 .collect(),
-            Shape::About(number, shape) => vec![(None, entry(shape, Subject { number, ..self.subject }))],
+            Shape::About(number, shape) => {
+                vec![(None, entry(shape, Subject { number, ..self.subject }))]
+            }
             _ => vec![(None, entry(row, self.subject))],
         }
     }
@@ -103,7 +105,9 @@ impl Made {
             if wanted.is_some() != matches!(row, Shape::Each(..)) {
                 return None;
             }
-            self.expand(kernel, row).into_iter().find_map(|(number, made)| (number == wanted).then_some(made))
+            self.expand(kernel, row)
+                .into_iter()
+                .find_map(|(number, made)| (number == wanted).then_some(made))
         })
     }
 

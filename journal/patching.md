@@ -32,7 +32,8 @@ No edit fell anywhere but on an instruction that objdump also saw. Then we did t
   starts the context afresh.
 - We missed three in Chromium: a rule against repetitive tables wanted a `ret` or a call among the 97 instructions, and
   Rust's feature detection runs straight for longer. The rule now looks as far as the code stays plausible.
-- Once objdump was the one that was wrong: zeros between two functions hid a real `rdtsc` from it.
+- In one file objdump was the one that was wrong: zeros between functions hid a real `rdtsc` from it, and made it see two
+  sites that aren't there.
 
 glibc's unwind entry for its signal trampoline starts one byte early, inside a `nop`. Decoding from there gives three
 instructions that aren't, and then the real `syscall`. Such entries are ignored.
@@ -46,7 +47,7 @@ loaded machine:
 | µs | 11.7 | 3.5 | 3.5 | 3.1 |
 
 Programs use `hlt` and `int3` to crash, and the next byte could make one look like a patch, so it is `cli`. A glibc process
-takes 45 such traps to start.
+takes 45 such traps to start, and 2,000 starts of `/bin/true` went from 4.6 s of CPU to 3.8 (two runs each, under load).
 
 **Lazy binding** runs `xsave` and `xrstor` for each symbol, which as traps would cost 7 µs a symbol. Their mask is a constant
 there, so a trampoline runs them natively with a smaller mask, and overwrites the two fields that would show the processor.

@@ -1,50 +1,85 @@
 //! The packets on their way to one host, in the order in which it is to see them.
+//!
+//! A bulk sender leaves long trains of packets for one host, already in order. A train stays
+//! together as one allocation and one entry of the heap.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
-use tidelock_protocol::mailbox::Mailbox;
+use tidelock_protocol::mailbox::{Mailbox, split_packet};
 use tidelock_protocol::{Envelope, Instant};
 
-#[derive(Default)]
-pub struct Transit(BinaryHeap<Reverse<Packet>>);
+/// Larger blocks would be mapped and unmapped by the allocator, and fall out of the cache.
+const MOST_TRAIN_BYTES: usize = 60 << 10;
 
+#[derive(Default)]
+pub struct Transit(BinaryHeap<Train>);
+
+/// Packets for one host, in order, framed as in a mailbox.
 #[derive(PartialEq, Eq)]
-struct Packet {
-    envelope: Envelope,
-    bytes: Box<[u8]>,
+pub struct Train {
+    /// Of the first packet that hasn't been delivered, which starts at `delivered_bytes`.
+    pub head: Envelope,
+    delivered_bytes: usize,
+    frames: Box<[u8]>,
 }
 
-impl Ord for Packet {
+/// The earliest is the greatest, and so at the top of the heap.
+impl Ord for Train {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.envelope.order().cmp(&other.envelope.order())
+        other.head.order().cmp(&self.head.order())
     }
 }
 
-impl PartialOrd for Packet {
+impl PartialOrd for Train {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
+impl Train {
+    /// Takes the first train off what an outbox holds.
+    pub fn take(outbox: &mut &[u8]) -> Option<Self> {
+        let (head, _, mut rest) = split_packet(outbox)?;
+        let mut last = head;
+        while let Some((next, _, after)) = split_packet(rest)
+            && next.destination == head.destination
+            && next.order() > last.order()
+            && outbox.len() - after.len() <= MOST_TRAIN_BYTES
+        {
+            (last, rest) = (next, after);
+        }
+        let frames = outbox.split_off(..outbox.len() - rest.len())?.into();
+        Some(Self { head, delivered_bytes: 0, frames })
+    }
+}
+
 impl Transit {
-    pub fn add(&mut self, envelope: Envelope, bytes: &[u8]) {
-        self.0.push(Reverse(Packet { envelope, bytes: bytes.into() }));
+    pub fn add(&mut self, train: Train) {
+        self.0.push(train);
     }
 
     pub fn next_arrival(&self) -> Instant {
-        self.0.peek().map_or(Instant::NEVER, |packet| packet.0.envelope.arrival)
+        self.0.peek().map_or(Instant::NEVER, |train| train.head.arrival)
     }
 
     /// Fills an inbox with what arrives before the mailbox's horizon, as far as it fits.
     pub fn deliver(&mut self, mailbox: &mut Mailbox) {
         let horizon = mailbox.order.horizon;
         mailbox.inbox.clear();
-        while let Some(Reverse(packet)) = self.0.peek()
-            && packet.envelope.arrival < horizon
-            && mailbox.inbox.push_packet(packet.envelope, &packet.bytes)
+        while let Some(mut train) = self.0.peek_mut()
+            && train.head.arrival < horizon
+            && let Some((envelope, packet, rest)) =
+                split_packet(&train.frames[train.delivered_bytes..])
+            && mailbox.inbox.push_packet(envelope, packet)
         {
-            self.0.pop();
+            match split_packet(rest) {
+                Some((next, ..)) => {
+                    (train.head, train.delivered_bytes) = (next, train.frames.len() - rest.len())
+                }
+                None => drop(PeekMut::pop(train)),
+            }
         }
         mailbox.order.has_more_packets = (self.next_arrival() < horizon).into();
     }

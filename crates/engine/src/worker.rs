@@ -17,7 +17,7 @@ use tidelock_protocol::{HostId, Instant};
 use crate::agenda::{Agenda, Latency, Turn};
 use crate::cores::{self, Cores};
 use crate::shared::{Key, Shared};
-use crate::transit::Transit;
+use crate::transit::{Train, Transit};
 use crate::{Error, Options, Sink};
 
 /// What the workers share.
@@ -296,12 +296,13 @@ impl Worker<'_> {
     /// Empties a host's outbox and records.
     fn collect(&mut self, host: HostId, mailbox: &mut Mailbox) -> Result<(), Error> {
         let crew = self.crew;
-        while let Some((envelope, packet)) = mailbox.outbox.first_packet() {
+        let mut outbox = mailbox.outbox.contents();
+        while let Some(train) = Train::take(&mut outbox) {
+            let envelope = train.head;
             let destination = crew.hosts.get(envelope.destination.index());
             let destination = destination.ok_or_else(|| crew.damaged(host))?;
-            destination.transit.lock().add(envelope, packet);
+            destination.transit.lock().add(train);
             self.expected.push((envelope.destination, envelope.arrival));
-            mailbox.outbox.drop_packet();
         }
         mailbox.outbox.clear();
         if let records @ [_, ..] = mailbox.records.contents() {

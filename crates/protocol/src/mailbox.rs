@@ -142,9 +142,7 @@ impl<const BYTES: usize> Queue<BYTES> {
     }
 
     pub fn first_packet(&self) -> Option<(Envelope, &[u8])> {
-        let (envelope, rest) = Envelope::read_from_prefix(self.contents()).ok()?;
-        let (length, rest) = u32::read_from_prefix(rest).ok()?;
-        Some((envelope, rest.get(..length as usize)?))
+        split_packet(self.contents()).map(|(envelope, packet, _)| (envelope, packet))
     }
 
     pub fn drop_packet(&mut self) {
@@ -152,4 +150,13 @@ impl<const BYTES: usize> Queue<BYTES> {
             self.start += (size_of_val(&envelope) + size_of::<u32>() + packet.len()) as u32;
         }
     }
+}
+
+/// The first of the packets that [`Queue::push_packet`] has framed, and the frames after it.
+#[inline]
+pub fn split_packet(frames: &[u8]) -> Option<(Envelope, &[u8], &[u8])> {
+    let (envelope, rest) = Envelope::read_from_prefix(frames).ok()?;
+    let (length, rest) = u32::read_from_prefix(rest).ok()?;
+    let (packet, rest) = rest.split_at_checked(length as usize)?;
+    Some((envelope, packet, rest))
 }

@@ -115,6 +115,9 @@ impl Shown {
         let closes = flows().filter_map(|it| it.closed).filter(|_| is_over);
         let closed_ns = closes.map(|closed| (closed < progressed_ns, closed)).min().map(|it| it.1);
         let silence_ns = closed_ns.unwrap_or(run.manifest().ended_ns) - progressed_ns;
+        // A close that is under way is not silence.
+        let closing = flows().filter_map(|it| it.closed).filter(|_| !is_over).max();
+        let closing_for = closing.map_or(Span::MAX, |since| run.manifest().ended_ns - since);
         let latency = run.world().path(ends[0].0, ends[1].0, progressed_ns).latency;
         Self {
             ends: [end(ends[0], Some(flow), other), end(ends[1], other, Some(flow))],
@@ -122,7 +125,7 @@ impl Shown {
             progressed_ns,
             silence_ns,
             closed_ns,
-            is_silent: silence_ns > LEAST_SILENCE + latency * 4,
+            is_silent: silence_ns.min(closing_for) > LEAST_SILENCE + latency * 4,
             packets: Vec::new(),
         }
     }

@@ -28,6 +28,8 @@ buffers share 64 MiB instead: 17 KiB each at 3,900 hosts, and never less than 4.
 | `verify` | 18 CPU-seconds, 340 MB |
 
 **Wrong guesses.**
+- Encoding takes about 60 ns a record with a warm cache. Inlining and unrolling each kind of row, so that no field's coding is
+  looked up, made it 64 to 74.
 - The first reader of one host's packets found its peers in that host's own records. A packet that is lost on the way leaves no record
   at its destination, so a peer whose every packet was lost would have been missed: just the case that someone would be debugging.
   The writer now lists who sent to whom.

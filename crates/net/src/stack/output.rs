@@ -199,7 +199,14 @@ impl Stack {
         *count = count.wrapping_add(1);
         let first = Fragment { identification: *count, offset_bytes: 0, more: true };
         let piece_bytes = (mtu - IpHeader { fragment: Some(first), ..header }.bytes()) & !7;
-        for (index, piece) in parts.concat().chunks(piece_bytes).enumerate() {
+        let mut whole = Vec::new();
+        header.emit(&mut whole, length);
+        parts.iter().for_each(|part| whole.extend_from_slice(part));
+        // A capture can't fill this checksum in afterwards, and IPv6 doesn't allow it to be zero.
+        if header.destination.is_ipv6() {
+            crate::wire::fill_checksums(&mut whole);
+        }
+        for (index, piece) in whole[header.bytes()..].chunks(piece_bytes).enumerate() {
             let offset = index * piece_bytes;
             let more = offset + piece.len() < length;
             let fragment = Some(Fragment { offset_bytes: offset as u16, more, ..first });

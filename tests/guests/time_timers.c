@@ -39,6 +39,8 @@ int main(void) {
     while (!fired) getppid();
     SHOW(fired);
 
+    IN_CHILD(setrlimit(RLIMIT_CPU, &(struct rlimit){0, 9}); for (;;) getppid());
+
     timer_t timer;
     siginfo_t info;
     struct itimerspec setting;

@@ -6,7 +6,7 @@ use tidelock_protocol::layout::USER_END;
 
 use crate::prelude::*;
 use crate::signal::Signal;
-use crate::task::{Credentials, Limit, Limits, Name, Scheduling};
+use crate::task::{self, Credentials, Limit, Limits, Name, Scheduling};
 use tidelock_protocol::xsave;
 
 syscalls![prctl, arch_prctl, personality, getrlimit, setrlimit, prlimit64];
@@ -225,6 +225,7 @@ fn prlimit64(
             kernel.credentials().require(CAP_SYS_RESOURCE)?;
         }
         kernel.process_of(pid).limits.set(resource, new);
+        task::watch_cpu_time(kernel, pid);
     }
     kernel.user.write_optional(old, &before)?;
     Ok(0)

@@ -52,10 +52,10 @@ fn wait4(
 ) -> Outcome {
     let which = match id {
         _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL.into()),
-        i32::MIN => return Err(Errno::ESRCH.into()),
+        _ if id == i32::MIN => return Err(Errno::ESRCH.into()),
         -1 => Which::Any,
         0 => Which::Group(kernel.process().group),
-        ..0 => Which::Group(Pid(id.unsigned_abs())),
+        ..=-2 => Which::Group(Pid(id.unsigned_abs())),
         1.. => Which::Process(Pid(id as u32)),
     };
     if inspect::take_news(kernel, Tid(id as u32)) {

@@ -104,6 +104,7 @@ fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
     let child = inherit_process(kernel, pid, request);
     kernel.tasks.processes.insert(pid, Box::new(child));
     super::exec::record_start(kernel, pid);
+    super::watch_cpu_time(kernel, pid);
     if request.has(linux::CLONE_PIDFD) {
         PidFile::open(kernel, pid, 0)?;
     }

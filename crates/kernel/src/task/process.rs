@@ -78,7 +78,7 @@ pub enum Change {
 }
 
 impl Process {
-    /// A child of `init` with no threads, in a session of its own, as a service manager starts it.
+    /// A child of `init` with no threads, that leads a group but no session, as a shell starts it.
     pub(super) fn new(
         kernel: &mut Kernel,
         pid: Pid,
@@ -98,7 +98,7 @@ impl Process {
             parent: Pid::INIT,
             parent_thread: Tid(Pid::INIT.0),
             group: pid,
-            session: pid,
+            session: Pid::INIT,
             origin,
             exit_signal: Some(Signal::SIGCHLD),
             parent_death_signal: None,

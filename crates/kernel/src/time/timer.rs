@@ -12,8 +12,10 @@ use crate::signal::{self, Info, Target};
 /// this, so that a tiny interval costs little.
 const COUNTING_PERIOD: Span = Span::from_millis(1);
 
-/// POSIX timers have their ids, from zero; interval timers have negative keys.
+/// POSIX timers have their ids, from zero, and the three interval timers the keys just below.
 pub type Key = i32;
+pub const SOFT_CPU_LIMIT: Key = -4;
+pub const HARD_CPU_LIMIT: Key = -5;
 
 #[derive(Default)]
 pub struct Timers {

@@ -12,6 +12,8 @@ use crate::socket::interfaces::{self, ETHERNET_INDEX, Interface, LOOPBACK_INDEX}
 pub const TABLES: &[(&str, Shape)] = &[
     ("dev", Composed(traffic)),
     ("if_inet6", Composed(ipv6_addresses)),
+    ("igmp", Composed(ipv4_groups)),
+    ("igmp6", Composed(ipv6_groups)),
     ("ipv6_route", Composed(ipv6_routes)),
     ("route", Composed(routes)),
     ("tcp", Composed(|kernel, _| sockets(kernel, Family::V4, Protocol::Tcp))),
@@ -77,6 +79,22 @@ fn ipv6_addresses(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
         format!("{:032x} {index:02x} {v6_prefix_bits:02x} {scope:02x} 80 {name:>8}\n", v6.to_bits())
     };
     Ok(interfaces::all(kernel).map(row).concat().into())
+}
+
+/// Only the group of all hosts is listed, not those that sockets have joined.
+fn ipv4_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    const HEAD: &str = "Idx\tDevice    : Count Querier\tGroup    Users Timer\tReporter\n";
+    let rows = interfaces::all(kernel).map(|Interface { index, name, .. }| {
+        format!("{index}\t{name:<10}:     1      V3\n\t\t\t\t010000E0     1 0:00000000\t\t0\n")
+    });
+    Ok([HEAD, &rows.concat()].concat().into())
+}
+
+fn ipv6_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let rows = interfaces::all(kernel).map(|Interface { index, name, .. }| {
+        format!("{index:<4} {name:<15} ff02{:028x}     1 0000000C 0\n", 1)
+    });
+    Ok(rows.concat().into())
 }
 
 fn ipv6_routes(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {

@@ -1,4 +1,4 @@
-// Control messages on UDP, as QUIC stacks and resolvers use them.
+// Control messages as QUIC stacks, resolvers and RPC libraries use them.
 #include "sockets.h"
 #include <linux/errqueue.h>
 #include <netinet/udp.h>
@@ -97,7 +97,16 @@ static void error_queue(const char *loopback, int level, int option) {
     show_events(fd), receive(fd, 512, MSG_ERRQUEUE), show_events(fd);
 }
 
+static void bytes_left(void) {
+    SECTION("TCP_INQ");
+    int client, server;
+    tcp_pair(&client, &server), set(server, SOL_TCP, TCP_INQ, 1);
+    send(client, buffer, sizeof buffer, MSG_MORE), send(client, buffer, 7, 0), await(server, POLLIN);
+    receive(server, 512, 0), receive(server, 512, 0);
+    close(client), receive(server, 512, 0);
+}
+
 int main(void) {
-    version_4(), version_6(), segmentation();
+    version_4(), version_6(), segmentation(), bytes_left();
     error_queue("127.0.0.1", SOL_IP, IP_RECVERR), error_queue("::1", SOL_IPV6, IPV6_RECVERR);
 }

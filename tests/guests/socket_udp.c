@@ -112,4 +112,19 @@ static void dual_stack(void) {
     SHOW(connect(six, ADDRESS(mapped)));
 }
 
-int main(void) { basics("127.0.0.1"), basics("::1"), unreachable(), batches(), sharing(), dual_stack(); }
+static void small_packets(void) {
+    SECTION("IPV6_MTU");
+    int fd = bound("::1", SOCK_DGRAM);
+    struct address self = name_of(fd);
+    SHOW(set(fd, SOL_IPV6, IPV6_MTU, 1279));
+    SHOW(set(fd, SOL_IPV6, IPV6_MTU, 1280));
+    SHOW(sendto(fd, buffer, 3000, 0, ADDRESS(self)));
+    SHOW(recv(fd, buffer, sizeof buffer, 0));
+    set(fd, SOL_IPV6, IPV6_DONTFRAG, 1);
+    SHOW(sendto(fd, buffer, 1232, 0, ADDRESS(self)));
+    SHOW(sendto(fd, buffer, 1233, 0, ADDRESS(self)));
+}
+
+int main(void) {
+    basics("127.0.0.1"), basics("::1"), unreachable(), batches(), sharing(), dual_stack(), small_packets();
+}

@@ -68,7 +68,11 @@ static void urgent(void) {
     SECTION("urgent data");
     int client, server;
     tcp_pair(&client, &server);
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGURG), sigprocmask(SIG_BLOCK, &signals, NULL);
+    fcntl(server, F_SETOWN, getpid());
     SHOW(send(client, "ab!", 3, MSG_OOB));
+    SHOW(sigtimedwait(&signals, NULL, &(struct timespec){10}));
     send(client, "cd", 2, 0), shutdown(client, SHUT_WR), await(server, POLLRDHUP), show_events(server);
     SHOW(count(server, SIOCATMARK));
     SHOW(recv(server, buffer, 9, 0));
@@ -78,11 +82,30 @@ static void urgent(void) {
     SHOW(recv(server, buffer, 9, 0));
 }
 
+static volatile int has_begun_reading;
+
+static void *read_all_soon(void *fd) {
+    usleep(10000), has_begun_reading = 1;
+    while (recv((long)fd, buffer, 1 << 20, 0) > 0) {}
+    return NULL;
+}
+
+static void lingering(void) {
+    SECTION("a lingering close waits for the peer");
+    int client, server;
+    tcp_pair(&client, &server);
+    setsockopt(client, SOL_SOCKET, SO_LINGER, &(struct linger){1, 3000}, sizeof(struct linger));
+    while (send(client, buffer, sizeof buffer, MSG_DONTWAIT) > 0) {}
+    pthread_create(&(pthread_t){0}, NULL, read_all_soon, (void *)(long)server);
+    SHOW(close(client));
+    SHOW(has_begun_reading);
+}
+
 int main(void) {
     int fds[2];
     tcp_pair(fds, fds + 1), signals(fds[0], fds[1]);
     socketpair(AF_UNIX, SOCK_STREAM, 0, fds), signals(fds[0], fds[1]);
     tcp_pair(fds, fds + 1), edges(fds[0], fds[1]);
     socketpair(AF_UNIX, SOCK_STREAM, 0, fds), edges(fds[0], fds[1]);
-    other_threads(), urgent();
+    urgent(), other_threads(), lingering();
 }

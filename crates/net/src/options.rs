@@ -36,6 +36,8 @@ pub struct Options {
     pub hop_limit: PerFamily<u8>,
     /// `IP_PMTUDISC_DO` or `_PROBE`, or `IPV6_DONTFRAG`: a datagram over the MTU is refused.
     pub dont_fragment: PerFamily<bool>,
+    /// `IPV6_MTU`: IPv6 datagrams are fragmented to this, even if the path takes more.
+    pub v6_mtu: Option<u32>,
     /// `IP_RECVERR` and `IPV6_RECVERR`: ICMP errors are queued, and reach unconnected sockets.
     pub queue_errors: PerFamily<bool>,
     /// `IP_MULTICAST_LOOP` and `IPV6_MULTICAST_LOOP`.
@@ -101,6 +103,7 @@ impl Default for Options {
             traffic_class: PerFamily::both(0),
             hop_limit: PerFamily::both(DEFAULT_HOP_LIMIT),
             dont_fragment: PerFamily::both(false),
+            v6_mtu: None,
             queue_errors: PerFamily::both(false),
             multicast_loop: PerFamily::both(true),
             no_delay: false,

@@ -49,6 +49,10 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
+    pub fn is_shared(&self) -> bool {
+        self.references > 1
+    }
+
     pub fn is_nonblocking(&self) -> bool {
         self.flags & O_NONBLOCK != 0
     }
@@ -81,6 +85,12 @@ impl OpenFiles {
             owner: Default::default(),
             references: 1,
         }))
+    }
+
+    /// Looks through every file, so it is for rare events.
+    pub fn announced_on(&self, channel: Channel) -> Option<FileId> {
+        let found = self.0.iter().find(|(_, open)| open.object.channel() == Some(channel));
+        found.map(|(id, _)| FileId(id))
     }
 
     pub fn retain(&mut self, file: FileId) {

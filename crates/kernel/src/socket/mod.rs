@@ -24,6 +24,7 @@ use crate::file::{Object, Transfer};
 use crate::prelude::*;
 
 pub use inet::{announce, inode_of};
+pub use inet::stream::linger;
 pub use message::{Address, Incoming, MessageFlags, Outgoing};
 pub use open::{open, open_pair};
 

@@ -2,7 +2,6 @@
 
 use linux_raw_sys::general::CAP_NET_RAW;
 use linux_raw_sys::net::*;
-use linux_raw_sys::netlink::NETLINK_ROUTE;
 use tidelock_net::{Family, Protocol};
 
 use super::{Endpoint, Identity, Socket, inet, netlink, unix};
@@ -101,10 +100,9 @@ fn open_netlink(identity: Identity, channel: Channel) -> Result<Box<dyn Endpoint
         return Err(Errno::ESOCKTNOSUPPORT.into());
     }
     let feature = match identity.protocol {
-        NETLINK_ROUTE => return Ok(netlink::open(channel)),
+        NETLINK_ROUTE | NETLINK_AUDIT => return Ok(netlink::open(channel)),
         MAX_LINKS.. => return Err(Errno::EPROTONOSUPPORT.into()),
         NETLINK_SOCK_DIAG => "socket:NETLINK_SOCK_DIAG".into(),
-        NETLINK_AUDIT => "socket:NETLINK_AUDIT".into(),
         NETLINK_NETFILTER => "socket:NETLINK_NETFILTER".into(),
         NETLINK_KOBJECT_UEVENT => "socket:NETLINK_KOBJECT_UEVENT".into(),
         NETLINK_GENERIC => "socket:NETLINK_GENERIC".into(),
@@ -123,7 +121,7 @@ fn refuse_raw(kernel: &mut Kernel, feature: &str) -> Error {
 
 fn family_feature(family: u32) -> String {
     const NAMES: &[(u32, &str)] =
-        super::options::named![AF_KEY, AF_RDS, AF_CAN, AF_TIPC, AF_BLUETOOTH, AF_ALG, AF_VSOCK];
+        super::options::named![AF_KEY, AF_RDS, AF_CAN, AF_TIPC, AF_BLUETOOTH, AF_ALG, AF_VSOCK, AF_QIPCRTR, AF_XDP];
     match NAMES.iter().find(|(number, _)| *number == family) {
         Some((_, name)) => format!("socket:{name}"),
         None => format!("socket:AF_{family}"),

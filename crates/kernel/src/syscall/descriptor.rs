@@ -10,6 +10,7 @@ use crate::file::{Descriptor, Pipe};
 use crate::filesystem;
 use crate::prelude::*;
 use crate::signal::Signal;
+use crate::socket;
 
 syscalls![close, close_range, dup, dup2, dup3, fcntl, ioctl];
 
@@ -20,6 +21,7 @@ const CLOSE_RANGE_CLOEXEC: u32 = 4;
 const STATUS_FLAGS: u32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
 fn close(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    socket::linger(kernel, fd)?;
     kernel.close(fd)?;
     Ok(0)
 }

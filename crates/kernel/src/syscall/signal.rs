@@ -216,13 +216,23 @@ fn pidfd_send_signal(
     if flags != 0 {
         return Err(Errno::EINVAL.into());
     }
-    let pid = PidFile::target(kernel, fd)?.ok_or(Errno::ESRCH)?;
+    let pid = match process_folder(kernel, fd) {
+Some(pid) => pid,
+None => PidFile::target(kernel, fd)?.ok_or(Errno::ESRCH)?,
+};
     let message = match kernel.user.read_optional(info)? {
         None => from_caller(kernel, number, SI_USER as i32)?,
         Some(given) if given.number() != number => return Err(Errno::EINVAL.into()),
         Some(_) => from_memory(kernel, number, info, pid.0)?,
     };
     send(kernel, pid, Target::Process(pid), message)
+}
+
+/// An open `/proc/PID` names a process too, as it did before there were pidfds.
+fn process_folder(kernel: &mut Kernel, fd: Fd) -> Option<Pid> {
+    let file = kernel.file(fd).ok()?;
+    let path = kernel.files[file].node.as_ref()?.path();
+    core::str::from_utf8(path.strip_prefix(b"/proc/")?).ok()?.parse().ok().map(Pid)
 }
 
 fn pause(_: &mut Kernel) -> Outcome {

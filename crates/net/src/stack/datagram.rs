@@ -207,7 +207,7 @@ impl Stack {
         let added = if socket.protocol == Protocol::Udp { DATAGRAM_HEADER_BYTES } else { 0 };
         // IPv6's length field leaves its header out.
         let counted = if header.destination.is_ipv4() { header.bytes() } else { 0 };
-        let unfragmented = self.addresses.mtu(header.destination) - header.bytes() - added;
+        let unfragmented = self.datagram_mtu(id, header.destination) - header.bytes() - added;
         let is_segmented = envelope.segment_bytes > 0 && length > envelope.segment_bytes;
         let piece = if is_segmented { envelope.segment_bytes } else { length };
         let must_fit = is_segmented || socket.options.dont_fragment.towards(header.destination);
@@ -242,7 +242,12 @@ impl Stack {
             mailbox.sending_bytes += bytes;
             Charge { socket: id, serial: mailbox.serial, bytes }
         });
-        self.emit(header, parts, charge);
+        self.emit_within(self.datagram_mtu(id, header.destination), header, parts, charge);
+    }
+
+    fn datagram_mtu(&self, id: SocketId, destination: IpAddr) -> usize {
+        let asked = self.sockets[id].options.v6_mtu.filter(|_| destination.is_ipv6());
+        self.addresses.mtu(destination).min(asked.map_or(usize::MAX, |mtu| mtu as usize))
     }
 
     /// A datagram has gone onto the link.

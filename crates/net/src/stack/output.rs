@@ -187,8 +187,17 @@ impl Stack {
 
     /// Sends `parts`, joined, in fragments if need be. Given a `charge`, it waits for its turns.
     pub(super) fn emit(&mut self, header: IpHeader, parts: [&[u8]; 2], charge: Option<Charge>) {
-        let (route, mtu) =
-            (self.addresses.route(header.destination), self.addresses.mtu(header.destination));
+        self.emit_within(self.addresses.mtu(header.destination), header, parts, charge);
+    }
+
+    pub(super) fn emit_within(
+        &mut self,
+        mtu: usize,
+        header: IpHeader,
+        parts: [&[u8]; 2],
+        charge: Option<Charge>,
+    ) {
+        let route = self.addresses.route(header.destination);
         let length = parts[0].len() + parts[1].len();
         if header.bytes() + length <= mtu {
             header.emit(&mut self.output.built, length);

@@ -4,14 +4,16 @@
 pub(super) mod address;
 mod ancillary;
 mod datagram;
-mod stream;
+pub(super) mod stream;
 
 use linux_raw_sys::net::AF_UNSPEC;
 use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
 
 use super::message::family_of;
 use super::{Address, Endpoint, Incoming, Outgoing, Shutdown, Socket};
+use crate::file::owner;
 use crate::prelude::*;
+use crate::signal::{Info, Signal};
 
 /// Where each of the stack's sockets is announced, by the index of its id.
 #[derive(Default)]
@@ -35,8 +37,12 @@ pub fn open(
 
 /// The stack says that a socket may have become ready.
 pub fn announce(kernel: &mut Kernel, id: SocketId, events: net::Events) {
-    if let Some(&Some(channel)) = kernel.sockets.inet.0.get(id.index()) {
-        kernel.notify(channel, poll_events(events));
+    let Some(&Some(channel)) = kernel.sockets.inet.0.get(id.index()) else { return };
+    kernel.notify(channel, poll_events(events));
+    if events.contains(net::Events::URGENT)
+        && let Some(file) = kernel.files.announced_on(channel)
+    {
+        owner::send(kernel, file, Info::kernel(Signal::SIGURG));
     }
 }
 
@@ -133,7 +139,7 @@ impl Endpoint for Inet {
         message: &mut Incoming,
     ) -> Result<usize> {
         match self.is_stream() {
-            true => stream::receive(kernel, self.id, message),
+            true => stream::receive(kernel, self.id, socket, message),
             false => datagram::receive(kernel, self, socket, message),
         }
     }

@@ -1,10 +1,13 @@
-//! TCP's payload, copied straight between the caller's memory and the stack's buffers.
+//! What is TCP's own. Payload is copied straight between the caller's memory and the stack's
+//! buffers.
 
-use tidelock_net::{Fault, SendFlags, SocketId};
+use linux_raw_sys::net::{SOCK_STREAM, SOL_TCP, TCP_CM_INQ, TCP_INQ};
+use tidelock_net::{self as net, Fault, SendFlags, SocketId, State};
 
 use super::ancillary;
 use crate::prelude::*;
-use crate::socket::{Incoming, MessageFlags, Outgoing, control};
+use crate::signal;
+use crate::socket::{Incoming, MessageFlags, Outgoing, Socket, control};
 
 pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result<usize> {
     if message.flags.contains(MessageFlags::FAST_OPEN) {
@@ -23,7 +26,7 @@ pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result
     Ok(kernel.network.stack.send(kernel.now, id, length, flags, fill)?)
 }
 
-pub fn receive(kernel: &mut Kernel, id: SocketId, message: &mut Incoming) -> Result<usize> {
+pub fn receive(kernel: &mut Kernel, id: SocketId, socket: &Socket, message: &mut Incoming) -> Result<usize> {
     if message.flags.contains(MessageFlags::ERROR_QUEUE) {
         return Err(Errno::EAGAIN.into());
     }
@@ -44,5 +47,48 @@ pub fn receive(kernel: &mut Kernel, id: SocketId, message: &mut Incoming) -> Res
         }
         message.buffer.put(&kernel.user, piece).map_err(|_| Fault)
     };
-    Ok(kernel.network.stack.receive(kernel.now, id, capacity, peek, drain)?)
+    let received = kernel.network.stack.receive(kernel.now, id, capacity, peek, drain)?;
+    if message.control.room > 0 && socket.settings.borrow().is_on(SOL_TCP, TCP_INQ) {
+        tell_what_is_left(kernel, id, message);
+    }
+    Ok(received)
+}
+
+/// The end of the stream counts as a byte, so that the reader comes back for it.
+fn tell_what_is_left(kernel: &mut Kernel, id: SocketId, message: &mut Incoming) {
+    let stack = &mut kernel.network.stack;
+    let has_ended = stack.readiness(id).contains(net::Events::READ_HANG_UP);
+    let left = stack.queues(id).readable.max(has_ended.into()) as u32;
+    // A call that takes several pieces reports only after the last.
+    message.control.bytes.clear();
+    message.control.put(SOL_TCP, TCP_CM_INQ, &left);
+}
+
+/// With `SO_LINGER`, a socket's last `close` waits until the peer has acknowledged everything. A
+/// signal or the timeout ends the wait, and the connection then goes on by itself as any other.
+pub fn linger(kernel: &mut Kernel, fd: Fd) -> Result<()> {
+    let file = kernel.process().descriptors.get(fd)?.file;
+    let Some(socket) = kernel.files[file].object_as::<Socket>() else { return Ok(()) };
+    let is_stream = socket.identity.kind == SOCK_STREAM;
+    let Some(id) = socket.endpoint.in_stack().filter(|_| is_stream) else { return Ok(()) };
+    let timeout = kernel.network.stack.options(id).linger.unwrap_or_default();
+    if timeout == Span::ZERO {
+        return Ok(());
+    }
+    if !kernel.call().has_blocked {
+        // Closing with unread data resets the connection, which leaves nothing to wait for.
+        let stack = &mut kernel.network.stack;
+        let must_wait = !kernel.files[file].is_shared() && stack.queues(id).readable == 0;
+        if !must_wait || stack.shutdown(kernel.now, id, net::Shutdown::Both).is_err() {
+            return Ok(());
+        }
+    }
+    let deadline = kernel.deadline_after(timeout);
+    let state = kernel.network.stack.state(id);
+    let is_waiting = matches!(state, State::FinWait1 | State::Closing | State::LastAck);
+    if !is_waiting || kernel.now >= deadline || signal::is_interrupted(kernel) {
+        return Ok(());
+    }
+    kernel.wake_at(deadline);
+    Err(kernel.block_on(socket.channel, Events::all()))
 }

@@ -1,13 +1,14 @@
-//! Routing netlink sockets. A request is answered within the call that sends it, and nothing is
-//! ever broadcast, because a host's interfaces and routes never change.
+//! Netlink sockets. A request is answered within the call that sends it, and nothing is ever
+//! broadcast, because a host's interfaces and routes never change.
 
+mod audit;
 mod route;
 mod wire;
 
 use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::net::{AF_NETLINK, AF_UNSPEC, SOL_NETLINK};
-use linux_raw_sys::netlink::{NETLINK_CAP_ACK, NETLINK_PKTINFO};
+use linux_raw_sys::netlink::{NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_PKTINFO};
 use tidelock_net::{DATAGRAM_BUFFER_BYTES, Queues};
 
 use super::message::family_of;
@@ -111,7 +112,10 @@ impl Endpoint for Netlink {
         let port = self.port(kernel);
         let is_capped = socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_CAP_ACK);
         for request in Request::parse_all(&bytes) {
-            let answer = route::answer(kernel, &request);
+            let answer = match socket.identity.protocol {
+NETLINK_AUDIT => audit::answer(kernel, &request),
+_ => route::answer(kernel, &request),
+};
             self.replies.borrow_mut().extend(request.replies(answer, port, is_capped)?);
         }
         kernel.notify(self.channel, Events::READABLE);

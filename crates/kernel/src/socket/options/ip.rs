@@ -40,6 +40,8 @@ pub static V4: Level = Level {
         flag(IP_RECVOPTS),
         flag(IP_RETOPTS),
         flag(IP_RECVERR_RFC4884),
+        // A host has one way out.
+        number(IP_UNICAST_IF, 0, Rule::Custom(unicast_interface)),
         // It only saves ports: `bind` picks one at once all the same.
         flag(IP_BIND_ADDRESS_NO_PORT),
     ],
@@ -55,7 +57,6 @@ pub static V4: Level = Level {
         IP_MINTTL,
         IP_CHECKSUM,
         IP_RECVFRAGSIZE,
-        IP_UNICAST_IF,
         IP_LOCAL_PORT_RANGE,
         IP_PROTOCOL,
         IP_BLOCK_SOURCE,
@@ -80,6 +81,8 @@ pub static V6: Level = Level {
             .sets(|options, hops| options.hop_limit.v6 = hops as u8),
         number(IPV6_MTU_DISCOVER, IP_PMTUDISC_WANT as i32, Rule::Custom(path_mtu_mode_v6)),
         number(IPV6_DONTFRAG, 0, Rule::Custom(dont_fragment_v6)),
+        number(IPV6_MTU, 0, Rule::Custom(mtu_v6))
+            .sets(|options, mtu| options.v6_mtu = (mtu != 0).then_some(mtu as u32)),
         flag(IPV6_RECVERR).sets(|options, on| options.queue_errors.v6 = on != 0),
         flag(IPV6_FREEBIND).sets(|options, on| options.free_bind = on != 0),
         number(IPV6_TRANSPARENT, 0, Rule::Custom(transparent))
@@ -103,7 +106,8 @@ pub static V6: Level = Level {
         flag(IPV6_FLOWINFO),
         flag(IPV6_FLOWINFO_SEND),
         flag(IPV6_AUTOFLOWLABEL),
-        // A host has one address to prefer.
+        // A host has one way out, and one address to prefer.
+        number(IPV6_UNICAST_IF, 0, Rule::Custom(unicast_interface)),
         number(IPV6_ADDR_PREFERENCES, 0, Rule::Between(0, i32::MAX)),
     ],
     get: get_v6,
@@ -118,7 +122,6 @@ pub static V6: Level = Level {
         IPV6_2292HOPLIMIT,
         IPV6_ROUTER_ALERT,
         IPV6_ROUTER_ALERT_ISOLATE,
-        IPV6_MTU,
         IPV6_JOIN_ANYCAST,
         IPV6_LEAVE_ANYCAST,
         IPV6_FLOWLABEL_MGR,
@@ -131,7 +134,6 @@ pub static V6: Level = Level {
         IPV6_DSTOPTS,
         IPV6_PATHMTU,
         IPV6_MINHOPCOUNT,
-        IPV6_UNICAST_IF,
         IPV6_RECVFRAGSIZE,
         MCAST_BLOCK_SOURCE,
         MCAST_UNBLOCK_SOURCE,
@@ -257,6 +259,17 @@ fn transparent(kernel: &mut Kernel, _: &Socket, on: i32) -> Result<i32> {
 
 fn interface_index(_: &mut Kernel, _: &Socket, index: i32) -> Result<i32> {
     if index as u32 <= ETHERNET_INDEX { Ok(index) } else { Err(Errno::ENODEV.into()) }
+}
+
+/// This one index is in network byte order.
+fn unicast_interface(_: &mut Kernel, _: &Socket, index: i32) -> Result<i32> {
+    let exists = u32::from_be(index as u32) <= ETHERNET_INDEX;
+    if exists { Ok(index) } else { Err(Errno::EADDRNOTAVAIL.into()) }
+}
+
+/// RFC 8200, section 5.
+fn mtu_v6(_: &mut Kernel, _: &Socket, mtu: i32) -> Result<i32> {
+    if matches!(mtu, 0 | 1280..) { Ok(mtu) } else { Err(Errno::EINVAL.into()) }
 }
 
 fn forbids_fragments(mode: i32) -> bool {

@@ -40,6 +40,7 @@ pub static LEVEL: Level = Level {
             .sets(|options, timeout| options.fin_timeout = seconds(timeout)),
         number(TCP_DEFER_ACCEPT, 0, Rule::Custom(defer_accept))
             .sets(|options, delay| options.defer_accept = seconds(delay)),
+        number(TCP_INQ, 0, Rule::Between(0, 1)),
         // As with `net.ipv4.tcp_fastopen = 0`: a server may ask, to no effect, and a client can't.
         number(TCP_FASTOPEN, 0, Rule::Between(0, i32::MAX)),
         number(TCP_FASTOPEN_NO_COOKIE, 0, Rule::Between(0, 1)),
@@ -63,7 +64,6 @@ pub static LEVEL: Level = Level {
         TCP_SAVED_SYN,
         TCP_FASTOPEN_KEY,
         TCP_ZEROCOPY_RECEIVE,
-        TCP_INQ,
         TCP_TX_DELAY,
         TCP_AO_ADD_KEY,
         TCP_AO_DEL_KEY,
@@ -78,10 +78,14 @@ pub static LEVEL: Level = Level {
 
 fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
     let info = || kernel.network.stack.tcp_info(kernel.now, id_of(socket));
+    let is_unconnected = || matches!(info().state, State::Closed | State::Listen);
     Ok(Some(match name {
+        TCP_QUICKACK if is_unconnected() => {
+            bytes_of(socket.settings.borrow().get(SOL_TCP, name).unwrap_or(1))
+        }
         TCP_INFO => bytes_of(Info::from(info())),
         TCP_QUICKACK => bytes_of(u32::from(info().quick_ack)),
-        TCP_MAXSEG if matches!(info().state, State::Closed | State::Listen) => {
+        TCP_MAXSEG if is_unconnected() => {
             let asked = kernel.network.stack.options(id_of(socket)).max_segment_bytes;
             bytes_of(asked.map_or(TCP_MSS_DEFAULT, u32::from))
         }
@@ -97,6 +101,7 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
     match name {
         TCP_QUICKACK => {
             let on = value_of::<i32>(bytes)? != 0;
+            socket.settings.borrow_mut().set(SOL_TCP, name, on.into());
             kernel.network.stack.set_quick_ack(kernel.now, id_of(socket), on);
         }
         TCP_CONGESTION | TCP_ULP if bytes.is_empty() => return Err(Errno::EINVAL.into()),

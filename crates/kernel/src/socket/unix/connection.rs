@@ -96,7 +96,7 @@ fn mark_shut(kernel: &mut Kernel, id: Channel, how: Shutdown) {
     if let Some(state) = kernel.sockets.unix.get(id) {
         state.shutdown.read |= how.read;
         state.shutdown.write |= how.write;
-        kernel.notify(id, Events::all());
+        kernel.notify(id, Events::all() - Events::PRI);
     }
 }
 

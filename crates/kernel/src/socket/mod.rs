@@ -23,8 +23,8 @@ use tidelock_net::{Queues, SocketId};
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
 
-pub use inet::{announce, inode_of};
 pub use inet::stream::linger;
+pub use inet::{announce, inode_of};
 pub use message::{Address, Incoming, MessageFlags, Outgoing};
 pub use open::{open, open_pair};
 

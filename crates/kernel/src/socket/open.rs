@@ -120,8 +120,17 @@ fn refuse_raw(kernel: &mut Kernel, feature: &str) -> Error {
 }
 
 fn family_feature(family: u32) -> String {
-    const NAMES: &[(u32, &str)] =
-        super::options::named![AF_KEY, AF_RDS, AF_CAN, AF_TIPC, AF_BLUETOOTH, AF_ALG, AF_VSOCK, AF_QIPCRTR, AF_XDP];
+    const NAMES: &[(u32, &str)] = super::options::named![
+        AF_KEY,
+        AF_RDS,
+        AF_CAN,
+        AF_TIPC,
+        AF_BLUETOOTH,
+        AF_ALG,
+        AF_VSOCK,
+        AF_QIPCRTR,
+        AF_XDP
+    ];
     match NAMES.iter().find(|(number, _)| *number == family) {
         Some((_, name)) => format!("socket:{name}"),
         None => format!("socket:AF_{family}"),

@@ -217,9 +217,9 @@ fn pidfd_send_signal(
         return Err(Errno::EINVAL.into());
     }
     let pid = match process_folder(kernel, fd) {
-Some(pid) => pid,
-None => PidFile::target(kernel, fd)?.ok_or(Errno::ESRCH)?,
-};
+        Some(pid) => pid,
+        None => PidFile::target(kernel, fd)?.ok_or(Errno::ESRCH)?,
+    };
     let message = match kernel.user.read_optional(info)? {
         None => from_caller(kernel, number, SI_USER as i32)?,
         Some(given) if given.number() != number => return Err(Errno::EINVAL.into()),

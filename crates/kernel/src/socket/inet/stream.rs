@@ -26,7 +26,12 @@ pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result
     Ok(kernel.network.stack.send(kernel.now, id, length, flags, fill)?)
 }
 
-pub fn receive(kernel: &mut Kernel, id: SocketId, socket: &Socket, message: &mut Incoming) -> Result<usize> {
+pub fn receive(
+    kernel: &mut Kernel,
+    id: SocketId,
+    socket: &Socket,
+    message: &mut Incoming,
+) -> Result<usize> {
     if message.flags.contains(MessageFlags::ERROR_QUEUE) {
         return Err(Errno::EAGAIN.into());
     }

@@ -13,6 +13,8 @@ pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
     match is_report {
         _ if !kernel.credentials().can(needed) => Err(Errno::EPERM.into()),
         true => Ok(Vec::new()),
-        false => Err(Error::unsupported(format!("sendmsg:AUDIT_{}", request.kind()), Errno::EINVAL)),
+        false => {
+            Err(Error::unsupported(format!("sendmsg:AUDIT_{}", request.kind()), Errno::EINVAL))
+        }
     }
 }

@@ -113,9 +113,9 @@ impl Endpoint for Netlink {
         let is_capped = socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_CAP_ACK);
         for request in Request::parse_all(&bytes) {
             let answer = match socket.identity.protocol {
-NETLINK_AUDIT => audit::answer(kernel, &request),
-_ => route::answer(kernel, &request),
-};
+                NETLINK_AUDIT => audit::answer(kernel, &request),
+                _ => route::answer(kernel, &request),
+            };
             self.replies.borrow_mut().extend(request.replies(answer, port, is_capped)?);
         }
         kernel.notify(self.channel, Events::READABLE);

@@ -1,0 +1,5 @@
+//! Test suites that nobody here wrote, run inside Tidelock.
+
+mod cpython;
+mod exceptions;
+mod harness;

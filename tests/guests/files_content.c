@@ -69,6 +69,8 @@ int main(void) {
     TRY(fallocate(fd, FALLOC_FL_KEEP_SIZE, 0, 100));
     TRY(fallocate(fd, 0, 10, 10));
     show("f");
+    TRY(fallocate(fd, 0, 1 << 20, 1 << 20));
+    SHOW(status("f").st_blocks >= 2048);
     SHOW(pwrite(fd, "far", 3, 5L << 30));
     SHOW(status("f").st_size);
     SHOW(pread(reader, buffer, 16, (5L << 30) - 1));

@@ -123,6 +123,12 @@ fn endless_writing_fills_the_disk_and_removing_frees_it() {
 }
 
 #[test]
+fn endless_creating_fills_the_disk_too() {
+    let script = "cd /tmp; perl -e '1 while symlink 0, ++$made; print qq($made: $!)'; rm 1; mkdir again";
+    assert_eq!(shell(&Bench::default(), script, "", "out"), "1048577: No space left on device");
+}
+
+#[test]
 fn an_image_keeps_its_accounts() {
     let bench = Bench::default();
     bench.write("image/etc/passwd", "service:x:70:70::/:/bin/sh");

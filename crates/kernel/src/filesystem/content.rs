@@ -133,7 +133,7 @@ impl Regular<'_> {
             WRITE_SEALS | self.seal_against(range.end.max(self.node.size())),
             range.clone(),
         )?;
-        self.reserve(kernel, range)?;
+        self.require_room(kernel, range)?;
         self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))
     }
 
@@ -147,8 +147,13 @@ impl Regular<'_> {
         Ok(())
     }
 
-    /// Only checks that there is room: pages are counted when they are written.
-    pub fn reserve(self, kernel: &Kernel, range: Range<u64>) -> Result<(), Errno> {
+    pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+        self.require_room(kernel, range.clone())?;
+        self.prepare_change(kernel, self.seal_against(range.end.max(self.node.size())), 0..0)?;
+        self.content.borrow_mut().image.allocate(kernel, range)
+    }
+
+    fn require_room(self, kernel: &Kernel, range: Range<u64>) -> Result<(), Errno> {
         if range.end > Extent::BYTES {
             return Err(Errno::EFBIG);
         }

@@ -36,7 +36,7 @@ enum Source {
 
 struct Stored {
     extent: Rc<Extent>,
-    /// The pages that have been written. They are counted here and in the host's total.
+    /// The pages that have been written or allocated. They are counted here and in the host's total.
     pages: RangeSet<u64>,
     used_bytes: u64,
     total_bytes: Rc<Cell<u64>>,
@@ -54,13 +54,17 @@ impl Stored {
         self.pages.gaps(pages).map(|gap| gap.end - gap.start).sum()
     }
 
-    fn write(&mut self, offset: u64, bytes: &[u8]) {
-        let pages = pages_around(offset..offset + bytes.len() as u64);
+    fn allocate(&mut self, bytes: Range<u64>) {
+        let pages = pages_around(bytes);
         let fresh_bytes = self.unwritten_bytes(&pages);
         if fresh_bytes > 0 {
             self.charge(self.used_bytes + fresh_bytes);
             self.pages.insert(pages);
         }
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) {
+        self.allocate(offset..offset + bytes.len() as u64);
         self.extent.write(offset, bytes);
     }
 }
@@ -163,6 +167,11 @@ impl Image {
         self.stored(kernel)?.write(offset, bytes);
         self.size = self.size.max(offset + bytes.len() as u64);
         Ok(())
+    }
+
+    /// Counts the pages as used, although they take no memory until they are written.
+    pub fn allocate(&mut self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+        self.stored(kernel).map(|stored| stored.allocate(range))
     }
 
     pub fn resize(&mut self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {

@@ -43,6 +43,9 @@ pub struct Filesystem {
     /// The root, and the working directory of the scenario's processes, from their first use on.
     top: Option<(Node, Node)>,
     inodes_created: u64,
+    /// The names that guests have added less those that they have removed, against
+    /// [`names::MOST_NAMES`].
+    names_added: u64,
     /// What written files take up, against [`image::QUOTA_BYTES`].
     used_bytes: Rc<Cell<u64>>,
     /// Targets of the lower layer's links that lead into a scratch folder such as `/tmp`.

@@ -13,6 +13,9 @@ use super::walk::{Last, Walk};
 use crate::file::Pipe;
 use crate::prelude::*;
 
+/// Names live on the kernel's heap, so a program that makes them for ever must get `ENOSPC`.
+pub const MOST_NAMES: u64 = 1 << 20;
+
 /// What to create.
 pub enum Shape {
     Regular,
@@ -229,6 +232,7 @@ fn orphan(kernel: &Kernel, parent: Option<&Node>, name: &[u8], inode: Rc<Inode>)
 fn attach(kernel: &mut Kernel, last: &Last, inode: Rc<Inode>) -> Node {
     let node = Node::new(Some(&last.folder), &last.name, inode);
     last.folder.set_child(&last.name, Some(node.clone()));
+    kernel.filesystem.names_added += 1;
     last.folder.touch(kernel);
     inotify::happened_in(kernel, last, &node, IN_CREATE, 0);
     node
@@ -237,6 +241,7 @@ fn attach(kernel: &mut Kernel, last: &Last, inode: Rc<Inode>) -> Node {
 fn drop_link(kernel: &mut Kernel, node: &Node) {
     node.mark_removed();
     node.change(kernel, |attributes| attributes.links -= 1);
+    kernel.filesystem.names_added = kernel.filesystem.names_added.saturating_sub(1);
     inotify::unlinked(kernel, node);
 }
 
@@ -246,6 +251,9 @@ fn require_vacant(kernel: &mut Kernel, last: &Last, is_for_folder: bool) -> Resu
     }
     if last.has_final_slash && !is_for_folder || last.folder.volume == Volume::Proc {
         return Err(Errno::ENOENT.into());
+    }
+    if kernel.filesystem.names_added >= MOST_NAMES {
+        return Err(Errno::ENOSPC.into());
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use linux_raw_sys::general::*;
 
 use super::image::QUOTA_BYTES;
 use super::inode::{Body, Stamp};
+use super::names::MOST_NAMES;
 use super::node::Node;
 use crate::prelude::*;
 
@@ -155,8 +156,8 @@ impl VolumeStatus {
             blocks,
             free_blocks,
             available_blocks: free_blocks,
-            inodes: blocks,
-            free_inodes: free_blocks,
+            inodes: MOST_NAMES,
+            free_inodes: MOST_NAMES - kernel.filesystem.names_added,
             id: node.device(),
             name_bytes: super::folder::NAME_BYTES as u64,
             fragment_bytes: BLOCK_BYTES,

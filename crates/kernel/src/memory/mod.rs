@@ -34,6 +34,8 @@ pub use space::AddressSpace;
 
 /// The memory that a host says it has.
 pub const HOST_BYTES: u64 = 16 << 30;
+/// How much of it is reported as free, whatever is in use.
+pub const HOST_FREE_BYTES: u64 = HOST_BYTES / 4 * 3;
 
 pub const fn page_down(address: u64) -> u64 {
     address & !(PAGE_BYTES - 1)

@@ -31,7 +31,7 @@ pub use open::{open, open_pair};
 #[derive(Default)]
 pub struct Sockets {
     inet: inet::Channels,
-    unix: unix::Table,
+    pub unix: unix::Table,
     netlink_ports: BTreeSet<u32>,
 }
 

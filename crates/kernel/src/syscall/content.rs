@@ -65,14 +65,14 @@ fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -
     let file =
         node.regular().ok_or(if node.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
     let bytes = offset as u64..offset.checked_add(length).ok_or(Errno::EFBIG)? as u64;
+    if action != 0 {
+        file.punch(kernel, bytes.clone())?;
+    }
     if action != FALLOC_FL_PUNCH_HOLE {
-        file.reserve(kernel, bytes.clone())?;
+        file.allocate(kernel, bytes.clone())?;
     }
     if !keeps_size && bytes.end > node.size() {
         file.resize(kernel, bytes.end)?;
-    }
-    if action != 0 {
-        file.punch(kernel, bytes)?;
     }
     Ok(0)
 }

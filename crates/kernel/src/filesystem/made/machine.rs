@@ -3,7 +3,7 @@
 use super::Shape::{self, *};
 use super::{Subject, line, process, sysctl};
 use crate::filesystem::Volume;
-use crate::memory::HOST_BYTES;
+use crate::memory::{HOST_BYTES, HOST_FREE_BYTES};
 use crate::prelude::*;
 use crate::task::{RELEASE, VERSION};
 use crate::time::{self, Clock};
@@ -104,7 +104,7 @@ fn memory(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
         "Committed_AS",
         "AnonHugePages",
     ];
-    let whole = ["MemTotal", "MemFree", "MemAvailable"].map(|name| (name, HOST_BYTES));
+    let whole = [("MemTotal", HOST_BYTES), ("MemFree", HOST_FREE_BYTES), ("MemAvailable", HOST_FREE_BYTES)];
     let rows = whole
         .into_iter()
         .chain(unused.map(|name| (name, 0)))

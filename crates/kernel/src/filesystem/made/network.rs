@@ -20,6 +20,7 @@ pub const TABLES: &[(&str, Shape)] = &[
     ("tcp6", Composed(|kernel, _| sockets(kernel, Family::V6, Protocol::Tcp))),
     ("udp", Composed(|kernel, _| sockets(kernel, Family::V4, Protocol::Udp))),
     ("udp6", Composed(|kernel, _| sockets(kernel, Family::V6, Protocol::Udp))),
+    ("unix", Composed(|kernel, _| Ok(kernel.sockets.unix.listing()))),
 ];
 
 pub const INTERFACES: &[(&str, Shape)] =

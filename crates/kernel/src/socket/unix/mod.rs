@@ -108,6 +108,23 @@ impl State {
 }
 
 impl Table {
+    /// As `/proc/net/unix` has it.
+    pub fn listing(&self) -> Vec<u8> {
+        let mut text = Vec::from("Num       RefCount Protocol Flags    Type St Inode Path\n");
+        for (id, state) in &self.sockets {
+            let (flags, kind) = (u32::from(state.listener.is_some()) << 16, state.kind);
+            let (phase, inode) = (if state.peer.is_some() { 3 } else { 1 }, id.number());
+            text.extend(format!("{:016}: 00000002 00000000 {flags:08X} {kind:04X} {phase:02X} {inode:5}", 0).bytes());
+            match state.name.0.as_deref() {
+                Some([0, name @ ..]) => text.extend(format!(" @{}", name.escape_ascii()).bytes()),
+                Some([path @ .., 0]) => text.extend([b" ", path].concat()),
+                _ => {}
+            }
+            text.push(b'\n');
+        }
+        text
+    }
+
     fn get(&mut self, id: Channel) -> Option<&mut State> {
         self.sockets.get_mut(&id).map(|state| &mut **state)
     }

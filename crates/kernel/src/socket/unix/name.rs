@@ -13,7 +13,7 @@ const MOST_PATH_BYTES: usize = 108;
 
 /// `sun_path` as it is reported, so a path has its NUL. Empty for a socket that has no name.
 #[derive(Clone, Default)]
-pub struct Name(Option<Rc<[u8]>>);
+pub struct Name(pub Option<Rc<[u8]>>);
 
 /// What a name leads to. A path leads to an inode, so that it can be renamed and linked.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

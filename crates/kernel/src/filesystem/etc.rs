@@ -40,12 +40,14 @@ const UTC: &[u8] = b"\
     \0\0\0\0\0\0UTC\0\
     \nUTC0\n";
 
+pub const TERMINAL_GROUP: u32 = 5;
+
 /// The accounts that have the same number on most systems: the number, the user and the group.
 const COMMON_ACCOUNTS: [(u32, &str, &str); 6] = [
     (0, "root", "root"),
     (1, "daemon", "daemon"),
     (2, "bin", "bin"),
-    (5, "games", "tty"),
+    (TERMINAL_GROUP, "games", "tty"),
     (33, "www-data", "www-data"),
     (65534, "nobody", "nogroup"),
 ];

@@ -176,15 +176,15 @@ fn find_both(
     match &target {
         Some(_) if keeps_target => fail(Errno::EEXIST),
         None if exchanges => fail(Errno::ENOENT),
+        _ if holds(&node, to) => fail(Errno::EINVAL),
+        Some(target) if holds(target, from) => {
+            fail(if exchanges { Errno::EINVAL } else { Errno::ENOTEMPTY })
+        }
         Some(target) if exchanges && to.has_final_slash && !target.is_folder() => {
             fail(Errno::ENOTDIR)
         }
         _ if !node.is_folder() && (from.has_final_slash || to.has_final_slash && !exchanges) => {
             fail(Errno::ENOTDIR)
-        }
-        _ if holds(&node, to) => fail(Errno::EINVAL),
-        Some(target) if holds(target, from) => {
-            fail(if exchanges { Errno::EINVAL } else { Errno::ENOTEMPTY })
         }
         _ => Ok((node, target)),
     }

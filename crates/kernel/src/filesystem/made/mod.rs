@@ -123,7 +123,10 @@ impl Made {
             None if volume == Volume::Terminals => kernel.credentials().uid.filesystem,
             None => 0,
         };
-        let attributes = Attributes::installed(made.mode(), owner);
+        let mut attributes = Attributes::installed(made.mode(), owner);
+        if volume == Volume::Terminals {
+            attributes.gid = super::etc::TERMINAL_GROUP;
+        }
         Some(Node::new(
             Some(folder),
             name,

@@ -16,6 +16,8 @@ static void permissions(void) {
     TRY(mkdir("d/f", 0755));
     TRY(mkdir("d/g", 0755));
     TRY(rename("d/f", "g"));
+    put("masked/m", "");
+    TRY(renameat2(AT_FDCWD, "masked/m", AT_FDCWD, "d", RENAME_EXCHANGE));
     TRY(chmod("d", 0600));
     TRY(access("d/f", F_OK));
     TRY(chdir("d"));

@@ -124,7 +124,8 @@ fn endless_writing_fills_the_disk_and_removing_frees_it() {
 
 #[test]
 fn endless_creating_fills_the_disk_too() {
-    let script = "cd /tmp; perl -e '1 while symlink 0, ++$made; print qq($made: $!)'; rm 1; mkdir again";
+    let script =
+        "cd /tmp; perl -e '1 while symlink 0, ++$made; print qq($made: $!)'; rm 1; mkdir again";
     assert_eq!(shell(&Bench::default(), script, "", "out"), "1048577: No space left on device");
 }
 

@@ -131,18 +131,19 @@ pub fn rename(kernel: &mut Kernel, from: &Last, to: &Last, flags: u32) -> Result
         return Ok(());
     }
     require_removable(kernel, &from.folder, &node, node.is_folder())?;
+    let last_moved = target.as_ref().filter(|_| exchanges).unwrap_or(&node);
     match &target {
         None => require_writable(kernel, &to.folder)?,
-        Some(target) if exchanges => {
-            require_removable(kernel, &to.folder, target, target.is_folder())?
-        }
-        Some(target) => {
-            require_removable(kernel, &to.folder, target, node.is_folder())?;
-            require_empty(kernel, target)?;
+        Some(target) => require_removable(kernel, &to.folder, target, last_moved.is_folder())?,
+    }
+    if !from.folder.is_same_file(&to.folder) {
+        // Moving a folder rewrites its `..`.
+        for folder in [&node, last_moved].into_iter().filter(|moved| moved.is_folder()) {
+            folder.require(kernel, Access::WRITE)?;
         }
     }
-    if node.is_folder() && !from.folder.is_same_file(&to.folder) {
-        node.require(kernel, Access::WRITE)?;
+    if let Some(target) = target.as_ref().filter(|_| !exchanges) {
+        require_empty(kernel, target)?;
     }
     from.folder.set_child(&from.name, None);
     relocate(kernel, &node, from, to);

@@ -61,7 +61,8 @@ pub fn is_work(call: Sysno, value: u64) -> bool {
         | write | writev | pwrite64 | pwritev | pwritev2 | sendto | sendmsg | sendmmsg
         | sendfile | splice | copy_file_range => value > 0,
         accept | accept4 | connect | mmap | mprotect | brk | clone | clone3 => true,
-        mkdir | mkdirat | mknod | mknodat | link | linkat | symlink | symlinkat | unlink | unlinkat | rmdir | rename | renameat | renameat2 => true,
+        mkdir | mkdirat | mknod | mknodat | link | linkat | symlink | symlinkat | unlink
+        | unlinkat | rmdir | rename | renameat | renameat2 => true,
         _ => false,
     }
 }

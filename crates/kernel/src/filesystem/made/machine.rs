@@ -104,7 +104,8 @@ fn memory(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
         "Committed_AS",
         "AnonHugePages",
     ];
-    let whole = [("MemTotal", HOST_BYTES), ("MemFree", HOST_FREE_BYTES), ("MemAvailable", HOST_FREE_BYTES)];
+    let whole =
+        [("MemTotal", HOST_BYTES), ("MemFree", HOST_FREE_BYTES), ("MemAvailable", HOST_FREE_BYTES)];
     let rows = whole
         .into_iter()
         .chain(unused.map(|name| (name, 0)))

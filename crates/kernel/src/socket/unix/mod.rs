@@ -114,7 +114,13 @@ impl Table {
         for (id, state) in &self.sockets {
             let (flags, kind) = (u32::from(state.listener.is_some()) << 16, state.kind);
             let (phase, inode) = (if state.peer.is_some() { 3 } else { 1 }, id.number());
-            text.extend(format!("{:016}: 00000002 00000000 {flags:08X} {kind:04X} {phase:02X} {inode:5}", 0).bytes());
+            text.extend(
+                format!(
+                    "{:016}: 00000002 00000000 {flags:08X} {kind:04X} {phase:02X} {inode:5}",
+                    0
+                )
+                .bytes(),
+            );
             match state.name.0.as_deref() {
                 Some([0, name @ ..]) => text.extend(format!(" @{}", name.escape_ascii()).bytes()),
                 Some([path @ .., 0]) => text.extend([b" ", path].concat()),

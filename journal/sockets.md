@@ -34,3 +34,7 @@ don't.
 
 Running everything natively too would put the suites' races and real sleeps in our test. So only the cases that don't
 pass inside are run natively. The whole takes 32 s on 16 cores.
+
+**Which options matter** we learnt by running Debian's daemons in pairs of hosts. BIND, Unbound, HAProxy, lighttpd,
+memcached, Mosquitto, rsync, socat, traceroute, `ip` and `ifconfig` ran as they were. dnsmasq stopped at
+`IP_PKTOPTIONS` and chrony at `SO_SELECT_ERR_QUEUE`, so those were added, with `SO_TIMESTAMPING`.

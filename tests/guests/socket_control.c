@@ -1,6 +1,7 @@
 // Control messages as QUIC stacks, resolvers and RPC libraries use them.
 #include "sockets.h"
 #include <linux/errqueue.h>
+#include <linux/net_tstamp.h>
 #include <netinet/udp.h>
 
 static char buffer[4096];
@@ -90,6 +91,7 @@ static void error_queue(const char *loopback, int level, int option) {
     struct address to = name_of(deaf);
     connect(deaf, ADDRESS(to));
     SHOW(set(fd, level, option, 1));
+    set(fd, SOL_SOCKET, SO_SELECT_ERR_QUEUE, level == SOL_IP);
     receive(fd, 512, MSG_ERRQUEUE);
     SHOW(sendto(fd, "lost", 4, 0, ADDRESS(to)));
     await(fd, POLLERR);
@@ -106,7 +108,36 @@ static void bytes_left(void) {
     close(client), receive(server, 512, 0);
 }
 
+static void connection_info(const char *loopback, int level, int option, int query) {
+    SECTION("the interface that a connection came by");
+    int listener = bound(loopback, SOCK_STREAM);
+    struct address to = name_of(listener);
+    set(listener, level, option, 1), listen(listener, 1);
+    connect(socket(to.storage.ss_family, SOCK_STREAM, 0), ADDRESS(to));
+    long control[16];
+    socklen_t length = sizeof control;
+    if (SHOW(getsockopt(accept(listener, NULL, NULL), level, query, control, &length) ?: length) > 0)
+        show_control((void *)control);
+}
+
+// Linux starts stamping a little after the first socket asks, so early datagrams may have none.
+static void stamping(void) {
+    SECTION("SO_TIMESTAMPING");
+    int fd = bound("127.0.0.1", SOCK_DGRAM);
+    struct address self = name_of(fd);
+    SHOW(set(fd, SOL_SOCKET, SO_TIMESTAMPING, 1 << 30));
+    SHOW(set(fd, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE));
+    for (;; recv(fd, buffer, 1, 0), usleep(1000)) {
+        struct msghdr no_room = {0};
+        sendto(fd, "x", 1, 0, ADDRESS(self)), recvmsg(fd, &no_room, MSG_PEEK);
+        if (no_room.msg_flags & MSG_CTRUNC) break;
+    }
+    receive(fd, 512, 0);
+}
+
 int main(void) {
+    connection_info("127.0.0.1", SOL_IP, IP_PKTINFO, IP_PKTOPTIONS);
+    connection_info("::1", SOL_IPV6, IPV6_RECVPKTINFO, IPV6_2292PKTOPTIONS), stamping();
     version_4(), version_6(), segmentation(), bytes_left();
     error_queue("127.0.0.1", SOL_IP, IP_RECVERR), error_queue("::1", SOL_IPV6, IPV6_RECVERR);
 }

@@ -18,6 +18,7 @@ mod unix;
 use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::general::S_IFSOCK;
+use linux_raw_sys::net::{SO_SELECT_ERR_QUEUE, SOL_SOCKET};
 use tidelock_net::{Queues, SocketId};
 
 use crate::file::{Object, Transfer};
@@ -167,7 +168,10 @@ impl Object for Socket {
     }
 
     fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
-        self.endpoint.readiness(kernel)
+        let events = self.endpoint.readiness(kernel);
+        let is_urgent = events.contains(Events::ERR)
+            && self.settings.borrow().is_on(SOL_SOCKET, SO_SELECT_ERR_QUEUE);
+        if is_urgent { events | Events::PRI } else { events }
     }
 
     fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> Outcome {

@@ -9,8 +9,8 @@ use tidelock_net::{self as net, Family};
 use super::{Inet, address};
 use crate::prelude::*;
 use crate::socket::control::{self, ControlMessage, ControlWriter};
-use crate::socket::interfaces::{ETHERNET_INDEX, LOOPBACK_INDEX};
-use crate::socket::options::{Settings, UDP_SEGMENT, stamp};
+use crate::socket::interfaces::{self, ETHERNET_INDEX, LOOPBACK_INDEX};
+use crate::socket::options::{Settings, UDP_SEGMENT, timestamps};
 
 /// `in_pktinfo`.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -114,21 +114,23 @@ pub fn check_socket_level(message: &ControlMessage) -> Result<()> {
         SCM_RIGHTS | SCM_CREDENTIALS => return Ok(()),
         SO_MARK => "sendmsg:SO_MARK",
         SO_PRIORITY => "sendmsg:SO_PRIORITY",
-        SO_TIMESTAMPING_OLD | SO_TIMESTAMPING_NEW => "sendmsg:SO_TIMESTAMPING",
+        SO_TIMESTAMPING_OLD | SO_TIMESTAMPING_NEW => {
+            return timestamps::check_flags(message.value()?).map(drop);
+        }
         _ => return Err(Errno::EINVAL.into()),
     };
     Err(Error::unsupported(feature, Errno::EINVAL))
 }
 
 /// Writes the messages that the socket has asked for, in Linux's order.
-pub fn describe(
+pub(super) fn describe(
     kernel: &Kernel,
     inet: &Inet,
     settings: &Settings,
     datagram: &net::Incoming,
     control: &mut ControlWriter,
 ) {
-    stamp(kernel, settings, datagram.arrival, control);
+    timestamps::stamp(kernel, settings, datagram.arrival, control);
     let mut put = |level, option, kind, data: &[u8]| {
         if settings.is_on(level, option) {
             control.put(level, kind, data);
@@ -155,6 +157,31 @@ pub fn describe(
         put(SOL_IPV6, IPV6_RECVTCLASS, IPV6_TCLASS, i32::from(datagram.traffic_class).as_bytes());
         put(SOL_IPV6, IPV6_RECVORIGDSTADDR, IPV6_ORIGDSTADDR, &original);
     }
+}
+
+/// `IP_PKTOPTIONS` and its IPv6 form: a stream's stand-in for those messages. Servers use it to
+/// learn the interface that a connection came by.
+pub fn describe_connection(
+    kernel: &Kernel,
+    id: net::SocketId,
+    settings: &Settings,
+    level: u32,
+) -> Vec<u8> {
+    let local = kernel.network.stack.local_address(id).ip().to_canonical();
+    let interface = interfaces::owning(kernel, local).map_or(0, |interface| interface.index);
+    let mut control = ControlWriter { room: usize::MAX, ..ControlWriter::default() };
+    match (level, local) {
+        (SOL_IP, IpAddr::V4(local)) if settings.is_on(level, IP_PKTINFO) => {
+            let (local, destination) = (local.octets(), local.octets());
+            control.put(level, IP_PKTINFO, &PacketInfoV4 { interface, local, destination });
+        }
+        (SOL_IPV6, _) if settings.is_on(level, IPV6_RECVPKTINFO) => {
+            let address = mapped(local).octets();
+            control.put(level, IPV6_PKTINFO, &PacketInfoV6 { address, interface });
+        }
+        _ => {}
+    }
+    control.bytes
 }
 
 pub fn describe_error(family: Family, error: &net::QueuedError, control: &mut ControlWriter) {

@@ -2,7 +2,7 @@
 //! translation to and from the structures that guests use.
 
 pub(super) mod address;
-mod ancillary;
+pub(super) mod ancillary;
 mod datagram;
 pub(super) mod stream;
 

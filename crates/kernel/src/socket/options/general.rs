@@ -3,13 +3,12 @@
 use linux_raw_sys::general::CAP_NET_ADMIN;
 use linux_raw_sys::net::*;
 
-use super::{Level, Rule, Setting, Settings};
+use super::{Level, Rule, Setting, timestamps};
 use super::{bytes_of, configure, flag, named, number, text_of, value_of};
 use crate::prelude::*;
-use crate::socket::control::ControlWriter;
 use crate::socket::transfer::Waiting;
 use crate::socket::{Socket, interfaces, unix};
-use crate::time::{Timespec, Timeval};
+use crate::time::Timeval;
 
 /// Linux's `net.core.rmem_max` and `wmem_max`.
 const MOST_BUFFER_BYTES: u32 = 4 << 20;
@@ -32,10 +31,7 @@ pub static LEVEL: Level = Level {
         SO_ATTACH_REUSEPORT_EBPF,
         SO_DETACH_REUSEPORT_BPF,
         SO_BPF_EXTENSIONS,
-        SO_TIMESTAMPING_OLD,
-        SO_TIMESTAMPING_NEW,
         SO_PEEK_OFF,
-        SO_SELECT_ERR_QUEUE,
         SO_MAX_PACING_RATE,
         SO_MEMINFO,
         SO_ZEROCOPY,
@@ -65,6 +61,9 @@ const SETTINGS: &[Setting] = &[
     flag(SO_KEEPALIVE).sets(|options, on| options.keepalive = on != 0),
     flag(SO_OOBINLINE).sets(|options, on| options.urgent_inline = on != 0),
     flag(SO_PASSCRED),
+    flag(SO_SELECT_ERR_QUEUE),
+    number(SO_TIMESTAMPING_OLD, 0, Rule::Custom(|_, _, flags| timestamps::check_flags(flags))),
+    number(SO_TIMESTAMPING_NEW, 0, Rule::Custom(|_, _, flags| timestamps::check_flags(flags))),
     number(SO_RCVLOWAT, 1, Rule::Custom(low_water))
         .sets(|options, bytes| options.receive_low_water_bytes = bytes as u32),
     number(SO_BINDTOIFINDEX, 0, Rule::Between(0, i32::MAX)),
@@ -80,9 +79,6 @@ const SETTINGS: &[Setting] = &[
     number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark))),
     number(SO_PRIORITY, 0, Rule::Custom(priority)),
 ];
-
-const TIMESTAMPS: [u32; 4] =
-    [SO_TIMESTAMP_OLD, SO_TIMESTAMP_NEW, SO_TIMESTAMPNS_OLD, SO_TIMESTAMPNS_NEW];
 
 fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
     let stored = |name| socket.settings.borrow().get(SOL_SOCKET, name).unwrap_or(0);
@@ -108,7 +104,7 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
         SO_PEERGROUPS => unix::peer_groups(kernel, socket.channel)?.as_bytes().to_vec(),
         SO_BINDTODEVICE => interfaces::with_index(kernel, stored(SO_BINDTOIFINDEX) as u32)
             .map_or_else(Vec::new, |interface| [interface.name.as_bytes(), &[0]].concat()),
-        _ if TIMESTAMPS.contains(&name) => bytes_of(stored(name)),
+        _ if timestamps::SIMPLE.contains(&name) => bytes_of(stored(name)),
         _ => return Ok(None),
     }))
 }
@@ -148,9 +144,11 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
             };
             store(SO_BINDTOIFINDEX, index as i32);
         }
-        _ if TIMESTAMPS.contains(&name) => {
+        _ if timestamps::SIMPLE.contains(&name) => {
             let on = value_of::<i32>(bytes)? != 0;
-            TIMESTAMPS.into_iter().for_each(|other| store(other, (on && other == name).into()));
+            timestamps::SIMPLE
+                .into_iter()
+                .for_each(|other| store(other, (on && other == name).into()));
         }
         _ => return Ok(false),
     }
@@ -201,16 +199,4 @@ fn priority(kernel: &mut Kernel, _: &Socket, priority: i32) -> Result<i32> {
 
 pub fn administer(kernel: &mut Kernel) -> Result<()> {
     if kernel.credentials().can(CAP_NET_ADMIN) { Ok(()) } else { Err(Errno::EPERM.into()) }
-}
-
-/// Tells a receiver that has asked for timestamps when its datagram arrived.
-pub fn stamp(kernel: &Kernel, settings: &Settings, arrival: Instant, control: &mut ControlWriter) {
-    let Some(name) = TIMESTAMPS.into_iter().find(|&name| settings.is_on(SOL_SOCKET, name)) else {
-        return;
-    };
-    let time = kernel.calendar() - (kernel.now - arrival);
-    match name {
-        SO_TIMESTAMP_OLD | SO_TIMESTAMP_NEW => control.put(SOL_SOCKET, name, &Timeval::from(time)),
-        _ => control.put(SOL_SOCKET, name, &Timespec::from(time)),
-    }
 }

@@ -9,7 +9,7 @@ use super::general::administer;
 use super::{Level, Rule, bytes_of, configure, flag, named, number, value_of};
 use crate::prelude::*;
 use crate::socket::Socket;
-use crate::socket::inet::address;
+use crate::socket::inet::{address, ancillary};
 use crate::socket::interfaces::{self, ETHERNET_INDEX};
 
 const HOP_LIMIT: i32 = DEFAULT_HOP_LIMIT as i32;
@@ -50,7 +50,6 @@ pub static V4: Level = Level {
     missing: named![
         IP_OPTIONS,
         IP_ROUTER_ALERT,
-        IP_PKTOPTIONS,
         IP_IPSEC_POLICY,
         IP_XFRM_POLICY,
         IP_PASSSEC,
@@ -151,6 +150,7 @@ fn get_v4(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<
     Ok(Some(match name {
         IP_MTU => bytes_of(kernel.network.stack.path_mtu(id_of(socket))?.min(u16::MAX.into())),
         IP_OPTIONS => Vec::new(),
+        IP_PKTOPTIONS => packet_options(kernel, socket, SOL_IP)?,
         IP_MULTICAST_IF => bytes_of(socket.settings.borrow().get(SOL_IP, name).unwrap_or(0)),
         _ => return Ok(None),
     }))
@@ -159,7 +159,22 @@ fn get_v4(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<
 fn get_v6(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
     match name {
         IPV6_MTU => Ok(Some(bytes_of(kernel.network.stack.path_mtu(id_of(socket))?))),
+        IPV6_2292PKTOPTIONS => packet_options(kernel, socket, SOL_IPV6).map(Some),
         _ => Ok(None),
+    }
+}
+
+fn packet_options(kernel: &Kernel, socket: &Socket, level: u32) -> Result<Vec<u8>> {
+    let settings = socket.settings.borrow();
+    let wants_more = [IP_RECVTTL, IP_RECVTOS, IPV6_RECVHOPLIMIT, IPV6_RECVTCLASS]
+        .into_iter()
+        .any(|name| settings.is_on(level, name));
+    match is_stream(socket) {
+        false => Err(Errno::ENOPROTOOPT.into()),
+        true if wants_more => {
+            Err(Error::unsupported("getsockopt:IP_PKTOPTIONS", Errno::ENOPROTOOPT))
+        }
+        true => Ok(ancillary::describe_connection(kernel, id_of(socket), &settings, level)),
     }
 }
 

@@ -7,6 +7,7 @@
 mod general;
 mod ip;
 mod tcp;
+pub(super) mod timestamps;
 
 use linux_raw_sys::net::*;
 use tidelock_net::Options;
@@ -14,7 +15,7 @@ use tidelock_net::Options;
 use super::Socket;
 use crate::prelude::*;
 
-pub use general::{administer, stamp};
+pub use general::administer;
 
 pub const UDP_CORK: u32 = 1;
 pub const UDP_SEGMENT: u32 = 103;

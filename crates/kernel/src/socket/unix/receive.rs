@@ -5,7 +5,8 @@ use linux_raw_sys::net::{SCM_CREDENTIALS, SO_PASSCRED, SOCK_SEQPACKET, SOL_SOCKE
 use super::enclosures::{self, Credentials};
 use super::wake_held_back;
 use crate::prelude::*;
-use crate::socket::{Incoming, MessageFlags, Socket, options};
+use crate::socket::options::timestamps;
+use crate::socket::{Incoming, MessageFlags, Socket};
 
 /// Reads across messages, but not past one that has files, nor into another sender's if the
 /// reader is told who sent them.
@@ -78,7 +79,12 @@ pub fn datagram(kernel: &mut Kernel, socket: &Socket, incoming: &mut Incoming) -
     let reported = incoming.put_datagram(&kernel.user, &message.bytes);
     if reported.is_ok() {
         incoming.source = message.source.as_source();
-        options::stamp(kernel, &socket.settings.borrow(), message.arrival, &mut incoming.control);
+        timestamps::stamp(
+            kernel,
+            &socket.settings.borrow(),
+            message.arrival,
+            &mut incoming.control,
+        );
         let sender = credentials_for(socket, message.enclosures.credentials);
         let files = message.enclosures.files.clone();
         tell(kernel, incoming, sender, &files);

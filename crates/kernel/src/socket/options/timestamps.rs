@@ -1,0 +1,52 @@
+//! Telling a receiver when its datagram arrived.
+//!
+//! Our interfaces are like those whose driver stamps nothing that it sends, so a sender may ask
+//! for such stamps, and gets none.
+
+use linux_raw_sys::net::*;
+
+use super::Settings;
+use crate::prelude::*;
+use crate::socket::control::ControlWriter;
+use crate::time::{Timespec, Timeval};
+
+/// A socket has at most one of these on.
+pub(super) const SIMPLE: [u32; 4] =
+    [SO_TIMESTAMP_OLD, SO_TIMESTAMP_NEW, SO_TIMESTAMPNS_OLD, SO_TIMESTAMPNS_NEW];
+
+// Of the `SOF_TIMESTAMPING_*` flags.
+const RECEIVED: i32 = 1 << 3;
+const REPORTED: i32 = 1 << 4;
+const SCHEDULED: i32 = 1 << 8;
+const ACKNOWLEDGED: i32 = 1 << 9;
+const KNOWN: i32 = (1 << 17) - 1;
+
+/// The value of `SO_TIMESTAMPING`, as an option or as a control message.
+pub fn check_flags(flags: i32) -> Result<i32> {
+    if flags & !KNOWN != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    // Linux makes these two itself, whatever the driver.
+    if flags & (SCHEDULED | ACKNOWLEDGED) != 0 {
+        return Err(Error::unsupported("setsockopt:SO_TIMESTAMPING", Errno::EINVAL));
+    }
+    Ok(flags)
+}
+
+pub fn stamp(kernel: &Kernel, settings: &Settings, arrival: Instant, control: &mut ControlWriter) {
+    let time = || kernel.calendar() - (kernel.now - arrival);
+    match SIMPLE.into_iter().find(|&name| settings.is_on(SOL_SOCKET, name)) {
+        Some(name @ (SO_TIMESTAMP_OLD | SO_TIMESTAMP_NEW)) => {
+            control.put(SOL_SOCKET, name, &Timeval::from(time()));
+        }
+        Some(name) => control.put(SOL_SOCKET, name, &Timespec::from(time())),
+        None => {}
+    }
+    for name in [SO_TIMESTAMPING_OLD, SO_TIMESTAMPING_NEW] {
+        let flags = settings.get(SOL_SOCKET, name).unwrap_or(0);
+        if flags & RECEIVED != 0 && flags & REPORTED != 0 {
+            // The other two are for stamps by hardware.
+            control.put(SOL_SOCKET, name, &[time(), Span::ZERO, Span::ZERO].map(Timespec::from));
+        }
+    }
+}

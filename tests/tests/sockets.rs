@@ -1,0 +1,61 @@
+//! What the conformance guests can't show of sockets: other hosts, and the stops at our gaps.
+
+use tidelock_tests::{Bench, Ended};
+
+/// Runs `programs/sockets.c` on a host with `settings`, 40 ms there and back from 11.1.1.1.
+fn run(arguments: &str, settings: &str) -> (Ended, String) {
+    let bench = Bench::default();
+    bench.compile("programs/sockets.c", &[]);
+    let scenario = format!(
+        "general: {{ stop_time: 1 s }}
+host_option_defaults: {{ latency: 10ms }}
+hosts:
+  far: {{ ip_addr: 11.1.1.1, processes: [{{ path: ./sockets, args: nothing }}] }}
+  near: {{ ip_addr: 11.2.2.2, processes: [{{ path: ./sockets, args: '{arguments}' }}], {settings} }}
+"
+    );
+    (bench.run(&scenario, "run", ""), bench.output("run", "near", "stdout"))
+}
+
+#[test]
+fn an_ordinary_user_can_ping() {
+    let (ended, output) = run("ping 11.1.1.1 fd00::11.1.1.1", "");
+    ended.expect(0);
+    assert_eq!(
+        output,
+        "type 0, sequence 41, echo after 40 ms\nfrom: length 16 11.1.1.1, no port\n\
+         type 129, sequence 41, echo after 40 ms\nfrom: length 28 fd00::b01:101, no port\n"
+    );
+}
+
+#[test]
+fn a_host_lists_its_own_addresses() {
+    let (ended, output) = run("addresses", "");
+    ended.expect(0);
+    assert_eq!(
+        output,
+        "lo: length 16 127.0.0.1, no port\neth0: length 16 11.2.2.2, no port\n\
+         lo: length 16 ::1, no port\neth0: length 16 fd00::b02:202, no port\n"
+    );
+}
+
+#[test]
+fn a_gap_stops_the_run_unless_it_is_listed_as_absent() {
+    for (probe, feature, errno) in [
+        ("family", "socket:AF_VSOCK", "EAFNOSUPPORT"),
+        ("option", "setsockopt:TCP_MD5SIG", "ENOPROTOOPT"),
+    ] {
+        run(probe, "").0.expect(3).says(feature);
+        let (ended, output) = run(probe, &format!("absent: [{feature:?}]"));
+        ended.expect(0);
+        assert!(output.ends_with(&format!(": {errno}\n")), "{output}");
+    }
+}
+
+#[test]
+fn packet_sockets_are_a_gap_only_for_root() {
+    let (ended, output) = run("packets", "");
+    ended.expect(0);
+    assert!(output.ends_with(": EPERM\n"), "{output}");
+    run("packets", "user: root").0.expect(3).says("socket:AF_PACKET");
+}

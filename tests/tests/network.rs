@@ -5,7 +5,7 @@ use std::process::Command;
 use tidelock_tests::{Bench, execute, root};
 
 /// `server` is the receiver's settings, and `clients` those of each of `count` senders. Returns each
-/// flow's Mbit/s, once the run has kept the link promises and replayed on other workers.
+/// flow's Mbit/s, once the run has kept the link promises and had the same digest in other windows.
 fn transfer(server: &str, clients: &str, count: usize, target: &str, bytes: u64) -> Vec<f64> {
     let bench = Bench::default();
     bench.compile("programs/stream.c", &[]);
@@ -19,7 +19,8 @@ hosts:
     );
     bench.run(&scenario, "run", "--workers 1").expect(0);
     bench.tidelock("verify run").expect(0);
-    bench.tidelock("replay run --workers 3").expect(0);
+    bench.run(&scenario, "strict", "--workers 3 --strict-lockstep").expect(0);
+    assert_eq!(bench.digest("run"), bench.digest("strict"));
     let rate = |line: &str| {
         let (received, micros) = line.split_once(' ').unwrap();
         assert_eq!(received, bytes.to_string());

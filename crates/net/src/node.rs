@@ -19,9 +19,9 @@ use crate::link::{Load, Wire};
 use crate::wire::{self, IpHeader};
 use crate::{RESOLVER, Stack};
 
-/// After a large packet, the stack gets nothing more for this long, and then all that has come.
+/// After a large TCP segment, the stack gets nothing more for this long, and then all that has come.
 /// Like a network card's interrupt moderation, it spares a bulk receiver a wake-up and an
-/// acknowledgment for every packet, and costs small messages nothing.
+/// acknowledgment for every packet, and leaves the timing of small messages and datagrams alone.
 const MODERATION: Span = Span::from_micros(250);
 const LARGE_PACKET_BYTES: usize = MTU - 100;
 
@@ -129,7 +129,8 @@ impl<'a> Node<'a> {
     fn deliver(&mut self, now: Instant) {
         while self.inbound.label().is_some_and(|&crossed| crossed <= now) {
             let packet = self.inbound.front(&mut self.packet);
-            if packet.len() >= LARGE_PACKET_BYTES {
+            let is_tcp = |(header, _): (IpHeader, _)| header.protocol == wire::TCP;
+            if packet.len() >= LARGE_PACKET_BYTES && IpHeader::parse(packet).is_some_and(is_tcp) {
                 self.moderated_until = now + MODERATION;
             }
             self.stack.handle_packet(now, packet);

@@ -1,5 +1,5 @@
 //! A packet between two hosts is the bytes of a real IPv4 or IPv6 packet inside an [`Envelope`].
-//! Checksums are left zero, because nothing here corrupts a bit; a capture fills them in.
+//! Most checksums are left zero, because nothing here corrupts a bit; a capture fills them in.
 
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};

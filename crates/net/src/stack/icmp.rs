@@ -81,9 +81,8 @@ impl Stack {
         header: IpHeader,
         message: &[u8],
     ) -> Result<(), Error> {
-        let (&[kind, code, ..], rest) = message.split_first_chunk::<4>().ok_or(Error::Invalid)?;
-        // Checksums are only filled in for those who look.
-        self.emit_datagram(id, header, [&[kind, code, 0, 0], rest]);
+        message.first_chunk::<4>().ok_or(Error::Invalid)?;
+        self.emit_datagram(id, header, [&[], message]);
         Ok(())
     }
 
@@ -106,8 +105,9 @@ impl Stack {
         let dialect = dialect(header.source);
         let mut quoted = Vec::new();
         header.emit(&mut quoted, datagram.len());
-        let room = dialect.error_bytes - 2 * header.bytes() - DATAGRAM_HEADER_BYTES;
-        quoted.extend_from_slice(&datagram[..datagram.len().min(room)]);
+        quoted.extend_from_slice(datagram);
+        wire::fill_checksums(&mut quoted);
+        quoted.truncate(dialect.error_bytes - header.bytes() - DATAGRAM_HEADER_BYTES);
         let [kind, code] = dialect.port_unreachable;
         let reply = IpHeader { protocol: dialect.protocol, ..reply_to(header) };
         self.emit(reply, [&[kind, code, 0, 0, 0, 0, 0, 0], &quoted], None);

@@ -198,26 +198,24 @@ impl Stack {
         charge: Option<Charge>,
     ) {
         let route = self.addresses.route(header.destination);
-        let length = parts[0].len() + parts[1].len();
-        if header.bytes() + length <= mtu {
-            header.emit(&mut self.output.built, length);
-            parts.iter().for_each(|part| self.output.built.extend_from_slice(part));
+        let built = &mut self.output.built;
+        header.emit(built, parts[0].len() + parts[1].len());
+        parts.iter().for_each(|part| built.extend_from_slice(part));
+        // A program can see ICMP's checksum, and a capture can't fill in that of a fragment.
+        if built.len() > mtu || !matches!(header.protocol, wire::TCP | wire::UDP) {
+            wire::fill_checksums(built);
+        }
+        if built.len() <= mtu {
             return self.output.queue_built(route, charge);
         }
+        let payload = built.split_off(header.bytes());
         let count = self.output.fragmented.entry(header.destination).or_default();
         *count = count.wrapping_add(1);
         let first = Fragment { identification: *count, offset_bytes: 0, more: true };
         let piece_bytes = (mtu - IpHeader { fragment: Some(first), ..header }.bytes()) & !7;
-        let mut whole = Vec::new();
-        header.emit(&mut whole, length);
-        parts.iter().for_each(|part| whole.extend_from_slice(part));
-        // A capture can't fill this checksum in afterwards, and IPv6 doesn't allow it to be zero.
-        if header.destination.is_ipv6() {
-            crate::wire::fill_checksums(&mut whole);
-        }
-        for (index, piece) in whole[header.bytes()..].chunks(piece_bytes).enumerate() {
+        for (index, piece) in payload.chunks(piece_bytes).enumerate() {
             let offset = index * piece_bytes;
-            let more = offset + piece.len() < length;
+            let more = offset + piece.len() < payload.len();
             let fragment = Some(Fragment { offset_bytes: offset as u16, more, ..first });
             IpHeader { fragment, ..header }.emit(&mut self.output.built, piece.len());
             self.output.built.extend_from_slice(piece);

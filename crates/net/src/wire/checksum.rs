@@ -1,11 +1,11 @@
-//! The Internet checksum (RFC 1071), which only a capture needs.
+//! The Internet checksum (RFC 1071), which nothing here checks.
 
 use core::net::IpAddr;
 
 use super::{ICMP, ICMPV6, IpHeader, TCP, UDP, put};
 
-/// Fills in the checksums of a packet that has them zero. A fragment's transport checksum covers
-/// bytes that aren't here, so it stays zero.
+/// Fills in the checksums of a packet. A fragment's transport checksum covers bytes that aren't
+/// here, so it stays as it is.
 pub fn fill_checksums(packet: &mut [u8]) {
     let Some((header, payload)) = IpHeader::parse(packet) else { return };
     let start = header.bytes();
@@ -22,7 +22,8 @@ pub fn fill_checksums(packet: &mut [u8]) {
         _ => None,
     };
     if let Some((offset, prefix)) = field.filter(|(offset, _)| offset + 2 <= payload.len()) {
-        let checksum = match finish(prefix + sum(payload)) {
+        let (before, after) = (&payload[..offset], &payload[offset + 2..]);
+        let checksum = match finish(prefix + sum(before) + sum(after)) {
             // To UDP, zero means that there is no checksum.
             0 if header.protocol == UDP => 0xffff,
             checksum => checksum,
@@ -30,7 +31,7 @@ pub fn fill_checksums(packet: &mut [u8]) {
         put(packet, start + offset, checksum.to_be_bytes());
     }
     if header.source.is_ipv4() {
-        put(packet, 10, finish(sum(&packet[..start])).to_be_bytes());
+        put(packet, 10, finish(sum(&packet[..10]) + sum(&packet[12..start])).to_be_bytes());
     }
 }
 

@@ -129,7 +129,8 @@ fn a_host_answers_pings() {
         network.run_for(SECOND);
         let [high, low] = network.stack(0).local_address(socket).port().to_be_bytes();
         let (message, incoming) = network.stack(0).read_datagram(socket).unwrap();
-        assert_eq!(message, [reply, 0, 0, 0, high, low, 0, 5, 42]);
+        assert_eq!((&message[..2], &message[4..]), (&[reply, 0][..], &[high, low, 0, 5, 42][..]));
+        assert!(family == Family::V6 || sum(&message).is_multiple_of(0xffff));
         assert_eq!((incoming.arrival - START).as_millis(), 40);
     }
 }
@@ -145,14 +146,13 @@ fn a_multicast_reaches_every_socket_of_a_host_that_joined() {
 }
 
 /// The words of a packet with a right checksum add up to all ones.
+fn sum(bytes: &[u8]) -> u64 {
+    let word = |pair: &[u8]| u64::from(pair[0]) << 8 | u64::from(*pair.get(1).unwrap_or(&0));
+    bytes.chunks(2).map(word).sum()
+}
+
 #[test]
 fn checksums_are_filled_in() {
-    let sum = |bytes: &[u8]| {
-        bytes
-            .chunks(2)
-            .map(|pair| u64::from(pair[0]) << 8 | u64::from(*pair.get(1).unwrap_or(&0)))
-            .sum::<u64>()
-    };
     for (destination, addresses) in both_families().into_iter().zip([12..20, 8..40]) {
         let (mut network, [sender, _]) = pair(link(10, 10));
         let mut packet = Vec::new();
@@ -160,6 +160,6 @@ fn checksums_are_filled_in() {
         assert!(network.stack(0).poll_transmit(START, true, &mut packet));
         wire::fill_checksums(&mut packet);
         assert_eq!((sum(&packet[addresses.start..]) + u64::from(wire::UDP) + 11) % 0xffff, 0);
-        assert!(destination.is_ipv6() || sum(&packet[..addresses.end]) % 0xffff == 0);
+        assert!(destination.is_ipv6() || sum(&packet[..addresses.end]).is_multiple_of(0xffff));
     }
 }

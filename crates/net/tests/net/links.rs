@@ -109,3 +109,21 @@ fn a_packet_to_nobody_is_recorded() {
     network.run_for(Span::from_secs(1));
     assert_eq!(network.wires.dropped, [Dropped::NoRoute]);
 }
+
+#[test]
+fn datagrams_reach_their_socket_at_the_pace_of_the_link() {
+    let mut network = Network::new(1, &[link(10, 1000), link(10, 100)]);
+    let [sender, receiver] =
+        [0, 1].map(|host| bound(network.stack(host), Protocol::Udp, address("0.0.0.0:7")));
+    for _ in 0..20 {
+        network
+            .stack(0)
+            .write_datagram(Instant::ZERO, sender, &[0; 1472], to(address("11.0.0.2:7")))
+            .unwrap();
+    }
+    network.run_for(Span::from_secs(1));
+    for count in 1..=20 {
+        let (_, incoming) = network.stack(1).read_datagram(receiver).unwrap();
+        assert_eq!(incoming.arrival - at_millis(20), Span::from_micros(12 + 120 * count));
+    }
+}

@@ -13,10 +13,12 @@ SECTIONS {
     /* Addresses are final, so tables of pointers are read-only and shared like the code. */
     .rodata : { *(.rodata .rodata.* .data.rel.ro .data.rel.ro.* .got .got.*) } :code
 
-    . = ALIGN(4096);
-    .data : { *(.data .data.*) } :data
-    /* The stack comes first, so that running off its end meets read-only pages soon. */
+    code_end = .;
+
+    . = 0x6f0000400000;
+    /* The stack comes first, so that running off its end faults, and its top page holds the rest. */
     .bss : { *(.bss.stack) *(.bss .bss.*) } :data
+    .data : { *(.data .data.*) } :data
     image_end = .;
 
     /DISCARD/ : { *(.eh_frame .eh_frame_hdr .gcc_except_table .gcc_except_table.* .note .note.* .comment) }

@@ -12,7 +12,7 @@ use tidelock_inputs::Inputs;
 use tidelock_protocol::lower::Question;
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
 use tidelock_protocol::world::World;
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::agenda::{Agenda, Latency, Turn};
 use crate::cores::{self, Cores};
@@ -161,7 +161,12 @@ impl Worker<'_> {
         }
         let horizon = self.crew.agenda.lock().end();
         let own = self.crew.world.hosts().skip(self.index).step_by(self.crew.cores.all().len());
-        self.turns.extend(own.map(|host| Turn { host, horizon }));
+        self.turns.extend(own.map(|host| Turn {
+            host,
+            horizon,
+            lone_horizon: horizon,
+            echo: Span::MAX,
+        }));
         if self.turns.is_empty() { Ok(()) } else { self.take_turns(true) }
     }
 
@@ -238,7 +243,12 @@ impl Worker<'_> {
         Ok(())
     }
 
-    fn give_order(&self, Turn { host, horizon }: Turn, next: Bell, is_last: bool) {
+    fn give_order(
+        &self,
+        Turn { host, horizon, lone_horizon, echo }: Turn,
+        next: Bell,
+        is_last: bool,
+    ) {
         let crew = self.crew;
         let cpu = crew.cores.of(self.index);
         let Seat { key, cpu: host_cpu } = &mut *crew.hosts[host.index()].seat.lock();
@@ -247,8 +257,10 @@ impl Worker<'_> {
             cores::pin(Pid::from_raw(mailbox.report.pid as i32), &[cpu]);
         }
         let (is_last, worker, cpu) = (is_last.into(), self.bell, cpu as u32);
-        mailbox.order = Order { horizon, is_last, has_more_packets: 0, next, worker, cpu };
-        crew.hosts[host.index()].transit.lock().deliver(mailbox);
+        mailbox.order = Order { horizon, echo, is_last, has_more_packets: 0, next, worker, cpu };
+        let mut transit = crew.hosts[host.index()].transit.lock();
+        transit.deliver(mailbox);
+        mailbox.order.horizon = transit.next_arrival().clamp(horizon, lone_horizon);
     }
 
     /// Does what a host asks for in the middle of its turn. False if its turn is over.

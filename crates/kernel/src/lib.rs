@@ -24,6 +24,8 @@ mod filesystem;
 
 mod ipc;
 
+mod id_map;
+
 mod memory;
 
 mod network;

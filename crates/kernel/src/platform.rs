@@ -37,8 +37,7 @@ pub trait Platform {
     /// The caller has checked that the state is one that the processor accepts.
     fn load_cpu(&self, from: &CpuState);
 
-    /// When the next packet arrives; never, if none does before the horizon.
-    fn next_arrival(&self) -> Instant;
+    fn outlook(&self) -> Outlook;
     fn take_arrival(&self, receive: &mut dyn FnMut(Envelope, &[u8]));
     fn send(&self, envelope: Envelope, packet: &[u8]);
     /// Appends whole records to the host's trace.
@@ -47,6 +46,14 @@ pub trait Platform {
 
     /// Ends the attempt with no result.
     fn give_up(&self, reason: &str) -> !;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Outlook {
+    /// The host may do what is due before this. Sending a packet can bring it nearer.
+    pub horizon: Instant,
+    /// Never, if no packet arrives before the horizon.
+    pub next_arrival: Instant,
 }
 
 /// Guest memory that isn't mapped, or not for that access.

@@ -42,8 +42,9 @@ impl Region {
 
 const MIB: u64 = 1 << 20;
 
-/// The shim's own code, data and stack come first.
-const IMAGE_BYTES: u64 = 3 * MIB;
+/// The shim's code and constants come first, then its stack and data.
+pub const CODE_BYTES: u64 = 4 * MIB;
+const IMAGE_BYTES: u64 = CODE_BYTES + MIB;
 pub const SWITCHBOARD: Region = Region { offset: 0, bytes: MIB / 2 };
 pub const CATALOG: Region = SWITCHBOARD.after(60 * MIB + MIB / 2);
 pub const WORLD: Region = CATALOG.after(896 * MIB);

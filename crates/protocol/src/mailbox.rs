@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::layout::{MAILBOX, SWITCHBOARD};
 use crate::lower::Answer;
-use crate::{Envelope, HostId, Instant};
+use crate::{Envelope, HostId, Instant, Span};
 
 /// The part of the run's memory that all parties write.
 #[repr(C)]
@@ -73,6 +73,9 @@ const _: () = assert!(size_of::<Switchboard>() as u64 <= SWITCHBOARD.bytes);
 #[repr(C)]
 pub struct Order {
     pub horizon: Instant,
+    /// No answer to a packet comes sooner than this after its arrival. Whenever the host sends, it
+    /// brings its horizon in to match.
+    pub echo: Span,
     /// Nonzero if the run ends at the horizon, and the host is only to write its last records.
     pub is_last: u32,
     /// Nonzero if the inbox was too small for all that arrives before the horizon.

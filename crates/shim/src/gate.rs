@@ -26,10 +26,10 @@ pub struct Frame {
     target: u64,
 }
 
-#[repr(C, align(4096))]
+#[repr(C)]
 struct Stack {
-    /// Short of a whole page, so that the frame and the busy end of the stack share one.
-    bytes: [u8; STACK_BYTES - 512],
+    /// Short of a whole page, so that the busy end of the stack, the frame and the statics share one.
+    bytes: [u8; STACK_BYTES - 640],
     frame: Frame,
 }
 
@@ -149,20 +149,24 @@ pub fn save_cpu(state: &mut CpuState) {
         state.xsave[part.clone()].copy_from_slice(&area.0[part]);
     };
     keep(xsave::MXCSR_AT..xsave::MXCSR_AT + 2);
-    if in_use & 0b001 != 0 {
+    if in_use & xsave::X87 != 0 {
         keep(0..5);
         X87_REGISTERS.step_by(16).for_each(|register| keep(register..register + 10));
     }
-    if in_use & 0b100 != 0 {
+    if in_use & xsave::AVX != 0 {
         keep(YMM_HIGH);
     }
 }
 
 pub fn load_cpu(state: &CpuState) {
     let mut area = XsaveArea(state.xsave);
+    // Restoring is quicker for a component that is marked as being in its initial state.
+    if area.0[..5] == [0x7f, 0x03, 0, 0, 0] && is_zero(&area.0[X87_REGISTERS]) {
+        area.0[xsave::IN_USE_AT] &= !xsave::X87;
+    }
     // Upper halves that count as in use slow SSE code down on some processors.
-    if area.0[YMM_HIGH].iter().fold(0, |all, byte| all | byte) == 0 {
-        area.0[xsave::IN_USE_AT] &= !0b100;
+    if is_zero(&area.0[YMM_HIGH]) {
+        area.0[xsave::IN_USE_AT] &= !xsave::AVX;
     }
     // SAFETY: the kernel has checked the state. The shim uses neither x87, floating point nor
     // the segment bases, and the vector registers are declared clobbered. The frame is ours.
@@ -174,4 +178,8 @@ pub fn load_cpu(state: &CpuState) {
         asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
         (*(&raw mut STACK.frame.xmm)).copy_from_slice(&state.xsave[XMM]);
     }
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().fold(0, |all, byte| all | byte) == 0
 }

@@ -51,25 +51,34 @@ pub fn boot(world: World<'static>, id: HostId) {
     }
     add_process(SpaceId::FIRST, linux::own_pid());
     take_order();
-    run();
+    run(proceed());
 }
 
 pub extern "C" fn on_syscall() {
     serve(Trap::Syscall);
 }
 
+#[inline(always)]
 pub fn serve(trap: Trap) {
-    // SAFETY: the gate has just filled the frame.
-    host().kernel.enter(trap, unsafe { &*gate::registers() });
-    run();
+    // SAFETY: the gate has just filled the frame, which is ours until we return to it.
+    let next = host().kernel.enter(trap, unsafe { &mut *gate::registers() });
+    if next != Next::Run {
+        run(next);
+    }
 }
 
-fn run() {
+fn proceed() -> Next {
+    // SAFETY: the frame is ours until we return to the gate.
+    host().kernel.proceed(here(), unsafe { &mut *gate::registers() })
+}
+
+fn run(mut next: Next) {
     loop {
-        // SAFETY: the frame is ours until we return to the gate.
-        match host().kernel.proceed(here(), unsafe { &mut *gate::registers() }) {
+        match next {
             Next::Run => return,
             Next::Switch(space) => {
+                // If the engine has moved the host, it has moved this process.
+                process(here()).cpu = post::order().cpu;
                 let own = &raw const process(here()).bell;
                 hand_over(space);
                 // SAFETY: only this process removes its own entry.
@@ -91,6 +100,7 @@ fn run() {
                 take_order();
             }
         }
+        next = proceed();
     }
 }
 
@@ -101,9 +111,6 @@ fn take_order() {
         post::end_turn(Report::PAUSED, order.horizon);
         unreachable!("an order after the last");
     }
-    // The engine has moved this process there.
-    process(here()).cpu = order.cpu;
-    host().kernel.set_horizon(order.horizon);
 }
 
 fn process(space: SpaceId) -> &'static mut RealProcess {

@@ -3,6 +3,7 @@
 //! The first process rids itself of all that the real kernel gave it, arms the traps, and forks
 //! as a binary tree. Forking is cheaper than `execve`, and keeps the traps and the filter.
 
+use core::ops::Range;
 use core::sync::atomic::Ordering::AcqRel;
 
 use linux_raw_sys::general::*;
@@ -16,23 +17,37 @@ use crate::linux::{self, attempt, real};
 use crate::{filter, gate, heap, host, platform, post, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
+/// Enough to repay the copy into huge pages.
+const MANY_HOSTS: u32 = 8;
+/// What is looked up for every packet is at the start of the world.
+const HOT_WORLD_BYTES: u64 = 2 * HUGE_PAGE_BYTES;
 
 unsafe extern "C" {
+    static code_end: u8;
     static image_end: u8;
 }
 
 /// Returns, in each of the processes, when a guest is to run.
 pub extern "C" fn launch() {
     assert_eq!(gate::syscall_entry as *const () as u64, SYSCALL_ENTRY);
+    assert!(&raw const code_end as u64 <= SHIM.start + CODE_BYTES);
     assert!(&raw const image_end as u64 <= SWITCHBOARD.address());
     leave_the_machine_behind();
     map(SWITCHBOARD, SWITCHBOARD.offset, PROT_READ | PROT_WRITE);
     map(CATALOG, CATALOG.offset, PROT_READ);
     map(WORLD, WORLD.offset, PROT_READ);
     linux::die_with_engine();
+    let setup = switchboard().setup;
+    if setup.hosts >= MANY_HOSTS {
+        use_huge_pages(SHIM.start..&raw const code_end as u64, PROT_READ | PROT_EXEC);
+        use_huge_pages(
+            WORLD.address()..WORLD.address() + setup.world_bytes.min(HOT_WORLD_BYTES),
+            PROT_READ,
+        );
+    }
     arm_traps();
 
-    let setup = switchboard().setup;
     let host = fork_for_each(setup.hosts);
     map(MAILBOX, MAILBOX.offset + u64::from(host.0) * MAILBOX.bytes, PROT_READ | PROT_WRITE);
     post::introduce(host);
@@ -59,10 +74,24 @@ fn leave_the_machine_behind() {
         real!(munmap, SHIM.end, USER_END - SHIM.end);
         real!(prlimit64, 0, RLIMIT_CORE, &raw const no_core_files);
         real!(prctl, PR_SET_NAME, c"tidelock-guest".as_ptr());
-        // Huge pages would cost each of thousands of stacks two megabytes.
-        real!(prctl, PR_SET_THP_DISABLE, 1);
         // A process that is woken then waits for its waker, which is about to sleep.
         let _only_costs_speed = attempt!(sched_setscheduler, 0, SCHED_BATCH, &raw const priority);
+    }
+}
+
+/// Replaces read-only memory by a copy in huge pages, if the machine has any. Every process then
+/// inherits it ready mapped, and needs one entry of the TLB for it after a switch, not dozens.
+fn use_huge_pages(range: Range<u64>, protection: u32) {
+    let bytes = (range.end - range.start).next_multiple_of(HUGE_PAGE_BYTES);
+    let copy = HEAP.start.next_multiple_of(HUGE_PAGE_BYTES);
+    // SAFETY: the heap's range is still free. The range has room up to the next huge page, and
+    // the move leaves the same bytes in it, so even the running code doesn't notice.
+    unsafe {
+        linux::map(copy..copy + bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        let _only_costs_speed = attempt!(madvise, copy, bytes, MADV_HUGEPAGE);
+        (copy as *mut u8).copy_from(range.start as *const u8, (range.end - range.start) as usize);
+        real!(mprotect, copy, bytes, protection);
+        real!(mremap, copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, range.start);
     }
 }
 
@@ -70,6 +99,8 @@ fn arm_traps() {
     trap::install();
     // SAFETY: they touch no memory, and the shim runs neither instruction.
     unsafe {
+        // Further huge pages would cost each of thousands of stacks two megabytes.
+        real!(prctl, PR_SET_THP_DISABLE, 1);
         real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
         if switchboard().setup.uses_cpuid_faulting {
             // Where the processor can't, patching alone catches `cpuid`.

@@ -5,10 +5,10 @@ use core::sync::atomic::AtomicU64;
 
 use linux_raw_sys::general::*;
 use tidelock_kernel::Platform;
-use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Protection};
+use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
+use tidelock_protocol::Envelope;
 use tidelock_protocol::layout::{CATALOG, INPUTS_FD, SHIM};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
-use tidelock_protocol::{Envelope, Instant};
 
 use crate::linux::{self, real};
 use crate::{bell, bytes, gate, post};
@@ -156,8 +156,8 @@ impl Platform for Machine {
         gate::load_cpu(from);
     }
 
-    fn next_arrival(&self) -> Instant {
-        post::next_arrival()
+    fn outlook(&self) -> Outlook {
+        Outlook { horizon: post::order().horizon, next_arrival: post::next_arrival() }
     }
 
     fn take_arrival(&self, receive: &mut dyn FnMut(Envelope, &[u8])) {

@@ -89,6 +89,8 @@ pub fn take_arrival(receive: &mut dyn FnMut(Envelope, &[u8])) {
 }
 
 pub fn send(envelope: Envelope, packet: &[u8]) {
+    let order = mail!(order);
+    order.horizon = order.horizon.min(envelope.arrival + order.echo);
     if !mail!(outbox).push_packet(envelope, packet) {
         exchange();
         assert!(mail!(outbox).push_packet(envelope, packet), "a packet fits an empty outbox");

@@ -13,6 +13,10 @@ use clap::{Parser, Subcommand};
 
 use crate::error::{Exit, Result};
 
+/// Packets in flight are small blocks that one worker allocates and another frees, much later.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const AFTER_HELP: &str = "\
 Examples:
   tidelock run scenario.yaml --seed 41 --out run41

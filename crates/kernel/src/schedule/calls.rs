@@ -7,6 +7,8 @@ use tidelock_protocol::record::{self, Arguments, Event, Record, Returned};
 use super::pace::{self, CALL_COST, CLOCK_READ_COST};
 use super::{Call, Watcher};
 use crate::error::Unsupported;
+use crate::network;
+use crate::platform::Registers;
 use crate::prelude::*;
 use crate::signal::{self, Verdict};
 use crate::syscall::{self, Syscall};
@@ -16,19 +18,48 @@ const INSTRUCTION_BYTES: u64 = 2;
 const NO_DESCRIPTOR: Fd = Fd(i32::MIN);
 
 impl Kernel {
-    pub(super) fn begin_call(&mut self) {
-        let call = Call::new(&self.context().registers);
-        let is_clock_read = syscall::find(call.number).is_some_and(is_clock_read);
-        let started = self.charge(if is_clock_read { CLOCK_READ_COST } else { CALL_COST });
-        self.context().call = Some(Call { started, ..call });
+    /// Starts the running thread's call. When nothing else is due before its cost is paid, the main
+    /// loop would only come straight back to it, so it is attempted at once. Returns true if it was
+    /// a clock read that is over, with the thread free to go on and `registers` updated.
+    #[inline]
+    pub(super) fn take_call(&mut self, registers: &mut Registers) -> bool {
+        let call = Call::new(registers);
+        let syscall = syscall::find(call.number);
+        let clock_read = syscall.filter(|syscall| is_clock_read(syscall));
+        let started =
+            self.charge(if clock_read.is_some() { CLOCK_READ_COST } else { CALL_COST }, syscall);
+        let is_next = started < self.scheduler.quiet_until;
+        if is_next {
+            self.now = started;
+            if let Some(clock_read) = clock_read.filter(|_| self.is_plain_sailing())
+                && let Ok(value) = (clock_read.run)(self, &call.arguments)
+            {
+                self.recorder.count_clock_reads(self.tid(), 1, started);
+                registers.rax = value;
+                return true;
+            }
+        }
+        let context = self.context();
+        (context.registers, context.call) = (*registers, Some(Call { started, ..call }));
+        if is_next {
+            self.attempt_call();
+            network::settle(self);
+        }
+        false
+    }
+
+    /// Whether a call that changes nothing can't end the thread's turn, or be refused.
+    fn is_plain_sailing(&self) -> bool {
+        !self.scheduler.has_rivals() && self.plan.absent.is_empty()
     }
 
     /// Keeps the host's processor busy. Returns until when.
-    pub(super) fn charge(&mut self, least: Span) -> Instant {
+    #[inline]
+    pub(super) fn charge(&mut self, least: Span, syscall: Option<&Syscall>) -> Instant {
         let context = self.scheduler.context_of(self.scheduler.current.1);
         let cost = context.pace.charge(least);
         if context.pace.take_report() {
-            let number = syscall::find(context.registers.rax).map(|call| call.number as u16);
+            let number = syscall.map(|call| call.number as u16);
             let (process, thread) = (self.pid().0, self.tid().0);
             self.record_event(Event::Spinning { process, thread, number });
         }
@@ -38,7 +69,7 @@ impl Kernel {
 
     /// For an emulated instruction, which a loop may spin on as well as on a call.
     pub(crate) fn charge_call(&mut self) {
-        self.charge(CLOCK_READ_COST);
+        self.charge(CLOCK_READ_COST, None);
         self.count_against_turn();
     }
 
@@ -82,10 +113,12 @@ impl Kernel {
 
     pub(super) fn attempt_call(&mut self) {
         let tid = self.tid();
-        self.stop_waiting(tid);
         let call = self.call();
         let pinned = call.pinned.take();
         let call = *call;
+        if call.has_blocked {
+            self.stop_waiting(tid);
+        }
         self.user.begin_call(call.hash);
         self.scheduler.wanted.clear();
         self.scheduler.deadline = Instant::NEVER;
@@ -93,7 +126,9 @@ impl Kernel {
         self.scheduler.held = pinned;
 
         let outcome = match syscall::find(call.number) {
-            Some(syscall) if !self.is_absent(syscall.number.name()) => {
+            Some(syscall)
+                if self.plan.absent.is_empty() || !self.is_absent(syscall.number.name()) =>
+            {
                 (syscall.run)(self, &call.arguments)
             }
             _ => Err(Error::unsupported(name_of(call.number), Errno::ENOSYS)),
@@ -200,8 +235,9 @@ impl Kernel {
         }
     }
 
-    pub(super) fn refuse_32_bit_call(&mut self) {
+    pub(super) fn refuse_32_bit_call(&mut self, registers: &Registers) {
         const FEATURE: &str = "ia32";
+        self.context().registers = *registers;
         if self.is_absent(FEATURE) {
             self.context().registers.rax = (-Errno::ENOSYS.into_raw()) as u64;
             self.charge_call();

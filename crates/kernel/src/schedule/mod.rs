@@ -12,7 +12,7 @@ mod timers;
 mod wait;
 
 use crate::memory::{self, Fault};
-use crate::platform::{Exception, Registers};
+use crate::platform::{Exception, Outlook, Registers};
 use crate::prelude::*;
 use crate::{cpu, filesystem, network, signal, task};
 
@@ -49,26 +49,28 @@ pub enum Next {
 }
 
 impl Kernel {
-    pub fn set_horizon(&mut self, horizon: Instant) {
-        self.scheduler.horizon = horizon;
+    /// Deals with a trap by the thread that [`Next::Run`] last started.
+    #[inline]
+    pub fn enter(&mut self, trap: Trap, registers: &mut Registers) -> Next {
+        match trap {
+            Trap::Syscall if self.take_call(registers) => return Next::Run,
+            Trap::Syscall => {}
+            Trap::Syscall32 => self.refuse_32_bit_call(registers),
+            Trap::Exception(exception) => self.take_exception(exception, registers),
+        }
+        self.proceed(self.spaces.here(), registers)
     }
 
-    /// Takes note of a trap by the thread that [`Next::Run`] last started.
-    pub fn enter(&mut self, trap: Trap, registers: &Registers) {
+    #[cold]
+    fn take_exception(&mut self, exception: Exception, registers: &Registers) {
         self.context().registers = *registers;
-        match trap {
-            Trap::Syscall => self.begin_call(),
-            Trap::Syscall32 => self.refuse_32_bit_call(),
-            Trap::Exception(exception) => {
-                self.user.begin_call(0);
-                if !cpu::emulate(self, &exception) {
-                    self.charge(pace::CALL_COST);
-                    if let Fault::Signal(exception) = memory::examine_fault(self, exception) {
-                        signal::raise_exception(self, &exception);
-                    }
-                    network::settle(self);
-                }
+        self.user.begin_call(0);
+        if !cpu::emulate(self, &exception) {
+            self.charge(pace::CALL_COST, None);
+            if let Fault::Signal(exception) = memory::examine_fault(self, exception) {
+                signal::raise_exception(self, &exception);
             }
+            network::settle(self);
         }
     }
 
@@ -88,11 +90,13 @@ impl Kernel {
             };
             let timer = self.timers.next();
             let network = network::next_event(self);
-            let arrival = self.platform.next_arrival();
-            let due = turn.min(timer).min(network).min(arrival);
-            if due >= self.scheduler.horizon {
+            let Outlook { next_arrival: arrival, horizon } = self.platform.outlook();
+            let event = timer.min(network).min(arrival);
+            let due = turn.min(event);
+            if due >= horizon {
                 return Next::Pause { next_event: due };
             }
+            self.scheduler.quiet_until = event.min(horizon);
             self.now = self.now.max(due);
             if due == timer {
                 let (callback, argument) = self.timers.pop().expect("a timer is due");

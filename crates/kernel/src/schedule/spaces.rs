@@ -7,6 +7,7 @@ use tidelock_protocol::layout::{SHIM, USER_END};
 
 use super::Next;
 use super::context::Errand;
+use crate::id_map::IdMap;
 use crate::memory::{self, AddressSpace};
 use crate::platform::CpuState;
 use crate::prelude::*;
@@ -35,7 +36,7 @@ enum Chore {
 }
 
 pub struct Spaces {
-    all: BTreeMap<SpaceId, Space>,
+    all: IdMap<SpaceId, Space>,
     here: SpaceId,
     /// A host's last real process stays, empty, to run its kernel and its next program.
     spare: Option<SpaceId>,
@@ -45,8 +46,10 @@ pub struct Spaces {
 
 impl Default for Spaces {
     fn default() -> Self {
+        let mut all = IdMap::default();
+        all.insert(SpaceId::FIRST, Space::default());
         Self {
-            all: [(SpaceId::FIRST, Space::default())].into(),
+            all,
             here: SpaceId::FIRST,
             spare: Some(SpaceId::FIRST),
             chores: VecDeque::new(),
@@ -61,7 +64,7 @@ impl Spaces {
     }
 
     pub fn memory(&self, id: SpaceId) -> &AddressSpace {
-        &self.all[&id].memory
+        &self.all.get(id).expect("the address space is live").memory
     }
 
     /// The mappings of the real process that is running, the only ones that can be changed.
@@ -82,7 +85,7 @@ impl Spaces {
 
     /// Those that have a thread.
     pub fn in_use(&self) -> impl Iterator<Item = (SpaceId, &AddressSpace)> {
-        self.all.iter().filter(|(_, space)| space.users > 0).map(|(&id, space)| (id, &space.memory))
+        self.all.iter().filter(|(_, space)| space.users > 0).map(|(id, space)| (id, &space.memory))
     }
 
     /// Does `work` in the real process `id`, with no current thread, before any thread runs again.
@@ -101,7 +104,7 @@ impl Spaces {
 
     /// Whether other threads run in this address space too, as after `vfork`.
     pub fn is_shared(&self) -> bool {
-        self.all[&self.here].users > 1
+        self.all.get(self.here).is_some_and(|space| space.users > 1)
     }
 
     fn add(&mut self, memory: AddressSpace) -> SpaceId {
@@ -113,7 +116,11 @@ impl Spaces {
     }
 
     fn space(&mut self, id: SpaceId) -> &mut Space {
-        self.all.get_mut(&id).expect("the address space is live")
+        self.all.get_mut(id).expect("the address space is live")
+    }
+
+    fn other_than(&self, id: SpaceId) -> Option<SpaceId> {
+        self.all.ids().find(|&other| other != id)
     }
 
     pub(super) fn arrive(&mut self, id: SpaceId) {
@@ -152,9 +159,9 @@ impl Kernel {
             match self.spaces.chores.pop_front()?.1 {
                 Chore::Fork(child) => return Some(Next::Fork(child)),
                 Chore::Work(work) => work(self),
-                Chore::Release => match self.spaces.all.keys().find(|&&id| id != here) {
-                    Some(&successor) => {
-                        self.spaces.all.remove(&here);
+                Chore::Release => match self.spaces.other_than(here) {
+                    Some(successor) => {
+                        self.spaces.all.remove(here);
                         return Some(Next::Exit { successor });
                     }
                     None => {

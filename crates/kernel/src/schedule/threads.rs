@@ -4,6 +4,7 @@
 use tidelock_protocol::random::Random;
 
 use super::{Call, Context, SpaceId, Watcher};
+use crate::id_map::IdMap;
 use crate::platform::CpuState;
 use crate::prelude::*;
 
@@ -11,7 +12,7 @@ use crate::prelude::*;
 const TURN_LENGTHS: u64 = 8;
 
 pub struct Scheduler {
-    contexts: BTreeMap<Tid, Box<Context>>,
+    contexts: IdMap<Tid, Context>,
     /// Can run, and are not `running`.
     ready: Vec<Tid>,
     pub(super) running: Option<Tid>,
@@ -21,7 +22,8 @@ pub struct Scheduler {
     random: Random,
     /// When the cost of the last call has been paid.
     pub(super) busy_until: Instant,
-    pub(super) horizon: Instant,
+    /// While a guest runs: nothing else is due before this, nor is the horizon.
+    pub(super) quiet_until: Instant,
     pub(super) is_stopped: bool,
 
     // What the present attempt at a call has asked for.
@@ -35,14 +37,14 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(random: Random) -> Self {
         Self {
-            contexts: BTreeMap::new(),
+            contexts: IdMap::default(),
             ready: Vec::new(),
             running: None,
             current: (Pid(0), Tid(0)),
             calls_left_in_turn: 0,
             random,
             busy_until: Instant::ZERO,
-            horizon: Instant::ZERO,
+            quiet_until: Instant::ZERO,
             is_stopped: false,
             wanted: Vec::new(),
             deadline: Instant::NEVER,
@@ -52,11 +54,11 @@ impl Scheduler {
     }
 
     pub fn get(&self, tid: Tid) -> Option<&Context> {
-        self.contexts.get(&tid).map(|context| &**context)
+        self.contexts.get(tid)
     }
 
     pub(super) fn get_mut(&mut self, tid: Tid) -> Option<&mut Context> {
-        self.contexts.get_mut(&tid).map(|context| &mut **context)
+        self.contexts.get_mut(tid)
     }
 
     pub(super) fn context_of(&mut self, tid: Tid) -> &mut Context {
@@ -64,11 +66,15 @@ impl Scheduler {
     }
 
     pub(super) fn tids(&self) -> Vec<Tid> {
-        self.contexts.keys().copied().collect()
+        self.contexts.ids().collect()
     }
 
     pub(super) fn has_work(&self) -> bool {
         self.running.is_some() || !self.ready.is_empty()
+    }
+
+    pub(super) fn has_rivals(&self) -> bool {
+        !self.ready.is_empty()
     }
 
     /// Call only if there is work.
@@ -142,7 +148,7 @@ impl Kernel {
     /// Adds a thread that is ready to run.
     pub(crate) fn add_context(&mut self, tid: Tid, context: Context) {
         self.spaces.join(context.space);
-        self.scheduler.contexts.insert(tid, Box::new(context));
+        self.scheduler.contexts.insert(tid, context);
         self.scheduler.ready.push(tid);
     }
 
@@ -150,7 +156,7 @@ impl Kernel {
     /// handler that removes its caller returns [`Error::NoReturn`].
     pub(crate) fn remove_context(&mut self, tid: Tid) {
         self.stop_waiting(tid);
-        let Some(context) = self.scheduler.contexts.remove(&tid) else { return };
+        let Some(context) = self.scheduler.contexts.remove(tid) else { return };
         if context.can_run() {
             self.scheduler.withdraw(tid);
         }

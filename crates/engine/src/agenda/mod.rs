@@ -7,8 +7,14 @@
 //! no host needs to run until it holds the front up. One behind a 200 ms link is woken once in
 //! 400 ms, and workers never meet at a barrier.
 //!
+//! A host that runs alone need not wait for itself. It may go on towards the front of the others,
+//! until the first answer to anything that it sends could be back.
+//!
 //! Strict lockstep is the same with both parts taken as zero, and a front that moves only in
 //! whole windows.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 
@@ -24,6 +30,10 @@ pub struct Latency {
 pub struct Turn {
     pub host: HostId,
     pub horizon: Instant,
+    /// How far it may go if it sends nothing, and no packet is on its way to it.
+    pub lone_horizon: Instant,
+    /// The least time from the arrival of a packet that it sends to that of an answer.
+    pub echo: Span,
 }
 
 pub struct Agenda {
@@ -34,6 +44,7 @@ pub struct Agenda {
     running: Vec<Instant>,
     /// No packet takes less than this, and each turn moves its host on by at least this.
     step: Span,
+    least_out: Span,
     /// The end of the window, in strict lockstep.
     window_end: Option<Instant>,
     end: Instant,
@@ -57,8 +68,11 @@ enum State {
     Stopped,
 }
 
-/// A worker takes at most this many hosts at a time.
-const MOST_TURNS: usize = 256;
+/// A worker takes at most this many hosts at a time, so that their mail stays in its cache.
+const MOST_TURNS: usize = 32;
+
+/// So that progress can be shown.
+const LONGEST_LONE_TURN: Span = Span::from_secs(1);
 
 impl Agenda {
     pub fn new(latencies: &[Latency], end: Instant, workers: usize, is_strict: bool) -> Self {
@@ -77,6 +91,7 @@ impl Agenda {
             waiting: BTreeSet::new(),
             running: vec![Instant::NEVER; workers],
             step: if is_strict { smallest_link.unwrap_or_default() } else { least[0] + least[1] },
+            least_out: least[0],
             window_end: is_strict.then_some(Instant::ZERO),
             end,
             stop_delay: outs().max().unwrap_or_default() + backs().max().unwrap_or_default(),
@@ -122,20 +137,26 @@ impl Agenda {
         let share = count.div_ceil(workers);
         // A host is cheapest to run where it ran last, but no worker idles for that.
         let is_own = |host: &HostId| self.hosts[host.index()].home == worker;
-        let turn = |host: HostId| Turn {
-            host,
-            horizon: self.end.min(reach + self.hosts[host.index()].latency.back),
+        let turn = |host: HostId| {
+            let back = self.hosts[host.index()].latency.back;
+            let horizon = self.end.min(reach + back);
+            Turn { host, horizon, lone_horizon: horizon, echo: self.least_out + back }
         };
         turns.extend(due().filter(is_own).take(share).map(turn));
         if turns.is_empty() {
             turns.extend(due().take(share.div_ceil(2)).map(turn));
         }
+        let mut first_heard = Instant::NEVER;
         for turn in turns.iter() {
-            let heard = self.delist(turn.host);
-            self.running[worker] = self.running[worker].min(heard);
+            first_heard = first_heard.min(self.delist(turn.host));
             let host = &mut self.hosts[turn.host.index()];
             (host.state, host.home, host.next_event) = (State::Running, worker, Instant::NEVER);
         }
+        if let ([alone], None) = (&mut turns[..], self.window_end) {
+            let reach = self.front().min(front + LONGEST_LONE_TURN);
+            alone.lone_horizon = self.end.min(reach + self.hosts[alone.host.index()].latency.back);
+        }
+        self.running[worker] = first_heard;
         turns.len() < count
     }
 

@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/signalfd.h>
 
-static void report(int signal, siginfo_t *info, void *context) {
+static void describe(int signal, siginfo_t *info, void *context) {
     sigset_t now;
     sigprocmask(0, 0, &now);
     printf("got %d code %d value %d ours %d masked %d\n", signal, info->si_code,
@@ -27,7 +27,7 @@ int main(void) {
     SHOW(syscall(SYS_rt_sigprocmask, 0, 0, 0, 4));
     SHOW(syscall(SYS_tgkill, getpid(), 0, 0));
     int signals[] = {SIGRTMIN + 1, SIGRTMIN, SIGUSR2, SIGSYS, SIGUSR1};
-    for (int i = 0; i < 5; i++) handle(signals[i], report, 0);
+    for (int i = 0; i < 5; i++) handle(signals[i], describe, 0);
     kill(getpid(), SIGUSR1), raise(SIGUSR1), raise(SIGSYS);
 
     sigprocmask(SIG_SETMASK, &all, 0);
@@ -36,7 +36,7 @@ int main(void) {
     sigpending(&set), SHOW(*(long *)&set);
     sigprocmask(SIG_SETMASK, &none, 0);
 
-    handle(SIGUSR1, report, SA_NODEFER | SA_RESETHAND), raise(SIGUSR1);
+    handle(SIGUSR1, describe, SA_NODEFER | SA_RESETHAND), raise(SIGUSR1);
     SHOW(signal(SIGUSR1, SIG_DFL) == SIG_DFL);
     mask(SIG_BLOCK, SIGUSR1), raise(SIGUSR1), signal(SIGUSR1, SIG_IGN);
     sigpending(&set), SHOW(*(long *)&set);

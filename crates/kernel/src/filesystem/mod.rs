@@ -28,10 +28,10 @@ use core::cell::Cell;
 
 use crate::prelude::*;
 
-pub use content::{Pages, Regular};
+pub use content::Pages;
 pub use folder::Listed;
 pub use handle::FolderHandle;
-pub use inode::{Access, Attributes, Body, Inode, Stamp, Volume};
+pub use inode::{Access, Attributes, Body, Stamp, Volume};
 pub use names::{bind_socket, find_socket};
 pub use node::Node;
 pub use open::{Opening, open_executable};

@@ -66,7 +66,7 @@ impl Guests {
     }
 
     fn cause_of(&self, status: ExitStatus) -> String {
-        let mut message = [0; 1024];
+        let mut message = [0; 4096];
         match (status.signal(), (&self.messages).read(&mut message)) {
             (None, Ok(1..)) => {
                 let first = message.split(|&byte| byte == 0).next().unwrap_or_default();

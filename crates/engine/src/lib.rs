@@ -32,6 +32,8 @@ pub struct Options {
     pub strict_lockstep: bool,
     pub keeps_payloads: bool,
     pub uses_cpuid_faulting: bool,
+    /// The real CPU time that a thread may use with no call, before the attempt is given up.
+    pub cpu_budget: Duration,
 }
 
 pub type SinkError = Box<dyn std::error::Error + Send + Sync>;

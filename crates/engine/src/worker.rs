@@ -283,6 +283,10 @@ impl Worker<'_> {
                 crew.shared.catalog().insert(question, mailbox.path.contents(), answer);
                 mailbox.answer = answer.to_words();
             }
+            Report::HAS_WARNING => {
+                let text = String::from_utf8_lossy(mailbox.path.contents());
+                eprintln!("warning: host {}: {}", crew.world.name(host), text.escape_debug());
+            }
             _ => return Ok(false),
         }
         Ok(true)

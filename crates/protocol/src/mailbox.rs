@@ -28,6 +28,8 @@ pub struct Switchboard {
 #[repr(C)]
 pub struct Setup {
     pub world_bytes: u64,
+    /// The real CPU time that a thread may use with no call.
+    pub cpu_budget: Span,
     pub hosts: u32,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
@@ -106,6 +108,8 @@ impl Report {
     pub const NEEDS_EXCHANGE: u32 = 3;
     /// The worker is to answer `question` about `path`, and ring back.
     pub const NEEDS_ANSWER: u32 = 4;
+    /// The worker is to show the text in `path`, and ring back.
+    pub const HAS_WARNING: u32 = 5;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

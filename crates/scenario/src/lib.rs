@@ -147,8 +147,9 @@ impl Scenario {
     }
 
     /// How much real CPU time a thread may use without making a call, if the scenario says.
-    pub fn cpu_budget(&self) -> Option<Duration> {
-        self.document.general.cpu_budget.map(|budget| Duration::from_nanos(budget.0))
+    pub fn cpu_budget(&self) -> Duration {
+        const DEFAULT: Duration = Duration::from_secs(120);
+        self.document.general.cpu_budget.map_or(DEFAULT, |budget| Duration::from_nanos(budget.0))
     }
 
     pub fn checks(&self) -> &[Check] {

@@ -10,7 +10,7 @@ use tidelock_protocol::layout::SHIM;
 use crate::linux::real;
 
 /// The most frequent come first.
-const ALLOWED: [Sysno; 19] = {
+const ALLOWED: [Sysno; 20] = {
     use Sysno::*;
     [
         futex,
@@ -25,6 +25,7 @@ const ALLOWED: [Sysno; 19] = {
         rt_sigreturn,
         sched_setaffinity,
         clone,
+        setitimer,
         prctl,
         getppid,
         getpid,

@@ -17,6 +17,9 @@ pub const STACK_BYTES: usize = 512 << 10;
 const OWN_FLAGS: u64 = 0x20_0cd5;
 const FIXED_FLAGS: u64 = 0x202;
 
+/// `_fpx_sw_bytes.xfeatures`, which Linux puts in the unused end of a signal's legacy `xsave` area.
+pub const SAVED_COMPONENTS_AT: usize = 472;
+
 #[repr(C, align(64))]
 pub struct Frame {
     xmm: [u8; 256],
@@ -99,8 +102,7 @@ global_asm!(
     rip_at = const offset_of!(Registers, rip),
     flags_at = const offset_of!(Registers, flags),
     own_flags = const OWN_FLAGS,
-    // `_fpx_sw_bytes.xfeatures`, which Linux puts in the unused end of the legacy area.
-    saved_components = const 472,
+    saved_components = const SAVED_COMPONENTS_AT,
     on_syscall = sym crate::host::on_syscall,
     launch = sym crate::launch::launch,
 );

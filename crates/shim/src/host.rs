@@ -11,7 +11,7 @@ use tidelock_protocol::mailbox::Report;
 use tidelock_protocol::world::World;
 
 use crate::platform::Machine;
-use crate::{bell, gate, linux, post};
+use crate::{bell, gate, linux, post, watchdog};
 
 /// What all of a host's processes share.
 struct Host {
@@ -37,6 +37,11 @@ fn host() -> &'static mut Host {
     unsafe { &mut *HOST }
 }
 
+/// For questions, while a guest of this process is interrupted.
+pub fn kernel() -> &'static mut Kernel {
+    &mut host().kernel
+}
+
 fn here() -> SpaceId {
     // SAFETY: the process has one thread.
     unsafe { HERE }
@@ -50,6 +55,7 @@ pub fn boot(world: World<'static>, id: HostId) {
         HOST = Box::into_raw(Box::new(Host { kernel, processes: BTreeMap::new() }));
     }
     add_process(SpaceId::FIRST, linux::own_pid());
+    watchdog::start();
     take_order();
     run(proceed());
 }
@@ -134,6 +140,7 @@ fn fork(child: SpaceId) {
                 bell::wait(&*bell);
             }
             post::listen_as(process(child).pid);
+ watchdog::start();
         }
     }
 }

@@ -45,7 +45,7 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
 #[cold]
 pub fn fail(message: fmt::Arguments<'_>) -> ! {
     /// Not on the heap, which may be what is broken. One write, so that messages don't mix.
-    struct Line([u8; 1024], usize);
+    struct Line([u8; 4096], usize);
 
     impl Write for Line {
         fn write_str(&mut self, text: &str) -> fmt::Result {
@@ -56,7 +56,7 @@ pub fn fail(message: fmt::Arguments<'_>) -> ! {
         }
     }
 
-    let mut line = Line([0; 1024], 0);
+    let mut line = Line([0; _], 0);
     let _what_fits = write!(line, "{}{message}\0", crate::host::Label);
     // SAFETY: it reads only the line.
     let _nobody_to_tell = unsafe { attempt!(write, 2, line.0.as_ptr(), line.1) };

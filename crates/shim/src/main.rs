@@ -13,6 +13,7 @@ extern crate alloc;
 
 mod bell;
 mod bytes;
+mod cycle;
 mod filter;
 mod gate;
 mod heap;
@@ -21,7 +22,9 @@ mod launch;
 mod linux;
 mod platform;
 mod post;
+mod stepper;
 mod trap;
+mod watchdog;
 
 #[panic_handler]
 fn panic(info: &core::panic::PanicInfo<'_>) -> ! {

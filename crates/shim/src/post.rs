@@ -70,6 +70,14 @@ pub fn ask(question: Question, path: &[u8]) -> Answer {
     Answer::from_words(*mail!(answer)).expect("the engine has answered")
 }
 
+/// Has the user told of something that is no part of the run.
+pub fn warn(text: &str) {
+    mail!(path).clear();
+    if mail!(path).push(&[text.as_bytes()]) {
+        pass_turn(order().worker, Report::HAS_WARNING);
+    }
+}
+
 pub fn next_arrival() -> Instant {
     loop {
         match mail!(inbox).first_packet() {

@@ -1,6 +1,7 @@
 //! The safety net: real signals. A syscall from code that wasn't patched arrives as `SIGSYS`, and
 //! a guest's faults and trapped instructions as the signals that they are.
 
+use alloc::vec::Vec;
 use core::ffi::c_void;
 
 use linux_raw_sys::general::*;
@@ -8,31 +9,46 @@ use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
 use tidelock_kernel::Trap;
 use tidelock_kernel::platform::{Exception, Registers};
 use tidelock_protocol::layout::SHIM;
+use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
-use crate::{bytes, gate, host};
+use crate::{bytes, gate, host, stepper, watchdog};
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
 #[repr(C)]
-struct SignalInfo {
-    signal: i32,
+pub struct SignalInfo {
+    pub signal: i32,
     errno: i32,
     code: i32,
-    address: u64,
+    pub address: u64,
     syscall: i32,
     architecture: u32,
 }
 
 /// The start of `ucontext_t`.
 #[repr(C)]
-struct SignalContext {
+pub struct SignalContext {
     flags_link_and_stack: [u64; 5],
-    registers: Registers,
+    pub registers: Registers,
     segments: u64,
     error_code: u64,
     trap_number: u64,
     old_mask_and_cr2: [u64; 2],
-    vector_state: *const u8,
+    pub vector_state: *const u8,
+}
+
+impl SignalContext {
+    /// Every vector register that the real processor has, for comparing.
+    pub fn vectors(&self) -> Vec<u8> {
+        /// `_fpx_sw_bytes.xstate_size`.
+        const SIZE_AT: usize = gate::SAVED_COMPONENTS_AT + 8;
+        // SAFETY: Linux has written an area of that size.
+        let area = unsafe {
+            let bytes = self.vector_state.add(SIZE_AT).cast::<u32>().read();
+            core::slice::from_raw_parts(self.vector_state, bytes as usize)
+        };
+        [&area[..xsave::SSE_AT + 256], &area[xsave::AVX_AT..]].concat()
+    }
 }
 
 /// Carries the cause past `enter_from_signal`, which resets the stack.
@@ -41,8 +57,9 @@ static mut CAUSE: Trap = Trap::Syscall;
 pub fn install() {
     let stack = gate::stack();
     let stack = stack_t { ss_sp: stack.cast::<c_void>(), ss_flags: 0, ss_size: stack.len() as u64 };
-    let flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTORER;
+    let flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTORER | SA_RESTART;
     let action = [on_signal as *const () as u64, flags.into(), sigreturn as *const () as u64, 0];
+    let tick_action = [watchdog::on_tick as *const () as u64, action[1], action[2], 0];
     let no_signals = 0_u64;
     // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
     // stack below the stack pointer, or at its top when the shim isn't using it.
@@ -51,6 +68,7 @@ pub fn install() {
         for signal in [SIGSYS, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP] {
             real!(rt_sigaction, signal, &raw const action, 0, size_of_val(&no_signals));
         }
+        real!(rt_sigaction, SIGVTALRM, &raw const tick_action, 0, size_of_val(&no_signals));
         real!(rt_sigprocmask, SIG_SETMASK, &raw const no_signals, 0, size_of_val(&no_signals));
     }
 }
@@ -69,6 +87,7 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
         context.registers.rip = recovery;
         return;
     }
+    stepper::catch(info, context);
     if SHIM.contains(&rip) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
@@ -77,12 +96,17 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
         SIGSYS => Trap::Syscall32,
         _ => Trap::Exception(exception(info, context)),
     };
-    let mut registers = context.registers;
-    registers.flags = gate::normal_flags(registers.flags);
     if signal as u32 == SIGSYS {
         // A call through the vsyscall page leaves its number nowhere else.
-        registers.rax = info.syscall as u32 as u64;
+        context.registers.rax = info.syscall as u32 as u64;
     }
+    enter(cause, context)
+}
+
+/// Takes the guest that a signal has interrupted into the kernel.
+pub fn enter(cause: Trap, context: &SignalContext) -> ! {
+    let flags = gate::normal_flags(context.registers.flags);
+    let registers = Registers { flags, ..context.registers };
     // SAFETY: a guest was running, so the shim is using neither the frame nor its stack.
     unsafe {
         gate::registers().write(registers);

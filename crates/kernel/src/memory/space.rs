@@ -7,6 +7,7 @@ use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{SHIM, USER_END};
 
 use super::mapping::{Mapping, Traits};
+use crate::platform::Protection;
 use crate::prelude::*;
 
 /// `vm.mmap_min_addr`, as distributions set it. The real kernel may refuse anything lower.
@@ -71,6 +72,12 @@ impl AddressSpace {
     /// The memory that the process could fill without another call, stacks apart.
     pub fn committed_bytes(&self) -> u64 {
         self.committed_bytes
+    }
+
+    /// The pages that can be written, with all that is allowed there.
+    pub fn writable(&self) -> impl Iterator<Item = (Range<u64>, Protection)> {
+        let writable = self.iter().filter(|(_, it)| it.protection.contains(Protection::WRITE));
+        writable.map(|(pages, it)| (pages.start..it.end_of_source(pages), it.real_protection()))
     }
 
     pub fn at(&self, address: u64) -> Option<(&Range<u64>, &Mapping)> {

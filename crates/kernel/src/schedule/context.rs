@@ -2,6 +2,7 @@
 //! What Linux attaches to a thread besides is in `task`.
 
 use super::pace::Pace;
+use super::park::Parking;
 use super::{SpaceId, TimerId};
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
@@ -22,6 +23,7 @@ pub struct Context {
     pub(super) is_blocked: bool,
     pub(super) is_suspended: bool,
     pub(super) pace: Pace,
+    pub(super) parking: Parking,
 }
 
 /// A syscall that has not returned. It outlives the attempts at it.
@@ -60,6 +62,7 @@ impl Context {
             is_blocked: false,
             is_suspended: false,
             pace: Pace::default(),
+parking: Parking::default(),
         }
     }
 

@@ -6,6 +6,7 @@
 mod calls;
 mod context;
 mod pace;
+mod park;
 mod spaces;
 mod threads;
 mod timers;
@@ -29,6 +30,8 @@ pub enum Trap {
     /// A syscall by one of the 32-bit entries.
     Syscall32,
     Exception(Exception),
+    /// It goes round in a circle with no call in it, and has been brought to a fixed point on it.
+    Cycle,
 }
 
 /// What the shim is to do. After all but `Run` it calls [`Kernel::proceed`] again.
@@ -56,6 +59,7 @@ impl Kernel {
             Trap::Syscall if self.take_call(registers) => return Next::Run,
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
+            Trap::Cycle => self.park(registers),
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }
         self.proceed(self.spaces.here(), registers)
@@ -117,6 +121,9 @@ impl Kernel {
 
     /// Does the next thing that the chosen thread needs of the kernel, or lets it run.
     fn step_thread(&mut self, registers: &mut Registers) -> Option<Next> {
+        if !self.scheduler.parked.is_empty() {
+ self.retry_parked();
+}
         let tid = self.scheduler.choose();
         let context = self.scheduler.context_of(tid);
         if context.space != self.spaces.here() {
@@ -143,6 +150,7 @@ impl Kernel {
             self.now = end;
         }
         self.record_waiting_threads();
+self.record_parked_threads();
         task::finish(self);
         filesystem::export(self);
         self.recorder.flush();

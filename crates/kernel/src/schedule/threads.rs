@@ -15,6 +15,8 @@ pub struct Scheduler {
     contexts: IdMap<Tid, Context>,
     /// Can run, and are not `running`.
     ready: Vec<Tid>,
+    /// Spinners that have seen all that happened so far, and the earliest time of their next try.
+    pub(super) parked: Vec<(Tid, Instant)>,
     pub(super) running: Option<Tid>,
     /// As whom the kernel acts. It stays when that thread blocks or ends during its own call.
     pub(super) current: (Pid, Tid),
@@ -39,6 +41,7 @@ impl Scheduler {
         Self {
             contexts: IdMap::default(),
             ready: Vec::new(),
+parked: Vec::new(),
             running: None,
             current: (Pid(0), Tid(0)),
             calls_left_in_turn: 0,

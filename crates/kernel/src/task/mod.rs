@@ -4,7 +4,7 @@
 //! its threads share. Process 1 is built in and has no entry here: it is the parent of what the
 //! scenario starts and of orphans, and it reaps them at once.
 
-mod backtrace;
+pub mod backtrace;
 pub mod create;
 mod credentials;
 pub mod exec;

@@ -1,0 +1,103 @@
+//! Threads that spin with no call, once the shim has proved that they go round in a circle.
+//!
+//! Only a change from outside can end such a loop, so the thread is parked until another has run
+//! or a signal comes. Each try that changes nothing costs real milliseconds, so the tries grow
+//! further apart in virtual time. The shim also asks here for what it needs to know, all of which
+//! leaves the host as it was.
+
+use core::ops::Range;
+
+use tidelock_protocol::record::Event;
+
+use super::pace::CALL_COST;
+use crate::platform::{Protection, Registers};
+use crate::prelude::*;
+use crate::{memory, task};
+
+const FIRST_DELAY: Span = Span::from_micros(100);
+/// The delay grows by this share, so a spinner sees its event late by no more than this share of
+/// its wait.
+const SHARE_OF_WAIT: u64 = 8;
+
+/// One thread's history of being parked.
+#[derive(Default)]
+pub struct Parking {
+    times: u64,
+    delay: Span,
+    /// The thread's CPU time then. If it is still the same, the thread has made no call since.
+    cpu_time: Span,
+}
+
+impl Kernel {
+    pub(super) fn park(&mut self, registers: &Registers) {
+        let (tid, cpu_time) = (self.tid(), self.context().cpu_time());
+        self.charge(CALL_COST, None);
+        let context = self.context();
+        let Parking { times, delay, cpu_time: before } = context.parking;
+        let delay = if cpu_time == before { delay + delay / SHARE_OF_WAIT } else { FIRST_DELAY };
+        context.parking = Parking { times: times + 1, delay, cpu_time: context.cpu_time() };
+        context.registers = *registers;
+        self.scheduler.change(tid, |context| context.is_blocked = true);
+        self.scheduler.parked.push((tid, self.now + delay));
+    }
+
+    /// A thread is about to do something, which may be what the parked ones wait for.
+    #[cold]
+    pub(super) fn retry_parked(&mut self) {
+        for (tid, earliest) in core::mem::take(&mut self.scheduler.parked) {
+            self.timers.arm(earliest, |kernel, tid| kernel.wake(Tid(tid as u32)), tid.0.into());
+        }
+    }
+
+    pub(super) fn record_parked_threads(&mut self) {
+        for tid in self.scheduler.tids() {
+            let context = self.scheduler.context_of(tid);
+            if context.is_blocked && context.call.is_none() {
+                let process = context.pid.0;
+                self.record_event(Event::Spinning { process, thread: tid.0, number: None });
+            }
+        }
+    }
+
+    /// Changes whenever a guest has entered the kernel.
+    pub fn progress(&self) -> Instant {
+        self.scheduler.busy_until
+    }
+
+    /// Moves the running thread's point of parking, so that a loop that takes and drops a lock
+    /// isn't always caught holding it.
+    pub fn times_parked(&mut self) -> u64 {
+        self.context().parking.times
+    }
+
+    pub fn writable_memory(&mut self) -> Vec<(Range<u64>, Protection)> {
+        self.spaces.memory_here().writable().collect()
+    }
+
+    pub fn is_in_file(&mut self, address: u64) -> bool {
+        self.spaces.memory_here().at(address).is_some_and(|(_, mapping)| mapping.node().is_some())
+    }
+
+    pub fn describe_silence(&mut self, cpu_time: Span) -> String {
+        let (program, pid, tid) = (self.process().program.clone(), self.pid().0, self.tid().0);
+        format!(
+            "thread {tid} of {program} (process {pid}) has made no call since {}, in {} ms of real CPU time",
+            self.now,
+            cpu_time.as_millis()
+        )
+    }
+
+    /// For the error that ends the attempt.
+    pub fn describe_endless_loop(&mut self, cpu_time: Span, registers: &Registers) -> String {
+        self.context().registers = *registers;
+        let (silence, backtrace) = (self.describe_silence(cpu_time), task::backtrace::capture(self));
+        let frames: String = backtrace.lines().take(12).map(|frame| format!("\n  {frame}")).collect();
+        let remedy = match backtrace.lines().next().filter(|_| memory::module_at(self, registers.rip).is_some()) {
+            Some(place) => format!(
+                "If it is waiting for another thread, have it give way there:\n  host_option_defaults:\n    preemption_points: [\"{place}\"]"
+            ),
+            None => "It is in generated code, which can't have a preemption point.".into(),
+        };
+        format!("{silence}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{remedy}")
+    }
+}

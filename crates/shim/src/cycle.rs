@@ -1,0 +1,105 @@
+//! Proves that a guest is going round in a circle, and brings it to a fixed point on that circle.
+//!
+//! If registers and memory come back to the very same state, nobody can tell how many turns were
+//! made. The states on the circle are then the same whenever we looked, so one chosen by its
+//! contents alone is too. If they don't come back, the guest has merely run a little, slowly.
+//!
+//! No instruction is decoded to learn what it writes: all memory is made read-only, and a page is
+//! copied at its first fault.
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use tidelock_kernel::Platform;
+use tidelock_kernel::platform::{Protection, Registers};
+use tidelock_protocol::layout::PAGE_BYTES;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
+
+use crate::platform::Machine;
+use crate::stepper::{Step, Stepper};
+
+/// A loop that writes more is doing work.
+const MOST_PAGES: usize = 64;
+
+/// Leaves out the flags, some of which depend on the make of the processor.
+pub fn fingerprint(registers: &Registers, salt: u64) -> u64 {
+    xxh3_64_with_seed(Registers { flags: 0, ..*registers }.as_bytes(), salt)
+}
+
+/// Steps until the registers are back, which `visit` sees on the way. Returns whether everything
+/// else is back too. `writable` is all the memory that the guest may write.
+pub fn go_round(
+    stepper: &mut Stepper,
+    writable: Vec<(Range<u64>, Protection)>,
+    most_steps: usize,
+    mut visit: impl FnMut(&Registers),
+) -> bool {
+    let (registers, vectors) = (stepper.registers(), stepper.context().vectors());
+    let mut memory = Memory::guard(writable);
+    for _ in 0..most_steps {
+        visit(&stepper.registers());
+        loop {
+            match stepper.step() {
+                Step::Done => break,
+                Step::Faulted { address } if memory.release(address) => {}
+                _ => return false,
+            }
+        }
+        if stepper.registers() == registers {
+            return stepper.context().vectors() == vectors && memory.is_unchanged();
+        }
+    }
+    false
+}
+
+/// The place of the least fingerprint that occurs only once. One that occurs twice stands for two
+/// states that differ in memory, and which came first depends on where we began.
+pub fn fixed_point(fingerprints: &[u64]) -> Option<usize> {
+    let mut sorted = fingerprints.to_vec();
+    sorted.sort_unstable();
+    let least = sorted.chunk_by(u64::eq).find(|equal| equal.len() == 1)?[0];
+    fingerprints.iter().position(|&fingerprint| fingerprint == least)
+}
+
+/// The guest's memory, read-only for as long as this lives, except for the pages it has copied.
+struct Memory {
+    writable: Vec<(Range<u64>, Protection)>,
+    before: Vec<(u64, Box<[u8]>)>,
+}
+
+impl Memory {
+    fn guard(writable: Vec<(Range<u64>, Protection)>) -> Self {
+        for (pages, protection) in &writable {
+            Machine.protect(pages.clone(), *protection - Protection::WRITE);
+        }
+        Self { writable, before: Vec::new() }
+    }
+
+    /// Lets the guest write at `address`, if only our guard was in its way.
+    fn release(&mut self, address: u64) -> bool {
+        let page = address & !(PAGE_BYTES - 1);
+        let is_new = self.before.len() < MOST_PAGES && self.before.iter().all(|it| it.0 != page);
+        let mapping = self.writable.iter().find(|(pages, _)| is_new && pages.contains(&page));
+        let Some((&(_, protection), bytes)) = mapping.zip(mapping.and_then(|_| contents(page))) else { return false };
+        Machine.protect(page..page + PAGE_BYTES, protection);
+        self.before.push((page, bytes));
+        true
+    }
+
+    fn is_unchanged(&self) -> bool {
+        self.before.iter().all(|(page, bytes)| contents(*page).as_ref() == Some(bytes))
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        self.writable.drain(..).for_each(|(pages, protection)| Machine.protect(pages, protection));
+    }
+}
+
+fn contents(page: u64) -> Option<Box<[u8]>> {
+    let mut bytes = alloc::vec![0; PAGE_BYTES as usize];
+    Machine.read(page, &mut bytes).ok().map(|()| bytes.into())
+}

@@ -1,0 +1,169 @@
+//! Runs a guest that a real signal has interrupted, one instruction at a time.
+//!
+//! The guest's state is always the context of the latest signal. [`Stepper::step`] returns to that
+//! with the trap flag set, and the handler of the next signal comes back as if from a call. So that
+//! those signals' frames don't land on the caller's, it runs lower down on the shim's stack.
+
+use core::arch::{asm, naked_asm};
+use core::mem::offset_of;
+
+use linux_raw_sys::general::SIGTRAP;
+use tidelock_kernel::platform::Registers;
+use tidelock_protocol::layout::{SHIM, USER_END};
+
+use crate::trap::{SignalContext, SignalInfo};
+use crate::{bytes, gate};
+
+const TRAP_FLAG: u64 = 1 << 8;
+/// The largest signal frame, with AMX state, is 12 KiB, and the watchdog's may come on top.
+const ROOM_FOR_SIGNALS_BYTES: usize = 64 << 10;
+
+/// Where `step` waits while the guest runs; zero at all other times.
+static mut WAITING_AT: u64 = 0;
+
+pub struct Stepper(*mut SignalContext);
+
+pub enum Step {
+    Done,
+    /// The instruction has not run, and will fault again.
+    Faulted { address: u64 },
+    /// The instruction would show the trap flag to the guest, or leave for the shim.
+    Refused,
+}
+
+/// Abandons the handler that got `context` for `work`, after which the guest goes on from
+/// wherever it has been stepped to.
+pub fn take_over(context: &mut SignalContext, work: fn(&mut Stepper)) -> ! {
+    extern "C" fn start(context: *mut SignalContext, work: *const ()) -> ! {
+        let mut stepper = Stepper(context);
+        // SAFETY: it was such a function just below.
+        (unsafe { core::mem::transmute::<*const (), fn(&mut Stepper)>(work) })(&mut stepper);
+        // SAFETY: the context is the guest's, and nothing of the shim's is left to finish.
+        unsafe { resume(stepper.0) }
+    }
+    let stack = gate::stack();
+    let lower = (stack.addr() + stack.len() - ROOM_FOR_SIGNALS_BYTES) & !15;
+    // SAFETY: a guest was running, so all but the top of the stack is free.
+    unsafe {
+        asm!("mov rsp, {}", "call {}", in(reg) lower, sym start, in("rdi") context, in("rsi") work, options(noreturn));
+    }
+}
+
+impl Stepper {
+    /// Valid until the next step.
+    pub fn context(&mut self) -> &mut SignalContext {
+        // SAFETY: only a signal that interrupts the guest overwrites it.
+        unsafe { &mut *self.0 }
+    }
+
+    pub fn registers(&mut self) -> Registers {
+        let registers = self.context().registers;
+        Registers { flags: gate::normal_flags(registers.flags), ..registers }
+    }
+
+    pub fn step(&mut self) -> Step {
+        if !can_step(self.context().registers.rip) {
+            return Step::Refused;
+        }
+        self.context().registers.flags |= TRAP_FLAG;
+        // SAFETY: the context is the guest's, and the instruction ends in a signal.
+        let Caught { context, info } = unsafe { run_guest(self.0) };
+        self.0 = context;
+        self.context().registers.flags &= !TRAP_FLAG;
+        // SAFETY: it is in the same frame as the context.
+        let info = unsafe { &*info };
+        match info.signal as u32 {
+            SIGTRAP => Step::Done,
+            _ => Step::Faulted { address: info.address },
+        }
+    }
+}
+
+fn can_step(rip: u64) -> bool {
+    let mut code = (rip..USER_END).take(15).map_while(|address| {
+        let mut byte = 0;
+        // SAFETY: it writes one byte, and survives a fault.
+        (!unsafe { bytes::guest_copy(&raw mut byte, address as *const u8, 1) }.is_null()).then_some(byte)
+    });
+    let is_prefix = |byte: &u8| matches!(byte, 0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64..=0x67 | 0xf0 | 0xf2 | 0xf3);
+    !SHIM.contains(&rip)
+        && match code.find(|byte| !is_prefix(byte)) {
+            // A move to `ss`, `pushf`, `popf`, the interrupts and `iret`.
+            None | Some(0x8e | 0x9c | 0x9d | 0xcc | 0xcd | 0xcf | 0xf1) => false,
+            // `syscall` and `sysenter`.
+            Some(0x0f) => !matches!(code.next(), Some(0x05 | 0x34)),
+            Some(_) => true,
+        }
+}
+
+#[repr(C)]
+struct Caught {
+    context: *mut SignalContext,
+    info: *const SignalInfo,
+}
+
+/// Ends the step that is under way, if there is one, and then doesn't return.
+pub fn catch(info: &SignalInfo, context: &mut SignalContext) {
+    // SAFETY: the process has one thread. `run_guest` left these registers at that place, and
+    // abandoning the signal's frame is sound because no signal was masked.
+    unsafe {
+        if WAITING_AT != 0 {
+            asm!(
+                "mov rsp, [rip + {waiting_at}]",
+                "mov qword ptr [rip + {waiting_at}], 0",
+                ".irp register, r15, r14, r13, r12, rbp, rbx",
+                "pop \\register",
+                ".endr",
+                "ret",
+                waiting_at = sym WAITING_AT,
+                in("rax") context,
+                in("rdx") info,
+                options(noreturn),
+            );
+        }
+    }
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn run_guest(context: *mut SignalContext) -> Caught {
+    naked_asm!(
+        ".irp register, rbx, rbp, r12, r13, r14, r15",
+        "push \\register",
+        ".endr",
+        "mov [rip + {waiting_at}], rsp",
+        "jmp {resume}",
+        waiting_at = sym WAITING_AT,
+        resume = sym resume,
+    );
+}
+
+/// What `sigreturn` does, without entering the real kernel. `iretq` sets the flags and the
+/// instruction pointer together, so that the trap comes after the guest's instruction.
+#[unsafe(naked)]
+unsafe extern "C" fn resume(context: *mut SignalContext) -> ! {
+    naked_asm!(
+        "mov rsi, [rdi + {vector_state}]",
+        "mov eax, [rsi + {saved_components}]",
+        "xor edx, edx",
+        "xrstor64 [rsi]",
+        "add rdi, {registers}",
+        "mov eax, ss; push rax",
+        "push [rdi + {rsp_at}]",
+        "push [rdi + {flags_at}]",
+        "mov eax, cs; push rax",
+        "push [rdi + {rip_at}]",
+        ".irp place, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0",
+        "push [rdi + 8 * \\place]",
+        ".endr",
+        ".irp register, r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx",
+        "pop \\register",
+        ".endr",
+        "iretq",
+        vector_state = const offset_of!(SignalContext, vector_state),
+        saved_components = const gate::SAVED_COMPONENTS_AT,
+        registers = const offset_of!(SignalContext, registers),
+        rsp_at = const offset_of!(Registers, rsp),
+        rip_at = const offset_of!(Registers, rip),
+        flags_at = const offset_of!(Registers, flags),
+    );
+}

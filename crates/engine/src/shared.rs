@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::futex;
-use tidelock_protocol::Span;
 use tidelock_protocol::HostId;
+use tidelock_protocol::Span;
 use tidelock_protocol::layout::{CATALOG, MAILBOX, SWITCHBOARD, WORLD};
 use tidelock_protocol::lower::Catalog;
 use tidelock_protocol::mailbox::{Bell, Mailbox, Setup, Switchboard};
@@ -57,7 +57,11 @@ impl Shared {
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
- cpu_budget: options.cpu_budget.as_nanos().try_into().map_or(Span::MAX, Span::from_nanos),
+            cpu_budget: options
+                .cpu_budget
+                .as_nanos()
+                .try_into()
+                .map_or(Span::MAX, Span::from_nanos),
         };
         // SAFETY: both fit their regions, which nobody else has seen yet.
         unsafe {

@@ -121,7 +121,7 @@ impl<'a> Attempt<'a> {
             strict_lockstep: options.strict_lockstep,
             keeps_payloads: options.keeps_payloads,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
- cpu_budget: self.scenario.cpu_budget(),
+            cpu_budget: self.scenario.cpu_budget(),
         };
         let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
         let summary = tidelock_engine::run(table, &inputs, &sink, engine_options, watch)?;

@@ -82,7 +82,10 @@ impl Memory {
         let page = address & !(PAGE_BYTES - 1);
         let is_new = self.before.len() < MOST_PAGES && self.before.iter().all(|it| it.0 != page);
         let mapping = self.writable.iter().find(|(pages, _)| is_new && pages.contains(&page));
-        let Some((&(_, protection), bytes)) = mapping.zip(mapping.and_then(|_| contents(page))) else { return false };
+        let Some((&(_, protection), bytes)) = mapping.zip(mapping.and_then(|_| contents(page)))
+        else {
+            return false;
+        };
         Machine.protect(page..page + PAGE_BYTES, protection);
         self.before.push((page, bytes));
         true

@@ -140,7 +140,7 @@ fn fork(child: SpaceId) {
                 bell::wait(&*bell);
             }
             post::listen_as(process(child).pid);
- watchdog::start();
+            watchdog::start();
         }
     }
 }

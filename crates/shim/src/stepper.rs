@@ -26,7 +26,9 @@ pub struct Stepper(*mut SignalContext);
 pub enum Step {
     Done,
     /// The instruction has not run, and will fault again.
-    Faulted { address: u64 },
+    Faulted {
+        address: u64,
+    },
     /// The instruction would show the trap flag to the guest, or leave for the shim.
     Refused,
 }
@@ -83,7 +85,8 @@ fn can_step(rip: u64) -> bool {
     let mut code = (rip..USER_END).take(15).map_while(|address| {
         let mut byte = 0;
         // SAFETY: it writes one byte, and survives a fault.
-        (!unsafe { bytes::guest_copy(&raw mut byte, address as *const u8, 1) }.is_null()).then_some(byte)
+        (!unsafe { bytes::guest_copy(&raw mut byte, address as *const u8, 1) }.is_null())
+            .then_some(byte)
     });
     let is_prefix = |byte: &u8| matches!(byte, 0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64..=0x67 | 0xf0 | 0xf2 | 0xf3);
     !SHIM.contains(&rip)

@@ -136,7 +136,9 @@ fn catch_cycle(stepper: &mut Stepper) -> bool {
 fn give_up(stepper: &mut Stepper) {
     watchdog().is_inspecting = true;
     for _ in 0..MOST_STEPS / 4 {
-        if host::kernel().is_in_file(stepper.registers().rip) || !matches!(stepper.step(), Step::Done) {
+        if host::kernel().is_in_file(stepper.registers().rip)
+            || !matches!(stepper.step(), Step::Done)
+        {
             break;
         }
     }

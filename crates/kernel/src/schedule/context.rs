@@ -62,7 +62,7 @@ impl Context {
             is_blocked: false,
             is_suspended: false,
             pace: Pace::default(),
-parking: Parking::default(),
+            parking: Parking::default(),
         }
     }
 

@@ -122,8 +122,8 @@ impl Kernel {
     /// Does the next thing that the chosen thread needs of the kernel, or lets it run.
     fn step_thread(&mut self, registers: &mut Registers) -> Option<Next> {
         if !self.scheduler.parked.is_empty() {
- self.retry_parked();
-}
+            self.retry_parked();
+        }
         let tid = self.scheduler.choose();
         let context = self.scheduler.context_of(tid);
         if context.space != self.spaces.here() {
@@ -150,7 +150,7 @@ impl Kernel {
             self.now = end;
         }
         self.record_waiting_threads();
-self.record_parked_threads();
+        self.record_parked_threads();
         task::finish(self);
         filesystem::export(self);
         self.recorder.flush();

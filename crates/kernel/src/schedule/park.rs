@@ -90,14 +90,22 @@ impl Kernel {
     /// For the error that ends the attempt.
     pub fn describe_endless_loop(&mut self, cpu_time: Span, registers: &Registers) -> String {
         self.context().registers = *registers;
-        let (silence, backtrace) = (self.describe_silence(cpu_time), task::backtrace::capture(self));
-        let frames: String = backtrace.lines().take(12).map(|frame| format!("\n  {frame}")).collect();
-        let remedy = match backtrace.lines().next().filter(|_| memory::module_at(self, registers.rip).is_some()) {
+        let (silence, backtrace) =
+            (self.describe_silence(cpu_time), task::backtrace::capture(self));
+        let frames: String =
+            backtrace.lines().take(12).map(|frame| format!("\n  {frame}")).collect();
+        let remedy = match backtrace
+            .lines()
+            .next()
+            .filter(|_| memory::module_at(self, registers.rip).is_some())
+        {
             Some(place) => format!(
                 "If it is waiting for another thread, have it give way there:\n  host_option_defaults:\n    preemption_points: [\"{place}\"]"
             ),
             None => "It is in generated code, which can't have a preemption point.".into(),
         };
-        format!("{silence}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{remedy}")
+        format!(
+            "{silence}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{remedy}"
+        )
     }
 }

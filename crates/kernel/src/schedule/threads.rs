@@ -41,7 +41,7 @@ impl Scheduler {
         Self {
             contexts: IdMap::default(),
             ready: Vec::new(),
-parked: Vec::new(),
+            parked: Vec::new(),
             running: None,
             current: (Pid(0), Tid(0)),
             calls_left_in_turn: 0,

@@ -1,0 +1,94 @@
+// Loops with no call in them. The argument says what the loop waits for.
+#include "task.h"
+
+#include <stdatomic.h>
+#include <ucontext.h>
+
+static atomic_int *flag;
+static pthread_spinlock_t spinlock;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static int guarded;
+
+static long milliseconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    return now.tv_sec % 100 * 1000 + now.tv_nsec / 1000000;
+}
+
+static void *raise_flag(void *unused) {
+    usleep(50000);
+    *flag = 1;
+    return 0;
+}
+
+// Keeps the host busy meanwhile, so that the spinner is tried again and again.
+static void *dawdle(void *unused) {
+    for (int turn = 0; turn < 50; turn++) usleep(1000);
+    *flag = 1;
+    return 0;
+}
+
+static void *hold_spinlock(void *unused) {
+    for (int turn = 0; turn < 5; turn++) {
+        pthread_spin_lock(&spinlock);
+        usleep(5000);
+        pthread_spin_unlock(&spinlock);
+        sched_yield();
+    }
+    return 0;
+}
+
+// Needs the lock that the spinner takes and drops, and spins for it too.
+static void *set_guarded(void *unused) {
+    usleep(50000);
+    while (pthread_mutex_trylock(&mutex)) {}
+    guarded = 1;
+    pthread_mutex_unlock(&mutex);
+    return 0;
+}
+
+// Shows where on its circle the spinner was stopped.
+static void on_alarm(int signal, siginfo_t *info, void *context) {
+    gregset_t *registers = &((ucontext_t *)context)->uc_mcontext.gregs;
+    write(2, registers, REG_RIP * sizeof(greg_t) + sizeof(greg_t));
+    *flag = 1;
+}
+
+int main(int count, char **arguments) {
+    const char *way = arguments[1];
+    pthread_t thread;
+    flag = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (!strcmp(way, "thread")) pthread_create(&thread, 0, raise_flag, 0);
+    if (!strcmp(way, "dawdler")) pthread_create(&thread, 0, dawdle, 0);
+    if (!strcmp(way, "process") && fork() == 0) return raise_flag(0) != 0;
+    if (!strcmp(way, "signal")) handle(SIGALRM, on_alarm, 0), ualarm(50000, 0);
+    if (!strcmp(way, "spinlock")) {
+        pthread_spin_init(&spinlock, 0);
+        pthread_create(&thread, 0, hold_spinlock, 0);
+        hold_spinlock(0);
+        pthread_join(thread, 0);
+        *flag = 1;
+    }
+    if (!strcmp(way, "trylock")) {
+        pthread_create(&thread, 0, set_guarded, 0);
+        while (!*flag)
+            if (!pthread_mutex_trylock(&mutex)) *flag = guarded, pthread_mutex_unlock(&mutex);
+    }
+    // Its registers repeat, but its memory doesn't: another thread must not get to run meanwhile.
+    if (!strcmp(way, "computation")) {
+        static volatile long turns;
+        pthread_create(&thread, 0, raise_flag, 0);
+        __asm__ volatile("1: incq %0; cmpq $400000000, %0; jne 1b" : "+m"(turns));
+        printf("%ld turns, flag %d, ", turns, *flag);
+    }
+    if (!strcmp(way, "counting"))
+        for (volatile long turns = 0; !*flag; turns++) {}
+
+    // A circle of some hundred states, in registers, vector registers and memory.
+    volatile double sign = 1;
+    for (unsigned turn = 0; !*flag; turn = (turn + 1) % 14) {
+        sign *= -1;
+        __asm__ volatile("" : "+r"(turn));
+    }
+    printf("done at %ld ms\n", milliseconds());
+}

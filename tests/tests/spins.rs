@@ -1,0 +1,81 @@
+//! Loops with no call in them end, and the same way however the real clock falls.
+
+use tidelock_tests::{Bench, alone};
+
+fn spinner() -> Bench {
+    let bench = Bench::default();
+    bench.compile("programs/spinner.c", &[]);
+    bench
+}
+
+/// What the spinner printed. Each replay is interrupted at other points of its loop.
+fn spin(way: &str) -> String {
+    let bench = spinner();
+    bench.run(&alone("./spinner", way), "run", "").expect(0);
+    for options in ["", "", "--no-fast-path", "--strict-lockstep"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0);
+    }
+    bench.output("run", "host", "stdout")
+}
+
+/// The event comes at 50 ms, and may be seen an eighth of the wait late.
+fn assert_ends_in_time(way: &str) {
+    let output = spin(way);
+    assert!((50..=57).any(|time| output == format!("done at {time} ms\n")), "{output}");
+}
+
+#[test]
+fn a_flag_is_raised_by_a_thread() {
+    assert_eq!(spin("thread"), "done at 50 ms\n");
+}
+
+#[test]
+fn a_flag_is_raised_by_a_process() {
+    assert_eq!(spin("process"), "done at 50 ms\n");
+}
+
+#[test]
+fn a_flag_is_raised_by_a_handler_that_looks_at_the_registers() {
+    assert_eq!(spin("signal"), "done at 50 ms\n");
+}
+
+#[test]
+fn a_flag_is_raised_on_a_busy_host() {
+    assert_ends_in_time("dawdler");
+}
+
+#[test]
+fn a_spinlock_changes_hands() {
+    assert_ends_in_time("spinlock");
+}
+
+#[test]
+fn two_spinners_share_a_lock() {
+    assert_ends_in_time("trylock");
+}
+
+#[test]
+fn computation_is_not_disturbed() {
+    assert_eq!(spin("computation"), "400000000 turns, flag 0, done at 50 ms\n");
+}
+
+#[test]
+fn a_loop_that_never_ends_lets_the_run_finish() {
+    let scenario = "
+general: { stop_time: 1000h }
+hosts: { host: { processes: [{ path: ./spinner, args: nothing, expected_final_state: running }] } }
+";
+    spinner().run(scenario, "run", "").expect(0).says("spinning");
+}
+
+#[test]
+fn a_loop_that_counts_its_turns_is_given_up_on() {
+    let scenario = "
+general: { stop_time: 1s, cpu_budget: 400ms }
+hosts: { host: { processes: [{ path: ./spinner, args: counting }] } }
+";
+    let ended = spinner().run(scenario, "run", "").expect(4);
+    ended
+        .says("warning: host host: thread 1000")
+        .says("preemption_points: [\"/scenario/spinner+0x");
+}

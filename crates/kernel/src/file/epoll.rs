@@ -125,7 +125,11 @@ impl Epoll {
         let interest = Events::from_bits_truncate(request.events) | Events::ERR | Events::HUP;
         let registration = Registration { interest, request, ..self.registration(id) };
         self.state.borrow_mut().registrations[id] = registration;
-        kernel.waits.watch(registration.channel, Watcher::File(own, id.into()), interest);
+        kernel.waits.watch(
+            registration.channel,
+            Watcher::File(own, id.into()),
+            interest & kernel.files[registration.file].relevant_events(),
+        );
         if !registration.events(kernel).is_empty() {
             self.mark_ready(kernel, id);
         }

@@ -19,6 +19,12 @@ impl EventCounter {
     pub fn new(kernel: &mut Kernel, count: u64, is_semaphore: bool) -> Self {
         Self { channel: kernel.waits.channel(), count: Cell::new(count), is_semaphore }
     }
+
+    /// For the kernel's own events, which can't wait for room.
+    pub fn add(&self, kernel: &mut Kernel, count: u64) {
+        self.count.update(|old| old.saturating_add(count).min(LARGEST));
+        kernel.notify(self.channel, Events::READABLE);
+    }
 }
 
 impl Object for EventCounter {
@@ -51,8 +57,7 @@ impl Object for EventCounter {
         if added > LARGEST - self.count.get() {
             return Err(transfer.wait(kernel, self.channel, Events::OUT));
         }
-        self.count.update(|count| count + added);
-        kernel.notify(self.channel, Events::READABLE);
+        self.add(kernel, added);
         Ok(BYTES as u64)
     }
 

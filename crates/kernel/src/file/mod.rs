@@ -1,6 +1,7 @@
 //! Open files. A descriptor names an [`OpenFile`], which has the flags and the position, and
 //! that holds an [`Object`]: the pipe, socket or inode behind it.
 
+mod completions;
 mod descriptors;
 mod epoll;
 mod event_counter;
@@ -21,6 +22,7 @@ use crate::filesystem;
 use crate::prelude::*;
 use crate::slab::Slab;
 
+pub use completions::{Completion, Completions};
 pub use descriptors::{Descriptor, Descriptors, Fd};
 pub use epoll::{Epoll, EpollEvent};
 pub use event_counter::EventCounter;
@@ -63,6 +65,14 @@ impl OpenFile {
 
     pub fn is_writable(&self) -> bool {
         matches!(self.flags & (O_ACCMODE | O_PATH), O_WRONLY | O_RDWR)
+    }
+
+    /// All but the events of a direction in which it isn't open.
+    fn relevant_events(&self) -> Events {
+        let mut events = Events::all();
+        events.set(Events::READABLE, self.is_readable());
+        events.set(Events::WRITABLE, self.is_writable());
+        events
     }
 
     /// The object, if it is a `T`.

@@ -32,9 +32,7 @@ pub fn set_asynchronous(kernel: &mut Kernel, file: FileId, is_on: bool) {
     let Some(channel) = open.object.channel() else { return };
     if is_on {
         open.flags |= FASYNC;
-        let mut interest = Events::IN | Events::PRI;
-        interest.set(Events::OUT, open.is_writable());
-        interest.set(Events::IN, open.is_readable());
+        let interest = open.relevant_events() & (Events::IN | Events::PRI | Events::OUT);
         kernel.waits.watch(channel, Watcher::File(file, KEY), interest);
     } else if open.flags & FASYNC != 0 {
         open.flags &= !FASYNC;

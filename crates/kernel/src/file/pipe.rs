@@ -208,9 +208,7 @@ impl Object for Pipe {
         }
         let is_packet = kernel.files[file].flags & O_DIRECT != 0;
         let filled = self.state.borrow_mut().fill(kernel, &mut transfer.buffer, is_packet);
-        if transfer.buffer.done() > earlier {
-            kernel.notify(self.channel, Events::READABLE);
-        }
+        kernel.notify(self.channel, Events::READABLE);
         match filled {
             Err(error) => transfer.end_with(error),
             Ok(()) if transfer.buffer.remaining() > 0 => {
@@ -267,7 +265,7 @@ impl Object for Pipe {
                 return;
             }
             (0, _) => Events::WRITABLE | Events::ERR,
-            (_, 0) if kernel.files[file].is_writable() => Events::READABLE | Events::HUP,
+            (_, 0) => Events::READABLE | Events::HUP,
             _ => return,
         };
         drop(state);

@@ -236,6 +236,9 @@ impl Regular<'_> {
         if content.seals & seals != 0 {
             return Err(Errno::EPERM);
         }
+        if content.image.is_installed() {
+            crate::memory::file_will_change(kernel, self.node);
+        }
         let may_crash = || kernel.plan.faults.iter().any(|timed| timed.fault == HostFault::Crash);
         if content.durable.is_none() && self.node.volume == Volume::Disk && may_crash() {
             let image = content.image.duplicate(kernel)?;

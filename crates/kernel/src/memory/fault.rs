@@ -9,7 +9,6 @@ use super::mapping::Traits;
 use super::{page_down, page_up};
 use crate::platform::{Exception, Protection};
 use crate::prelude::*;
-use crate::store::Extent;
 
 const PAGE_FAULT: u64 = 14;
 const WAS_WRITE: u64 = 1 << 1;
@@ -66,27 +65,4 @@ fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
     admit(kernel, pages.clone(), &mapping).ok()?;
     install(kernel, pages, mapping);
     Some(())
-}
-
-/// Moves the start of the inaccessible pages, in every process that has mapped that far.
-pub fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64) {
-    let changed = page_up(old_bytes.min(new_bytes))..page_up(old_bytes.max(new_bytes));
-    if changed.is_empty() || Rc::strong_count(extent) == 1 {
-        return;
-    }
-    let mut affected = Vec::new();
-    for (id, space) in kernel.spaces.in_use() {
-        for (pages, mapping) in super::shared::views_of(space, extent) {
-            let part =
-                mapping.address_of(changed.start, pages)..mapping.address_of(changed.end, pages);
-            affected.extend((!part.is_empty()).then_some((id, part)));
-        }
-    }
-    for (id, part) in affected {
-        kernel.spaces.do_in(id, move |kernel| {
-            for (pages, mapping) in kernel.spaces.memory_here().within(part) {
-                mapping.realise_protection(kernel.platform, pages);
-            }
-        });
-    }
 }

@@ -8,6 +8,7 @@ mod advice;
 mod code;
 mod elf;
 mod fault;
+mod follow;
 mod listing;
 mod load;
 mod map;
@@ -22,7 +23,8 @@ mod vdso;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 pub use advice::{Advice, advise, after_fork, set_traits};
-pub use fault::{Fault, examine_fault, file_resized};
+pub use fault::{Fault, examine_fault};
+pub use follow::{file_resized, file_will_change};
 pub use listing::{locate, module_at};
 pub use load::load;
 pub use map::{Placement, map, move_break, protect, unmap};

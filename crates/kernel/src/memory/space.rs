@@ -41,6 +41,8 @@ pub struct AddressSpace {
     pub executable: Option<crate::filesystem::Node>,
     /// The stack pointer with which the program started.
     pub stack_start: u64,
+    /// The contexts of `io_setup`, by address. A forked child has none.
+    pub completions: BTreeMap<u64, crate::file::Completions>,
 }
 
 impl Default for AddressSpace {
@@ -60,6 +62,7 @@ impl Default for AddressSpace {
             first_strings: Rc::default(),
             executable: None,
             stack_start: 0,
+            completions: BTreeMap::new(),
         }
     }
 }

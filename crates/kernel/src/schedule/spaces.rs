@@ -74,7 +74,8 @@ impl Spaces {
 
     /// A copy of this address space as it will be when the handler returns. Give it a thread.
     pub fn fork(&mut self) -> SpaceId {
-        let memory = self.memory_here().clone();
+        let mut memory = self.memory_here().clone();
+        memory.completions.clear();
         let work = memory::after_fork(&memory);
         let id = self.add(memory);
         if let Some(work) = work {

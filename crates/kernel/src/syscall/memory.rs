@@ -10,6 +10,7 @@ use crate::memory::{
 };
 use crate::platform::Protection;
 use crate::prelude::*;
+use crate::user::IoVec;
 
 syscalls![
     brk,
@@ -28,6 +29,8 @@ syscalls![
     pkey_mprotect,
     pkey_alloc,
     pkey_free,
+    process_vm_readv,
+    process_vm_writev,
 ];
 
 /// The flags that `MAP_SHARED_VALIDATE` lets through. The other types ignore what they don't know.
@@ -290,6 +293,57 @@ fn munlockall(kernel: &mut Kernel) -> Outcome {
     memory::set_traits(kernel, 0..USER_END, Traits::LOCKED, false);
     kernel.spaces.memory_here().future_traits.remove(Traits::LOCKED);
     Ok(0)
+}
+
+/// Programs use this on themselves, to probe an address without the risk of a fault.
+fn copy_within(
+    kernel: &mut Kernel,
+    pid: i32,
+    from: (UserPtr<IoVec>, usize),
+    to: (UserPtr<IoVec>, usize),
+    flags: u32,
+) -> Outcome {
+    super::allow_only(flags, 0)?;
+    let (mut from, mut to) =
+        (Buffer::gather(&kernel.user, from.0, from.1)?, Buffer::gather(&kernel.user, to.0, to.1)?);
+    let other = kernel.scheduler.get(Tid(pid as u32)).ok_or(Errno::ESRCH)?;
+    if other.space() != kernel.spaces.here() {
+        return Err(Error::unsupported("process_vm_readv:other_process", Errno::EPERM));
+    }
+    let mut page = [0; PAGE_BYTES as usize];
+    while from.remaining() > 0 && to.remaining() > 0 {
+        let piece = &mut page[..from.left_in_page().min(to.left_in_page())];
+        if let Err(error) =
+            from.take(&kernel.user, piece).and_then(|()| to.put(&kernel.user, piece))
+        {
+            return if to.done() > 0 { Ok(to.done() as u64) } else { Err(error.into()) };
+        }
+    }
+    Ok(to.done() as u64)
+}
+
+fn process_vm_readv(
+    kernel: &mut Kernel,
+    pid: i32,
+    local: UserPtr<IoVec>,
+    local_count: usize,
+    remote: UserPtr<IoVec>,
+    remote_count: usize,
+    flags: u32,
+) -> Outcome {
+    copy_within(kernel, pid, (remote, remote_count), (local, local_count), flags)
+}
+
+fn process_vm_writev(
+    kernel: &mut Kernel,
+    pid: i32,
+    local: UserPtr<IoVec>,
+    local_count: usize,
+    remote: UserPtr<IoVec>,
+    remote_count: usize,
+    flags: u32,
+) -> Outcome {
+    copy_within(kernel, pid, (local, local_count), (remote, remote_count), flags)
 }
 
 // The simulated processor has no protection keys. These are Linux's answers on such a one.

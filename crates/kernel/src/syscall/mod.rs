@@ -5,6 +5,7 @@
 mod declare;
 
 // Descriptors and memory.
+mod asynchronous;
 mod descriptor;
 mod epoll;
 mod event_file;
@@ -47,6 +48,7 @@ pub(crate) use declare::{Argument, Handler, Syscall, kinds_of};
 
 const FAMILIES: &[&[Syscall]] = &[
     // Descriptors and memory.
+    asynchronous::SYSCALLS,
     descriptor::SYSCALLS,
     epoll::SYSCALLS,
     event_file::SYSCALLS,

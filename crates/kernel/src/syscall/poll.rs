@@ -214,9 +214,15 @@ fn pselect6(
     mask: UserPtr<[u64; 2]>,
 ) -> Outcome {
     let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
+    mask_from_pair(kernel, mask)?;
+    let outcome = select_until(kernel, limit, [read, write, exceptional], deadline);
+    deadline.report(kernel, timeout, outcome)
+}
+
+/// Calls with no register left for the size of a signal mask take a pointer to both.
+pub(super) fn mask_from_pair(kernel: &mut Kernel, mask: UserPtr<[u64; 2]>) -> Result<()> {
     if let Some([mask, mask_bytes]) = kernel.user.read_optional(mask)? {
         signal::mask_during_call(kernel, UserPtr::new(mask), mask_bytes as usize)?;
     }
-    let outcome = select_until(kernel, limit, [read, write, exceptional], deadline);
-    deadline.report(kernel, timeout, outcome)
+    Ok(())
 }

@@ -15,7 +15,7 @@ const RWF_NOWAIT: u32 = 8;
 const RWF_APPEND: u32 = 16;
 
 #[derive(Clone, Copy)]
-enum Direction {
+pub(super) enum Direction {
     Read,
     Write,
 }
@@ -50,35 +50,50 @@ fn transfer(
     file: FileId,
     buffer: Buffer,
     offset: Option<i64>,
-    never_waits: bool,
+    flags: u32,
 ) -> Outcome {
-    let open = &kernel.files[file];
-    let is_nonblocking = never_waits || open.is_nonblocking();
+    let open = &mut kernel.files[file];
+    let (object, usual_flags) = (open.object.clone(), open.flags);
+    let is_nonblocking = flags & RWF_NOWAIT != 0 || open.is_nonblocking();
     let mut transfer =
         Transfer { buffer, offset: offset.map(|offset| offset as u64), is_nonblocking };
-    match direction {
-        Read => open.object.clone().read(kernel, file, &mut transfer),
-        Write => open.object.clone().write(kernel, file, &mut transfer),
+    open.flags |= file_flags(flags)?;
+    let outcome = match direction {
+        Read => object.read(kernel, file, &mut transfer),
+        Write => object.write(kernel, file, &mut transfer),
+    };
+    kernel.files[file].flags = usual_flags;
+    outcome
+}
+
+/// Most of a call's own flags stand for flags of the file, for the length of that call.
+#[inline]
+fn file_flags(flags: u32) -> Result<u32, Errno> {
+    if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND) != 0 {
+        return Err(Errno::EOPNOTSUPP);
     }
+    let pairs = [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND)];
+    Ok(pairs.into_iter().filter(|(flag, _)| flags & flag != 0).fold(0, |all, (_, flag)| all | flag))
 }
 
 #[inline]
-fn single(
+pub(super) fn single(
     kernel: &mut Kernel,
     direction: Direction,
     fd: Fd,
     start: UserPtr<u8>,
     bytes: usize,
     offset: Option<i64>,
+    flags: u32,
 ) -> Outcome {
     let file = file_for(kernel, direction, fd, offset)?;
     if isize::try_from(bytes).is_err() {
         return Err(Errno::EFAULT.into());
     }
-    transfer(kernel, direction, file, Buffer::new(start, bytes), offset, false)
+    transfer(kernel, direction, file, Buffer::new(start, bytes), offset, flags)
 }
 
-fn vectored(
+pub(super) fn vectored(
     kernel: &mut Kernel,
     direction: Direction,
     fd: Fd,
@@ -90,35 +105,26 @@ fn vectored(
     let file = file_for(kernel, direction, fd, offset)?;
     let buffer = Buffer::gather(&kernel.user, ranges, count)?;
     if buffer.remaining() == 0 {
-        return Ok(0);
+        Ok(0)
+    } else {
+        transfer(kernel, direction, file, buffer, offset, flags)
     }
-    if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND) != 0 {
-        return Err(Errno::EOPNOTSUPP.into());
-    }
-    // These are the file's own flags, for the length of one call.
-    let usual = kernel.files[file].flags;
-    for (flag, file_flag) in [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND)] {
-        kernel.files[file].flags |= if flags & flag != 0 { file_flag } else { 0 };
-    }
-    let outcome = transfer(kernel, direction, file, buffer, offset, flags & RWF_NOWAIT != 0);
-    kernel.files[file].flags = usual;
-    outcome
 }
 
 fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Outcome {
-    single(kernel, Read, fd, into, bytes, None)
+    single(kernel, Read, fd, into, bytes, None, 0)
 }
 
 fn write(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize) -> Outcome {
-    single(kernel, Write, fd, from, bytes, None)
+    single(kernel, Write, fd, from, bytes, None, 0)
 }
 
 fn pread64(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize, offset: i64) -> Outcome {
-    single(kernel, Read, fd, into, bytes, Some(offset))
+    single(kernel, Read, fd, into, bytes, Some(offset), 0)
 }
 
 fn pwrite64(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize, offset: i64) -> Outcome {
-    single(kernel, Write, fd, from, bytes, Some(offset))
+    single(kernel, Write, fd, from, bytes, Some(offset), 0)
 }
 
 fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> Outcome {

@@ -1,6 +1,8 @@
 //! The source or destination of a transfer, consumed from the front: one range of the caller's
 //! memory, an array of `iovec`, or, for `sendfile` and its kin, the kernel's own bytes.
 
+use tidelock_protocol::layout::PAGE_BYTES;
+
 use super::UserMemory;
 use crate::platform::BadAddress;
 use crate::prelude::*;
@@ -67,6 +69,14 @@ impl Buffer {
 
     pub fn remaining(&self) -> usize {
         self.length - self.done
+    }
+
+    /// How much of what remains is sure to be accessible if its first byte is.
+    pub fn left_in_page(&self) -> usize {
+        let Place::User(range, later) = &self.place else { return self.remaining() };
+        let next = [range].into_iter().chain(later.iter().rev()).find(|range| range.length > 0);
+        let bytes = next.map_or(0, |range| range.length.min(PAGE_BYTES - range.base % PAGE_BYTES));
+        self.remaining().min(bytes as usize)
     }
 
     /// Fills `into`, which is no longer than what remains, from the buffer.

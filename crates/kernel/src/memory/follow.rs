@@ -1,0 +1,60 @@
+//! Mappings that follow changes in their files. Only a process can change its own real mappings,
+//! so each that is affected is visited before any thread runs again.
+
+use super::map::install;
+use super::mapping::{Mapping, Source, Traits};
+use super::page_up;
+use crate::filesystem::Node;
+use crate::prelude::*;
+use crate::store::Extent;
+
+/// Moves the start of the inaccessible pages, in every process that has mapped that far.
+/// Pages that are cut off lose their private changes too.
+pub fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64) {
+    let changed = page_up(old_bytes.min(new_bytes))..page_up(old_bytes.max(new_bytes));
+    if changed.is_empty() || Rc::strong_count(extent) == 1 {
+        return;
+    }
+    let mut affected = Vec::new();
+    for (id, space) in kernel.spaces.in_use() {
+        for (pages, mapping) in super::shared::views_of(space, extent) {
+            let part =
+                mapping.address_of(changed.start, pages)..mapping.address_of(changed.end, pages);
+            affected.extend((!part.is_empty()).then_some((id, part)));
+        }
+    }
+    for (id, part) in affected {
+        kernel.spaces.do_in(id, move |kernel| {
+            for (pages, mapping) in kernel.spaces.memory_here().within(part) {
+                if new_bytes < old_bytes && !mapping.traits.contains(Traits::SHARED) {
+                    kernel.platform.discard(pages.clone());
+                }
+                mapping.realise_protection(kernel.platform, pages);
+            }
+        });
+    }
+}
+
+/// A lower-layer file is about to be copied up. Those who share it must see the copy.
+pub fn file_will_change(kernel: &mut Kernel, file: &Node) {
+    let shares_it = |mapping: &Mapping| {
+        mapping.traits.contains(Traits::SHARED)
+            && matches!(mapping.source(), Some(Source::Input { node, .. }) if node.number() == file.number())
+    };
+    let mut affected = Vec::new();
+    for (id, space) in kernel.spaces.in_use() {
+        let sharers = space.iter().filter(|(_, mapping)| shares_it(mapping));
+        affected.extend(sharers.map(|(pages, mapping)| (id, pages.clone(), mapping.clone())));
+    }
+    for (id, pages, old) in affected {
+        let node = file.clone();
+        kernel.spaces.do_in(id, move |kernel| {
+            let is_still_there =
+                kernel.spaces.memory_here().at(pages.start) == Some((&pages, &old));
+            let new = Mapping::of_file(kernel, node, old.offset_at(0), old.protection, old.traits);
+            if let (true, Ok(new)) = (is_still_there, new) {
+                install(kernel, pages, new);
+            }
+        });
+    }
+}

@@ -1,0 +1,27 @@
+// Wants something of memory or of its output that a conformance guest can't, named by its argument.
+#include "guest.h"
+#include <sys/mman.h>
+
+int main(int argc, char **argv) {
+    const char *kind = argv[1];
+    if (!strcmp(kind, "memory")) {
+        for (char *block; (block = malloc(64 << 20));) *(volatile char *)block = 1;
+    } else if (!strcmp(kind, "output")) {
+        static char lines[1 << 20];
+        for (;;) MUST(write(1, lines, sizeof lines));
+    } else if (!strcmp(kind, "shim")) {
+        char *shim = (char *)0x6f0000000000;
+        TRY(mmap(shim, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+        SHOW(mmap(shim, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == shim);
+        SHOW(mprotect(shim, 4096, PROT_NONE));
+        SHOW(madvise(shim, 4096, MADV_DONTNEED));
+        TRY(mremap(shim, 4096, 8192, MREMAP_MAYMOVE));
+        SHOW(munmap(shim - 4096, 1L << 40));
+        SHOW(write(1, shim, 1));
+    } else if (!strcmp(kind, "view")) {
+        char *view = mmap(0, 8192, PROT_READ, MAP_SHARED, MUST(open("/scenario/given", O_RDONLY)), 0);
+        printf("%s, ", view);
+        IN_CHILD(MUST(pwrite(open("/scenario/given", O_WRONLY), "new", 3, 0)), truncate("/scenario/given", 8192));
+        printf("%s, %d\n", view, view[4096]);
+    }
+}

@@ -1,0 +1,38 @@
+//! What the conformance guests can't show of memory and output: the limits, and the shim's range.
+
+use tidelock_tests::{Bench, Ended, alone};
+
+fn greedy(kind: &str) -> (Bench, Ended) {
+    let bench = Bench::default();
+    bench.compile("programs/greedy.c", &[]);
+    bench.write("given", "old text");
+    let scenario = alone("./greedy", kind).replace("{ processes", "{ user: root, processes");
+    let ended = bench.run(&scenario, "run", "");
+    (bench, ended)
+}
+
+#[test]
+fn a_memory_hog_ends_in_a_named_error() {
+    greedy("memory").1.expect(3).says("OutOfMemory").says("16 GiB");
+}
+
+#[test]
+fn endless_output_ends_in_a_named_error() {
+    greedy("output").1.expect(3).says("TooMuchOutput");
+}
+
+#[test]
+fn no_call_reaches_the_shim() {
+    let (bench, ended) = greedy("shim");
+    ended.expect(0);
+    let output = bench.output("run", "host", "stdout");
+    let results: Vec<_> = output.lines().filter_map(|line| line.rsplit(' ').next()).collect();
+    assert_eq!(results, ["ENOMEM", "0", "ENOMEM", "ENOMEM", "EFAULT", "0", "EFAULT"]);
+}
+
+#[test]
+fn a_shared_view_of_a_given_file_follows_it_into_the_writable_layer() {
+    let (bench, ended) = greedy("view");
+    ended.expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "old text, child: exit 0\nnew text, 0\n");
+}

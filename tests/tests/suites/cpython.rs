@@ -4,7 +4,7 @@ use std::process::Command;
 
 use tidelock_tests::{Bench, execute};
 
-use crate::harness::{self, Status, Suite};
+use crate::harness::{self, Suite};
 
 const PYTHON: &str = "/usr/bin/python3";
 const DRIVER: &str = include_str!("../../suites/cpython.py");
@@ -31,16 +31,6 @@ impl Suite for CPython {
 
     fn command(&self, cases: &[String]) -> Vec<String> {
         [PYTHON, "-c", DRIVER, "run"].map(String::from).into_iter().chain(cases.to_vec()).collect()
-    }
-
-    fn read(&self, line: &str) -> Option<(String, Status)> {
-        let (word, case) = line.strip_prefix("@ ")?.split_once(' ')?;
-        let status = match word {
-            "start" => Status::Started,
-            "pass" => Status::Passed,
-            _ => Status::NotPassed,
-        };
-        Some((case.into(), status))
     }
 
     fn absent(&self) -> &[&str] {

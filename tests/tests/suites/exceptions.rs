@@ -1,8 +1,7 @@
 //! The cases of a suite that are known not to pass inside Tidelock, from `suites/NAME.exceptions`.
 //!
 //! The file is a list of paragraphs. Each has a reason, in lines that start with `#`, and then a
-//! line for each case, in which `*` stands for any text. A case after `!` would never end, and
-//! isn't run.
+//! line for each case, in which `*` stands for any text.
 
 use std::fs;
 
@@ -11,26 +10,20 @@ use tidelock_tests::root;
 
 pub struct Exceptions {
     patterns: Vec<Pattern>,
-    endless: Vec<String>,
 }
 
 impl Exceptions {
     pub fn of(suite: &str) -> Self {
         let path = root().join(format!("tests/suites/{suite}.exceptions"));
         let text = fs::read_to_string(path).expect("the suite has a list of exceptions");
-        let (mut patterns, mut endless) = (Vec::new(), Vec::new());
+        let mut patterns = Vec::new();
         for paragraph in text.split("\n\n") {
             assert!(paragraph.starts_with('#'), "these have no reason:\n{paragraph}");
             for line in paragraph.lines().filter(|line| !line.starts_with('#')) {
-                endless.extend(line.strip_prefix('!').map(String::from));
-                patterns.push(Pattern::new(line.trim_start_matches('!')).expect("a pattern"));
+                patterns.push(Pattern::new(line).expect("a pattern"));
             }
         }
-        Self { patterns, endless }
-    }
-
-    pub fn never_ends(&self, case: &str) -> bool {
-        self.endless.iter().any(|endless| endless == case)
+        Self { patterns }
     }
 
     pub fn excuses(&self, case: &str) -> bool {

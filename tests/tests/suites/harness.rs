@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use rayon::prelude::*;
@@ -26,22 +27,17 @@ pub trait Suite: Sync {
     /// Every case, in batches that one command can run.
     fn batches(&self) -> Vec<Vec<String>>;
 
-    /// The program and arguments that run `cases`, in order. The working directory is empty.
+    /// The program and arguments that run `cases`, in order. It prints `@ start CASE` before each,
+    /// and `@ pass CASE` after one that passes.
     fn command(&self, cases: &[String]) -> Vec<String>;
 
-    /// What a line of that command's standard output says of a case, if anything.
-    fn read(&self, line: &str) -> Option<(String, Status)>;
+    /// Files that the command needs. It finds them in the folder `$PROGRAMS`.
+    fn programs(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
 
     /// Features that the suite probes for, and does without.
     fn absent(&self) -> &[&str];
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Status {
-    Started,
-    Passed,
-    /// Failed, or was skipped.
-    NotPassed,
 }
 
 /// The cases that did not pass, each with the diagnostics of its run.
@@ -50,9 +46,7 @@ type Failures = BTreeMap<String, String>;
 pub fn check(suite: &dyn Suite) {
     let batches = suite.batches();
     let exceptions = Exceptions::of(suite.name());
-    let mut inside = failures(suite, &batches, |case| !exceptions.never_ends(case), simulate);
-    let endless = batches.iter().flatten().filter(|case| exceptions.never_ends(case));
-    inside.extend(endless.map(|case| (case.clone(), String::new())));
+    let inside = failures(suite, &batches, |_| true, simulate);
     let natively = failures(suite, &batches, |case| inside.contains_key(case), run_natively);
 
     let passed = batches.iter().map(Vec::len).sum::<usize>() - inside.len();
@@ -86,11 +80,11 @@ fn run_batch(suite: &dyn Suite, mut waiting: Vec<String>, run: Runner) -> Failur
     let mut failures = Failures::new();
     while !waiting.is_empty() {
         let ended = run(suite, &waiting);
-        let statuses: BTreeMap<_, _> = ended.stdout.lines().flat_map(|it| suite.read(it)).collect();
-        let has_begun = waiting.iter().any(|case| statuses.contains_key(case));
+        let statuses: BTreeMap<_, _> = ended.stdout.lines().filter_map(read_status).collect();
+        let has_begun = waiting.iter().any(|case| statuses.contains_key(&**case));
         let is_cut_short = has_begun && ended.code != Some(0);
-        for case in waiting.extract_if(.., |case| !is_cut_short || statuses.contains_key(case)) {
-            if statuses.get(&case) != Some(&Status::Passed) {
+        for case in waiting.extract_if(.., |case| !is_cut_short || statuses.contains_key(&**case)) {
+            if statuses.get(&*case) != Some(&"pass") {
                 failures.insert(case, ended.stderr.clone());
             }
         }
@@ -98,20 +92,34 @@ fn run_batch(suite: &dyn Suite, mut waiting: Vec<String>, run: Runner) -> Failur
     failures
 }
 
-fn environment(home: &str) -> BTreeMap<&'static str, &str> {
-    [("PATH", "/usr/bin:/bin"), ("LANG", "C.UTF-8"), ("HOME", home)].into()
+/// A case, and what the line says of it.
+fn read_status(line: &str) -> Option<(&str, &str)> {
+    line.strip_prefix("@ ")?.split_once(' ').map(|(word, case)| (case, word))
+}
+
+fn environment<'a>(home: &'a str, programs: &'a str) -> BTreeMap<&'static str, &'a str> {
+    [("PATH", "/usr/bin:/bin"), ("LANG", "C.UTF-8"), ("HOME", home), ("PROGRAMS", programs)].into()
+}
+
+fn bench_for(suite: &dyn Suite) -> Bench {
+    let bench = Bench::default();
+    for program in suite.programs() {
+        let link = bench.path(program.file_name().expect("a file"));
+        fs::hard_link(program, link).expect("both are temporary files");
+    }
+    bench
 }
 
 fn simulate(suite: &dyn Suite, cases: &[String]) -> Ended {
     let command = suite.command(cases);
-    let process =
-        json!({ "path": command[0], "args": command[1..], "environment": environment("/tmp") });
+    let environment = environment("/tmp", "/scenario");
+    let process = json!({ "path": command[0], "args": command[1..], "environment": environment });
     let scenario = json!({
         "general": { "stop_time": "1 h" },
         "faults": [{ "do": "clock_jump", "at": 0, "by": YEARS_AHEAD }],
         "hosts": { "host": { "cpus": 4, "absent": suite.absent(), "processes": [process] } },
     });
-    let bench = Bench::default();
+    let bench = bench_for(suite);
     let ended = bench.run(&scenario.to_string(), "run", "--workers 1");
     assert_ne!(ended.code, Some(2), "{}", ended.stderr);
     Ended {
@@ -122,11 +130,12 @@ fn simulate(suite: &dyn Suite, cases: &[String]) -> Ended {
 }
 
 fn run_natively(suite: &dyn Suite, cases: &[String]) -> Ended {
-    let bench = Bench::default();
+    let bench = bench_for(suite);
     let home = bench.path("");
+    let folder = home.to_str().expect("a plain path");
     let mut command = Command::new("timeout");
     command.args(["--signal=KILL", "300"]).args(suite.command(cases)).current_dir(&home);
-    command.env_clear().envs(environment(home.to_str().expect("a plain path")));
+    command.env_clear().envs(environment(folder, folder));
     if fs::metadata(&home).expect("the folder exists").uid() == 0 {
         fs::set_permissions(&home, fs::Permissions::from_mode(0o777)).expect("the folder is ours");
         command.uid(NOBODY).gid(NOBODY);

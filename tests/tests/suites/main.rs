@@ -2,4 +2,5 @@
 
 mod cpython;
 mod exceptions;
+mod go;
 mod harness;

@@ -81,6 +81,12 @@ int main(int count, char **arguments) {
         __asm__ volatile("1: incq %0; cmpq $400000000, %0; jne 1b" : "+m"(turns));
         printf("%ld turns, flag %d, ", turns, *flag);
     }
+    if (!strcmp(way, "counted")) {
+        volatile long turns = 0;
+        pthread_create(&thread, 0, raise_flag, 0);
+        while (!*flag) turns++;
+        fprintf(stderr, "%ld turns\n", turns);
+    }
     if (!strcmp(way, "counting"))
         for (volatile long turns = 0; !*flag; turns++) {}
 

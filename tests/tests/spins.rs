@@ -79,3 +79,35 @@ hosts: { host: { processes: [{ path: ./spinner, args: counting }] } }
         .says("warning: host host: thread 1000")
         .says("preemption_points: [\"/scenario/spinner+0x");
 }
+
+fn with_preemption_point(place: &str) -> String {
+    alone("./spinner", "counted")
+        .replace("{ processes", &format!("{{ preemption_points: [{place:?}], processes"))
+}
+
+#[test]
+fn a_loop_that_counts_ends_at_the_preemption_point_that_was_suggested() {
+    let bench = spinner();
+    let hasty = alone("./spinner", "counted").replace("stop_time", "cpu_budget: 400ms, stop_time");
+    let advice = bench.run(&hasty, "stuck", "").expect(4).stderr;
+    let place =
+        advice.split('"').find(|part| part.starts_with("/scenario/spinner+0x")).expect("a place");
+    bench.run(&with_preemption_point(place), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "done at 50 ms\n");
+    for options in ["", "--no-fast-path", "--strict-lockstep"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0);
+    }
+}
+
+#[test]
+fn a_preemption_point_must_be_a_place_in_code() {
+    let bench = spinner();
+    bench
+        .run(&with_preemption_point("spinner"), "unread", "")
+        .expect(2)
+        .says("not a place in code");
+    bench
+        .run(&with_preemption_point("spinner+0x0"), "run", "")
+        .expect(3)
+        .says("BadPreemptionPoint");
+}

@@ -134,17 +134,21 @@ impl<'a> Resolver<'a> {
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
             uid,
             absent: self.all_of(host, |given| given.absent),
-            preemption_points: self.all_of(host, |given| given.preemption_points),
+            preemption_points: self
+                .all_of(host, |given| given.preemption_points)
+                .into_iter()
+                .map(|point| point.0)
+                .collect(),
             faults: Vec::new(),
         })
     }
 
     /// A list setting adds to the default, so that one more line never takes another away.
-    fn all_of(
+    fn all_of<T: Clone>(
         &self,
         host: &Host,
-        pick: fn(Settings<'a>) -> Option<&'a Vec<String>>,
-    ) -> Vec<String> {
+        pick: fn(Settings<'a>) -> Option<&'a Vec<T>>,
+    ) -> Vec<T> {
         let document = &self.scenario.document;
         document.layers(host.written(document)).filter_map(pick).flatten().cloned().collect()
     }

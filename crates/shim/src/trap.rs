@@ -14,6 +14,9 @@ use tidelock_protocol::xsave;
 use crate::linux::{fail, real};
 use crate::{bytes, gate, host, stepper, watchdog};
 
+/// The trap that `int3` raises.
+const BREAKPOINT: u64 = 3;
+
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
 #[repr(C)]
 pub struct SignalInfo {
@@ -90,6 +93,13 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
     stepper::catch(info, context);
     if SHIM.contains(&rip) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
+    }
+    if context.trap_number == BREAKPOINT
+        && signal as u32 == SIGTRAP
+        && host::kernel().lift_breakpoint(rip - 1)
+    {
+        context.registers.rip -= 1;
+        stepper::take_over(context, watchdog::pass_preemption_point);
     }
     let cause = match signal as u32 {
         SIGSYS if info.architecture == AUDIT_ARCH_X86_64 => Trap::Syscall,

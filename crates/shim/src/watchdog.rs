@@ -132,6 +132,19 @@ fn catch_cycle(stepper: &mut Stepper) -> bool {
     (0..steps).all(|_| matches!(stepper.step(), Step::Done))
 }
 
+/// An instruction that faults is left to do so again, which brings the thread to the kernel too.
+pub fn pass_preemption_point(stepper: &mut Stepper) {
+    watchdog().is_inspecting = true;
+    let step = stepper.step();
+    watchdog().is_inspecting = false;
+    if !matches!(step, Step::Faulted { .. }) {
+        trap::enter(
+            Trap::PreemptionPoint { is_past: matches!(step, Step::Done) },
+            stepper.context(),
+        );
+    }
+}
+
 /// A preemption point must be in a file, so a loop in generated code is followed until it leaves.
 fn give_up(stepper: &mut Stepper) {
     watchdog().is_inspecting = true;

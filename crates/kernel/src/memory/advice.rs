@@ -31,7 +31,11 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             Advice::Hint | Advice::Populate(_) => {}
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.traits.intersects(Traits::SHARED | Traits::VDSO) {
-                    kernel.platform.discard(part);
+                    kernel.platform.discard(part.clone());
+                    mapping.plant_breakpoints(
+                        kernel.platform,
+                        part.start..mapping.end_of_source(&part),
+                    );
                 }
             }
             Advice::Remove => {

@@ -47,6 +47,8 @@ pub(super) struct View {
     pub edition: Edition,
     /// Added (wrapping) to an address, gives the offset in the source.
     pub shift: u64,
+    /// The offsets of the scenario's preemption points in it.
+    pub breakpoints: Vec<u64>,
 }
 
 pub(super) enum Source {
@@ -118,7 +120,12 @@ impl Mapping {
 
     /// A view of `source` from `offset`, as it would be at address zero.
     pub(super) fn of(source: Source, offset: u64, protection: Protection, traits: Traits) -> Self {
-        let view = View { source: Rc::new(source), edition: Edition::Original, shift: offset };
+        let view = View {
+            source: Rc::new(source),
+            edition: Edition::Original,
+            shift: offset,
+            breakpoints: Vec::new(),
+        };
         Self { view: Some(view), ..Self::zeros(protection, traits) }.with_protection(protection)
     }
 
@@ -133,6 +140,7 @@ impl Mapping {
         use crate::filesystem::Pages;
         let writes_through =
             traits.contains(Traits::SHARED) && !traits.contains(Traits::NEVER_WRITABLE);
+        let breakpoints = super::breakpoints::offsets_in(kernel, &node);
         let source = match node.pages(kernel, writes_through)? {
             Pages::Input(content) => Source::Input { node, content },
             Pages::Store(extent) => Source::Written { node, extent },
@@ -141,7 +149,11 @@ impl Mapping {
             }
             Pages::Zero => return Ok(Self::zeros(protection, traits)),
         };
-        Ok(Self::of(source, offset, protection, traits))
+        let mut mapping = Self::of(source, offset, protection, traits);
+        if let Some(view) = mapping.view.as_mut().filter(|_| !traits.contains(Traits::SHARED)) {
+            view.breakpoints = breakpoints;
+        }
+        Ok(mapping)
     }
 
     /// The same contents, `distance` (wrapping) higher up.
@@ -210,6 +222,7 @@ impl Mapping {
         if room_to_grow < pages.end {
             platform.map(room_to_grow..pages.end, Protection::empty(), Backing::Zero);
         }
+        self.plant_breakpoints(platform, pages.start..end);
     }
 
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
@@ -220,6 +233,7 @@ impl Mapping {
         if end < pages.end {
             platform.protect(end..pages.end, Protection::empty());
         }
+        self.plant_breakpoints(platform, pages.start..end);
     }
 
     /// Only some processors can forbid reading what may be executed, so ours never does.
@@ -231,7 +245,7 @@ impl Mapping {
         }
     }
 
-    fn backing_at(&self, address: u64) -> Backing {
+    pub(super) fn backing_at(&self, address: u64) -> Backing {
         let Some(view) = &self.view else { return Backing::Zero };
         let offset = self.offset_at(address);
         let start = match &*view.source {

@@ -5,6 +5,7 @@
 //! of the machine's layout, residency or limits can show.
 
 mod advice;
+mod breakpoints;
 mod code;
 mod elf;
 mod fault;

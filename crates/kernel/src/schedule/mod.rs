@@ -32,6 +32,10 @@ pub enum Trap {
     Exception(Exception),
     /// It goes round in a circle with no call in it, and has been brought to a fixed point on it.
     Cycle,
+    /// It has come to a preemption point, and has been stepped past it unless that is impossible.
+    PreemptionPoint {
+        is_past: bool,
+    },
 }
 
 /// What the shim is to do. After all but `Run` it calls [`Kernel::proceed`] again.
@@ -60,6 +64,7 @@ impl Kernel {
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Cycle => self.park(registers),
+            Trap::PreemptionPoint { is_past } => self.pass_preemption_point(registers, is_past),
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }
         self.proceed(self.spaces.here(), registers)

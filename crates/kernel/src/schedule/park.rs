@@ -41,6 +41,18 @@ impl Kernel {
         self.scheduler.parked.push((tid, self.now + delay));
     }
 
+    /// For a loop that isn't a circle, at a place that the scenario names: it counts as a call.
+    pub(super) fn pass_preemption_point(&mut self, registers: &Registers, is_past: bool) {
+        self.context().registers = *registers;
+        self.charge_call();
+        if !is_past {
+            self.stop(
+                "BadPreemptionPoint",
+                "its instruction can't be stepped over: name a neighbour",
+            );
+        }
+    }
+
     /// A thread is about to do something, which may be what the parked ones wait for.
     #[cold]
     pub(super) fn retry_parked(&mut self) {

@@ -16,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Link, Path, Route};
-pub use self::plan::{HostFault, HostPlan, ProcessPlan, Shutdown, TimedFault};
+pub use self::plan::{CodePlace, HostFault, HostPlan, ProcessPlan, Shutdown, TimedFault};
 use crate::{HostId, Instant, Span};
 
 /// Where guests see the folder that holds the scenario.

@@ -21,11 +21,20 @@ pub struct HostPlan {
     /// Features to report as missing, such as `io_uring_setup` or `setsockopt:TCP_FASTOPEN`.
     pub absent: Vec<String>,
     /// Places in loops that make no call, at which a thread gives way to others.
-    pub preemption_points: Vec<String>,
+    pub preemption_points: Vec<CodePlace>,
     /// In the scenario's order, which is not always that of their start times.
     pub processes: Vec<ProcessPlan>,
     /// In order of time.
     pub faults: Vec<TimedFault>,
+}
+
+/// An instruction, as backtraces name it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodePlace {
+    /// A program's or library's path, or only its last part.
+    pub file: String,
+    /// As the file was linked.
+    pub address: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

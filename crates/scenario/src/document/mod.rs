@@ -16,7 +16,7 @@ use tidelock_protocol::Instant;
 
 pub use self::fault::{Fault, FaultKind};
 use self::units::{Bandwidth, Drawn, Fraction, Time};
-use self::values::{Address, Entries, Ignored, Located, Nodes, User, Words};
+use self::values::{Address, Entries, Ignored, Instruction, Located, Nodes, User, Words};
 pub use self::values::{FinalState, Signal};
 
 /// The format as a JSON schema, for editors.
@@ -189,7 +189,7 @@ with_settings! {
         /// Features to report as missing, as an older Linux would.
         absent: Vec<String>,
         /// Places in loops that make no call, at which a thread gives way to others.
-        preemption_points: Vec<String>,
+        preemption_points: Vec<Instruction>,
     }
 
     struct Host {

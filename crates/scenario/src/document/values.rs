@@ -10,6 +10,7 @@ use std::str::FromStr;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::de::{self, Error as _, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelock_protocol::world::CodePlace;
 
 use super::units::Time;
 use crate::error::{Mistake, suggest};
@@ -82,6 +83,7 @@ macro_rules! scalars {
 }
 
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "11.0.0.1");
+scalars!(Instruction: "libexample.so+0x1f2e");
 
 /// One of Shadow's tuning options, which may be anything.
 pub type Ignored = Option<Anything>;
@@ -168,6 +170,24 @@ impl FromStr for User {
             ("nobody", _) => Ok(Self(65534)),
             (_, Ok(uid)) if uid != u32::MAX => Ok(Self(uid)),
             _ => Err(format!("`{text}` is not a user; write `root`, `nobody` or a number")),
+        }
+    }
+}
+
+/// A place in a program's code.
+#[derive(Clone)]
+pub struct Instruction(pub CodePlace);
+
+impl FromStr for Instruction {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parts = text.rsplit_once("+0x").filter(|(file, _)| !file.is_empty());
+        match parts.map(|(file, digits)| (file, u64::from_str_radix(digits, 16))) {
+            Some((file, Ok(address))) => Ok(Self(CodePlace { file: file.into(), address })),
+            _ => Err(format!(
+                "`{text}` is not a place in code; write a file and an address, as backtraces do: `app+0x1f2e`"
+            )),
         }
     }
 }

@@ -87,6 +87,9 @@ impl Default for Bench {
 }
 
 impl Bench {
+    /// Stands for the user's cache. Guests see no name that starts like this.
+    pub const CACHE: &str = ".tidelock-cache";
+
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.0.path().join(name)
     }
@@ -112,7 +115,10 @@ impl Bench {
     /// `tidelock`, to be run in this folder.
     pub fn command(&self, arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
         let mut command = Command::new(binary("tidelock"));
-        command.args(arguments).current_dir(self.0.path());
+        command
+            .args(arguments)
+            .current_dir(self.0.path())
+            .env("XDG_CACHE_HOME", self.path(Self::CACHE));
         command
     }
 

@@ -6,7 +6,9 @@ mod agenda;
 mod cores;
 mod guests;
 pub mod machine;
+mod requests;
 mod shared;
+mod solo;
 mod transit;
 mod worker;
 
@@ -23,6 +25,7 @@ use tidelock_protocol::{HostId, Instant};
 use crate::cores::Cores;
 use crate::guests::Guests;
 use crate::shared::Shared;
+pub use crate::solo::{Listener, Rest, Solo};
 use crate::worker::Crew;
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +43,13 @@ pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Takes a host's next records. Calls for one host never overlap.
 pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> Result<(), SinkError> + Sync + 'a;
+
+/// Is given the packets that reach `host`, in order, framed as in a mailbox.
+#[derive(Clone, Copy)]
+pub struct Tap<'a> {
+    pub host: HostId,
+    pub sink: &'a Sink<'a>,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Summary {
@@ -72,6 +82,10 @@ fn cannot<E: Into<io::Error>>(what: &'static str) -> impl FnOnce(E) -> Error {
     move |cause| Error::System { what, cause: cause.into() }
 }
 
+fn world_in(table: &[u8]) -> Result<World<'_>, Error> {
+    World::new(table).ok_or(Error::Machine("the world's table is damaged".into()))
+}
+
 /// How often `watch` is called.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
@@ -81,15 +95,16 @@ pub fn run(
     table: &[u8],
     inputs: &Inputs,
     sink: &Sink<'_>,
+    tap: Option<Tap<'_>>,
     options: Options,
     watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
 ) -> Result<Summary, Error> {
-    let world = World::new(table).ok_or(Error::Machine("the world's table is damaged".into()))?;
+    let world = world_in(table)?;
     machine::make_room_for(world.host_count())?;
     let cores = Cores::claim(options.workers)?;
-    let shared = Shared::new(table, world.host_count(), options)?;
+    let shared = Shared::new(table, 0..world.host_count() as u32, options)?;
     let guests = Guests::launch(&shared, inputs, &cores)?;
-    let crew = Crew::new(world, &shared, inputs, sink, options, &cores);
+    let crew = Crew::new(world, &shared, inputs, sink, tap, options, &cores);
 
     let guests_cpu = thread::scope(|scope| {
         // Whatever ends this closure, the reaper must then find no guest left.

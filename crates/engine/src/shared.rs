@@ -3,18 +3,20 @@
 
 #![allow(unsafe_code)]
 
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::futex;
 use tidelock_protocol::HostId;
 use tidelock_protocol::Span;
 use tidelock_protocol::layout::{CATALOG, MAILBOX, SWITCHBOARD, WORLD};
-use tidelock_protocol::lower::Catalog;
+use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{Bell, Mailbox, Setup, Switchboard};
 
 use crate::{Error, Options, cannot};
@@ -23,24 +25,30 @@ pub struct Shared {
     file: OwnedFd,
     start: NonNull<u8>,
     bytes: usize,
-    hosts: usize,
+    /// Those that run.
+    hosts: Range<u32>,
+    catalog_writer: Mutex<()>,
 }
 
 // SAFETY: it hands out atomics, and mailboxes only against their keys.
 unsafe impl Sync for Shared {}
+// SAFETY: any thread may unmap it.
+unsafe impl Send for Shared {}
 
 /// The right to use a host's mailbox, and to give the host a turn. There is one for each host.
 pub struct Key(HostId);
 
 impl Shared {
-    pub fn new(world: &[u8], hosts: usize, options: Options) -> Result<Self, Error> {
-        if hosts + options.workers > Switchboard::BELLS || world.len() as u64 > WORLD.bytes {
+    pub fn new(world: &[u8], hosts: Range<u32>, options: Options) -> Result<Self, Error> {
+        if hosts.end as usize + options.workers > Switchboard::BELLS
+            || world.len() as u64 > WORLD.bytes
+        {
             let (most, mib) = (Switchboard::BELLS, WORLD.bytes >> 20);
             let limit =
                 format!("a run has at most {most} hosts and workers, and {mib} MiB of routes");
             return Err(Error::Machine(limit));
         }
-        let bytes = (MAILBOX.offset + hosts as u64 * MAILBOX.bytes) as usize;
+        let bytes = (MAILBOX.offset + u64::from(hosts.end) * MAILBOX.bytes) as usize;
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
@@ -50,10 +58,12 @@ impl Shared {
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
         let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
         let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
-        let shared = Self { file, start, bytes, hosts };
+        let shared =
+            Self { file, start, bytes, hosts: hosts.clone(), catalog_writer: Mutex::new(()) };
         let setup = Setup {
             world_bytes: world.len() as u64,
-            hosts: hosts as u32,
+            hosts: hosts.len() as u32,
+            first_host: HostId(hosts.start),
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
@@ -84,7 +94,12 @@ impl Shared {
         unsafe { &*self.at(SWITCHBOARD.offset) }
     }
 
-    pub fn catalog(&self) -> Catalog<'_> {
+    pub fn add_to_catalog(&self, question: Question, path: &[u8], answer: Answer) {
+        let _one_at_a_time = self.catalog_writer.lock();
+        self.catalog().insert(question, path, answer);
+    }
+
+    fn catalog(&self) -> Catalog<'_> {
         let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
         // SAFETY: it is in the mapping, and all atomics.
         Catalog::new(unsafe { std::slice::from_raw_parts(self.at(CATALOG.offset), words) })
@@ -92,7 +107,7 @@ impl Shared {
 
     /// Call it once.
     pub fn keys(&self) -> impl Iterator<Item = Key> + use<> {
-        (0..self.hosts as u32).map(|host| Key(HostId(host)))
+        self.hosts.clone().map(|host| Key(HostId(host)))
     }
 
     /// Only while it is not the host's turn, and to be let go of before any bell is rung.
@@ -103,7 +118,7 @@ impl Shared {
     }
 
     pub fn bell_of_worker(&self, worker: usize) -> Bell {
-        Bell((self.hosts + worker) as u32)
+        Bell(self.hosts.end + worker as u32)
     }
 
     fn word(&self, bell: Bell) -> &AtomicU32 {

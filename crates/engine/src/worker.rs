@@ -9,7 +9,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Pid;
 use rustix::thread::futex;
 use tidelock_inputs::Inputs;
-use tidelock_protocol::lower::Question;
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
@@ -18,7 +17,7 @@ use crate::agenda::{Agenda, Latency, Turn};
 use crate::cores::{self, Cores};
 use crate::shared::{Key, Shared};
 use crate::transit::{Train, Transit};
-use crate::{Error, Options, Sink};
+use crate::{Error, Options, Sink, Tap, requests};
 
 /// What the workers share.
 pub struct Crew<'a> {
@@ -26,13 +25,13 @@ pub struct Crew<'a> {
     shared: &'a Shared,
     inputs: &'a Inputs,
     sink: &'a Sink<'a>,
+    tap: Option<Tap<'a>>,
     cores: &'a Cores,
     hosts: Vec<Host>,
     agenda: Mutex<Agenda>,
     /// Tells idle workers to look at the agenda: the count if they spin, the other if they sleep.
     calls: AtomicU64,
     call: Condvar,
-    catalog_writer: Mutex<()>,
     error: Mutex<Option<Error>>,
     is_aborted: AtomicBool,
     workers_left: AtomicUsize,
@@ -69,6 +68,7 @@ impl<'a> Crew<'a> {
         shared: &'a Shared,
         inputs: &'a Inputs,
         sink: &'a Sink<'a>,
+        tap: Option<Tap<'a>>,
         options: Options,
         cores: &'a Cores,
     ) -> Self {
@@ -86,12 +86,12 @@ impl<'a> Crew<'a> {
             shared,
             inputs,
             sink,
+            tap,
             cores,
             hosts: shared.keys().map(host).collect(),
             agenda: Mutex::new(agenda),
             calls: AtomicU64::new(0),
             call: Condvar::new(),
-            catalog_writer: Mutex::new(()),
             error: Mutex::new(None),
             is_aborted: AtomicBool::new(false),
             workers_left: AtomicUsize::new(options.workers),
@@ -145,10 +145,16 @@ impl<'a> Crew<'a> {
     }
 
     fn damaged(&self, host: HostId) -> Error {
-        Error::Guest(format!(
-            "host {}: a wild write has damaged its mailbox",
-            self.world.name(host)
-        ))
+        requests::damaged(self.world.name(host))
+    }
+
+    fn deliver(&self, host: HostId, transit: &mut Transit, mailbox: &mut Mailbox) {
+        transit.deliver(mailbox);
+        if let Some(tap) = self.tap.filter(|tap| tap.host == host)
+            && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
+        {
+            self.abort(Error::Trace(error));
+        }
     }
 }
 
@@ -259,7 +265,7 @@ impl Worker<'_> {
         let (is_last, worker, cpu) = (is_last.into(), self.bell, cpu as u32);
         mailbox.order = Order { horizon, echo, is_last, has_more_packets: 0, next, worker, cpu };
         let mut transit = crew.hosts[host.index()].transit.lock();
-        transit.deliver(mailbox);
+        crew.deliver(host, &mut transit, mailbox);
         mailbox.order.horizon = transit.next_arrival().clamp(horizon, lone_horizon);
     }
 
@@ -268,26 +274,12 @@ impl Worker<'_> {
         let crew = self.crew;
         let mut seat = crew.hosts[host.index()].seat.lock();
         let mailbox = crew.shared.mailbox(&mut seat.key);
-        match mailbox.report.status {
-            Report::NEEDS_EXCHANGE => {
-                self.collect(host, mailbox)?;
-                if mailbox.inbox.contents().is_empty() {
-                    crew.hosts[host.index()].transit.lock().deliver(mailbox);
-                }
-            }
-            Report::NEEDS_ANSWER => {
-                let question = Question::from_word(mailbox.report.question);
-                let question = question.ok_or_else(|| crew.damaged(host))?;
-                let answer = crew.inputs.answer(question, mailbox.path.contents())?;
-                let _one_at_a_time = crew.catalog_writer.lock();
-                crew.shared.catalog().insert(question, mailbox.path.contents(), answer);
-                mailbox.answer = answer.to_words();
-            }
-            Report::HAS_WARNING => {
-                let text = String::from_utf8_lossy(mailbox.path.contents());
-                eprintln!("warning: host {}: {}", crew.world.name(host), text.escape_debug());
-            }
-            _ => return Ok(false),
+        if mailbox.report.status != Report::NEEDS_EXCHANGE {
+            return requests::serve(crew.shared, crew.inputs, crew.world.name(host), mailbox);
+        }
+        self.collect(host, mailbox)?;
+        if mailbox.inbox.contents().is_empty() {
+            crew.deliver(host, &mut crew.hosts[host.index()].transit.lock(), mailbox);
         }
         Ok(true)
     }

@@ -30,7 +30,9 @@ pub struct Setup {
     pub world_bytes: u64,
     /// The real CPU time that a thread may use with no call.
     pub cpu_budget: Span,
+    /// The hosts that run are this many, from `first_host` on.
     pub hosts: u32,
+    pub first_host: HostId,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
     pub uses_cpuid_faulting: bool,
@@ -55,13 +57,15 @@ impl Bell {
     }
 }
 
+pub const INBOX_BYTES: usize = 256 << 10;
+
 /// Any bytes are a valid mailbox, because a guest's wild write can put any there.
 #[repr(C)]
 pub struct Mailbox {
     pub order: Order,
     pub report: Report,
     /// The packets that arrive before the horizon, in order.
-    pub inbox: Queue<{ 256 << 10 }>,
+    pub inbox: Queue<INBOX_BYTES>,
     pub outbox: Queue<{ 256 << 10 }>,
     pub records: Queue<{ 256 << 10 }>,
     pub path: Queue<{ 64 << 10 }>,
@@ -145,7 +149,7 @@ impl<const BYTES: usize> Queue<BYTES> {
 
     #[must_use]
     pub fn push_packet(&mut self, envelope: Envelope, packet: &[u8]) -> bool {
-        self.push(&[envelope.as_bytes(), (packet.len() as u32).as_bytes(), packet])
+        frame(&envelope, packet, |parts| self.push(parts))
     }
 
     pub fn first_packet(&self) -> Option<(Envelope, &[u8])> {
@@ -159,7 +163,13 @@ impl<const BYTES: usize> Queue<BYTES> {
     }
 }
 
-/// The first of the packets that [`Queue::push_packet`] has framed, and the frames after it.
+/// Gives `write` the parts that stand for a packet in a queue.
+#[inline]
+pub fn frame<T>(envelope: &Envelope, packet: &[u8], write: impl FnOnce(&[&[u8]]) -> T) -> T {
+    write(&[envelope.as_bytes(), (packet.len() as u32).as_bytes(), packet])
+}
+
+/// The first of the packets that [`frame`] has framed, and the frames after it.
 #[inline]
 pub fn split_packet(frames: &[u8]) -> Option<(Envelope, &[u8], &[u8])> {
     let (envelope, rest) = Envelope::read_from_prefix(frames).ok()?;

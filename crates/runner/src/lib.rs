@@ -1,6 +1,8 @@
 //! One attempt at a run: resolves a scenario for a seed, has the engine run it into a trace,
 //! judges the result, and publishes it with all that is needed to run it again.
 
+mod alone;
+mod arrivals;
 mod bundle;
 mod checks;
 mod files;
@@ -18,6 +20,7 @@ use tidelock_protocol::Instant;
 use tidelock_scenario::{Resolved, Scenario};
 use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
 
+pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
 pub use crate::files::source_of;
 pub use crate::recipe::Recipe;
@@ -37,6 +40,10 @@ pub enum Error {
     Engine(tidelock_engine::Error),
     #[error("the run doesn't say how it was made: {0}")]
     Recipe(String),
+    #[error("can't keep the host's packets in the cache: {0}")]
+    Cache(std::io::Error),
+    #[error("{0} didn't do what it did in the stored run")]
+    Diverged(String),
     #[error("can't run the checker {program}: {cause}")]
     Checker { program: String, cause: std::io::Error },
     #[error("this processor lacks {}, which guests are promised; use another machine", .0.join(", "))]
@@ -64,6 +71,19 @@ pub struct Options {
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
     pub durability: Durability,
+}
+
+impl Options {
+    fn for_engine(self, scenario: &Scenario, hosts: usize) -> tidelock_engine::Options {
+        let processors = std::thread::available_parallelism().map_or(1, usize::from);
+        tidelock_engine::Options {
+            workers: self.workers.unwrap_or(processors.min(hosts).max(1)),
+            strict_lockstep: self.strict_lockstep,
+            keeps_payloads: self.keeps_payloads,
+            uses_cpuid_faulting: self.uses_cpuid_faulting,
+            cpu_budget: scenario.cpu_budget(),
+        }
+    }
 }
 
 /// A scenario that is ready to run: every draw is made, and every program found.
@@ -115,16 +135,9 @@ impl<'a> Attempt<'a> {
         let writer = Writer::create(out, table)?;
         let fast_path = options.uses_fast_path;
         let inputs = Inputs::new(self.source, tidelock_inputs::Options { fast_path })?;
-        let processors = std::thread::available_parallelism().map_or(1, usize::from);
-        let engine_options = tidelock_engine::Options {
-            workers: options.workers.unwrap_or(processors.min(world.host_count()).max(1)),
-            strict_lockstep: options.strict_lockstep,
-            keeps_payloads: options.keeps_payloads,
-            uses_cpuid_faulting: options.uses_cpuid_faulting,
-            cpu_budget: self.scenario.cpu_budget(),
-        };
+        let engine_options = options.for_engine(self.scenario, world.host_count());
         let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
-        let summary = tidelock_engine::run(table, &inputs, &sink, engine_options, watch)?;
+        let summary = tidelock_engine::run(table, &inputs, &sink, None, engine_options, watch)?;
 
         let draft = writer.finish()?;
         let verdict = verdict::judge(self.scenario, &self.resolved, &draft, &summary)?;

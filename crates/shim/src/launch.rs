@@ -48,7 +48,7 @@ pub extern "C" fn launch() {
     }
     arm_traps();
 
-    let host = fork_for_each(setup.hosts);
+    let host = fork_for_each(setup.first_host.0..setup.first_host.0 + setup.hosts);
     map(MAILBOX, MAILBOX.offset + u64::from(host.0) * MAILBOX.bytes, PROT_READ | PROT_WRITE);
     post::introduce(host);
     if switchboard().hosts_started.fetch_add(1, AcqRel) + 1 == setup.hosts {
@@ -116,8 +116,7 @@ fn map(region: Region, offset: u64, protection: u32) {
     unsafe { linux::map(pages, protection, MAP_SHARED, RUN_FD, offset) };
 }
 
-fn fork_for_each(hosts: u32) -> HostId {
-    let mut share = 0..hosts;
+fn fork_for_each(mut share: Range<u32>) -> HostId {
     while share.len() > 1 {
         let middle = share.start.midpoint(share.end);
         match linux::fork() {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
+use tidelock_protocol::Instant;
 use tidelock_runner::{Attempt, Finished, Options};
 use tidelock_trace::show::call_name;
 use tidelock_trace::{Durability, Failure, Outcome};
@@ -54,6 +55,14 @@ impl Computing {
 
 /// Runs it, with progress on a terminal, until it is done or interrupted.
 pub fn run(attempt: Attempt<'_>, out: &Path, options: Options) -> Result<Finished> {
+    watched(attempt.resolved().world().stop_time(), |watch| attempt.run(out, options, watch))
+}
+
+/// Gives `work` a watcher that shows its way towards `end`, and passes Ctrl-C on.
+pub fn watched<T>(
+    end: Instant,
+    work: impl FnOnce(&mut dyn FnMut(Instant) -> ControlFlow<()>) -> tidelock_runner::Result<T>,
+) -> Result<T> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
@@ -61,8 +70,8 @@ pub fn run(attempt: Attempt<'_>, out: &Path, options: Options) -> Result<Finishe
     // A write past `ulimit -f` then fails like any other.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
 
-    let bar = progress_bar(attempt.resolved().world().stop_time().as_nanos());
-    let finished = attempt.run(out, options, &mut |now| {
+    let bar = progress_bar(end.as_nanos());
+    let finished = work(&mut |now| {
         bar.set_position(now.as_nanos());
         match is_interrupted.load(Ordering::Relaxed) {
             true => ControlFlow::Break(()),

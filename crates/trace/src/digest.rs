@@ -59,6 +59,20 @@ impl fmt::Debug for Digest {
     }
 }
 
+/// Finds the digest of a host that records no payloads, and whose stream isn't stored.
+#[derive(Default)]
+pub struct HostHasher(StreamHasher);
+
+impl HostHasher {
+    pub fn add(&mut self, records: &[u8]) {
+        self.0.end_block(records);
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.0.digest()
+    }
+}
+
 /// Hashes a stream a block at a time, which is several times quicker than a record at a time.
 #[derive(Default)]
 pub(crate) struct StreamHasher {

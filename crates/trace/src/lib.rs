@@ -13,7 +13,7 @@ mod verify;
 mod write;
 
 pub use diff::{Difference, Parting, diff};
-pub use digest::Digest;
+pub use digest::{Digest, HostHasher};
 pub use error::{Error, Result};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
 pub use read::{Connection, Cursor, Endpoint, Entry, Filter, Journey, Run, Streams};

@@ -94,6 +94,13 @@ fn seal(body: &[u8]) -> String {
 }
 
 impl Manifest {
+    /// The setting that marks a replay of one host. The others have no records in it.
+    pub const ONLY_HOST: &str = "only_host";
+
+    pub fn only_host(&self) -> Option<&str> {
+        self.settings.get(Self::ONLY_HOST)?.as_str()
+    }
+
     pub fn read(folder: &Path) -> Result<Self> {
         let path = folder.join(MANIFEST);
         match fs::read(&path) {

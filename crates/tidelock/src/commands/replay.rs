@@ -2,8 +2,8 @@ use std::path::{Path, PathBuf};
 
 use tidelock_inputs::Source;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Bundled, Recipe, VERSION, source_of};
-use tidelock_trace::{Durability, Manifest, Run};
+use tidelock_runner::{Alone, Attempt, Bundled, Kept, Original, Recipe, VERSION, source_of};
+use tidelock_trace::{Durability, Run};
 
 use crate::attempt::{self, Computing};
 use crate::error::{Error, Exit, Result};
@@ -15,46 +15,60 @@ use crate::output::{conclude, note};
 Exits with 0 if the two are identical, even if both failed; with 1 if they differ; and with 2 if
 a file that the run read has changed.
 
-Example:
-  tidelock replay run41 --workers 1")]
+Examples:
+  tidelock replay run41 --workers 1
+  tidelock replay run41 --host relay7")]
 pub struct Replay {
     /// A run's folder, or a bundle
     run: PathBuf,
     /// Keep the new run in this folder
     #[arg(long, value_name = "RUN2")]
     out: Option<PathBuf>,
+    /// Run only this host. The first time, the packets that reach it are captured and cached
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
     #[command(flatten)]
     computing: Computing,
 }
 
 impl Replay {
     pub fn execute(self) -> Result<Exit> {
-        if self.run.is_file() {
-            let Bundled { manifest, mut recipe, source } = Bundled::open(&self.run)?;
-            for name in recipe.scenario.drop_checkers() {
+        let mut original = open(&self.run)?;
+        if let Some(name) = &self.host {
+            return self.replay_alone(&original, name);
+        }
+        if let Some(name) = original.manifest().only_host() {
+            let problem = format_args!("{} holds only {name}", self.run.display());
+            return Err(
+                Error::new(Exit::BadInput, problem).help("replay the run that it came from")
+            );
+        }
+        if original.trace().is_none() {
+            for name in original.recipe.scenario.drop_checkers() {
                 note(format_args!("note: skipping check `{name}`: a bundle holds no checker"));
             }
-            return self.replay(&manifest, &recipe, source, None);
         }
-        let original = Run::open(&self.run)?;
-        let manifest = original.manifest();
-        let recipe = Recipe::read(manifest, &|name| Ok(original.attachment(name)?))?;
-        let source = unchanged_source(&recipe)?;
-        self.replay(manifest, &recipe, source, Some(&original))
+        self.replay(&original)
     }
 
-    fn replay(
-        &self,
-        manifest: &Manifest,
-        recipe: &Recipe,
-        source: Source,
-        original: Option<&Run>,
-    ) -> Result<Exit> {
-        if manifest.version != VERSION {
-            let problem =
-                format!("Tidelock {} made this run, and this is {VERSION}", manifest.version);
-            return Err(Error::new(Exit::BadInput, problem).help("replay it with that version"));
+    fn replay_alone(&self, original: &Original, name: &str) -> Result<Exit> {
+        let alone = single_out(original, name, &self.computing)?;
+        let second = attempt::watched(alone.end(), |watch| match &self.out {
+            Some(out) => alone.run_into(out, watch),
+            None => alone.run(&mut |_| Ok(()), watch),
+        })?;
+        let (name, first) = (alone.name(), alone.digest());
+        match first == second {
+            true => conclude(Exit::Passed, format_args!("identical: {name} has digest {first}")),
+            false => conclude(
+                Exit::Failed,
+                format_args!("different: {name} had digest {first}, and now {second}"),
+            ),
         }
+    }
+
+    fn replay(&self, original: &Original) -> Result<Exit> {
+        let Original { recipe, source, .. } = original;
         let scratch;
         let (out, durability) = match &self.out {
             Some(out) => (out.clone(), Durability::Synced),
@@ -63,21 +77,52 @@ impl Replay {
                 (scratch.path().join("replay"), Durability::Scratch)
             }
         };
-        let attempt = Attempt::new(&recipe.scenario, recipe.seed, source)?;
+        let attempt = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?;
         let finished = attempt::run(attempt, &out, self.computing.options(durability))?;
         attempt::summarise(&finished);
 
-        let (first, second) = (manifest.digest, finished.manifest.digest);
+        let (first, second) = (original.manifest().digest, finished.manifest.digest);
         if first == second {
             return conclude(Exit::Passed, format_args!("identical: digest {first}"));
         }
-        if let Some(original) = original {
+        if let Some(original) = original.trace() {
             tidelock_trace::diff(original, &Run::open(&out)?, signature)?
                 .into_iter()
                 .for_each(note);
         }
         conclude(Exit::Failed, format_args!("different: digest {first}, and now {second}"))
     }
+}
+
+/// A run's folder or a bundle, if it can be run again here.
+pub fn open(path: &Path) -> Result<Original> {
+    let original = if path.is_file() {
+        let Bundled { manifest, recipe, source } = Bundled::open(path)?;
+        Original { recipe, source, kept: Kept::Bundle(manifest) }
+    } else {
+        let run = Run::open(path)?;
+        let recipe = Recipe::read(run.manifest(), &|name| Ok(run.attachment(name)?))?;
+        Original { source: unchanged_source(&recipe)?, recipe, kept: Kept::Folder(run) }
+    };
+    let version = &original.manifest().version;
+    if version != VERSION {
+        let problem = format!("Tidelock {version} made this run, and this is {VERSION}");
+        return Err(Error::new(Exit::BadInput, problem).help("replay it with that version"));
+    }
+    Ok(original)
+}
+
+/// One of a run's hosts, with the packets that reach it.
+pub fn single_out<'a>(original: &'a Original, name: &str, how: &Computing) -> Result<Alone<'a>> {
+    let mut alone = Alone::new(original, name, how.options(Durability::Synced))?;
+    if alone.needs_whole_run() {
+        note(format_args!(
+            "note: running all hosts once, to capture what reaches {}",
+            alone.name()
+        ));
+    }
+    attempt::watched(alone.end(), |watch| alone.capture(watch))?;
+    Ok(alone)
 }
 
 /// This machine's files, if they are still what the run saw.

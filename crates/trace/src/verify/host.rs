@@ -151,7 +151,9 @@ impl Links<'_> {
             let metered = self.downlink.add(down, received.length.into(), rate);
             self.check_meter(metered, "downlink", down, rate);
         }
-        self.arrivals.push(received);
+        if self.run.manifest().only_host().is_none() {
+            self.arrivals.push(received);
+        }
     }
 
     fn check_journey(&mut self, departure: &Departure, arrival: &Received) {

@@ -1,0 +1,172 @@
+//! One host with no other running. The packets that reach it are known beforehand, so there is no
+//! agenda: the caller says how far it is to go, and what it sends goes nowhere.
+
+use std::io::Read;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use parking_lot::Mutex;
+use tidelock_inputs::Inputs;
+use tidelock_protocol::mailbox::{Bell, INBOX_BYTES, Mailbox, Order, Report, split_packet};
+use tidelock_protocol::{HostId, Instant, Span};
+
+use crate::cores::{self, Cores};
+use crate::guests::Guests;
+use crate::shared::{Key, Shared};
+use crate::{Error, Options, cannot, machine, requests};
+
+/// The guests die with the thread that started them, or when this is dropped.
+pub struct Solo {
+    name: String,
+    host: HostId,
+    key: Key,
+    shared: Arc<Shared>,
+    guests: Arc<Guests>,
+    reaper: Option<JoinHandle<()>>,
+    failure: Arc<Mutex<Option<Error>>>,
+    cores: Cores,
+    inputs: Inputs,
+    arrivals: Arrivals,
+}
+
+/// Why the host has given its turn back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rest {
+    Paused {
+        next_event: Instant,
+    },
+    /// By a named error.
+    Stopped(Instant),
+}
+
+/// Takes the host's next records.
+pub type Listener<'a> = dyn FnMut(&[u8]) -> Result<(), Error> + 'a;
+
+struct Arrivals {
+    frames: Box<dyn Read>,
+    /// Read, but not yet delivered.
+    ahead: Vec<u8>,
+}
+
+impl Solo {
+    /// `arrivals` holds all the packets that reach `host`, in order, framed as in a mailbox.
+    pub fn start(
+        table: &[u8],
+        host: HostId,
+        inputs: Inputs,
+        arrivals: Box<dyn Read>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let world = crate::world_in(table)?;
+        machine::make_room_for(1)?;
+        let cores = Cores::claim(1)?;
+        let shared = Arc::new(Shared::new(table, host.0..host.0 + 1, options)?);
+        let guests = Arc::new(Guests::launch(&shared, &inputs, &cores)?);
+        let key = shared.keys().next().expect("there is one host");
+        let mut solo = Self {
+            name: world.name(host).into(),
+            host,
+            key,
+            shared,
+            guests,
+            reaper: None,
+            failure: Arc::default(),
+            cores,
+            inputs,
+            arrivals: Arrivals { frames: arrivals, ahead: Vec::new() },
+        };
+        solo.reaper = Some(solo.start_reaper()?);
+        cores::pin(None, solo.cores.all());
+        let (bell, cpu) = (solo.shared.bell_of_worker(0), solo.cores.of(0) as u32);
+        solo.mailbox().order = Order {
+            horizon: Instant::ZERO,
+            echo: Span::MAX,
+            is_last: 0,
+            has_more_packets: 1,
+            next: bell,
+            worker: bell,
+            cpu,
+        };
+        Ok(solo)
+    }
+
+    fn start_reaper(&self) -> Result<JoinHandle<()>, Error> {
+        let (guests, shared) = (self.guests.clone(), self.shared.clone());
+        let failure = self.failure.clone();
+        let reap = move || {
+            guests.reap(&|error| {
+                failure.lock().get_or_insert(error);
+                shared.ring(shared.bell_of_worker(0), shared.bell_of_worker(0));
+            });
+        };
+        thread::Builder::new().name("reaper".into()).spawn(reap).map_err(cannot("start a thread"))
+    }
+
+    /// Has the host do all that is due before `horizon`.
+    pub fn run_until(&mut self, horizon: Instant, listener: &mut Listener) -> Result<Rest, Error> {
+        self.mailbox().order.horizon = horizon;
+        let Report { status, time, .. } = self.take_turn(listener)?;
+        match status {
+            Report::PAUSED if time >= horizon => Ok(Rest::Paused { next_event: time }),
+            Report::STOPPED => Ok(Rest::Stopped(time)),
+            _ => Err(requests::damaged(&self.name)),
+        }
+    }
+
+    /// Has the host write its last records. It must have done all that is due before `end`.
+    pub fn finish(&mut self, end: Instant, listener: &mut Listener) -> Result<(), Error> {
+        self.mailbox().order.is_last = 1;
+        self.run_until(end, listener).map(drop)
+    }
+
+    fn take_turn(&mut self, listener: &mut Listener) -> Result<Report, Error> {
+        let bell = self.shared.bell_of_worker(0);
+        loop {
+            self.shared.ring(Bell::of(self.host), bell);
+            self.shared.wait(bell);
+            self.failure.lock().take().map_or(Ok(()), Err)?;
+            let mailbox = self.shared.mailbox(&mut self.key);
+            mailbox.outbox.clear();
+            listener(mailbox.records.contents())?;
+            mailbox.records.clear();
+            if mailbox.report.status == Report::NEEDS_EXCHANGE {
+                self.arrivals.deliver(mailbox)?;
+            } else if !requests::serve(&self.shared, &self.inputs, &self.name, mailbox)? {
+                return Ok(mailbox.report);
+            }
+        }
+    }
+
+    fn mailbox(&mut self) -> &mut Mailbox {
+        self.shared.mailbox(&mut self.key)
+    }
+}
+
+impl Drop for Solo {
+    fn drop(&mut self) {
+        drop(self.guests.kill_on_drop());
+        let _no_guest_is_left = self.reaper.take().map(JoinHandle::join);
+    }
+}
+
+impl Arrivals {
+    /// Fills an empty inbox, whatever the horizon: a packet may wait there for any number of turns.
+    fn deliver(&mut self, mailbox: &mut Mailbox) -> Result<(), Error> {
+        if !mailbox.inbox.contents().is_empty() {
+            return Ok(());
+        }
+        let mut room = self.frames.by_ref().take((INBOX_BYTES - self.ahead.len()) as u64);
+        room.read_to_end(&mut self.ahead).map_err(cannot("read the captured packets"))?;
+        let mut rest = &self.ahead[..];
+        mailbox.inbox.clear();
+        while let Some((envelope, packet, after)) = split_packet(rest)
+            && mailbox.inbox.push_packet(envelope, packet)
+        {
+            rest = after;
+        }
+        let delivered = self.ahead.len() - rest.len();
+        self.ahead.drain(..delivered);
+        mailbox.order.has_more_packets = (delivered > 0).into();
+        Ok(())
+    }
+}

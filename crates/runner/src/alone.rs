@@ -1,0 +1,189 @@
+//! One host of a stored run, without the others. A host is a function of the packets that reach
+//! it, so once those are captured it can be run again for no more than its own cost.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+
+use serde_json::json;
+use tidelock_engine::{Listener, Rest, Solo, Tap};
+use tidelock_inputs::{Inputs, Source};
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
+
+use crate::arrivals::{Arrivals, Capture};
+use crate::{Attempt, Error, Options, Recipe, Result, VERSION, check_processor, recipe};
+
+/// How far the host goes between two calls of a watcher.
+const STRIDE: Span = Span::from_millis(250);
+
+/// Is told the virtual time now and then, and may interrupt.
+type Watch<'a> = dyn FnMut(Instant) -> ControlFlow<()> + 'a;
+
+/// A stored run, and files that are still what it saw.
+pub struct Original {
+    pub recipe: Recipe,
+    pub source: Source,
+    pub kept: Kept,
+}
+
+pub enum Kept {
+    Folder(Run),
+    /// It has no trace.
+    Bundle(Manifest),
+}
+
+impl Original {
+    pub fn manifest(&self) -> &Manifest {
+        match &self.kept {
+            Kept::Folder(run) => run.manifest(),
+            Kept::Bundle(manifest) => manifest,
+        }
+    }
+
+    pub fn trace(&self) -> Option<&Run> {
+        match &self.kept {
+            Kept::Folder(run) => Some(run),
+            Kept::Bundle(_) => None,
+        }
+    }
+}
+
+pub struct Alone<'a> {
+    pub original: &'a Original,
+    pub host: HostId,
+    table: Vec<u8>,
+    options: Options,
+    arrivals: Option<Arrivals>,
+}
+
+impl<'a> Alone<'a> {
+    pub fn new(original: &'a Original, name: &str, options: Options) -> Result<Self> {
+        check_processor()?;
+        let Original { recipe, source, .. } = original;
+        let table = match original.trace() {
+            Some(run) => run.world_bytes().to_vec(),
+            None => Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved.table,
+        };
+        let host = World::new(&table).and_then(|world| world.resolve(name));
+        let host = host.filter(|host| host.index() < original.manifest().hosts.len());
+        let host =
+            host.ok_or(tidelock_trace::Error::Unknown { kind: "host", name: name.into() })?;
+        let arrivals = Arrivals::find(original.manifest().digest, host);
+        Ok(Self { original, host, table, options, arrivals })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.original.manifest().hosts[self.host.index()].name
+    }
+
+    /// What the host's digest was in the whole run.
+    pub fn digest(&self) -> Digest {
+        self.original.manifest().hosts[self.host.index()].digest
+    }
+
+    pub fn end(&self) -> Instant {
+        self.original.manifest().ended_ns
+    }
+
+    /// Whether [`Self::capture`] has to run all the hosts.
+    pub fn needs_whole_run(&self) -> bool {
+        self.arrivals.is_none() && self.trace_with_payloads().is_none()
+    }
+
+    fn trace_with_payloads(&self) -> Option<&'a Run> {
+        self.original.trace().filter(|run| run.manifest().payloads)
+    }
+
+    /// Finds the packets that reach the host, unless the cache has them.
+    pub fn capture(&mut self, watch: &mut Watch) -> Result<()> {
+        if self.arrivals.is_none() {
+            let mut capture = Capture::create(self.original.manifest().digest, self.host)?;
+            match self.trace_with_payloads() {
+                Some(run) => capture.add_from(run, self.host)?,
+                None => self.capture_by_running(&mut capture, watch)?,
+            }
+            self.arrivals = Some(capture.keep()?);
+        }
+        Ok(())
+    }
+
+    fn capture_by_running(&self, capture: &mut Capture, watch: &mut Watch) -> Result<()> {
+        fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+            mutex.lock().unwrap_or_else(PoisonError::into_inner)
+        }
+        let (capture, hasher) = (Mutex::new(capture), Mutex::new(HostHasher::default()));
+        let tap = Tap { host: self.host, sink: &|_, frames| Ok(lock(&capture).add(frames)?) };
+        let sink = |host, records: &[u8]| {
+            (host == self.host).then(|| lock(&hasher).add(records));
+            Ok(())
+        };
+        let (inputs, options) = (self.inputs()?, self.engine_options());
+        tidelock_engine::run(&self.table, &inputs, &sink, Some(tap), options, watch)?;
+        let is_same = lock(&hasher).digest() == self.digest();
+        if is_same { Ok(()) } else { Err(Error::Diverged(self.name().into())) }
+    }
+
+    fn inputs(&self) -> Result<Inputs> {
+        let options = tidelock_inputs::Options { fast_path: self.options.uses_fast_path };
+        Ok(Inputs::new(self.original.source.clone(), options)?)
+    }
+
+    fn engine_options(&self) -> tidelock_engine::Options {
+        let options = Options { keeps_payloads: false, ..self.options };
+        options.for_engine(&self.original.recipe.scenario, self.original.manifest().hosts.len())
+    }
+
+    /// The host at time zero. Call [`Self::capture`] first.
+    pub fn start(&self, inputs: Inputs) -> Result<Solo> {
+        let arrivals = self.arrivals.as_ref().expect("the packets have been captured");
+        let arrivals = arrivals.open().map_err(Error::Cache)?;
+        let options = tidelock_engine::Options { workers: 1, ..self.engine_options() };
+        Ok(Solo::start(&self.table, self.host, inputs, arrivals, options)?)
+    }
+
+    /// Runs the host to the end, and returns its digest.
+    pub fn run(&self, listener: &mut Listener, watch: &mut Watch) -> Result<Digest> {
+        let (mut solo, mut hasher) = (self.start(self.inputs()?)?, HostHasher::default());
+        let mut listener = |records: &[u8]| {
+            hasher.add(records);
+            listener(records)
+        };
+        let mut reached = Instant::ZERO;
+        while reached < self.end() {
+            reached = match solo.run_until(self.end().min(reached + STRIDE), &mut listener)? {
+                Rest::Paused { next_event } => next_event,
+                _ => self.end(),
+            };
+            if watch(reached.min(self.end())).is_break() {
+                return Err(tidelock_engine::Error::Interrupted.into());
+            }
+        }
+        solo.finish(self.end(), &mut listener)?;
+        Ok(hasher.digest())
+    }
+
+    /// The same, and leaves a run at `out` in which the other hosts have no records.
+    pub fn run_into(&self, out: &Path, watch: &mut Watch) -> Result<Digest> {
+        let writer = Writer::create(out, &self.table)?;
+        let mut store = |records: &[u8]| {
+            let stored = writer.append(self.host, records);
+            stored.map_err(|error| tidelock_engine::Error::Trace(error.into()))
+        };
+        let digest = self.run(&mut store, watch)?;
+        let (draft, manifest) = (writer.finish()?, self.original.manifest());
+        let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
+        settings[Manifest::ONLY_HOST] = json!(self.name());
+        draft.publish(Publication {
+            version: VERSION.into(),
+            verdict: manifest.verdict.clone(),
+            ended: manifest.ended_ns,
+            settings,
+            inputs: manifest.inputs.clone(),
+            durability: self.options.durability,
+            ..Publication::default()
+        })?;
+        Ok(digest)
+    }
+}

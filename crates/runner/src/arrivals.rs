@@ -1,0 +1,119 @@
+//! The packets that reach one host, kept in the user's cache. A run folder never changes once it
+//! is written, and a run's digest says what its packets were, so that is the key.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use tempfile::NamedTempFile;
+use tidelock_protocol::{Envelope, HostId, Instant, mailbox};
+use tidelock_trace::{Digest, Filter, Journey, Run};
+
+use crate::{Error, Result};
+
+/// A capture that hasn't been used for this long goes when another is made.
+const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+
+pub struct Arrivals(PathBuf);
+
+/// Nothing is under the capture's name until it is whole.
+pub struct Capture {
+    packer: zstd::Encoder<'static, NamedTempFile>,
+    path: PathBuf,
+}
+
+/// The first that can be written to is used.
+fn cache_folders() -> impl Iterator<Item = PathBuf> {
+    let variable = |name| std::env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+    let cache = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));
+    let user = rustix::process::getuid().as_raw();
+    let fallback = std::env::temp_dir().join(format!(".tidelock-arrivals-{user}"));
+    cache.map(|cache| cache.join("tidelock/arrivals")).into_iter().chain([fallback])
+}
+
+fn file_name(run: Digest, host: HostId) -> String {
+    format!("{run}-{}.zst", host.0)
+}
+
+impl Arrivals {
+    /// A capture that is damaged counts as none.
+    pub fn find(run: Digest, host: HostId) -> Option<Self> {
+        let mut candidates = cache_folders().map(|folder| Self(folder.join(file_name(run, host))));
+        let is_whole =
+            |it: &Self| it.open().and_then(|mut all| io::copy(&mut all, &mut io::sink())).is_ok();
+        let found = candidates.find(is_whole)?;
+        let _may_expire_sooner = File::open(&found.0).map(|it| it.set_modified(SystemTime::now()));
+        Some(found)
+    }
+
+    /// The packets in order, framed as in a mailbox.
+    pub fn open(&self) -> io::Result<Box<dyn Read>> {
+        Ok(Box::new(zstd::Decoder::new(File::open(&self.0)?)?))
+    }
+}
+
+impl Capture {
+    pub fn create(run: Digest, host: HostId) -> Result<Self> {
+        let create = |folder: PathBuf| {
+            fs::create_dir_all(&folder)?;
+            forget_old(&folder)?;
+            let mut packer = zstd::Encoder::new(NamedTempFile::new_in(&folder)?, 1)?;
+            packer.include_checksum(true)?;
+            Ok(Self { packer, path: folder.join(file_name(run, host)) })
+        };
+        let none = Err(io::ErrorKind::NotFound.into());
+        cache_folders()
+            .fold(none, |made, folder| made.or_else(|_| create(folder)))
+            .map_err(Error::Cache)
+    }
+
+    pub fn add(&mut self, frames: &[u8]) -> io::Result<()> {
+        self.packer.write_all(frames)
+    }
+
+    /// Takes the packets from a run that kept its payloads. They come in the order in which they
+    /// were sent, so each is held until none can overtake it any more.
+    pub fn add_from(&mut self, run: &Run, host: HostId) -> Result<()> {
+        let mut in_flight = BTreeMap::new();
+        let mut land = |in_flight: &mut BTreeMap<(Instant, _, _), Vec<u8>>, before| {
+            while let Some(first) = in_flight.first_entry().filter(|it| it.key().0 < before) {
+                let ((arrival, source, sequence), packet) = first.remove_entry();
+                let envelope = Envelope { arrival, sequence, source, destination: host };
+                mailbox::frame(&envelope, &packet, |parts| {
+                    parts.iter().try_for_each(|part| self.add(part))
+                })?;
+            }
+            Ok(())
+        };
+        let taken = run.journeys(&Filter { hosts: vec![host], ..Filter::default() }, |journey| {
+            let Journey { source, destination, sequence, sent, arrival, captured, .. } = journey;
+            if let Some(arrival) = arrival.filter(|_| destination == host) {
+                in_flight.insert((arrival, source, sequence), captured);
+            }
+            land(&mut in_flight, sent).map_err(tidelock_trace::Error::Output)
+        });
+        match taken {
+            Err(tidelock_trace::Error::Output(cause)) => Err(Error::Cache(cause)),
+            Err(error) => Err(error.into()),
+            Ok(()) => land(&mut in_flight, Instant::NEVER).map_err(Error::Cache),
+        }
+    }
+
+    pub fn keep(self) -> Result<Arrivals> {
+        let file = self.packer.finish().map_err(Error::Cache)?;
+        file.persist(&self.path).map_err(|failure| Error::Cache(failure.error))?;
+        Ok(Arrivals(self.path))
+    }
+}
+
+fn forget_old(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)?.flatten() {
+        let age = entry.metadata().and_then(|it| it.modified()).map(|then| then.elapsed());
+        if matches!(age, Ok(Ok(age)) if age > KEPT_FOR) {
+            let _another_was_quicker = fs::remove_file(entry.path());
+        }
+    }
+    Ok(())
+}

@@ -1,5 +1,6 @@
 //! The project's chores. Each does all of its own set-up.
 
+mod bench;
 mod setup;
 
 use anyhow::Result;
@@ -11,6 +12,8 @@ use xshell::{Shell, cmd};
 enum Task {
     /// Install what the tests need, then check formatting and lints, and run every test
     Test,
+    /// Measure the performance table of docs/performance.md
+    Bench(bench::Bench),
 }
 
 fn main() -> Result<()> {
@@ -19,6 +22,7 @@ fn main() -> Result<()> {
     shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."));
     match task {
         Task::Test => test(&shell),
+        Task::Bench(bench) => bench.run(&shell),
     }
 }
 

@@ -1,0 +1,171 @@
+//! Builds the programs, and runs things on the clock. A lab serves one round, in which the rows
+//! share the runs that they have in common.
+
+use std::collections::BTreeMap;
+use std::ops::Sub;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use xshell::{Shell, cmd};
+
+use super::memory;
+
+/// As deep as an example's folder, so that relative paths mean the same in both.
+const FOLDER: &str = "target/bench";
+
+pub struct Lab {
+    /// In the project's root.
+    pub shell: Shell,
+    tidelock: PathBuf,
+    /// Where what is to run on one core runs. The first tends to get the interrupts.
+    last_cpu: usize,
+    round_trip_s: Option<f64>,
+    costs: BTreeMap<(String, usize), Cost>,
+}
+
+/// Of a whole run, from the command's start to its end, or the difference between two.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    pub wall_s: f64,
+    /// Guests included.
+    pub cpu_s: f64,
+    pub simulated_s: f64,
+    pub syscalls: f64,
+    pub packets: f64,
+    pub trace_bytes: f64,
+}
+
+impl Sub for Cost {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            wall_s: self.wall_s - other.wall_s,
+            cpu_s: self.cpu_s - other.cpu_s,
+            simulated_s: self.simulated_s - other.simulated_s,
+            syscalls: self.syscalls - other.syscalls,
+            packets: self.packets - other.packets,
+            trace_bytes: self.trace_bytes - other.trace_bytes,
+        }
+    }
+}
+
+impl Lab {
+    pub fn prepare(shell: &Shell, tidelock: Option<&Path>) -> Result<Self> {
+        shell.create_dir(FOLDER)?;
+        shell.copy_file("bench/regions.gml", FOLDER)?;
+        for mut build in [
+            cmd!(shell, "cargo build --quiet --locked --release"),
+            cmd!(shell, "cc -O2 -o {FOLDER}/handoff_model bench/handoff_model.c"),
+            cmd!(shell, "cc -O2 -o {FOLDER}/bulk bench/bulk.c"),
+            cmd!(shell, "cc -O2 -pthread -o {FOLDER}/calls-glibc bench/calls.c"),
+            cmd!(shell, "musl-gcc -O2 -static -o {FOLDER}/calls-musl bench/calls.c"),
+            cmd!(shell, "go build -o {FOLDER}/calls-go bench/calls.go"),
+            cmd!(shell, "examples/go/build"),
+        ] {
+            build.set_quiet(true);
+            build.run().context("see tests/packages.txt for what the benchmarks need")?;
+        }
+        let own = shell.current_dir().join("target/release/tidelock");
+        let allowed = sched_getaffinity(None)?;
+        Ok(Self {
+            shell: shell.clone(),
+            tidelock: tidelock.map_or(Ok(own), std::path::absolute)?,
+            last_cpu: (0..CpuSet::MAX_CPU).rfind(|&cpu| allowed.is_set(cpu)).context("no CPU")?,
+            round_trip_s: None,
+            costs: BTreeMap::new(),
+        })
+    }
+
+    /// R: one round trip to a central simulator, on this machine and at this time.
+    pub fn round_trip_s(&mut self) -> Result<f64> {
+        if let Some(known) = self.round_trip_s {
+            return Ok(known);
+        }
+        let output = self.on_one_core("./handoff_model").args(["3900", "5", "none"]).output()?;
+        let line = String::from_utf8(output.stdout)?;
+        let figure = line.split_whitespace().skip_while(|&word| word != "central").nth(1);
+        let round_trip_ns: f64 = figure.context("handoff_model has failed")?.parse()?;
+        Ok(*self.round_trip_s.insert(round_trip_ns / 1e9))
+    }
+
+    pub fn native_wall_s(&self, program: &str, arguments: &str) -> Result<f64> {
+        time(self.on_one_core(program).args(arguments.split(' ')))
+    }
+
+    pub fn cost(&mut self, scenario: &str, workers: usize) -> Result<Cost> {
+        let key = (scenario.to_owned(), workers);
+        if !self.costs.contains_key(&key) {
+            let cost = self.cost_of_file(&self.save(scenario)?, workers)?;
+            self.costs.insert(key.clone(), cost);
+        }
+        Ok(self.costs[&key])
+    }
+
+    pub fn cost_of_file(&self, scenario: &Path, workers: usize) -> Result<Cost> {
+        let wall_s = time(&mut self.run(scenario, workers)?)?;
+        let stats = self.shell.read_file(self.folder().join("run/stats.json"))?;
+        let stats: serde_json::Value = serde_json::from_str(&stats)?;
+        let stat = |name: &str| stats[name].as_f64().with_context(|| format!("no {name} in stats"));
+        let mut trace_bytes = 0;
+        for file in walkdir::WalkDir::new(self.folder().join("run/trace")) {
+            trace_bytes += file?.metadata()?.len();
+        }
+        Ok(Cost {
+            wall_s,
+            cpu_s: stat("cpu_s")?,
+            simulated_s: stat("simulated_s")?,
+            syscalls: stat("syscalls")?,
+            packets: stat("packets")?,
+            trace_bytes: trace_bytes as f64,
+        })
+    }
+
+    /// Watching memory takes time, so this is a run of its own.
+    pub fn peak_bytes(&self, scenario: &str) -> Result<f64> {
+        memory::peak_bytes(self.run(&self.save(scenario)?, 1)?.stderr(Stdio::null()).spawn()?)
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.shell.current_dir().join(FOLDER)
+    }
+
+    fn save(&self, scenario: &str) -> Result<PathBuf> {
+        let path = self.folder().join("scenario.yaml");
+        self.shell.write_file(&path, scenario)?;
+        Ok(path)
+    }
+
+    fn run(&self, scenario: &Path, workers: usize) -> Result<Command> {
+        let out = self.folder().join("run");
+        self.shell.remove_path(&out)?;
+        // Or the run would wait, when it syncs, for the last one's removal too.
+        cmd!(self.shell, "sync --file-system {FOLDER}").quiet().run()?;
+        let mut command = match workers {
+            1 => self.on_one_core(&self.tidelock),
+            _ => Command::new(&self.tidelock),
+        };
+        command.arg("run").arg(scenario).arg(format!("--workers={workers}")).arg("--out").arg(out);
+        command.stdout(Stdio::null());
+        Ok(command)
+    }
+
+    fn on_one_core(&self, program: impl AsRef<Path>) -> Command {
+        let mut command = Command::new("taskset");
+        command.arg("-c").arg(self.last_cpu.to_string()).arg(program.as_ref());
+        command.current_dir(self.folder());
+        command
+    }
+}
+
+/// Programs and scenarios check their own answers, so only a success counts.
+fn time(command: &mut Command) -> Result<f64> {
+    let start = Instant::now();
+    let output = command.output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?}: {}\n{complaint}", output.status);
+    Ok(start.elapsed().as_secs_f64())
+}

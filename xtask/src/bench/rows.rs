@@ -1,0 +1,207 @@
+//! What is measured, and what it must reach.
+//!
+//! A steady figure is the difference between two runs that stop at different times. They are the
+//! same run until the first stops, so starting and ending cancel out.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use self::Target::{AtLeast, AtMost};
+use super::lab::{Cost, Lab};
+use super::memory;
+use super::scenarios::{self, DRIFTNET_PROCESSES, Steady};
+
+pub struct Row {
+    pub name: &'static str,
+    pub figures: &'static [Figure],
+    /// Returns a value for each figure.
+    pub measure: fn(&mut Lab) -> Result<Vec<f64>>,
+}
+
+pub struct Figure {
+    /// What samples are filed under.
+    pub key: &'static str,
+    pub label: &'static str,
+    pub unit: &'static str,
+    pub target: Option<Target>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Target {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+impl Target {
+    /// Above 1 the target is missed.
+    pub fn shortfall(self, value: f64) -> f64 {
+        match self {
+            AtMost(most) => value / most,
+            AtLeast(least) => least / value,
+        }
+    }
+}
+
+macro_rules! rows {
+    ($($name:literal $measure:path { $($key:literal $label:literal $unit:literal $($target:expr)?,)+ })+) => {
+        &[$(Row {
+            name: $name,
+            measure: $measure,
+            figures: &[$(Figure { key: $key, label: $label, unit: $unit, target: rows!(@ $($target)?) }),+],
+        }),+]
+    };
+    (@) => { None };
+    (@ $target:expr) => { Some($target) };
+}
+
+pub const ROWS: &[Row] = rows! {
+    "r" round_trip { "r" "R, a round trip to a central simulator" "µs", }
+    "driftnet" driftnet {
+        "driftnet" "Driftnet, one worker: CPU a syscall" "R" AtMost(0.33),
+        "real-time" "Driftnet, one worker: CPU a simulated second" "s",
+        "trace" "Driftnet: trace a syscall or packet" "bytes" AtMost(16.0),
+    }
+    "5ms" at_5_ms { "5ms" "every latency at 5 ms: CPU a syscall" "R" AtMost(0.6), }
+    "regions" in_regions { "regions" "12 regions: CPU a syscall" "R" AtMost(0.6), }
+    "cores" cores {
+        "8-cores" "Driftnet on 8 cores: speed" "x one worker" AtLeast(6.5),
+        "32-cores" "Driftnet on 32 cores: speed" "x one worker" AtLeast(16.0),
+    }
+    "spinner" spinner { "spinner" "Driftnet with a spinner: wall time" "x without" AtMost(1.1), }
+    "calls" calls {
+        "glibc" "recv giving EAGAIN, glibc" "x native" AtMost(1.0),
+        "musl" "recv giving EAGAIN, musl" "x native" AtMost(1.0),
+        "go" "recv giving EAGAIN, Go" "x native" AtMost(1.0),
+        "clock" "a clock read" "x native" AtMost(2.0),
+        "futex" "a futex hand-over" "R" AtMost(0.1),
+    }
+    "bulk" bulk { "bulk" "one TCP stream, scaled to R = 6 µs" "GB/s" AtLeast(1.0), }
+    "start" start { "start" "starting 3,900 processes, scaled to R = 6 µs" "s" AtMost(3.0), }
+    "memory" memory {
+        "memory" "memory a process, above the program's own" "KiB" AtMost(250.0),
+        "total" "Driftnet: all memory" "GiB" AtMost(4.0),
+        "flat" "small Driftnet: memory after an hour" "x after 10 min" AtMost(1.05),
+    }
+    "30000" large { "30000" "30,000 processes: CPU a syscall" "x at 3,900" AtMost(1.5), }
+    "idle" idle { "idle" "an idle day of 3,900 hosts: CPU" "x its events in 87 ms" AtMost(1.25), }
+    "examples" examples {
+        "tor" "the Tor example: CPU" "s",
+        "go-example" "the Go example: CPU" "s",
+        "python" "the Python example: CPU" "s",
+    }
+};
+
+/// Two targets are stated for a machine on which R is this.
+const REFERENCE_ROUND_TRIP_S: f64 = 6e-6;
+
+fn round_trip(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![lab.round_trip_s()? * 1e6])
+}
+
+fn steady(lab: &mut Lab, scenario: &Steady, workers: usize) -> Result<Cost> {
+    Ok(lab.cost(&scenario.whole(), workers)? - lab.cost(&scenario.warm_up(), workers)?)
+}
+
+fn round_trips_a_syscall(lab: &mut Lab, scenario: &Steady) -> Result<f64> {
+    let cost = steady(lab, scenario, 1)?;
+    Ok(cost.cpu_s / cost.syscalls / lab.round_trip_s()?)
+}
+
+fn driftnet(lab: &mut Lab) -> Result<Vec<f64>> {
+    let scenario = scenarios::driftnet();
+    let cost = steady(lab, &scenario, 1)?;
+    Ok(vec![
+        round_trips_a_syscall(lab, &scenario)?,
+        cost.cpu_s / cost.simulated_s,
+        cost.trace_bytes / (cost.syscalls + cost.packets),
+    ])
+}
+
+fn at_5_ms(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![round_trips_a_syscall(lab, &scenarios::driftnet_at_5_ms())?])
+}
+
+fn in_regions(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![round_trips_a_syscall(lab, &scenarios::driftnet_in_regions())?])
+}
+
+/// Many workers get a longer stretch, or the noise of starting would drown it.
+fn cores(lab: &mut Lab) -> Result<Vec<f64>> {
+    let speed = |cost: Cost| cost.syscalls / cost.wall_s;
+    let alone = speed(steady(lab, &scenarios::driftnet(), 1)?);
+    let long = scenarios::long_driftnet();
+    [8, 32].into_iter().map(|workers| Ok(speed(steady(lab, &long, workers)?) / alone)).collect()
+}
+
+/// What the spinner adds over the whole run, against what the steady load takes for as long.
+fn spinner(lab: &mut Lab) -> Result<Vec<f64>> {
+    let plain = scenarios::driftnet();
+    let with = lab.cost(&scenarios::driftnet_with_spinner().whole(), 1)?;
+    let added_s = (with - lab.cost(&plain.whole(), 1)?).wall_s / with.simulated_s;
+    let load = steady(lab, &plain, 1)?;
+    Ok(vec![1.0 + added_s / (load.wall_s / load.simulated_s)])
+}
+
+fn calls(lab: &mut Lab) -> Result<Vec<f64>> {
+    let mut values = Vec::new();
+    for (program, call, count) in [
+        ("./calls-glibc", "recv", 3_000_000),
+        ("./calls-musl", "recv", 3_000_000),
+        ("./calls-go", "recv", 3_000_000),
+        ("./calls-glibc", "clock", 15_000_000),
+    ] {
+        let native_s = lab.native_wall_s(program, &format!("{call} {count}"))?;
+        values.push(cpu_of_calls_s(lab, program, call, count)? / native_s);
+    }
+    let hand_overs = 1_000_000;
+    let hand_over_s =
+        cpu_of_calls_s(lab, "./calls-glibc", "futex", hand_overs)? / hand_overs as f64;
+    values.push(hand_over_s / lab.round_trip_s()?);
+    Ok(values)
+}
+
+fn cpu_of_calls_s(lab: &mut Lab, program: &str, call: &str, count: u64) -> Result<f64> {
+    let mut cost =
+        |count| lab.cost(&scenarios::one_process(program, &format!("{call} {count}")), 1);
+    Ok((cost(count)? - cost(0)?).cpu_s)
+}
+
+fn scaled_wall_s(lab: &mut Lab, scenario: &str) -> Result<f64> {
+    Ok(lab.cost(scenario, 1)?.wall_s * REFERENCE_ROUND_TRIP_S / lab.round_trip_s()?)
+}
+
+fn bulk(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![scenarios::BULK_BYTES / 1e9 / scaled_wall_s(lab, scenarios::BULK)?])
+}
+
+/// The whole command: ending the processes and storing the run count too.
+fn start(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![scaled_wall_s(lab, &scenarios::driftnet_starting())?])
+}
+
+fn memory(lab: &mut Lab) -> Result<Vec<f64>> {
+    let total = lab.peak_bytes(&scenarios::driftnet().warm_up())?;
+    let above_own = total / DRIFTNET_PROCESSES - memory::native_driftnet_bytes(&lab.shell)?;
+    let after = |minutes| lab.peak_bytes(&scenarios::small_driftnet(Duration::from_mins(minutes)));
+    Ok(vec![above_own / 1024.0, total / f64::from(1 << 30), after(60)? / after(10)?])
+}
+
+/// Both on 8 workers, since one would take minutes.
+fn large(lab: &mut Lab) -> Result<Vec<f64>> {
+    let large = steady(lab, &scenarios::driftnet_of_30_000(), 8)?;
+    let full = steady(lab, &scenarios::long_driftnet(), 8)?;
+    Ok(vec![(large.cpu_s / large.syscalls) / (full.cpu_s / full.syscalls)])
+}
+
+fn idle(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![
+        lab.cost(scenarios::IDLE_DAY, 1)?.cpu_s / lab.cost(&scenarios::idle_moment(), 1)?.cpu_s,
+    ])
+}
+
+fn examples(lab: &mut Lab) -> Result<Vec<f64>> {
+    let file = |name| lab.shell.current_dir().join(format!("examples/{name}/scenario.yaml"));
+    let cpu_s = |name| Ok(lab.cost_of_file(&file(name), 1)?.cpu_s);
+    ["tor", "go", "python-asyncio"].into_iter().map(cpu_s).collect()
+}

@@ -1,0 +1,92 @@
+//! The benchmarks' scenarios. Variants are made by editing the examples, so they can't drift apart.
+
+use std::time::Duration;
+
+const FULL: &str = include_str!("../../../examples/driftnet/full.yaml");
+const SMALL: &str = include_str!("../../../examples/driftnet/small.yaml");
+
+pub const BULK: &str = include_str!("../../../bench/bulk.yaml");
+pub const BULK_BYTES: f64 = 2e9;
+pub const IDLE_DAY: &str = include_str!("../../../bench/idle.yaml");
+pub const DRIFTNET_PROCESSES: f64 = 3900.0;
+
+/// A scenario, and a stretch of it in which the load is whole.
+pub struct Steady {
+    text: String,
+    from_s: u64,
+    until_s: u64,
+}
+
+impl Steady {
+    pub fn warm_up(&self) -> String {
+        stop_at(&self.text, Duration::from_secs(self.from_s))
+    }
+
+    pub fn whole(&self) -> String {
+        stop_at(&self.text, Duration::from_secs(self.until_s))
+    }
+}
+
+pub fn driftnet() -> Steady {
+    Steady { text: FULL.into(), from_s: 5, until_s: 15 }
+}
+
+pub fn long_driftnet() -> Steady {
+    Steady { until_s: 35, ..driftnet() }
+}
+
+pub fn driftnet_at_5_ms() -> Steady {
+    Steady { text: edit(FULL, &[("5ms..300ms", "5ms")]), from_s: 1, until_s: 4 }
+}
+
+pub fn driftnet_in_regions() -> Steady {
+    let on_nodes = "    network_node_id: 0..11\n    processes:";
+    let text = edit(FULL, &[("  latency: 5ms..300ms\n", ""), ("    processes:", on_nodes)]);
+    let network = "network: { graph: { type: gml, file: { path: regions.gml } } }\n";
+    Steady { text: text + network, from_s: 2, until_s: 5 }
+}
+
+pub fn driftnet_of_30_000() -> Steady {
+    let sizes = [("count: 900", "count: 6923"), ("relays 900", "relays 6923"), ("3000", "23077")];
+    Steady { text: edit(FULL, &sizes), from_s: 5, until_s: 10 }
+}
+
+pub fn driftnet_with_spinner() -> Steady {
+    let for_ever = format!("path: ./calls-glibc, args: clock {}", i64::MAX);
+    let hosts = format!(
+        "\nhosts:\n  spinner: {{ processes: [{{ {for_ever}, expected_final_state: running }}] }}\n"
+    );
+    Steady { text: edit(FULL, &[("\nhosts:\n", &hosts)]), ..driftnet() }
+}
+
+/// Every process is loaded and runs until it first waits. No packet arrives.
+pub fn driftnet_starting() -> String {
+    stop_at(&edit(FULL, &[("0..500ms", "0")]), Duration::from_millis(5))
+}
+
+pub fn small_driftnet(length: Duration) -> String {
+    stop_at(&edit(SMALL, &[("--credit-delay-us", "--fix-stall --credit-delay-us")]), length)
+}
+
+/// The events of [`IDLE_DAY`], in a millionth of the time.
+pub fn idle_moment() -> String {
+    edit(IDLE_DAY, &[("24h", "87ms"), ("3600", "0.0036"), ("22h", "79ms")])
+}
+
+pub fn one_process(program: &str, arguments: &str) -> String {
+    let process = format!("{{ path: {program}, args: {arguments} }}");
+    format!("general: {{ stop_time: 100h }}\nhosts: {{ alone: {{ processes: [{process}] }} }}\n")
+}
+
+fn stop_at(scenario: &str, time: Duration) -> String {
+    let old = scenario.lines().find(|line| line.starts_with("  stop_time:"));
+    let new = format!("  stop_time: {} ms", time.as_millis());
+    edit(scenario, &[(old.expect("the scenario has a stop time"), &new)])
+}
+
+fn edit(scenario: &str, changes: &[(&str, &str)]) -> String {
+    changes.iter().fold(scenario.into(), |text: String, (old, new)| {
+        assert!(text.contains(old), "the scenario no longer has `{old}`");
+        text.replace(old, new)
+    })
+}

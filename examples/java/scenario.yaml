@@ -1,4 +1,6 @@
 # Java: the JDK's HTTP server on a thread pool, and its asynchronous client. Run ./build first.
+# On about half of all seeds its parallel streams spin in a way that needs a preemption point: see
+# "Memory and events" in docs/limits.md.
 general: { stop_time: 1 min }
 
 host_option_defaults: { latency: 5ms..40ms, bandwidth: 50Mbit, loss: 0.5%, cpus: 4 }

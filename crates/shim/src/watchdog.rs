@@ -148,7 +148,8 @@ pub fn pass_preemption_point(stepper: &mut Stepper) {
 /// A preemption point must be in a file, so a loop in generated code is followed until it leaves.
 fn give_up(stepper: &mut Stepper) {
     watchdog().is_inspecting = true;
-    for _ in 0..MOST_STEPS / 4 {
+    // A step takes some 10 µs, so this adds a small share to a long wait.
+    for _ in 0..(watchdog().quiet.as_micros() as usize / 64).max(MOST_STEPS / 4) {
         if host::kernel().is_in_file(stepper.registers().rip)
             || !matches!(stepper.step(), Step::Done)
         {

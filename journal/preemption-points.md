@@ -1,0 +1,25 @@
+# A loop that counts, in the JVM
+
+**Problem.** The Java example hung on 7 of 13 seeds. Walking the interpreter's frames in gdb showed
+`ForkJoinPool.helpComplete` every time, scanning a queue that another thread had left half changed. It makes no call. Nor
+is it a circle: the interpreter counts every turn, for the compiler.
+
+**A wrong guess:** that the other thread had lost its turn at a call that the JVM makes behind the program's back, and
+that a better rule for ending turns would do. Over 12 seeds each:
+
+| a turn may end | hung |
+|---|---|
+| not at clock reads or calls on memory | 7 |
+| nor at `futex` | 7 |
+| and a spinner keeps its turn for 50 ms | 4 |
+| only by blocking, or after those 50 ms | 6 |
+
+So the other thread blocks, inside the JVM, and no rule helps. None of these was kept.
+
+**What works.** The interpreter calls into `libjvm.so` when a counter overflows, and the watchdog's error names that
+place. With two such places listed as preemption points, 16 of 16 seeds pass. So do 12 of 12 with `-Xbatch`.
+
+**How a point is made.** It is an `int3` in the file's mappings from the start, and each pass counts as a call. The thread
+is stepped over the real instruction *before* it gives way, so that nothing has to remember which threads are waiting at a
+point that they have already paid for. A file with a point is mapped without the fast path, because a trampoline runs its
+own copy of some instructions, and the count would then depend on whether calls are patched.

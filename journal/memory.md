@@ -5,7 +5,7 @@ answer differently from one machine to the next.
 
 **A list of our own.** A mapping stores the distance between addresses and offsets, not an offset. Both halves of a split
 mapping are then equal, so `rangemap` splits and merges them with no code of ours. A second set holds the gaps, which are
-few, and placement searches only those. Loading `/bin/true` and its linker takes 12 real `mmap`s and one `mprotect`.
+few, and placement searches only those. Loading `/bin/true` and its linker takes 11 real `mmap`s and one `mprotect`.
 
 **The end of a file.** All of a host's written files are extents of one memory file, so the real kernel sees no end to
 give `SIGBUS` at. Pages past it have no access instead. We thought of opening them lazily, at the first fault after the

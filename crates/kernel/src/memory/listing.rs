@@ -59,13 +59,6 @@ impl Mapping {
     }
 }
 
-/// The file and the offset in it of the code at `address`.
-pub fn locate(kernel: &mut Kernel, address: u64) -> Option<(Vec<u8>, u64)> {
-    let (_, mapping) = kernel.spaces.memory_here().at(address)?;
-    let node = mapping.node().filter(|_| mapping.protection.contains(Protection::EXECUTE))?;
-    Some((node.path(), mapping.offset_at(address)))
-}
-
 /// An ELF file whose code is mapped.
 pub struct Module {
     pub path: Vec<u8>,

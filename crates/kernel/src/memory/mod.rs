@@ -26,7 +26,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 pub use advice::{Advice, advise, after_fork, set_traits};
 pub use fault::{Fault, examine_fault};
 pub use follow::{file_resized, file_will_change};
-pub use listing::{locate, module_at};
+pub use listing::module_at;
 pub use load::load;
 pub use map::{Placement, map, move_break, protect, unmap};
 pub use mapping::{Mapping, Traits};

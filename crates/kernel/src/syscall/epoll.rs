@@ -20,9 +20,7 @@ fn epoll_create(kernel: &mut Kernel, size: i32) -> Outcome {
 }
 
 fn epoll_create1(kernel: &mut Kernel, flags: u32) -> Outcome {
-    if flags & !O_CLOEXEC != 0 {
-        return Err(Errno::EINVAL.into());
-    }
+    super::allow_only(flags, O_CLOEXEC)?;
     let epoll = Epoll::new(kernel);
     kernel.open_object(Rc::new(epoll), O_RDWR | flags)
 }

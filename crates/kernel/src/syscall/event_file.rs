@@ -17,9 +17,7 @@ fn pipe(kernel: &mut Kernel, ends: UserPtr<[Fd; 2]>) -> Outcome {
 }
 
 fn pipe2(kernel: &mut Kernel, ends: UserPtr<[Fd; 2]>, flags: u32) -> Outcome {
-    if flags & !(OPEN_FLAGS | O_DIRECT | NOTIFICATIONS) != 0 {
-        return Err(Errno::EINVAL.into());
-    }
+    super::allow_only(flags, OPEN_FLAGS | O_DIRECT | NOTIFICATIONS)?;
     if flags & NOTIFICATIONS != 0 {
         return Err(Error::unsupported("pipe2:O_NOTIFICATION_PIPE", Errno::ENOPKG));
     }
@@ -39,9 +37,7 @@ fn eventfd(kernel: &mut Kernel, count: i32) -> Outcome {
 }
 
 fn eventfd2(kernel: &mut Kernel, count: i32, flags: u32) -> Outcome {
-    if flags & !(OPEN_FLAGS | EFD_SEMAPHORE) != 0 {
-        return Err(Errno::EINVAL.into());
-    }
+    super::allow_only(flags, OPEN_FLAGS | EFD_SEMAPHORE)?;
     let counter = EventCounter::new(kernel, (count as u32).into(), flags & EFD_SEMAPHORE != 0);
     kernel.open_object(Rc::new(counter), O_RDWR | (flags & OPEN_FLAGS))
 }
@@ -66,9 +62,7 @@ fn timerfd_settime(
 ) -> Outcome {
     let new = kernel.user.read(new)?;
     let (value, interval) = (new.value.span()?, new.interval.span()?);
-    if flags & !(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET) != 0 {
-        return Err(Errno::EINVAL.into());
-    }
+    super::allow_only(flags, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET)?;
     let (file, timer) = kernel.object_at::<TimerFile>(fd)?;
     let previous = timer.setting(kernel);
     timer.set(

@@ -62,7 +62,7 @@ fn mmap(
     fd: Fd,
     offset: u64,
 ) -> Outcome {
-    if offset % PAGE_BYTES != 0 {
+    if !offset.is_multiple_of(PAGE_BYTES) {
         return Err(Errno::EINVAL.into());
     }
     let file = if flags & MAP_ANONYMOUS == 0 { Some(kernel.usable_file(fd)?) } else { None };
@@ -139,7 +139,8 @@ fn file_mapping(
 
 /// The pages that a call names by an aligned address and a length.
 pub(super) fn pages(address: u64, length: usize) -> Result<Range<u64>, Errno> {
-    let end = address.checked_add(page_up(length as u64)).filter(|_| address % PAGE_BYTES == 0);
+    let end =
+        address.checked_add(page_up(length as u64)).filter(|_| address.is_multiple_of(PAGE_BYTES));
     Ok(address..end.ok_or(Errno::EINVAL)?)
 }
 
@@ -268,9 +269,7 @@ fn mlock(kernel: &mut Kernel, address: u64, length: usize) -> Outcome {
 }
 
 fn mlock2(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcome {
-    if flags & !MLOCK_ONFAULT != 0 {
-        return Err(Errno::EINVAL.into());
-    }
+    super::allow_only(flags, MLOCK_ONFAULT)?;
     mlock(kernel, address, length)
 }
 

@@ -95,9 +95,7 @@ fn mbind(
 ) -> Outcome {
     let policy = read_policy(kernel, policy, nodes, bits)?;
     let pages = super::memory::pages(address, length)?;
-    if flags & !BIND_FLAGS != 0 {
-        return Err(Errno::EINVAL.into());
-    }
+    super::allow_only(flags, BIND_FLAGS)?;
     let space = kernel.spaces.memory_here();
     space.require_mapped(pages.clone()).map_err(|_| Errno::EFAULT)?;
     for (part, mut mapping) in space.pieces(pages) {

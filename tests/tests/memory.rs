@@ -1,4 +1,4 @@
-//! What the conformance guests can't show of memory and output: the limits, and the shim's range.
+//! What the conformance guests can't show of memory and output: limits, the shim's range, abuse.
 
 use tidelock_tests::{Bench, Ended, alone};
 
@@ -35,4 +35,14 @@ fn a_shared_view_of_a_given_file_follows_it_into_the_writable_layer() {
     let (bench, ended) = greedy("view");
     ended.expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), "old text, child: exit 0\nnew text, 0\n");
+}
+
+#[test]
+fn extreme_arguments_and_damaged_programs_break_nothing() {
+    for arguments in ["calls 300000", "programs 2000"] {
+        let bench = Bench::default();
+        bench.compile("programs/hostile.c", &[]);
+        bench.run(&alone("./hostile", arguments), "run", "").expect(0);
+        assert_eq!(bench.output("run", "host", "stdout"), "survived\n");
+    }
 }

@@ -150,7 +150,7 @@ impl Image {
                 _ => {}
             }
         }
-        require(!image.segments.is_empty() && image.entry < USER_END)?;
+        require(!image.segments.is_empty() && image.entry < image.extent.end)?;
         Ok(image)
     }
 

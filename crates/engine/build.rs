@@ -5,6 +5,9 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use object::read::elf::ElfFile64;
+use object::{Endianness, Object, ObjectSection};
+
 fn main() {
     let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     for input in ["crates/shim", "crates/kernel", "crates/net", "crates/protocol", "Cargo.toml"] {
@@ -27,4 +30,18 @@ fn main() {
         .expect("Cargo runs");
     assert!(status.success(), "the shim did not build");
     std::fs::copy(target.join("shim/tidelock-shim"), out.join("shim")).expect("the shim is there");
+    println!("cargo::rustc-env=SHIM_HASH={:.12}", hash_of_code(&out.join("shim")).to_hex());
+}
+
+/// Of what gets loaded. Debugging information, which names the folder of the build, is left out.
+fn hash_of_code(path: &Path) -> blake3::Hash {
+    let bytes = std::fs::read(path).expect("the shim is there");
+    let shim = ElfFile64::<Endianness>::parse(&*bytes).expect("the shim is an ELF file");
+    let mut hasher = blake3::Hasher::new();
+    for section in shim.sections().filter(|section| section.address() != 0) {
+        if !section.name().is_ok_and(|name| name.starts_with(".note")) {
+            hasher.update(section.data().expect("the shim is whole"));
+        }
+    }
+    hasher.finalize()
 }

@@ -1,6 +1,7 @@
 //! The project's chores. Each does all of its own set-up.
 
 mod bench;
+mod hunt;
 mod setup;
 
 use anyhow::Result;
@@ -10,6 +11,8 @@ use xshell::{Shell, cmd};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
+    /// Build everything, sweep the small Driftnet until it stalls, and replay that seed
+    Hunt,
     /// Install what the tests need, then check formatting and lints, and run every test
     Test,
     /// Measure the performance table of docs/performance.md
@@ -21,6 +24,7 @@ fn main() -> Result<()> {
     let shell = Shell::new()?;
     shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."));
     match task {
+        Task::Hunt => hunt::hunt(&shell),
         Task::Test => test(&shell),
         Task::Bench(bench) => bench.run(&shell),
     }
@@ -28,6 +32,7 @@ fn main() -> Result<()> {
 
 fn test(shell: &Shell) -> Result<()> {
     setup::install_packages(shell)?;
+    setup::install_garage(shell)?;
     cmd!(shell, "cargo fmt --all --check").run()?;
     cmd!(shell, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
     let shim = ["--package=tidelock-shim", "--features=freestanding", "--profile=shim"];

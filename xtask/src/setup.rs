@@ -23,3 +23,12 @@ pub fn install_packages(shell: &Shell) -> Result<()> {
     run(&["update"]).context(advice.clone())?;
     run(&[&["install", "--yes", "--no-install-recommends"], &missing[..]].concat()).context(advice)
 }
+
+/// The S3 server that sweeps are tested with, which Debian lacks. It takes some minutes to build.
+pub fn install_garage(shell: &Shell) -> Result<()> {
+    let tools = std::env::home_dir().context("HOME is not set")?.join(".cache/tidelock/tools");
+    if !tools.join("bin/garage").exists() {
+        cmd!(shell, "cargo install garage --version ~2.5 --root {tools}").run()?;
+    }
+    Ok(())
+}

@@ -45,18 +45,35 @@ fn seccomp() -> Option<String> {
     (!is_built_in).then(|| "this Linux was built without seccomp; use another".into())
 }
 
-fn processes(hosts: u64) -> Option<String> {
+/// Each limit on processes, and how many more it allows.
+fn process_limits() -> [(&'static str, Option<u64>); 4] {
     let own_limit = getrlimit(Resource::Nproc).maximum.filter(|_| !getuid().is_root());
     let in_use = read("/proc/loadavg").and_then(|load| load.split(['/', ' ']).nth(4)?.parse().ok());
     let left_of = |path| Some(number(path)?.saturating_sub(in_use.unwrap_or(0)));
-    let limits = [
+    [
         ("`ulimit -u`", own_limit),
         ("kernel.pid_max", left_of("/proc/sys/kernel/pid_max")),
         ("kernel.threads-max", left_of("/proc/sys/kernel/threads-max")),
         ("the cgroup's pids.max", cgroup("pids.max")),
-    ];
+    ]
+}
+
+pub fn spare_processes() -> u64 {
+    process_limits().into_iter().filter_map(|(_, room)| room).min().unwrap_or(u64::MAX)
+}
+
+/// What could be used now without swapping, or passing the cgroup's limit.
+pub fn spare_memory_bytes() -> u64 {
+    let available = read("/proc/meminfo").and_then(|text| {
+        text.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+    });
+    let limits = [available.map(|kib| kib << 10), cgroup("memory.max")];
+    limits.into_iter().flatten().min().unwrap_or(u64::MAX)
+}
+
+fn processes(hosts: u64) -> Option<String> {
     let needed = hosts + SPARE_PROCESSES.min(hosts + 8);
-    limits.into_iter().find_map(|(name, room)| {
+    process_limits().into_iter().find_map(|(name, room)| {
         let room = room.filter(|&room| room < needed)?;
         Some(format!(
             "{hosts} hosts need {needed} processes, and {name} allows {room} more; raise it"

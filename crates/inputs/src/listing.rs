@@ -137,6 +137,17 @@ impl Listing {
         Ok(())
     }
 
+    /// The answers that `known` can't give.
+    pub fn beyond(&self, known: &Self) -> Self {
+        let mut rest = Self::default();
+        for (question, path, fact) in self.iter() {
+            if known.get(question, path) != Some(fact) {
+                rest.0.entry(path.clone()).or_default().insert(question, fact.clone());
+            }
+        }
+        rest
+    }
+
     /// Adds what `source` says of one path, unless there is an answer already.
     pub fn record(&mut self, source: &Source, question: Question, path: &Name) -> Result<Fact> {
         if let Some(fact) = self.get(question, path) {

@@ -43,8 +43,9 @@ impl ContentFolder {
         Ok(Self(path.to_owned()))
     }
 
+    /// Whether it is there, and whole.
     pub fn contains(&self, hash: Hash) -> bool {
-        self.path(hash).exists()
+        self.read(hash).is_ok_and(|bytes| Hash::of(&bytes) == hash)
     }
 
     pub fn insert(&self, bytes: &[u8]) -> Result<Hash> {
@@ -60,7 +61,7 @@ impl ContentFolder {
         write().map_err(Error::writing(&path))
     }
 
-    fn path(&self, hash: Hash) -> PathBuf {
+    pub fn path(&self, hash: Hash) -> PathBuf {
         self.0.join(hash.to_string())
     }
 }

@@ -63,6 +63,11 @@ impl Source {
         Self::over(Recorded { listing, contents })
     }
 
+    /// Asks `fallback` whatever this source has not recorded.
+    pub fn or(self, fallback: Self) -> Self {
+        Self::over(Fallback(self, fallback))
+    }
+
     fn over(base: impl Tree + 'static) -> Self {
         Self { base: Arc::new(base), mounts: BTreeMap::new() }
     }
@@ -119,6 +124,17 @@ impl Source {
             entries.extend(child.fact.kind().map(|kind| (name.into(), kind)));
         }
         Ok(entries)
+    }
+}
+
+struct Fallback(Source, Source);
+
+impl Tree for Fallback {
+    fn look(&self, question: Question, path: &Path) -> Result<Found> {
+        match self.0.look(question, &path.into()) {
+            Err(Error::Unrecorded { .. }) => self.1.look(question, &path.into()),
+            found => found,
+        }
     }
 }
 

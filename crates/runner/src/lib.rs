@@ -26,7 +26,7 @@ pub use crate::files::source_of;
 pub use crate::recipe::Recipe;
 
 /// Runs of different versions need not agree.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+pub const VERSION: &str = tidelock_engine::VERSION;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -119,6 +119,11 @@ impl<'a> Attempt<'a> {
 
     pub fn resolved(&self) -> &Resolved {
         &self.resolved
+    }
+
+    /// What was looked at to find the programs.
+    pub fn looked_at(&self) -> &Listing {
+        &self.looked_at
     }
 
     /// Leaves a whole run at `out`, or nothing. `watch` is told the virtual time now and then,

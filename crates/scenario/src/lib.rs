@@ -156,6 +156,14 @@ impl Scenario {
         &self.checks
     }
 
+    /// The programs that checks run on the real machine, so that copies can stand in for them.
+    pub fn checkers_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.checks.iter_mut().filter_map(|check| match &mut check.requirement {
+            Requirement::Checker { program, .. } => Some(program),
+            _ => None,
+        })
+    }
+
     /// Removes the checks that run a program on the real machine, and returns their names.
     pub fn drop_checkers(&mut self) -> Vec<String> {
         let is_checker =

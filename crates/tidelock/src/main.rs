@@ -6,6 +6,7 @@ mod attempt;
 mod commands;
 mod error;
 mod output;
+mod sweeping;
 
 use std::process::ExitCode;
 
@@ -46,6 +47,16 @@ enum Command {
 
     Bundle(commands::bundle::Bundle),
 
+    Sweep(commands::sweep::Sweep),
+
+    Worker(commands::worker::Worker),
+
+    Results(commands::results::Results),
+
+    Fetch(commands::fetch::Fetch),
+
+    Collect(commands::collect::Collect),
+
     Verify(commands::verify::Verify),
 
     Diff(commands::diff::Diff),
@@ -57,6 +68,9 @@ enum Command {
     Report(commands::report::Report),
 
     Completions(commands::completions::Completions),
+
+    #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
+    RunForWorker,
 }
 
 impl Command {
@@ -67,6 +81,18 @@ impl Command {
             Self::Replay(command) => command.execute(),
 
             Self::Bundle(command) => command.execute(),
+
+            Self::Sweep(command) => command.execute(),
+
+            Self::Worker(command) => command.execute(),
+
+            Self::Results(command) => command.execute(),
+
+            Self::Fetch(command) => command.execute(),
+
+            Self::Collect(command) => command.execute(),
+
+            Self::RunForWorker => Ok(tidelock_sweep::serve_parent().map(|()| Exit::Passed)?),
 
             Self::Verify(command) => command.execute(),
 

@@ -14,6 +14,16 @@ pub mod run;
 
 pub mod report;
 
+pub mod collect;
+
+pub mod fetch;
+
+pub mod results;
+
+pub mod sweep;
+
+pub mod worker;
+
 pub mod trace;
 
 pub mod verify;

@@ -1,12 +1,14 @@
 use std::path::PathBuf;
 
 use tidelock_kernel::syscall::signature;
+use tidelock_sweep::{Scrutiny, Store, Sweep};
 use tidelock_trace::Run;
 
 use crate::error::{Exit, Result};
 use crate::output;
+use crate::sweeping::{findings, with_sweep};
 
-/// Write a web page that shows what happened in a run
+/// Write a web page that shows what happened in a run or a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
 The page is one file, and fetches nothing.
@@ -14,8 +16,8 @@ The page is one file, and fetches nothing.
 Example:
   tidelock report run41 --out run41.html")]
 pub struct Report {
-    /// A run's folder
-    #[arg(value_name = "RUN")]
+    /// A run's folder, or a sweep's store
+    #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
     /// Where to write it; - is stdout
     #[arg(long, value_name = "FILE.html")]
@@ -24,8 +26,18 @@ pub struct Report {
 
 impl Report {
     pub fn execute(self) -> Result<Exit> {
-        let page = tidelock_report::run_report(&Run::open(&self.path)?, signature)?;
+        let page = match self.path.to_str().filter(|location| Store::is_at(location)) {
+            Some(location) => with_sweep(location, sweep_page)?,
+            None => tidelock_report::run_report(&Run::open(&self.path)?, signature)?,
+        };
         output::write_to(Some(&self.out), |out| Ok(out.write_all(page.as_bytes())?))?;
         Ok(Exit::Passed)
     }
+}
+
+async fn sweep_page(sweep: Sweep) -> Result<String> {
+    let survey = sweep.survey(None, Scrutiny::Quick).await?;
+    let seeds: Vec<_> = survey.values().map(|it| findings::for_report(&sweep, it)).collect();
+    let title = sweep.definition.path.file_name().unwrap_or_default().to_string_lossy();
+    Ok(tidelock_report::sweep_report(&title, &seeds, &[findings::totals(&survey)]))
 }

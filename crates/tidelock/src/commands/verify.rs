@@ -1,9 +1,13 @@
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
+use indicatif::ProgressBar;
+use tidelock_sweep::{Audit, Store};
 use tidelock_trace::Verification;
 
 use crate::error::{Exit, Result};
 use crate::output;
+use crate::sweeping::with_sweep;
 
 const LISTED_PROBLEMS: usize = 20;
 
@@ -15,15 +19,34 @@ Exits with 1 if any byte was changed, lost or added, or a link promise was broke
 Example:
   tidelock verify run41")]
 pub struct Verify {
-    /// A run's folder
-    #[arg(value_name = "RUN")]
+    /// A run's folder, or a sweep's store
+    #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
 }
 
 impl Verify {
     pub fn execute(self) -> Result<Exit> {
-        verify_run(&self.path)
+        match self.path.to_str().filter(|location| Store::is_at(location)) {
+            Some(location) => verify_store(location),
+            None => verify_run(&self.path),
+        }
     }
+}
+
+fn verify_store(location: &str) -> Result<Exit> {
+    let bar = ProgressBar::no_length();
+    let progress = |done, all| (bar.set_length(all as u64), bar.set_position(done as u64)).1;
+    let audit = with_sweep(location, async |sweep| Ok(sweep.audit(&progress).await?));
+    bar.finish_and_clear();
+    let Audit { inputs, runs, packets, problems } = audit?;
+    if !problems.is_empty() {
+        return report_problems(location, &problems);
+    }
+    let text = format!(
+        "verified: {runs} runs and {inputs} inputs match their checksums\n\
+         {packets} packets kept to their latency and bandwidth"
+    );
+    output::conclude(Exit::Passed, text)
 }
 
 fn verify_run(folder: &Path) -> Result<Exit> {
@@ -37,7 +60,11 @@ fn verify_run(folder: &Path) -> Result<Exit> {
         );
         return output::conclude(Exit::Passed, text);
     }
-    let mut lines = vec![format!("{} failed verification:", folder.display())];
+    report_problems(folder.display(), &problems)
+}
+
+fn report_problems(what: impl Display, problems: &[impl ToString]) -> Result<Exit> {
+    let mut lines = vec![format!("{what} failed verification:")];
     lines.extend(problems.iter().take(LISTED_PROBLEMS).map(ToString::to_string));
     if problems.len() > LISTED_PROBLEMS {
         lines.push(format!("and {} more", problems.len() - LISTED_PROBLEMS));

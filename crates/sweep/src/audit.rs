@@ -1,0 +1,78 @@
+//! Checks all that a store holds: the bundle, every note, and every run as `verify RUN` would.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::bundle::{Layers, get_content};
+use crate::error::cannot;
+use crate::note::{Part, RunCopy};
+use crate::{History, Result, Scrutiny, State, Sweep, blocking, traces};
+
+/// Each takes as much temporary space as the run has.
+const PARALLEL_RUNS: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct Audit {
+    pub inputs: usize,
+    pub runs: usize,
+    pub packets: u64,
+    /// Empty if all is well.
+    pub problems: Vec<String>,
+}
+
+impl Sweep {
+    /// `progress` is told how many seeds have been checked, and of how many.
+    pub async fn audit(&self, progress: &dyn Fn(usize, usize)) -> Result<Audit> {
+        let mut audit = Audit::default();
+        if let Some(layers) = audit.note(Layers::read(self).await)? {
+            for hash in layers.contents(self) {
+                audit.inputs += audit.note(get_content(&self.store, hash).await)?.iter().count();
+            }
+        }
+        let survey = self.survey(None, Scrutiny::Quick).await?;
+        let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
+        let (mut seeds, mut done) = (seeds.buffered(PARALLEL_RUNS), 0);
+        while let Some(Audit { runs, packets, problems, .. }) = seeds.try_next().await? {
+            (audit.runs, audit.packets, done) = (audit.runs + runs, audit.packets + packets, done + 1);
+            audit.problems.extend(problems);
+            progress(done, survey.len());
+        }
+        Ok(audit)
+    }
+
+    async fn audit_seed(&self, history: &History) -> Result<Audit> {
+        let mut audit = Audit::default();
+        // A worker that commits after its parts were collected leaves a note that is of no use.
+        let is_late = |copy| history.supersedes(copy);
+        let damage = history.damage.iter().filter(|it| !it.incomplete.is_some_and(is_late));
+        audit.problems.extend(damage.map(|damage| damage.problem.clone()));
+        if let State::Diverged(answers) = history.state() {
+            audit.problems.push(format!("it is not deterministic: {} digests", answers.len()));
+        }
+        for (copy, answer) in history.copies() {
+            if let Some(found) = audit.note(self.verify_copy(copy, &answer.parts).await)? {
+                (audit.runs, audit.packets) = (audit.runs + 1, audit.packets + found.packets);
+                audit.problems.extend(found.problems.iter().map(ToString::to_string));
+            }
+        }
+        audit.problems.iter_mut().for_each(|it| *it = format!("seed {}: {it}", history.seed));
+        Ok(audit)
+    }
+
+    async fn verify_copy(&self, copy: RunCopy, parts: &[Part]) -> Result<tidelock_trace::Verification> {
+        let folder = tempfile::Builder::new().prefix(".tidelock-").tempdir();
+        let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
+        traces::download(&self.store, copy, parts, folder.path()).await?;
+        Ok(blocking(move || tidelock_trace::verify(folder.path())).await?)
+    }
+}
+
+impl Audit {
+    /// Damage is a finding. Any other error means that the check couldn't be made.
+    fn note<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error) if error.is_damage() => self.problems.push(error.to_string()),
+            result => return result.map(Some),
+        }
+        Ok(None)
+    }
+}

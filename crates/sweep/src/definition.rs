@@ -1,0 +1,131 @@
+//! What a sweep runs. Its hash is the sweep's identity, which every result carries, so a different
+//! scenario, program or simulator can never mix in.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::{ContentFolder, Contents, Fact, Hash, Listing, Name, Source};
+use tidelock_protocol::lower::Question;
+use tidelock_runner::{Attempt, VERSION, source_of};
+use tidelock_scenario::Scenario;
+
+use crate::error::cannot;
+use crate::{Error, Result};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Definition {
+    pub version: String,
+    /// Where it was first stored, so that twin sweeps don't take each other's jobs from one queue.
+    pub(crate) store: String,
+    /// Where the scenario was.
+    pub path: PathBuf,
+    pub(crate) text: String,
+    pub(crate) side_files: BTreeMap<String, Hash>,
+    /// For each check that runs a program. One without a slash in its name is the worker's own.
+    pub(crate) checkers: Vec<Option<Hash>>,
+    pub(crate) keeps_payloads: bool,
+    pub(crate) hosts: u64,
+    /// The start of the bundle: the programs, and the folders that the scenario includes.
+    pub(crate) inputs: Listing,
+}
+
+/// A scenario on this machine, about to be swept.
+pub struct Proposal {
+    pub(crate) definition: Definition,
+    pub(crate) source: Source,
+    /// Side files and checkers.
+    pub(crate) files: Vec<Vec<u8>>,
+}
+
+impl Proposal {
+    /// Finds whatever would keep `seed` from starting.
+    pub fn new(mut scenario: Scenario, seed: u64, keeps_payloads: bool) -> Result<Self> {
+        let source = source_of(&scenario)?;
+        let attempt = Attempt::new(&scenario, seed, source.clone())?;
+        let hosts = attempt.resolved().world().host_count() as u64;
+        let mut inputs = attempt.looked_at().clone();
+        let files = inputs.iter().filter(|(.., fact)| matches!(fact, Fact::File { .. }));
+        for program in files.map(|(_, path, _)| path.clone()).collect::<Vec<Name>>() {
+            inputs.record(&source, Question::Content, &program)?;
+        }
+        for folder in scenario.included_folders() {
+            inputs.record_tree(&source, folder.as_ref())?;
+        }
+
+        let mut files = Vec::new();
+        let mut keep = |bytes: Vec<u8>| (Hash::of(&bytes), files.push(bytes)).0;
+        let mut checkers = Vec::new();
+        for program in scenario.checkers_mut() {
+            let bytes = program.is_absolute().then(|| fs::read(&*program)).transpose();
+            let help = "correct the check's `run`";
+            let bytes = bytes.map_err(|error| Error::refused(cannot("read", program)(error), help));
+            checkers.push(bytes?.map(&mut keep));
+        }
+        let side_files = scenario.side_files().iter();
+        let definition = Definition {
+            version: VERSION.into(),
+            store: String::new(),
+            path: scenario.folder().join(scenario.path().file_name().unwrap_or_default()),
+            text: scenario.text().into(),
+            side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
+            checkers,
+            keeps_payloads,
+            hosts,
+            inputs,
+        };
+        Ok(Self { definition, source, files })
+    }
+}
+
+impl Definition {
+    pub(crate) fn require_this_version(&self) -> Result<()> {
+        if self.version == VERSION {
+            return Ok(());
+        }
+        let problem = format!("the sweep is for Tidelock {}, and this is {VERSION}", self.version);
+        Err(Error::refused(problem, "use that version, or sweep into another store"))
+    }
+
+    /// What would make `other`'s results differ from ours, apart from the files that guests read.
+    pub(crate) fn difference(&self, other: &Self) -> Option<&'static str> {
+        let comparisons = [
+            (self.text == other.text, "another scenario"),
+            (self.side_files == other.side_files, "a scenario with other side files"),
+            (self.checkers == other.checkers, "a scenario with another checker"),
+            (self.keeps_payloads == other.keeps_payloads, "the other choice of --payloads"),
+        ];
+        comparisons.into_iter().find_map(|(is_equal, what)| (!is_equal).then_some(what))
+    }
+
+    /// The contents that are needed beside those that guests read.
+    pub(crate) fn files(&self) -> impl Iterator<Item = Hash> {
+        self.side_files.values().chain(self.checkers.iter().flatten()).copied()
+    }
+
+    pub(crate) fn scenario(&self, contents: &ContentFolder) -> Result<Scenario> {
+        let mut side_files = BTreeMap::new();
+        for (name, &hash) in &self.side_files {
+            side_files.insert(name.clone(), contents.read(hash)?);
+        }
+        Ok(Scenario::parse(&self.text, &self.path, &side_files)?)
+    }
+
+    /// For a machine that lacks the checkers, or has others in their place.
+    pub(crate) fn use_copies_of_checkers(
+        &self,
+        scenario: &mut Scenario,
+        contents: &ContentFolder,
+    ) -> Result<()> {
+        for (program, hash) in scenario.checkers_mut().zip(&self.checkers) {
+            if let &Some(hash) = hash {
+                *program = contents.path(hash);
+                let executable = PermissionsExt::from_mode(0o700);
+                fs::set_permissions(&*program, executable).map_err(cannot("prepare", program))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! What can go wrong with a sweep.
+
+use std::io;
+use std::path::Path;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The user asked for something that must not be done.
+    #[error("{problem}")]
+    Refused { problem: String, help: String },
+    #[error("can't use the store {location}: {problem}")]
+    Store { location: String, problem: String },
+    #[error("can't use the queue: {0}")]
+    Queue(String),
+    /// It may come back, so this is never a reason to delete anything.
+    #[error("{0} is missing from the store")]
+    Missing(String),
+    #[error("{0} doesn't match its checksum")]
+    Damaged(String),
+    #[error("can't {action}: {cause}")]
+    Machine { action: String, cause: io::Error },
+    #[error(transparent)]
+    Runner(#[from] tidelock_runner::Error),
+}
+
+impl Error {
+    pub(crate) fn refused(problem: impl ToString, help: impl ToString) -> Self {
+        Self::Refused { problem: problem.to_string(), help: help.to_string() }
+    }
+
+    pub(crate) fn queue(problem: impl ToString) -> Self {
+        Self::Queue(problem.to_string())
+    }
+
+    /// Whether the store answered, and the answer was not what had been stored.
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(_))
+    }
+
+    /// Whether servers that are starting, or being repaired, could be the cause.
+    pub fn may_pass(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Store { .. } | Self::Queue(_))
+    }
+}
+
+/// `verb` completes "can't … this path". An [`Error`] that travelled through a stream comes out.
+pub(crate) fn cannot(verb: &str, path: &Path) -> impl Fn(io::Error) -> Error + use<> {
+    let action = format!("{verb} {}", path.display());
+    move |cause| {
+        cause.downcast().unwrap_or_else(|cause| Error::Machine { action: action.clone(), cause })
+    }
+}
+
+impl From<tidelock_inputs::Error> for Error {
+    fn from(error: tidelock_inputs::Error) -> Self {
+        Self::Runner(error.into())
+    }
+}
+
+impl From<tidelock_scenario::Error> for Error {
+    fn from(error: tidelock_scenario::Error) -> Self {
+        Self::Runner(error.into())
+    }
+}
+
+impl From<tidelock_trace::Error> for Error {
+    fn from(error: tidelock_trace::Error) -> Self {
+        Self::Runner(error.into())
+    }
+}

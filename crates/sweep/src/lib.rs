@@ -1,0 +1,72 @@
+//! Many seeds, on one machine or a thousand, each with exactly one result.
+//!
+//! Runs are deterministic, so the [`Store`] is the only truth and the [`Queue`] only a hint. A
+//! [`Submitter`] queues what the store lacks, a [`Worker`] has its [`Runner`] add notes to the store,
+//! and a seed's [`History`] of notes gives its one [`State`]. On one machine all of these are in one
+//! process. `docs/sweeps.md` has the rest.
+
+mod audit;
+mod bundle;
+mod collect;
+mod definition;
+mod error;
+mod history;
+mod note;
+mod pack;
+mod queue;
+mod room;
+mod runner;
+mod scratch;
+mod seeds;
+mod simulator;
+mod store;
+mod submitter;
+mod sweep;
+mod traces;
+mod worker;
+
+pub use audit::Audit;
+pub use bundle::Look;
+pub use collect::Collected;
+pub use definition::{Definition, Proposal};
+pub use error::{Error, Result};
+pub use history::{History, Scrutiny, State};
+pub use note::Answer;
+pub use queue::{MemoryQueue, NatsQueue, Policy, Queue, QueueAddress};
+pub use runner::{Runner, Setup};
+pub use scratch::FOLDER as CACHE_FOLDER;
+pub use seeds::Seeds;
+pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
+pub use store::Store;
+pub use submitter::Submitter;
+pub use sweep::{Survey, Sweep};
+pub use worker::Worker;
+
+/// Gives a worker's metrics their help, and shows those that are still zero.
+pub fn describe_metrics() {
+    let counters = [
+        ("tidelock_nondeterministic_seeds_total", "Runs whose digest differed from an earlier one"),
+        ("tidelock_queue_errors_total", "Requests for a job that failed"),
+        ("tidelock_store_retries_total", "Requests to the store that had to be repeated"),
+        ("tidelock_stored_bytes_total", "Bytes of packed runs that were stored and read back"),
+    ];
+    for (name, help) in counters {
+        metrics::describe_counter!(name, help);
+        metrics::counter!(name).increment(0);
+    }
+    metrics::describe_counter!("tidelock_seeds_total", "Attempts at seeds, by what came of them");
+    metrics::describe_gauge!("tidelock_jobs", "Seeds that this worker has taken");
+    metrics::gauge!("tidelock_jobs").set(0);
+    metrics::describe_histogram!("tidelock_run_seconds", "Time in the simulator, for each seed");
+    metrics::describe_histogram!("tidelock_coordination_seconds", "All other time, for each seed");
+}
+
+/// Does slow work on a thread of its own, so that leases are still renewed meanwhile.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(done) => done,
+        Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
+        // The program is ending.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,84 @@
+//! How many seeds a machine runs at once. What a seed needs is known only by running one, so the
+//! number starts from a guess and falls as runs are seen to grow. The youngest then give way.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
+use tokio::sync::watch;
+
+const GUESS_BYTES_PER_RUN: u64 = 64 << 20;
+const GUESS_BYTES_PER_HOST: u64 = 1 << 20;
+
+pub(crate) struct Room {
+    most_jobs: u64,
+    memory_bytes: u64,
+    occupancy: watch::Sender<Occupancy>,
+}
+
+struct Occupancy {
+    /// Numbered in the order of entry.
+    places: BTreeSet<u64>,
+    /// The most that any run has been seen to take.
+    run_bytes: u64,
+}
+
+/// Leave to run one seed.
+pub struct Place {
+    room: Arc<Room>,
+    number: u64,
+}
+
+impl Room {
+    /// A quarter of what is spare is left for runs to grow in between two looks at them.
+    pub fn on_this_machine(jobs: usize, hosts: u64) -> Arc<Self> {
+        let jobs = (jobs as u64).min(spare_processes() / 4 * 3 / (hosts + 8));
+        let guess_bytes = GUESS_BYTES_PER_RUN + hosts * GUESS_BYTES_PER_HOST;
+        Self::new(jobs, spare_memory_bytes() / 4 * 3, guess_bytes)
+    }
+
+    fn new(most_jobs: u64, memory_bytes: u64, run_bytes: u64) -> Arc<Self> {
+        let occupancy = watch::Sender::new(Occupancy { places: BTreeSet::new(), run_bytes });
+        Arc::new(Self { most_jobs, memory_bytes, occupancy })
+    }
+
+    fn capacity(&self, occupancy: &Occupancy) -> usize {
+        (self.memory_bytes / occupancy.run_bytes).min(self.most_jobs).max(1) as usize
+    }
+
+    /// Only one task may wait here.
+    pub async fn enter(self: &Arc<Self>) -> Place {
+        let has_room = |occupancy: &Occupancy| occupancy.places.len() < self.capacity(occupancy);
+        self.occupancy.subscribe().wait_for(has_room).await.expect("the sender is here");
+        let number = self.occupancy.borrow().places.last().map_or(0, |last| last + 1);
+        self.occupancy.send_modify(|occupancy| _ = occupancy.places.insert(number));
+        Place { room: self.clone(), number }
+    }
+}
+
+impl Place {
+    /// Tells how much memory the run takes now. Returns whether it may go on.
+    pub fn may_use(&self, bytes: u64) -> bool {
+        self.room.occupancy.send_modify(|it| it.run_bytes = it.run_bytes.max(bytes));
+        let occupancy = self.room.occupancy.borrow();
+        occupancy.places.range(..self.number).count() < self.room.capacity(&occupancy)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.room.occupancy.send_modify(|occupancy| _ = occupancy.places.remove(&self.number));
+    }
+}
+
+#[tokio::test]
+async fn the_youngest_runs_give_way_and_the_oldest_never() {
+    use futures_util::FutureExt;
+    let room = Room::new(3, 100, 10);
+    let [first, second, third] = [room.enter().await, room.enter().await, room.enter().await];
+    assert!(room.enter().now_or_never().is_none());
+    assert!(first.may_use(40) && second.may_use(1) && !third.may_use(1));
+    drop(third);
+    assert!(room.enter().now_or_never().is_none());
+    assert!(first.may_use(1000) && !second.may_use(1));
+}

@@ -1,0 +1,279 @@
+//! One attempt at a job: ask the store whether it is still needed, run it, store the trace, and
+//! only then write the note that makes it count. It is safe to stop or stall at any point.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use metrics::{counter, histogram};
+use serde::Deserialize;
+use tidelock_inputs::{Listing, Source};
+use tidelock_trace::{Manifest, Outcome};
+use tokio::time::{Instant, sleep};
+use tracing::{error, info};
+
+use crate::bundle::Bundle;
+use crate::error::cannot;
+use crate::history::Need;
+use crate::note::{AttemptId, Event, Note, RunCopy, calendar_ms};
+use crate::queue::{Job, Purpose};
+use crate::room::{Place, Room};
+use crate::scratch::Scratch;
+use crate::simulator::{Ending, Order, Simulator};
+use crate::{Answer, History, Proposal, Result, State, Sweep, blocking, traces};
+
+/// A seed is set aside after this many failed runs, or when it is abandoned again after this many
+/// takeovers.
+const MOST_TRIES: usize = 3;
+/// A worker reruns a seed of its own after offering it to the others this often.
+const MOST_DEFERRALS: u32 = 10;
+
+pub struct Runner {
+    sweep: Sweep,
+    name: String,
+    pub(crate) bundle: Bundle,
+    pub(crate) room: Arc<Room>,
+    scratch: Scratch,
+    simulator: Box<dyn Simulator>,
+    /// The scenario and its files, if this is the submitter's machine.
+    pub(crate) origin: Option<(PathBuf, Source)>,
+    pub(crate) is_alone: bool,
+    has_peers: bool,
+    latest_run_ms: AtomicU64,
+    failures_in_a_row: AtomicU32,
+}
+
+pub struct Setup<'a> {
+    pub jobs: usize,
+    pub cache: &'a Path,
+    pub simulator: Box<dyn Simulator>,
+    pub proposal: Option<&'a Proposal>,
+    /// Whether the sweep has other workers.
+    pub has_peers: bool,
+}
+
+/// What the queue should get in place of the job.
+pub(crate) enum Next {
+    Nothing,
+    Rerun,
+    Again,
+    Later,
+}
+
+impl Runner {
+    pub async fn new(sweep: &Sweep, setup: Setup<'_>) -> Result<Self> {
+        sweep.definition.require_this_version()?;
+        let sweep = Sweep { store: sweep.store.clone().patient(), ..sweep.clone() };
+        let unwritable = cannot("write in", setup.cache);
+        let cache = std::path::absolute(setup.cache).map_err(&unwritable)?;
+        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Ok(Self {
+            name: format!("{machine}/{}", std::process::id()),
+            bundle: Bundle::open(&sweep, &cache).await?,
+            room: Room::on_this_machine(setup.jobs, sweep.definition.hosts),
+            scratch: Scratch::create(&cache).map_err(unwritable)?,
+            simulator: setup.simulator,
+            origin: setup.proposal.map(|it| (it.definition.path.clone(), it.source.clone())),
+            is_alone: false,
+            has_peers: setup.has_peers,
+            latest_run_ms: AtomicU64::new(0),
+            failures_in_a_row: AtomicU32::new(0),
+            sweep,
+        })
+    }
+
+    /// How long to wait before the next job. A broken machine fails fast, and would otherwise spend
+    /// the tries of every seed.
+    pub(crate) fn rest(&self) -> Option<Duration> {
+        let failures = self.failures_in_a_row.load(Relaxed).saturating_sub(MOST_TRIES as u32);
+        (self.has_peers && failures > 0).then(|| Duration::from_millis(50 << failures.min(10)))
+    }
+
+    pub(crate) async fn attempt(&self, job: Job, was_abandoned: bool, place: &Place) -> Result<Next> {
+        let (attempt, started) = (AttemptId::new(), Instant::now());
+        let history = self.sweep.history(job.seed).await?;
+        let Some(need) = history.need(&job.policy) else { return Ok(Next::Nothing) };
+        if let Some(next) = self.reason_to_pass(job, was_abandoned, need, &history).await? {
+            return Ok(next);
+        }
+        if let Some(reason) = reason_to_set_aside(&history, was_abandoned) {
+            self.note(job.seed, attempt, Event::SetAside(reason)).await?;
+            return Ok(Next::Nothing);
+        }
+        if was_abandoned {
+            self.note(job.seed, attempt, Event::TookOver).await?;
+        }
+
+        info!(seed = job.seed, purpose = ?job.purpose, "started");
+        let folder = self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))?;
+        let out = folder.path().join("run");
+        let (ending, run) = tokio::select! {
+            ran = self.simulate(job.seed, &out, place) => ran?,
+            () = self.overtaken(job, need) => return Ok(Next::Nothing),
+        };
+        let next = match ending {
+            Ending::Ran => self.commit(job, attempt, &history, out, run).await?,
+            Ending::GaveWay => Next::Again,
+            Ending::Unrecorded(look) => {
+                self.note(job.seed, attempt, Event::Waiting(look)).await.map(|()| Next::Nothing)?
+            }
+            Ending::Failed(reason) => {
+                self.failures_in_a_row.fetch_add(1, Relaxed);
+                self.note(job.seed, attempt, Event::Failed(reason)).await.map(|()| Next::Again)?
+            }
+        };
+        blocking(move || drop(folder)).await;
+        histogram!("tidelock_run_seconds").record(run);
+        histogram!("tidelock_coordination_seconds").record(started.elapsed().saturating_sub(run));
+        Ok(next)
+    }
+
+    /// Why this worker should not run the job now, though the seed needs something.
+    async fn reason_to_pass(
+        &self,
+        job: Job,
+        was_abandoned: bool,
+        need: Need,
+        history: &History,
+    ) -> Result<Option<Next>> {
+        Ok(match (job.purpose, need, history.state()) {
+            // The worker that finished it may have died before it asked for the rerun.
+            (Purpose::Run, Need::Rerun, _) if was_abandoned => Some(Next::Rerun),
+            (Purpose::Run | Purpose::Backup { .. }, Need::Rerun, _) => Some(Next::Nothing),
+            (_, Need::Rerun, State::Finished(first)) => {
+                let is_for_another = self.has_peers && first.worker == self.name;
+                (is_for_another && job.deferrals < MOST_DEFERRALS).then_some(Next::Later)
+            }
+            (_, _, State::Waiting(look)) if self.origin.is_none() => {
+                (!self.bundle.answers(look).await?).then_some(Next::Nothing)
+            }
+            (Purpose::Backup { since_ms }, ..) => {
+                let is_overdue =
+                    calendar_ms() > since_ms + self.latest_run_ms.load(Relaxed) * 3 / 2;
+                (!is_overdue).then_some(Next::Later)
+            }
+            _ => None,
+        })
+    }
+
+    /// Starts again if the run looked outside the bundle, and the bundle has grown meanwhile.
+    async fn simulate(&self, seed: u64, out: &Path, place: &Place) -> Result<(Ending, Duration)> {
+        loop {
+            let order = Order {
+                definition: self.sweep.definition.clone(),
+                listing: self.bundle.listing().await?,
+                contents: self.bundle.cache.clone(),
+                origin: self.origin.as_ref().map(|(path, _)| path.clone()),
+                seed,
+                is_alone: self.is_alone,
+                out: out.into(),
+            };
+            let started = Instant::now();
+            match self.simulator.run(&order, place).await {
+                Ending::Unrecorded(look) if self.bundle.answers(&look).await? => {}
+                ending => return Ok((ending, started.elapsed())),
+            }
+        }
+    }
+
+    /// Returns when another worker has done what this one is doing.
+    async fn overtaken(&self, job: Job, need: Need) {
+        loop {
+            sleep(job.policy.lease).await;
+            let history = self.sweep.history(job.seed).await;
+            if history.is_ok_and(|it| it.answers().next().is_some() && it.need(&job.policy) != Some(need)) {
+                return info!(seed = job.seed, "another worker finished first");
+            }
+        }
+    }
+
+    async fn commit(
+        &self,
+        job: Job,
+        attempt: AttemptId,
+        history: &History,
+        run_folder: PathBuf,
+        run: Duration,
+    ) -> Result<Next> {
+        let (Job { seed, policy, .. }, folder) = (job, run_folder.clone());
+        let manifest = blocking(move || Manifest::read(&folder)).await?;
+        if let Some((_, source)) = &self.origin {
+            let seen = Listing::deserialize(&manifest.inputs);
+            let seen = seen.map_err(|error| tidelock_runner::Error::Recipe(error.to_string()))?;
+            self.bundle.add(&seen, source).await?;
+        }
+        let (digest, verdict) = (manifest.digest, manifest.verdict.clone());
+        let is_rerun = history.need(&policy) == Some(Need::Rerun);
+        let differs = history.answers().any(|earlier| earlier.digest != digest);
+        if differs {
+            counter!("tidelock_nondeterministic_seeds_total").increment(1);
+            error!(seed, %digest, "NONDETERMINISM: an earlier run had another digest");
+        }
+        // The first run of a sampled seed is kept in case the second differs.
+        let is_wanted =
+            policy.keeps_passing || verdict.outcome != Outcome::Passed || policy.samples(seed);
+        let mut parts = Vec::new();
+        if differs || is_wanted && !is_rerun {
+            let copy = RunCopy { seed, attempt, digest };
+            parts = traces::upload(&self.sweep.store, copy, run_folder, manifest).await?;
+        }
+        let answer = Answer {
+            digest,
+            outcome: verdict.outcome,
+            signature: verdict.signature,
+            worker: self.name.clone(),
+            is_rerun,
+            started_ms: attempt.started_ms,
+            finished_ms: calendar_ms(),
+            run_ms: run.as_millis() as u64,
+            parts,
+        };
+        self.latest_run_ms.store(answer.run_ms, Relaxed);
+        self.failures_in_a_row.store(0, Relaxed);
+        self.note(seed, attempt, Event::Ran(answer)).await?;
+        Ok(if policy.samples(seed) && !is_rerun { Next::Rerun } else { Next::Nothing })
+    }
+
+    async fn note(&self, seed: u64, attempt: AttemptId, event: Event) -> Result<()> {
+        let note = Note { sweep: self.sweep.id, seed, attempt, event };
+        self.sweep.store.put_json(&Sweep::folder_of(seed), &note).await?;
+        log(&note);
+        Ok(())
+    }
+}
+
+fn reason_to_set_aside(history: &History, was_abandoned: bool) -> Option<String> {
+    let takeovers = history.events().filter(|event| matches!(event, Event::TookOver)).count();
+    let failures = history.events().filter_map(|event| match event {
+        Event::Failed(reason) => Some(reason),
+        _ => None,
+    });
+    match &failures.collect::<Vec<_>>()[..] {
+        all @ [.., last] if all.len() >= MOST_TRIES => Some((*last).clone()),
+        _ if was_abandoned && takeovers >= MOST_TRIES => {
+            Some(format!("{} workers died or stalled while they ran it", takeovers + 1))
+        }
+        _ => None,
+    }
+}
+
+fn log(Note { seed, attempt, event, .. }: &Note) {
+    let kind = match event {
+        Event::Ran(Answer { digest, outcome, run_ms, is_rerun, parts, .. }) => {
+            let coordination_ms = calendar_ms().saturating_sub(attempt.started_ms + run_ms);
+            let kind = match (is_rerun, parts.is_empty()) {
+                (true, _) => "rerun",
+                (false, true) => "screened",
+                (false, false) => "finished",
+            };
+            info!(seed, %digest, %outcome, run_ms, coordination_ms, "{kind}");
+            kind
+        }
+        Event::Waiting(look) => (info!(seed, path = %look.path, "waiting for a path"), "waiting").1,
+        Event::Failed(reason) => (info!(seed, reason, "no result"), "failed").1,
+        Event::TookOver => (info!(seed, "taking over from a silent worker"), "took_over").1,
+        Event::SetAside(reason) => (info!(seed, reason, "set aside"), "set_aside").1,
+    };
+    counter!("tidelock_seeds_total", "event" => kind).increment(1);
+}

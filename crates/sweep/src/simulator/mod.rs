@@ -1,0 +1,45 @@
+//! What a worker needs in order to turn a seed into a run.
+
+mod child;
+mod footprint;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::Listing;
+
+pub use self::child::{CHILD_COMMAND, ChildProcess, serve_parent};
+use crate::room::Place;
+use crate::{Definition, Look};
+
+#[async_trait]
+pub trait Simulator: Send + Sync {
+    /// Dropping the future ends the run.
+    async fn run(&self, order: &Order, place: &Place) -> Ending;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    pub definition: Arc<Definition>,
+    pub listing: Arc<Listing>,
+    /// A folder with all that those two name.
+    pub contents: PathBuf,
+    /// Where the scenario is, if this machine may answer what the listing can't.
+    pub origin: Option<PathBuf>,
+    pub seed: u64,
+    /// Whether it may use every processor.
+    pub is_alone: bool,
+    pub out: PathBuf,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Ending {
+    /// The run is at `out`.
+    Ran,
+    Unrecorded(Look),
+    /// Other runs needed its memory.
+    GaveWay,
+    Failed(String),
+}

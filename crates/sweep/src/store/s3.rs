@@ -1,0 +1,54 @@
+//! `s3://BUCKET/PREFIX` as a store. Endpoint and credentials come from the usual `AWS_` variables,
+//! and so are in no command line, log or object.
+
+use std::sync::Arc;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use url::Url;
+
+use crate::{Error, Result};
+
+const HELP: &str = "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, \
+                    AWS_REGION and, unless the store is Amazon's, AWS_ENDPOINT";
+
+/// One for each of the endpoints that are listed, with commas between them.
+pub fn endpoints(location: &str) -> Result<Vec<Arc<dyn ObjectStore>>> {
+    let url = Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
+    let url = url.ok_or_else(|| Error::refused("the store's address is malformed", HELP))?;
+    rustls::crypto::ring::default_provider().install_default().ok();
+
+    let client = AmazonS3ConfigKey::Client;
+    // The store retries and keeps time itself, so that it can turn to another endpoint.
+    let builder = AmazonS3Builder::from_env()
+        .with_bucket_name(url.host_str().unwrap_or_default())
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_config(client(ClientConfigKey::Timeout), "1h");
+    let builders = match builder.get_config_value(&AmazonS3ConfigKey::Endpoint) {
+        None => vec![builder],
+        Some(list) => list.split(',').map(|it| at(builder.clone(), it)).collect::<Result<_>>()?,
+    };
+    let build = |builder: AmazonS3Builder| -> Result<Arc<dyn ObjectStore>> {
+        let bucket = builder.build().map_err(|error| Error::refused(error, HELP))?;
+        Ok(Arc::new(PrefixStore::new(bucket, url.path())))
+    };
+    builders.into_iter().map(build).collect()
+}
+
+fn at(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
+    let url = Url::parse(endpoint).ok().filter(is_free_of_secrets);
+    let help = "write http://HOST:PORT or https://HOST:PORT, or several with commas between them";
+    let builder = builder.with_endpoint(endpoint);
+    match url.as_ref().map(Url::scheme) {
+        Some("https") => Ok(builder),
+        Some("http") => Ok(builder
+            .with_allow_http(true)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true")),
+        _ => Err(Error::refused("AWS_ENDPOINT is malformed", help)),
+    }
+}
+
+fn is_free_of_secrets(url: &Url) -> bool {
+    url.username().is_empty() && url.password().is_none() && url.query().is_none()
+}

@@ -1,0 +1,248 @@
+//! Keeps the queue filled with what the store lacks, until it lacks nothing.
+//!
+//! It owns no state, so it may die at any moment, and any number may run. Workers' news only says
+//! where to look: every result that it reports was read from the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+use tracing::warn;
+
+use crate::history::Need;
+use crate::queue::{Job, News, Policy, Purpose, Queue};
+use crate::sweep::PARALLEL_READS;
+use crate::{History, Result, Runner, Scrutiny, Seeds, State, Survey, Sweep};
+
+/// A seed that has waited this often is run here, to find all that it reads in one go.
+const SCOUT_AFTER_WAITS: usize = 3;
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// Is shown each seed once it needs nothing more, and may stop the sweep.
+pub type Watcher<'a> = dyn FnMut(&History) -> ControlFlow<()> + 'a;
+
+pub struct Submitter {
+    sweep: Sweep,
+    queue: Arc<dyn Queue>,
+    policy: Policy,
+    /// Adds to the bundle what remote workers miss.
+    scout: Runner,
+    pub survey: Survey,
+    outstanding: BTreeSet<u64>,
+    /// By seed, how many of its waits have been answered.
+    supplied: BTreeMap<u64, usize>,
+    /// When the queue is taken for stuck, if no worker has been heard by then.
+    give_up: Instant,
+    resets_in_a_row: u32,
+}
+
+impl Submitter {
+    /// Reads what the store has of `seeds`.
+    pub async fn attach(
+        sweep: &Sweep,
+        queue: Arc<dyn Queue>,
+        mut scout: Runner,
+        seeds: &Seeds,
+        (policy, scrutiny): (Policy, Scrutiny),
+    ) -> Result<Self> {
+        let sweep = Sweep { store: sweep.store.clone().patient(), ..sweep.clone() };
+        sweep.request(seeds).await?;
+        scout.is_alone = true;
+        Ok(Self {
+            survey: sweep.survey(Some(seeds), scrutiny).await?,
+            outstanding: seeds.0.clone(),
+            supplied: BTreeMap::new(),
+            give_up: Instant::now(),
+            resets_in_a_row: 0,
+            sweep,
+            queue,
+            policy,
+            scout,
+        })
+    }
+
+    pub async fn retry_set_aside(&mut self) -> Result<()> {
+        for history in self.survey.values_mut() {
+            self.sweep.forgive(history).await?;
+        }
+        Ok(())
+    }
+
+    /// Queues all that is needed. Workers can then finish without a submitter, unless the queue is
+    /// lost or a seed looks outside the bundle.
+    pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        let is_new = self.survey.values().all(|history| history.entries.is_empty());
+        if is_new && self.queue.is_shared() && let Some(&first) = self.outstanding.first() {
+            let history = self.scout(first).await?;
+            self.survey.insert(first, history);
+        }
+        let mut flow = ControlFlow::Continue(());
+        for seed in self.outstanding.clone() {
+            let history = self.survey[&seed].clone();
+            if self.absorb(history, watcher).await?.is_break() {
+                flow = ControlFlow::Break(());
+            }
+        }
+        if flow.is_continue() && !self.outstanding.is_empty() {
+            let is_open = self.queue.backlog().await.is_ok_and(|backlog| backlog.is_some());
+            self.send_outstanding(!is_open).await?;
+        }
+        Ok(flow)
+    }
+
+    /// Submits, and then follows the workers to the end.
+    pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
+        let mut news = self.queue.listen().await?;
+        let submitted = self.submit(watcher).await;
+        let mut flow = self.bear(submitted)?;
+        let (mut to_read, mut reads) = (BTreeSet::new(), FuturesUnordered::new());
+        let mut checks = interval(CHECK_PERIOD);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while flow.is_continue() && !self.outstanding.is_empty() {
+            while reads.len() < PARALLEL_READS && let Some(seed) = to_read.pop_first() {
+                let sweep = self.sweep.clone();
+                reads.push(async move { sweep.history(seed).await });
+            }
+            let step = tokio::select! {
+                biased;
+                Some(read) = reads.next() => match read {
+                    Ok(history) => self.absorb(history, watcher).await,
+                    Err(error) => Err(error),
+                },
+                Some(news) = news.next() => {
+                    self.heard_a_worker();
+                    if let News::Noted(seed) = news && self.outstanding.contains(&seed) {
+                        to_read.insert(seed);
+                    }
+                    continue;
+                }
+                _ = checks.tick(), if reads.is_empty() => self.repair_queue(watcher).await,
+            };
+            flow = self.bear(step)?;
+        }
+        self.finish(flow).await;
+        Ok(())
+    }
+
+    /// Servers may be away for any length of time.
+    fn bear(&self, step: Result<ControlFlow<()>>) -> Result<ControlFlow<()>> {
+        match step {
+            Err(error) if self.queue.is_shared() && error.may_pass() => warn!("{error}"),
+            step => return step,
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn heard_a_worker(&mut self) {
+        self.resets_in_a_row = 0;
+        self.give_up = Instant::now() + 2 * self.policy.lease;
+    }
+
+    async fn absorb(&mut self, mut history: History, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        let seed = history.seed;
+        if !self.outstanding.contains(&seed) {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let can_go_on = self.supply(&mut history).await?;
+        let mut flow = ControlFlow::Continue(());
+        if !can_go_on || history.need(&self.policy).is_none() {
+            self.outstanding.remove(&seed);
+            flow = watcher(&history);
+        }
+        self.survey.insert(seed, history);
+        Ok(flow)
+    }
+
+    /// Adds what a waiting seed lacks. Returns whether that could be done.
+    async fn supply(&mut self, history: &mut History) -> Result<bool> {
+        let (seed, waits) = (history.seed, history.waits().count());
+        let State::Waiting(look) = history.state() else { return Ok(true) };
+        if self.supplied.get(&seed) >= Some(&waits) {
+            return Ok(true);
+        }
+        if !self.scout.bundle.answers(look).await? {
+            let Some((_, source)) = &self.scout.origin else { return Ok(false) };
+            warn!("seed {seed} is waiting for {}; adding it", look.path);
+            self.scout.bundle.supply(look, source).await?;
+            if waits >= SCOUT_AFTER_WAITS {
+                *history = self.scout(seed).await?;
+            }
+        }
+        self.supplied.insert(seed, waits);
+        // If the queue can't take it now, a repair will send it.
+        self.queue.send(self.job_for(history).as_slice()).await.ok();
+        Ok(true)
+    }
+
+    /// Runs a seed here, where the bundle can grow as it goes.
+    async fn scout(&self, seed: u64) -> Result<History> {
+        if self.scout.origin.is_some() {
+            let job = Job::new(seed, Purpose::Run, self.policy);
+            self.scout.attempt(job, false, &self.scout.room.enter().await).await?;
+        }
+        self.sweep.history(seed).await
+    }
+
+    fn job_for(&self, history: &History) -> Option<Job> {
+        let purpose = match history.need(&self.policy)? {
+            Need::Result => Purpose::Run,
+            Need::Rerun => Purpose::Rerun,
+        };
+        Some(Job::new(history.seed, purpose, self.policy))
+    }
+
+    async fn send_outstanding(&mut self, resets: bool) -> Result<()> {
+        self.give_up = Instant::now() + 2 * self.policy.lease;
+        if resets {
+            self.queue.reset(self.policy.lease).await?;
+        }
+        let jobs = self.outstanding.iter().filter_map(|seed| self.job_for(&self.survey[seed]));
+        self.queue.send(&jobs.collect::<Vec<_>>()).await?;
+        self.give_up = Instant::now() + self.policy.lease * (2 << self.resets_in_a_row.min(2));
+        Ok(())
+    }
+
+    /// If the queue is empty, gone or stuck while seeds are outstanding, it has lost news or jobs.
+    async fn repair_queue(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        let is_silent = self.queue.is_shared() && Instant::now() > self.give_up;
+        let backlog = if is_silent { None } else { self.queue.backlog().await? };
+        if backlog > Some(0) {
+            return Ok(ControlFlow::Continue(()));
+        }
+        for history in self.read_outstanding().await? {
+            if self.absorb(history, watcher).await?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        if !self.outstanding.is_empty() {
+            if is_silent {
+                warn!("no worker has been heard from; building the queue again");
+                self.resets_in_a_row += 1;
+            }
+            self.send_outstanding(backlog.is_none()).await?;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// One listing gives a thousand objects, so many seeds are found quicker by listing them all.
+    async fn read_outstanding(&self) -> Result<Vec<History>> {
+        if self.outstanding.len() > self.survey.len() / 100 {
+            let seeds = Seeds(self.outstanding.clone());
+            return Ok(self.sweep.survey(Some(&seeds), Scrutiny::Quick).await?.into_values().collect());
+        }
+        let reads = stream::iter(&self.outstanding).map(|&seed| self.sweep.history(seed));
+        reads.buffer_unordered(PARALLEL_READS).try_collect().await
+    }
+
+    /// The queue stays open if it may hold seeds that somebody else asked for.
+    async fn finish(&self, flow: ControlFlow<()>) {
+        let requested = self.sweep.requested().await;
+        if flow.is_break() || requested.is_ok_and(|seeds| seeds.0.len() <= self.survey.len()) {
+            self.queue.close().await.unwrap_or_else(|error| warn!("{error}"));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Moves a packed run into the store and out again, a part at a time.
+
+use std::fs::{self, File};
+use std::io::{self, Cursor, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+use tidelock_inputs::{ContentFolder, Hash, Source};
+use tidelock_trace::{Digest, Manifest};
+use tokio::runtime::Handle;
+
+use crate::bundle::Bundle;
+use crate::error::cannot;
+use crate::note::{Part, RunCopy};
+use crate::{Error, Result, State, Store, Sweep, blocking, pack};
+
+const PART_BYTES: usize = 8 << 20;
+
+pub(crate) async fn upload(
+    store: &Store,
+    copy: RunCopy,
+    folder: PathBuf,
+    manifest: Manifest,
+) -> Result<Vec<Part>> {
+    let writer = PartWriter { store: store.clone(), copy, parts: Vec::new(), pending: Vec::new() };
+    blocking(move || {
+        let stored = pack::pack(&folder, &manifest, writer).and_then(PartWriter::finish);
+        stored.map_err(cannot("pack", &folder))
+    })
+    .await
+}
+
+/// Unpacks into `folder`, which is empty, and checks every byte on the way.
+pub(crate) async fn download(
+    store: &Store,
+    copy: RunCopy,
+    parts: &[Part],
+    folder: &Path,
+) -> Result<()> {
+    let (store, parts, folder) = (store.clone(), parts.to_vec().into_iter(), folder.to_owned());
+    let reader = PartReader { store, copy, parts, current: Cursor::default() };
+    let damaged = move || Error::Damaged(format!("the run {copy} of seed {}", copy.seed));
+    blocking(move || match pack::unpack(reader, &folder) {
+        Ok(manifest) if (manifest.seed, manifest.digest) == (copy.seed, copy.digest) => Ok(()),
+        Err(error) if error.kind() != ErrorKind::InvalidData => {
+            Err(cannot("write in", &folder)(error))
+        }
+        _ => Err(damaged()),
+    })
+    .await
+}
+
+pub(crate) async fn get_part(store: &Store, copy: RunCopy, part: Part) -> Result<Vec<u8>> {
+    let key = copy.key(part.hash);
+    let bytes = store.get(&key).await?;
+    if Hash::of(&bytes) == part.hash { Ok(bytes) } else { Err(Error::Damaged(key)) }
+}
+
+impl Sweep {
+    /// Leaves the seed's whole run at `out`, or nothing. A seed that gave two digests needs the
+    /// start of the one that is wanted.
+    pub async fn fetch(&self, seed: u64, digest: Option<&str>, out: &Path) -> Result<Digest> {
+        if out.symlink_metadata().is_ok() {
+            return Err(tidelock_trace::Error::Exists(out.into()).into());
+        }
+        let history = self.history(seed).await?;
+        let mut failure = match (history.state(), history.damage.first()) {
+            (State::Diverged(answers), _) if digest.is_none() => {
+                let choices = answers.iter().map(|answer| format!("--digest {:.12}", answer.digest));
+                let help = format!("choose with {}", choices.collect::<Vec<_>>().join(" or "));
+                return Err(Error::refused(format!("seed {seed} gave different digests"), help));
+            }
+            (State::Screened(_), _) => Error::refused(
+                format!("seed {seed} was only screened: it passed, and its trace was not kept"),
+                "sweep it again without --keep-failing-only",
+            ),
+            (_, Some(_)) => Error::Damaged(format!("the run of seed {seed}")),
+            _ => Error::refused(
+                format!("{} has no such run of seed {seed}", self.store),
+                format!("`tidelock results {}` lists what it has", self.store),
+            ),
+        };
+        for (copy, answer) in history.copies() {
+            if copy.digest.to_string().starts_with(digest.unwrap_or_default()) {
+                match self.fetch_copy(copy, &answer.parts, out).await {
+                    Err(error) if error.is_damage() => failure = error,
+                    fetched => return fetched.map(|()| copy.digest),
+                }
+            }
+        }
+        Err(failure)
+    }
+
+    async fn fetch_copy(&self, copy: RunCopy, parts: &[Part], out: &Path) -> Result<()> {
+        let failed = cannot("create", out);
+        let out = std::path::absolute(out).map_err(&failed)?;
+        let parent = out.parent().unwrap_or(&out);
+        fs::create_dir_all(parent).map_err(&failed)?;
+        let draft = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
+        let draft = draft.map_err(&failed)?;
+        download(&self.store, copy, parts, draft.path()).await?;
+        fs::rename(draft.path(), &out).map_err(&failed)?;
+        File::open(parent).and_then(|parent| parent.sync_all()).map_err(&failed)
+    }
+
+    /// The bundle's files, copied into `cache`.
+    pub async fn source(&self, cache: &Path) -> Result<Source> {
+        let bundle = Bundle::open(self, cache).await?;
+        let listing = bundle.listing().await?;
+        Ok(Source::recorded((*listing).clone(), ContentFolder::create(&bundle.cache)?))
+    }
+}
+
+/// For a thread that may block, as is [`PartReader`].
+struct PartWriter {
+    store: Store,
+    copy: RunCopy,
+    parts: Vec<Part>,
+    pending: Vec<u8>,
+}
+
+impl PartWriter {
+    fn finish(mut self) -> io::Result<Vec<Part>> {
+        self.flush().map(|()| self.parts)
+    }
+}
+
+impl Write for PartWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.pending.len() >= PART_BYTES {
+            self.flush()?;
+        }
+        self.pending.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let bytes = std::mem::take(&mut self.pending);
+        let part = Part { hash: Hash::of(&bytes), bytes: bytes.len() as u64 };
+        let stored = Handle::current().block_on(self.store.put(&self.copy.key(part.hash), bytes.into()));
+        stored.map_err(io::Error::other)?;
+        metrics::counter!("tidelock_stored_bytes_total").increment(part.bytes);
+        self.parts.push(part);
+        Ok(())
+    }
+}
+
+struct PartReader {
+    store: Store,
+    copy: RunCopy,
+    parts: std::vec::IntoIter<Part>,
+    current: Cursor<Vec<u8>>,
+}
+
+impl Read for PartReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.current.position() == self.current.get_ref().len() as u64
+            && let Some(part) = self.parts.next()
+        {
+            let bytes = Handle::current().block_on(get_part(&self.store, self.copy, part));
+            self.current = Cursor::new(bytes.map_err(io::Error::other)?);
+        }
+        self.current.read(buffer)
+    }
+}

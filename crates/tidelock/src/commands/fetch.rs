@@ -1,0 +1,47 @@
+use std::path::PathBuf;
+
+use tidelock_runner::{Bundled, Recipe};
+use tidelock_trace::Run;
+
+use super::worker::default_cache;
+use crate::error::{Exit, Result};
+use crate::output::conclude;
+use crate::sweeping::with_sweep;
+
+/// Copy one seed's run out of a sweep's store
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidelock fetch relay.store --seed 41 --out run41
+  tidelock replay run41")]
+pub struct Fetch {
+    /// A folder, or s3://BUCKET/PREFIX
+    store: String,
+    #[arg(long, value_name = "N")]
+    seed: u64,
+    /// The run's folder, which must not exist
+    #[arg(long, value_name = "RUN")]
+    out: PathBuf,
+    /// Which run, of a seed that gave different digests. The first few characters are enough
+    #[arg(long)]
+    digest: Option<String>,
+    /// Also make a bundle, which replays on a machine that lacks the programs
+    #[arg(long, value_name = "FILE")]
+    bundle: Option<PathBuf>,
+}
+
+impl Fetch {
+    pub fn execute(self) -> Result<Exit> {
+        let digest = with_sweep(&self.store, async |sweep| {
+            let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
+            if let Some(bundle) = &self.bundle {
+                let run = Run::open(&self.out)?;
+                let recipe = Recipe::read(run.manifest(), &|name| Ok(run.attachment(name)?))?;
+                let source = sweep.source(&default_cache()).await?;
+                Bundled::write(bundle, &run, &recipe.inputs, &source)?;
+            }
+            Ok(digest)
+        })?;
+        conclude(Exit::Passed, format_args!("digest {digest}"))
+    }
+}

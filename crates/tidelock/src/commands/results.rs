@@ -1,0 +1,52 @@
+use tidelock_sweep::{Scrutiny, State};
+
+use crate::error::{Exit, Result};
+use crate::output::{note, write_to};
+use crate::sweeping::{findings, with_sweep};
+
+/// Print a line for each seed of a sweep
+#[derive(clap::Args)]
+#[command(after_help = "\
+Exits with 1 if a seed gave two digests.
+
+Example:
+  tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]
+pub struct Results {
+    /// A folder, or s3://BUCKET/PREFIX
+    store: String,
+    /// As JSON, and only the seeds that are finished
+    #[arg(long)]
+    json: bool,
+    /// Leave out no seed, not even those that are still to be run
+    #[arg(long)]
+    all: bool,
+}
+
+impl Results {
+    pub fn execute(self) -> Result<Exit> {
+        let survey = with_sweep(&self.store, async |it| Ok(it.survey(None, Scrutiny::Quick).await?))?;
+        write_to(None, |out| {
+            for (seed, history) in &survey {
+                match history.state() {
+                    State::Finished(_) if self.json => writeln!(out, "{}", findings::to_json(history))?,
+                    _ if self.json && self.all => writeln!(out, "{}", findings::to_json(history))?,
+                    State::Pending if !self.all => {}
+                    _ if self.json => {}
+                    state => {
+                        let digests = findings::answers(&state).into_iter().map(|it| it.digest.to_string());
+                        let rest: Vec<String> = digests.chain(findings::cause(&state)).collect();
+                        writeln!(out, "{seed:<8} {:<9} {}", findings::status(&state), rest.join("  "))?;
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        note(findings::totals(&survey));
+        let mut exit = Exit::Passed;
+        for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
+            note(format_args!("error: NONDETERMINISM: seed {} gave different digests", history.seed));
+            exit = Exit::Failed;
+        }
+        Ok(exit)
+    }
+}

@@ -1,0 +1,200 @@
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use tidelock_scenario::Scenario;
+use tidelock_sweep::{
+    CACHE_FOLDER, ChildProcess, History, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner,
+    Scrutiny, Seeds, Setup, Store, Submitter, Worker,
+};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use super::worker::default_cache;
+use crate::error::{Error, Exit, Result};
+use crate::output::{conclude, note};
+use crate::sweeping::{VARIABLES, Working, findings, until_signal};
+
+/// Run a scenario with many seeds, store each run, and group the failures by cause
+#[derive(clap::Args)]
+#[command(after_long_help = format!("{EXAMPLES}\n\n{VARIABLES}"), after_help = EXAMPLES)]
+pub struct Sweep {
+    /// A YAML file. Leave it out to go on with what the store holds
+    #[arg(requires = "seeds")]
+    scenario: Option<PathBuf>,
+    /// Such as 1..2000, which includes both ends, or 7,41
+    #[arg(long, value_name = "FIRST..LAST")]
+    seeds: Option<Seeds>,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "DIR|s3://…")]
+    store: String,
+    /// Have `tidelock worker`s run the seeds. Put commas between several servers
+    #[arg(long, value_name = "nats://…")]
+    queue: Option<String>,
+    #[command(flatten)]
+    working: Working,
+    /// Stop as soon as a seed fails
+    #[arg(long)]
+    stop_at_first_failure: bool,
+    /// Keep no trace of a seed that passes. It is then screened, not finished
+    #[arg(long)]
+    keep_failing_only: bool,
+    /// Store packets' payloads, not only their hashes
+    #[arg(long)]
+    payloads: bool,
+    /// How many of the seeds to run twice, to see that the digests match
+    #[arg(long, value_name = "PERCENT", default_value_t = 1.0, value_parser = percent)]
+    rerun_percent: f64,
+    /// Try again the seeds that were set aside
+    #[arg(long)]
+    retry: bool,
+    /// First read every stored trace, and run again the seeds whose traces are damaged
+    #[arg(long)]
+    verify: bool,
+    /// How long a worker may be silent before its seeds go to others
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = lease)]
+    lease: Duration,
+    /// Queue the seeds, and leave
+    #[arg(long, requires = "queue", conflicts_with = "stop_at_first_failure")]
+    detach: bool,
+}
+
+const EXAMPLES: &str = "\
+Stopped at any moment and started again, it goes on where it was. Exits with 1 if a seed failed or
+gave two digests, and otherwise with 4 if a seed is left without a result.
+
+Examples:
+  tidelock sweep relay.yaml --seeds 1..2000 --store relay.store --stop-at-first-failure
+  tidelock sweep relay.yaml --seeds 1..2000 --store s3://hunts/relay --queue nats://queue:4222";
+
+fn percent(text: &str) -> std::result::Result<f64, &'static str> {
+    let number = text.trim_end_matches('%').parse().ok();
+    number.filter(|number| (0.0..=100.0).contains(number)).ok_or("write a number from 0 to 100")
+}
+
+fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
+    let sensible = Duration::from_secs(1)..=Duration::from_secs(3600);
+    let time = humantime::parse_duration(text).ok();
+    time.filter(|time| sensible.contains(time)).ok_or("write a time from 1s to 1h")
+}
+
+impl Sweep {
+    pub fn execute(self) -> Result<Exit> {
+        let proposal = self.scenario.as_deref().map(|path| self.propose(path)).transpose()?;
+        let lines = tracing_subscriber::fmt::layer().without_time().with_target(false);
+        let ours = Targets::new().with_target("tidelock", LevelFilter::WARN);
+        tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
+        until_signal(self.sweep(proposal.as_ref()))?.ok_or_else(|| {
+            Error::new(Exit::NoResult, "interrupted").help("the same command goes on from here")
+        })
+    }
+
+    fn propose(&self, path: &Path) -> Result<Proposal> {
+        let scenario = Scenario::load(path)?;
+        scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        let first = self.seeds.as_ref().and_then(|seeds| seeds.0.first().copied());
+        Ok(Proposal::new(scenario, first.unwrap_or_default(), self.payloads)?)
+    }
+
+    async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {
+        let address = self.queue.as_deref().map(|it| self.working.address(it)).transpose()?;
+        let sweep = match proposal {
+            Some(it) => tidelock_sweep::Sweep::propose(&Store::create(&self.store)?, it).await?,
+            None => tidelock_sweep::Sweep::open(&Store::open(&self.store)?).await?,
+        };
+        let queue: Arc<dyn Queue> = match &address {
+            Some(address) => Arc::new(NatsQueue::connect(address, &sweep).await?),
+            None => Arc::new(MemoryQueue::default()),
+        };
+        let cache = sweep.store.folder().map_or_else(default_cache, |it| it.join(CACHE_FOLDER));
+        let runner = || {
+            let (jobs, simulator) = (self.working.jobs(), Box::new(ChildProcess));
+            Runner::new(&sweep, Setup { jobs, cache: &cache, simulator, proposal, has_peers: false })
+        };
+        let mut submitter = self.attach(&sweep, queue.clone(), runner().await?).await?;
+
+        let mut progress = Progress::new(submitter.survey.len(), self.stop_at_first_failure);
+        let watcher = &mut |history: &History| progress.show(history);
+        if self.detach {
+            let _never_stopped = submitter.submit(watcher).await?;
+            let totals = findings::totals(&submitter.survey);
+            return conclude(Exit::Passed, format_args!("queued; {totals}"));
+        } else if queue.is_shared() {
+            submitter.complete(watcher).await?;
+        } else {
+            tokio::select! {
+                done = submitter.complete(watcher) => done?,
+                error = Worker { runner: runner().await?, queue }.serve() => return Err(error.into()),
+            }
+        }
+        drop(progress);
+        conclude(findings::exit(&submitter.survey), findings::summary(&sweep, &submitter.survey))
+    }
+
+    async fn attach(
+        &self,
+        sweep: &tidelock_sweep::Sweep,
+        queue: Arc<dyn Queue>,
+        scout: Runner,
+    ) -> Result<Submitter> {
+        let seeds = match &self.seeds {
+            Some(seeds) => seeds,
+            None => &sweep.requested().await?,
+        };
+        let (rerun_percent, lease) = (self.rerun_percent, self.lease);
+        let policy = Policy { keeps_passing: !self.keep_failing_only, rerun_percent, lease };
+        let scrutiny = if self.verify { Scrutiny::Thorough } else { Scrutiny::Quick };
+        let mut submitter = Submitter::attach(sweep, queue, scout, seeds, (policy, scrutiny)).await?;
+        if self.retry {
+            submitter.retry_set_aside().await?;
+        }
+        if submitter.survey.values().any(|it| findings::status(&it.state()) != "pending") {
+            note(format_args!("resuming: {}", findings::totals(&submitter.survey)));
+        }
+        Ok(submitter)
+    }
+}
+
+/// A bar on a terminal, and elsewhere a line now and then. Each new cause is told at once.
+struct Progress {
+    bar: ProgressBar,
+    stops_at_failure: bool,
+    failures: usize,
+    causes: BTreeSet<String>,
+    last_line: Instant,
+}
+
+impl Progress {
+    const LINE_PERIOD: Duration = Duration::from_secs(5);
+
+    fn new(seeds: usize, stops_at_failure: bool) -> Self {
+        let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} seeds{msg}, {eta} left");
+        let bar = ProgressBar::new(seeds as u64).with_style(style.expect("the template is valid"));
+        bar.enable_steady_tick(Duration::from_millis(200));
+        let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
+        Self { bar, stops_at_failure, failures: 0, causes: BTreeSet::new(), last_line: Instant::now() }
+    }
+
+    fn show(&mut self, history: &History) -> ControlFlow<()> {
+        let (bar, state) = (&self.bar, history.state());
+        bar.inc(1);
+        if let Some(cause) = findings::cause(&state).filter(|it| self.causes.insert(it.clone())) {
+            let status = findings::status(&state);
+            bar.suspend(|| note(format_args!("seed {} {status}: {cause}", history.seed)));
+        }
+        if history.has_failed() {
+            self.failures += 1;
+            bar.set_message(format!(", {} failed", self.failures));
+        }
+        if bar.is_hidden() && self.last_line.elapsed() > Self::LINE_PERIOD {
+            let (done, all) = (bar.position(), bar.length().unwrap_or_default());
+            note(format_args!("{done} of {all} seeds{}", bar.message()));
+            self.last_line = Instant::now();
+        }
+        let stops = self.stops_at_failure && history.has_failed();
+        if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}

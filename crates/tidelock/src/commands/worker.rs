@@ -1,0 +1,99 @@
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics_exporter_prometheus::PrometheusBuilder;
+use tidelock_sweep::{ChildProcess, NatsQueue, QueueAddress, Runner, Setup, Store, Sweep};
+use tracing::{info, warn};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use crate::error::{Error, Exit, Result};
+use crate::sweeping::{VARIABLES, Working, until_signal};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const BUCKETS_S: [f64; 10] = [0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 10.0, 60.0, 600.0, 3600.0];
+
+/// Run seeds from a queue, and put the results in a store, until stopped
+#[derive(clap::Args)]
+#[command(after_help = format!("\
+It needs no other file, and may be started before the sweep. It logs JSON lines to stderr.
+
+Example:
+  tidelock worker --queue nats://queue:4222 --store s3://hunts/relay --metrics 0.0.0.0:9464
+
+{VARIABLES}"))]
+pub struct Worker {
+    /// Put commas between several servers
+    #[arg(long, value_name = "nats://…")]
+    queue: String,
+    /// s3://BUCKET/PREFIX, or a folder that the submitter shares
+    #[arg(long, value_name = "s3://…")]
+    store: String,
+    #[command(flatten)]
+    working: Working,
+    /// A folder for programs, and for runs until they are stored [default: ~/.cache/tidelock]
+    #[arg(long, value_name = "DIR")]
+    cache: Option<PathBuf>,
+    /// Serve Prometheus metrics here
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+impl Worker {
+    pub fn execute(self) -> Result<Exit> {
+        let address = self.working.address(&self.queue)?;
+        tidelock_runner::check_processor()?;
+        let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_target(false);
+        // What other crates log is not known to be free of secrets.
+        let ours = Targets::new().with_target("tidelock", LevelFilter::INFO);
+        tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
+        let None = until_signal(self.serve(&address))?;
+        info!("stopped");
+        Ok(Exit::Passed)
+    }
+
+    async fn serve(&self, address: &QueueAddress) -> Result<Infallible> {
+        if let Some(address) = self.metrics {
+            let exporter = PrometheusBuilder::new().with_http_listener(address);
+            exporter.set_buckets(&BUCKETS_S).and_then(PrometheusBuilder::install).map_err(|error| {
+                Error::new(Exit::BadInput, format_args!("can't serve metrics at {address}: {error}"))
+            })?;
+            tidelock_sweep::describe_metrics();
+        }
+        let store = Store::create(&self.store)?;
+        info!(%store, version = tidelock_runner::VERSION, "waiting for a sweep");
+        loop {
+            match self.join(&store, address).await {
+                Ok(Some(worker)) => return Err(worker.serve().await.into()),
+                Ok(None) => {}
+                Err(error) if error.may_pass() => warn!(%error, "can't join the sweep yet"),
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn join(
+        &self,
+        store: &Store,
+        address: &QueueAddress,
+    ) -> tidelock_sweep::Result<Option<tidelock_sweep::Worker>> {
+        let Some(sweep) = Sweep::find(store).await? else { return Ok(None) };
+        let (jobs, cache) = (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
+        let simulator = Box::new(ChildProcess);
+        let setup = Setup { jobs, cache, simulator, proposal: None, has_peers: true };
+        let runner = Runner::new(&sweep, setup).await?;
+        let queue = Arc::new(NatsQueue::connect(address, &sweep).await?);
+        info!(sweep = %sweep.id, jobs, "joined");
+        Ok(Some(tidelock_sweep::Worker { runner, queue }))
+    }
+}
+
+pub fn default_cache() -> PathBuf {
+    let caches = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let caches = caches.or_else(|| Some(std::env::home_dir()?.join(".cache")));
+    caches.unwrap_or_else(std::env::temp_dir).join("tidelock")
+}

@@ -1,0 +1,133 @@
+//! A sweep's seeds, as lines for people and for scripts.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use serde_json::json;
+use tidelock_report::SeedOutcome;
+use tidelock_sweep::{Answer, History, Seeds, State, Survey, Sweep};
+use tidelock_trace::Outcome;
+
+use crate::error::Exit;
+
+/// One word for where a seed stands.
+pub fn status(state: &State) -> &'static str {
+    match state {
+        State::Pending => "pending",
+        State::Waiting(_) => "waiting",
+        State::SetAside(_) => "set aside",
+        State::Screened(_) => "screened",
+        State::Diverged(_) => "NONDETERMINISTIC",
+        State::Finished(answer) => match answer.outcome {
+            Outcome::Passed => "passed",
+            Outcome::Failed => "failed",
+            Outcome::Stopped => "stopped",
+        },
+    }
+}
+
+/// Why it has not passed. It is the same for seeds that have the same trouble.
+pub fn cause(state: &State) -> Option<String> {
+    match state {
+        State::Pending | State::Screened(_) => None,
+        State::Waiting(look) => Some(format!("{} is not in the sweep's bundle", look.path)),
+        State::SetAside(reason) => Some((*reason).into()),
+        State::Diverged(_) => Some("two runs gave different digests; both are kept".into()),
+        State::Finished(answer) => answer.signature.clone(),
+    }
+}
+
+pub fn answers<'a>(state: &State<'a>) -> Vec<&'a Answer> {
+    match state {
+        State::Finished(answer) | State::Screened(answer) => vec![answer],
+        State::Diverged(answers) => answers.clone(),
+        _ => Vec::new(),
+    }
+}
+
+/// The command that looks into it, if it has a trace.
+pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
+    let (seed, store) = (history.seed, sweep.store.to_string());
+    let store = shlex::try_quote(&store).ok()?;
+    let stem = sweep.definition.path.file_stem().unwrap_or_default().to_string_lossy();
+    let stem = stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+    let fetch = format!("tidelock fetch {store} --seed {seed}");
+    match history.state() {
+        State::Finished(_) => {
+            Some(format!("{fetch} --out {stem}-{seed}.run && tidelock replay {stem}-{seed}.run"))
+        }
+        State::Diverged(answers) => {
+            let [a, b] = [0, 1].map(|place| format!("{:.12}", answers[place].digest));
+            let fetches = [&a, &b].map(|it| format!("{fetch} --digest {it} --out {it}.run"));
+            Some(format!("{} && tidelock diff {a}.run {b}.run", fetches.join(" && ")))
+        }
+        _ => None,
+    }
+}
+
+/// Only a finished seed has an `outcome`.
+pub fn to_json(history: &History) -> serde_json::Value {
+    let (seed, state) = (history.seed, history.state());
+    let State::Finished(answer) = state else {
+        let digests: Vec<_> = answers(&state).iter().map(|answer| answer.digest).collect();
+        let name = status(&state).to_lowercase().replace(' ', "_");
+        return json!({ "seed": seed, "state": name, "cause": cause(&state), "digests": digests });
+    };
+    json!({
+        "seed": seed, "state": "finished", "digest": answer.digest, "outcome": answer.outcome,
+        "cause": answer.signature, "confirmed": history.was_rerun(), "worker": answer.worker,
+        "started_ms": answer.started_ms, "finished_ms": answer.finished_ms, "run_ms": answer.run_ms,
+    })
+}
+
+pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
+    let state = history.state();
+    let outcome = match state {
+        State::Finished(answer) => answer.outcome.into(),
+        State::Screened(_) => SeedOutcome::Screened,
+        State::Diverged(_) => SeedOutcome::Diverged,
+        _ => SeedOutcome::Unfinished,
+    };
+    let replay = replay_command(sweep, history).unwrap_or_default();
+    tidelock_report::Seed { seed: history.seed, outcome, signature: cause(&state), replay }
+}
+
+/// The seeds that have not passed, grouped by cause, and then the totals.
+pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
+    /// Of a cause's seeds, this many get their command spelled out.
+    const COMMANDS: usize = 10;
+    let mut groups = BTreeMap::<_, Vec<&History>>::new();
+    for history in survey.values() {
+        let state = history.state();
+        if let Some(cause) = cause(&state) {
+            groups.entry((status(&state), cause)).or_default().push(history);
+        }
+    }
+    let mut text = String::new();
+    for ((status, cause), members) in groups {
+        let seeds = Seeds(members.iter().map(|history| history.seed).collect());
+        let noun = if members.len() == 1 { "seed" } else { "seeds" };
+        writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
+        for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {
+            writeln!(text, "  {command}").ok();
+        }
+    }
+    text + &totals(survey)
+}
+
+pub fn totals(survey: &Survey) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    survey.values().for_each(|history| *counts.entry(status(&history.state())).or_default() += 1);
+    let counts: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {status}")).collect();
+    let reruns = survey.values().filter(|history| history.was_rerun()).count();
+    format!("{} seeds: {}; {reruns} run twice to compare", survey.len(), counts.join(", "))
+}
+
+pub fn exit(survey: &Survey) -> Exit {
+    let has_result = |it: &History| matches!(it.state(), State::Finished(_) | State::Screened(_));
+    match (survey.values().any(History::has_failed), survey.values().all(has_result)) {
+        (true, _) => Exit::Failed,
+        (false, true) => Exit::Passed,
+        (false, false) => Exit::NoResult,
+    }
+}

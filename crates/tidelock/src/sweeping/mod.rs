@@ -1,0 +1,77 @@
+//! What the commands for sweeps share: the runtime, the queue's options, and how seeds are shown.
+
+pub mod findings;
+
+use std::future::Future;
+use std::num::NonZeroUsize;
+
+use tidelock_sweep::{QueueAddress, Store, Sweep};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::error::{Error, Exit, Result};
+
+pub const VARIABLES: &str = "\
+Environment:
+  AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION
+  AWS_ENDPOINT      the S3 servers, with commas between them
+  NATS_USER and NATS_PASSWORD, or NATS_TOKEN, or NATS_CREDS
+  NATS_CA, NATS_CERT, NATS_KEY, SSL_CERT_FILE      for TLS";
+
+#[derive(clap::Args)]
+pub struct Working {
+    /// The most seeds to run at once on this machine; fewer if memory is short [default: one for
+    /// each processor]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+    /// Use a queue that is not on loopback though it asks for no credentials
+    #[arg(long)]
+    allow_unauthenticated: bool,
+}
+
+impl Working {
+    pub fn jobs(&self) -> usize {
+        self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
+    pub fn address(&self, queue: &str) -> Result<QueueAddress> {
+        Ok(QueueAddress::new(queue, self.allow_unauthenticated)?)
+    }
+}
+
+/// Runs `task` to its end. On a signal it is dropped, which ends what it has started, and this
+/// gives `None`.
+pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let ended = runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        // A write past `ulimit -f` then fails like any other.
+        let _too_large = signal(SignalKind::from_raw(signal_hook::consts::SIGXFSZ))?;
+        tokio::select! {
+            done = task => done.map(Some),
+            _ = interrupt.recv() => Ok(None),
+            _ = terminate.recv() => Ok(None),
+        }
+    });
+    runtime.shutdown_timeout(std::time::Duration::from_secs(2));
+    ended
+}
+
+/// Does `task` with the sweep that is stored at `location`.
+pub fn with_sweep<T>(location: &str, task: impl AsyncFnOnce(Sweep) -> Result<T>) -> Result<T> {
+    let done = until_signal(async { task(Sweep::open(&Store::open(location)?).await?).await });
+    done?.ok_or_else(|| Error::new(Exit::NoResult, "interrupted"))
+}
+
+impl From<tidelock_sweep::Error> for Error {
+    fn from(error: tidelock_sweep::Error) -> Self {
+        use tidelock_sweep::Error as Sweep;
+        match error {
+            Sweep::Refused { problem, help } => Self::new(Exit::BadInput, problem).help(help),
+            Sweep::Runner(error) => error.into(),
+            Sweep::Missing(_) | Sweep::Damaged(_) => Self::new(Exit::Failed, error)
+                .help("`tidelock sweep --verify` runs again the seeds whose traces are damaged"),
+            _ => Self::new(Exit::NoResult, error),
+        }
+    }
+}

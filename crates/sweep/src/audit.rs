@@ -32,7 +32,8 @@ impl Sweep {
         let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
         let (mut seeds, mut done) = (seeds.buffered(PARALLEL_RUNS), 0);
         while let Some(Audit { runs, packets, problems, .. }) = seeds.try_next().await? {
-            (audit.runs, audit.packets, done) = (audit.runs + runs, audit.packets + packets, done + 1);
+            (audit.runs, audit.packets, done) =
+                (audit.runs + runs, audit.packets + packets, done + 1);
             audit.problems.extend(problems);
             progress(done, survey.len());
         }
@@ -58,7 +59,11 @@ impl Sweep {
         Ok(audit)
     }
 
-    async fn verify_copy(&self, copy: RunCopy, parts: &[Part]) -> Result<tidelock_trace::Verification> {
+    async fn verify_copy(
+        &self,
+        copy: RunCopy,
+        parts: &[Part],
+    ) -> Result<tidelock_trace::Verification> {
         let folder = tempfile::Builder::new().prefix(".tidelock-").tempdir();
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
         traces::download(&self.store, copy, parts, folder.path()).await?;

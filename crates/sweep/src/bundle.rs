@@ -67,7 +67,8 @@ struct State {
 
 impl Bundle {
     pub async fn open(sweep: &Sweep, cache: &Path) -> Result<Self> {
-        let state = State { layers: Layers::read(sweep).await?, cached: BTreeSet::new(), ready: None };
+        let state =
+            State { layers: Layers::read(sweep).await?, cached: BTreeSet::new(), ready: None };
         Ok(Self { sweep: sweep.clone(), cache: cache.join("contents"), state: state.into() })
     }
 

@@ -43,9 +43,11 @@ impl Sweep {
 
     /// Forgets a seed's setbacks, so that it is tried afresh.
     pub(crate) async fn forgive(&self, history: &mut History) -> Result<()> {
-        let is_setback =
-            |event: &Event| matches!(event, Event::Failed(_) | Event::TookOver | Event::SetAside(_));
-        let setbacks: Vec<_> = history.entries.extract_if(.., |it| is_setback(&it.note.event)).collect();
+        let is_setback = |event: &Event| {
+            matches!(event, Event::Failed(_) | Event::TookOver | Event::SetAside(_))
+        };
+        let setbacks: Vec<_> =
+            history.entries.extract_if(.., |it| is_setback(&it.note.event)).collect();
         for entry in setbacks {
             self.store.delete(&entry.object.key).await?;
         }

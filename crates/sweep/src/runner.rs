@@ -90,7 +90,12 @@ impl Runner {
         (self.has_peers && failures > 0).then(|| Duration::from_millis(50 << failures.min(10)))
     }
 
-    pub(crate) async fn attempt(&self, job: Job, was_abandoned: bool, place: &Place) -> Result<Next> {
+    pub(crate) async fn attempt(
+        &self,
+        job: Job,
+        was_abandoned: bool,
+        place: &Place,
+    ) -> Result<Next> {
         let (attempt, started) = (AttemptId::new(), Instant::now());
         let history = self.sweep.history(job.seed).await?;
         let Some(need) = history.need(&job.policy) else { return Ok(Next::Nothing) };
@@ -182,7 +187,9 @@ impl Runner {
         loop {
             sleep(job.policy.lease).await;
             let history = self.sweep.history(job.seed).await;
-            if history.is_ok_and(|it| it.answers().next().is_some() && it.need(&job.policy) != Some(need)) {
+            if history
+                .is_ok_and(|it| it.answers().next().is_some() && it.need(&job.policy) != Some(need))
+            {
                 return info!(seed = job.seed, "another worker finished first");
             }
         }

@@ -76,7 +76,10 @@ impl Submitter {
     /// lost or a seed looks outside the bundle.
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
         let is_new = self.survey.values().all(|history| history.entries.is_empty());
-        if is_new && self.queue.is_shared() && let Some(&first) = self.outstanding.first() {
+        if is_new
+            && self.queue.is_shared()
+            && let Some(&first) = self.outstanding.first()
+        {
             let history = self.scout(first).await?;
             self.survey.insert(first, history);
         }
@@ -103,7 +106,9 @@ impl Submitter {
         let mut checks = interval(CHECK_PERIOD);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while flow.is_continue() && !self.outstanding.is_empty() {
-            while reads.len() < PARALLEL_READS && let Some(seed) = to_read.pop_first() {
+            while reads.len() < PARALLEL_READS
+                && let Some(seed) = to_read.pop_first()
+            {
                 let sweep = self.sweep.clone();
                 reads.push(async move { sweep.history(seed).await });
             }
@@ -142,7 +147,11 @@ impl Submitter {
         self.give_up = Instant::now() + 2 * self.policy.lease;
     }
 
-    async fn absorb(&mut self, mut history: History, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+    async fn absorb(
+        &mut self,
+        mut history: History,
+        watcher: &mut Watcher<'_>,
+    ) -> Result<ControlFlow<()>> {
         let seed = history.seed;
         if !self.outstanding.contains(&seed) {
             return Ok(ControlFlow::Continue(()));
@@ -232,7 +241,12 @@ impl Submitter {
     async fn read_outstanding(&self) -> Result<Vec<History>> {
         if self.outstanding.len() > self.survey.len() / 100 {
             let seeds = Seeds(self.outstanding.clone());
-            return Ok(self.sweep.survey(Some(&seeds), Scrutiny::Quick).await?.into_values().collect());
+            return Ok(self
+                .sweep
+                .survey(Some(&seeds), Scrutiny::Quick)
+                .await?
+                .into_values()
+                .collect());
         }
         let reads = stream::iter(&self.outstanding).map(|&seed| self.sweep.history(seed));
         reads.buffer_unordered(PARALLEL_READS).try_collect().await

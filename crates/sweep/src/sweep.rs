@@ -55,7 +55,9 @@ impl Sweep {
 
     pub async fn open(store: &Store) -> Result<Self> {
         let help = "start one with `tidelock sweep SCENARIO --seeds FIRST..LAST`";
-        Self::find(store).await?.ok_or_else(|| Error::refused(format!("{store} holds no sweep"), help))
+        Self::find(store)
+            .await?
+            .ok_or_else(|| Error::refused(format!("{store} holds no sweep"), help))
     }
 
     /// Starts the sweep that is proposed, or joins it if it has been started.
@@ -84,7 +86,8 @@ impl Sweep {
         let changes = Layers::read(self).await?.listing.changes(&proposal.source)?;
         let listed: String = changes.iter().take(20).map(|it| format!("\n  {it}")).collect();
         let problem = format!("the sweep in {store} was started with other files:{listed}");
-        let help = format!("{USE_ANOTHER}, or leave out the scenario to go on with the stored files");
+        let help =
+            format!("{USE_ANOTHER}, or leave out the scenario to go on with the stored files");
         if changes.is_empty() { Ok(()) } else { Err(Error::refused(problem, help)) }
     }
 
@@ -98,7 +101,8 @@ impl Sweep {
     /// Every seed that has ever been requested.
     pub async fn requested(&self) -> Result<Seeds> {
         let ranges = self.store.list(RANGES).await?;
-        let ranges = ranges.iter().filter_map(|it| it.key.rsplit('/').next()?.parse::<Seeds>().ok());
+        let ranges =
+            ranges.iter().filter_map(|it| it.key.rsplit('/').next()?.parse::<Seeds>().ok());
         Ok(Seeds(ranges.flat_map(|seeds| seeds.0).collect()))
     }
 

@@ -65,7 +65,8 @@ impl Sweep {
         let history = self.history(seed).await?;
         let mut failure = match (history.state(), history.damage.first()) {
             (State::Diverged(answers), _) if digest.is_none() => {
-                let choices = answers.iter().map(|answer| format!("--digest {:.12}", answer.digest));
+                let choices =
+                    answers.iter().map(|answer| format!("--digest {:.12}", answer.digest));
                 let help = format!("choose with {}", choices.collect::<Vec<_>>().join(" or "));
                 return Err(Error::refused(format!("seed {seed} gave different digests"), help));
             }
@@ -135,7 +136,8 @@ impl Write for PartWriter {
     fn flush(&mut self) -> io::Result<()> {
         let bytes = std::mem::take(&mut self.pending);
         let part = Part { hash: Hash::of(&bytes), bytes: bytes.len() as u64 };
-        let stored = Handle::current().block_on(self.store.put(&self.copy.key(part.hash), bytes.into()));
+        let stored =
+            Handle::current().block_on(self.store.put(&self.copy.key(part.hash), bytes.into()));
         stored.map_err(io::Error::other)?;
         metrics::counter!("tidelock_stored_bytes_total").increment(part.bytes);
         self.parts.push(part);

@@ -51,6 +51,8 @@ enum Command {
 
     Worker(commands::worker::Worker),
 
+    Cluster(commands::cluster::Cluster),
+
     Results(commands::results::Results),
 
     Fetch(commands::fetch::Fetch),
@@ -85,6 +87,8 @@ impl Command {
             Self::Sweep(command) => command.execute(),
 
             Self::Worker(command) => command.execute(),
+
+            Self::Cluster(command) => command.execute(),
 
             Self::Results(command) => command.execute(),
 

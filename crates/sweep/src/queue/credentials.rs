@@ -12,7 +12,8 @@ use crate::{Error, Result};
 /// A connection is given up after a few of these without an answer.
 const PING_PERIOD: Duration = Duration::from_secs(2);
 
-const CREDENTIALS: &str = "NATS_USER and NATS_PASSWORD, NATS_TOKEN, NATS_CREDS, or NATS_CERT and NATS_KEY";
+const CREDENTIALS: &str =
+    "NATS_USER and NATS_PASSWORD, NATS_TOKEN, NATS_CREDS, or NATS_CERT and NATS_KEY";
 
 #[derive(Clone)]
 pub struct QueueAddress {
@@ -26,7 +27,8 @@ impl QueueAddress {
     pub fn new(list: &str, allows_strangers: bool) -> Result<Self> {
         let help = "write nats://HOST:PORT or tls://HOST:PORT, or several with commas between them";
         let servers = list.split(',').map(str::parse).collect::<std::io::Result<_>>();
-        let servers = servers.map_err(|_| Error::refused("the queue's address is malformed", help))?;
+        let servers =
+            servers.map_err(|_| Error::refused("the queue's address is malformed", help))?;
         let address = Self { servers, allows_strangers };
         let has_variable = ["NATS_USER", "NATS_TOKEN", "NATS_CREDS", "NATS_CERT"].map(variable);
         let has_user = address.servers.iter().any(|server| server.username().is_some());
@@ -35,7 +37,6 @@ impl QueueAddress {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        rustls::crypto::ring::default_provider().install_default().ok();
         let options = self.credentials().await?.name("tidelock").ping_interval(PING_PERIOD);
         let options = options.ignore_discovered_servers().max_reconnects(None);
         let client = options.connect(&*self.servers).await.map_err(|error| match error.kind() {
@@ -45,7 +46,9 @@ impl QueueAddress {
             _ => Error::queue(error),
         })?;
         let server = client.server_info();
-        self.require_safety(server.auth_required || server.tls_required && variable("NATS_CERT").is_some())?;
+        self.require_safety(
+            server.auth_required || server.tls_required && variable("NATS_CERT").is_some(),
+        )?;
         Ok(client)
     }
 
@@ -57,7 +60,9 @@ impl QueueAddress {
         match self.servers.iter().find(is_remote) {
             Some(server) if !is_authenticated && !self.allows_strangers => Err(Error::refused(
                 format!("the queue at {} is unauthenticated, and not on loopback", server.host()),
-                format!("have it ask for credentials, and set {CREDENTIALS}; or pass --allow-unauthenticated"),
+                format!(
+                    "have it ask for credentials, and set {CREDENTIALS}; or pass --allow-unauthenticated"
+                ),
             )),
             _ => Ok(()),
         }
@@ -85,7 +90,8 @@ impl QueueAddress {
             options = options.add_root_certificates(path.into()).require_tls(true);
         }
         if let (Some(certificate), Some(key)) = (variable("NATS_CERT"), variable("NATS_KEY")) {
-            options = options.add_client_certificate(certificate.into(), key.into()).require_tls(true);
+            options =
+                options.add_client_certificate(certificate.into(), key.into()).require_tls(true);
         }
         Ok(options)
     }

@@ -78,7 +78,9 @@ pub enum Purpose {
     Rerun,
     /// To race a worker that has been at it since then. Being at the back of the queue, it is
     /// reached only by workers that have nothing else to do.
-    Backup { since_ms: u64 },
+    Backup {
+        since_ms: u64,
+    },
 }
 
 /// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.

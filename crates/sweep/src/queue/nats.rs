@@ -90,7 +90,8 @@ impl NatsQueue {
 
     async fn publish(&self, subject: &str, job: &Job) -> Result<()> {
         let payload = serde_json::to_vec(job).expect("a job is plain data");
-        let sent = within(REQUEST_TIMEOUT, self.context.publish(subject.to_owned(), payload.into()));
+        let sent =
+            within(REQUEST_TIMEOUT, self.context.publish(subject.to_owned(), payload.into()));
         within(REQUEST_TIMEOUT, sent.await?.into_future()).await.map(drop)
     }
 
@@ -99,13 +100,20 @@ impl NatsQueue {
             sleep(POLL / 4).await;
             return Ok(None);
         };
-        let mut batch = within(POLL, consumer.batch().max_messages(1).expires(POLL).messages()).await?;
-        let Some(message) = within(POLL + POLL / 2, batch.try_next()).await? else { return Ok(None) };
+        let mut batch =
+            within(POLL, consumer.batch().max_messages(1).expires(POLL).messages()).await?;
+        let Some(message) = within(POLL + POLL / 2, batch.try_next()).await? else {
+            return Ok(None);
+        };
         let deliveries = message.info().map_err(Error::queue)?.delivered;
         let Ok(job) = serde_json::from_slice(&message.payload) else {
             return message.ack_with(AckKind::Term).await.map(|()| None).map_err(Error::queue);
         };
-        Ok(Some(Claim { job, abandonments: deliveries.max(1) as u64 - 1, lease: Box::new(message) }))
+        Ok(Some(Claim {
+            job,
+            abandonments: deliveries.max(1) as u64 - 1,
+            lease: Box::new(message),
+        }))
     }
 
     fn news_subject(&self) -> String {
@@ -122,7 +130,8 @@ impl Queue for NatsQueue {
     async fn send(&self, jobs: &[Job]) -> Result<()> {
         let consumer = self.consumer().await?.ok_or_else(|| Error::queue("it is closed"))?;
         for some in jobs.chunks(JOBS_IN_FLIGHT) {
-            let sent = some.iter().map(|job| self.publish(&consumer.cached_info().stream_name, job));
+            let sent =
+                some.iter().map(|job| self.publish(&consumer.cached_info().stream_name, job));
             future::try_join_all(sent).await.inspect_err(|_| *self.known() = None)?;
         }
         Ok(())

@@ -46,9 +46,9 @@ pub fn open(path: &Path) -> Result<(PathBuf, Arc<dyn ObjectStore>)> {
 
 /// `object_store` writes to `KEY#N`, and then renames that.
 pub fn remove_unfinished_writes(store: &Path) -> u64 {
-    let files = WalkDir::new(store).into_iter().filter_entry(|entry| {
-        entry.depth() != 1 || entry.file_name() != crate::scratch::FOLDER
-    });
+    let files = WalkDir::new(store)
+        .into_iter()
+        .filter_entry(|entry| entry.depth() != 1 || entry.file_name() != crate::scratch::FOLDER);
     let removed = files.flatten().filter_map(|file| {
         file.file_name().to_str()?.rsplit_once('#')?.1.parse::<u64>().ok()?;
         let metadata = file.metadata().ok()?;

@@ -73,7 +73,13 @@ impl Store {
         patience: Duration,
     ) -> Self {
         let current = Arc::new(fastrand::usize(..endpoints.len()).into());
-        Self { location: location.into(), folder: None, endpoints: endpoints.into(), current, patience }
+        Self {
+            location: location.into(),
+            folder: None,
+            endpoints: endpoints.into(),
+            current,
+            patience,
+        }
     }
 
     /// For work that is worth more than a prompt error.
@@ -101,9 +107,8 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, key: &str) -> Result<Vec<u8>> {
-        let found = self.persist(|endpoint, silence| async move {
-            read(&*endpoint, key, silence).await
-        });
+        let found =
+            self.persist(|endpoint, silence| async move { read(&*endpoint, key, silence).await });
         found.await?.ok_or_else(|| Error::Missing(key.into()))
     }
 
@@ -113,7 +118,11 @@ impl Store {
             let (mut found, mut objects) = (endpoint.list(Some(&prefix.into())), Vec::new());
             while let Some(object) = timeout(silence, found.try_next()).await?? {
                 let modified_ms = object.last_modified.timestamp_millis();
-                objects.push(Object { key: object.location.into(), bytes: object.size, modified_ms });
+                objects.push(Object {
+                    key: object.location.into(),
+                    bytes: object.size,
+                    modified_ms,
+                });
             }
             Ok(objects)
         })

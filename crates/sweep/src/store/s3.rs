@@ -15,9 +15,11 @@ const HELP: &str = "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID, AWS_SEC
 
 /// One for each of the endpoints that are listed, with commas between them.
 pub fn endpoints(location: &str) -> Result<Vec<Arc<dyn ObjectStore>>> {
-    let url = Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
+    let url =
+        Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
     let url = url.ok_or_else(|| Error::refused("the store's address is malformed", HELP))?;
-    rustls::crypto::ring::default_provider().install_default().ok();
+    // `reqwest` needs a default for its cryptography, and this installs the one that is built in.
+    drop(rustls::ClientConfig::builder());
 
     let client = AmazonS3ConfigKey::Client;
     // The store retries and keeps time itself, so that it can turn to another endpoint.

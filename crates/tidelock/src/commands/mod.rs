@@ -14,6 +14,8 @@ pub mod run;
 
 pub mod report;
 
+pub mod cluster;
+
 pub mod collect;
 
 pub mod fetch;

@@ -24,18 +24,27 @@ pub struct Results {
 
 impl Results {
     pub fn execute(self) -> Result<Exit> {
-        let survey = with_sweep(&self.store, async |it| Ok(it.survey(None, Scrutiny::Quick).await?))?;
+        let survey =
+            with_sweep(&self.store, async |it| Ok(it.survey(None, Scrutiny::Quick).await?))?;
         write_to(None, |out| {
             for (seed, history) in &survey {
                 match history.state() {
-                    State::Finished(_) if self.json => writeln!(out, "{}", findings::to_json(history))?,
+                    State::Finished(_) if self.json => {
+                        writeln!(out, "{}", findings::to_json(history))?
+                    }
                     _ if self.json && self.all => writeln!(out, "{}", findings::to_json(history))?,
                     State::Pending if !self.all => {}
                     _ if self.json => {}
                     state => {
-                        let digests = findings::answers(&state).into_iter().map(|it| it.digest.to_string());
+                        let digests =
+                            findings::answers(&state).into_iter().map(|it| it.digest.to_string());
                         let rest: Vec<String> = digests.chain(findings::cause(&state)).collect();
-                        writeln!(out, "{seed:<8} {:<9} {}", findings::status(&state), rest.join("  "))?;
+                        writeln!(
+                            out,
+                            "{seed:<8} {:<9} {}",
+                            findings::status(&state),
+                            rest.join("  ")
+                        )?;
                     }
                 }
             }
@@ -44,7 +53,10 @@ impl Results {
         note(findings::totals(&survey));
         let mut exit = Exit::Passed;
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
-            note(format_args!("error: NONDETERMINISM: seed {} gave different digests", history.seed));
+            note(format_args!(
+                "error: NONDETERMINISM: seed {} gave different digests",
+                history.seed
+            ));
             exit = Exit::Failed;
         }
         Ok(exit)

@@ -112,7 +112,10 @@ impl Sweep {
         let cache = sweep.store.folder().map_or_else(default_cache, |it| it.join(CACHE_FOLDER));
         let runner = || {
             let (jobs, simulator) = (self.working.jobs(), Box::new(ChildProcess));
-            Runner::new(&sweep, Setup { jobs, cache: &cache, simulator, proposal, has_peers: false })
+            Runner::new(
+                &sweep,
+                Setup { jobs, cache: &cache, simulator, proposal, has_peers: false },
+            )
         };
         let mut submitter = self.attach(&sweep, queue.clone(), runner().await?).await?;
 
@@ -147,7 +150,8 @@ impl Sweep {
         let (rerun_percent, lease) = (self.rerun_percent, self.lease);
         let policy = Policy { keeps_passing: !self.keep_failing_only, rerun_percent, lease };
         let scrutiny = if self.verify { Scrutiny::Thorough } else { Scrutiny::Quick };
-        let mut submitter = Submitter::attach(sweep, queue, scout, seeds, (policy, scrutiny)).await?;
+        let mut submitter =
+            Submitter::attach(sweep, queue, scout, seeds, (policy, scrutiny)).await?;
         if self.retry {
             submitter.retry_set_aside().await?;
         }
@@ -171,11 +175,18 @@ impl Progress {
     const LINE_PERIOD: Duration = Duration::from_secs(5);
 
     fn new(seeds: usize, stops_at_failure: bool) -> Self {
-        let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} seeds{msg}, {eta} left");
+        let style =
+            ProgressStyle::with_template("{wide_bar} {pos} of {len} seeds{msg}, {eta} left");
         let bar = ProgressBar::new(seeds as u64).with_style(style.expect("the template is valid"));
         bar.enable_steady_tick(Duration::from_millis(200));
         let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
-        Self { bar, stops_at_failure, failures: 0, causes: BTreeSet::new(), last_line: Instant::now() }
+        Self {
+            bar,
+            stops_at_failure,
+            failures: 0,
+            causes: BTreeSet::new(),
+            last_line: Instant::now(),
+        }
     }
 
     fn show(&mut self, history: &History) -> ControlFlow<()> {

@@ -58,9 +58,14 @@ impl Worker {
     async fn serve(&self, address: &QueueAddress) -> Result<Infallible> {
         if let Some(address) = self.metrics {
             let exporter = PrometheusBuilder::new().with_http_listener(address);
-            exporter.set_buckets(&BUCKETS_S).and_then(PrometheusBuilder::install).map_err(|error| {
-                Error::new(Exit::BadInput, format_args!("can't serve metrics at {address}: {error}"))
-            })?;
+            exporter.set_buckets(&BUCKETS_S).and_then(PrometheusBuilder::install).map_err(
+                |error| {
+                    Error::new(
+                        Exit::BadInput,
+                        format_args!("can't serve metrics at {address}: {error}"),
+                    )
+                },
+            )?;
             tidelock_sweep::describe_metrics();
         }
         let store = Store::create(&self.store)?;
@@ -82,7 +87,8 @@ impl Worker {
         address: &QueueAddress,
     ) -> tidelock_sweep::Result<Option<tidelock_sweep::Worker>> {
         let Some(sweep) = Sweep::find(store).await? else { return Ok(None) };
-        let (jobs, cache) = (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
+        let (jobs, cache) =
+            (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
         let simulator = Box::new(ChildProcess);
         let setup = Setup { jobs, cache, simulator, proposal: None, has_peers: true };
         let runner = Runner::new(&sweep, setup).await?;

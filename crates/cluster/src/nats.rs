@@ -1,0 +1,36 @@
+//! One server of a JetStream cluster.
+
+use std::io;
+
+use crate::process::{Process, find};
+use crate::{Cluster, NODES, Server, write_private};
+
+pub const CLIENT_PORT: u16 = 14222;
+const ROUTE_PORT: u16 = 16222;
+
+pub fn start(cluster: &Cluster, node: usize) -> io::Result<Process> {
+    let (disk, token) = (cluster.disk(Server::Queue(node)), &cluster.plan.queue_token);
+    let route = |node| format!("\"nats://route:{token}@{}\"", cluster.socket(node, ROUTE_PORT));
+    let routes: Vec<String> = (0..NODES).filter(|&other| other != node).map(route).collect();
+    let configuration = format!(
+        r#"
+        server_name: queue{node}
+        listen: "{clients}"
+        authorization {{ token: "{token}" }}
+        jetstream {{ store_dir: {disk:?} }}
+        cluster {{
+            name: tidelock
+            listen: "{peers}"
+            authorization {{ user: route, password: "{token}" }}
+            routes: [{routes}]
+        }}
+        "#,
+        clients = cluster.socket(node, CLIENT_PORT),
+        peers = cluster.socket(node, ROUTE_PORT),
+        routes = routes.join(", "),
+    );
+    let path = disk.with_extension("conf");
+    write_private(&path, &configuration)?;
+    let program = find("nats-server", "apt-get install nats-server")?;
+    Process::start(program, &disk.with_extension("log"), |it| it.arg("--config").arg(&path))
+}

@@ -1,0 +1,68 @@
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tidelock_cluster::{BUCKET, Process};
+
+use crate::error::{Error, Exit, Result};
+use crate::output::{conclude, note};
+use crate::sweeping::until_signal;
+
+/// Start a queue, a store and workers on this machine, each as a process, until stopped
+#[derive(clap::Args)]
+#[command(after_help = "\
+It needs nats-server and garage, and prints the command that gives it work. Started again with the
+same folder, it still has its results.
+
+Example:
+  tidelock cluster rehearsal --workers 8")]
+pub struct Cluster {
+    /// For the servers' disks, and everybody's logs
+    folder: PathBuf,
+    /// Worker processes, each of which runs one seed at a time
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    workers: usize,
+    /// The workers serve the store s3://tidelock/NAME
+    #[arg(long, default_value = "sweep")]
+    name: String,
+}
+
+impl Cluster {
+    pub fn execute(self) -> Result<Exit> {
+        let failed =
+            |error| Error::new(Exit::NoResult, format_args!("the cluster failed: {error}"));
+        let (mut processes, instructions) = self.start().map_err(failed)?;
+        conclude(Exit::Passed, instructions)?;
+        note("ready; Ctrl-C stops it all");
+        until_signal(async {
+            while !processes.is_empty() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                processes.retain_mut(|process| process.check().map_err(note).is_ok());
+            }
+            Ok(())
+        })?;
+        Ok(Exit::Passed)
+    }
+
+    fn start(&self) -> io::Result<(Vec<Process>, String)> {
+        let cluster = tidelock_cluster::Cluster::open(&self.folder)?;
+        // It may be beside a scenario, and holds secrets.
+        std::fs::write(self.folder.join(tidelock_inputs::MARKER), "")?;
+        let mut processes: Vec<_> = cluster.start_all()?.into_iter().map(|(_, it)| it).collect();
+        let (queue, store) = (cluster.queue(), format!("s3://{BUCKET}/{}", self.name));
+        for index in 0..self.workers {
+            let cache = self.folder.join(format!("worker{index}"));
+            let log = cache.with_extension("log");
+            processes.push(Process::start(std::env::current_exe()?, &log, |command| {
+                command.args(["worker", "--jobs=1", "--queue", &queue, "--store", &store]);
+                command.arg("--cache").arg(&cache).envs(cluster.variables())
+            })?);
+        }
+        let variables = cluster.write_variables()?;
+        let instructions = format!(
+            ". {}\ntidelock sweep SCENARIO --seeds 1..1000 --store {store} --queue {queue}",
+            variables.display()
+        );
+        Ok((processes, instructions))
+    }
+}

@@ -18,8 +18,8 @@ pub fn endpoints(location: &str) -> Result<Vec<Arc<dyn ObjectStore>>> {
     let url =
         Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
     let url = url.ok_or_else(|| Error::refused("the store's address is malformed", HELP))?;
-    // `reqwest` needs a default for its cryptography, and this installs the one that is built in.
-    drop(rustls::ClientConfig::builder());
+    #[expect(deprecated, reason = "it lacks post-quantum key exchange, but builds far quicker")]
+    rustls::crypto::ring::default_provider().install_default().ok();
 
     let client = AmazonS3ConfigKey::Client;
     // The store retries and keeps time itself, so that it can turn to another endpoint.

@@ -2,6 +2,7 @@
 //! share the runs that they have in common.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::ops::Sub;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -9,16 +10,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity};
+use tempfile::TempDir;
 use xshell::{Shell, cmd};
 
 use super::memory;
 
-/// As deep as an example's folder, so that relative paths mean the same in both.
-const FOLDER: &str = "target/bench";
-
 pub struct Lab {
     /// In the project's root.
     pub shell: Shell,
+    /// As deep as an example's folder, so that relative paths mean the same in both.
+    folder: TempDir,
     tidelock: PathBuf,
     /// Where what is to run on one core runs. The first tends to get the interrupts.
     last_cpu: usize,
@@ -55,15 +56,16 @@ impl Sub for Cost {
 
 impl Lab {
     pub fn prepare(shell: &Shell, tidelock: Option<&Path>) -> Result<Self> {
-        shell.create_dir(FOLDER)?;
-        shell.copy_file("bench/regions.gml", FOLDER)?;
+        let folder = TempDir::with_prefix_in("bench-", shell.create_dir("target")?)?;
+        let out = folder.path();
+        shell.copy_file("bench/regions.gml", out)?;
         for mut build in [
             cmd!(shell, "cargo build --quiet --locked --release"),
-            cmd!(shell, "cc -O2 -o {FOLDER}/handoff_model bench/handoff_model.c"),
-            cmd!(shell, "cc -O2 -o {FOLDER}/bulk bench/bulk.c"),
-            cmd!(shell, "cc -O2 -pthread -o {FOLDER}/calls-glibc bench/calls.c"),
-            cmd!(shell, "musl-gcc -O2 -static -o {FOLDER}/calls-musl bench/calls.c"),
-            cmd!(shell, "go build -o {FOLDER}/calls-go bench/calls.go"),
+            cmd!(shell, "cc -O2 -o {out}/handoff_model bench/handoff_model.c"),
+            cmd!(shell, "cc -O2 -o {out}/bulk bench/bulk.c"),
+            cmd!(shell, "cc -O2 -pthread -o {out}/calls-glibc bench/calls.c"),
+            cmd!(shell, "musl-gcc -O2 -static -o {out}/calls-musl bench/calls.c"),
+            cmd!(shell, "go build -o {out}/calls-go bench/calls.go"),
             cmd!(shell, "examples/go/build"),
         ] {
             build.set_quiet(true);
@@ -73,6 +75,7 @@ impl Lab {
         let allowed = sched_getaffinity(None)?;
         Ok(Self {
             shell: shell.clone(),
+            folder,
             tidelock: tidelock.map_or(Ok(own), std::path::absolute)?,
             last_cpu: (0..CpuSet::MAX_CPU).rfind(|&cpu| allowed.is_set(cpu)).context("no CPU")?,
             round_trip_s: None,
@@ -129,8 +132,8 @@ impl Lab {
         memory::peak_bytes(self.run(&self.save(scenario)?, 1)?.stderr(Stdio::null()).spawn()?)
     }
 
-    fn folder(&self) -> PathBuf {
-        self.shell.current_dir().join(FOLDER)
+    fn folder(&self) -> &Path {
+        self.folder.path()
     }
 
     fn save(&self, scenario: &str) -> Result<PathBuf> {
@@ -143,7 +146,7 @@ impl Lab {
         let out = self.folder().join("run");
         self.shell.remove_path(&out)?;
         // Or the run would wait, when it syncs, for the last one's removal too.
-        cmd!(self.shell, "sync --file-system {FOLDER}").quiet().run()?;
+        rustix::fs::syncfs(File::open(self.folder())?)?;
         let mut command = match workers {
             1 => self.on_one_core(&self.tidelock),
             _ => Command::new(&self.tidelock),

@@ -3,6 +3,7 @@
 //! nothing that it decides can change what a host does.
 
 mod agenda;
+mod alarm;
 mod cores;
 mod guests;
 pub mod machine;

@@ -14,7 +14,12 @@ use tidelock_protocol::{Envelope, Instant};
 const MOST_TRAIN_BYTES: usize = 60 << 10;
 
 #[derive(Default)]
-pub struct Transit(BinaryHeap<Train>);
+pub struct Transit {
+    trains: BinaryHeap<Train>,
+    /// The agenda needn't hear of arrivals from this time on: it knows, or will when the host's
+    /// turn is over, of something earlier.
+    known_from: Instant,
+}
 
 /// Packets for one host, in order, framed as in a mailbox.
 #[derive(PartialEq, Eq)]
@@ -56,19 +61,30 @@ impl Train {
 }
 
 impl Transit {
-    pub fn add(&mut self, train: Train) {
-        self.0.push(train);
+    /// Returns whether the agenda must be told to expect it.
+    pub fn add(&mut self, train: Train) -> bool {
+        let is_news = train.head.arrival < self.known_from;
+        self.known_from = self.known_from.min(train.head.arrival);
+        self.trains.push(train);
+        is_news
+    }
+
+    /// What to tell the agenda at the end of a turn, given the host's own next event.
+    pub fn next_event(&mut self, own: Instant) -> Instant {
+        self.known_from = own.min(self.next_arrival());
+        self.known_from
     }
 
     pub fn next_arrival(&self) -> Instant {
-        self.0.peek().map_or(Instant::NEVER, |train| train.head.arrival)
+        self.trains.peek().map_or(Instant::NEVER, |train| train.head.arrival)
     }
 
     /// Fills an inbox with what arrives before the mailbox's horizon, as far as it fits.
     pub fn deliver(&mut self, mailbox: &mut Mailbox) {
         let horizon = mailbox.order.horizon;
+        self.known_from = Instant::ZERO;
         mailbox.inbox.clear();
-        while let Some(mut train) = self.0.peek_mut()
+        while let Some(mut train) = self.trains.peek_mut()
             && train.head.arrival < horizon
             && let Some((envelope, packet, rest)) =
                 split_packet(&train.frames[train.delivered_bytes..])

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rustix::process::Pid;
 use rustix::thread::futex;
 use tidelock_inputs::Inputs;
@@ -14,6 +14,7 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::agenda::{Agenda, Latency, Turn};
+use crate::alarm::{self, Alarm};
 use crate::cores::{self, Cores};
 use crate::shared::{Key, Shared};
 use crate::transit::{Train, Transit};
@@ -29,15 +30,14 @@ pub struct Crew<'a> {
     cores: &'a Cores,
     hosts: Vec<Host>,
     agenda: Mutex<Agenda>,
-    /// Tells idle workers to look at the agenda: the count if they spin, the other if they sleep.
-    calls: AtomicU64,
-    call: Condvar,
+    alarms: Vec<Alarm>,
     error: Mutex<Option<Error>>,
     is_aborted: AtomicBool,
     workers_left: AtomicUsize,
     pub wakeups: AtomicU64,
 }
 
+#[repr(align(64))]
 struct Host {
     /// Never contended: the agenda gives a host to one worker at a time.
     seat: Mutex<Seat>,
@@ -57,10 +57,14 @@ struct Worker<'a> {
     /// What to tell the agenda when the turns are over.
     expected: Vec<(HostId, Instant)>,
     stopped: Vec<(HostId, Instant)>,
+    /// The real time that each turn took.
+    costs: Vec<(HostId, Duration)>,
+    to_rouse: Vec<usize>,
+    wakeups: u64,
 }
 
-/// An idle worker looks out this long before it sleeps: about what being woken would cost.
-const SPIN: Duration = Duration::from_micros(50);
+const COST_OF_A_TURN: Duration = Duration::from_micros(15);
+const COST_OF_A_RECORDED_BYTE: Duration = Duration::from_nanos(100);
 
 impl<'a> Crew<'a> {
     pub fn new(
@@ -90,8 +94,7 @@ impl<'a> Crew<'a> {
             cores,
             hosts: shared.keys().map(host).collect(),
             agenda: Mutex::new(agenda),
-            calls: AtomicU64::new(0),
-            call: Condvar::new(),
+            alarms: (0..options.workers).map(|_| Alarm::default()).collect(),
             error: Mutex::new(None),
             is_aborted: AtomicBool::new(false),
             workers_left: AtomicUsize::new(options.workers),
@@ -102,8 +105,9 @@ impl<'a> Crew<'a> {
     pub fn work(&self, index: usize) {
         cores::pin(None, &[self.cores.of(index)]);
         let bell = self.shared.bell_of_worker(index);
-        let (turns, expected, stopped) = Default::default();
-        let mut worker = Worker { crew: self, index, bell, turns, expected, stopped };
+        let (turns, expected, stopped, costs, to_rouse, wakeups) = Default::default();
+        let mut worker =
+            Worker { crew: self, index, bell, turns, expected, stopped, costs, to_rouse, wakeups };
         match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| worker.run())) {
             Ok(Ok(())) => drop(self.workers_left.fetch_sub(1, Release)),
             Ok(Err(error)) => self.abort(error),
@@ -121,8 +125,7 @@ impl<'a> Crew<'a> {
             let bell = self.shared.bell_of_worker(worker);
             self.shared.ring(bell, bell);
         }
-        let _no_worker_is_about_to_sleep = self.agenda.lock();
-        self.call.notify_all();
+        self.alarms.iter().for_each(Alarm::ring);
     }
 
     pub fn is_over(&self) -> bool {
@@ -162,9 +165,10 @@ impl Worker<'_> {
     fn run(&mut self) -> Result<(), Error> {
         self.wait_for_hosts_to_start()?;
         while self.next_turns()? {
-            self.crew.wakeups.fetch_add(self.turns.len() as u64, Relaxed);
+            self.wakeups += self.turns.len() as u64;
             self.take_turns(false)?;
         }
+        self.crew.wakeups.fetch_add(self.wakeups, Relaxed);
         let horizon = self.crew.agenda.lock().end();
         let own = self.crew.world.hosts().skip(self.index).step_by(self.crew.cores.all().len());
         self.turns.extend(own.map(|host| Turn {
@@ -194,41 +198,31 @@ impl Worker<'_> {
     /// Reports on the last turns, and waits for new ones. False when the run is at its end.
     fn next_turns(&mut self) -> Result<bool, Error> {
         let crew = self.crew;
-        let mut agenda = crew.agenda.lock();
-        self.stopped.drain(..).for_each(|(host, at)| agenda.stop(host, at));
-        self.expected.drain(..).for_each(|(host, at)| agenda.expect(host, at));
-        agenda.release(self.index, self.turns.drain(..));
+        let may_spin = !crew.cores.is_crowded();
+        self.turns.clear();
         loop {
-            crew.check()?;
+            let mut agenda = alarm::spin(may_spin, || crew.agenda.try_lock())
+                .unwrap_or_else(|| crew.agenda.lock());
+            self.stopped.drain(..).for_each(|(host, at)| agenda.stop(host, at));
+            self.expected.drain(..).for_each(|(host, at)| agenda.expect(host, at));
+            agenda.release(self.index, self.costs.drain(..));
             if agenda.is_done() {
-                crew.call.notify_all();
+                crew.alarms.iter().for_each(Alarm::ring);
                 return Ok(false);
             }
-            if agenda.claim(self.index, &mut self.turns) {
-                crew.calls.fetch_add(1, Relaxed);
-                crew.call.notify_one();
-            }
+            agenda.claim(self.index, &mut self.turns, &mut self.to_rouse);
+            drop(agenda);
+            self.to_rouse.drain(..).for_each(|worker| crew.alarms[worker].ring());
+            crew.check()?;
             if !self.turns.is_empty() {
                 return Ok(true);
             }
-            let calls = crew.calls.load(Relaxed);
-            if !crew.cores.is_crowded() {
-                MutexGuard::unlocked(&mut agenda, || {
-                    let start = std::time::Instant::now();
-                    while crew.calls.load(Relaxed) == calls && start.elapsed() < SPIN {
-                        std::hint::spin_loop();
-                    }
-                });
-            }
-            if crew.calls.load(Relaxed) == calls && !agenda.is_done() {
-                crew.check()?;
-                crew.call.wait(&mut agenda);
-            }
+            crew.alarms[self.index].wait(may_spin);
         }
     }
 
     fn take_turns(&mut self, is_last: bool) -> Result<(), Error> {
-        let turns = std::mem::take(&mut self.turns);
+        let (turns, started) = (std::mem::take(&mut self.turns), std::time::Instant::now());
         for (index, &turn) in turns.iter().enumerate() {
             let next = turns.get(index + 1).map_or(self.bell, |next| Bell::of(next.host));
             self.give_order(turn, next, is_last);
@@ -245,8 +239,16 @@ impl Worker<'_> {
             }
         }
         turns.iter().try_for_each(|turn| self.hear_report(turn.host))?;
+        self.scale_costs_to(started.elapsed());
         self.turns = turns;
         Ok(())
+    }
+
+    /// The hosts ran back to back, so only their total time is known. Until now each cost is a guess.
+    fn scale_costs_to(&mut self, total: Duration) {
+        let guessed: Duration = self.costs.iter().map(|&(_, guess)| guess).sum();
+        let factor = total.div_duration_f64(guessed);
+        self.costs.iter_mut().for_each(|(_, cost)| *cost = cost.mul_f64(factor));
     }
 
     fn give_order(
@@ -288,12 +290,14 @@ impl Worker<'_> {
         let crew = self.crew;
         let mut seat = crew.hosts[host.index()].seat.lock();
         let mailbox = crew.shared.mailbox(&mut seat.key);
+        let recorded_bytes = mailbox.records.contents().len() as u32;
+        self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORDED_BYTE * recorded_bytes));
         self.collect(host, mailbox)?;
         let Report { status, time, .. } = mailbox.report;
         match status {
             Report::PAUSED if time >= mailbox.order.horizon => {
-                let arrival = crew.hosts[host.index()].transit.lock().next_arrival();
-                self.expected.push((host, time.min(arrival)));
+                self.expected
+                    .push((host, crew.hosts[host.index()].transit.lock().next_event(time)));
             }
             Report::STOPPED => self.stopped.push((host, time)),
             _ => return Err(crew.damaged(host)),
@@ -309,8 +313,9 @@ impl Worker<'_> {
             let envelope = train.head;
             let destination = crew.hosts.get(envelope.destination.index());
             let destination = destination.ok_or_else(|| crew.damaged(host))?;
-            destination.transit.lock().add(train);
-            self.expected.push((envelope.destination, envelope.arrival));
+            if destination.transit.lock().add(train) {
+                self.expected.push((envelope.destination, envelope.arrival));
+            }
         }
         mailbox.outbox.clear();
         if let records @ [_, ..] = mailbox.records.contents() {

@@ -1,24 +1,30 @@
-//! Which hosts run next, and how far they may go.
+//! Which hosts may run, and how far.
 //!
 //! A host's latency has two parts: `out`, from it to the middle of the network, and `back`, from
 //! there to it. Whatever it does next can't be *heard* in the middle before its next event plus
 //! `out`. The earliest such time of all hosts is the **front**: no packet that is still unsent
 //! can pass the middle before it. So any host may safely run up to the front plus its `back`, and
-//! no host needs to run until it holds the front up. One behind a 200 ms link is woken once in
-//! 400 ms, and workers never meet at a barrier.
+//! no host needs to run until it is about to hold the front up. Then it is **ripe**. One behind a
+//! 200 ms link is woken once in 400 ms, and workers never meet at a barrier.
 //!
 //! A host that runs alone need not wait for itself. It may go on towards the front of the others,
 //! until the first answer to anything that it sends could be back.
 //!
 //! Strict lockstep is the same with both parts taken as zero, and a front that moves only in
 //! whole windows.
+//!
+//! This file has what makes a schedule safe. What makes it quick is in [`balance`].
 
+mod balance;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidelock_protocol::{HostId, Instant, Span};
+
+use self::balance::{Balance, Load};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Latency {
@@ -38,10 +44,13 @@ pub struct Turn {
 
 pub struct Agenda {
     hosts: Vec<Host>,
-    /// The hosts that have something to do and aren't running, by when they can be heard.
-    waiting: BTreeSet<(Instant, HostId)>,
+    /// The hosts that have something to do, by how far the front must come for them to ripen.
+    unripe: BTreeSet<(Instant, HostId)>,
+    /// By when they can be heard.
+    ripe: BTreeMap<(Instant, HostId), Load>,
     /// By worker: when the first of the hosts that it is running can be heard.
     running: Vec<Instant>,
+    balance: Balance,
     /// No packet takes less than this, and each turn moves its host on by at least this.
     step: Span,
     least_out: Span,
@@ -53,12 +62,15 @@ pub struct Agenda {
     first_stop: Option<(Instant, HostId)>,
 }
 
+#[repr(align(64))]
 struct Host {
     latency: Latency,
     next_event: Instant,
+    /// It ripens when the front is this near to when it can be heard: at least a step, and at most
+    /// `out` and `back` together, or it couldn't run yet.
+    lead: Span,
+    load: Load,
     state: State,
-    /// The worker that last ran it.
-    home: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,11 +80,18 @@ enum State {
     Stopped,
 }
 
-/// A worker takes at most this many hosts at a time, so that their mail stays in its cache.
-const MOST_TURNS: usize = 32;
-
 /// So that progress can be shown.
 const LONGEST_LONE_TURN: Span = Span::from_secs(1);
+
+impl Host {
+    fn heard_at(&self) -> Instant {
+        self.next_event + self.latency.out
+    }
+
+    fn ripens_at(&self) -> Instant {
+        self.heard_at() - self.lead
+    }
+}
 
 impl Agenda {
     pub fn new(latencies: &[Latency], end: Instant, workers: usize, is_strict: bool) -> Self {
@@ -80,31 +99,43 @@ impl Agenda {
         let backs = || latencies.iter().map(|latency| latency.back);
         let least = [outs().min(), backs().min()].map(Option::unwrap_or_default);
         let smallest_link = least.into_iter().filter(|&span| span > Span::ZERO).min();
+        let step = if is_strict { smallest_link.unwrap_or_default() } else { least[0] + least[1] };
+        assert!(step > Span::ZERO || latencies.is_empty(), "time could not pass");
         let hosts = latencies.iter().enumerate().map(|(index, &latency)| Host {
             latency: if is_strict { Latency::default() } else { latency },
             next_event: Instant::ZERO,
+            lead: Span::ZERO,
+            load: Load::at(index % workers),
             state: State::Waiting,
-            home: index % workers,
         });
         let mut agenda = Self {
             hosts: hosts.collect(),
-            waiting: BTreeSet::new(),
+            unripe: BTreeSet::new(),
+            ripe: BTreeMap::new(),
             running: vec![Instant::NEVER; workers],
-            step: if is_strict { smallest_link.unwrap_or_default() } else { least[0] + least[1] },
+            balance: Balance::new(workers, step),
+            step,
             least_out: least[0],
             window_end: is_strict.then_some(Instant::ZERO),
             end,
             stop_delay: outs().max().unwrap_or_default() + backs().max().unwrap_or_default(),
             first_stop: None,
         };
-        assert!(agenda.step > Span::ZERO || latencies.is_empty(), "time could not pass");
         (0..latencies.len()).for_each(|index| agenda.enlist(HostId(index as u32)));
         agenda
     }
 
+    /// The front of the hosts that are ripe or running.
+    fn near_front(&self) -> Instant {
+        let ripe = self.ripe.first_key_value().map_or(Instant::NEVER, |(first, _)| first.0);
+        self.running.iter().fold(ripe, |front, &running| front.min(running))
+    }
+
+    /// The front, or a time not long before it.
     pub fn front(&self) -> Instant {
-        let waiting = self.waiting.first().map_or(Instant::NEVER, |first| first.0);
-        self.running.iter().fold(waiting, |front, &running| front.min(running))
+        let unripe = self.unripe.first().map_or(Instant::NEVER, |&(ripens_at, _)| ripens_at);
+        // Near time zero, a host's lead may have been cut short.
+        self.near_front().min(if unripe == Instant::ZERO { unripe } else { unripe + self.step })
     }
 
     pub fn is_done(&self) -> bool {
@@ -119,45 +150,49 @@ impl Agenda {
         self.first_stop.map(|(_, host)| host)
     }
 
-    /// Gives an idle worker its share of the hosts that are due. Returns whether more are.
-    pub fn claim(&mut self, worker: usize, turns: &mut Vec<Turn>) -> bool {
-        let front = self.front();
-        let (reach, due_before) = match &mut self.window_end {
-            None => (front, front + self.step),
-            Some(window_end) => {
-                if front >= *window_end {
-                    *window_end = front + self.step;
-                }
-                (*window_end, *window_end)
-            }
-        };
-        let due = || self.waiting.range(..(due_before, HostId(0))).map(|&(_, host)| host);
-        let workers = self.running.len();
-        let count = due().take(MOST_TURNS * workers).count();
-        let share = count.div_ceil(workers);
-        // A host is cheapest to run where it ran last, but no worker idles for that.
-        let is_own = |host: &HostId| self.hosts[host.index()].home == worker;
-        let turn = |host: HostId| {
+    /// Ripens all that should be, and returns how far a host with no latency may run.
+    fn ripen(&mut self) -> Instant {
+        let mut reach = self.near_front();
+        if let Some(window_end) = self.window_end {
+            let front = reach.min(self.unripe.first().map_or(Instant::NEVER, |first| first.0));
+            reach = if front < window_end { window_end } else { front + self.step };
+            self.window_end = Some(reach);
+        }
+        while let Some(&(_, id)) =
+            self.unripe.first().filter(|first| first.0 < reach || first.0 == Instant::ZERO)
+        {
+            let host = &self.hosts[id.index()];
+            self.unripe.pop_first();
+            self.ripe.insert((host.heard_at(), id), host.load);
+            reach = self.window_end.unwrap_or(reach.min(host.heard_at()));
+        }
+        reach
+    }
+
+    /// Gives an idle worker some ripe hosts, if there are any that it should take, and names the
+    /// other idle workers that should now come for theirs.
+    pub fn claim(&mut self, worker: usize, turns: &mut Vec<Turn>, to_rouse: &mut Vec<usize>) {
+        let reach = self.ripen();
+        let ripe = self.ripe.iter().map(|(&(heard_at, host), &load)| (host, heard_at, load));
+        let mut take = |host: HostId| {
             let back = self.hosts[host.index()].latency.back;
             let horizon = self.end.min(reach + back);
-            Turn { host, horizon, lone_horizon: horizon, echo: self.least_out + back }
+            turns.push(Turn { host, horizon, lone_horizon: horizon, echo: self.least_out + back });
         };
-        turns.extend(due().filter(is_own).take(share).map(turn));
-        if turns.is_empty() {
-            turns.extend(due().take(share.div_ceil(2)).map(turn));
-        }
+        self.balance.deal(worker, reach, ripe, &mut take, to_rouse);
+
         let mut first_heard = Instant::NEVER;
         for turn in turns.iter() {
-            first_heard = first_heard.min(self.delist(turn.host));
+            self.delist(turn.host);
             let host = &mut self.hosts[turn.host.index()];
-            (host.state, host.home, host.next_event) = (State::Running, worker, Instant::NEVER);
+            first_heard = first_heard.min(host.heard_at());
+            (host.state, host.next_event) = (State::Running, Instant::NEVER);
         }
         if let ([alone], None) = (&mut turns[..], self.window_end) {
-            let reach = self.front().min(front + LONGEST_LONE_TURN);
+            let reach = self.front().clamp(reach, reach + LONGEST_LONE_TURN);
             alone.lone_horizon = self.end.min(reach + self.hosts[alone.host.index()].latency.back);
         }
         self.running[worker] = first_heard;
-        turns.len() < count
     }
 
     /// Something is due at `host` at this time: a packet, or the event that it has reported.
@@ -181,34 +216,38 @@ impl Agenda {
         self.hosts[host.index()].state = State::Stopped;
         self.first_stop = Some(self.first_stop.map_or((at, host), |first| first.min((at, host))));
         self.end = self.end.min(at + self.stop_delay);
-        self.waiting.retain(|(_, host)| self.hosts[host.index()].next_event < self.end);
+        let has_work = |host: &HostId| self.hosts[host.index()].next_event < self.end;
+        self.unripe.retain(|(_, host)| has_work(host));
+        self.ripe.retain(|(_, host), _| has_work(host));
     }
 
-    /// The worker's turns are over, and it has said what to `expect` of them.
-    pub fn release(&mut self, worker: usize, turns: impl IntoIterator<Item = Turn>) {
-        for Turn { host, .. } in turns {
-            if self.hosts[host.index()].state == State::Running {
-                self.hosts[host.index()].state = State::Waiting;
-                self.enlist(host);
+    /// The worker's turns are over, and it has said what to `expect` of them. Each comes with the
+    /// real time that it took.
+    pub fn release(&mut self, worker: usize, turns: impl IntoIterator<Item = (HostId, Duration)>) {
+        for (id, took) in turns {
+            let host = &mut self.hosts[id.index()];
+            self.balance.learn(&mut host.load, worker, took);
+            if host.state == State::Running {
+                host.state = State::Waiting;
+                self.enlist(id);
             }
         }
         self.running[worker] = Instant::NEVER;
     }
 
-    fn heard_at(&self, host: HostId) -> Instant {
-        let host = &self.hosts[host.index()];
-        host.next_event + host.latency.out
-    }
-
-    fn enlist(&mut self, host: HostId) {
-        if self.hosts[host.index()].next_event < self.end {
-            self.waiting.insert((self.heard_at(host), host));
+    fn enlist(&mut self, id: HostId) {
+        let host = &mut self.hosts[id.index()];
+        if host.next_event < self.end {
+            let lead = self.step + self.balance.head_start(host.load);
+            host.lead = lead.min(host.latency.out + host.latency.back);
+            self.unripe.insert((host.ripens_at(), id));
         }
     }
 
-    fn delist(&mut self, host: HostId) -> Instant {
-        let heard = self.heard_at(host);
-        self.waiting.remove(&(heard, host));
-        heard
+    fn delist(&mut self, id: HostId) {
+        let host = &self.hosts[id.index()];
+        if self.ripe.remove(&(host.heard_at(), id)).is_none() {
+            self.unripe.remove(&(host.ripens_at(), id));
+        }
     }
 }

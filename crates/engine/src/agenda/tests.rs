@@ -63,18 +63,22 @@ fn simulate(
     let mut world = World { latencies, failure: (HostId(0), failure), toys, reached };
     let mut agenda = Agenda::new(latencies, END, workers, is_strict);
     let (mut turns, mut luck) = (vec![Vec::new(); workers], Random::new(luck, "", ""));
+    let mut awake: Vec<usize> = (0..workers).collect();
     while !agenda.is_done() {
-        let worker = luck.below(workers as u64) as usize;
-        if turns[worker].is_empty() {
-            agenda.claim(worker, &mut turns[worker]);
-            for turn in &turns[worker] {
-                world.reached[turn.host.index()] =
-                    world.reached[turn.host.index()].max(turn.horizon);
-            }
-        } else {
-            turns[worker].iter().for_each(|&turn| world.take_turn(turn, &mut agenda));
-            agenda.release(worker, turns[worker].drain(..));
+        assert!(!awake.is_empty(), "every worker sleeps, with work left");
+        let place = luck.below(awake.len() as u64) as usize;
+        let (worker, mut roused) = (awake[place], Vec::new());
+        turns[worker].iter().for_each(|&turn| world.take_turn(turn, &mut agenda));
+        let took = |turn: Turn| (turn.host, Duration::from_micros(1 << luck.below(16)));
+        agenda.release(worker, turns[worker].drain(..).map(took));
+        agenda.claim(worker, &mut turns[worker], &mut roused);
+        for turn in &turns[worker] {
+            world.reached[turn.host.index()] = world.reached[turn.host.index()].max(turn.horizon);
         }
+        if turns[worker].is_empty() {
+            awake.swap_remove(place);
+        }
+        awake.append(&mut roused);
     }
     world.toys
 }

@@ -1,0 +1,50 @@
+# When hosts run
+
+**The problem.** A wake-up of a host costs 50 µs or more, nearly all of it cold caches and a cold TLB, and a syscall
+inside a host that is already running costs a fraction of one. So the cost of a run is the number of wake-ups. And
+workers must stay busy although one relay has 5% of the packets.
+
+All figures are for the full Driftnet scenario, in steady state, on a quiet 32-processor AMD EPYC guest where R is
+8.9 µs.
+
+## Latency has two halves
+
+The design had hosts lag behind a common window by their own latency. But a host behind a 200 ms link also can't *hear*
+anything for 200 ms, so it may run that far ahead as well. That doubles what one wake-up can do, and it needs no
+window: the only global fact is the **front**, the earliest time at which an unsent packet could pass the middle of the
+network. Strict lockstep fell out as the case in which both halves are zero, so the reference and the default share
+their code, and a property test holds them to the same result under random schedules.
+
+This gives 18,500 wake-ups a simulated second for 480,000 syscalls, against 170,000 returns from blocking calls.
+
+## A host alone waits for nobody
+
+A benchmark of one host that spins on `recv` cost 2,700 ns a call, and 80% of that was switching to the worker and
+back, every 2 ms of virtual time, for a network with nobody else on it. A host that is the only one due now runs on
+towards the front of the *others*, and pulls its own horizon in when it sends. The same call then cost 230 ns.
+
+## Keeping many workers busy
+
+| | 1 worker | 8 | 32 |
+|---|---|---|---|
+| every host just in time, equal shares (`ab8fec8`) | 1.35 s | 0.48 s, 2.8x | 0.40 s, 3.4x |
+| a head start by cost, and batches by cost | 1.18 s | 0.23 s, 5.1x | 0.13 s, 9.3x |
+
+(Wall time for a simulated second, one run each. The one-worker figures differ by noise: that schedule didn't change.)
+
+The first version ran each host at the last moment, which is best for one worker. But a busy relay behind a long link
+then does 600 ms of its work in one turn, while the front, and so every other worker, waits for it. Now a host ripens
+earlier by three times the distance that the front would move during one of its turns. It costs 20% more wake-ups.
+
+A barrier between rounds was never built: the same long turns would have stalled every round.
+
+What is left at 32 workers, from a profile: 25% idle, 9% switching between tasks whose instruction traps differ, 8%
+waiting for the agenda's lock or for work, and the hosts' own work taking twice the processor time that it takes on
+one worker.
+
+## Wrong guesses
+
+- We expected the switch to be the cost, as in the model. The real kernel is only 14% of the profile; the rest is spread
+  evenly over code that waits for memory.
+- Hosts' page tables made us try huge pages for the shim's code and the world's table. They save page faults at
+  start-up. In steady state we could not see a gain above the noise.

@@ -65,7 +65,11 @@ fn contention_for_processors_changes_nothing() {
     let is_over = AtomicBool::new(false);
     let ended = thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().map_or(2, usize::from) {
-            scope.spawn(|| while !is_over.load(Ordering::Relaxed) {});
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
         }
         let first_cpu = "taskset -c $(taskset -cp $$ | grep -o ': [0-9]*' | tr -d ': ')";
         let ended = [

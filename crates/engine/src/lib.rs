@@ -5,6 +5,7 @@
 mod agenda;
 mod alarm;
 mod cores;
+mod crew;
 mod guests;
 pub mod machine;
 mod requests;
@@ -24,10 +25,10 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::cores::Cores;
+use crate::crew::Crew;
 use crate::guests::Guests;
 use crate::shared::Shared;
 pub use crate::solo::{Listener, Rest, Solo};
-use crate::worker::Crew;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

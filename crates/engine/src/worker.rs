@@ -1,55 +1,22 @@
 //! A worker takes some hosts from the agenda, lets them run one after another on its processor,
 //! and passes on the packets and records that they leave.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rustix::process::Pid;
 use rustix::thread::futex;
-use tidelock_inputs::Inputs;
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
-use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
 
-use crate::agenda::{Agenda, Latency, Turn};
+use crate::agenda::Turn;
 use crate::alarm::{self, Alarm};
-use crate::cores::{self, Cores};
-use crate::shared::{Key, Shared};
-use crate::transit::{Train, Transit};
-use crate::{Error, Options, Sink, Tap, requests};
+use crate::cores::{self};
+use crate::crew::{Crew, Seat};
+use crate::transit::Train;
+use crate::{Error, requests};
 
-/// What the workers share.
-pub struct Crew<'a> {
-    world: World<'a>,
-    shared: &'a Shared,
-    inputs: &'a Inputs,
-    sink: &'a Sink<'a>,
-    tap: Option<Tap<'a>>,
-    cores: &'a Cores,
-    hosts: Vec<Host>,
-    agenda: Mutex<Agenda>,
-    alarms: Vec<Alarm>,
-    error: Mutex<Option<Error>>,
-    is_aborted: AtomicBool,
-    workers_left: AtomicUsize,
-    pub wakeups: AtomicU64,
-}
-
-#[repr(align(64))]
-struct Host {
-    /// Never contended: the agenda gives a host to one worker at a time.
-    seat: Mutex<Seat>,
-    transit: Mutex<Transit>,
-}
-
-struct Seat {
-    key: Key,
-    cpu: Option<usize>,
-}
-
-struct Worker<'a> {
+pub struct Worker<'a> {
     crew: &'a Crew<'a>,
     index: usize,
     bell: Bell,
@@ -66,103 +33,16 @@ struct Worker<'a> {
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
 const COST_OF_A_RECORDED_BYTE: Duration = Duration::from_nanos(100);
 
-impl<'a> Crew<'a> {
-    pub fn new(
-        world: World<'a>,
-        shared: &'a Shared,
-        inputs: &'a Inputs,
-        sink: &'a Sink<'a>,
-        tap: Option<Tap<'a>>,
-        options: Options,
-        cores: &'a Cores,
-    ) -> Self {
-        let latency = |host| Latency {
-            out: world.least_latency_out(host),
-            back: world.least_latency_in(host),
-        };
-        let latencies: Vec<_> = world.hosts().map(latency).collect();
-        let agenda =
-            Agenda::new(&latencies, world.stop_time(), options.workers, options.strict_lockstep);
-        let host =
-            |key| Host { seat: Mutex::new(Seat { key, cpu: None }), transit: Mutex::default() };
-        Self {
-            world,
-            shared,
-            inputs,
-            sink,
-            tap,
-            cores,
-            hosts: shared.keys().map(host).collect(),
-            agenda: Mutex::new(agenda),
-            alarms: (0..options.workers).map(|_| Alarm::default()).collect(),
-            error: Mutex::new(None),
-            is_aborted: AtomicBool::new(false),
-            workers_left: AtomicUsize::new(options.workers),
-            wakeups: AtomicU64::new(0),
-        }
-    }
-
-    pub fn work(&self, index: usize) {
-        cores::pin(None, &[self.cores.of(index)]);
-        let bell = self.shared.bell_of_worker(index);
+impl<'a> Worker<'a> {
+    /// Pins the calling thread.
+    pub fn new(crew: &'a Crew<'a>, index: usize) -> Self {
+        cores::pin(None, &[crew.cores.of(index)]);
+        let bell = crew.shared.bell_of_worker(index);
         let (turns, expected, stopped, costs, to_rouse, wakeups) = Default::default();
-        let mut worker =
-            Worker { crew: self, index, bell, turns, expected, stopped, costs, to_rouse, wakeups };
-        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| worker.run())) {
-            Ok(Ok(())) => drop(self.workers_left.fetch_sub(1, Release)),
-            Ok(Err(error)) => self.abort(error),
-            Err(_) => {
-                self.abort(Error::Machine("a worker panicked, which is a bug in Tidelock".into()))
-            }
-        }
+        Self { crew, index, bell, turns, expected, stopped, costs, to_rouse, wakeups }
     }
 
-    /// Ends the attempt. The first cause is the one reported.
-    pub fn abort(&self, error: Error) {
-        self.error.lock().get_or_insert(error);
-        self.is_aborted.store(true, SeqCst);
-        for worker in 0..self.cores.all().len() {
-            let bell = self.shared.bell_of_worker(worker);
-            self.shared.ring(bell, bell);
-        }
-        self.alarms.iter().for_each(Alarm::ring);
-    }
-
-    pub fn is_over(&self) -> bool {
-        self.is_aborted.load(SeqCst) || self.workers_left.load(Acquire) == 0
-    }
-
-    pub fn time(&self) -> Instant {
-        let agenda = self.agenda.lock();
-        agenda.front().min(agenda.end())
-    }
-
-    pub fn into_result(self) -> Result<(Instant, Option<HostId>), Error> {
-        let agenda = self.agenda.into_inner();
-        self.error.into_inner().map_or(Ok((agenda.end(), agenda.stopped_by())), Err)
-    }
-
-    fn check(&self) -> Result<(), Error> {
-        // The real cause is already stored.
-        if self.is_aborted.load(SeqCst) { Err(Error::Interrupted) } else { Ok(()) }
-    }
-
-    fn damaged(&self, host: HostId) -> Error {
-        requests::damaged(self.world.name(host))
-    }
-
-    fn deliver(&self, host: HostId, transit: &mut Transit, mailbox: &mut Mailbox) {
-        transit.deliver(mailbox);
-        if let Some(tap) = self.tap.filter(|tap| tap.host == host)
-            && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
-        {
-            self.abort(Error::Trace(error));
-        }
-    }
-}
-
-impl Worker<'_> {
-    fn run(&mut self) -> Result<(), Error> {
+    pub fn run(&mut self) -> Result<(), Error> {
         self.wait_for_hosts_to_start()?;
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;

@@ -1,0 +1,138 @@
+//! What the workers share, and how their work ends.
+
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+
+use parking_lot::Mutex;
+use tidelock_inputs::Inputs;
+use tidelock_protocol::mailbox::Mailbox;
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant};
+
+use crate::agenda::{Agenda, Latency};
+use crate::alarm::Alarm;
+use crate::cores::Cores;
+use crate::shared::{Key, Shared};
+use crate::transit::Transit;
+use crate::worker::Worker;
+use crate::{Error, Options, Sink, Tap, requests};
+
+/// What the workers share.
+pub struct Crew<'a> {
+    pub world: World<'a>,
+    pub shared: &'a Shared,
+    pub inputs: &'a Inputs,
+    pub sink: &'a Sink<'a>,
+    pub tap: Option<Tap<'a>>,
+    pub cores: &'a Cores,
+    pub hosts: Vec<Host>,
+    pub agenda: Mutex<Agenda>,
+    pub alarms: Vec<Alarm>,
+    error: Mutex<Option<Error>>,
+    is_aborted: AtomicBool,
+    workers_left: AtomicUsize,
+    pub wakeups: AtomicU64,
+}
+
+#[repr(align(64))]
+pub struct Host {
+    /// Never contended: the agenda gives a host to one worker at a time.
+    pub seat: Mutex<Seat>,
+    pub transit: Mutex<Transit>,
+}
+
+pub struct Seat {
+    pub key: Key,
+    pub cpu: Option<usize>,
+}
+
+impl<'a> Crew<'a> {
+    pub fn new(
+        world: World<'a>,
+        shared: &'a Shared,
+        inputs: &'a Inputs,
+        sink: &'a Sink<'a>,
+        tap: Option<Tap<'a>>,
+        options: Options,
+        cores: &'a Cores,
+    ) -> Self {
+        let latency = |host| Latency {
+            out: world.least_latency_out(host),
+            back: world.least_latency_in(host),
+        };
+        let latencies: Vec<_> = world.hosts().map(latency).collect();
+        let agenda =
+            Agenda::new(&latencies, world.stop_time(), options.workers, options.strict_lockstep);
+        let host =
+            |key| Host { seat: Mutex::new(Seat { key, cpu: None }), transit: Mutex::default() };
+        Self {
+            world,
+            shared,
+            inputs,
+            sink,
+            tap,
+            cores,
+            hosts: shared.keys().map(host).collect(),
+            agenda: Mutex::new(agenda),
+            alarms: (0..options.workers).map(|_| Alarm::default()).collect(),
+            error: Mutex::new(None),
+            is_aborted: AtomicBool::new(false),
+            workers_left: AtomicUsize::new(options.workers),
+            wakeups: AtomicU64::new(0),
+        }
+    }
+
+    pub fn work(&self, index: usize) {
+        let mut worker = Worker::new(self, index);
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| worker.run())) {
+            Ok(Ok(())) => drop(self.workers_left.fetch_sub(1, Release)),
+            Ok(Err(error)) => self.abort(error),
+            Err(_) => {
+                self.abort(Error::Machine("a worker panicked, which is a bug in Tidelock".into()))
+            }
+        }
+    }
+
+    /// Ends the attempt. The first cause is the one reported.
+    pub fn abort(&self, error: Error) {
+        self.error.lock().get_or_insert(error);
+        self.is_aborted.store(true, SeqCst);
+        for worker in 0..self.cores.all().len() {
+            let bell = self.shared.bell_of_worker(worker);
+            self.shared.ring(bell, bell);
+        }
+        self.alarms.iter().for_each(Alarm::ring);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_aborted.load(SeqCst) || self.workers_left.load(Acquire) == 0
+    }
+
+    pub fn time(&self) -> Instant {
+        let agenda = self.agenda.lock();
+        agenda.front().min(agenda.end())
+    }
+
+    pub fn into_result(self) -> Result<(Instant, Option<HostId>), Error> {
+        let agenda = self.agenda.into_inner();
+        self.error.into_inner().map_or(Ok((agenda.end(), agenda.stopped_by())), Err)
+    }
+
+    pub fn check(&self) -> Result<(), Error> {
+        // The real cause is already stored.
+        if self.is_aborted.load(SeqCst) { Err(Error::Interrupted) } else { Ok(()) }
+    }
+
+    pub fn damaged(&self, host: HostId) -> Error {
+        requests::damaged(self.world.name(host))
+    }
+
+    pub fn deliver(&self, host: HostId, transit: &mut Transit, mailbox: &mut Mailbox) {
+        transit.deliver(mailbox);
+        if let Some(tap) = self.tap.filter(|tap| tap.host == host)
+            && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
+        {
+            self.abort(Error::Trace(error));
+        }
+    }
+}

@@ -2,23 +2,26 @@
 //! either the thread is proved to be in a [`cycle`] and is parked, or no trace is left.
 //!
 //! Stepping is a thousand times slower than running, so it is kept for loops that show the same
-//! registers at two ticks of the process's CPU timer. Real computation hardly ever does.
+//! registers and stack at two ticks of the process's CPU timer. Real computation hardly ever does.
 
 use alloc::vec::Vec;
 
 use linux_raw_sys::general::{ITIMER_VIRTUAL, itimerval, timeval};
-use tidelock_kernel::Trap;
+use tidelock_kernel::platform::Registers;
+use tidelock_kernel::{Platform, Trap};
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::{Instant, Span};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::linux::{self, real};
+use crate::platform::Machine;
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{bell, cycle, host};
 
 const TICK: Span = Span::from_millis(4);
-/// What 2% of a tick pays for.
-const STEPS_A_TICK: usize = 8;
+/// What 2% of a tick pays for, at 18 µs a step in a virtual machine.
+const STEPS_A_TICK: usize = 4;
 const FEWEST_STEPS: usize = 1 << 10;
 const MOST_STEPS: usize = 1 << 20;
 const LONGEST_PENALTY_TICKS: usize = 256;
@@ -35,7 +38,7 @@ struct Watchdog {
     penalty_ticks: usize,
     /// How often an inspection has run out of steps. Each time doubles their number.
     shortfalls: u32,
-    /// Fingerprints from quiet ticks, and from the cycles that were found.
+    /// Glimpses from quiet ticks, and from the cycles that were found.
     seen: [u32; 1024],
 }
 
@@ -78,21 +81,29 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     if watchdog.quiet > budget / 4 && watchdog.quiet - TICK <= budget / 4 {
         crate::post::warn(&host::kernel().describe_silence(watchdog.quiet));
     }
-    let fingerprint = cycle::fingerprint(&context.registers, 0);
-    if watchdog.has_seen(fingerprint) && watchdog.debt_ticks == 0 {
+    let seen = glimpse(&context.registers);
+    if watchdog.has_seen(seen) && watchdog.debt_ticks == 0 {
         stepper::take_over(context, inspect);
     } else if is_quiet {
-        watchdog.remember(fingerprint);
+        watchdog.remember(seen);
     }
 }
 
+/// A hash of the registers and of the innermost frame, where a loop's other counters usually are.
+fn glimpse(registers: &Registers) -> u64 {
+    const RED_ZONE_BYTES: u64 = 128;
+    let mut frame = [0; 2 * RED_ZONE_BYTES as usize];
+    let _only_a_hint = Machine.read(registers.rsp.wrapping_sub(RED_ZONE_BYTES), &mut frame);
+    cycle::fingerprint(registers, xxh3_64(&frame))
+}
+
 impl Watchdog {
-    fn has_seen(&self, fingerprint: u64) -> bool {
-        self.seen[fingerprint as usize % self.seen.len()] == (fingerprint >> 32) as u32
+    fn has_seen(&self, glimpse: u64) -> bool {
+        self.seen[glimpse as usize % self.seen.len()] == (glimpse >> 32) as u32
     }
 
-    fn remember(&mut self, fingerprint: u64) {
-        self.seen[fingerprint as usize % self.seen.len()] = (fingerprint >> 32) as u32;
+    fn remember(&mut self, glimpse: u64) {
+        self.seen[glimpse as usize % self.seen.len()] = (glimpse >> 32) as u32;
     }
 
     fn most_steps(&self) -> usize {
@@ -117,17 +128,17 @@ fn inspect(stepper: &mut Stepper) {
 
 fn catch_cycle(stepper: &mut Stepper) -> bool {
     let (salt, writable) = (host::kernel().times_parked(), host::kernel().writable_memory());
-    let (mut plain, mut salted) = (Vec::new(), Vec::new());
+    let (mut glimpses, mut fingerprints) = (Vec::new(), Vec::new());
     let is_cycle = cycle::go_round(stepper, writable, watchdog().most_steps(), |registers| {
-        plain.push(cycle::fingerprint(registers, 0));
-        salted.push(cycle::fingerprint(registers, salt));
+        glimpses.push(glimpse(registers));
+        fingerprints.push(cycle::fingerprint(registers, salt));
     });
-    let Some(steps) = is_cycle.then(|| cycle::fixed_point(&salted)).flatten() else {
-        watchdog().pay_for_failure(plain.len());
+    let Some(steps) = is_cycle.then(|| cycle::fixed_point(&fingerprints)).flatten() else {
+        watchdog().pay_for_failure(glimpses.len());
         return false;
     };
     // The next time round, the first tick will know it.
-    plain.into_iter().for_each(|fingerprint| watchdog().remember(fingerprint));
+    glimpses.into_iter().for_each(|seen| watchdog().remember(seen));
     watchdog().penalty_ticks = 0;
     (0..steps).all(|_| matches!(stepper.step(), Step::Done))
 }

@@ -11,6 +11,7 @@ use crate::network;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::signal::{self, Verdict};
+use crate::task::seccomp;
 use crate::syscall::{self, Syscall};
 
 /// The length of the `syscall` instruction.
@@ -125,14 +126,14 @@ impl Kernel {
         self.scheduler.first_file = pinned;
         self.scheduler.held = pinned;
 
-        let outcome = match syscall::find(call.number) {
+        let outcome = seccomp::admit(self, &call).and_then(|()| match syscall::find(call.number) {
             Some(syscall)
                 if self.plan.absent.is_empty() || !self.is_absent(syscall.number.name()) =>
             {
                 (syscall.run)(self, &call.arguments)
             }
             _ => Err(Error::unsupported(name_of(call.number), Errno::ENOSYS)),
-        };
+        });
         match outcome {
             Ok(value) => self.end_call(&call, Returned::Value(value)),
             Err(Error::Errno(errno)) => self.fail_call(&call, errno),

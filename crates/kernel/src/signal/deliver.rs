@@ -135,7 +135,7 @@ pub fn raise_exception(kernel: &mut Kernel, exception: &Exception) {
 }
 
 /// The thread can't go on without taking this, so blocking or ignoring it is fatal.
-pub(super) fn force(kernel: &mut Kernel, info: Info) {
+pub fn force(kernel: &mut Kernel, info: Info) {
     let (signal, mask) = (info.signal(), kernel.thread().signals.mask);
     if mask.contains(signal) || kernel.process().signals.ignores(signal) {
         kernel.process().signals.actions.remove(&signal);

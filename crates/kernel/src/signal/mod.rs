@@ -19,7 +19,7 @@ use linux_raw_sys::general::SA_NOCLDWAIT;
 use crate::platform::Exception;
 use crate::prelude::*;
 
-pub use deliver::{Verdict, deliver, interrupt, is_interrupted, raise_exception, take};
+pub use deliver::{Verdict, deliver, force, interrupt, is_interrupted, raise_exception, take};
 pub use event::SignalEvent;
 pub use frame::{interrupted_registers, pop_frame};
 pub use info::Info;

@@ -4,6 +4,7 @@ use linux_raw_sys::general::{CAP_LAST_CAP, CAP_SETPCAP, CAP_SYS_RESOURCE, RLIMIT
 use linux_raw_sys::prctl as option;
 use tidelock_protocol::layout::USER_END;
 
+use super::seccomp::{ADD_FILTER, SET_STRICT, seccomp};
 use crate::prelude::*;
 use crate::signal::Signal;
 use crate::task::{self, Credentials, Limit, Limits, Name, Scheduling};
@@ -45,6 +46,8 @@ fn prctl(kernel: &mut Kernel, which: i32, first: u64, second: u64) -> Outcome {
             let default = Scheduling::default().timer_slack_ns;
             kernel.thread().scheduling.timer_slack_ns = if first == 0 { default } else { first };
         }
+        option::PR_SET_SECCOMP if first == 1 => return seccomp(kernel, SET_STRICT, 0, 0),
+        option::PR_SET_SECCOMP if first == 2 => return seccomp(kernel, ADD_FILTER, 0, second),
         option::PR_GET_TSC => kernel.user.write(into, &option::PR_TSC_ENABLE)?,
         option::PR_SET_TSC if first == option::PR_TSC_ENABLE.into() => {}
         option::PR_SET_TIMING if first == option::PR_TIMING_STATISTICAL.into() => {}
@@ -54,7 +57,6 @@ fn prctl(kernel: &mut Kernel, which: i32, first: u64, second: u64) -> Outcome {
         option::PR_GET_SPECULATION_CTRL => {}
         option::PR_SET_SPECULATION_CTRL => return Err(Errno::ENXIO.into()),
         option::PR_SET_TSC
-        | option::PR_SET_SECCOMP
         | option::PR_SET_MM
         | option::PR_MCE_KILL
         | option::PR_SET_IO_FLUSHER
@@ -69,7 +71,6 @@ fn prctl(kernel: &mut Kernel, which: i32, first: u64, second: u64) -> Outcome {
 fn name_of(which: u32) -> &'static str {
     match which {
         option::PR_SET_TSC => "PR_SET_TSC",
-        option::PR_SET_SECCOMP => "PR_SET_SECCOMP",
         option::PR_SET_MM => "PR_SET_MM",
         option::PR_MCE_KILL => "PR_MCE_KILL",
         option::PR_SET_IO_FLUSHER => "PR_SET_IO_FLUSHER",
@@ -88,7 +89,8 @@ fn query(kernel: &mut Kernel, which: u32) -> Option<u64> {
         option::PR_GET_KEEPCAPS => (secure_bits & Credentials::KEEP_CAPABILITIES != 0).into(),
         option::PR_GET_SECUREBITS => secure_bits.into(),
         option::PR_MCE_KILL_GET => option::PR_MCE_KILL_DEFAULT.into(),
-        option::PR_GET_SECCOMP | option::PR_GET_TIMING | option::PR_GET_IO_FLUSHER => 0,
+        option::PR_GET_SECCOMP => kernel.thread().sandbox.mode().into(),
+ option::PR_GET_TIMING | option::PR_GET_IO_FLUSHER => 0,
         _ => return None,
     })
 }

@@ -32,6 +32,7 @@ mod ipc;
 mod process;
 mod ptrace;
 mod scheduling;
+mod seccomp;
 mod signal;
 mod system;
 mod timer;
@@ -73,6 +74,7 @@ const FAMILIES: &[&[Syscall]] = &[
     process::SYSCALLS,
     ptrace::SYSCALLS,
     scheduling::SYSCALLS,
+    seccomp::SYSCALLS,
     signal::SYSCALLS,
     system::SYSCALLS,
     timer::SYSCALLS,

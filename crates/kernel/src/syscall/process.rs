@@ -216,7 +216,7 @@ fn read_strings(kernel: &Kernel, list: UserPtr<Text>, room: &mut usize) -> Resul
 }
 
 fn exit(kernel: &mut Kernel, code: i32) -> Outcome {
-    task::end_thread(kernel, code as u8);
+    task::end_thread(kernel, Change::Exited(code as u8));
     Err(Error::NoReturn)
 }
 

@@ -24,9 +24,9 @@ pub fn kill(kernel: &mut Kernel, pid: Pid, signal: Signal) {
 }
 
 /// Ends the caller, and with the last thread, its process.
-pub fn end_thread(kernel: &mut Kernel, code: u8) {
+pub fn end_thread(kernel: &mut Kernel, ending: Change) {
     if kernel.process().threads.len() == 1 {
-        return end_process(kernel, Change::Exited(code));
+        return end_process(kernel, ending);
     }
     remove_thread(kernel, kernel.tid());
     signal::hand_over(kernel, kernel.pid());

@@ -18,6 +18,7 @@ mod limits;
 pub mod pidfd;
 mod process;
 pub mod rseq;
+pub mod seccomp;
 mod thread;
 
 use crate::filesystem::Place;
@@ -55,6 +56,8 @@ pub struct Tasks {
     planned: Vec<Option<Pid>>,
     /// Between a crash and the reboot.
     is_down: bool,
+    /// Whether any thread has ever used `seccomp`. If not, calls skip the check.
+    has_sandboxes: bool,
     futexes: futex::Futexes,
     pub host_name: Vec<u8>,
     pub domain_name: Vec<u8>,
@@ -68,6 +71,7 @@ impl Tasks {
             last_id: Pid::FIRST - 1,
             planned: Vec::new(),
             is_down: false,
+has_sandboxes: false,
             futexes: futex::Futexes::default(),
             host_name: host_name.into(),
             domain_name: b"(none)".into(),

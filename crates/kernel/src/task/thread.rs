@@ -1,5 +1,6 @@
 //! What Linux keeps for a thread, besides its registers.
 
+use super::seccomp::Sandbox;
 use super::inspect::Inspection;
 use super::{Credentials, futex, rseq};
 use crate::prelude::*;
@@ -9,6 +10,7 @@ pub struct Thread {
     pub pid: Pid,
     pub name: Name,
     pub credentials: Rc<Credentials>,
+    pub sandbox: Sandbox,
     pub signals: ThreadSignals,
     pub scheduling: Scheduling,
     /// Cleared and woken when the thread ends.
@@ -27,7 +29,8 @@ impl Thread {
             pid,
             name,
             credentials,
-            signals: ThreadSignals::default(),
+            sandbox: Sandbox::Open,
+signals: ThreadSignals::default(),
             scheduling: Scheduling::default(),
             clear_on_exit: UserPtr::NULL,
             robust_list: UserPtr::NULL,

@@ -327,7 +327,7 @@ fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("CapBnd", bits(capabilities.bounding)),
         ("CapAmb", bits(capabilities.ambient)),
         ("NoNewPrivs", number(who.has_no_new_privileges.into())),
-        ("Seccomp", number(0)),
+        ("Seccomp", number(thread.sandbox.mode())),
         ("Cpus_allowed", sys::mask(kernel, may_use)),
         ("Cpus_allowed_list", sys::list(kernel, may_use)),
         ("Mems_allowed", "00000001".into()),

@@ -1,0 +1,77 @@
+//! Putting a thread in a sandbox.
+
+use linux_raw_sys::general::CAP_SYS_ADMIN;
+
+use crate::prelude::*;
+use crate::task::seccomp::program::Program;
+use crate::task::seccomp::{ACTIONS, Sandbox, confine};
+
+syscalls![seccomp];
+
+pub(super) const SET_STRICT: i32 = 0;
+pub(super) const ADD_FILTER: i32 = 1;
+const IS_ACTION_KNOWN: i32 = 2;
+const GET_NOTIFICATION_SIZES: i32 = 3;
+
+const ALL_THREADS: u32 = 1;
+const NEW_LISTENER: u32 = 8;
+const HIDE_THREAD_ID: u32 = 16;
+const KNOWN_FLAGS: u32 = 63;
+
+const MOST_INSTRUCTIONS: u16 = 4_096;
+const MOST_INSTRUCTIONS_IN_ALL: usize = 32_768;
+
+pub(super) fn seccomp(kernel: &mut Kernel, operation: i32, flags: u32, argument: u64) -> Outcome {
+    match (operation, flags) {
+        (SET_STRICT, 0) if argument == 0 && kernel.thread().sandbox.filters().is_empty() => {
+            confine(kernel, kernel.tid(), Sandbox::Strict);
+            Ok(0)
+        }
+        (ADD_FILTER, ..=KNOWN_FLAGS) => add_filter(kernel, flags, argument),
+        (IS_ACTION_KNOWN, 0) => match kernel.user.read(UserPtr::<[u16; 2]>::new(argument))? {
+            [0, action] if ACTIONS.contains(&action) => Ok(0),
+            _ => Err(Errno::EOPNOTSUPP.into()),
+        },
+        (GET_NOTIFICATION_SIZES, 0) => Err(no_listeners()),
+        _ => Err(Errno::EINVAL.into()),
+    }
+}
+
+fn no_listeners() -> Error {
+    Error::unsupported("seccomp:listener", Errno::EINVAL)
+}
+
+/// `program` is a `struct sock_fprog`: a length, padding, and a pointer.
+fn add_filter(kernel: &mut Kernel, flags: u32, program: u64) -> Outcome {
+    let length @ 1..=MOST_INSTRUCTIONS = kernel.user.read(UserPtr::new(program))? else {
+        return Err(Errno::EINVAL.into());
+    };
+    if !kernel.credentials().has_no_new_privileges && !kernel.credentials().can(CAP_SYS_ADMIN) {
+        return Err(Errno::EACCES.into());
+    }
+    let code = kernel.user.read_array(kernel.user.read(UserPtr::new(program + 8))?, length.into())?;
+    let mut filters = kernel.thread().sandbox.filters().to_vec();
+    filters.push(Rc::new(Program::decode(&code).ok_or(Errno::EINVAL)?));
+    if filters.iter().map(|filter| filter.length() + 4).sum::<usize>() > MOST_INSTRUCTIONS_IN_ALL {
+        return Err(Errno::ENOMEM.into());
+    }
+    if flags & NEW_LISTENER != 0 {
+        return Err(no_listeners());
+    }
+    let tids = if flags & ALL_THREADS != 0 { kernel.process().threads.clone() } else { vec![kernel.tid()] };
+    if let Some(tid) = tids.iter().find(|&&tid| has_diverged(&kernel.thread_of(tid).sandbox, &filters)) {
+        return if flags & HIDE_THREAD_ID != 0 { Err(Errno::ESRCH.into()) } else { Ok(tid.0.into()) };
+    }
+    let has_no_new_privileges = kernel.credentials().has_no_new_privileges;
+    for tid in tids {
+        confine(kernel, tid, Sandbox::Filtered(filters.clone()));
+        Rc::make_mut(&mut kernel.thread_of(tid).credentials).has_no_new_privileges |= has_no_new_privileges;
+    }
+    Ok(0)
+}
+
+/// Whether a thread would lose a restriction of its own by taking on `filters`.
+fn has_diverged(sandbox: &Sandbox, filters: &[Rc<Program>]) -> bool {
+    let is_kept = |own| filters.iter().any(|filter| Rc::ptr_eq(filter, own));
+    matches!(sandbox, Sandbox::Strict) || !sandbox.filters().iter().all(is_kept)
+}

@@ -1,0 +1,130 @@
+//! Classic BPF, as far as `seccomp` allows it. A program is decoded once, which also checks it.
+
+use crate::prelude::*;
+
+/// `struct sock_filter`.
+#[derive(Clone, Copy, FromBytes, IntoBytes)]
+#[repr(C)]
+pub struct Encoded {
+    code: u16,
+    if_true: u8,
+    if_false: u8,
+    constant: u32,
+}
+
+/// `struct seccomp_data`, in words.
+pub type Data = [u32; 16];
+
+/// The registers and the scratch memory, as places in one array.
+const ACCUMULATOR: usize = 16;
+const INDEX: usize = 17;
+
+#[derive(Clone, Copy)]
+enum Operand {
+    Constant(u32),
+    Place(usize),
+    Data(usize),
+}
+
+enum Instruction {
+    Move { to: usize, from: Operand },
+    /// No result, as of a division by zero, ends the program with zero.
+    Compute(fn(u32, u32) -> Option<u32>, Operand),
+    Branch(fn(u32, u32) -> bool, Operand, [u32; 2]),
+    Return(Operand),
+}
+
+pub struct Program(Vec<Instruction>);
+
+impl Program {
+    pub fn decode(code: &[Encoded]) -> Option<Self> {
+        let decoded = (1..).zip(code).map(|(next, encoded)| {
+            encoded.decode().filter(|instruction| match instruction {
+                Instruction::Branch(_, _, skips) => skips.iter().all(|&skip| next + (skip as usize) < code.len()),
+                Instruction::Return(_) => true,
+                _ => next < code.len(),
+            })
+        });
+        decoded.collect::<Option<_>>().map(Self).filter(|_| !code.is_empty())
+    }
+
+    pub fn length(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn run(&self, data: &Data) -> u32 {
+        let (mut places, mut next) = ([0; INDEX + 1], 0);
+        loop {
+            let value = |operand| match operand {
+                Operand::Constant(constant) => constant,
+                Operand::Place(place) => places[place],
+                Operand::Data(word) => data[word],
+            };
+            next += 1;
+            match self.0[next - 1] {
+                Instruction::Move { to, from } => places[to] = value(from),
+                Instruction::Compute(operation, operand) => match operation(places[ACCUMULATOR], value(operand)) {
+                    Some(result) => places[ACCUMULATOR] = result,
+                    None => return 0,
+                },
+                Instruction::Branch(test, operand, skips) => {
+                    next += skips[usize::from(test(places[ACCUMULATOR], value(operand)))] as usize;
+                }
+                Instruction::Return(operand) => return value(operand),
+            }
+        }
+    }
+}
+
+impl Encoded {
+    fn decode(self) -> Option<Instruction> {
+        use Instruction::{Branch, Compute, Move, Return};
+        use Operand::{Constant, Place};
+        let Self { code, constant, .. } = self;
+        let scratch = Some(constant as usize).filter(|&place| place < ACCUMULATOR);
+        let register = if code & 1 == 0 { ACCUMULATOR } else { INDEX };
+        let operand = if code & 8 == 0 { Constant(constant) } else { Place(INDEX) };
+        Some(match code {
+            0x00 | 0x01 => Move { to: register, from: Constant(constant) },
+            0x20 if constant % 4 == 0 && constant < 64 => Move { to: register, from: Operand::Data(constant as usize / 4) },
+            0x60 | 0x61 => Move { to: register, from: Place(scratch?) },
+            0x80 | 0x81 => Move { to: register, from: Constant(size_of::<Data>() as u32) },
+            0x02 | 0x03 => Move { to: scratch?, from: Place(register) },
+            0x07 => Move { to: INDEX, from: Place(ACCUMULATOR) },
+            0x87 => Move { to: ACCUMULATOR, from: Place(INDEX) },
+            0x06 => Return(Constant(constant)),
+            0x16 => Return(Place(ACCUMULATOR)),
+            0x05 => Branch(|_, _| true, operand, [constant; 2]),
+            0x34 if constant == 0 => return None,
+            0x64 | 0x74 if constant >= 32 => return None,
+            _ if code & 7 == 4 => Compute(operation(code)?, operand),
+            _ => Branch(test(code)?, operand, [self.if_false.into(), self.if_true.into()]),
+        })
+    }
+}
+
+fn operation(code: u16) -> Option<fn(u32, u32) -> Option<u32>> {
+    Some(match code & !8 {
+        0x04 => |left, right| Some(left.wrapping_add(right)),
+        0x14 => |left, right| Some(left.wrapping_sub(right)),
+        0x24 => |left, right| Some(left.wrapping_mul(right)),
+        0x34 => u32::checked_div,
+        0x44 => |left, right| Some(left | right),
+        0x54 => |left, right| Some(left & right),
+        0x64 => |left, right| Some(left.wrapping_shl(right)),
+        0x74 => |left, right| Some(left.wrapping_shr(right)),
+        0x84 => |left, _| Some(left.wrapping_neg()),
+        0xa4 => |left, right| Some(left ^ right),
+        _ => return None,
+    })
+}
+
+fn test(code: u16) -> Option<fn(u32, u32) -> bool> {
+    Some(match code & !8 {
+        0x15 => |left, right| left == right,
+        0x25 => |left, right| left > right,
+        0x35 => |left, right| left >= right,
+        0x45 => |left, right| left & right != 0,
+        _ => return None,
+    })
+}

@@ -67,3 +67,22 @@ fn leak_sanitizer_can_stop_the_threads_and_search_them() {
     let report = bench.output("run", "host", "stderr");
     assert!(report.contains("byte(s) leaked") && !report.contains("1000 byte(s)"), "{report}");
 }
+
+#[test]
+fn the_kernel_survives_random_calls() {
+    let bench = Bench::default();
+    bench.compile("programs/scrambler.c", &[]);
+    let scenario = "
+general: { stop_time: 1 min }
+hosts:
+  host:
+    user: root
+    absent: ['shmctl:listing', 'semctl:listing', 'msgctl:listing', 'msgrcv:MSG_COPY', 'seccomp:listener',
+      'mq_notify:SIGEV_THREAD', 'rt_sigreturn:single_step', 'prctl:PR_SET_TSC', 'prctl:PR_SET_MM',
+      'prctl:PR_MCE_KILL', 'prctl:PR_SET_IO_FLUSHER', 'prctl:PR_SET_SYSCALL_USER_DISPATCH',
+      'sched_setattr:SCHED_DEADLINE']
+    processes: [{ path: ./scrambler, args: '1000' }]
+";
+    bench.run(scenario, "run", "").expect(0);
+    bench.tidelock("replay run --no-fast-path").expect(0);
+}

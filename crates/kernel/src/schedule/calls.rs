@@ -11,8 +11,8 @@ use crate::network;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::signal::{self, Verdict};
-use crate::task::seccomp;
 use crate::syscall::{self, Syscall};
+use crate::task::seccomp;
 
 /// The length of the `syscall` instruction.
 const INSTRUCTION_BYTES: u64 = 2;

@@ -90,7 +90,7 @@ fn query(kernel: &mut Kernel, which: u32) -> Option<u64> {
         option::PR_GET_SECUREBITS => secure_bits.into(),
         option::PR_MCE_KILL_GET => option::PR_MCE_KILL_DEFAULT.into(),
         option::PR_GET_SECCOMP => kernel.thread().sandbox.mode().into(),
- option::PR_GET_TIMING | option::PR_GET_IO_FLUSHER => 0,
+        option::PR_GET_TIMING | option::PR_GET_IO_FLUSHER => 0,
         _ => return None,
     })
 }

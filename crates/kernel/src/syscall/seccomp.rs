@@ -49,7 +49,8 @@ fn add_filter(kernel: &mut Kernel, flags: u32, program: u64) -> Outcome {
     if !kernel.credentials().has_no_new_privileges && !kernel.credentials().can(CAP_SYS_ADMIN) {
         return Err(Errno::EACCES.into());
     }
-    let code = kernel.user.read_array(kernel.user.read(UserPtr::new(program + 8))?, length.into())?;
+    let code =
+        kernel.user.read_array(kernel.user.read(UserPtr::new(program + 8))?, length.into())?;
     let mut filters = kernel.thread().sandbox.filters().to_vec();
     filters.push(Rc::new(Program::decode(&code).ok_or(Errno::EINVAL)?));
     if filters.iter().map(|filter| filter.length() + 4).sum::<usize>() > MOST_INSTRUCTIONS_IN_ALL {
@@ -58,14 +59,25 @@ fn add_filter(kernel: &mut Kernel, flags: u32, program: u64) -> Outcome {
     if flags & NEW_LISTENER != 0 {
         return Err(no_listeners());
     }
-    let tids = if flags & ALL_THREADS != 0 { kernel.process().threads.clone() } else { vec![kernel.tid()] };
-    if let Some(tid) = tids.iter().find(|&&tid| has_diverged(&kernel.thread_of(tid).sandbox, &filters)) {
-        return if flags & HIDE_THREAD_ID != 0 { Err(Errno::ESRCH.into()) } else { Ok(tid.0.into()) };
+    let tids = if flags & ALL_THREADS != 0 {
+        kernel.process().threads.clone()
+    } else {
+        vec![kernel.tid()]
+    };
+    if let Some(tid) =
+        tids.iter().find(|&&tid| has_diverged(&kernel.thread_of(tid).sandbox, &filters))
+    {
+        return if flags & HIDE_THREAD_ID != 0 {
+            Err(Errno::ESRCH.into())
+        } else {
+            Ok(tid.0.into())
+        };
     }
     let has_no_new_privileges = kernel.credentials().has_no_new_privileges;
     for tid in tids {
         confine(kernel, tid, Sandbox::Filtered(filters.clone()));
-        Rc::make_mut(&mut kernel.thread_of(tid).credentials).has_no_new_privileges |= has_no_new_privileges;
+        Rc::make_mut(&mut kernel.thread_of(tid).credentials).has_no_new_privileges |=
+            has_no_new_privileges;
     }
     Ok(0)
 }

@@ -160,7 +160,7 @@ fn inherit_thread(kernel: &mut Kernel, pid: Pid, request: &Request) -> Thread {
     Thread {
         signals: caller.signals.inherit(is_vfork || !shares_memory),
         scheduling: caller.scheduling.inherit(),
-sandbox: caller.sandbox.clone(),
+        sandbox: caller.sandbox.clone(),
         clear_on_exit: if clears { request.tid_in_child } else { UserPtr::NULL },
         rseq: caller.rseq.filter(|_| !shares_memory),
         vfork_parent,

@@ -71,7 +71,7 @@ impl Tasks {
             last_id: Pid::FIRST - 1,
             planned: Vec::new(),
             is_down: false,
-has_sandboxes: false,
+            has_sandboxes: false,
             futexes: futex::Futexes::default(),
             host_name: host_name.into(),
             domain_name: b"(none)".into(),

@@ -1,7 +1,7 @@
 //! What Linux keeps for a thread, besides its registers.
 
-use super::seccomp::Sandbox;
 use super::inspect::Inspection;
+use super::seccomp::Sandbox;
 use super::{Credentials, futex, rseq};
 use crate::prelude::*;
 use crate::signal::ThreadSignals;
@@ -30,7 +30,7 @@ impl Thread {
             name,
             credentials,
             sandbox: Sandbox::Open,
-signals: ThreadSignals::default(),
+            signals: ThreadSignals::default(),
             scheduling: Scheduling::default(),
             clear_on_exit: UserPtr::NULL,
             robust_list: UserPtr::NULL,

@@ -71,8 +71,8 @@ fn judge(kernel: &mut Kernel, call: &Call) -> Result<()> {
         (Sandbox::Filtered(filters), _) => {
             let head = [call.number | u64::from(X86_64) << 32, rip];
             let mut data = Data::default();
- data[..4].as_mut_bytes().copy_from_slice(head.as_bytes());
- data[4..].as_mut_bytes().copy_from_slice(call.arguments.as_bytes());
+            data[..4].as_mut_bytes().copy_from_slice(head.as_bytes());
+            data[4..].as_mut_bytes().copy_from_slice(call.arguments.as_bytes());
             // The sternest verdict counts, and of equals the newest filter's.
             let verdicts = filters.iter().rev().map(|filter| filter.run(&data));
             let verdict = verdicts.min_by_key(|&verdict| verdict as i32 >> 16).unwrap_or_default();

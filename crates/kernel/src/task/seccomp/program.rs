@@ -27,7 +27,10 @@ enum Operand {
 }
 
 enum Instruction {
-    Move { to: usize, from: Operand },
+    Move {
+        to: usize,
+        from: Operand,
+    },
     /// No result, as of a division by zero, ends the program with zero.
     Compute(fn(u32, u32) -> Option<u32>, Operand),
     Branch(fn(u32, u32) -> bool, Operand, [u32; 2]),
@@ -40,7 +43,9 @@ impl Program {
     pub fn decode(code: &[Encoded]) -> Option<Self> {
         let decoded = (1..).zip(code).map(|(next, encoded)| {
             encoded.decode().filter(|instruction| match instruction {
-                Instruction::Branch(_, _, skips) => skips.iter().all(|&skip| next + (skip as usize) < code.len()),
+                Instruction::Branch(_, _, skips) => {
+                    skips.iter().all(|&skip| next + (skip as usize) < code.len())
+                }
                 Instruction::Return(_) => true,
                 _ => next < code.len(),
             })
@@ -63,10 +68,12 @@ impl Program {
             next += 1;
             match self.0[next - 1] {
                 Instruction::Move { to, from } => places[to] = value(from),
-                Instruction::Compute(operation, operand) => match operation(places[ACCUMULATOR], value(operand)) {
-                    Some(result) => places[ACCUMULATOR] = result,
-                    None => return 0,
-                },
+                Instruction::Compute(operation, operand) => {
+                    match operation(places[ACCUMULATOR], value(operand)) {
+                        Some(result) => places[ACCUMULATOR] = result,
+                        None => return 0,
+                    }
+                }
                 Instruction::Branch(test, operand, skips) => {
                     next += skips[usize::from(test(places[ACCUMULATOR], value(operand)))] as usize;
                 }
@@ -86,7 +93,9 @@ impl Encoded {
         let operand = if code & 8 == 0 { Constant(constant) } else { Place(INDEX) };
         Some(match code {
             0x00 | 0x01 => Move { to: register, from: Constant(constant) },
-            0x20 if constant % 4 == 0 && constant < 64 => Move { to: register, from: Operand::Data(constant as usize / 4) },
+            0x20 if constant % 4 == 0 && constant < 64 => {
+                Move { to: register, from: Operand::Data(constant as usize / 4) }
+            }
             0x60 | 0x61 => Move { to: register, from: Place(scratch?) },
             0x80 | 0x81 => Move { to: register, from: Constant(size_of::<Data>() as u32) },
             0x02 | 0x03 => Move { to: scratch?, from: Place(register) },

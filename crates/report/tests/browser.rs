@@ -64,11 +64,15 @@ fn failed_run_report() -> String {
     let waiting = Event::Waiting { process: PID, thread: PID, number: 0, arguments, since };
     script.event(BOB, millis(9000), waiting);
 
-    let failure =
-        Failure { host: Some("alice".into()), at_ns: Some(millis(60)), text: HOSTILE.into() };
+    let failure = Failure {
+        host: Some("alice".into()),
+        at_ns: Some(millis(60)),
+        text: HOSTILE.into(),
+        signature: HOSTILE.into(),
+    };
     let (signature, failures) = (Some(HOSTILE.into()), vec![failure]);
     let publication = Publication {
-        verdict: Verdict { outcome: Outcome::Failed, signature, failures },
+        verdict: Verdict { outcome: Outcome::Failed, signature, failures, ..Verdict::default() },
         ended: millis(9000),
         durability: Durability::Scratch,
         ..Publication::default()

@@ -10,14 +10,14 @@ mod recipe;
 mod verdict;
 
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tidelock_inputs::{Inputs, Listing, Source};
 use tidelock_protocol::Instant;
-use tidelock_scenario::{Resolved, Scenario};
+use tidelock_scenario::{Requirement, Resolved, Scenario};
 use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
 
 pub use crate::alone::{Alone, Kept, Original};
@@ -44,8 +44,10 @@ pub enum Error {
     Cache(std::io::Error),
     #[error("{0} didn't do what it did in the stored run")]
     Diverged(String),
-    #[error("can't run the checker {program}: {cause}")]
-    Checker { program: String, cause: std::io::Error },
+    #[error("the checker {0} doesn't exist, or isn't executable")]
+    NoChecker(PathBuf),
+    #[error("the checker {program} gave no answer: {cause}")]
+    Checker { program: PathBuf, cause: std::io::Error },
     #[error("this processor lacks {}, which guests are promised; use another machine", .0.join(", "))]
     Processor(Vec<&'static str>),
 }
@@ -86,6 +88,19 @@ impl Options {
     }
 }
 
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            workers: None,
+            strict_lockstep: false,
+            keeps_payloads: false,
+            uses_fast_path: true,
+            uses_cpuid_faulting: true,
+            durability: Durability::Synced,
+        }
+    }
+}
+
 /// A scenario that is ready to run: every draw is made, and every program found.
 pub struct Attempt<'a> {
     scenario: &'a Scenario,
@@ -103,6 +118,11 @@ pub struct Finished {
 
 impl<'a> Attempt<'a> {
     pub fn new(scenario: &'a Scenario, seed: u64, source: Source) -> Result<Self> {
+        for check in scenario.checks() {
+            if let Requirement::Checker(checker) = &check.requirement {
+                checks::checker::look_for(checker)?;
+            }
+        }
         let mut looked_at = Listing::default();
         let mut failure = None;
         let resolved = scenario.resolve_with(seed, |path| {
@@ -145,7 +165,12 @@ impl<'a> Attempt<'a> {
         let summary = tidelock_engine::run(table, &inputs, &sink, None, engine_options, watch)?;
 
         let draft = writer.finish()?;
-        let verdict = verdict::judge(self.scenario, &self.resolved, &draft, &summary)?;
+        let mut evidence = checks::Evidence {
+            resolved: &self.resolved,
+            draft: &draft,
+            watch: &mut || watch(summary.end),
+        };
+        let verdict = verdict::judge(self.scenario, summary.stopped_by, &mut evidence)?;
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
         let settings = recipe::attach(self.scenario, &draft)?;

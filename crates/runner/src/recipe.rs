@@ -1,12 +1,12 @@
 //! What a run keeps about how it was made, so that it can be made again.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Listing;
 use tidelock_scenario::Scenario;
-use tidelock_trace::{Draft, Manifest};
+use tidelock_trace::{Draft, Manifest, layout};
 
 use crate::{Error, Result};
 
@@ -38,15 +38,19 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<serde_json::V
     for (index, bytes) in scenario.side_files().values().enumerate() {
         draft.attach(&side_file(index), bytes)?;
     }
-    let name = scenario.path().file_name().unwrap_or(SCENARIO.as_ref());
     let settings = Settings {
-        scenario: scenario.folder().join(name).to_string_lossy().into_owned().into(),
+        scenario: scenario.absolute_path().to_string_lossy().into_owned().into(),
         side_files: scenario.side_files().keys().cloned().collect(),
     };
     Ok(serde_json::json!(settings))
 }
 
 impl Recipe {
+    /// Where a run keeps its scenario's text.
+    pub fn scenario_in(run: &Path) -> PathBuf {
+        run.join(layout::ATTACHMENTS).join(SCENARIO)
+    }
+
     /// `attachment` reads what the run has under a name.
     pub fn read(manifest: &Manifest, attachment: &dyn Fn(&str) -> Result<Vec<u8>>) -> Result<Self> {
         let malformed = |error: serde_json::Error| Error::Recipe(error.to_string());

@@ -3,57 +3,52 @@
 
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::{HostFault, HostPlan};
-use tidelock_protocol::{Instant, Span};
-use tidelock_scenario::{FinalState, Resolved, Scenario, Signal};
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_scenario::{FinalState, Scenario, Signal};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::{End, Process, Stop};
-use tidelock_trace::{Draft, Failure, HostSummary, Outcome, Verdict};
+use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
-use crate::{Result, checks};
+use crate::Result;
+use crate::checks::{self, Evidence};
 
 /// A process that dies this soon after a fault was aimed at it has died of the fault.
 const FAULT_GRACE: Span = Span::from_millis(10);
 
-pub struct Finding {
-    pub failure: Failure,
-    pub signature: String,
-}
-
 pub fn judge(
     scenario: &Scenario,
-    resolved: &Resolved,
-    draft: &Draft,
-    summary: &tidelock_engine::Summary,
+    stopped_by: Option<HostId>,
+    evidence: &mut Evidence<'_>,
 ) -> Result<Verdict> {
+    let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
-    if let Some(host) = summary.stopped_by {
-        let summary = &draft.hosts[host.index()];
+    let mut verdict = Verdict::default();
+    if let Some(host) = stopped_by {
+        let summary = &hosts[host.index()];
         let stop = summary.stop.iter().map(|stop| named_error(world.name(host), summary, stop));
-        return Ok(verdict(Outcome::Stopped, stop.collect()));
+        verdict.failures.extend(stop);
+        return Ok(conclude(Outcome::Stopped, verdict));
     }
-    let mut findings = Vec::new();
     for (host, (summary, expected)) in
-        world.hosts().zip(draft.hosts.iter().zip(&resolved.expected_final_states))
+        world.hosts().zip(hosts.iter().zip(&resolved.expected_final_states))
     {
-        findings.extend(final_states(&world.plan(host), summary, expected, world.stop_time()));
+        let plan = world.plan(host);
+        verdict.failures.extend(final_states(&plan, summary, expected, world.stop_time()));
     }
     for check in scenario.checks() {
-        findings.extend(checks::evaluate(check, resolved, draft)?);
+        checks::evaluate(check, evidence, &mut verdict)?;
     }
-    let outcome = if findings.is_empty() { Outcome::Passed } else { Outcome::Failed };
-    Ok(verdict(outcome, findings))
+    let outcome = if verdict.failures.is_empty() { Outcome::Passed } else { Outcome::Failed };
+    Ok(conclude(outcome, verdict))
 }
 
-fn verdict(outcome: Outcome, mut findings: Vec<Finding>) -> Verdict {
-    findings.sort_by_key(|finding| finding.failure.at_ns.unwrap_or(Instant::NEVER));
-    Verdict {
-        outcome,
-        signature: findings.first().map(|first| first.signature.clone()),
-        failures: findings.into_iter().map(|finding| finding.failure).collect(),
-    }
+fn conclude(outcome: Outcome, mut verdict: Verdict) -> Verdict {
+    verdict.failures.sort_by_key(|failure| failure.at_ns.unwrap_or(Instant::NEVER));
+    let signature = verdict.failures.first().map(|first| first.signature.clone());
+    Verdict { outcome, signature, ..verdict }
 }
 
-fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Finding {
+fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {
     let Stop { at, name, feature, process, number, arguments, .. } = stop;
     let mut text =
         format!("{name}: {feature}\n  host:    {host}\n  process: {}\n", summary.label(*process));
@@ -68,10 +63,8 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Finding {
             "\nIf the program can do without it, have it reported as absent, as by an older Linux:";
         text += &format!("\n  host_option_defaults:\n    absent: [\"{feature}\"]");
     }
-    Finding {
-        failure: Failure { host: Some(host.into()), at_ns: Some(*at), text },
-        signature: format!("{name}: {feature}"),
-    }
+    let signature = format!("{name}: {feature}");
+    Failure { host: Some(host.into()), at_ns: Some(*at), text, signature }
 }
 
 fn final_states(
@@ -79,25 +72,27 @@ fn final_states(
     summary: &HostSummary,
     expected: &[FinalState],
     end: Instant,
-) -> Vec<Finding> {
-    let finding = |at, text, signature| Finding {
-        failure: Failure { host: Some(plan.name.clone()), at_ns: Some(at), text },
+) -> Vec<Failure> {
+    let failure = |at, text, signature| Failure {
+        host: Some(plan.name.clone()),
+        at_ns: Some(at),
+        text,
         signature,
     };
-    let mut findings = Vec::new();
+    let mut failures = Vec::new();
     for (index, (planned, &expected)) in (0..).zip(plan.processes.iter().zip(expected)) {
         let mut lives =
             summary.processes.iter().filter(|process| process.planned == index).peekable();
         let was_down = plan.faults.iter().any(|fault| fault.fault == HostFault::Crash);
         if lives.peek().is_none() && planned.start < end && !was_down {
             let text = format!("{} never started", planned.path);
-            findings.push(finding(planned.start, text.clone(), text));
+            failures.push(failure(planned.start, text.clone(), text));
         }
         for process in lives {
             let still_running = End { at: end, status: Status::Running, backtrace: String::new() };
             let ending = process.end.as_ref().unwrap_or(&still_running);
             let state = state_of(ending.status);
-            if state != expected && !died_of_fault(plan, process, ending) {
+            if state != expected && !is_work_of_fault(plan, process, ending) {
                 let mut text = format!(
                     "{}: {}, but was expected to be {expected}",
                     process.label(),
@@ -108,11 +103,11 @@ fn final_states(
                 signature.extend(
                     ending.backtrace.lines().take(1).map(|frame| format!(" at {}", frame.trim())),
                 );
-                findings.push(finding(ending.at, text, signature));
+                failures.push(failure(ending.at, text, signature));
             }
         }
     }
-    findings
+    failures
 }
 
 fn state_of(status: Status) -> FinalState {
@@ -121,6 +116,20 @@ fn state_of(status: Status) -> FinalState {
         Status::Signalled(signal) => FinalState::Signaled(Signal(signal)),
         Status::Running => FinalState::Running,
     }
+}
+
+/// A process is not blamed for a state that a fault put it in.
+fn is_work_of_fault(plan: &HostPlan, process: &Process, ending: &End) -> bool {
+    if ending.status != Status::Running {
+        return died_of_fault(plan, process, ending);
+    }
+    let mut in_its_life = plan.faults.iter().rev().take_while(|it| it.at >= process.started);
+    let is_paused = in_its_life.find_map(|timed| match timed.fault {
+        HostFault::Pause { process: target } if target == process.planned => Some(true),
+        HostFault::Resume { process: target } if target == process.planned => Some(false),
+        _ => None,
+    });
+    is_paused == Some(true)
 }
 
 fn died_of_fault(plan: &HostPlan, process: &Process, ending: &End) -> bool {
@@ -132,9 +141,13 @@ fn died_of_fault(plan: &HostPlan, process: &Process, ending: &End) -> bool {
             match timed.fault {
                 HostFault::Crash => was_killed,
                 HostFault::Restart { process: target } => target == process.planned && was_killed,
-                // A process may also catch the signal, and leave in good order.
+                // A process may also catch the signal, and leave in good order, or as a shell does.
                 HostFault::Kill { process: target, signal } => {
-                    let endings = [Status::Signalled(signal), Status::Exited(0)];
+                    let endings = [
+                        Status::Signalled(signal),
+                        Status::Exited(0),
+                        Status::Exited(128 + signal),
+                    ];
                     target == process.planned && endings.contains(&ending.status)
                 }
                 _ => false,

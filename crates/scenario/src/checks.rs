@@ -1,16 +1,19 @@
 //! What a run must show, beyond its processes' final states. Checks are only read here; they are
-//! judged after the run, and never change it.
+//! judged after the run.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use regex::bytes::Regex;
+pub use regex::bytes::Regex as Pattern;
 use tidelock_protocol::{HostId, Instant};
 
-use crate::document::values::Located;
+use crate::document::values::{Located, Words};
 use crate::document::{self, Document};
 use crate::error::Result;
 use crate::hosts::Hosts;
 use crate::places::{self, Places};
+
+const CHECKER_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
 pub struct Check {
@@ -25,19 +28,35 @@ pub struct Check {
 pub enum Requirement {
     /// Each of the hosts prints it.
     MustPrint {
-        pattern: Regex,
+        pattern: Pattern,
         by: Option<Instant>,
     },
     MustNotPrint {
-        pattern: Regex,
+        pattern: Pattern,
     },
     /// Each of their processes that is expected to end has ended by then.
     Deadline(Instant),
-    /// A real program that is run on the outputs and exits with 0. A bare name is left as it is.
-    Checker {
-        program: PathBuf,
-        arguments: Vec<String>,
-    },
+    /// What their programs assert through an Antithesis SDK holds.
+    Assertions,
+    Checker(Checker),
+}
+
+/// A real program that is run on the outputs, and must exit with 0.
+#[derive(Clone, Debug)]
+pub struct Checker {
+    /// Absolute, or a bare name.
+    pub program: PathBuf,
+    pub arguments: Vec<String>,
+    pub scenario_folder: PathBuf,
+    /// In real time.
+    pub timeout: Duration,
+}
+
+impl Check {
+    /// That of its failures. Those of assertions are named after the assertion instead.
+    pub fn signature(&self) -> String {
+        format!("check `{}`", self.name)
+    }
 }
 
 pub fn read(document: &Document, hosts: &Hosts, places: &Places) -> Result<Vec<Check>> {
@@ -54,38 +73,48 @@ fn requirement(check: &Located<document::Check>, places: &Places) -> Result<(Str
     if let (Some(by), None) = (&check.by, &check.must_print) {
         return Err(by.mistake("`by` goes with `must_print`", "remove it, or use `deadline`"));
     }
-    Ok(match (&check.must_print, &check.must_not_print, check.deadline, &check.run) {
-        (Some(text), None, None, None) => {
-            let by = check.by.as_ref().map(|by| by.instant());
-            let requirement = Requirement::MustPrint { pattern: pattern(text)?, by };
-            (format!("must print /{}/", text.value), requirement)
-        }
-        (None, Some(text), None, None) => {
-            let requirement = Requirement::MustNotPrint { pattern: pattern(text)? };
-            (format!("must not print /{}/", text.value), requirement)
-        }
-        (None, None, Some(time), None) => {
-            (format!("must end by {time}"), Requirement::Deadline(time.instant()))
-        }
-        (None, None, None, Some(command)) => {
-            let empty = || command.mistake("the command is empty", "name a program");
-            let (name, arguments) = command.0.split_first().ok_or_else(empty)?;
-            let program = if name.contains('/') {
-                places::real_path(&places.folder, name)
-            } else {
-                name.into()
-            };
-            (command.0.join(" "), Requirement::Checker { program, arguments: arguments.to_vec() })
-        }
-        _ => {
-            let help = "give it one of `must_print`, `must_not_print`, `deadline` and `run`";
-            return Err(check.mistake("a check requires exactly one thing", help));
-        }
+    if let (Some(timeout), None) = (&check.timeout, &check.run) {
+        return Err(timeout.mistake("`timeout` goes with `run`", "remove it, or use `deadline`"));
+    }
+    let mut required = Vec::new();
+    if let Some(text) = &check.must_print {
+        let by = check.by.as_ref().map(|by| by.instant());
+        let requirement = Requirement::MustPrint { pattern: pattern(text)?, by };
+        required.push((format!("must print /{}/", text.value), requirement));
+    }
+    if let Some(text) = &check.must_not_print {
+        let requirement = Requirement::MustNotPrint { pattern: pattern(text)? };
+        required.push((format!("must not print /{}/", text.value), requirement));
+    }
+    if let Some(time) = check.deadline {
+        required.push((format!("must end by {time}"), Requirement::Deadline(time.instant())));
+    }
+    if check.assertions.is_some() {
+        required.push(("assertions".to_owned(), Requirement::Assertions));
+    }
+    if let Some(command) = &check.run {
+        let timeout = check.timeout.as_ref().map(|timeout| Duration::from_nanos(timeout.0));
+        let checker = checker(command, timeout.unwrap_or(CHECKER_TIMEOUT), places)?;
+        required.push((command.0.join(" "), Requirement::Checker(checker)));
+    }
+    required.pop().filter(|_| required.is_empty()).ok_or_else(|| {
+        let help =
+            "give it one of `must_print`, `must_not_print`, `deadline`, `assertions` and `run`";
+        check.mistake("a check requires exactly one thing", help)
     })
 }
 
-fn pattern(text: &Located<String>) -> Result<Regex> {
-    Regex::new(text).map_err(|error| {
+fn checker(command: &Located<Words>, timeout: Duration, places: &Places) -> Result<Checker> {
+    let empty = || command.mistake("the command is empty", "name a program");
+    let (name, arguments) = command.0.split_first().ok_or_else(empty)?;
+    let scenario_folder = places.folder.clone();
+    let program =
+        if name.contains('/') { places::real_path(&scenario_folder, name) } else { name.into() };
+    Ok(Checker { program, arguments: arguments.to_vec(), scenario_folder, timeout })
+}
+
+fn pattern(text: &Located<String>) -> Result<Pattern> {
+    Pattern::new(text).map_err(|error| {
         let error = error.to_string();
         let cause = error.rsplit("error: ").next().unwrap_or_default();
         text.mistake(format!("bad regular expression: {cause}"), "put `\\` before a plain ( [ or {")

@@ -109,6 +109,11 @@ impl Hosts {
         Ok(())
     }
 
+    /// The ids of a host or a group. None if there is no such name.
+    pub fn named(&self, name: &str) -> Range<u32> {
+        self.named.get(&name.to_ascii_lowercase()).cloned().unwrap_or_default()
+    }
+
     /// The hosts that a list of hosts and groups names, in order of id. No list means all.
     pub fn select(&self, names: Option<&Located<Words>>) -> Result<Vec<HostId>> {
         let Some(names) = names else {

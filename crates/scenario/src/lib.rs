@@ -12,6 +12,7 @@ mod hosts;
 mod network;
 mod places;
 mod resolve;
+mod variant;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -20,7 +21,7 @@ use std::{fs, io};
 
 use tidelock_protocol::Instant;
 
-pub use crate::checks::{Check, Requirement};
+pub use crate::checks::{Check, Checker, Pattern, Requirement};
 use crate::document::Document;
 pub use crate::document::{Fault, FaultKind, FinalState, Signal, json_schema};
 pub use crate::error::Error;
@@ -30,6 +31,7 @@ use crate::network::Network;
 use crate::places::Places;
 pub use crate::places::{Found, Mount};
 pub use crate::resolve::Resolved;
+pub use crate::variant::Variant;
 
 /// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
 /// that folder exists, and its contents are empty.
@@ -49,8 +51,7 @@ pub struct Scenario {
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
-        let folder = places::folder_of(path);
-        Self::build(text, path, &mut |name| places::read_side_file(&folder, name))
+        Self::build(text, path, places::read_side_file)
     }
 
     /// Makes the scenario again from its [`text`](Self::text) and its
@@ -61,23 +62,30 @@ impl Scenario {
         path: &Path,
         side_files: &BTreeMap<String, Vec<u8>>,
     ) -> Result<Self, Error> {
-        let mut read =
-            |name: &str| Ok(side_files.get(name).ok_or(io::ErrorKind::NotFound)?.clone());
-        Self::build(text.to_owned(), path, &mut read)
+        let read =
+            |_: &Path, name: &str| Ok(side_files.get(name).ok_or(io::ErrorKind::NotFound)?.clone());
+        Self::build(text.to_owned(), path, read)
     }
 
-    fn build(text: String, path: &Path, read: &mut ReadSideFile<'_>) -> Result<Self, Error> {
+    /// `read` is given the scenario's folder and a side file's name.
+    fn build(
+        text: String,
+        path: &Path,
+        read: impl Fn(&Path, &str) -> io::Result<Vec<u8>>,
+    ) -> Result<Self, Error> {
         let mut side_files = BTreeMap::new();
-        let mut read_and_keep = |name: &str| {
-            let bytes = read(name)?;
-            side_files.insert(name.to_owned(), bytes.clone());
-            Ok(bytes)
-        };
         let mut check = || -> Result<_> {
             let document = Document::parse(&text)?;
+            let given = document.general.folder.as_deref().unwrap_or(".");
+            let folder = places::real_path(&places::folder_of(path), given);
+            let mut read_and_keep = |name: &str| {
+                let bytes = read(&folder, name)?;
+                side_files.insert(name.to_owned(), bytes.clone());
+                Ok(bytes)
+            };
             let hosts = Hosts::expand(&document)?;
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
-            let places = Places::of(&document, places::folder_of(path), &mut read_and_keep)?;
+            let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             faults::validate(&document, &hosts)?;
             let checks = checks::read(&document, &hosts, &places)?;
             Ok((document, hosts, network, places, checks))
@@ -117,7 +125,13 @@ impl Scenario {
         &self.side_files
     }
 
-    /// The real folder that holds the scenario, as an absolute path.
+    /// The file's path, made absolute.
+    pub fn absolute_path(&self) -> PathBuf {
+        places::folder_of(&self.path)
+            .join(self.path.file_name().unwrap_or("scenario.yaml".as_ref()))
+    }
+
+    /// The real folder that relative paths start from, as an absolute path.
     pub fn folder(&self) -> &Path {
         &self.places.folder
     }
@@ -159,15 +173,14 @@ impl Scenario {
     /// The programs that checks run on the real machine, so that copies can stand in for them.
     pub fn checkers_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         self.checks.iter_mut().filter_map(|check| match &mut check.requirement {
-            Requirement::Checker { program, .. } => Some(program),
+            Requirement::Checker(checker) => Some(&mut checker.program),
             _ => None,
         })
     }
 
     /// Removes the checks that run a program on the real machine, and returns their names.
     pub fn drop_checkers(&mut self) -> Vec<String> {
-        let is_checker =
-            |check: &mut Check| matches!(check.requirement, Requirement::Checker { .. });
+        let is_checker = |check: &mut Check| matches!(check.requirement, Requirement::Checker(_));
         self.checks.extract_if(.., is_checker).map(|check| check.name).collect()
     }
 

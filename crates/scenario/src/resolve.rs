@@ -5,8 +5,8 @@ use std::collections::HashMap;
 
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{
-    Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan, Shutdown, World,
-    WorldBuilder,
+    ASSERTIONS_FILE, Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan,
+    Shutdown, World, WorldBuilder,
 };
 use tidelock_protocol::{HostId, Instant, Span};
 
@@ -15,7 +15,7 @@ use crate::document::{Fault, FinalState, Process, Settings, Signal};
 use crate::error::Result;
 use crate::faults::{self, Timelines};
 use crate::hosts::Host;
-use crate::{Found, Scenario};
+use crate::{Check, Found, Requirement, Scenario};
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
 const DEFAULT_LATENCY: Span = Span::from_micros(500);
@@ -54,8 +54,12 @@ pub fn resolve(
     builder.set_lossless_until(document.general.bootstrap_end_time.instant());
     let mut resolver = Resolver { scenario, seed, look, programs: HashMap::new() };
     for ((id, host), faults) in (0..).map(HostId).zip(&hosts.all).zip(events) {
+        let mut plan = HostPlan { faults, ..resolver.plan(host)? };
+        if scenario.checks.iter().any(|check| is_about_assertions(check, id)) {
+            plan.processes.iter_mut().for_each(direct_assertions);
+        }
         builder.add_host(HostEntry {
-            plan: &HostPlan { faults, ..resolver.plan(host)? },
+            plan: &plan,
             address: host.address,
             node: network.node_of(id).0,
             timeline: &timelines.of(id, resolver.conditions(id, host)),
@@ -70,6 +74,17 @@ pub fn resolve(
         expected_final_states: hosts.all.iter().map(of_host).collect(),
         faults: drawn.into_iter().map(|fault| fault.value).collect(),
     })
+}
+
+fn is_about_assertions(check: &Check, host: HostId) -> bool {
+    matches!(check.requirement, Requirement::Assertions) && check.hosts.binary_search(&host).is_ok()
+}
+
+/// Has the Antithesis SDK write where the kernel takes note of it.
+fn direct_assertions(process: &mut ProcessPlan) {
+    const SETTING: &str = "ANTITHESIS_SDK_LOCAL_OUTPUT=";
+    process.environment.retain(|variable| !variable.starts_with(SETTING));
+    process.environment.push(format!("{SETTING}{ASSERTIONS_FILE}{}", process.uid));
 }
 
 struct Resolver<'a> {
@@ -133,24 +148,23 @@ impl<'a> Resolver<'a> {
             has_own_root: scenario.root().is_some(),
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
             uid,
-            absent: self.all_of(host, |given| given.absent),
+            absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             preemption_points: self
                 .all_of(host, |given| given.preemption_points)
-                .into_iter()
-                .map(|point| point.0)
+                .map(|it| it.0.clone())
                 .collect(),
             faults: Vec::new(),
         })
     }
 
     /// A list setting adds to the default, so that one more line never takes another away.
-    fn all_of<T: Clone>(
+    fn all_of<T: 'a>(
         &self,
         host: &Host,
         pick: fn(Settings<'a>) -> Option<&'a Vec<T>>,
-    ) -> Vec<T> {
+    ) -> impl Iterator<Item = &'a T> {
         let document = &self.scenario.document;
-        document.layers(host.written(document)).filter_map(pick).flatten().cloned().collect()
+        document.layers(host.written(document)).filter_map(pick).flatten()
     }
 
     fn process(
@@ -191,7 +205,7 @@ impl<'a> Resolver<'a> {
 
 /// Replaces `{index}` and `{name}`, and takes one pair of braces off `{{index}}` and `{{name}}`.
 /// Only in a group, because a scenario for Shadow may hold `{name}` for reasons of its own.
-fn fill_in(text: &str, host: &Host) -> String {
+pub fn fill_in(text: &str, host: &Host) -> String {
     let Some(index) = host.index.filter(|_| text.contains('{')) else { return text.to_owned() };
     let replace = |text: &str, marker: &str, value: &str| {
         let escaped = format!("{{{marker}}}");

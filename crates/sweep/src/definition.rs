@@ -68,7 +68,7 @@ impl Proposal {
         let definition = Definition {
             version: VERSION.into(),
             store: String::new(),
-            path: scenario.folder().join(scenario.path().file_name().unwrap_or_default()),
+            path: scenario.absolute_path(),
             text: scenario.text().into(),
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
             checkers,

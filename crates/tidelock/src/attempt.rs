@@ -53,6 +53,17 @@ impl Computing {
     }
 }
 
+/// From now on, a signal that asks us to end only sets this flag.
+pub fn interruption() -> Result<Arc<AtomicBool>> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    // A write past `ulimit -f` then fails like any other.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    Ok(is_interrupted)
+}
+
 /// Runs it, with progress on a terminal, until it is done or interrupted.
 pub fn run(attempt: Attempt<'_>, out: &Path, options: Options) -> Result<Finished> {
     watched(attempt.resolved().world().stop_time(), |watch| attempt.run(out, options, watch))
@@ -63,13 +74,7 @@ pub fn watched<T>(
     end: Instant,
     work: impl FnOnce(&mut dyn FnMut(Instant) -> ControlFlow<()>) -> tidelock_runner::Result<T>,
 ) -> Result<T> {
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register(signal, is_interrupted.clone())?;
-    }
-    // A write past `ulimit -f` then fails like any other.
-    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-
+    let is_interrupted = interruption()?;
     let bar = progress_bar(end.as_nanos());
     let finished = work(&mut |now| {
         bar.set_position(now.as_nanos());
@@ -120,13 +125,19 @@ pub fn summarise(finished: &Finished) -> Exit {
     let outcome = manifest.verdict.outcome;
     list(
         "failures",
-        manifest.verdict.failures.iter().map(|Failure { host, at_ns, text }| {
+        manifest.verdict.failures.iter().map(|Failure { host, at_ns, text, .. }| {
             match (outcome, host, at_ns) {
                 (Outcome::Stopped, ..) => format!("error: {text}"),
                 (_, Some(host), Some(at)) => format!("failed: {host} at {at}: {text}"),
                 _ => format!("failed: {text}"),
             }
         }),
+    );
+
+    let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
+    list(
+        "such assertions",
+        unmet.map(|(name, _)| format!("note: assertion {name:?} was not met in this seed")),
     );
 
     let syscalls: u64 = hosts.iter().map(|host| host.counts.syscalls).sum();

@@ -59,6 +59,8 @@ enum Command {
 
     Collect(commands::collect::Collect),
 
+    Shrink(commands::shrink::Shrink),
+
     Verify(commands::verify::Verify),
 
     Diff(commands::diff::Diff),
@@ -97,6 +99,8 @@ impl Command {
             Self::Collect(command) => command.execute(),
 
             Self::RunForWorker => Ok(tidelock_sweep::serve_parent().map(|()| Exit::Passed)?),
+
+            Self::Shrink(command) => command.execute(),
 
             Self::Verify(command) => command.execute(),
 

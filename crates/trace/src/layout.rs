@@ -20,7 +20,7 @@ pub(crate) const INDEX: &str = "trace/index";
 pub(crate) const TALKS: &str = "trace/talks.zst";
 /// The table of [`tidelock_protocol::world`], compressed.
 pub(crate) const WORLD: &str = "trace/world.zst";
-pub(crate) const ATTACHMENTS: &str = "trace/attachments";
+pub const ATTACHMENTS: &str = "trace/attachments";
 
 /// A bound on what a reader unpacks at once.
 pub(crate) const MAX_UNPACKED_BYTES: usize = 1 << 30;

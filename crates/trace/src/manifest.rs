@@ -45,7 +45,11 @@ pub struct Verdict {
     pub outcome: Outcome,
     /// The same for runs that failed in the same way.
     pub signature: Option<String>,
+    /// In order of time.
     pub failures: Vec<Failure>,
+    /// Assertions that some run of a sweep must meet, and whether this one did.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sometimes: BTreeMap<String, bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +77,8 @@ pub struct Failure {
     pub host: Option<String>,
     pub at_ns: Option<Instant>,
     pub text: String,
+    /// The text without what differs between runs that failed in the same way.
+    pub signature: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,8 @@ use core::cell::RefCell;
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIGETBSZ, FIONREAD, FS_IOC_FIEMAP};
+use tidelock_protocol::record::{Event, Stream};
+use tidelock_protocol::world::ASSERTIONS_FILE;
 
 use super::content::Regular;
 use super::folder::Listed;
@@ -13,7 +15,10 @@ use super::node::Node;
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
 
-pub struct RegularHandle(pub Node);
+pub struct RegularHandle {
+    node: Node,
+    holds_assertions: bool,
+}
 
 /// For `O_PATH`.
 pub struct PathHandle(pub Node);
@@ -61,26 +66,32 @@ pub fn advance(kernel: &mut Kernel, file: FileId, transfer: &Transfer, end: u64)
 }
 
 impl RegularHandle {
+    pub fn new(node: Node, flags: u32) -> Self {
+        let holds_assertions =
+            flags & O_ACCMODE != O_RDONLY && node.path().starts_with(ASSERTIONS_FILE.as_bytes());
+        Self { node, holds_assertions }
+    }
+
     fn regular(&self) -> Regular<'_> {
-        self.0.regular().expect("it was opened as a regular file")
+        self.node.regular().expect("it was opened as a regular file")
     }
 }
 
 impl Object for RegularHandle {
     fn describe(&self, _: &Kernel) -> Vec<u8> {
-        self.0.path()
+        self.node.path()
     }
 
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
         let start = transfer.offset.unwrap_or(kernel.files[file].position);
-        let length = self.0.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
+        let length = self.node.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
         let done = in_pieces(length, |at, piece| {
-            self.0.read_at(kernel, start + at, piece)?;
+            self.node.read_at(kernel, start + at, piece)?;
             Ok(transfer.buffer.put(&kernel.user, piece)?)
         })?;
         advance(kernel, file, transfer, start + done);
         if done > 0 {
-            inotify::happened(kernel, &self.0, IN_ACCESS);
+            inotify::happened(kernel, &self.node, IN_ACCESS);
         }
         Ok(done)
     }
@@ -92,17 +103,22 @@ impl Object for RegularHandle {
         let flags = kernel.files[file].flags;
         let start = match flags & O_APPEND {
             0 => transfer.offset.unwrap_or(kernel.files[file].position),
-            _ => self.0.size(),
+            _ => self.node.size(),
         };
         let room = Regular::limit(kernel, start.saturating_add(1))? - start;
         let done = in_pieces(room.min(transfer.buffer.remaining() as u64), |at, piece| {
             transfer.buffer.take(&kernel.user, piece)?;
-            Ok(self.regular().write(kernel, start + at, piece)?)
+            self.regular().write(kernel, start + at, piece)?;
+            if self.holds_assertions {
+                let (process, stream) = (kernel.pid().0, Stream::Assertions);
+                kernel.record_event(Event::Output { process, stream, bytes: piece });
+            }
+            Ok(())
         })?;
         advance(kernel, file, transfer, start + done);
         self.regular().finish_change(kernel);
         if flags & O_DSYNC != 0 {
-            self.0.sync(kernel)?;
+            self.node.sync(kernel)?;
         }
         Ok(done)
     }
@@ -112,7 +128,7 @@ impl Object for RegularHandle {
     }
 
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> Outcome {
-        let (from, size) = (offset as u64, self.0.size());
+        let (from, size) = (offset as u64, self.node.size());
         let found = match whence {
             SEEK_DATA | SEEK_HOLE if from >= size => return Err(Errno::ENXIO.into()),
             SEEK_DATA => self.regular().data_from(from).ok_or(Errno::ENXIO)?.start,
@@ -128,7 +144,7 @@ impl Object for RegularHandle {
 
     fn ioctl(&self, kernel: &mut Kernel, file: FileId, request: u32, argument: u64) -> Outcome {
         let answer = match request {
-            FIONREAD => self.0.size().wrapping_sub(kernel.files[file].position) as u32,
+            FIONREAD => self.node.size().wrapping_sub(kernel.files[file].position) as u32,
             FIGETBSZ => 4096,
             // As on the many file systems that neither share extents nor tell where they lie.
             FICLONE | FICLONERANGE | FS_IOC_FIEMAP => return Err(Errno::EOPNOTSUPP.into()),

@@ -60,7 +60,7 @@ impl Opening {
             _ if self.has(O_PATH) => open(Rc::new(PathHandle(node.clone()))),
             (Body::Foreign(object), _) => object.clone().reopen(kernel, flags)?,
             (_, S_IFDIR) => open(Rc::new(FolderHandle::new(node.clone()))),
-            (Body::Regular(_), _) => open(Rc::new(RegularHandle(node.clone()))),
+            (Body::Regular(_), _) => open(Rc::new(RegularHandle::new(node.clone(), flags))),
             (Body::Made(made), _) => open(Rc::new(MadeHandle::new(node.clone(), *made))),
             (Body::Fifo(pipe), _) => crate::file::open_fifo(kernel, pipe, flags)?,
             (&Body::Special(number), S_IFCHR) => {

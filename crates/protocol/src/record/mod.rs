@@ -180,6 +180,8 @@ impl fmt::Display for Status {
 pub enum Stream {
     Stdout,
     Stderr,
+    /// A copy of what is written to an [`ASSERTIONS_FILE`](crate::world::ASSERTIONS_FILE).
+    Assertions,
 }
 
 impl Stream {
@@ -187,6 +189,7 @@ impl Stream {
         match self {
             Self::Stdout => "stdout",
             Self::Stderr => "stderr",
+            Self::Assertions => "assertions",
         }
     }
 }

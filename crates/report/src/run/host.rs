@@ -91,7 +91,9 @@ impl Scan {
                         it.dropped.is_some(),
                     );
                 }
-                Record::Event(Event::Output { stream, bytes, .. }) => {
+                Record::Event(Event::Output { stream, bytes, .. })
+                    if stream != Stream::Assertions =>
+                {
                     scan.host.output.push(at, stream, bytes, output_bytes);
                 }
                 Record::Event(Event::Fault { text }) if scan.faults.len() < MAX_FAULTS => {

@@ -11,12 +11,12 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
 
 pub use self::fault::{Fault, FaultKind};
 use self::units::{Bandwidth, Drawn, Fraction, Time};
-use self::values::{Address, Entries, Ignored, Instruction, Located, Nodes, User, Words};
+use self::values::{Address, Entries, Feature, Ignored, Instruction, Located, Nodes, User, Words};
 pub use self::values::{FinalState, Signal};
 
 /// The format as a JSON schema, for editors.
@@ -67,7 +67,7 @@ impl Document {
     }
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct General {
     /// The virtual time at which the run ends.
@@ -75,6 +75,8 @@ pub struct General {
     /// Decides every draw, unless the command line gives a seed.
     #[serde(default = "first_seed")]
     pub seed: u64,
+    /// Where relative paths start, and what guests see as `/scenario`. The file's own by default.
+    pub folder: Option<String>,
     /// A host's working directory starts with the contents of `hosts/NAME` in this folder.
     pub template_directory: Option<Located<String>>,
     /// A folder or an OCI image archive that guests see as `/`, in place of the machine's files.
@@ -102,7 +104,7 @@ fn first_seed() -> u64 {
     1
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
     pub graph: Located<Graph>,
@@ -110,7 +112,7 @@ pub struct Network {
     pub use_shortest_path: Option<bool>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Graph {
     #[serde(rename = "type")]
@@ -120,7 +122,7 @@ pub struct Graph {
     pub file: Option<GraphFile>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 pub enum GraphKind {
     #[serde(rename = "gml")]
     Gml,
@@ -129,14 +131,14 @@ pub enum GraphKind {
     Switch,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GraphFile {
     pub path: Located<String>,
     pub compression: Option<Compression>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Compression {
     Xz,
@@ -155,7 +157,7 @@ macro_rules! with_settings {
         }
     };
     (@struct $name:ident { $($(#[$about:meta])* $key:ident: $value:ty,)* } { $($own:tt)* }) => {
-        #[derive(Deserialize, JsonSchema)]
+        #[derive(Serialize, Deserialize, JsonSchema)]
         #[serde(deny_unknown_fields)]
         pub struct $name {
             $($(#[$about])* $key: Option<$value>,)*
@@ -187,7 +189,7 @@ with_settings! {
         /// Who runs the host's processes: `root`, `nobody` or a number.
         user: User,
         /// Features to report as missing, as an older Linux would.
-        absent: Vec<String>,
+        absent: Vec<Feature>,
         /// Places in loops that make no call, at which a thread gives way to others.
         preemption_points: Vec<Instruction>,
     }
@@ -210,7 +212,7 @@ with_settings! {
     }
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Process {
     /// Absolute, relative to the scenario, or a bare name to look for in the usual folders.
@@ -234,8 +236,8 @@ pub struct Process {
     pub user: Option<User>,
 }
 
-/// Has one of `must_print`, `must_not_print`, `deadline` and `run`.
-#[derive(Deserialize, JsonSchema)]
+/// Has one of `must_print`, `must_not_print`, `deadline`, `assertions` and `run`.
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Check {
     /// What a failure is called.
@@ -252,4 +254,15 @@ pub struct Check {
     pub deadline: Option<Time>,
     /// A command to run on the outputs, outside the simulation. It must exit with 0.
     pub run: Option<Located<Words>>,
+    /// With `run`: how much real time the command may take. 2 min by default.
+    pub timeout: Option<Located<Time>>,
+    /// What the hosts' programs assert through this library must hold.
+    pub assertions: Option<AssertionLibrary>,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AssertionLibrary {
+    /// The Antithesis SDK for any language.
+    Antithesis,
 }

@@ -10,6 +10,7 @@ use std::str::FromStr;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::de::{self, Error as _, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use syscalls::Sysno;
 use tidelock_protocol::world::CodePlace;
 
 use super::units::Time;
@@ -84,12 +85,19 @@ macro_rules! scalars {
 
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "11.0.0.1");
 scalars!(Instruction: "libexample.so+0x1f2e");
+scalars!(Feature: "io_uring_setup");
 
 /// One of Shadow's tuning options, which may be anything.
 pub type Ignored = Option<Anything>;
 
 #[derive(Deserialize)]
 pub struct Anything(IgnoredAny);
+
+impl Serialize for Anything {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_none()
+    }
+}
 
 schema!(Anything, { "description": "Tunes Shadow. Accepted, and ignored." });
 
@@ -158,7 +166,7 @@ impl fmt::Display for FinalState {
 }
 
 /// A user's number.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 pub struct User(pub u32);
 
 impl FromStr for User {
@@ -178,6 +186,12 @@ impl FromStr for User {
 #[derive(Clone)]
 pub struct Instruction(pub CodePlace);
 
+impl Serialize for Instruction {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{}+{:#x}", self.0.file, self.0.address))
+    }
+}
+
 impl FromStr for Instruction {
     type Err = String;
 
@@ -192,8 +206,47 @@ impl FromStr for Instruction {
     }
 }
 
+/// What an `UnsupportedSyscall` names: a syscall, or after a colon one of its flags or options.
+#[derive(Serialize)]
+pub struct Feature(pub String);
+
+impl FromStr for Feature {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let call = text.split(':').next().unwrap_or(text);
+        let known = || Sysno::iter().map(|call| call.name()).chain(["ia32"]);
+        let is_number = call.strip_prefix("syscall_").is_some_and(|it| it.parse::<u64>().is_ok());
+        if is_number || known().any(|known| known == call) {
+            return Ok(Self(text.to_owned()));
+        }
+        let help = match call.contains(|letter: char| letter.is_ascii_uppercase()) {
+            true => "put the syscall before a flag or an option: `setsockopt:TCP_FASTOPEN`".into(),
+            false => suggest(call, known()),
+        };
+        Err(format!("`{call}` is not a syscall; {help}"))
+    }
+}
+
 /// A node's id, or a range of them.
 pub struct Nodes(pub RangeInclusive<u32>);
+
+impl Nodes {
+    /// The hosts of a group take turns.
+    pub fn of(&self, index: Option<u32>) -> u32 {
+        let (first, last) = (*self.0.start(), *self.0.end());
+        first + index.unwrap_or(0) % (last - first).saturating_add(1)
+    }
+}
+
+impl Serialize for Nodes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match (self.0.start(), self.0.end()) {
+            (first, last) if first == last => first.serialize(serializer),
+            (first, last) => serializer.collect_str(&format_args!("{first}..{last}")),
+        }
+    }
+}
 
 impl FromStr for Nodes {
     type Err = String;
@@ -208,6 +261,7 @@ impl FromStr for Nodes {
 }
 
 /// An address that a host can have.
+#[derive(Serialize)]
 pub struct Address(pub Ipv4Addr);
 
 impl FromStr for Address {
@@ -284,6 +338,12 @@ pub struct Entries<T>(pub Vec<(Located<String>, T)>);
 impl<T> Default for Entries<T> {
     fn default() -> Self {
         Self(Vec::new())
+    }
+}
+
+impl<T: Serialize> Serialize for Entries<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(key, value)| (&key.value, value)))
     }
 }
 

@@ -96,7 +96,10 @@ impl<'a> Timelines<'a> {
             in_force.retain(|effect| effect.fault.end().is_none_or(|end| end > since));
             in_force.iter().fold(Conditions { since, ..normal }, |before, effect| effect.on(before))
         };
-        times.into_iter().map(conditions_from).collect()
+        // With the normal conditions first, even a fault at time zero shows as a change.
+        let is_struck_at_once = effects.first().is_some_and(|it| it.fault.start() == Instant::ZERO);
+        let before = is_struck_at_once.then_some(normal);
+        before.into_iter().chain(times.into_iter().map(conditions_from)).collect()
     }
 }
 

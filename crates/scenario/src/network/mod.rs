@@ -85,8 +85,7 @@ fn place(document: &Document, graph: &Graph, host: &Host) -> Result<u32> {
             _ => Err(host.key(document).mistake(problem, "give it a `network_node_id`")),
         };
     };
-    let (first, last) = (*given.0.start(), *given.0.end());
-    let id = first + host.index.unwrap_or(0) % (last - first).saturating_add(1);
+    let id = given.of(host.index);
     graph.places.get(&id).copied().ok_or_else(|| {
         let ids: Vec<String> = graph.nodes.iter().map(|node| node.id.to_string()).collect();
         Mistake::unknown(given.bytes.clone(), "node", &id.to_string(), ids.iter().map(|id| &**id))

@@ -86,3 +86,22 @@ fn drawn_faults_written_back_give_the_same_world() {
     assert_eq!(resolve(&with_faults(&fixed.join(", ")), 7).table, resolved.table);
     assert_ne!(resolve(&with_faults(AT_RANDOM), 8).faults[0].start(), resolved.faults[0].start());
 }
+
+#[test]
+fn the_end_of_a_fault_leaves_another_like_it_in_force() {
+    let events = |kind: &str, own_keys: [&str; 2]| {
+        let [outer, inner] = own_keys;
+        let faults = format!(
+            "{{ do: {kind}, at: 10s, for: 30s, hosts: h0, {outer} }},
+             {{ do: {kind}, at: 20s, for: 5s, hosts: h0, {inner} }}"
+        );
+        let faults = plan(resolve(&with_faults(&faults), 1).world(), "h0").faults;
+        Vec::from_iter(faults.iter().map(|timed| (timed.at, timed.fault)))
+    };
+    let crashes = [(second(10), Crash), (second(20), Crash), (second(40), Reboot)];
+    assert_eq!(events("crash", ["", ""]), crashes);
+    let skews = [(10, 7), (20, 9), (25, 7), (40, 0)].map(|(at_s, parts_per_billion)| {
+        (second(at_s), tidelock_protocol::world::HostFault::ClockSkew { parts_per_billion })
+    });
+    assert_eq!(events("clock_skew", ["rate: 7ppb", "rate: 9ppb"]), skews);
+}

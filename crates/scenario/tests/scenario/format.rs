@@ -2,7 +2,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use tidelock_protocol::world::{Chance, Shutdown};
 use tidelock_protocol::{HostId, Span};
-use tidelock_scenario::{FinalState, Requirement, Signal, json_schema};
+use tidelock_scenario::{Checker, FinalState, Requirement, Signal, json_schema};
 
 use crate::{parse, path, plan, resolve, second};
 
@@ -174,7 +174,7 @@ fn checks_are_read() {
         if pattern.is_match(b"ready 7") && *by == Some(second(5))));
     assert_eq!((second_check.name.as_str(), second_check.hosts.len()), ("calm", 900));
     assert!(matches!(third.requirement, Requirement::Deadline(at) if at == second(60)));
-    assert!(matches!(&fourth.requirement, Requirement::Checker { program, arguments }
+    assert!(matches!(&fourth.requirement, Requirement::Checker(Checker { program, arguments, .. })
         if program.to_str() == Some("/real/judge") && arguments == &["--strict"]));
 }
 

@@ -111,3 +111,14 @@ fn mistakes_in_the_whole() {
     let inherited = "x-base: &base\n  latncy: 1ms\ngeneral: { stop_time: 1 }\nhosts: { a: *base }";
     assert_reported(inherited, 2, &["did you mean `latency`?"]);
 }
+
+#[test]
+fn an_absent_feature_must_name_a_syscall() {
+    let with = |feature| with_host(&format!("    absent: ['{feature}']\n    processes: []"));
+    assert_reported(&with("io_uring_stup"), 4, &["did you mean `io_uring_setup`?"]);
+    assert_reported(&with("setsokopt:TCP_FASTOPEN"), 4, &["did you mean `setsockopt`?"]);
+    assert_reported(&with("TCP_FASTOPEN"), 4, &["put the syscall before"]);
+    for feature in ["read", "mseal", "ia32", "syscall_999", "prctl:PR_SET_SECCOMP"] {
+        assert!(try_resolve(&with(feature), 1).is_ok(), "{feature}");
+    }
+}

@@ -56,14 +56,7 @@ fn trial() -> std::result::Result<(), Box<dyn std::error::Error>> {
          hosts: {{ trial: {{ processes: [{{ path: {program:?}, args: --version }}] }} }}"
     );
     let scenario = Scenario::parse(&text, &folder.path().join("trial.yaml"), &Default::default())?;
-    let options = Options {
-        workers: None,
-        strict_lockstep: false,
-        keeps_payloads: false,
-        uses_fast_path: true,
-        uses_cpuid_faulting: true,
-        durability: Durability::Scratch,
-    };
+    let options = Options { durability: Durability::Scratch, ..Options::default() };
     let attempt = Attempt::new(&scenario, 1, source_of(&scenario)?)?;
     let finished =
         attempt.run(&folder.path().join("run"), options, &mut |_| ControlFlow::Continue(()))?;

@@ -26,6 +26,8 @@ pub mod sweep;
 
 pub mod worker;
 
+pub mod shrink;
+
 pub mod trace;
 
 pub mod verify;

@@ -138,7 +138,7 @@ pub fn unchanged_source(recipe: &Recipe) -> Result<Source> {
 }
 
 /// Beside the original if that can be written to, where there was room for one such run.
-fn scratch_folder(original: &Path) -> Result<tempfile::TempDir> {
+pub fn scratch_folder(original: &Path) -> Result<tempfile::TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(".tidelock-");
     let beside = original.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref());

@@ -22,6 +22,9 @@ pub struct Run {
     /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
     #[arg(long, value_name = "RUN")]
     out: Option<PathBuf>,
+    /// For `shrink`, which throws the run away: nothing is synced
+    #[arg(long, hide = true)]
+    scratch: bool,
     #[command(flatten)]
     computing: Computing,
 }
@@ -35,7 +38,8 @@ impl Run {
         let out = self.out.unwrap_or_else(|| format!("{stem}-{seed}.run").into());
 
         let attempt = Attempt::new(&scenario, seed, source_of(&scenario)?)?;
-        let finished = attempt::run(attempt, &out, self.computing.options(Durability::Synced))?;
+        let durability = if self.scratch { Durability::Scratch } else { Durability::Synced };
+        let finished = attempt::run(attempt, &out, self.computing.options(durability))?;
         let exit = attempt::summarise(&finished);
         note(format_args!("stored in {}", out.display()));
         conclude(exit, format_args!("digest {}", finished.manifest.digest))

@@ -45,12 +45,7 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
 /// What faults did to `host`'s link before the run ended, in words.
 pub fn link_changes(run: &Run, host: HostId) -> Vec<(Instant, String)> {
     let timeline: Vec<Conditions> = run.world().timeline(host).collect();
-    // At the start, only what no scenario can give a link in the first place is known for a fault.
-    let start = timeline
-        .first()
-        .map(|&first| [Conditions { cuts_out: 0, cuts_in: 0, dns_faults: 0, ..first }, first]);
-    let steps = start.iter().chain(timeline.array_windows());
-    let steps = steps.filter(|[_, now]| now.since <= run.manifest().ended_ns);
+    let steps = timeline.array_windows().filter(|[_, now]| now.since <= run.manifest().ended_ns);
     let changes = steps.map(|[before, now]| (now.since, describe(before, now)));
     changes.filter(|(_, text)| !text.is_empty()).collect()
 }
@@ -70,10 +65,19 @@ fn describe(before: &Conditions, now: &Conditions) -> String {
     };
     let pairs = values(before).into_iter().zip(values(now));
     let mut parts: Vec<String> = pairs.filter(|(old, new)| old != new).map(|pair| pair.1).collect();
-    let [old_cuts, new_cuts] = [before, now].map(|it| it.cuts_out | it.cuts_in);
-    parts.extend((old_cuts & !new_cuts != 0).then(|| "a partition heals".into()));
-    parts.extend((new_cuts & !old_cuts != 0).then(|| "a partition begins".into()));
+    parts.extend(new_cuts(now, before).map(|way| format!("a partition{way} heals")));
+    parts.extend(new_cuts(before, now).map(|way| format!("a partition{way} begins")));
     parts.join(", ")
+}
+
+/// Which way the cuts go that `now` has and `before` lacks, if there are any.
+fn new_cuts(before: &Conditions, now: &Conditions) -> Option<&'static str> {
+    match (now.cuts_out & !before.cuts_out != 0, now.cuts_in & !before.cuts_in != 0) {
+        (true, true) => Some(""),
+        (true, false) => Some(" of what it sends"),
+        (false, true) => Some(" of what it receives"),
+        (false, false) => None,
+    }
 }
 
 struct Percent(Chance);

@@ -1,0 +1,168 @@
+//! A scenario with parts left out, written as a file of its own.
+//!
+//! What is left must mean what it did. Faults are written as they were drawn. Hosts keep their
+//! names, from which all their own draws follow, and their addresses. The file names the
+//! original's folder, so it finds the same programs wherever it is put.
+
+mod simplify;
+mod write;
+
+use serde_json::{Map, Value, json};
+use tidelock_protocol::{HostId, Instant};
+
+use crate::document::Fault;
+use crate::document::units::Time;
+use crate::document::values::{Located, Words};
+use crate::hosts::Host;
+use crate::resolve::fill_in;
+use crate::{Error, Scenario, faults};
+
+#[derive(Clone)]
+pub struct Variant<'a> {
+    scenario: &'a Scenario,
+    pub seed: u64,
+    pub stop_time: Instant,
+    /// In order of id.
+    pub hosts: Vec<HostId>,
+    /// As drawn. Those that come too late, or whose hosts are all left out, are not written.
+    pub faults: Vec<Fault>,
+    /// Places in [`Scenario::checks`].
+    pub checks: Vec<usize>,
+}
+
+impl<'a> Variant<'a> {
+    /// With nothing left out, it gives the same run as `scenario` does with `seed`.
+    pub fn whole(scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
+        let drawn = faults::draw(&scenario.document, &scenario.hosts, seed)
+            .map_err(|mistake| mistake.in_file(&scenario.path, &scenario.text))?;
+        Ok(Self {
+            scenario,
+            seed,
+            stop_time: scenario.stop_time(),
+            hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
+            faults: drawn.into_iter().map(|fault| fault.value).collect(),
+            checks: (0..scenario.checks.len()).collect(),
+        })
+    }
+
+    pub fn scenario(&self) -> &'a Scenario {
+        self.scenario
+    }
+
+    /// The scenario file. It need not be valid: a process may be due to start after the end.
+    pub fn text(&self) -> String {
+        let document = &self.scenario.document;
+        let mut general = json!(document.general);
+        general["seed"] = json!(self.seed);
+        general["stop_time"] = json!(Time(self.stop_time.as_nanos()));
+        general["folder"] = json!(self.scenario.folder().to_string_lossy());
+        // The faults were drawn with it in mind.
+        general["quiet_period"] = Value::Null;
+        if document.general.bootstrap_end_time.0 == 0 {
+            general["bootstrap_end_time"] = Value::Null;
+        }
+        let faults = self.faults.iter().filter_map(|fault| self.fault(fault));
+        let checks = self.checks.iter().filter_map(|&place| {
+            let check = &document.checks[place];
+            self.with_hosts(json!(check), "hosts", check.hosts.as_ref())
+        });
+        write::yaml(&json!({
+            "general": general,
+            "network": document.network,
+            "host_option_defaults": document.host_option_defaults,
+            "hosts": self.host_entries(),
+            "faults": Vec::from_iter(faults),
+            "checks": Vec::from_iter(checks),
+        }))
+    }
+
+    fn fault(&self, fault: &Fault) -> Option<Value> {
+        let written = (fault.start() < self.stop_time).then(|| json!(fault))?;
+        let written = self.with_hosts(written, "hosts", fault.hosts.as_ref())?;
+        self.with_hosts(written, "peers", fault.peers.as_ref())
+    }
+
+    /// Puts what is left of `names` under `key`. `None` if nothing is.
+    fn with_hosts(
+        &self,
+        mut written: Value,
+        key: &str,
+        names: Option<&Located<Words>>,
+    ) -> Option<Value> {
+        let Some(names) = names else { return Some(written) };
+        let left: Vec<&str> = names.0.iter().flat_map(|name| self.left_of(name)).collect();
+        written[key] = json!(left);
+        (!left.is_empty()).then_some(written)
+    }
+
+    /// The names that now stand for what is left of a host or a group.
+    fn left_of<'b>(&'b self, name: &'b str) -> Vec<&'b str> {
+        let (grouped, single) = self.split(self.scenario.hosts.named(name));
+        let group = (grouped > 0).then_some(name);
+        group.into_iter().chain(single.iter().map(|&id| self.host(id).name.as_str())).collect()
+    }
+
+    /// How many hosts at the start of a range are kept, and the kept ones after the first gap.
+    fn split(&self, ids: std::ops::Range<u32>) -> (usize, &[HostId]) {
+        let [start, end] =
+            [ids.start, ids.end].map(|id| self.hosts.partition_point(|it| it.0 < id));
+        let kept = &self.hosts[start..end];
+        let unbroken = kept.iter().zip(ids).take_while(|(kept, id)| kept.0 == *id).count();
+        (unbroken, &kept[unbroken..])
+    }
+
+    fn host(&self, id: HostId) -> &'a Host {
+        &self.scenario.hosts.all[id.index()]
+    }
+
+    fn host_entries(&self) -> Map<String, Value> {
+        let mut entries = Map::new();
+        for (key, written) in &self.scenario.document.hosts.0 {
+            let ids = self.scenario.hosts.named(key);
+            let (grouped, single) = self.split(ids.clone());
+            if grouped > 0 {
+                let mut entry = self.entry(HostId(ids.start));
+                entry["count"] = json!(written.count.map(|_| grouped));
+                entries.insert(key.value.clone(), entry);
+            }
+            for &id in single {
+                entries.insert(self.host(id).name.clone(), self.entry_outside_group(id));
+            }
+        }
+        entries
+    }
+
+    fn entry(&self, id: HostId) -> Value {
+        let host = self.host(id);
+        let mut entry = json!(host.written(&self.scenario.document));
+        let has_moved_up = self.hosts.get(id.index()) != Some(&id);
+        if has_moved_up {
+            entry["ip_addr"] = json!(host.address.to_string());
+        }
+        let processes = entry["processes"].as_array_mut();
+        let written = &host.written(&self.scenario.document).processes;
+        // Only from the end, because draws and faults go by a process's place in the list.
+        let last_to_start = written.iter().rposition(|process| {
+            process.start_time.as_ref().is_none_or(|start| start.low.instant() < self.stop_time)
+        });
+        processes
+            .into_iter()
+            .for_each(|all| all.truncate(last_to_start.map_or(0, |last| last + 1)));
+        entry
+    }
+
+    /// A host of a group, with all that followed from its index spelt out.
+    fn entry_outside_group(&self, id: HostId) -> Value {
+        let host = self.host(id);
+        let nodes = host.written(&self.scenario.document).network_node_id.as_ref();
+        let mut entry = self.entry(id);
+        entry["count"] = Value::Null;
+        entry["network_node_id"] = json!(nodes.map(|nodes| nodes.of(host.index)));
+        let fill = |word: &mut Value| *word = json!(fill_in(word.as_str().unwrap_or(""), host));
+        for process in entry["processes"].as_array_mut().into_iter().flatten() {
+            process["args"].as_array_mut().into_iter().flatten().for_each(fill);
+            process["environment"].as_object_mut().into_iter().flatten().for_each(|it| fill(it.1));
+        }
+        entry
+    }
+}

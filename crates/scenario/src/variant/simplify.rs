@@ -1,0 +1,90 @@
+//! Ways to make drawn faults milder or easier to read. Each is a step towards an end, so a search
+//! that takes them one after another stops.
+
+use tidelock_protocol::Span;
+
+use super::Variant;
+use crate::document::Fault;
+use crate::document::units::{Drawn, Time};
+use crate::document::values::{Located, Words};
+
+const SECOND_NS: u64 = 1_000_000_000;
+
+/// Each takes one of its changes from a `link` fault, and says whether it had that.
+const LINK_CHANGES: [fn(&mut Fault) -> bool; 8] = [
+    |fault| fault.latency.take().is_some(),
+    |fault| fault.jitter.take().is_some(),
+    |fault| fault.bandwidth.take().is_some(),
+    |fault| fault.bandwidth_up.take().is_some(),
+    |fault| fault.bandwidth_down.take().is_some(),
+    |fault| fault.loss.take().is_some(),
+    |fault| fault.duplication.take().is_some(),
+    |fault| fault.reordering.take().is_some(),
+];
+
+impl Variant<'_> {
+    /// Each differs in one way, and only in the fault at `place`. The boldest come first.
+    pub fn with_simpler_fault(&self, place: usize) -> Vec<Self> {
+        let fault = &self.faults[place];
+        let simpler = [self.with_fewer_hosts(fault), with_fewer_changes(fault), retimed(fault)];
+        let variant = |fault| {
+            let mut variant = self.clone();
+            variant.faults[place] = fault;
+            variant
+        };
+        simpler.into_iter().flatten().map(variant).collect()
+    }
+
+    /// `by` is at most the time of the first fault.
+    pub fn with_faults_earlier(&self, by: Span) -> Self {
+        let earlier = |fault: &Fault| Fault {
+            at: exactly(fault.start().as_nanos() - by.as_nanos()),
+            ..fault.clone()
+        };
+        Self { faults: self.faults.iter().map(earlier).collect(), ..self.clone() }
+    }
+
+    fn with_fewer_hosts(&self, fault: &Fault) -> Vec<Fault> {
+        let mut struck = self.scenario.hosts.select(fault.hosts.as_ref()).unwrap_or_default();
+        struck.retain(|id| self.hosts.binary_search(id).is_ok());
+        if struck.len() < 2 {
+            return Vec::new();
+        }
+        let halves = struck.chunks(struck.len().div_ceil(2)).map(|half| {
+            let names = Words(half.iter().map(|&id| self.host(id).name.clone()).collect());
+            Fault { hosts: Some(Located { value: names, bytes: 0..0 }), ..fault.clone() }
+        });
+        halves.collect()
+    }
+}
+
+fn with_fewer_changes(fault: &Fault) -> Vec<Fault> {
+    let without = |take: &fn(&mut Fault) -> bool| {
+        let mut fault = fault.clone();
+        take(&mut fault).then_some(fault)
+    };
+    let fewer: Vec<Fault> = LINK_CHANGES.iter().filter_map(without).collect();
+    if fewer.len() > 1 { fewer } else { Vec::new() }
+}
+
+/// Shorter, or in whole seconds.
+fn retimed(fault: &Fault) -> Vec<Fault> {
+    let whole = |nanos: u64| nanos - nanos % SECOND_NS;
+    let mut retimed = Vec::new();
+    if let Some(lasts_ns) = fault.lasts.map(|lasts| lasts.low.0) {
+        let mut shorter =
+            [lasts_ns / 8, lasts_ns / 2, lasts_ns / 4 * 3, lasts_ns].map(whole).to_vec();
+        shorter.retain(|shorter_ns| (1..lasts_ns).contains(shorter_ns));
+        retimed.extend(shorter.into_iter().map(|ns| Fault { lasts: exactly(ns), ..fault.clone() }));
+    }
+    let at_ns = fault.start().as_nanos();
+    if whole(at_ns) != at_ns {
+        let rounded = [whole(at_ns), whole(at_ns) + SECOND_NS];
+        retimed.extend(rounded.map(|ns| Fault { at: exactly(ns), ..fault.clone() }));
+    }
+    retimed
+}
+
+fn exactly(nanos: u64) -> Option<Drawn<Time>> {
+    Some(Drawn::exactly(Time(nanos)))
+}

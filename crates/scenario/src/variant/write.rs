@@ -1,0 +1,89 @@
+//! YAML in the style that people write scenarios in: sections and hosts as blocks, each process,
+//! fault and check on a line, and no key that says nothing.
+
+use serde_json::{Map, Value};
+
+/// These come first and in this order. The others follow by the alphabet.
+#[rustfmt::skip]
+const KEY_ORDER: &[&str] = &[
+    "general", "network", "host_option_defaults", "do", "at", "for", "name", "hosts", "faults",
+    "stop_time", "seed", "count", "ip_addr", "type", "path", "args", "must_print",
+];
+
+pub fn yaml(document: &Value) -> String {
+    document.as_object().map(|sections| block(sections, "")).unwrap_or_default()
+}
+
+fn block(map: &Map<String, Value>, indent: &str) -> String {
+    let deeper = &format!("{indent}  ");
+    let line = |(key, value): (&String, &Value)| {
+        let value = match value {
+            Value::Object(map) => format!("\n{}", block(map, deeper)),
+            Value::Array(items) if items.iter().any(Value::is_object) => {
+                let lines = items.iter().map(|item| format!("\n{deeper}- {}", flow(item)));
+                lines.collect::<String>() + "\n"
+            }
+            Value::String(text) if fits_literal_block(text) => {
+                let lines = text.lines().map(|line| format!("{deeper}{line}\n"));
+                format!(" |\n{}", lines.collect::<String>())
+            }
+            value => format!(" {}\n", flow(value)),
+        };
+        format!("{indent}{}:{value}", scalar(key))
+    };
+    entries(map).into_iter().map(line).collect()
+}
+
+fn flow(value: &Value) -> String {
+    match value {
+        Value::Object(map) => {
+            let pair = |(key, value): (&String, _)| format!("{}: {}", scalar(key), flow(value));
+            format!("{{ {} }}", Vec::from_iter(entries(map).into_iter().map(pair)).join(", "))
+        }
+        Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(flow)).join(", ")),
+        Value::String(text) => scalar(text),
+        other => other.to_string(),
+    }
+}
+
+fn entries(map: &Map<String, Value>) -> Vec<(&String, &Value)> {
+    let mut entries: Vec<_> =
+        map.iter().filter(|(key, value)| says_something(key, value)).collect();
+    entries.sort_by_key(|(key, _)| KEY_ORDER.iter().position(|it| it == key).unwrap_or(usize::MAX));
+    entries
+}
+
+fn says_something(key: &str, value: &Value) -> bool {
+    match value {
+        Value::Null => false,
+        Value::Array(items) => !items.is_empty() || key == "processes",
+        Value::Object(map) => map.iter().any(|(key, value)| says_something(key, value)),
+        _ => true,
+    }
+}
+
+fn fits_literal_block(text: &str) -> bool {
+    let is_plain = |letter: char| matches!(letter, ' '..='~' | '\n');
+    let ends_once = text.ends_with('\n') && !text.ends_with("\n\n");
+    ends_once && !text.starts_with([' ', '\n']) && text.chars().all(is_plain)
+}
+
+/// Bare if YAML can take it for nothing but that text.
+fn scalar(text: &str) -> String {
+    let is_safe = |letter: char| letter.is_ascii_alphanumeric() || "_./-%".contains(letter);
+    let is_keyword = ["", "-", "null", "true", "false"].contains(&&*text.to_ascii_lowercase());
+    if text.chars().all(is_safe) && !text.starts_with('%') && !is_keyword {
+        return text.to_owned();
+    }
+    if text.chars().all(|letter| matches!(letter, ' '..='~')) {
+        return format!("'{}'", text.replace('\'', "''"));
+    }
+    let escaped = text.chars().map(|letter| match letter {
+        '"' | '\\' => format!("\\{letter}"),
+        '\n' => "\\n".to_owned(),
+        ' '..='~' => letter.to_string(),
+        _ if letter.is_alphanumeric() => letter.to_string(),
+        _ => format!("\\U{:08x}", u32::from(letter)),
+    });
+    format!("\"{}\"", escaped.collect::<String>())
+}

@@ -1,0 +1,32 @@
+//! From a failing run to a smaller scenario that fails in the same way.
+//!
+//! The search is greedy. Each step makes a list of smaller variants and moves to the first that
+//! still fails. Several of the list run at once, but the first *in the list* wins, so the result
+//! doesn't depend on how many do.
+
+mod judge;
+mod race;
+mod search;
+mod trials;
+
+use std::io;
+
+pub use crate::search::{Progress, Search};
+pub use crate::trials::{Launcher, Trial};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("interrupted")]
+    Interrupted,
+    #[error("can't try a smaller scenario")]
+    Io(#[from] io::Error),
+    /// To count that as a pass would make the result depend on the machine.
+    #[error("a smaller scenario gave no result ({status}):\n{said}")]
+    NoResult { status: std::process::ExitStatus, said: String },
+    #[error("can't read the run of a smaller scenario")]
+    Trace(#[from] tidelock_trace::Error),
+    #[error("the run no longer fails with `{0}`")]
+    NotReproduced(String),
+}
+
+pub type Result<T> = std::result::Result<T, Error>;

@@ -17,6 +17,15 @@ static void *take_one(void *unused) {
     return 0;
 }
 
+// Stands by with SIGTERM unblocked, and sends it once the main thread is waiting for it.
+static void *terminate_waiter(void *unused) {
+    char path[64], state[256] = "";
+    mask(SIG_UNBLOCK, SIGTERM);
+    sprintf(path, "/proc/self/task/%d/stat", getpid());
+    for (int file; !strstr(state, ") S "); close(file)) usleep(1000), read(file = open(path, O_RDONLY), state, 255);
+    return (void *)(long)kill(getpid(), SIGTERM);
+}
+
 int main(void) {
     sigset_t all, none, set;
     sigfillset(&all), sigemptyset(&none);
@@ -52,6 +61,9 @@ int main(void) {
     set = only(SIGUSR2);
     SHOW(sigtimedwait(&set, 0, &(struct timespec){0, 1000}));
     raise(SIGUSR2), SHOW(sigtimedwait(&set, 0, &(struct timespec){0, 0}));
+
+    IN_CHILD(set = only(SIGTERM), mask(SIG_BLOCK, SIGTERM), pthread_create(&thread, 0, terminate_waiter, 0);
+             SHOW(sigwaitinfo(&set, 0)));
 
     struct signalfd_siginfo infos[2];
     struct pollfd ready = {signalfd(-1, &set, SFD_NONBLOCK), POLLIN};

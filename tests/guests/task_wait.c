@@ -91,4 +91,5 @@ int main(void) {
     SHOW(sigwaitinfo(&set, &info));
     SHOW(info.si_pid == child && info.si_uid == getuid()), SHOW(info.si_code), SHOW(info.si_status);
     wait(0);
+    SHOW(setsid() == getpid());
 }

@@ -62,6 +62,8 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "dawdler")) pthread_create(&thread, 0, dawdle, 0);
     if (!strcmp(way, "process") && fork() == 0) return raise_flag(0) != 0;
     if (!strcmp(way, "signal")) handle(SIGALRM, on_alarm, 0), ualarm(50000, 0);
+    if (!strcmp(way, "profiler"))
+        handle(SIGPROF, on_alarm, 0), setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {0, 50000}}, 0);
     if (!strcmp(way, "spinlock")) {
         pthread_spin_init(&spinlock, 0);
         pthread_create(&thread, 0, hold_spinlock, 0);

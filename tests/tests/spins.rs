@@ -40,6 +40,11 @@ fn a_flag_is_raised_by_a_handler_that_looks_at_the_registers() {
 }
 
 #[test]
+fn spinning_counts_as_cpu_time() {
+    assert_ends_in_time("profiler");
+}
+
+#[test]
 fn a_flag_is_raised_on_a_busy_host() {
     assert_ends_in_time("dawdler");
 }

@@ -80,8 +80,8 @@ impl Context {
     }
 
     /// The virtual time that the thread's calls have cost, which stands in for its CPU time.
-    pub fn cpu_time(&self) -> Span {
-        self.pace.total()
+    pub fn cpu_time(&self, now: Instant) -> Span {
+        self.pace.total() + self.parking.unpaid(now)
     }
 
     pub(super) fn can_run(&self) -> bool {

@@ -32,6 +32,10 @@ impl Pace {
         cost
     }
 
+    pub fn add_to_total(&mut self, time: Span) {
+        self.total += time;
+    }
+
     pub fn total(&self) -> Span {
         self.total
     }

@@ -9,6 +9,7 @@ use core::ops::Range;
 
 use tidelock_protocol::record::Event;
 
+use super::Context;
 use super::pace::CALL_COST;
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
@@ -24,21 +25,42 @@ const SHARE_OF_WAIT: u64 = 8;
 pub struct Parking {
     times: u64,
     delay: Span,
-    /// The thread's CPU time then. If it is still the same, the thread has made no call since.
+    /// The thread's CPU time when it last went on. If it is still the same, the thread has made no call since.
     cpu_time: Span,
+    /// Set while it is parked.
+    since: Option<Instant>,
+}
+
+impl Parking {
+    /// A real spinner would be using the processor, and may be waiting for a CPU timer.
+    pub(super) fn unpaid(&self, now: Instant) -> Span {
+        self.since.map_or(Span::ZERO, |since| now - since)
+    }
 }
 
 impl Kernel {
     pub(super) fn park(&mut self, registers: &Registers) {
-        let (tid, cpu_time) = (self.tid(), self.context().cpu_time());
+        let (tid, now, cpu_time) = (self.tid(), self.now, self.context().pace.total());
         self.charge(CALL_COST, None);
         let context = self.context();
-        let Parking { times, delay, cpu_time: before } = context.parking;
-        let delay = if cpu_time == before { delay + delay / SHARE_OF_WAIT } else { FIRST_DELAY };
-        context.parking = Parking { times: times + 1, delay, cpu_time: context.cpu_time() };
+        let Parking { times, delay, cpu_time: before, .. } = context.parking;
+        let delay = if times > 0 && cpu_time == before {
+            delay + delay / SHARE_OF_WAIT
+        } else {
+            FIRST_DELAY
+        };
+        context.parking = Parking { times: times + 1, delay, cpu_time, since: Some(now) };
+        context.errand = Some(Box::new(Self::unpark));
         context.registers = *registers;
         self.scheduler.change(tid, |context| context.is_blocked = true);
-        self.scheduler.parked.push((tid, self.now + delay));
+        self.scheduler.parked.push((tid, now + delay));
+    }
+
+    fn unpark(&mut self) {
+        let now = self.now;
+        let Context { parking, pace, .. } = self.context();
+        pace.add_to_total(parking.unpaid(now));
+        (parking.since, parking.cpu_time) = (None, pace.total());
     }
 
     /// For a loop that isn't a circle, at a place that the scenario names: it counts as a call.
@@ -64,7 +86,7 @@ impl Kernel {
     pub(super) fn record_parked_threads(&mut self) {
         for tid in self.scheduler.tids() {
             let context = self.scheduler.context_of(tid);
-            if context.is_blocked && context.call.is_none() {
+            if context.parking.since.is_some() {
                 let process = context.pid.0;
                 self.record_event(Event::Spinning { process, thread: tid.0, number: None });
             }

@@ -109,6 +109,8 @@ pub struct ThreadSignals {
     pub mask: SignalSet,
     pub pending: Pending,
     pub alternate: AlternateStack,
+    /// What it is blocked in `sigtimedwait` for.
+    pub awaited: SignalSet,
     /// The mask to go back to after a call that has its own.
     saved_mask: Option<SignalSet>,
     /// The signal for which a call was cut short. It is off the queues, so that no other thread

@@ -54,11 +54,13 @@ pub fn send(kernel: &mut Kernel, target: Target, info: Info) -> Result<bool, Err
     }
 
     let taker = choose_taker(kernel, target, signal);
+    // A thread that has it blocked was chosen because it waits for it, and so takes it as it is.
+    let actor = taker.filter(|&tid| !kernel.thread_of(tid).signals.mask.contains(signal));
     let process = kernel.process_of(pid);
     let limit = process.limits.current(RLIMIT_SIGPENDING);
-    let can_act = (taker.is_some() && !process.is_suspended()) || signal == Signal::SIGKILL;
+    let can_act = (actor.is_some() && !process.is_suspended()) || signal == Signal::SIGKILL;
     match process.signals.fate(signal) {
-        Some(DefaultAction::Ignore) if taker.is_some() => return Ok(false),
+        Some(DefaultAction::Ignore) if actor.is_some() => return Ok(false),
         // No thread may run another instruction, so this doesn't wait for one to take the signal.
         Some(DefaultAction::Terminate) if can_act => {
             task::kill(kernel, pid, signal);
@@ -125,7 +127,10 @@ fn queue_of(kernel: &mut Kernel, target: Target) -> Option<&mut Pending> {
 /// Like Linux, prefers the main thread.
 fn choose_taker(kernel: &Kernel, target: Target, signal: Signal) -> Option<Tid> {
     let accepts = |tid: &Tid| {
-        kernel.tasks.thread(*tid).is_some_and(|thread| !thread.signals.mask.contains(signal))
+        kernel
+            .tasks
+            .thread(*tid)
+            .is_some_and(|it| !(it.signals.mask - it.signals.awaited).contains(signal))
     };
     match target {
         Target::Thread(tid) => Some(tid).filter(accepts),

@@ -254,6 +254,7 @@ fn rt_sigtimedwait(
     timeout: UserPtr<Timespec>,
     set_bytes: usize,
 ) -> Outcome {
+    kernel.thread().signals.awaited = SignalSet::EMPTY;
     let wanted = signal::read_set(kernel, set, set_bytes)? - SignalSet::UNCATCHABLE;
     let timeout = kernel.user.read_optional(timeout)?.map(Timespec::span).transpose()?;
     if let Some(info) = signal::take(kernel, wanted) {
@@ -263,6 +264,9 @@ fn rt_sigtimedwait(
     let deadline = kernel.deadline_after(timeout.unwrap_or(Span::MAX));
     if deadline <= kernel.now {
         return Err(Errno::EAGAIN.into());
+    }
+    if !signal::is_interrupted(kernel) {
+        kernel.thread().signals.awaited = wanted;
     }
     kernel.wake_at(deadline);
     kernel.wait_on(Channel::SIGNALS, Events::IN);

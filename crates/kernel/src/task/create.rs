@@ -101,7 +101,7 @@ fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
         let fd = kernel.free_descriptor(0)?;
         kernel.user.write(request.pidfd, &(fd.0 as u32))?;
     }
-    let child = inherit_process(kernel, pid, request);
+    let child = inherit_process(kernel, request);
     kernel.tasks.processes.insert(pid, Box::new(child));
     super::exec::record_start(kernel, pid);
     super::watch_cpu_time(kernel, pid);
@@ -111,11 +111,11 @@ fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
     Ok(())
 }
 
-fn inherit_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Process {
+fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
     let (caller_pid, caller_tid) = (kernel.pid(), kernel.tid());
     let credentials = kernel.thread().credentials.clone();
     let (origin, place) = (kernel.process().origin, kernel.process().place.clone());
-    let fresh = Process::new(kernel, pid, origin, place, credentials);
+    let fresh = Process::new(kernel, origin, place, credentials);
     let caller = kernel.tasks.processes.get_mut(&caller_pid).expect("the caller is live");
     let descriptors = match request.has(linux::CLONE_FILES) {
         true => caller.descriptors.share(),

@@ -70,7 +70,7 @@ pub(super) fn start(kernel: &mut Kernel, place: u64) {
     let credentials = Rc::new(Credentials::of_user(plan.uid));
     let thread = Thread::new(pid, Name::of_program(plan.path.as_bytes()), credentials.clone());
     let (program, working_place) = (plan.path.as_str().into(), Place::new(kernel));
-    let fresh = Process::new(kernel, pid, origin, working_place, credentials);
+    let fresh = Process::new(kernel, origin, working_place, credentials);
     let process = Process { threads: vec![tid], program, has_execed: true, ..fresh };
     kernel.tasks.processes.insert(pid, Box::new(process));
     kernel.tasks.threads.insert(tid, Box::new(thread));

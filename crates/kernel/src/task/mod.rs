@@ -46,6 +46,12 @@ impl Pid {
     /// As in Shadow, where users' scripts expect it in the names of output files.
     const FIRST: u32 = 1000;
     pub const END: u32 = 1 << 22;
+
+    /// The group in which the process at `place` in the plan starts, as if a script with this id
+    /// had started it and gone. So `setsid` works, and `kill(0, …)` spares the host's other programs.
+    fn first_group(place: u32) -> Self {
+        Self(2 + place % (Self::FIRST - 2))
+    }
 }
 
 pub struct Tasks {

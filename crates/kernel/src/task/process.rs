@@ -78,10 +78,9 @@ pub enum Change {
 }
 
 impl Process {
-    /// A child of `init` with no threads, that leads a group but no session, as a shell starts it.
+    /// A child of `init` with no threads, that leads neither its group nor its session.
     pub(super) fn new(
         kernel: &mut Kernel,
-        pid: Pid,
         origin: u32,
         place: Place,
         credentials: Rc<Credentials>,
@@ -97,7 +96,7 @@ impl Process {
             credentials,
             parent: Pid::INIT,
             parent_thread: Tid(Pid::INIT.0),
-            group: pid,
+            group: Pid::first_group(origin),
             session: Pid::INIT,
             origin,
             exit_signal: Some(Signal::SIGCHLD),

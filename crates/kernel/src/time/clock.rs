@@ -124,7 +124,7 @@ impl Kernel {
             Clock::Calendar => self.calendar(),
             Clock::Monotonic => self.clocks.monotonic + self.clocks.elapsed(self.now),
             Clock::ThreadCpu(tid) => {
-                self.scheduler.get(tid).map_or(Span::ZERO, |context| context.cpu_time())
+                self.scheduler.get(tid).map_or(Span::ZERO, |context| context.cpu_time(self.now))
             }
             Clock::ProcessCpu(pid) => self.tasks.process(pid).map_or(Span::ZERO, |process| {
                 let live = process.threads.iter().map(|&tid| self.clock(Clock::ThreadCpu(tid)));

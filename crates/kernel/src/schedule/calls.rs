@@ -230,9 +230,12 @@ impl Kernel {
     }
 
     fn refuse_call(&mut self, call: &Call, unsupported: &Unsupported) {
-        match self.is_absent(&unsupported.feature) {
+        let feature = &*unsupported.feature;
+        // A pattern covers only what we lack, so it takes no working call away.
+        let mut prefixes = self.plan.absent.iter().filter_map(|absent| absent.strip_suffix('*'));
+        match self.is_absent(feature) || prefixes.any(|prefix| feature.starts_with(prefix)) {
             true => self.fail_call(call, unsupported.when_absent),
-            false => self.stop_in(Some(call), "UnsupportedSyscall", &unsupported.feature),
+            false => self.stop_in(Some(call), "UnsupportedSyscall", feature),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::mistakes::assert_reported;
 use crate::{path, resolve, second};
 
 /// The edges begin on line 9. Hosts h0 to h3 are on nodes 0, 1, 2 and 0.
-fn triangle(shortest: bool, edges: &[String]) -> String {
+pub fn triangle(shortest: bool, edges: &[String]) -> String {
     format!(
         "general: {{ stop_time: 1 }}
 hosts: {{ h: {{ count: 4, network_node_id: 0..2, processes: [] }} }}
@@ -27,7 +27,7 @@ network:
     )
 }
 
-fn edge(source: u32, target: u32, latency_ms: u64) -> String {
+pub fn edge(source: u32, target: u32, latency_ms: u64) -> String {
     format!("edge [ source {source} target {target} latency \"{latency_ms} ms\" packet_loss 0.1 ]")
 }
 

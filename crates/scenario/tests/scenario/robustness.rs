@@ -5,6 +5,7 @@ use proptest::sample::{Index, select};
 
 use crate::faults::{AT_RANDOM, with_faults};
 use crate::format::FOR_SHADOW;
+use crate::graphs::{edge, triangle};
 use crate::try_resolve;
 
 /// Words that reach past the YAML parser, into the corners of our own.
@@ -43,6 +44,14 @@ proptest! {
     #[test]
     fn a_damaged_scenario_and_graph(changes in prop::collection::vec((any::<Index>(), word()), 1..4)) {
         let _ = try_resolve(&mutate(FOR_SHADOW, changes), 1);
+    }
+
+    #[test]
+    fn a_damaged_graph(changes in prop::collection::vec((any::<Index>(), word()), 1..4), shortest: bool) {
+        let edges = [edge(0, 0, 1), edge(0, 1, 2), edge(1, 2, 3), edge(0, 2, 9), "directed 0".into()];
+        // Every line is indented, so that the damage stays inside the graph's block of YAML.
+        let edges = mutate(&edges.join(" "), changes).replace('\n', "\n        ");
+        let _ = try_resolve(&triangle(shortest, &[edges]), 1);
     }
 
     #[test]

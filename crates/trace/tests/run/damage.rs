@@ -98,14 +98,14 @@ fn read_in_every_way(folder: &Path, honest: &Run) {
     }
 }
 
-proptest! {
-    #[test]
-    fn a_forged_run_causes_no_panic(
-        target in 0..5,
-        changes in prop::collection::vec(any::<(usize, u8)>(), 1..4),
-    ) {
-        let (stored, honest) = (Script::chat(true).store(), Script::new(false).store());
-        let folder = &stored.path;
+#[test]
+fn a_forged_run_causes_no_panic() {
+    let (stored, honest) = (Script::chat(true).store(), Script::new(false).store());
+    let (folder, honest) = (&stored.path, honest.open());
+    let originals = ["trace/index", "trace/blocks", "trace/world.zst", "manifest.json"]
+        .map(|name| (folder.join(name), fs::read(folder.join(name)).unwrap()));
+    proptest!(|(target in 0..5, changes in prop::collection::vec(any::<(usize, u8)>(), 1..4))| {
+        originals.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         match target {
             0 => {
                 let mut index = fs::read(folder.join("trace/index")).unwrap();
@@ -119,6 +119,6 @@ proptest! {
             }
             _ => forge_records(folder, &changes),
         }
-        read_in_every_way(folder, &honest.open());
-    }
+        read_in_every_way(folder, &honest);
+    });
 }

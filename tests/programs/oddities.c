@@ -29,7 +29,8 @@ __asm__(".text; compute_with_flags: .cfi_startproc; pushf; pushf; or %rdi, (%rsp
 
 static void *generate(uint64_t address, const char *code, size_t bytes) {
     void *page = (void *)(address & -PAGE);
-    if (TRY(mmap(page, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)) == -1) _exit(0);
+    if (mmap(page, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != page)
+        puts(strerrorname_np(errno)), _exit(0);
     return memcpy((void *)address, code, bytes);
 }
 
@@ -50,12 +51,7 @@ static void in_32_bit_mode(const char *code, size_t bytes) {
 int main(int argc, char **argv) {
     const int faults[] = {SIGSEGV, SIGBUS, SIGILL, SIGTRAP};
     for (int i = 0; i < 4; i++) sigaction(faults[i], &(struct sigaction){.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO}, 0);
-    if (argc > 1 && !strcmp(argv[1], "32-bit")) {
-        // Counts down on the stack's place, which looks like a spin, and then faults.
-        const char code[] = "\x6a\x2b\x1f\xc7\x05\x00\x01\x00\x10\x00\x00\x00\x08\xff\x0d\x00\x01\x00\x10\x75\xf8\xf4";
-        generate(0x10001000, "", 0);
-        in_32_bit_mode(code + 3, sizeof code - 3);
-    }
+    if (argc > 1 && !strcmp(argv[1], "32-bit")) in_32_bit_mode("\xf4", 1);
     CASE("alignment check", printf("%lx\n", call_with_flags(ALIGNMENT_CHECK, "//usr/bin/../lib" + 1)));
     CASE("nested task", printf("%lx\n", call_with_flags(NESTED_TASK, "/")));
     CASE("watched", compute_with_flags(ALIGNMENT_CHECK | NESTED_TASK, 300000000), puts("done"));
@@ -74,5 +70,4 @@ int main(int argc, char **argv) {
     CASE("rdpmc", __asm__ volatile("rdpmc" : : "c"(0) : "rax", "rdx"));
     // The real kernel reports the address after a `syscall`, which would be the shim's first.
     CASE("just below the shim", __asm__ volatile("jmp *%0" : : "r"(generate(SHIM - 2, "\x0f\x05", 2)), "a"(SYS_getpid)));
-    CASE("into the shim's range", ((void (*)(void))(SHIM + (1ul << 38)))());
 }

@@ -11,7 +11,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::layout::{INPUTS_FD, RUN_FD};
@@ -103,6 +103,7 @@ fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid,
         .stdout(inputs.descriptor().try_clone_to_owned()?);
     let prepare = move || {
         cores::pin(None, &cpus);
+        let _not_in_every_container = volunteer_for_the_oom_killer();
         // SAFETY: it touches no memory. An inherited personality would change what is executable.
         unsafe { libc::personality(0) };
         Ok(())
@@ -114,6 +115,13 @@ fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid,
         libc::signal(libc::SIGCHLD, libc::SIG_DFL);
     }
     Ok((Pid::from_child(&command.spawn()?), messages))
+}
+
+/// If guests fill the machine's memory, one of them is to be killed, which ends the attempt, and
+/// not whichever of the user's other programs is largest.
+fn volunteer_for_the_oom_killer() -> rustix::io::Result<usize> {
+    let file = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())?;
+    rustix::io::write(file, b"1000")
 }
 
 /// The shim without its debugging information, which follows its last segment.

@@ -28,8 +28,11 @@ pub fn needs(hosts: usize) -> Vec<Need> {
 }
 
 pub(crate) fn make_room_for(hosts: usize) -> Result<(), Error> {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nproc);
-    let _checked_below = setrlimit(Resource::Nproc, Rlimit { current: maximum, maximum });
+    use Resource::{As, Cpu, Data, Fsize, Nofile, Nproc};
+    for resource in [As, Cpu, Data, Fsize, Nofile, Nproc] {
+        let Rlimit { maximum, .. } = getrlimit(resource);
+        let _named_if_it_matters = setrlimit(resource, Rlimit { current: maximum, maximum });
+    }
     let problem = needs(hosts).into_iter().find_map(|need| need.problem);
     problem.map_or(Ok(()), |problem| Err(Error::Machine(problem)))
 }

@@ -14,11 +14,13 @@ pub(crate) const JUMP_BYTES: usize = 5;
 const JUMP: &[u8] = &[0xe9];
 const LOAD_EAX: &[u8] = &[0xb8];
 const LOAD_ADDRESS_RCX: &[u8] = &[0x48, 0x8d, 0x0d];
-const JUMP_THROUGH_NEXT_WORD: &[u8] = &[0xff, 0x25, 0, 0, 0, 0];
+/// A call may spoil `r11`. A jump through memory would fault if the guest checks alignment.
+const LOAD_R11: &[u8] = &[0x49, 0xbb];
+const JUMP_TO_R11: &[u8] = &[0x41, 0xff, 0xe3];
 const BREAKPOINT: u8 = 0xcc;
 
 /// Every trampoline has this much room after its copies to make a call, however it does that.
-const CALL_BYTES: usize = 21;
+const CALL_BYTES: usize = 20;
 
 /// `None` if there is no room for them within a jump's reach.
 pub(crate) fn assemble(image: &Image, detours: &[Detour], calls: Calls) -> Option<Patch> {
@@ -70,8 +72,7 @@ impl Assembler {
         match calls {
             Calls::Direct => {
                 self.relative(LOAD_ADDRESS_RCX, site.next_ip())?;
-                self.bytes.extend(JUMP_THROUGH_NEXT_WORD);
-                self.bytes.extend(SYSCALL_ENTRY.to_le_bytes());
+                self.bytes.extend([LOAD_R11, &SYSCALL_ENTRY.to_le_bytes(), JUMP_TO_R11].concat());
             }
             Calls::Trapped => self.relative(JUMP, site.ip())?,
         }

@@ -13,8 +13,9 @@ use tidelock_protocol::xsave;
 
 pub const STACK_BYTES: usize = 512 << 10;
 
-/// The flags that a program controls and that are harmless to the shim.
-const OWN_FLAGS: u64 = 0x20_0cd5;
+/// The flags that a program controls, but for the trap flag.
+const OWN_FLAGS: u64 = 0x24_4cd5;
+const ALIGNMENT_CHECK: u64 = 1 << 18;
 const FIXED_FLAGS: u64 = 0x202;
 
 /// `_fpx_sw_bytes.xfeatures`, which Linux puts in the unused end of a signal's legacy `xsave` area.
@@ -58,6 +59,10 @@ global_asm!(
     "    .endr",
     "    lea rbx, [rip + {on_syscall}]",
     "    cld",
+    "    test r11d, {alignment_check}",
+    "    jz 2f",
+    "    push 0",
+    "    popfq",
     "2:  lea rsp, [rip + FRAME]",
     "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
     "    movaps [rsp + 16 * \\n], xmm\\n",
@@ -102,6 +107,7 @@ global_asm!(
     rip_at = const offset_of!(Registers, rip),
     flags_at = const offset_of!(Registers, flags),
     own_flags = const OWN_FLAGS,
+    alignment_check = const ALIGNMENT_CHECK,
     saved_components = const SAVED_COMPONENTS_AT,
     on_syscall = sym crate::host::on_syscall,
     launch = sym crate::launch::launch,
@@ -121,6 +127,19 @@ pub fn stack() -> *mut [u8] {
 pub fn registers() -> *mut Registers {
     // SAFETY: it only takes an address.
     unsafe { &raw mut STACK.frame.registers }
+}
+
+/// The first thing that a signal's handler does, since Linux leaves it the guest's flags. The
+/// others must stay: `sigreturn` doesn't restore them all.
+#[inline(always)]
+pub fn allow_unaligned_access() {
+    // SAFETY: it changes only that flag.
+    unsafe {
+        asm!(
+            "pushfq", "btr qword ptr [rsp], {bit}", "jnc 2f", "push [rsp]", "popfq", "2: add rsp, 8",
+            bit = const ALIGNMENT_CHECK.ilog2(),
+        );
+    }
 }
 
 /// Drops what tells a trap from a jump, such as the resume flag.

@@ -13,6 +13,7 @@ extern crate alloc;
 
 mod bell;
 mod bytes;
+mod cause;
 mod cycle;
 mod filter;
 mod gate;

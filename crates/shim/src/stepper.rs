@@ -14,7 +14,7 @@ use tidelock_protocol::layout::{SHIM, USER_END};
 use crate::trap::{SignalContext, SignalInfo};
 use crate::{bytes, gate};
 
-const TRAP_FLAG: u64 = 1 << 8;
+pub const TRAP_FLAG: u64 = 1 << 8;
 /// The largest signal frame, with AMX state, is 12 KiB, and the watchdog's may come on top.
 const ROOM_FOR_SIGNALS_BYTES: usize = 64 << 10;
 
@@ -150,6 +150,8 @@ unsafe extern "C" fn resume(context: *mut SignalContext) -> ! {
         "xor edx, edx",
         "xrstor64 [rsi]",
         "add rdi, {registers}",
+        // With the guest's nested-task flag still set, `iretq` would fault.
+        "push 0; popfq",
         "mov eax, ss; push rax",
         "push [rdi + {rsp_at}]",
         "push [rdi + {flags_at}]",

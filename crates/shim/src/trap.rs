@@ -5,14 +5,13 @@ use alloc::vec::Vec;
 use core::ffi::c_void;
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
 use tidelock_kernel::Trap;
-use tidelock_kernel::platform::{Exception, Registers};
+use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
-use crate::{bytes, gate, host, stepper, watchdog};
+use crate::{bytes, cause, gate, host, stepper, watchdog};
 
 /// The trap that `int3` raises.
 const BREAKPOINT: u64 = 3;
@@ -22,10 +21,10 @@ const BREAKPOINT: u64 = 3;
 pub struct SignalInfo {
     pub signal: i32,
     errno: i32,
-    code: i32,
+    pub code: i32,
     pub address: u64,
     syscall: i32,
-    architecture: u32,
+    pub architecture: u32,
 }
 
 /// The start of `ucontext_t`.
@@ -34,13 +33,19 @@ pub struct SignalContext {
     flags_link_and_stack: [u64; 5],
     pub registers: Registers,
     segments: u64,
-    error_code: u64,
-    trap_number: u64,
+    pub error_code: u64,
+    pub trap_number: u64,
     old_mask_and_cr2: [u64; 2],
     pub vector_state: *const u8,
 }
 
 impl SignalContext {
+    /// A far jump can take a guest to 32-bit mode, which the shim can't return to.
+    pub fn is_64_bit(&self) -> bool {
+        const CODE_SEGMENT: u16 = 0x33;
+        self.segments as u16 == CODE_SEGMENT
+    }
+
     /// Every vector register that the real processor has, for comparing.
     pub fn vectors(&self) -> Vec<u8> {
         /// `_fpx_sw_bytes.xstate_size`.
@@ -82,6 +87,7 @@ extern "C" fn sigreturn() {
 }
 
 extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalContext) {
+    gate::allow_unaligned_access();
     if info.code <= 0 {
         fail(format_args!("a guest was sent signal {signal} from outside"));
     }
@@ -101,16 +107,7 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
         context.registers.rip -= 1;
         stepper::take_over(context, watchdog::pass_preemption_point);
     }
-    let cause = match signal as u32 {
-        SIGSYS if info.architecture == AUDIT_ARCH_X86_64 => Trap::Syscall,
-        SIGSYS => Trap::Syscall32,
-        _ => Trap::Exception(exception(info, context)),
-    };
-    if signal as u32 == SIGSYS {
-        // A call through the vsyscall page leaves its number nowhere else.
-        context.registers.rax = info.syscall as u32 as u64;
-    }
-    enter(cause, context)
+    enter(cause::of(info, context), context)
 }
 
 /// Takes the guest that a signal has interrupted into the kernel.
@@ -128,18 +125,4 @@ pub fn enter(cause: Trap, context: &SignalContext) -> ! {
 extern "C" fn on_trap() {
     // SAFETY: `on_signal` has just set it.
     host::serve(unsafe { CAUSE });
-}
-
-fn exception(info: &SignalInfo, context: &SignalContext) -> Exception {
-    // Whether a page was present depends on the real kernel's paging.
-    const PAGE_FAULT: u64 = 14;
-    const WRITE_USER_FETCH: u64 = 0b1_0110;
-    let kept = if context.trap_number == PAGE_FAULT { WRITE_USER_FETCH } else { u64::MAX };
-    Exception {
-        signal: info.signal,
-        code: info.code,
-        address: info.address,
-        trap_number: context.trap_number,
-        error_code: context.error_code & kept,
-    }
 }

@@ -17,7 +17,7 @@ use crate::linux::{self, real};
 use crate::platform::Machine;
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{bell, cycle, host};
+use crate::{bell, cycle, gate, host};
 
 const TICK: Span = Span::from_millis(4);
 /// What 2% of a tick pays for, at 18 µs a step in a virtual machine.
@@ -66,6 +66,7 @@ pub fn start() {
 }
 
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
+    gate::allow_unaligned_access();
     if SHIM.contains(&context.registers.rip) || watchdog().is_inspecting {
         return;
     }
@@ -82,7 +83,8 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
         crate::post::warn(&host::kernel().describe_silence(watchdog.quiet));
     }
     let seen = glimpse(&context.registers);
-    if watchdog.has_seen(seen) && watchdog.debt_ticks == 0 {
+    let can_step = context.is_64_bit() && context.registers.flags & stepper::TRAP_FLAG == 0;
+    if can_step && watchdog.has_seen(seen) && watchdog.debt_ticks == 0 {
         stepper::take_over(context, inspect);
     } else if is_quiet {
         watchdog.remember(seen);

@@ -37,7 +37,7 @@ pub enum Operation {
     Save { into: Memory, format: Format },
     /// `xrstor`
     Restore(Memory),
-    /// `rdpkru`, `wrpkru` and `rdpru`, which the model lacks
+    /// `rdpkru`, `wrpkru`, `rdpru`, `sysenter`, `vmcall` and `vmmcall`, which the model lacks
     Absent,
 }
 
@@ -160,6 +160,7 @@ impl Decoder<'_> {
         let opcode = match self.take()? {
             [0xa2] => return Some(Operation::Identify),
             [0x31] => return Some(Operation::ReadTime { with_processor: false }),
+            [0x34] => return Some(Operation::Absent),
             [opcode] => opcode,
         };
         let [modrm] = self.take()?;
@@ -169,7 +170,7 @@ impl Decoder<'_> {
         Some(match (opcode, group, operand) {
             (0x01, ..) if modrm == 0xd0 => Operation::ReadControl,
             (0x01, ..) if modrm == 0xf9 => Operation::ReadTime { with_processor: true },
-            (0x01, ..) if matches!(modrm, 0xee | 0xef | 0xfd) => Operation::Absent,
+            (0x01, ..) if matches!(modrm, 0xc1 | 0xd9 | 0xee | 0xef | 0xfd) => Operation::Absent,
             (0x01, 0 | 1, Operand::Memory(into)) => {
                 let base = if group == 0 { GLOBAL_TABLE } else { INTERRUPT_TABLE };
                 Operation::StoreTable { into, base }

@@ -128,7 +128,7 @@ fn read_binary(kernel: &mut Kernel, node: &Node) -> Result<Result<Binary, Malfor
     let zeros = image.segments.iter().map(|segment| segment.memory_bytes - segment.file_bytes);
     let has_room = match image.movable {
         true => image.extent.end.max(image.alignment) <= LARGEST_IMAGE_BYTES,
-        false => image.extent.start >= LOWEST_ADDRESS && image.extent.end <= SHIM.start,
+        false => image.extent.start >= LOWEST_ADDRESS && image.extent.end < SHIM.start,
     };
     if !has_room || zeros.sum::<u64>() > HOST_BYTES {
         return Err(Errno::ENOMEM.into());

@@ -4,7 +4,7 @@
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use tidelock_protocol::layout::{SHIM, USER_END};
+use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::mapping::{Mapping, Traits};
 use crate::platform::Protection;
@@ -13,8 +13,10 @@ use crate::prelude::*;
 /// `vm.mmap_min_addr`, as distributions set it. The real kernel may refuse anything lower.
 pub const LOWEST_ADDRESS: u64 = 0x1_0000;
 
-/// All that a guest may map.
-pub const GUEST_RANGES: [Range<u64>; 2] = [LOWEST_ADDRESS..SHIM.start, SHIM.end..USER_END];
+/// All that a guest may map. The seccomp filter sees the address after a `syscall`, so it would
+/// take one at the very end of the page below the shim for the shim's own.
+pub const GUEST_RANGES: [Range<u64>; 2] =
+    [LOWEST_ADDRESS..SHIM.start - PAGE_BYTES, SHIM.end..USER_END];
 
 /// Cloned by `fork`; the default is an address space with nothing in it.
 #[derive(Clone)]

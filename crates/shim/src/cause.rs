@@ -1,0 +1,88 @@
+//! Why a guest has trapped, in terms that are the same on every machine. What the real kernel
+//! reports depends on how it was built and booted, on its paging, and on the processor.
+
+use linux_raw_sys::general::*;
+use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
+use syscalls::Sysno;
+use tidelock_kernel::platform::{Exception, Registers};
+use tidelock_kernel::{Platform, Trap};
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use crate::platform::Machine;
+use crate::trap::{SignalContext, SignalInfo};
+
+const GENERAL_PROTECTION: u64 = 13;
+const PAGE_FAULT: u64 = 14;
+const USER_FETCH: u64 = 0b1_0100;
+/// The rest of a page fault's code says whether the page was present.
+const WRITE_USER_FETCH: u64 = 0b1_0110;
+/// The code of the fault for `int 0x80`, where Linux runs no 32-bit programs.
+const NO_GATE_0X80: u64 = 0x80 << 3 | 2;
+
+/// Addresses that exist only with five levels of page tables.
+const BEYOND_48_BITS: core::ops::Range<u64> = 1 << 47..(1_u64 << 47).wrapping_neg();
+
+const VSYSCALL_PAGE: u64 = 0xffff_ffff_ff60_0000;
+
+/// Also brings the registers to the state that goes with the cause.
+pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
+    let is_call = info.signal as u32 == SIGSYS;
+    let is_protection_fault = !is_call && context.trap_number == GENERAL_PROTECTION;
+    if !context.is_64_bit() || is_call && info.architecture != AUDIT_ARCH_X86_64 {
+        return Trap::Syscall32;
+    }
+    let registers = &mut context.registers;
+    if is_call && is_in_vsyscall_page(info.address) {
+        // Linux has already returned to the caller. Other machines stop at the entry.
+        (registers.rip, registers.rsp) = (info.address, registers.rsp.wrapping_sub(8));
+    }
+    if is_in_vsyscall_page(registers.rip) {
+        vsyscall(registers)
+    } else if is_call {
+        Trap::Syscall
+    } else if is_protection_fault && context.error_code == NO_GATE_0X80 {
+        registers.rip += 2;
+        Trap::Syscall32
+    } else {
+        Trap::Exception(exception(info, context))
+    }
+}
+
+fn is_in_vsyscall_page(address: u64) -> bool {
+    address & !(PAGE_BYTES - 1) == VSYSCALL_PAGE
+}
+
+fn vsyscall(registers: &mut Registers) -> Trap {
+    let call = match registers.rip - VSYSCALL_PAGE {
+        0 => Some(Sysno::gettimeofday),
+        0x400 => Some(Sysno::time),
+        0x800 => Some(Sysno::getcpu),
+        _ => None,
+    };
+    let mut caller = [0; 8];
+    let Some(call) = call.filter(|_| Machine.read(registers.rsp, &mut caller).is_ok()) else {
+        return Trap::Exception(segmentation_fault(
+            SEGV_MAPERR,
+            registers.rip,
+            PAGE_FAULT,
+            USER_FETCH,
+        ));
+    };
+    (registers.rax, registers.rip) = (call as u64, u64::from_le_bytes(caller));
+    registers.rsp += 8;
+    Trap::Syscall
+}
+
+fn exception(info: &SignalInfo, context: &SignalContext) -> Exception {
+    let (trap_number, address) = (context.trap_number, info.address);
+    let kept = if trap_number == PAGE_FAULT { WRITE_USER_FETCH } else { u64::MAX };
+    if trap_number == PAGE_FAULT && BEYOND_48_BITS.contains(&address) {
+        return segmentation_fault(SI_KERNEL, 0, GENERAL_PROTECTION, 0);
+    }
+    let error_code = context.error_code & kept;
+    Exception { signal: info.signal, code: info.code, address, trap_number, error_code }
+}
+
+fn segmentation_fault(code: u32, address: u64, trap_number: u64, error_code: u64) -> Exception {
+    Exception { signal: SIGSEGV as i32, code: code as i32, address, trap_number, error_code }
+}

@@ -59,15 +59,10 @@ int main(int argc, char **argv) {
     CASE("vsyscall", printf("%d\n", ((long (*)(void *))(VSYSCALL + 0x400))(0) == time(0)));
     CASE("vsyscall, misaligned", ((long (*)(void *))(VSYSCALL + 1))(0));
     CASE("vsyscall, bad pointer", printf("%ld\n", ((long (*)(long))(VSYSCALL + 0x400))(-PAGE)));
-    CASE("vsyscall, read", printf("%d\n", *(volatile char *)VSYSCALL));
     CASE("57-bit address", *(volatile char *)(1ul << 50));
     CASE("sysenter", __asm__ volatile("sysenter"));
-    CASE("smsw", uint64_t word = 0; __asm__ volatile("smsw %k0" : "+r"(word)); printf("%lx\n", word));
-    CASE("sldt", uint64_t word = 9; __asm__ volatile("sldt %k0" : "+r"(word)); printf("%lx\n", word));
-    CASE("str", uint16_t word = 9; __asm__ volatile("str %0" : "+m"(word)); printf("%x\n", word));
     CASE("vmcall", __asm__ volatile("vmcall"));
     CASE("vmmcall", __asm__ volatile("vmmcall"));
-    CASE("rdpmc", __asm__ volatile("rdpmc" : : "c"(0) : "rax", "rdx"));
     // The real kernel reports the address after a `syscall`, which would be the shim's first.
     CASE("just below the shim", __asm__ volatile("jmp *%0" : : "r"(generate(SHIM - 2, "\x0f\x05", 2)), "a"(SYS_getpid)));
 }

@@ -152,6 +152,8 @@ static void make_a_call(void) {
     long result = call(number, arguments);
     int error = result < 0 && result > -PAGE ? -result : 0;
     shared->successes += !error;
+    // Nor what takes long, such as sending gibibytes of zeros to nowhere.
+    if (result > 1 << 20 && number != SYS_mmap && number != SYS_mremap) return;
     if (error == EINVAL || error == EBADF || error == ENOSYS || error == ENOTSOCK) return;
     slot = error ? error % 8 : 8 + (arguments[0] % 7 + arguments[1] + 3 * arguments[2]) % (KEPT - 8);
     memcpy(shared->kept[number][slot], arguments, sizeof arguments);

@@ -1,5 +1,7 @@
 //! Tests of the whole use the release binary, as a user would. This is what they have in common.
 
+pub mod circumstances;
+
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -29,6 +31,15 @@ pub fn binary(name: &str) -> PathBuf {
         execute(cargo.current_dir(root())).expect(0);
     });
     target.join("release").join(name)
+}
+
+/// The names of the folders in `examples/` that have a `scenario.yaml`.
+pub fn examples() -> Vec<String> {
+    let folders = fs::read_dir(root().join("examples")).expect("the examples' folder");
+    let mut folders: Vec<_> = folders.map(|entry| entry.expect("an entry")).collect();
+    folders.retain(|folder| folder.path().join("scenario.yaml").exists());
+    folders.sort_by_key(fs::DirEntry::file_name);
+    folders.iter().map(|folder| folder.file_name().to_string_lossy().into_owned()).collect()
 }
 
 /// How a command ended.
@@ -87,6 +98,25 @@ impl Default for Bench {
 }
 
 impl Bench {
+    /// A copy of an example, built.
+    pub fn with_example(name: &str) -> Self {
+        let (bench, example) = (Self::default(), root().join("examples").join(name));
+        execute(Command::new("cp").arg("-R").arg(example.join(".")).arg(bench.path(""))).expect(0);
+        if bench.path("build").exists() {
+            let mut build = Command::new(bench.path("build"));
+            build
+                .env("CARGO_TARGET_DIR", root().join("target/examples"))
+                .env("EXAMPLE_SOURCE", example);
+            execute(build.current_dir(bench.path(""))).expect(0);
+        }
+        bench
+    }
+
+    /// Leaves the folder behind, for somebody to look at.
+    pub fn keep(self) -> PathBuf {
+        self.0.keep()
+    }
+
     /// Stands for the user's cache. Guests see no name that starts like this.
     pub const CACHE: &str = ".tidelock-cache";
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use tidelock_tests::circumstances::children_of;
 use tidelock_tests::{Bench, Ended, alone, binary, execute};
 
 const CHATTER: &str = "
@@ -128,18 +129,6 @@ fn a_changed_input_is_named_and_nothing_is_overwritten() {
 
     bench.compile("programs/trouble.c", &["-O0"]);
     bench.tidelock("replay run").expect(2).says("trouble");
-}
-
-/// The processes whose parent is one of `parent`'s threads.
-fn children_of(parent: u32) -> Vec<u32> {
-    let is_child = |pid: &u32| {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        status.contains(&format!("PPid:\t{parent}\n"))
-    };
-    let all = fs::read_dir("/proc").expect("/proc");
-    all.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-        .filter(is_child)
-        .collect()
 }
 
 fn is_alive(pid: u32) -> bool {

@@ -3,6 +3,7 @@
 mod bench;
 mod hunt;
 mod setup;
+mod soak;
 
 use anyhow::Result;
 use clap::Parser;
@@ -17,6 +18,8 @@ enum Task {
     Test,
     /// Measure the performance table of docs/performance.md
     Bench(bench::Bench),
+    /// Run the examples in pairs under different circumstances, and compare their digests
+    Soak(soak::Soak),
 }
 
 fn main() -> Result<()> {
@@ -27,6 +30,7 @@ fn main() -> Result<()> {
         Task::Hunt => hunt::hunt(&shell),
         Task::Test => test(&shell),
         Task::Bench(bench) => bench.run(&shell),
+        Task::Soak(soak) => soak.run(),
     }
 }
 

@@ -1,0 +1,148 @@
+//! Nothing of the machine gets in, and nothing of a guest gets out.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::{TcpListener, UdpSocket};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::process::Command;
+
+use rayon::prelude::*;
+use tidelock_tests::circumstances::{TWISTS, Twist};
+use tidelock_tests::{Bench, alone, execute};
+
+/// Where we lack something, the guest goes on to its next attempt.
+const LENIENT: &str = "host_option_defaults: { absent: ['*', ia32], user: root }\n";
+
+fn bench_for(program: &str, flags: &[&str], scenario: &str) -> Bench {
+    let bench = Bench::default();
+    bench.compile(&format!("programs/{program}.c"), flags);
+    bench.write("scenario.yaml", scenario);
+    bench
+}
+
+/// One twist of every group.
+fn all_at_once() -> Vec<Twist> {
+    TWISTS.iter().map(|group| group[0]).collect()
+}
+
+#[test]
+fn a_snoop_finds_the_same_under_all_circumstances() {
+    for flags in [&[][..], &["-static"]] {
+        let bench = bench_for("snoop", flags, &(alone("./snoop", "") + LENIENT));
+        let plain = bench.run_twisted(1, &[]);
+        let found = plain.bench.output(&plain.out, "host", "stdout");
+        let singly = TWISTS.concat().into_iter().map(|twist| vec![twist]);
+        singly.chain([all_at_once()]).collect::<Vec<_>>().par_iter().for_each(|twists| {
+            let twisted = bench.run_twisted(1, twists);
+            assert_eq!(twisted.ended.code, Some(0), "{twists:?}: {}", twisted.ended.stderr);
+            let also_found = twisted.bench.output(&twisted.out, "host", "stdout");
+            let difference = found.lines().zip(also_found.lines()).find(|(one, other)| one != other);
+            assert_eq!((difference, twisted.digest()), (None, plain.digest()), "{twists:?}");
+        });
+    }
+}
+
+/// What is the same all over one machine can't be found by comparing runs on it.
+#[test]
+fn a_snoop_finds_no_fact_about_the_machine() {
+    let bench = bench_for("snoop", &[], &(alone("./snoop", "") + LENIENT));
+    bench.tidelock("run scenario.yaml --out run").expect(0);
+    let found = bench.output("run", "host", "stdout");
+    let line_of = |path, start| {
+        let text = fs::read_to_string(path).expect("Linux has it");
+        text.lines().find(|line| line.starts_with(start)).expect("Linux shows it").to_owned()
+    };
+    let folder = bench.path("").file_name().expect("a name").to_string_lossy().into_owned();
+    for (fact, is_asked) in [
+        (line_of("/proc/version", ""), "Linux version"),
+        (line_of("/proc/cpuinfo", "model name"), "model name"),
+        (line_of("/proc/meminfo", "MemTotal"), "MemTotal"),
+        (line_of("/proc/stat", "btime"), "btime"),
+        (line_of("/proc/sys/kernel/random/boot_id", ""), "boot_id"),
+        (folder, "/scenario/snoop"),
+        ("6f0000".into(), "[stack]"),
+    ] {
+        assert!(found.contains(is_asked), "the snoop didn't look for {is_asked}");
+        let leak = found.lines().find(|line| line.starts_with(&fact) || fact.len() > 6 && line.contains(&fact));
+        assert_eq!(leak, None);
+    }
+}
+
+#[test]
+fn what_real_kernels_and_processors_disagree_on_has_one_answer() {
+    let illegal = "SIGILL code 2 at 0 trap 6";
+    let expected = [
+        ("alignment check", "40000"),
+        ("nested task", "4000"),
+        ("watched", "done"),
+        ("trap flag", "SIGTRAP code 2 at 0 trap 1"),
+        ("vsyscall", "1"),
+        ("vsyscall, misaligned", "SIGSEGV code 1 at ffffffffff600001 trap 14"),
+        ("vsyscall, bad pointer", "-14"),
+        ("57-bit address", "SIGSEGV code 128 at 0 trap 13"),
+        ("sysenter", illegal),
+        ("vmcall", illegal),
+        ("vmmcall", illegal),
+        ("just below the shim", "ENOMEM"),
+    ];
+    let expected: String =
+        expected.iter().map(|(name, outcome)| format!("{name}: {outcome}\nchild: exit 0\n")).collect();
+    let bench = bench_for("oddities", &[], &alone("./oddities", ""));
+    bench.tidelock("run scenario.yaml --out run").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), expected);
+    bench.tidelock("replay run --no-fast-path --no-cpuid-faulting").expect(0);
+
+    bench.run(&alone("./oddities", "32-bit"), "far", "").expect(3).says("ia32");
+}
+
+/// Two hosts close together, so that strict lockstep cuts their calls with many horizons.
+#[test]
+fn random_calls_break_nothing_and_come_out_the_same() {
+    let scenario = "
+general: { stop_time: 100h }
+hosts:
+  host: { count: 2, latency: 20us, processes: [{ path: ./random_calls, args: '{index} 50000' }] }
+";
+    let bench = bench_for("random_calls", &[], &(scenario.to_owned() + LENIENT));
+    bench.tidelock("run scenario.yaml --workers 1 --out run").expect(0);
+    bench.tidelock("verify run").expect(0);
+    bench.tidelock("replay run --workers 2 --strict-lockstep --no-fast-path").expect(0);
+    assert!(bench.json("run/stats.json")["syscalls"].as_u64() > Some(100_000));
+}
+
+#[test]
+fn no_call_reaches_the_real_network_a_real_process_or_a_real_file() {
+    let bench = Bench::default();
+    bench.compile("programs/escape.c", &[]);
+    bench.write("victim", "untouched");
+    let folder = bench.path("victim").parent().expect("a folder").display().to_string();
+    let (streams, datagrams) = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap())
+        .find_map(|it| UdpSocket::bind(it.local_addr().unwrap()).ok().map(|other| (it, other)))
+        .expect("a free port");
+    let names = [SocketAddr::from_pathname(bench.path("socket")), SocketAddr::from_abstract_name(&folder)];
+    let locals = names.map(|name| UnixDatagram::bind_addr(&name.unwrap()).unwrap());
+    let mut bystander = Command::new("sleep").arg("600").spawn().expect("it starts");
+    let port = streams.local_addr().unwrap().port();
+    let scenario = alone("./escape", &format!("{port} {} {folder}", bystander.id()));
+    bench.write("scenario.yaml", scenario + LENIENT);
+    let describe = "find . -mindepth 1 -path ./run -prune -o -printf '%p %M %n %s %C@\\n' | sort";
+    let files = || execute(Command::new("sh").args(["-c", describe]).current_dir(&folder)).stdout;
+    let before = files();
+
+    let ended = bench.tidelock("run scenario.yaml --out run");
+    let status = fs::read_to_string(format!("/proc/{}/status", bystander.id())).unwrap();
+    bystander.kill().and_then(|()| bystander.wait()).expect("it is ours");
+    ended.expect(0);
+    assert!(status.contains("State:\tS"), "{status}");
+    assert_eq!(files(), before);
+    bench.tidelock("verify run").expect(0);
+
+    streams.set_nonblocking(true).and_then(|()| datagrams.set_nonblocking(true)).unwrap();
+    assert_eq!(streams.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(datagrams.recv(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    for local in locals {
+        local.set_nonblocking(true).unwrap();
+        assert_eq!(local.recv(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    }
+}

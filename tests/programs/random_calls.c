@@ -4,6 +4,7 @@
 // errno are kept and mutated. The calls are made by short-lived children, which may wreck
 // themselves as they like.
 #include <arpa/inet.h>
+#include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
@@ -21,7 +22,7 @@
 #define COUNT(array) (sizeof(array) / sizeof *(array))
 #define PICK(array) (array)[draw(COUNT(array))]
 
-enum { NUMBERS = 470, KEPT = 64, BATCH = 400, OBJECTS = 256, OBJECT_BYTES = 256, PAGE = 4096 };
+enum { NUMBERS = 470, KEPT = 64, BATCH = 600, OBJECTS = 256, OBJECT_BYTES = 256, PAGE = 4096 };
 static const uint64_t SHIM = 0x6f0000000000, USER_END = 0x7ffffffff000;
 // Objects to point at, and then pages to map, unmap and protect.
 static char *const ARENA = (char *)0x20000000, *const PAGES = (char *)0x20000000 + OBJECTS * OBJECT_BYTES;
@@ -32,6 +33,8 @@ static struct {
 } *shared;
 static uint64_t state;
 static pid_t supervisor, self;
+// A batch makes most of its calls from a few runs of numbers, so that they meet each other's effects.
+static unsigned favourites[4];
 
 static uint64_t draw(uint64_t bound) {
     uint64_t mixed = state += 0x9e3779b97f4a7c15;
@@ -135,7 +138,7 @@ static long call(long number, const uint64_t *arguments) {
 }
 
 static void make_a_call(void) {
-    long number = draw(NUMBERS);
+    long number = draw(4) ? (PICK(favourites) + draw(12)) % NUMBERS : draw(NUMBERS);
     int is_fatal = number == SYS_exit || number == SYS_exit_group || number == SYS_rt_sigreturn;
     if ((number > SYS_rseq && number < SYS_pidfd_send_signal) || (is_fatal && draw(20))) return;
     uint64_t arguments[6];
@@ -162,6 +165,11 @@ static void make_a_call(void) {
 
 static void interrupt(int signal) {}
 
+static void *make_calls(void *unused) {
+    for (int i = 0; i < BATCH; i++) fill(draw(OBJECTS)), make_a_call();
+    return 0;
+}
+
 static void make_a_batch(void) {
     self = setsid();
     // What a hog comes to is tested elsewhere.
@@ -173,7 +181,13 @@ static void make_a_batch(void) {
     for (unsigned place = 0; place < OBJECTS; place++) fill(place);
     open_one_of_everything();
     if (draw(2)) (void)!setuid(1234);
-    for (int i = 0; i < BATCH; i++) fill(draw(OBJECTS)), make_a_call();
+    const unsigned busiest[] = {SYS_read, SYS_mmap, SYS_ioctl, SYS_socket, SYS_sendto, SYS_semget, SYS_fcntl, SYS_splice};
+    for (int i = 0; i < 4; i++) favourites[i] = i < 2 ? PICK(busiest) : draw(NUMBERS);
+    // Company, which acts while a call is blocked.
+    if (!draw(4) && fork() == 0) state = draw(0);
+    pthread_t thread;
+    for (int threads = draw(3); threads > 0; threads--) pthread_create(&thread, 0, make_calls, 0);
+    make_calls(0);
     _exit(0);
 }
 

@@ -44,11 +44,17 @@ pub const TWISTS: &[&[Twist]] = &[
     &[Shell("cd /"), Shell("cd ..")],
     &[Shell("umask 077"), Shell("umask 0")],
     &[Shell("ulimit -s hard"), Shell("ulimit -s 512")],
-    &[Shell("ulimit -n 64"), Shell("ulimit -Sn 12 -Sv 4000000 -Sf 100000"), Shell("ulimit -l 0 -c 0 -i 0")],
+    &[
+        Shell("ulimit -n 64"),
+        Shell("ulimit -Sn 12 -Sv 4000000 -Sf 100000"),
+        Shell("ulimit -l 0 -c 0 -i 0"),
+    ],
     &[Shell("exec 0<&- 7</dev/null")],
     &[
         Wrapper("env -i PATH=/usr/bin:/bin"),
-        Wrapper("env HOME=/nowhere TZ=Asia/Kathmandu LC_ALL=C.UTF-8 LD_BIND_NOW=1 MALLOC_PERTURB_=7"),
+        Wrapper(
+            "env HOME=/nowhere TZ=Asia/Kathmandu LC_ALL=C.UTF-8 LD_BIND_NOW=1 MALLOC_PERTURB_=7",
+        ),
     ],
     &[Wrapper("env --ignore-signal"), Wrapper("env --block-signal")],
     &[Wrapper("setarch -R -L -X"), Wrapper("setarch linux32 -3")],

@@ -5,7 +5,8 @@ use libtest_mimic::{Arguments, Failed, Trial};
 use tidelock_tests::{Bench, examples};
 
 fn main() {
-    let trials = examples().into_iter().map(|name| Trial::test(name.clone(), move || passes(&name)));
+    let trials =
+        examples().into_iter().map(|name| Trial::test(name.clone(), move || passes(&name)));
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
 }
 

@@ -37,7 +37,8 @@ fn a_snoop_finds_the_same_under_all_circumstances() {
             let twisted = bench.run_twisted(1, twists);
             assert_eq!(twisted.ended.code, Some(0), "{twists:?}: {}", twisted.ended.stderr);
             let also_found = twisted.bench.output(&twisted.out, "host", "stdout");
-            let difference = found.lines().zip(also_found.lines()).find(|(one, other)| one != other);
+            let difference =
+                found.lines().zip(also_found.lines()).find(|(one, other)| one != other);
             assert_eq!((difference, twisted.digest()), (None, plain.digest()), "{twists:?}");
         });
     }
@@ -64,7 +65,9 @@ fn a_snoop_finds_no_fact_about_the_machine() {
         ("6f0000".into(), "[stack]"),
     ] {
         assert!(found.contains(is_asked), "the snoop didn't look for {is_asked}");
-        let leak = found.lines().find(|line| line.starts_with(&fact) || fact.len() > 6 && line.contains(&fact));
+        let leak = found
+            .lines()
+            .find(|line| line.starts_with(&fact) || fact.len() > 6 && line.contains(&fact));
         assert_eq!(leak, None);
     }
 }
@@ -86,8 +89,10 @@ fn what_real_kernels_and_processors_disagree_on_has_one_answer() {
         ("vmmcall", illegal),
         ("just below the shim", "ENOMEM"),
     ];
-    let expected: String =
-        expected.iter().map(|(name, outcome)| format!("{name}: {outcome}\nchild: exit 0\n")).collect();
+    let expected: String = expected
+        .iter()
+        .map(|(name, outcome)| format!("{name}: {outcome}\nchild: exit 0\n"))
+        .collect();
     let bench = bench_for("oddities", &[], &alone("./oddities", ""));
     bench.tidelock("run scenario.yaml --out run").expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), expected);
@@ -120,7 +125,8 @@ fn no_call_reaches_the_real_network_a_real_process_or_a_real_file() {
     let (streams, datagrams) = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap())
         .find_map(|it| UdpSocket::bind(it.local_addr().unwrap()).ok().map(|other| (it, other)))
         .expect("a free port");
-    let names = [SocketAddr::from_pathname(bench.path("socket")), SocketAddr::from_abstract_name(&folder)];
+    let names =
+        [SocketAddr::from_pathname(bench.path("socket")), SocketAddr::from_abstract_name(&folder)];
     let locals = names.map(|name| UnixDatagram::bind_addr(&name.unwrap()).unwrap());
     let mut bystander = Command::new("sleep").arg("600").spawn().expect("it starts");
     let port = streams.local_addr().unwrap().port();

@@ -50,7 +50,10 @@ impl Soak {
         let tallies = tallies.into_inner()?;
         println!("| example | equal | no result | different |\n|---|---|---|---|");
         for (Example { name, .. }, tally) in examples.iter().zip(&tallies) {
-            println!("| {name} | {} | {} | {} |", tally.equal, tally.without_result, tally.different);
+            println!(
+                "| {name} | {} | {} | {} |",
+                tally.equal, tally.without_result, tally.different
+            );
         }
         ensure!(tallies.iter().all(|tally| tally.different == 0), "some pairs differ");
         ensure!(tallies.iter().all(|tally| tally.equal > 0), "an example gave no result at all");
@@ -128,6 +131,7 @@ fn run_pair(example: &Example, seed: u64) -> [Option<String>; 2] {
 fn draw_twists(example: &str, random: &mut fastrand::Rng) -> Vec<Twist> {
     let drawn = TWISTS.iter().filter_map(|group| group.get(random.usize(..2 * group.len() + 1)));
     // The JVM runs `cpuid` in generated code, which docs/limits.md excepts.
-    let is_promised = |twist: &Twist| example != "java" || *twist != Twist::Options("--no-cpuid-faulting");
+    let is_promised =
+        |twist: &Twist| example != "java" || *twist != Twist::Options("--no-cpuid-faulting");
     drawn.copied().filter(is_promised).collect()
 }

@@ -23,9 +23,8 @@ impl Site {
             Xsave | Xsave64 => Some(Self::Xsave),
             Xrstor | Xrstor64 => Some(Self::Xrstor),
             Cpuid | Xgetbv | Rdtsc | Rdtscp | Rdrand | Rdseed | Rdpid | Rdpru | Rdpkru | Wrpkru
-            | Sysenter | Vmcall | Vmmcall | Lsl | Sgdt | Sidt | Fxsave | Fxsave64 | Xsaveopt | Xsaveopt64 | Xsavec | Xsavec64 => {
-                Some(Self::Revealing)
-            }
+            | Sysenter | Vmcall | Vmmcall | Lsl | Sgdt | Sidt | Fxsave | Fxsave64 | Xsaveopt
+            | Xsaveopt64 | Xsavec | Xsavec64 => Some(Self::Revealing),
             _ => None,
         }
     }
@@ -45,12 +44,12 @@ fn could_be_site(after_escape: &[u8]) -> bool {
     let group = |modrm: u8| modrm >> 3 & 7;
     match *after_escape {
         [0x05 | 0x34 | 0xa2 | 0x31 | 0x03, ..] => true, // syscall, sysenter, cpuid, rdtsc, lsl
-        [0x01, 0xc1 | 0xd9, ..] => true, // vmcall, vmmcall
+        [0x01, 0xc1 | 0xd9, ..] => true,                // vmcall, vmmcall
         [0x01, 0xd0 | 0xee | 0xef | 0xf9 | 0xfd, ..] => true, // xgetbv, *pkru, rdtscp, rdpru
         [0x01, modrm, ..] => in_memory(modrm) && group(modrm) < 2, // sgdt, sidt
         [0xae, modrm, ..] => in_memory(modrm) && matches!(group(modrm), 0 | 4..=6), // the saves
         [0xc7, modrm, ..] if in_memory(modrm) => group(modrm) == 4, // xsavec
-        [0xc7, modrm, ..] => group(modrm) >= 6,  // rdrand, rdseed, rdpid
+        [0xc7, modrm, ..] => group(modrm) >= 6,         // rdrand, rdseed, rdpid
         _ => false,
     }
 }

@@ -25,10 +25,9 @@ impl Kernel {
     #[inline]
     pub(super) fn take_call(&mut self, registers: &mut Registers) -> bool {
         let call = Call::new(registers);
-        let syscall = syscall::find(call.number);
-        let clock_read = syscall.filter(|syscall| is_clock_read(syscall));
-        let started =
-            self.charge(if clock_read.is_some() { CLOCK_READ_COST } else { CALL_COST }, syscall);
+        let clock_read = syscall::find(call.number).filter(|syscall| is_clock_read(syscall));
+        let started = self
+            .charge(if clock_read.is_some() { CLOCK_READ_COST } else { CALL_COST }, Some(&call));
         let is_next = started < self.scheduler.quiet_until;
         if is_next {
             self.now = started;
@@ -56,11 +55,11 @@ impl Kernel {
 
     /// Keeps the host's processor busy. Returns until when.
     #[inline]
-    pub(super) fn charge(&mut self, least: Span, syscall: Option<&Syscall>) -> Instant {
+    pub(super) fn charge(&mut self, least: Span, call: Option<&Call>) -> Instant {
         let context = self.scheduler.context_of(self.scheduler.current.1);
-        let cost = context.pace.charge(least);
+        let cost = context.pace.charge(least, call.map_or(0, Call::subject));
         if context.pace.take_report() {
-            let number = syscall.map(|call| call.number as u16);
+            let number = call.map(Call::short_number);
             let (process, thread) = (self.pid().0, self.tid().0);
             self.record_event(Event::Spinning { process, thread, number });
         }
@@ -289,6 +288,12 @@ impl Kernel {
 }
 
 impl Call {
+    fn subject(&self) -> u64 {
+        let has_argument =
+            syscall::find(self.number).is_some_and(|call| !call.arguments.is_empty());
+        self.number << 32 | if has_argument { u64::from(self.arguments[0] as u32) } else { 0 }
+    }
+
     fn short_number(&self) -> u16 {
         self.number.try_into().unwrap_or(u16::MAX)
     }

@@ -105,3 +105,16 @@ fn a_folder_and_an_image_of_it_give_one_digest() {
     }
     assert_eq!(bench.digest("from-folder"), bench.digest("from-image"));
 }
+
+#[test]
+fn a_listed_folder_may_gain_names_but_not_lose_them() {
+    let bench = Bench::default();
+    bench.write("listed", "");
+    bench.run(&alone("/bin/sh", "-c 'echo /scenario/*'"), "stored", "").expect(0);
+    bench.write("report.html", "");
+    bench.tidelock("replay stored").expect(0).says("/scenario has gained report.html");
+    bench.tidelock("bundle stored --out bundle").expect(0);
+    bench.tidelock("replay bundle").expect(0);
+    fs::remove_file(bench.path("listed")).unwrap();
+    bench.tidelock("replay stored").expect(2).says("has lost listed");
+}

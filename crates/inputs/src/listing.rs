@@ -58,6 +58,16 @@ pub struct Change {
     pub now: Fact,
 }
 
+impl Change {
+    /// Whether it is a folder that still has all that it had.
+    pub fn is_growth(&self) -> bool {
+        let (Fact::Entries(before), Fact::Entries(now)) = (&self.before, &self.now) else {
+            return false;
+        };
+        before.iter().all(|(name, kind)| now.get(name) == Some(kind))
+    }
+}
+
 impl fmt::Display for Change {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { path, before, now } = self;

@@ -40,6 +40,8 @@ pub struct Source {
     base: Arc<dyn Tree>,
     /// By the guest's path, so that the deepest mount over a path is the last.
     mounts: BTreeMap<PathBuf, Folder>,
+    /// Folders that are listed as they once were.
+    earlier_entries: BTreeMap<Name, Fact>,
 }
 
 impl Source {
@@ -69,7 +71,7 @@ impl Source {
     }
 
     fn over(base: impl Tree + 'static) -> Self {
-        Self { base: Arc::new(base), mounts: BTreeMap::new() }
+        Self { base: Arc::new(base), mounts: BTreeMap::new(), earlier_entries: BTreeMap::new() }
     }
 
     /// Shows a real file or folder at a guest's path, whose parents become folders.
@@ -79,6 +81,12 @@ impl Source {
         let folder = Folder::new(real.as_ref(), Links::MountedAt(guest.to_owned()))?;
         self.mounts.insert(guest.to_owned(), folder);
         Ok(self)
+    }
+
+    /// Lists a folder that has grown as it was before.
+    pub fn before(mut self, growth: Change) -> Self {
+        self.earlier_entries.insert(growth.path, growth.before);
+        self
     }
 
     /// The bytes of a file, provided that they are still the ones that a listing names.
@@ -93,6 +101,9 @@ impl Source {
 
     pub(crate) fn look(&self, question: Question, path: &Name) -> Result<Found> {
         require_normal(path)?;
+        if let (Question::List, Some(entries)) = (question, self.earlier_entries.get(path)) {
+            return Ok(entries.clone().into());
+        }
         let path = path.as_path();
         let mut below = self.mounts.keys().filter_map(|guest| guest.strip_prefix(path).ok());
         if !below.any(|rest| rest.iter().next().is_some()) {

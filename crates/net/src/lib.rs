@@ -23,6 +23,8 @@ pub mod wire;
 pub use self::dns::RESOLVER;
 pub use self::error::{Error, Fault};
 pub use self::node::{Node, Outside};
-pub use self::options::{DATAGRAM_BUFFER_BYTES, DEFAULT_HOP_LIMIT, Options, PerFamily};
+pub use self::options::{
+    DATAGRAM_BUFFER_BYTES, DEFAULT_HOP_LIMIT, ETHERNET_INDEX, LOOPBACK_INDEX, Options, PerFamily,
+};
 pub use self::stack::{LOOPBACK_MTU, Stack};
 pub use self::types::*;

@@ -8,6 +8,9 @@ pub const DATAGRAM_BUFFER_BYTES: u32 = 212_992;
 /// Linux's `net.ipv4.ip_default_ttl`.
 pub const DEFAULT_HOP_LIMIT: u8 = 64;
 
+pub const LOOPBACK_INDEX: u32 = 1;
+pub const ETHERNET_INDEX: u32 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
     /// `SO_REUSEADDR`.
@@ -18,6 +21,8 @@ pub struct Options {
     pub v6_only: bool,
     /// `IP_FREEBIND`: an address that isn't the host's may be bound.
     pub free_bind: bool,
+    /// `SO_BINDTODEVICE`: the index of the one interface that the socket uses, or zero.
+    pub device: u32,
     /// `SO_BROADCAST`.
     pub broadcast: bool,
     /// `SO_SNDBUF` as `getsockopt` reports it, so doubled. `None` leaves it to autotuning.
@@ -42,6 +47,8 @@ pub struct Options {
     pub queue_errors: PerFamily<bool>,
     /// `IP_MULTICAST_LOOP` and `IPV6_MULTICAST_LOOP`.
     pub multicast_loop: PerFamily<bool>,
+    /// `IP_MULTICAST_ALL` and `IPV6_MULTICAST_ALL`: it hears groups that other sockets joined.
+    pub multicast_all: PerFamily<bool>,
     /// `TCP_NODELAY`.
     pub no_delay: bool,
     /// `TCP_CORK`.
@@ -94,6 +101,7 @@ impl Default for Options {
             reuse_port: false,
             v6_only: false,
             free_bind: false,
+            device: 0,
             broadcast: false,
             send_buffer_bytes: None,
             receive_buffer_bytes: None,
@@ -106,6 +114,7 @@ impl Default for Options {
             v6_mtu: None,
             queue_errors: PerFamily::both(false),
             multicast_loop: PerFamily::both(true),
+            multicast_all: PerFamily::both(true),
             no_delay: false,
             cork: false,
             max_segment_bytes: None,

@@ -90,6 +90,8 @@ pub struct Incoming {
     pub traffic_class: u8,
     pub hop_limit: u8,
     pub loopback: bool,
+    /// How many datagrams the socket had had no room for, when this one came.
+    pub dropped_before: u32,
     pub arrival: Instant,
 }
 

@@ -1,6 +1,6 @@
 //! The few facts about a host that a verdict needs, gathered as its records go by.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub struct HostSummary {
     pub processes: Vec<Process>,
     /// Their descendants that ended with a backtrace.
     pub crashes: Vec<(u32, End)>,
+    /// The program of each of their descendants that lives, or that a note here is about.
+    programs: BTreeMap<u32, String>,
     pub spinners: Vec<Spinner>,
     pub stop: Option<Stop>,
     /// Whom it sent packets to.
@@ -127,9 +129,10 @@ impl HostSummary {
         self.processes.iter().rfind(|process| process.id == id)
     }
 
-    /// `PROGRAM.PID`, or `process.PID` for one that the scenario didn't start.
+    /// `PROGRAM.PID`, or `process.PID` for a descendant that has been forgotten.
     pub fn label(&self, id: u32) -> String {
-        self.process(id).map_or_else(|| format!("process.{id}"), Process::label)
+        let program = self.programs.get(&id).map_or("process", String::as_str);
+        self.process(id).map_or_else(|| format!("{program}.{id}"), Process::label)
     }
 
     fn living(&mut self, id: u32) -> Option<&mut Process> {
@@ -141,9 +144,11 @@ impl HostSummary {
             Event::ProcessStarted { process: id, planned: Some(planned), program, .. }
                 if self.living(id).is_none() =>
             {
-                let name = program.rsplit('/').next().unwrap_or(program);
-                let program = name[..name.floor_char_boundary(200)].replace('\0', "");
+                let program = file_name(program);
                 self.processes.push(Process { id, planned, program, started: at, end: None });
+            }
+            Event::ProcessStarted { process: id, program, .. } => {
+                self.programs.insert(id, file_name(program));
             }
             Event::ProcessEnded { process: id, status, backtrace } => {
                 let end = End { at, status, backtrace: backtrace.into() };
@@ -151,6 +156,8 @@ impl HostSummary {
                     process.end = Some(end);
                 } else if !backtrace.is_empty() && self.crashes.len() < MAX_NOTES {
                     self.crashes.push((id, end));
+                } else if self.stop.is_none() && self.spinners.iter().all(|it| it.process != id) {
+                    self.programs.remove(&id);
                 }
             }
             Event::Spinning { process, thread, number } => {
@@ -168,4 +175,9 @@ impl HostSummary {
             _ => {}
         }
     }
+}
+
+fn file_name(program: &str) -> String {
+    let name = program.rsplit('/').next().unwrap_or(program);
+    name[..name.floor_char_boundary(200)].replace('\0', "")
 }

@@ -4,10 +4,10 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use linux_raw_sys::net::net_device_flags::*;
 
+pub use tidelock_net::{ETHERNET_INDEX, LOOPBACK_INDEX};
+
 use crate::prelude::*;
 
-pub const LOOPBACK_INDEX: u32 = 1;
-pub const ETHERNET_INDEX: u32 = 2;
 pub const TRANSMIT_QUEUE_PACKETS: u32 = 1000;
 
 const ARPHRD_ETHER: u16 = 1;

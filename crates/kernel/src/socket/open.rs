@@ -100,9 +100,8 @@ fn open_netlink(identity: Identity, channel: Channel) -> Result<Box<dyn Endpoint
         return Err(Errno::ESOCKTNOSUPPORT.into());
     }
     let feature = match identity.protocol {
-        NETLINK_ROUTE | NETLINK_AUDIT => return Ok(netlink::open(channel)),
+        NETLINK_ROUTE | NETLINK_AUDIT | NETLINK_SOCK_DIAG => return Ok(netlink::open(channel)),
         MAX_LINKS.. => return Err(Errno::EPROTONOSUPPORT.into()),
-        NETLINK_SOCK_DIAG => "socket:NETLINK_SOCK_DIAG".into(),
         NETLINK_NETFILTER => "socket:NETLINK_NETFILTER".into(),
         NETLINK_KOBJECT_UEVENT => "socket:NETLINK_KOBJECT_UEVENT".into(),
         NETLINK_GENERIC => "socket:NETLINK_GENERIC".into(),

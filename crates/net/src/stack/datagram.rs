@@ -27,6 +27,7 @@ pub struct Mailbox {
     pub errors: VecDeque<QueuedError>,
     /// What the two queues take of the receive buffer.
     received_bytes: u32,
+    dropped: u32,
     /// What datagrams that wait for the link take of the send buffer.
     sending_bytes: u32,
     /// Zero until it has sent over the link.
@@ -131,7 +132,8 @@ impl Stack {
         if source.is_some_and(|source| source.is_ipv6() && !self.addresses.is_own(source)) {
             return Err(Error::Invalid);
         }
-        self.addresses.ends(source.unwrap_or(socket.local.ip()), destination)
+        let ends = self.addresses.ends(source.unwrap_or(socket.local.ip()), destination)?;
+        if socket.may_use(ends.1.ip()) { Ok(ends) } else { Err(Error::NetworkUnreachable) }
     }
 
     /// Sends `length` bytes, which `fill` writes. A ping socket's begin with the ICMP header.
@@ -322,9 +324,12 @@ impl Stack {
         let local = SocketAddr::new(header.destination, u16_at(fields, 2));
         if is_group(header.destination) {
             let mut members: Vec<_> = self.receivers(Protocol::Udp, local, remote).collect();
-            if !members.iter().any(|&id| self.hears_group(id, header.destination)) {
-                members.clear();
-            }
+            let group = header.destination;
+            let is_joined = members.iter().any(|&id| self.hears_group(id, group));
+            members.retain(|&id| {
+                self.hears_group(id, group)
+                    || is_joined && self.sockets[id].options.multicast_all.towards(group)
+            });
             members.into_iter().for_each(|id| self.deliver(now, id, header, remote, payload));
         } else if let Some(id) = self.find_receiver(Protocol::Udp, local, remote) {
             self.deliver(now, id, header, remote, payload);
@@ -350,20 +355,23 @@ impl Stack {
         payload: &[u8],
     ) {
         let socket = &mut self.sockets[id];
+        let source = socket.export(source);
+        let Ok((mailbox, options)) = socket.mailbox() else { return };
+        if !mailbox.reserve(options, payload.len()) {
+            mailbox.dropped = mailbox.dropped.wrapping_add(1);
+            return;
+        }
         let incoming = Incoming {
-            source: socket.export(source),
+            source,
             destination: header.destination,
             length: payload.len(),
             traffic_class: header.traffic_class,
             hop_limit: header.hop_limit,
             loopback: header.destination.is_loopback(),
+            dropped_before: mailbox.dropped,
             arrival: now,
         };
-        if let Ok((mailbox, options)) = socket.mailbox()
-            && mailbox.reserve(options, payload.len())
-        {
-            mailbox.received.push(incoming, &[payload]);
-            self.announce(id, Events::READABLE);
-        }
+        mailbox.received.push(incoming, &[payload]);
+        self.announce(id, Events::READABLE);
     }
 }

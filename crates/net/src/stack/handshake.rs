@@ -93,7 +93,7 @@ impl Stack {
         let socket = &self.sockets[id];
         let (source, remote) = self.addresses.ends(socket.local.ip(), socket.import(address)?)?;
         let (claim, port) = (socket.claim, socket.local.port());
-        if is_group(remote.ip()) {
+        if is_group(remote.ip()) || !socket.may_use(remote.ip()) {
             return Err(Error::NetworkUnreachable);
         }
         if claim.is_some() && !self.vacate(SocketAddr::new(source, port), remote) {

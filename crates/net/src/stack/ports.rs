@@ -209,7 +209,7 @@ impl Stack {
             let socket = &self.sockets[id];
             let is_peer = matches!(protocol, Protocol::Ping | Protocol::RawIcmp)
                 || socket.remote.is_none_or(|peer| peer == remote);
-            is_peer && socket.covers(local.ip())
+            is_peer && socket.covers(local.ip()) && socket.may_use(local.ip())
         })
     }
 
@@ -222,7 +222,12 @@ impl Stack {
     ) -> Option<SocketId> {
         let rank = |&id: &SocketId| {
             let socket = &self.sockets[id];
-            (socket.remote.is_some(), !socket.local.ip().is_unspecified(), socket.local.is_ipv4())
+            (
+                socket.remote.is_some(),
+                !socket.local.ip().is_unspecified(),
+                socket.options.device != 0,
+                socket.local.is_ipv4(),
+            )
         };
         let receivers = self.receivers(protocol, local, remote);
         let best = receivers.clone().max_by_key(rank)?;
@@ -242,7 +247,9 @@ fn conflict(new: &Socket, old: &Socket) -> bool {
     let waits = old.connection().is_some_and(|connection| connection.state() == State::TimeWait);
     let share_address = new.options.reuse_address && old.options.reuse_address && !listens;
     let share_port = new.options.reuse_port && (old.options.reuse_port || waits);
-    overlap && !share_address && !share_port
+    let devices = [new.options.device, old.options.device];
+    let share_device = devices.contains(&0) || devices[0] == devices[1];
+    overlap && share_device && !share_address && !share_port
 }
 
 /// Of both ports and the remote address, whose low bits tell hosts apart in either family.

@@ -12,7 +12,7 @@ use super::handshake::Listener;
 use super::ports::Claim;
 use crate::tcp::{Connection, Notices};
 use crate::wire::IpHeader;
-use crate::{Error, Family, Options, Protocol, SocketId};
+use crate::{ETHERNET_INDEX, Error, Family, LOOPBACK_INDEX, Options, Protocol, SocketId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Owner {
@@ -96,6 +96,12 @@ impl Socket {
             IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.is_ipv6() || !self.options.v6_only,
             local => local == address,
         }
+    }
+
+    /// Whether `SO_BINDTODEVICE` lets it use the interface that `address` is on, or is behind.
+    pub fn may_use(&self, address: IpAddr) -> bool {
+        let interface = if address.is_loopback() { LOOPBACK_INDEX } else { ETHERNET_INDEX };
+        [0, interface].contains(&self.options.device) || address.is_multicast()
     }
 
     /// An address from the user, made plain.

@@ -1,6 +1,6 @@
 use std::path::{Path, PathBuf};
 
-use tidelock_inputs::Source;
+use tidelock_inputs::{Change, Source};
 use tidelock_kernel::syscall::signature;
 use tidelock_runner::{Alone, Attempt, Bundled, Kept, Original, Recipe, VERSION, source_of};
 use tidelock_trace::{Durability, Run};
@@ -125,13 +125,17 @@ pub fn single_out<'a>(original: &'a Original, name: &str, how: &Computing) -> Re
     Ok(alone)
 }
 
-/// This machine's files, if they are still what the run saw.
+/// This machine's files, if they are still what the run saw. A folder may have gained names that
+/// no guest asked for: Python lists its script's folder, where logs and reports tend to be put.
 pub fn unchanged_source(recipe: &Recipe) -> Result<Source> {
     let help = "restore it, or replay a bundle that was made before the change";
     let source = source_of(&recipe.scenario).map_err(|error| Error::from(error).help(help))?;
     let changes = recipe.inputs.changes(&source)?;
-    if changes.is_empty() {
-        return Ok(source);
+    if changes.iter().all(Change::is_growth) {
+        for growth in &changes {
+            note(format_args!("note: {growth}, which guests won't see"));
+        }
+        return Ok(changes.into_iter().fold(source, Source::before));
     }
     let listed: String = changes.iter().take(20).map(|change| format!("\n  {change}")).collect();
     Err(Error::new(Exit::BadInput, format_args!("an input has changed:{listed}")).help(help))

@@ -9,6 +9,7 @@ use crate::task::{RELEASE, VERSION};
 use crate::time::{self, Clock};
 
 pub static PROC: Shape = Folder(&[
+    ("1", About(1, &process::INIT)),
     ("", Each(process::all, &process::PROCESS)),
     (
         "cgroups",

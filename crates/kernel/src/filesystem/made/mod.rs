@@ -33,6 +33,8 @@ pub enum Shape {
     Composed(Reader),
     /// A file that only remembers what is written to it, since nothing simulated depends on that.
     Setting(&'static str),
+    /// A setting that the kernel would have to obey, so that to change it stops the run.
+    Obeyed(&'static str),
     Control(Reader, fn(&mut Kernel, Subject, &[u8]) -> Result<()>),
     Link(Reader),
     /// A link that leads straight to a node, whatever has become of its path.
@@ -72,7 +74,7 @@ impl Made {
                 S_IFDIR | 0o555
             }
             Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
-            Shape::Setting(_) | Shape::Control(..) => S_IFREG | 0o644,
+            Shape::Setting(_) | Shape::Obeyed(_) | Shape::Control(..) => S_IFREG | 0o644,
             Shape::Link(_) | Shape::Jump(_) => S_IFLNK | 0o777,
             Shape::Device(_) => S_IFCHR | 0o620,
         }
@@ -181,7 +183,9 @@ impl MadeHandle {
         }
         match *self.made.shape {
             Shape::Fixed("") => Ok(Vec::new()),
-            Shape::Fixed(line) | Shape::Setting(line) => Ok(format!("{line}\n").into()),
+            Shape::Fixed(line) | Shape::Setting(line) | Shape::Obeyed(line) => {
+                Ok(format!("{line}\n").into())
+            }
             Shape::Composed(read) | Shape::Control(read, _) => read(kernel, self.made.subject),
             _ => Err(Errno::EINVAL.into()),
         }
@@ -210,6 +214,7 @@ impl Object for MadeHandle {
         transfer.buffer.take(&kernel.user, &mut bytes)?;
         match self.made.shape {
             Shape::Control(_, write) => write(kernel, self.made.subject, &bytes)?,
+            Shape::Obeyed(value) if bytes.trim_ascii() == value.as_bytes() => {}
             Shape::Setting(_) => {
                 kernel
                     .filesystem

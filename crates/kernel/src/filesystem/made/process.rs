@@ -50,6 +50,31 @@ macro_rules! task {
 pub static PROCESS: Shape = task![("task", Folder(&[("", Each(threads, &THREAD))]))];
 static THREAD: Shape = task![];
 
+/// Process 1 is built in, and runs no program.
+pub static INIT: Shape = Folder(&[
+    ("cgroup", Fixed("0::/")),
+    ("cmdline", Composed(|_, _| Ok(b"init\0".into()))),
+    ("comm", Fixed("init")),
+    ("environ", Fixed("")),
+    ("fd", Folder(&[])),
+    ("mountinfo", Composed(machine::mount_details)),
+    ("mounts", Composed(machine::mounts)),
+    ("net", Folder(network::TABLES)),
+    (
+        "stat",
+        Composed(|_, _| {
+            line(format_args!("1 (init) S 0 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1{}", " 0".repeat(32)))
+        }),
+    ),
+    ("statm", Fixed("0 0 0 0 0 0 0")),
+    (
+        "status",
+        Fixed(
+            "Name:\tinit\nState:\tS (sleeping)\nTgid:\t1\nPid:\t1\nPPid:\t0\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nThreads:\t1",
+        ),
+    ),
+]);
+
 const IDENTITY_MAP: Shape = Fixed("         0          0 4294967295");
 
 impl Subject {

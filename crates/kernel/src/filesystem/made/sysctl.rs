@@ -19,15 +19,15 @@ const FILES: &[(&str, Shape)] = &[
     (
         "inotify",
         Folder(&[
-            ("max_queued_events", Fixed("16384")),
+            ("max_queued_events", Obeyed("16384")),
             ("max_user_instances", Setting("1024")),
             ("max_user_watches", Setting("1048576")),
         ]),
     ),
     ("nr_open", Composed(|_, _| line(Limits::MOST_DESCRIPTORS))),
-    ("pipe-max-size", Fixed("1048576")),
-    ("protected_hardlinks", Fixed("0")),
-    ("protected_symlinks", Fixed("0")),
+    ("pipe-max-size", Obeyed("1048576")),
+    ("protected_hardlinks", Obeyed("0")),
+    ("protected_symlinks", Obeyed("0")),
 ];
 
 const KERNEL: &[(&str, Shape)] = &[
@@ -56,40 +56,40 @@ const KERNEL: &[(&str, Shape)] = &[
             ),
         ]),
     ),
-    ("randomize_va_space", Fixed("0")),
+    ("randomize_va_space", Obeyed("0")),
     ("threads-max", Composed(|_, _| line(Pid::END))),
     ("version", Fixed(VERSION)),
 ];
 
 const SOCKETS: &[(&str, Shape)] = &[
-    ("optmem_max", Fixed("131072")),
-    ("rmem_default", Fixed("212992")),
-    ("rmem_max", Fixed("4194304")),
-    ("somaxconn", Fixed("4096")),
-    ("wmem_default", Fixed("212992")),
-    ("wmem_max", Fixed("4194304")),
+    ("optmem_max", Obeyed("131072")),
+    ("rmem_default", Obeyed("212992")),
+    ("rmem_max", Obeyed("4194304")),
+    ("somaxconn", Obeyed("4096")),
+    ("wmem_default", Obeyed("212992")),
+    ("wmem_max", Obeyed("4194304")),
 ];
 
 const IPV4: &[(&str, Shape)] = &[
-    ("ip_default_ttl", Fixed("64")),
-    ("ip_forward", Fixed("0")),
-    ("ip_local_port_range", Fixed("32768\t60999")),
-    ("ping_group_range", Fixed("0\t2147483647")),
-    ("tcp_congestion_control", Fixed("cubic")),
-    ("tcp_fastopen", Fixed("0")),
-    ("tcp_fin_timeout", Fixed("60")),
-    ("tcp_keepalive_intvl", Fixed("75")),
-    ("tcp_keepalive_probes", Fixed("9")),
-    ("tcp_keepalive_time", Fixed("7200")),
-    ("tcp_max_syn_backlog", Fixed("4096")),
-    ("tcp_rmem", Fixed("4096\t131072\t6291456")),
-    ("tcp_sack", Fixed("1")),
-    ("tcp_window_scaling", Fixed("1")),
-    ("tcp_wmem", Fixed("4096\t16384\t4194304")),
+    ("ip_default_ttl", Obeyed("64")),
+    ("ip_forward", Obeyed("0")),
+    ("ip_local_port_range", Obeyed("32768\t60999")),
+    ("ping_group_range", Obeyed("0\t2147483647")),
+    ("tcp_congestion_control", Obeyed("cubic")),
+    ("tcp_fastopen", Obeyed("1")),
+    ("tcp_fin_timeout", Obeyed("60")),
+    ("tcp_keepalive_intvl", Obeyed("75")),
+    ("tcp_keepalive_probes", Obeyed("9")),
+    ("tcp_keepalive_time", Obeyed("7200")),
+    ("tcp_max_syn_backlog", Obeyed("4096")),
+    ("tcp_rmem", Obeyed("4096\t131072\t6291456")),
+    ("tcp_sack", Obeyed("1")),
+    ("tcp_window_scaling", Obeyed("1")),
+    ("tcp_wmem", Obeyed("4096\t16384\t4194304")),
 ];
 
 const IPV6: &[(&str, Shape)] = &[
-    ("bindv6only", Fixed("0")),
+    ("bindv6only", Obeyed("0")),
     (
         "conf",
         Folder(&[
@@ -101,14 +101,14 @@ const IPV6: &[(&str, Shape)] = &[
     ),
 ];
 
-const IPV6_INTERFACE: Shape = Folder(&[("disable_ipv6", Fixed("0")), ("hop_limit", Fixed("64"))]);
+const IPV6_INTERFACE: Shape = Folder(&[("disable_ipv6", Obeyed("0")), ("hop_limit", Obeyed("64"))]);
 
 const MEMORY: &[(&str, Shape)] = &[
     ("drop_caches", Setting("0")),
     ("max_map_count", Setting("1048576")),
-    ("mmap_min_addr", Fixed("65536")),
-    ("nr_hugepages", Fixed("0")),
-    ("overcommit_memory", Fixed("1")),
+    ("mmap_min_addr", Obeyed("65536")),
+    ("nr_hugepages", Obeyed("0")),
+    ("overcommit_memory", Obeyed("1")),
     ("overcommit_ratio", Setting("50")),
     ("swappiness", Setting("60")),
 ];

@@ -136,6 +136,9 @@ pub(super) fn describe(
             control.put(level, kind, data);
         }
     };
+    if datagram.dropped_before != 0 {
+        put(SOL_SOCKET, SO_RXQ_OVFL, SO_RXQ_OVFL, datagram.dropped_before.as_bytes());
+    }
     let interface = if datagram.loopback { LOOPBACK_INDEX } else { ETHERNET_INDEX };
     let info = PacketInfoV6 { address: mapped(datagram.destination).octets(), interface };
     put(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, info.as_bytes());

@@ -10,7 +10,7 @@ use linux_raw_sys::net::AF_UNSPEC;
 use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
 
 use super::message::family_of;
-use super::{Address, Endpoint, Incoming, Outgoing, Shutdown, Socket};
+use super::{Address, Endpoint, Incoming, MessageFlags, Outgoing, Shutdown, Socket};
 use crate::file::owner;
 use crate::prelude::*;
 use crate::signal::{Info, Signal};
@@ -126,6 +126,9 @@ impl Endpoint for Inet {
     }
 
     fn send(&self, kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<usize> {
+        if self.is_stream() && message.flags.contains(MessageFlags::FAST_OPEN) {
+            stream::open_fast(kernel, socket, message)?;
+        }
         match self.is_stream() {
             true => stream::send(kernel, self.id, message),
             false => datagram::send(kernel, self, socket, message),

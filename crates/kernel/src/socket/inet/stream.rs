@@ -10,10 +10,6 @@ use crate::signal;
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket, control};
 
 pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result<usize> {
-    if message.flags.contains(MessageFlags::FAST_OPEN) {
-        // As with `net.ipv4.tcp_fastopen = 0`.
-        return Err(Errno::EOPNOTSUPP.into());
-    }
     for control in control::parse(message.control) {
         ancillary::check_socket_level(&control?)?;
     }
@@ -24,6 +20,21 @@ pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result
     let length = message.buffer.remaining();
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
     Ok(kernel.network.stack.send(kernel.now, id, length, flags, fill)?)
+}
+
+/// `MSG_FASTOPEN`. With no cookie the SYN carries no data, so this is a `connect` before the send.
+pub fn open_fast(kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<()> {
+    message.flags.remove(MessageFlags::FAST_OPEN);
+    let has_waited = kernel.call().has_blocked;
+    match socket.endpoint.connect(kernel, message.destination) {
+        Err(Error::Errno(Errno::EINPROGRESS | Errno::EALREADY))
+            if !message.flags.contains(MessageFlags::DONT_WAIT) =>
+        {
+            Err(Errno::EAGAIN.into())
+        }
+        Err(Error::Errno(Errno::EISCONN)) if has_waited => Ok(()),
+        result => result,
+    }
 }
 
 pub fn receive(

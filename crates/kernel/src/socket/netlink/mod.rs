@@ -2,13 +2,14 @@
 //! broadcast, because a host's interfaces and routes never change.
 
 mod audit;
+mod diagnosis;
 mod route;
 mod wire;
 
 use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::net::{AF_NETLINK, AF_UNSPEC, SOL_NETLINK};
-use linux_raw_sys::netlink::{NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_PKTINFO};
+use linux_raw_sys::netlink::{NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_PKTINFO, NETLINK_SOCK_DIAG};
 use tidelock_net::{DATAGRAM_BUFFER_BYTES, Queues};
 
 use super::message::family_of;
@@ -114,6 +115,7 @@ impl Endpoint for Netlink {
         for request in Request::parse_all(&bytes) {
             let answer = match socket.identity.protocol {
                 NETLINK_AUDIT => audit::answer(kernel, &request),
+                NETLINK_SOCK_DIAG => diagnosis::answer(kernel, &request),
                 _ => route::answer(kernel, &request),
             };
             self.replies.borrow_mut().extend(request.replies(answer, port, is_capped)?);

@@ -1,6 +1,6 @@
 //! The options of level `SOL_SOCKET`, which every family has.
 
-use linux_raw_sys::general::CAP_NET_ADMIN;
+use linux_raw_sys::general::{CAP_NET_ADMIN, CAP_NET_RAW};
 use linux_raw_sys::net::*;
 
 use super::{Level, Rule, Setting, timestamps};
@@ -66,14 +66,15 @@ const SETTINGS: &[Setting] = &[
     number(SO_TIMESTAMPING_NEW, 0, Rule::Custom(|_, _, flags| timestamps::check_flags(flags))),
     number(SO_RCVLOWAT, 1, Rule::Custom(low_water))
         .sets(|options, bytes| options.receive_low_water_bytes = bytes as u32),
-    number(SO_BINDTOIFINDEX, 0, Rule::Between(0, i32::MAX)),
+    flag(SO_RXQ_OVFL),
+    number(SO_BINDTOIFINDEX, 0, Rule::Custom(device))
+        .sets(|options, index| options.device = index as u32),
     // These steer queues, routes, processors and checksums, of which a host has one or none.
     flag(SO_DEBUG),
     flag(SO_BSDCOMPAT),
     flag(SO_DONTROUTE),
     flag(SO_NO_CHECK),
     flag(SO_PASSSEC),
-    flag(SO_RXQ_OVFL),
     number(SO_BUSY_POLL, 0, Rule::Between(0, i32::MAX)),
     number(SO_INCOMING_CPU, -1, Rule::Between(i32::MIN, i32::MAX)),
     number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark))),
@@ -142,7 +143,7 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
                 [] => 0,
                 name => interfaces::named(kernel, name).ok_or(Errno::ENODEV)?.index,
             };
-            store(SO_BINDTOIFINDEX, index as i32);
+            super::set(kernel, socket, SOL_SOCKET, SO_BINDTOIFINDEX, index.as_bytes())?;
         }
         _ if timestamps::SIMPLE.contains(&name) => {
             let on = value_of::<i32>(bytes)? != 0;
@@ -188,6 +189,14 @@ fn low_water(_: &mut Kernel, socket: &Socket, asked: i32) -> Result<i32> {
     let bytes = if asked < 0 { most } else { asked.clamp(1, most) };
     socket.waiting.set(Waiting { low_water_bytes: bytes as u32, ..socket.waiting.get() });
     Ok(bytes)
+}
+
+/// Anyone may bind a socket to an interface, but not change that afterwards.
+fn device(kernel: &mut Kernel, socket: &Socket, index: i32) -> Result<i32> {
+    if socket.settings.borrow().is_on(SOL_SOCKET, SO_BINDTOIFINDEX) {
+        kernel.credentials().require(CAP_NET_RAW)?;
+    }
+    if index < 0 { Err(Errno::EINVAL.into()) } else { Ok(index) }
 }
 
 fn priority(kernel: &mut Kernel, _: &Socket, priority: i32) -> Result<i32> {

@@ -35,7 +35,8 @@ pub static V4: Level = Level {
             .sets(|options, on| options.multicast_loop.v4 = on != 0),
         // Multicast never leaves the host.
         number(IP_MULTICAST_TTL, 1, Rule::BetweenOrDefault(0, 255)),
-        number(IP_MULTICAST_ALL, 1, Rule::Between(0, 1)),
+        number(IP_MULTICAST_ALL, 1, Rule::Between(0, 1))
+            .sets(|options, on| options.multicast_all.v4 = on != 0),
         // No packet has options, or an extended ICMP error.
         flag(IP_RECVOPTS),
         flag(IP_RETOPTS),
@@ -95,7 +96,8 @@ pub static V6: Level = Level {
         // Multicast never leaves the host.
         number(IPV6_MULTICAST_HOPS, 1, Rule::BetweenOrDefault(0, 255)),
         number(IPV6_MULTICAST_IF, 0, Rule::Custom(interface_index)),
-        number(IPV6_MULTICAST_ALL, 1, Rule::Flag),
+        number(IPV6_MULTICAST_ALL, 1, Rule::Flag)
+            .sets(|options, on| options.multicast_all.v6 = on != 0),
         // No packet has extension headers or a flow label, and no path's MTU changes.
         flag(IPV6_RECVHOPOPTS),
         flag(IPV6_RECVDSTOPTS),

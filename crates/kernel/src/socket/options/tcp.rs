@@ -41,10 +41,9 @@ pub static LEVEL: Level = Level {
         number(TCP_DEFER_ACCEPT, 0, Rule::Custom(defer_accept))
             .sets(|options, delay| options.defer_accept = seconds(delay)),
         number(TCP_INQ, 0, Rule::Between(0, 1)),
-        // As with `net.ipv4.tcp_fastopen = 0`: a server may ask, to no effect, and a client can't.
+        // By Linux's default no server gives out a cookie, so that every handshake is a plain one.
         number(TCP_FASTOPEN, 0, Rule::Between(0, i32::MAX)),
-        number(TCP_FASTOPEN_NO_COOKIE, 0, Rule::Between(0, 1)),
-        number(TCP_FASTOPEN_CONNECT, 0, Rule::Custom(|_, _, _| Err(Errno::EOPNOTSUPP.into()))),
+        number(TCP_FASTOPEN_CONNECT, 0, Rule::Between(0, 1)),
         // Linux keeps it only for old programs.
         number(TCP_THIN_DUPACK, 0, Rule::Between(0, 1)),
     ],
@@ -63,6 +62,7 @@ pub static LEVEL: Level = Level {
         TCP_SAVE_SYN,
         TCP_SAVED_SYN,
         TCP_FASTOPEN_KEY,
+        TCP_FASTOPEN_NO_COOKIE,
         TCP_ZEROCOPY_RECEIVE,
         TCP_TX_DELAY,
         TCP_AO_ADD_KEY,
@@ -144,7 +144,7 @@ fn defer_accept(_: &mut Kernel, _: &Socket, seconds: i32) -> Result<i32> {
 /// Linux's `struct tcp_info`, as of 6.2. Times are in microseconds unless they say otherwise.
 #[derive(Default, IntoBytes, Immutable)]
 #[repr(C)]
-struct Info {
+pub struct Info {
     state: u8,
     congestion_state: u8,
     retransmits: u8,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tidelock_inputs::Inputs;
+use tidelock_protocol::debug::{self, Halt, Request};
 use tidelock_protocol::mailbox::{Bell, INBOX_BYTES, Mailbox, Order, Report, split_packet};
 use tidelock_protocol::{HostId, Instant, Span};
 
@@ -37,6 +39,8 @@ pub enum Rest {
     },
     /// By a named error.
     Stopped(Instant),
+    /// For a debugger.
+    Halted(Halt),
 }
 
 /// Takes the host's next records.
@@ -83,6 +87,7 @@ impl Solo {
             echo: Span::MAX,
             is_last: 0,
             has_more_packets: 1,
+            has_request: 0,
             next: bell,
             worker: bell,
             cpu,
@@ -109,8 +114,28 @@ impl Solo {
         match status {
             Report::PAUSED if time >= horizon => Ok(Rest::Paused { next_event: time }),
             Report::STOPPED => Ok(Rest::Stopped(time)),
+            Report::HALTED => {
+                let halt = debug::decode(self.mailbox().path.contents());
+                halt.map(Rest::Halted).ok_or_else(|| requests::damaged(&self.name))
+            }
             _ => Err(requests::damaged(&self.name)),
         }
+    }
+
+    /// Asks a host that has had a turn, and leaves it where it rests.
+    pub fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<Option<T>, Error> {
+        let mailbox = self.mailbox();
+        mailbox.path.clear();
+        assert!(mailbox.path.push(&[&debug::encode(&request)]), "a request is short");
+        mailbox.order.has_request = 1;
+        let mut reply = Vec::new();
+        while self.take_turn(&mut |_| Ok(()))?.status == Report::REPLIED
+            && let part @ [_, ..] = self.mailbox().path.contents()
+        {
+            reply.extend(part);
+        }
+        self.mailbox().order.has_request = 0;
+        debug::decode(&reply).ok_or_else(|| requests::damaged(&self.name))
     }
 
     /// Has the host write its last records. It must have done all that is due before `end`.

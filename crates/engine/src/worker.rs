@@ -145,7 +145,16 @@ impl<'a> Worker<'a> {
             cores::pin(Pid::from_raw(mailbox.report.pid as i32), &[cpu]);
         }
         let (is_last, worker, cpu) = (is_last.into(), self.bell, cpu as u32);
-        mailbox.order = Order { horizon, echo, is_last, has_more_packets: 0, next, worker, cpu };
+        mailbox.order = Order {
+            horizon,
+            echo,
+            is_last,
+            has_more_packets: 0,
+            has_request: 0,
+            next,
+            worker,
+            cpu,
+        };
         let mut transit = crew.hosts[host.index()].transit.lock();
         crew.deliver(host, &mut transit, mailbox);
         mailbox.order.horizon = transit.next_arrival().clamp(horizon, lone_horizon);

@@ -31,7 +31,7 @@ type Slot = Arc<Mutex<Option<Answer>>>;
 #[derive(Debug)]
 pub struct Inputs {
     source: Source,
-    options: Options,
+    calls: Calls,
     memory: Memory,
     slots: Mutex<BTreeMap<(Question, Name), Slot>>,
     listing: Mutex<Listing>,
@@ -39,8 +39,17 @@ pub struct Inputs {
 
 impl Inputs {
     pub fn new(source: Source, options: Options) -> Result<Self> {
+        Self::with_calls(source, if options.fast_path { Calls::Direct } else { Calls::Trapped })
+    }
+
+    /// Leaves the code before each `syscall` where it is, for breakpoints and steps.
+    pub fn for_debugging(source: Source) -> Result<Self> {
+        Self::with_calls(source, Calls::InPlace)
+    }
+
+    fn with_calls(source: Source, calls: Calls) -> Result<Self> {
         let memory = Memory::new().map_err(Error::Memory)?;
-        Ok(Self { source, options, memory, slots: Mutex::default(), listing: Mutex::default() })
+        Ok(Self { source, calls, memory, slots: Mutex::default(), listing: Mutex::default() })
     }
 
     /// The memory in which the answers' extents lie: read-only, and closed on `exec`.
@@ -100,8 +109,7 @@ impl Inputs {
 
     fn publish_file(&self, mut bytes: Vec<u8>) -> io::Result<Content> {
         let original = self.memory.append(&bytes)?;
-        let calls = if self.options.fast_path { Calls::Direct } else { Calls::Trapped };
-        let Some(patch) = tidelock_patch::patch(&bytes, calls) else {
+        let Some(patch) = tidelock_patch::patch(&bytes, self.calls) else {
             return Ok(Content { original, patched: None });
         };
         let mut edited = |edits: &[Edit], unedited| {

@@ -97,6 +97,7 @@ pub struct Kernel {
     timers: schedule::Timers,
     waits: schedule::Waits,
     spaces: schedule::Spaces,
+    breakpoints: schedule::Breakpoints,
 
     tasks: task::Tasks,
     signals: signal::Signals,
@@ -131,6 +132,7 @@ impl Kernel {
             timers: schedule::Timers::default(),
             waits: schedule::Waits::default(),
             spaces: schedule::Spaces::default(),
+            breakpoints: schedule::Breakpoints::default(),
 
             tasks: task::Tasks::new(&plan.name),
             signals: signal::Signals::default(),

@@ -24,13 +24,15 @@ use crate::elf::{Code, Image};
 use crate::site::Site;
 use crate::sweep::Sweep;
 
-/// Where a call site's trampoline ends. Nothing else differs between the two, not even a length.
+/// How a call gets to the shim. The trampolines take the same room in each case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Calls {
-    /// In the shim.
+    /// Its trampoline ends in the shim.
     Direct,
-    /// At the original `syscall`.
+    /// Its trampoline ends at the original `syscall`.
     Trapped,
+    /// Its trampoline is unused, so each instruction runs where a debugger expects it.
+    InPlace,
 }
 
 /// New bytes for one place in the file.
@@ -69,7 +71,7 @@ pub fn patch(file: &[u8], calls: Calls) -> Option<Patch> {
     if let Some(trampolines) = trampoline::assemble(&image, &detours, calls) {
         patch = Patch { traps: patch.traps, ..trampolines };
     }
-    (!patch.traps.is_empty() || !patch.detours.is_empty()).then_some(patch)
+    (!patch.traps.is_empty() || !patch.trampolines.is_empty()).then_some(patch)
 }
 
 fn find_sites<'a>(

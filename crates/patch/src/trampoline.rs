@@ -36,7 +36,9 @@ fn assemble_at(start: u64, detours: &[Detour], calls: Calls) -> Option<Patch> {
     for detour in detours {
         let mut jump = Assembler { start: detour.displaced[0].ip(), bytes: Vec::new() };
         jump.relative(JUMP, output.address())?;
-        edits.push(detour.code.edit(jump.start, jump.bytes));
+        if calls != Calls::InPlace || !matches!(detour.work, Work::Syscall) {
+            edits.push(detour.code.edit(jump.start, jump.bytes));
+        }
         output.trampoline(detour, calls)?;
     }
     let mut trampolines = output.bytes;
@@ -74,7 +76,7 @@ impl Assembler {
                 self.relative(LOAD_ADDRESS_RCX, site.next_ip())?;
                 self.bytes.extend([LOAD_R11, &SYSCALL_ENTRY.to_le_bytes(), JUMP_TO_R11].concat());
             }
-            Calls::Trapped => self.relative(JUMP, site.ip())?,
+            Calls::Trapped | Calls::InPlace => self.relative(JUMP, site.ip())?,
         }
         self.bytes.resize(end, BREAKPOINT);
         Some(())

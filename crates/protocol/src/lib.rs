@@ -9,6 +9,8 @@ extern crate alloc;
 
 pub mod call;
 
+pub mod debug;
+
 pub mod layout;
 
 pub mod lower;

@@ -58,6 +58,7 @@ impl Bell {
 }
 
 pub const INBOX_BYTES: usize = 256 << 10;
+pub const PATH_BYTES: usize = 64 << 10;
 
 /// Any bytes are a valid mailbox, because a guest's wild write can put any there.
 #[repr(C)]
@@ -68,7 +69,7 @@ pub struct Mailbox {
     pub inbox: Queue<INBOX_BYTES>,
     pub outbox: Queue<{ 256 << 10 }>,
     pub records: Queue<{ 256 << 10 }>,
-    pub path: Queue<{ 64 << 10 }>,
+    pub path: Queue<PATH_BYTES>,
     pub answer: [u64; Answer::WORDS],
 }
 
@@ -86,6 +87,8 @@ pub struct Order {
     pub is_last: u32,
     /// Nonzero if the inbox was too small for all that arrives before the horizon.
     pub has_more_packets: u32,
+    /// Nonzero if the host is only to answer the [`crate::debug::Request`] in `path`.
+    pub has_request: u32,
     pub next: Bell,
     pub worker: Bell,
     /// The processor on which all of the worker's hosts run.
@@ -114,6 +117,10 @@ impl Report {
     pub const NEEDS_ANSWER: u32 = 4;
     /// The worker is to show the text in `path`, and ring back.
     pub const HAS_WARNING: u32 = 5;
+    /// The host rests at the [`crate::debug::Halt`] in `path`.
+    pub const HALTED: u32 = 6;
+    /// `path` holds the next part of the reply to a request. An empty one is the last.
+    pub const REPLIED: u32 = 7;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

@@ -45,7 +45,7 @@ global_asm!(
     ".set FRAME, {stack} + {frame}",
     ".set REGISTERS, FRAME + {registers}",
     ".section .text.entry, \"ax\"",
-    ".globl syscall_entry, enter_from_signal, leave_to_guest, _start",
+    ".globl syscall_entry, enter_from_signal, leave_to_guest, leave_for_one_instruction, _start",
     //
     "syscall_entry:",
     "    mov [rip + FRAME + {guest_rsp}], rsp",
@@ -98,6 +98,15 @@ global_asm!(
     "    lea rsp, [rip + FRAME]",
     "    call {launch}",
     "    jmp leave_to_guest",
+    //
+    "leave_for_one_instruction:",
+    "    lea rsp, [rip + FRAME]",
+    "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+    "    movaps xmm\\n, [rsp + 16 * \\n]",
+    "    .endr",
+    "    lea rdi, [rip + REGISTERS]",
+    "    or qword ptr [rdi + {flags_at}], {trap_flag}",
+    "    jmp {jump_to}",
     stack = sym STACK,
     frame = const offset_of!(Stack, frame),
     registers = const offset_of!(Frame, registers),
@@ -106,6 +115,8 @@ global_asm!(
     target = const offset_of!(Frame, target),
     rip_at = const offset_of!(Registers, rip),
     flags_at = const offset_of!(Registers, flags),
+    trap_flag = const crate::stepper::TRAP_FLAG,
+    jump_to = sym crate::stepper::jump_to,
     own_flags = const OWN_FLAGS,
     alignment_check = const ALIGNMENT_CHECK,
     saved_components = const SAVED_COMPONENTS_AT,
@@ -115,6 +126,7 @@ global_asm!(
 
 unsafe extern "C" {
     pub fn syscall_entry();
+    pub fn leave_for_one_instruction() -> !;
     pub fn enter_from_signal(vector_state: *const u8, handler: extern "C" fn()) -> !;
 }
 

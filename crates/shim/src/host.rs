@@ -2,22 +2,32 @@
 
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 use core::fmt;
 use core::sync::atomic::AtomicU32;
 
 use tidelock_kernel::{Kernel, Next, SpaceId, Trap};
-use tidelock_protocol::HostId;
+use tidelock_protocol::debug::Cause;
 use tidelock_protocol::mailbox::Report;
 use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant};
 
 use crate::platform::Machine;
-use crate::{bell, gate, linux, post, watchdog};
+use crate::{bell, debug, gate, linux, post, watchdog};
 
 /// What all of a host's processes share.
 struct Host {
     kernel: Kernel,
     /// Boxed, because a process sleeps on its bell while others change the map.
     processes: BTreeMap<SpaceId, Box<RealProcess>>,
+    visit: Option<Box<Visit>>,
+}
+
+/// Work that a debugger needs done in one process, while the host rests in another.
+struct Visit {
+    from: SpaceId,
+    work: fn() -> Vec<u8>,
+    result: Vec<u8>,
 }
 
 struct RealProcess {
@@ -42,7 +52,7 @@ pub fn kernel() -> &'static mut Kernel {
     &mut host().kernel
 }
 
-fn here() -> SpaceId {
+pub fn here() -> SpaceId {
     // SAFETY: the process has one thread.
     unsafe { HERE }
 }
@@ -52,7 +62,7 @@ pub fn boot(world: World<'static>, id: HostId) {
     unsafe {
         NAME = Some(world.name(id));
         let kernel = Kernel::boot(&Machine, world, id);
-        HOST = Box::into_raw(Box::new(Host { kernel, processes: BTreeMap::new() }));
+        HOST = Box::into_raw(Box::new(Host { kernel, processes: BTreeMap::new(), visit: None }));
     }
     add_process(SpaceId::FIRST, linux::own_pid());
     watchdog::start();
@@ -82,13 +92,14 @@ fn run(mut next: Next) {
     loop {
         match next {
             Next::Run => return,
+            Next::Halt => return debug::halt(Cause::Watched),
             Next::Switch(space) => {
                 // If the engine has moved the host, it has moved this process.
                 process(here()).cpu = post::order().cpu;
                 let own = &raw const process(here()).bell;
                 hand_over(space);
                 // SAFETY: only this process removes its own entry.
-                bell::wait(unsafe { &*own });
+                sleep(unsafe { &*own });
                 post::listen_as(process(here()).pid);
             }
             Next::Fork(child) => fork(child),
@@ -98,11 +109,11 @@ fn run(mut next: Next) {
                 linux::exit(0);
             }
             Next::Pause { next_event } => {
-                post::end_turn(Report::PAUSED, next_event);
+                rest(Report::PAUSED, next_event);
                 take_order();
             }
             Next::Stopped(at) => {
-                post::end_turn(Report::STOPPED, at);
+                rest(Report::STOPPED, at);
                 take_order();
             }
         }
@@ -110,11 +121,40 @@ fn run(mut next: Next) {
     }
 }
 
+/// Ends the host's turn, and returns when there is a new order.
+pub fn rest(status: u32, time: Instant) {
+    post::end_turn(status, time);
+    if post::order().has_request != 0 {
+        debug::answer_requests();
+    }
+}
+
+/// Returns when the host's turn has come to this process.
+fn sleep(own: &AtomicU32) {
+    bell::wait(own);
+    while let Some(&Visit { from, work, .. }) = host().visit.as_deref() {
+        let result = work();
+        host().visit = Some(Box::new(Visit { from, work, result }));
+        hand_over(from);
+        bell::wait(own);
+    }
+}
+
+/// Has the process of `space` do `work`, and go back to sleep.
+pub fn visit(space: SpaceId, work: fn() -> Vec<u8>) -> Vec<u8> {
+    host().visit = Some(Box::new(Visit { from: here(), work, result: Vec::new() }));
+    let own = &raw const process(here()).bell;
+    hand_over(space);
+    // SAFETY: only this process removes its own entry.
+    bell::wait(unsafe { &*own });
+    host().visit.take().expect("it is still there").result
+}
+
 fn take_order() {
     let order = post::order();
     if order.is_last != 0 {
         host().kernel.finish(order.horizon);
-        post::end_turn(Report::PAUSED, order.horizon);
+        rest(Report::PAUSED, order.horizon);
         unreachable!("an order after the last");
     }
 }
@@ -131,13 +171,17 @@ fn add_process(space: SpaceId, pid: u32) {
 fn fork(child: SpaceId) {
     add_process(child, 0);
     let bell = &raw const process(child).bell;
+    kernel().show_breakpoints(here(), false);
     match linux::fork() {
-        Some(pid) => process(child).pid = pid,
+        Some(pid) => {
+            process(child).pid = pid;
+            kernel().show_breakpoints(here(), true);
+        }
         None => {
             // SAFETY: the process has one thread, and only it removes its own entry.
             unsafe {
                 HERE = child;
-                bell::wait(&*bell);
+                sleep(&*bell);
             }
             post::listen_as(process(child).pid);
             watchdog::start();

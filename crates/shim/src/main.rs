@@ -15,6 +15,7 @@ mod bell;
 mod bytes;
 mod cause;
 mod cycle;
+mod debug;
 mod filter;
 mod gate;
 mod heap;

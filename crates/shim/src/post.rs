@@ -1,8 +1,9 @@
 //! The host's end of its mailbox.
 
+use tidelock_protocol::debug::{self, Request};
 use tidelock_protocol::layout::MAILBOX;
 use tidelock_protocol::lower::{Answer, Question};
-use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
+use tidelock_protocol::mailbox::{Bell, Mailbox, Order, PATH_BYTES, Report};
 use tidelock_protocol::{Envelope, HostId, Instant};
 
 use crate::{bell, linux};
@@ -109,5 +110,24 @@ pub fn record(records: &[u8]) {
     if !mail!(records).push(&[records]) {
         exchange();
         assert!(mail!(records).push(&[records]), "a record fits an empty queue");
+    }
+}
+
+/// For the engine to read when the turn ends.
+pub fn leave_message(message: &[u8]) {
+    mail!(path).clear();
+    assert!(mail!(path).push(&[message]), "a message fits an empty queue");
+}
+
+/// What a debugger asks, if the host was woken for that.
+pub fn request() -> Option<Request> {
+    let decode = || debug::decode(mail!(path).contents()).expect("the engine has encoded it");
+    (order().has_request != 0).then(decode)
+}
+
+pub fn reply(reply: &[u8]) {
+    for part in reply.chunks(PATH_BYTES).chain([&[][..]]) {
+        leave_message(part);
+        pass_turn(order().worker, Report::REPLIED);
     }
 }

@@ -81,7 +81,8 @@ impl Stepper {
     }
 }
 
-fn can_step(rip: u64) -> bool {
+/// The first two bytes of the instruction at `rip` after its prefixes, if they can be read.
+pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
     let mut code = (rip..USER_END).take(15).map_while(|address| {
         let mut byte = 0;
         // SAFETY: it writes one byte, and survives a fault.
@@ -89,13 +90,17 @@ fn can_step(rip: u64) -> bool {
             .then_some(byte)
     });
     let is_prefix = |byte: &u8| matches!(byte, 0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64..=0x67 | 0xf0 | 0xf2 | 0xf3);
+    [code.find(|byte| !is_prefix(byte)), code.next()]
+}
+
+fn can_step(rip: u64) -> bool {
     !SHIM.contains(&rip)
-        && match code.find(|byte| !is_prefix(byte)) {
+        && match opcode_at(rip) {
             // A move to `ss`, `pushf`, `popf`, the interrupts and `iret`.
-            None | Some(0x8e | 0x9c | 0x9d | 0xcc | 0xcd | 0xcf | 0xf1) => false,
+            [None | Some(0x8e | 0x9c | 0x9d | 0xcc | 0xcd | 0xcf | 0xf1), _] => false,
             // `syscall` and `sysenter`.
-            Some(0x0f) => !matches!(code.next(), Some(0x05 | 0x34)),
-            Some(_) => true,
+            [Some(0x0f), Some(0x05 | 0x34)] => false,
+            _ => true,
         }
 }
 
@@ -140,8 +145,7 @@ unsafe extern "C" fn run_guest(context: *mut SignalContext) -> Caught {
     );
 }
 
-/// What `sigreturn` does, without entering the real kernel. `iretq` sets the flags and the
-/// instruction pointer together, so that the trap comes after the guest's instruction.
+/// What `sigreturn` does, without entering the real kernel.
 #[unsafe(naked)]
 unsafe extern "C" fn resume(context: *mut SignalContext) -> ! {
     naked_asm!(
@@ -150,6 +154,19 @@ unsafe extern "C" fn resume(context: *mut SignalContext) -> ! {
         "xor edx, edx",
         "xrstor64 [rsi]",
         "add rdi, {registers}",
+        "jmp {jump_to}",
+        vector_state = const offset_of!(SignalContext, vector_state),
+        saved_components = const gate::SAVED_COMPONENTS_AT,
+        registers = const offset_of!(SignalContext, registers),
+        jump_to = sym jump_to,
+    );
+}
+
+/// `iretq` sets the flags and the instruction pointer together, so that a trap comes after the
+/// guest's instruction.
+#[unsafe(naked)]
+pub unsafe extern "C" fn jump_to(registers: *const Registers) -> ! {
+    naked_asm!(
         // With the guest's nested-task flag still set, `iretq` would fault.
         "push 0; popfq",
         "mov eax, ss; push rax",
@@ -164,9 +181,6 @@ unsafe extern "C" fn resume(context: *mut SignalContext) -> ! {
         "pop \\register",
         ".endr",
         "iretq",
-        vector_state = const offset_of!(SignalContext, vector_state),
-        saved_components = const gate::SAVED_COMPONENTS_AT,
-        registers = const offset_of!(SignalContext, registers),
         rsp_at = const offset_of!(Registers, rsp),
         rip_at = const offset_of!(Registers, rip),
         flags_at = const offset_of!(Registers, flags),

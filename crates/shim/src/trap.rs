@@ -11,7 +11,7 @@ use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
-use crate::{bytes, cause, gate, host, stepper, watchdog};
+use crate::{bytes, cause, debug, gate, host, stepper, watchdog};
 
 /// The trap that `int3` raises.
 const BREAKPOINT: u64 = 3;
@@ -97,6 +97,9 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
         return;
     }
     stepper::catch(info, context);
+    if debug::intercept(info, context) {
+        return;
+    }
     if SHIM.contains(&rip) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
@@ -112,17 +115,23 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
 
 /// Takes the guest that a signal has interrupted into the kernel.
 pub fn enter(cause: Trap, context: &SignalContext) -> ! {
+    // SAFETY: the process has one thread.
+    unsafe { CAUSE = cause };
+    go_in(context, on_trap)
+}
+
+/// Takes that guest in by the gate, calls `handler`, and lets it out by the gate.
+pub fn go_in(context: &SignalContext, handler: extern "C" fn()) -> ! {
     let flags = gate::normal_flags(context.registers.flags);
     let registers = Registers { flags, ..context.registers };
     // SAFETY: a guest was running, so the shim is using neither the frame nor its stack.
     unsafe {
         gate::registers().write(registers);
-        CAUSE = cause;
-        gate::enter_from_signal(context.vector_state, on_trap)
+        gate::enter_from_signal(context.vector_state, handler)
     }
 }
 
 extern "C" fn on_trap() {
-    // SAFETY: `on_signal` has just set it.
+    // SAFETY: `enter` has just set it.
     host::serve(unsafe { CAUSE });
 }

@@ -67,7 +67,8 @@ pub fn start() {
 
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
-    if SHIM.contains(&context.registers.rip) || watchdog().is_inspecting {
+    let is_being_stepped = context.registers.flags & stepper::TRAP_FLAG != 0;
+    if SHIM.contains(&context.registers.rip) || is_being_stepped || watchdog().is_inspecting {
         return;
     }
     let (watchdog, progress) = (watchdog(), host::kernel().progress());

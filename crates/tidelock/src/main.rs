@@ -45,6 +45,8 @@ enum Command {
 
     Replay(commands::replay::Replay),
 
+    Debug(commands::debug::Debug),
+
     Bundle(commands::bundle::Bundle),
 
     Sweep(commands::sweep::Sweep),
@@ -83,6 +85,8 @@ impl Command {
             Self::Run(command) => command.execute(),
 
             Self::Replay(command) => command.execute(),
+
+            Self::Debug(command) => command.execute(),
 
             Self::Bundle(command) => command.execute(),
 

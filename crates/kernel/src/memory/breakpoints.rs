@@ -14,7 +14,7 @@ use crate::filesystem::Node;
 use crate::platform::{Backing, Platform, Protection};
 use crate::prelude::*;
 
-const INT3: u8 = 0xcc;
+pub const INT3: u8 = 0xcc;
 
 /// Stops the run if the scenario names a place in `node` that isn't code.
 pub(super) fn offsets_in(kernel: &mut Kernel, node: &Node) -> Vec<u64> {
@@ -55,7 +55,7 @@ impl Mapping {
         self.breakpoints_in(range).for_each(|address| self.poke(platform, address, INT3));
     }
 
-    fn poke(&self, platform: &dyn Platform, address: u64, byte: u8) {
+    pub(crate) fn poke(&self, platform: &dyn Platform, address: u64, byte: u8) {
         let page = page_down(address)..page_down(address) + PAGE_BYTES;
         platform.protect(page.clone(), Protection::READ | Protection::WRITE);
         platform.write(address, &[byte]).expect("the page is writable");

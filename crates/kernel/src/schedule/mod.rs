@@ -5,6 +5,7 @@
 
 mod calls;
 mod context;
+mod debug;
 mod pace;
 mod park;
 mod spaces;
@@ -18,6 +19,7 @@ use crate::prelude::*;
 use crate::{cpu, filesystem, network, signal, task};
 
 pub use context::{Call, Context};
+pub use debug::Breakpoints;
 pub use spaces::{SpaceId, Spaces};
 pub use threads::Scheduler;
 pub use timers::{TimerId, Timers};
@@ -38,11 +40,13 @@ pub enum Trap {
     },
 }
 
-/// What the shim is to do. After all but `Run` it calls [`Kernel::proceed`] again.
+/// What the shim is to do. After all but `Run` and `Halt` it calls [`Kernel::proceed`] again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// Return to the guest with the registers that were filled in.
     Run,
+    /// The same, once a debugger that watches the thread has seen it.
+    Halt,
     /// Go on in another real process of this host.
     Switch(SpaceId),
     /// Fork this real process. The child waits to be switched to.
@@ -144,7 +148,7 @@ impl Kernel {
         } else if !signal::deliver(self) {
             self.load_cpu(tid);
             *registers = self.context().registers;
-            return Some(Next::Run);
+            return Some(if self.is_watched(tid) { Next::Halt } else { Next::Run });
         }
         None
     }

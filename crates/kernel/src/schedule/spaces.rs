@@ -124,6 +124,10 @@ impl Spaces {
         self.all.ids().find(|&other| other != id)
     }
 
+    pub(super) fn loaded_in(&self, id: SpaceId) -> Option<Tid> {
+        self.all.get(id)?.loaded
+    }
+
     pub(super) fn arrive(&mut self, id: SpaceId) {
         self.here = id;
     }

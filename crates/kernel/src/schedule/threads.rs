@@ -1,6 +1,7 @@
 //! Which thread runs. The seed decides: a thread keeps the processor for a random number of
 //! calls, and its successor is drawn from those that are ready.
 
+use tidelock_protocol::debug::Watched;
 use tidelock_protocol::random::Random;
 
 use super::{Call, Context, SpaceId, Watcher};
@@ -27,6 +28,7 @@ pub struct Scheduler {
     /// While a guest runs: nothing else is due before this, nor is the horizon.
     pub(super) quiet_until: Instant,
     pub(super) is_stopped: bool,
+    pub(super) watched: Watched,
 
     // What the present attempt at a call has asked for.
     pub(super) wanted: Vec<(Channel, Events)>,
@@ -49,6 +51,7 @@ impl Scheduler {
             busy_until: Instant::ZERO,
             quiet_until: Instant::ZERO,
             is_stopped: false,
+            watched: Watched::Nobody,
             wanted: Vec::new(),
             deadline: Instant::NEVER,
             first_file: None,

@@ -4,6 +4,8 @@ pub mod bundle;
 
 pub mod completions;
 
+pub mod debug;
+
 pub mod diff;
 
 pub mod doctor;

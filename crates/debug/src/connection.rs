@@ -1,0 +1,85 @@
+//! The conversation with gdb, over standard input and output. gdb shows what goes to standard error.
+
+use std::io::{self, BufReader, BufWriter, Read, Stdout, Write};
+use std::sync::mpsc::{self, Receiver};
+
+use gdbstub::conn::Connection;
+use gdbstub::stub::GdbStub;
+use gdbstub::stub::state_machine::GdbStubStateMachine as State;
+use tidelock_runner::Alone;
+
+use crate::history::Destination;
+use crate::session::Session;
+use crate::stub::{Reason, Stub};
+use crate::{Error, Result, Wish};
+
+const PACKET_BYTES: usize = 32 << 10;
+const CTRL_C: u8 = 3;
+
+struct Output(BufWriter<Stdout>);
+
+impl Connection for Output {
+    type Error = io::Error;
+
+    fn write(&mut self, byte: u8) -> io::Result<()> {
+        self.0.write_all(&[byte])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+/// Replays the host as far as `wish` says, and then serves gdb until it leaves.
+pub fn serve(alone: &Alone, wish: &Wish) -> Result<()> {
+    let (input, destination) = (listen(), Destination::find(alone, wish)?);
+    let session = Session::arrive(alone, &destination)?;
+    let (life, others) = (&session.life, &destination.others);
+    let (process, program) = (life.process, life.program.escape_debug());
+    eprintln!("tidelock: {} at {}, process {process}: {program}", alone.name(), session.now);
+    if !others.is_empty() {
+        eprintln!("tidelock: its other processes:{others}");
+    }
+    let mut stub = Stub::new(session, destination.thread);
+
+    let output = Output(BufWriter::new(io::stdout()));
+    let builder = GdbStub::builder(output).packet_buffer_size(PACKET_BYTES).build();
+    let mut state =
+        builder.map_err(|error| Error::Protocol(error.to_string()))?.run_state_machine(&mut stub);
+    loop {
+        state = match state.map_err(failure)? {
+            State::Idle(idle) => match input.recv() {
+                Ok(byte) => idle.incoming_data(&mut stub, byte),
+                Err(_) => return Ok(()),
+            },
+            State::Running(mut running) => {
+                running
+                    .borrow_conn()
+                    .flush()
+                    .map_err(|error| Error::Protocol(error.to_string()))?;
+                let reason = stub.run(&|| input.try_iter().any(|byte| byte == CTRL_C))?;
+                running.report_stop(&mut stub, reason)
+            }
+            // It came too late: the host had stopped already.
+            State::CtrlCInterrupt(late) => late.interrupt_handled(&mut stub, None::<Reason>),
+            State::Disconnected(_) => return Ok(()),
+        };
+    }
+}
+
+/// Once gdb has gone, so does this process, whatever the host is in the middle of.
+fn listen() -> Receiver<u8> {
+    let (sender, receiver) = mpsc::channel();
+    let bytes = BufReader::new(io::stdin()).bytes();
+    std::thread::spawn(move || {
+        if bytes.map_while(io::Result::ok).all(|byte| sender.send(byte).is_ok()) {
+            std::process::exit(0);
+        }
+    });
+    receiver
+}
+
+fn failure(error: gdbstub::stub::GdbStubError<Error, io::Error>) -> Error {
+    let text = error.to_string();
+    error.into_target_error().unwrap_or(Error::Protocol(text))
+}

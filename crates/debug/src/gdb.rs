@@ -1,0 +1,61 @@
+//! Starts gdb, which in turn starts `tidelock debug --serve` for each place that it goes to.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::Path;
+use std::process::{Command, ExitStatus};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tidelock_runner::Alone;
+
+use crate::history::Destination;
+use crate::{Error, Moment, Result, Wish, sysroot};
+
+const COMMANDS: &str = include_str!("commands.gdb");
+
+/// `run` is where the original of `alone` is. `arguments` go to `gdb` after ours.
+pub fn run_gdb(
+    gdb: &Path,
+    run: &Path,
+    alone: &Alone,
+    wish: &Wish,
+    arguments: &[OsString],
+    is_cancelled: &AtomicBool,
+) -> Result<ExitStatus> {
+    let destination = Destination::find(alone, wish)?;
+    let cannot = |what| move |cause| Error::System { what, cause };
+    // Guests see no name that starts like this.
+    let folder = tempfile::Builder::new().prefix(".tidelock-gdb-").tempdir();
+    let folder = folder.map_err(cannot("make a folder for gdb"))?;
+    let (root, script) = (folder.path().join("root"), folder.path().join("commands"));
+    sysroot::fill(&root, alone.original)?;
+    fs::write(&script, format!("set sysroot {}\n{COMMANDS}", root.display()))
+        .map_err(cannot("write gdb's commands"))?;
+
+    let place = match wish.moment {
+        Moment::Start => "--at=0".into(),
+        Moment::Time(at) => format!("--at={at}"),
+        Moment::Event(number) => format!("--event={number}"),
+    };
+    let pid = destination.life.process.to_string();
+    let mut command = Command::new(gdb);
+    command.arg("--quiet").arg("-x").arg(script);
+    command.arg("-ex").arg(format!("tidelock-connect {place} --process=\"$TIDELOCK_PROCESS\""));
+    command.args(arguments);
+    command
+        .env("TIDELOCK", std::env::current_exe().map_err(cannot("find this program"))?)
+        .env("TIDELOCK_RUN", std::path::absolute(run).map_err(cannot("find the run"))?)
+        .env("TIDELOCK_HOST", alone.name())
+        .env("TIDELOCK_PROCESS", wish.process.as_ref().unwrap_or(&pid));
+    let mut gdb = command.spawn().map_err(cannot("start gdb"))?;
+    loop {
+        if let Some(status) = gdb.try_wait().map_err(cannot("wait for gdb"))? {
+            return Ok(status);
+        }
+        if is_cancelled.load(Ordering::Relaxed) {
+            gdb.kill().map_err(cannot("end gdb"))?;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

@@ -1,0 +1,40 @@
+//! Real gdb on one process of a stored run.
+//!
+//! A guest's threads are saved registers in its host's kernel, so `ptrace` can't see them. Instead
+//! [`serve`] replays the host alone and speaks gdb's remote protocol. It only ever goes forwards:
+//! to go back, gdb starts another.
+
+mod connection;
+mod gdb;
+mod history;
+mod registers;
+mod session;
+mod stub;
+mod sysroot;
+
+pub use crate::connection::serve;
+pub use crate::gdb::run_gdb;
+pub use crate::history::{Moment, Wish};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The run has no such time, event or process.
+    #[error("{0}")]
+    Nowhere(String),
+    #[error(transparent)]
+    Runner(#[from] tidelock_runner::Error),
+    #[error("the replay has left the path of the stored run")]
+    Astray,
+    #[error("can't {what}: {cause}")]
+    System { what: &'static str, cause: std::io::Error },
+    #[error("can't talk to gdb: {0}")]
+    Protocol(String),
+}
+
+impl From<tidelock_engine::Error> for Error {
+    fn from(error: tidelock_engine::Error) -> Self {
+        Self::Runner(error.into())
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;

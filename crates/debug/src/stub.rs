@@ -1,0 +1,319 @@
+//! A [`Session`] in the terms of gdb's remote protocol. Whatever would change the process is refused.
+
+use gdbstub::common::{Pid, Signal, Tid};
+use gdbstub::stub::MultiThreadStopReason;
+use gdbstub::target::ext::auxv::{Auxv, AuxvOps};
+use gdbstub::target::ext::base::BaseOps;
+use gdbstub::target::ext::base::multithread::*;
+use gdbstub::target::ext::breakpoints::*;
+use gdbstub::target::ext::exec_file::{ExecFile, ExecFileOps};
+use gdbstub::target::ext::extended_mode::*;
+use gdbstub::target::ext::host_io::*;
+use gdbstub::target::ext::monitor_cmd::{ConsoleOutput, MonitorCmd, MonitorCmdOps, outputln};
+use gdbstub::target::ext::thread_extra_info::{ThreadExtraInfo, ThreadExtraInfoOps};
+use gdbstub::target::{Target, TargetError, TargetResult};
+use tidelock_protocol::debug::Request;
+use tidelock_trace::show::call_name;
+
+use crate::registers::{Values, X86};
+use crate::session::{Motion, Session, Stop};
+use crate::{Error, Result};
+
+pub type Reason = MultiThreadStopReason<u64>;
+
+pub struct Stub<'a> {
+    session: Session<'a>,
+    /// gdb selects the first thread that it is told of, and a stop must name one.
+    selected: Option<u32>,
+    motion: Motion,
+    continued: Option<u32>,
+}
+
+impl<'a> Stub<'a> {
+    pub fn new(session: Session<'a>, selected: Option<u32>) -> Self {
+        Self { session, selected, motion: Motion::default(), continued: None }
+    }
+
+    /// Does what gdb last asked for, until there is something to tell it.
+    pub fn run(&mut self, is_interrupted: &dyn Fn() -> bool) -> Result<Reason> {
+        let stop = self.session.resume(self.motion, is_interrupted)?;
+        self.selected = self.motion.only;
+        let with = |tid, signal| Reason::SignalWithThread { tid, signal };
+        let anyone = self.threads().next().unwrap_or(Tid::MIN);
+        Ok(match stop {
+            Stop::Breakpoint { thread } => Reason::SwBreak(id(thread)),
+            Stop::Stepped { thread } => with(id(thread), Signal::SIGTRAP),
+            Stop::Signal { thread, number } => with(id(thread), signal(number)),
+            Stop::Interrupted => with(anyone, Signal::SIGINT),
+            Stop::Stuck => with(anyone, Signal::SIGZERO),
+            Stop::Exited(code) => Reason::Exited(code),
+            Stop::Killed(number) => Reason::Terminated(signal(number)),
+        })
+    }
+
+    fn threads(&self) -> impl Iterator<Item = Tid> + use<> {
+        let mut threads: Vec<u32> = self.session.process.threads.iter().map(|it| it.id).collect();
+        threads.sort_by_key(|&thread| Some(thread) != self.selected);
+        threads.into_iter().map(id)
+    }
+
+    fn ask<T: serde::de::DeserializeOwned>(&mut self, request: Request) -> TargetResult<T, Self> {
+        self.session.ask(request).map_err(TargetError::Fatal)?.ok_or(TargetError::NonFatal)
+    }
+}
+
+fn id(number: u32) -> Tid {
+    Tid::new(number as usize).unwrap_or(Tid::MIN)
+}
+
+/// The protocol numbers signals as BSD does, and then as they were added.
+fn signal(linux: u8) -> Signal {
+    const STANDARD: [u8; 32] = [
+        0, 1, 2, 3, 4, 5, 6, 10, 8, 9, 30, 11, 31, 13, 14, 15, 143, 20, 19, 17, 18, 21, 22, 16, 24,
+        25, 26, 27, 28, 23, 32, 12,
+    ];
+    match linux {
+        ..32 => Signal(STANDARD[usize::from(linux)]),
+        32 => Signal::SIG32,
+        33..64 => Signal(Signal::SIG33.0 + (linux - 33)),
+        _ => Signal::SIG64,
+    }
+}
+
+/// Copies what fits of `all`, from `offset` on.
+fn part(all: &[u8], offset: u64, length: usize, into: &mut [u8]) -> usize {
+    let rest = all.get(offset as usize..).unwrap_or_default();
+    let bytes = rest.len().min(length).min(into.len());
+    into[..bytes].copy_from_slice(&rest[..bytes]);
+    bytes
+}
+
+fn refuse<T>() -> std::result::Result<T, TargetError<Error>> {
+    eprintln!("tidelock: a replay can be looked at, but not changed");
+    Err(TargetError::NonFatal)
+}
+
+/// Declares that the stub implements these parts of the protocol.
+macro_rules! supports {
+    ($($method:ident: $operations:ident),* $(,)?) => {
+        $(fn $method(&mut self) -> Option<$operations<'_, Self>> { Some(self) })*
+    };
+}
+
+impl Target for Stub<'_> {
+    type Arch = X86;
+    type Error = Error;
+
+    fn base_ops(&mut self) -> BaseOps<'_, X86, Error> {
+        BaseOps::MultiThread(self)
+    }
+
+    supports! {
+        support_auxv: AuxvOps,
+        support_breakpoints: BreakpointsOps,
+        support_exec_file: ExecFileOps,
+        support_extended_mode: ExtendedModeOps,
+        support_host_io: HostIoOps,
+        support_monitor_cmd: MonitorCmdOps,
+    }
+}
+
+impl MultiThreadBase for Stub<'_> {
+    fn read_registers(&mut self, values: &mut Values, tid: Tid) -> TargetResult<(), Self> {
+        let processor = self.ask(Request::Registers { thread: tid.get() as u32 })?;
+        *values = Values::of(&processor).ok_or(TargetError::NonFatal)?;
+        Ok(())
+    }
+
+    fn write_registers(&mut self, _: &Values, _: Tid) -> TargetResult<(), Self> {
+        refuse()
+    }
+
+    fn read_addrs(&mut self, address: u64, into: &mut [u8], _: Tid) -> TargetResult<usize, Self> {
+        let (process, bytes) = (self.session.life.process, into.len() as u32);
+        let seen: Vec<u8> = self.ask(Request::Read { process, address, bytes })?;
+        if seen.is_empty() {
+            Err(TargetError::NonFatal)
+        } else {
+            Ok(part(&seen, 0, seen.len(), into))
+        }
+    }
+
+    fn write_addrs(&mut self, _: u64, bytes: &[u8], _: Tid) -> TargetResult<(), Self> {
+        // gdb first writes nothing, to see which packets are understood.
+        if bytes.is_empty() { Ok(()) } else { refuse() }
+    }
+
+    fn list_active_threads(&mut self, take: &mut dyn FnMut(Tid)) -> Result<()> {
+        self.threads().for_each(take);
+        Ok(())
+    }
+
+    supports! { support_resume: MultiThreadResumeOps, support_thread_extra_info: ThreadExtraInfoOps }
+}
+
+/// The signals that gdb passes on are ignored: the process gets those that it got in the run.
+impl MultiThreadResume for Stub<'_> {
+    fn resume(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn clear_resume_actions(&mut self) -> Result<()> {
+        (self.motion, self.continued) = (Motion::default(), None);
+        Ok(())
+    }
+
+    fn set_resume_action_continue(&mut self, tid: Tid, _: Option<Signal>) -> Result<()> {
+        self.continued = Some(tid.get() as u32);
+        Ok(())
+    }
+
+    supports! {
+        support_single_step: MultiThreadSingleStepOps,
+        support_scheduler_locking: MultiThreadSchedulerLockingOps,
+    }
+}
+
+impl MultiThreadSingleStep for Stub<'_> {
+    fn set_resume_action_step(&mut self, tid: Tid, _: Option<Signal>) -> Result<()> {
+        self.motion.stepping = Some(tid.get() as u32);
+        Ok(())
+    }
+}
+
+impl MultiThreadSchedulerLocking for Stub<'_> {
+    fn set_resume_action_scheduler_lock(&mut self) -> Result<()> {
+        self.motion.only = self.motion.stepping.or(self.continued);
+        Ok(())
+    }
+}
+
+impl ThreadExtraInfo for Stub<'_> {
+    fn thread_extra_info(&self, tid: Tid, into: &mut [u8]) -> Result<usize> {
+        let thread = self.session.process.threads.iter().find(|it| id(it.id) == tid);
+        let text = thread.map(|thread| match thread.call {
+            Some((number, since)) => {
+                format!("{}, in {} since {since}", thread.name, call_name(number))
+            }
+            None => thread.name.clone(),
+        });
+        Ok(part(text.unwrap_or_default().as_bytes(), 0, into.len(), into))
+    }
+}
+
+impl Breakpoints for Stub<'_> {
+    supports! { support_sw_breakpoint: SwBreakpointOps }
+}
+
+impl SwBreakpoint for Stub<'_> {
+    fn add_sw_breakpoint(&mut self, address: u64, _: usize) -> TargetResult<bool, Self> {
+        self.session.plant(address).map_err(TargetError::Fatal)
+    }
+
+    fn remove_sw_breakpoint(&mut self, address: u64, _: usize) -> TargetResult<bool, Self> {
+        self.session.uproot(address).map(|()| true).map_err(TargetError::Fatal)
+    }
+}
+
+impl Auxv for Stub<'_> {
+    fn get_auxv(&self, offset: u64, length: usize, into: &mut [u8]) -> TargetResult<usize, Self> {
+        let words = self.session.process.auxiliary_vector.as_flattened().iter();
+        Ok(part(
+            &words.flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>(),
+            offset,
+            length,
+            into,
+        ))
+    }
+}
+
+impl ExecFile for Stub<'_> {
+    fn get_exec_file(
+        &self,
+        _: Option<Pid>,
+        offset: u64,
+        length: usize,
+        into: &mut [u8],
+    ) -> TargetResult<usize, Self> {
+        let path = self.session.process.executable.as_deref().unwrap_or_default();
+        Ok(part(path, offset, length, into))
+    }
+}
+
+impl MonitorCmd for Stub<'_> {
+    fn handle_monitor_cmd(&mut self, command: &[u8], mut out: ConsoleOutput<'_>) -> Result<()> {
+        match command {
+            b"when" => outputln!(out, "{}", self.session.now),
+            _ => outputln!(out, "Tidelock adds the commands `when`, `goto` and `goto-event`."),
+        }
+        Ok(())
+    }
+}
+
+/// Only so that gdb shows the process's own number.
+impl ExtendedMode for Stub<'_> {
+    fn run(&mut self, _: Option<&[u8]>, _: Args<'_, '_>) -> TargetResult<Pid, Self> {
+        refuse()
+    }
+
+    fn attach(&mut self, _: Pid) -> TargetResult<(), Self> {
+        refuse()
+    }
+
+    fn query_if_attached(&mut self, _: Pid) -> TargetResult<AttachKind, Self> {
+        Ok(AttachKind::Attach)
+    }
+
+    fn kill(&mut self, _: Option<Pid>) -> TargetResult<ShouldTerminate, Self> {
+        Ok(ShouldTerminate::Yes)
+    }
+
+    fn restart(&mut self) -> Result<()> {
+        Err(Error::Protocol("use `goto` to start again".into()))
+    }
+
+    supports! { support_current_active_pid: CurrentActivePidOps }
+}
+
+impl CurrentActivePid for Stub<'_> {
+    fn current_active_pid(&mut self) -> Result<Pid> {
+        Ok(id(self.session.life.process))
+    }
+}
+
+/// The one file is the list of mappings, which gdb would otherwise look for in the real `/proc`.
+impl HostIo for Stub<'_> {
+    supports! { support_open: HostIoOpenOps, support_pread: HostIoPreadOps, support_close: HostIoCloseOps }
+}
+
+impl HostIoOpen for Stub<'_> {
+    fn open(
+        &mut self,
+        path: &[u8],
+        _: HostIoOpenFlags,
+        _: HostIoOpenMode,
+    ) -> HostIoResult<u32, Self> {
+        let is_mappings = path.starts_with(b"/proc/") && path.ends_with(b"/maps");
+        if is_mappings { Ok(0) } else { Err(HostIoError::Errno(HostIoErrno::ENOENT)) }
+    }
+}
+
+impl HostIoPread for Stub<'_> {
+    fn pread(
+        &mut self,
+        _: u32,
+        count: usize,
+        offset: u64,
+        into: &mut [u8],
+    ) -> HostIoResult<usize, Self> {
+        let request = Request::Mappings { process: self.session.life.process };
+        let text: Option<Vec<u8>> = self.session.ask(request).map_err(HostIoError::Fatal)?;
+        Ok(part(&text.unwrap_or_default(), offset, count, into))
+    }
+}
+
+impl HostIoClose for Stub<'_> {
+    fn close(&mut self, _: u32) -> HostIoResult<(), Self> {
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! Answers a debugger. It only looks: no time passes, no number is drawn and nothing is recorded.
+//!
+//! The shim calls this in whichever real process the answer needs, without the scheduler's knowing,
+//! so `here` is not [`super::Spaces::here`].
+
+use tidelock_protocol::debug::{self, Cause, Halt, Process, Processor, Request, Thread, Watched};
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use super::SpaceId;
+use crate::memory::{INT3, Traits, page_down};
+use crate::platform::{Protection, Registers};
+use crate::prelude::*;
+
+/// By address, the space that each is in and the byte that it covers.
+#[derive(Default)]
+pub struct Breakpoints(BTreeMap<u64, (SpaceId, u8)>);
+
+impl Kernel {
+    /// The real process in which `request` must be answered, if it matters.
+    pub fn place_for(&self, request: Request) -> Option<SpaceId> {
+        match request {
+            Request::Registers { thread } => Some(self.scheduler.get(Tid(thread))?.space),
+            Request::Read { process, .. } | Request::Plant { process, .. } => {
+                self.space_of(process)
+            }
+            Request::Uproot { address } => {
+                let (space, _) = *self.breakpoints.0.get(&address)?;
+                self.spaces.in_use().any(|(id, _)| id == space).then_some(space)
+            }
+            Request::Describe { .. } | Request::Mappings { .. } | Request::Direct { .. } => None,
+        }
+    }
+
+    /// Returns the encoded reply.
+    pub fn answer(&mut self, request: Request, here: SpaceId) -> Vec<u8> {
+        match request {
+            Request::Describe { process } => debug::encode(&self.describe(process)),
+            Request::Registers { thread } => debug::encode(&self.processor_of(Tid(thread))),
+            Request::Read { process, address, bytes } => {
+                debug::encode(&self.space_of(process).map(|_| self.peek(here, address, bytes)))
+            }
+            Request::Mappings { process } => {
+                debug::encode(&self.space_of(process).map(|it| self.spaces.memory(it).listing()))
+            }
+            Request::Plant { process, address } => {
+                debug::encode(&self.space_of(process).and_then(|_| self.plant(here, address)))
+            }
+            Request::Uproot { address } => debug::encode(&self.uproot(here, address)),
+            Request::Direct { watched, .. } => {
+                self.scheduler.watched = watched;
+                debug::encode(&Some(()))
+            }
+        }
+    }
+
+    /// The running thread is held with these registers, and will go on with them.
+    pub fn halt(&mut self, cause: Cause, registers: &Registers) -> Halt {
+        self.context().registers = *registers;
+        // Meanwhile the horizon may come nearer, and threads may come to be watched.
+        self.scheduler.quiet_until = Instant::ZERO;
+        let (Pid(process), Tid(thread)) = self.scheduler.current;
+        Halt { cause, at: self.now, process, thread, address: registers.rip }
+    }
+
+    #[inline]
+    pub(super) fn is_watched(&self, tid: Tid) -> bool {
+        match self.scheduler.watched {
+            Watched::Nobody => false,
+            Watched::Thread(watched) => watched == tid.0,
+            Watched::Everyone => true,
+        }
+    }
+
+    pub fn has_breakpoint(&self, here: SpaceId, address: u64) -> bool {
+        self.breakpoints.0.get(&address).is_some_and(|&(space, _)| space == here)
+    }
+
+    /// Takes the breakpoints out of memory while a process is copied, or puts them back.
+    pub fn show_breakpoints(&self, here: SpaceId, are_shown: bool) {
+        for (&address, &(_, covered)) in self.breakpoints.0.iter().filter(|it| it.1.0 == here) {
+            let (from, to) = if are_shown { (covered, INT3) } else { (INT3, covered) };
+            self.replace_code(here, address, |byte| (byte == from).then_some(to));
+        }
+    }
+
+    fn space_of(&self, process: u32) -> Option<SpaceId> {
+        let threads = &self.tasks.process(Pid(process))?.threads;
+        threads.iter().find_map(|&tid| Some(self.scheduler.get(tid)?.space))
+    }
+
+    fn describe(&self, process: u32) -> Option<Process> {
+        let memory = self.spaces.memory(self.space_of(process)?);
+        let thread = |&tid: &Tid| {
+            let (context, thread) = (self.scheduler.get(tid)?, self.tasks.thread(tid)?);
+            let call = context.call.map(|call| (call.number as u16, call.started));
+            Some(Thread {
+                id: tid.0,
+                name: String::from_utf8_lossy(thread.name.text()).into(),
+                call,
+            })
+        };
+        Some(Process {
+            executable: memory.executable.as_ref().map(|node| node.path()),
+            auxiliary_vector: memory.auxiliary_vector.clone(),
+            threads: self.tasks.process(Pid(process))?.threads.iter().filter_map(thread).collect(),
+        })
+    }
+
+    fn processor_of(&self, tid: Tid) -> Option<Processor> {
+        let context = self.scheduler.get(tid)?;
+        let mut cpu = context.cpu.clone();
+        if self.spaces.loaded_in(context.space) == Some(tid) {
+            self.platform.save_cpu(&mut cpu);
+        }
+        let it = context.registers;
+        let general = [
+            it.rax, it.rbx, it.rcx, it.rdx, it.rsi, it.rdi, it.rbp, it.rsp, it.r8, it.r9, it.r10,
+            it.r11, it.r12, it.r13, it.r14, it.r15, it.rip,
+        ];
+        let (fs_base, gs_base) = (cpu.fs_base, cpu.gs_base);
+        Some(Processor { general, flags: it.flags, fs_base, gs_base, xsave: cpu.xsave.into() })
+    }
+
+    fn peek(&self, here: SpaceId, address: u64, bytes: u32) -> Vec<u8> {
+        let memory = self.spaces.memory(here);
+        let (mut seen, end) = (Vec::new(), address.saturating_add(bytes.into()));
+        while let start = address + seen.len() as u64
+            && start < end
+            && memory.at(start).is_some()
+        {
+            let mut page = vec![0; (end.min(page_down(start) + PAGE_BYTES) - start) as usize];
+            if self.platform.read(start, &mut page).is_err() {
+                break;
+            }
+            seen.extend(page);
+        }
+        let covered = self.breakpoints.0.range(address..address + seen.len() as u64);
+        for (&place, &(_, byte)) in covered.filter(|it| it.1.0 == here) {
+            seen[(place - address) as usize] = byte;
+        }
+        seen
+    }
+
+    fn plant(&mut self, here: SpaceId, address: u64) -> Option<()> {
+        let covered = self.replace_code(here, address, |_| Some(INT3))?;
+        self.breakpoints.0.entry(address).or_insert((here, covered));
+        Some(())
+    }
+
+    /// The code may have been unmapped since, or its process have gone.
+    fn uproot(&mut self, here: SpaceId, address: u64) -> Option<()> {
+        let (space, covered) = self.breakpoints.0.remove(&address)?;
+        if space == here {
+            self.replace_code(here, address, |byte| (byte == INT3).then_some(covered));
+        }
+        Some(())
+    }
+
+    /// Changes a byte of this process's own code, and returns what it was.
+    fn replace_code(
+        &self,
+        here: SpaceId,
+        address: u64,
+        change: impl FnOnce(u8) -> Option<u8>,
+    ) -> Option<u8> {
+        let (_, mapping) = self.spaces.memory(here).at(address).filter(|(_, it)| {
+            it.protection.contains(Protection::EXECUTE) && !it.traits.contains(Traits::SHARED)
+        })?;
+        let mut old = [0];
+        self.platform.read(address, &mut old).ok()?;
+        mapping.poke(self.platform, address, change(old[0])?);
+        Some(old[0])
+    }
+}

@@ -1,0 +1,109 @@
+//! What a debugger may ask of a host that rests. Nothing here can change what the host does: there
+//! is no way to write to memory or registers, or to choose which thread runs.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+/// Each is answered with an `Option` of the type that it names, or else of `()`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// [`Process`].
+    Describe {
+        process: u32,
+    },
+    /// [`Processor`].
+    Registers {
+        thread: u32,
+    },
+    /// `Vec<u8>`, up to the first byte that can't be read. Breakpoints don't show.
+    Read {
+        process: u32,
+        address: u64,
+        bytes: u32,
+    },
+    /// `Vec<u8>`: the text of `/proc/PID/maps`.
+    Mappings {
+        process: u32,
+    },
+    /// Sets a breakpoint. All must be in one address space.
+    Plant {
+        process: u32,
+        address: u64,
+    },
+    Uproot {
+        address: u64,
+    },
+    /// When the host is to halt from now on. With `steps`, the thread at which it has halted runs
+    /// only one instruction.
+    Direct {
+        watched: Watched,
+        steps: bool,
+    },
+}
+
+/// The threads that halt the host whenever they are about to leave the kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Watched {
+    #[default]
+    Nobody,
+    Thread(u32),
+    Everyone,
+}
+
+/// A host halts in the middle of a thread's turn, and goes on from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    pub cause: Cause,
+    pub at: Instant,
+    pub process: u32,
+    pub thread: u32,
+    /// Of the thread's next instruction.
+    pub address: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    Breakpoint,
+    Stepped,
+    Watched,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Process {
+    /// `None` until its program is loaded.
+    pub executable: Option<Vec<u8>>,
+    pub auxiliary_vector: Vec<[u64; 2]>,
+    pub threads: Vec<Thread>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Thread {
+    pub id: u32,
+    pub name: String,
+    /// The syscall that it is in, and since when.
+    pub call: Option<(u16, Instant)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Processor {
+    /// `rax`, `rbx`, `rcx`, `rdx`, `rsi`, `rdi`, `rbp`, `rsp`, `r8` to `r15`, and `rip`.
+    pub general: [u64; 17],
+    pub flags: u64,
+    pub fs_base: u64,
+    pub gs_base: u64,
+    /// See [`crate::xsave`].
+    pub xsave: Vec<u8>,
+}
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(message).expect("a message is plain data")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}

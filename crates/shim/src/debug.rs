@@ -1,0 +1,112 @@
+//! A debugger's hold on the host. A breakpoint or a step halts the running thread here, between two
+//! of its instructions and without a visit to the scheduler, and it goes on from here too.
+
+use alloc::vec::Vec;
+
+use linux_raw_sys::general::{SI_KERNEL, SIGTRAP, TRAP_TRACE};
+use tidelock_protocol::debug::{self, Cause, Request};
+use tidelock_protocol::layout::SHIM;
+use tidelock_protocol::mailbox::Report;
+
+use crate::stepper::{self, TRAP_FLAG};
+use crate::trap::{self, SignalContext, SignalInfo};
+use crate::{gate, host, post};
+
+const PUSH_FLAGS: u8 = 0x9c;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    None,
+    /// The debugger has asked for one.
+    Wanted,
+    Running,
+    /// The instruction leaves the trap flag on the guest's stack.
+    PushingFlags,
+}
+
+static mut STEP: Step = Step::None;
+
+fn replace_step(step: Step) -> Step {
+    // SAFETY: the process has one thread, and no tick touches it.
+    unsafe { (&raw mut STEP).replace(step) }
+}
+
+/// Answers requests for as long as the host is woken for those.
+#[cold]
+pub fn answer_requests() {
+    while let Some(request) = post::request() {
+        if let Request::Direct { steps, .. } = request {
+            replace_step(if steps { Step::Wanted } else { Step::None });
+        }
+        match host::kernel().place_for(request) {
+            Some(space) if space != host::here() => post::reply(&host::visit(space, answer)),
+            _ => post::reply(&answer()),
+        }
+    }
+}
+
+fn answer() -> Vec<u8> {
+    host::kernel().answer(post::request().expect("one is being answered"), host::here())
+}
+
+/// Holds the thread whose registers are in the frame. It runs on when this returns.
+#[cold]
+pub fn halt(cause: Cause) {
+    // SAFETY: the frame is ours until we return to the gate.
+    let registers = unsafe { *gate::registers() };
+    let halt = host::kernel().halt(cause, &registers);
+    replace_step(Step::None);
+    post::leave_message(&debug::encode(&halt));
+    host::rest(Report::HALTED, halt.at);
+    if replace_step(Step::None) == Step::Wanted {
+        step(registers.rip);
+    }
+}
+
+/// A step into the kernel ends when the thread comes back, which the debugger watches for.
+fn step(rip: u64) {
+    replace_step(match stepper::opcode_at(rip) {
+        // These would hand the trap flag on in `r11`.
+        [Some(0x0f), Some(0x05 | 0x34)] => return,
+        [Some(PUSH_FLAGS), _] => Step::PushingFlags,
+        _ => Step::Running,
+    });
+    // SAFETY: the frame holds the guest, and nothing of the shim's is left to finish.
+    unsafe { gate::leave_for_one_instruction() }
+}
+
+/// Deals with a signal that is the debugger's doing. Returns true if the guest is simply to go on.
+#[inline]
+pub fn intercept(info: &SignalInfo, context: &mut SignalContext) -> bool {
+    let step = replace_step(Step::None);
+    if info.signal as u32 != SIGTRAP {
+        return false;
+    }
+    let registers = &mut context.registers;
+    if info.code as u32 == TRAP_TRACE && matches!(step, Step::Running | Step::PushingFlags) {
+        registers.flags &= !TRAP_FLAG;
+        if step == Step::PushingFlags {
+            // SAFETY: the guest has just written there.
+            unsafe { *(registers.rsp as *mut u8).add(1) &= !((TRAP_FLAG >> 8) as u8) };
+        }
+        // The vDSO jumps straight to the gate.
+        if SHIM.contains(&registers.rip) {
+            return true;
+        }
+        trap::go_in(context, after_step)
+    }
+    let address = registers.rip.wrapping_sub(1);
+    if info.code as u32 == SI_KERNEL && host::kernel().has_breakpoint(host::here(), address) {
+        registers.rip = address;
+        trap::go_in(context, at_breakpoint)
+    }
+    false
+}
+
+extern "C" fn after_step() {
+    halt(Cause::Stepped);
+}
+
+extern "C" fn at_breakpoint() {
+    halt(Cause::Breakpoint);
+}

@@ -1,0 +1,208 @@
+//! `tidelock debug`, by driving gdb. A session that goes on to the end must find the host's digest.
+
+use tidelock_tests::{Bench, Ended, execute};
+
+const IDENTICAL: &str = "identical: host has digest";
+
+/// A run of one of `suspect.c`'s parts, in the folder `run`.
+fn stored(part: &str, flags: &[&str], code: i32) -> Bench {
+    let bench = Bench::default();
+    bench.compile("programs/suspect.c", &[&["-O0"], flags].concat());
+    bench.run(&tidelock_tests::alone("./suspect", part), "run", "").expect(code);
+    bench
+}
+
+fn debug(bench: &Bench, arguments: &str, commands: &[&str]) -> Ended {
+    let mut tidelock = bench.command(["debug", "--host", "host"]);
+    tidelock.args(arguments.split_whitespace()).args(["--", "-nx", "-batch"]);
+    execute(tidelock.args(commands.iter().flat_map(|command| ["-ex", command])))
+}
+
+/// What gdb's `print` has shown, in order.
+fn values(ended: &Ended) -> Vec<&str> {
+    ended
+        .stdout
+        .lines()
+        .filter_map(|line| line.strip_prefix('$')?.split_once(" = "))
+        .map(|it| it.1)
+        .collect()
+}
+
+#[test]
+fn a_process_is_shown_as_it_was_at_a_time() {
+    let bench = stored("count", &[], 0);
+    let commands = ["backtrace", "print ticks", "info sharedlibrary", "info proc mappings", "when"];
+    let ended = debug(&bench, "run --at 3.5s", &commands).expect(0);
+    assert_eq!(values(&ended), ["3"]);
+    ended.says("in count () at").says("libc.so.6").says("[heap]").says("\n3.500000000s");
+}
+
+#[test]
+fn breakpoints_and_steps_leave_the_run_as_it_was() {
+    for flags in [&[][..], &["-static"]] {
+        let commands = [
+            "break tick if ticks == 2",
+            "continue",
+            "print share",
+            "print $xmm0.v2_double[0]",
+            "next",
+            "print ticks",
+            "set variable ticks = 100",
+            "set variable $rax = 0",
+            "finish",
+            "next 4",
+            "print ticks",
+            "continue",
+        ];
+        let ended = debug(&stored("count", flags, 0), "run", &commands).expect(0);
+        assert_eq!(values(&ended), ["0.5", "0.5", "3", "4"], "{ended:?}");
+        ended.says("but not changed").says(IDENTICAL).says("exited normally");
+    }
+}
+
+#[test]
+fn it_goes_back_and_forth_and_keeps_breakpoints() {
+    let commands = [
+        "break tick",
+        "print ticks",
+        "goto 1.5s",
+        "print ticks",
+        "continue",
+        "print share",
+        "delete",
+        "continue",
+        "goto 9500ms",
+        "print ticks",
+    ];
+    let ended = debug(&stored("count", &[], 0), "run --at 7.5s", &commands).expect(0);
+    assert_eq!(values(&ended), ["7", "1", "0.25", "9"]);
+}
+
+#[test]
+fn an_event_selects_its_thread_and_all_threads_are_there() {
+    let bench = stored("threads", &[], 0);
+    let calls = bench.tidelock("trace syscalls run --json").expect(0).stdout;
+    let calls = calls.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let call =
+        calls.filter(|it| it["name"] == "clock_nanosleep" && it["tid"] == 1002).nth(1).unwrap();
+    let commands = [
+        "thread",
+        "frame function add",
+        "print amount",
+        "print $_inferior_thread_count",
+        "thread apply all backtrace",
+        "break add",
+        "continue 30",
+        "next 3",
+        "delete",
+        "continue",
+    ];
+    let ended = debug(&bench, &format!("run --event {}", call["record"]), &commands).expect(0);
+    assert_eq!(values(&ended), ["2", "4"], "{ended:?}");
+    assert_eq!(ended.stdout.matches(" in work (amount=").count(), 3, "{ended:?}");
+    ended.says("(Thread 1000.1002)").says("worker, in clock_nanosleep").says(IDENTICAL);
+}
+
+#[test]
+fn no_instruction_shows_that_it_is_being_stepped() {
+    let commands = ["break awkward", "continue", "stepi 2500", "continue"];
+    let ended = debug(&stored("awkward", &["-Wl,-z,lazy"], 0), "run", &commands);
+    ended.says("Breakpoint 1, awkward").says(IDENTICAL);
+}
+
+/// In a run, the instruction before this `syscall` is replaced by a jump, and runs elsewhere.
+#[test]
+fn a_call_site_is_where_the_file_says() {
+    let commands = [
+        "break *before_call",
+        "continue",
+        "x/2i $pc",
+        "stepi",
+        "print $pc - (char *) &before_call",
+        "stepi",
+        "print $pc - (char *) &before_call",
+        "print $rax",
+        "continue",
+    ];
+    let ended = debug(&stored("awkward", &[], 0), "run", &commands).expect(0);
+    assert_eq!(values(&ended), ["5", "7", "1000"], "{ended:?}");
+    ended.says("mov    $0x27,%eax").says(IDENTICAL);
+}
+
+#[test]
+fn a_thread_in_the_vdso_has_a_backtrace() {
+    let bench = stored("clock", &[], 0);
+    debug(&bench, "run --at 0.5s", &["backtrace"]).expect(0).says("in watch_clock () at");
+}
+
+#[test]
+fn children_pass_the_parents_breakpoints_and_can_be_chosen() {
+    let bench = stored("family", &[], 0);
+    let commands = [
+        "break tick",
+        "continue",
+        "print step",
+        "continue",
+        "goto 5.5s",
+        "print ticks",
+        "delete",
+        "continue",
+    ];
+    let ended = debug(&bench, "run", &commands).expect(0);
+    assert_eq!(values(&ended), ["1", "4"], "{ended:?}");
+    ended.says("process 1000 now runs").says(IDENTICAL);
+
+    // At this time the host rests in one of the two, and the other has to be woken to be seen.
+    for (process, function) in [("1000", "wait"), ("1001", "sleep")] {
+        let arguments = format!("run --at 0.5s --process {process}");
+        debug(&bench, &arguments, &["backtrace"]).expect(0).says(function).says("in family () at");
+    }
+    let commands = ["break tick", "continue", "print step", "continue"];
+    let ended = debug(&bench, "run --process 1001", &commands).expect(0);
+    assert_eq!(values(&ended.says(IDENTICAL)), ["100"]);
+}
+
+#[test]
+fn signals_stop_the_process_where_they_come() {
+    let commands = ["continue", "continue", "print nowhere", "continue"];
+    let ended = debug(&stored("crash", &[], 1), "run", &commands).expect(0);
+    assert_eq!(values(&ended), ["(int *) 0x0"]);
+    ended.says("received signal SIGUSR1").says("terminated with signal SIGSEGV").says(IDENTICAL);
+}
+
+#[test]
+fn a_parked_spinner_can_be_seen_and_stepped() {
+    let commands = ["thread 2", "backtrace", "stepi 7", "print is_ready", "continue"];
+    let ended = debug(&stored("spinner", &[], 0), "run --at 1s", &commands).expect(0);
+    assert_eq!(values(&ended), ["1"]);
+    ended.says("spin (unused=0x0)").says(IDENTICAL);
+}
+
+#[test]
+fn a_process_that_outlives_the_run_can_be_seen_at_its_end() {
+    let bench = stored("count", &[], 0);
+    let scenario = tidelock_tests::alone("./suspect", "count").replace("10 min", "4500 ms");
+    bench.run(&scenario, "short", "").expect(1);
+    let ended = debug(&bench, "short", &["continue", "print ticks", "continue", "print ticks"]);
+    assert_eq!(values(&ended.expect(0).says(IDENTICAL)), ["4", "4"]);
+}
+
+#[test]
+fn a_bundle_brings_its_own_symbols() {
+    let bench = stored("count", &[], 0);
+    bench.tidelock("bundle run --out bundle").expect(0);
+    std::fs::remove_file(bench.path("suspect")).unwrap();
+    let ended = debug(&bench, "bundle --at 2.5s", &["print ticks", "continue"]).expect(0);
+    assert_eq!(values(&ended.says(IDENTICAL)), ["2"]);
+    debug(&bench, "run", &[]).expect(2).says("an input has changed");
+}
+
+#[test]
+fn a_place_that_the_run_lacks_is_bad_input() {
+    let bench = stored("count", &[], 0);
+    debug(&bench, "run --at 1h", &[]).expect(2).says("the run ends at");
+    debug(&bench, "run --at 1min", &[]).expect(2).says("1000 /scenario/suspect");
+    debug(&bench, "run --event 99999", &[]).expect(2).says("numbered from 0");
+    debug(&bench, "run --process other", &[]).expect(2).says("no process other");
+    debug(&bench, "run --gdb no-such-gdb", &[]).expect(4).says("install gdb");
+}

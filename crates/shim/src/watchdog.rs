@@ -53,8 +53,9 @@ static mut WATCHDOG: Watchdog = Watchdog {
 };
 
 fn watchdog() -> &'static mut Watchdog {
+    let watchdog = &raw mut WATCHDOG;
     // SAFETY: the process has one thread, and a tick that interrupts its user only reads a flag.
-    unsafe { &mut *(&raw mut WATCHDOG) }
+    unsafe { &mut *watchdog }
 }
 
 /// Every new process calls this: timers are not inherited.

@@ -1,0 +1,34 @@
+# Parking loops that make no call
+
+**Problem.** We took this for a corner case, until all six of Go 1.19's test programs hung on four CPUs, and etcd and PostgreSQL
+on some seeds. gdb showed Go's sweeper locking and unlocking with no call, waiting for a thread that was ready to run.
+
+**A wrong guess.** We blamed turns that end at a clock read or an `mmap` inside one of the runtime's locks, and stopped ending
+them there. Five of the six still hung. The other thread had not been preempted: it had *blocked*, holding a sweep token, and
+been woken since. No rule about turns helps with that, so the rule was dropped and the inspector built.
+
+**Choices that differ from the first design.**
+
+- *Sample before stepping.* The design rationed stepping to 2% of CPU. A step costs about 18 µs here, so a loop of 300
+  instructions would have spun for a quarter of a second to earn its inspection. Instead we hash the registers at each tick,
+  and step only when a hash comes twice. Interrupts favour a loop's slow instructions, so that is soon: Go's cycle has 154
+  states, and in one run of `net/http` it was caught 31 times, after 14 ms on average, with no failed inspection.
+- *No decoder.* To learn what the loop writes we make all memory read-only, and copy a page at its first fault.
+- *No watching of the bytes that a loop reads.* Without a decoder we would know only their pages. Retrying whenever another
+  thread has run, ever less often, needs one rule for loops that write and loops that don't. The price is lateness of up to an
+  eighth of the wait on a busy host.
+- *A stepper that reads as a loop.* The inspector runs lower on the shim's stack, enters the guest by `iretq` with the trap flag
+  set, and the next signal's handler returns to it. That saves a state machine, and a `sigreturn` each step.
+
+**What being watched costs.** The share of a guest process's `perf` samples that fell outside its own code, over 2 to 4 s:
+
+| loop | share |
+|---|---|
+| hashing in registers | 0.65% |
+| an inner loop of 5,000 turns, counted on the stack | 0.75% |
+| counting in memory, with the same registers every turn | 1.2% |
+| an inner loop of 5,000 turns, counted in a global | 4.2% |
+
+The last is the worst that we could build: its ticks repeat, and each inspection runs out of steps and doubles their number.
+Inspections are paid for afterwards, so a short run ends in debt; the rate allowed is 2%. Its cost made us halve that rate,
+which we had set from a guess of 10 µs a step, and add the innermost frame to the hash, which is what saves the second row.

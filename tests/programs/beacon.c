@@ -5,10 +5,13 @@
 #include <netdb.h>
 #include <time.h>
 
+// Every run begins with the year 2000.
+#define START_S 946684800
+
 static long now_us(void) {
     struct timespec now;
     clock_gettime(CLOCK_REALTIME, &now);
-    return now.tv_sec % 1000 * 1000000 + now.tv_nsec / 1000;
+    return (now.tv_sec - START_S) * 1000000 + now.tv_nsec / 1000;
 }
 
 int main(int count, char **arguments) {

@@ -162,6 +162,20 @@ fn a_run_only_notes_what_must_happen_sometimes() {
     assert!(met["heads"].is_boolean() && met["lost"].is_null());
 }
 
+#[test]
+fn a_sweep_fails_if_no_seed_meets_what_must_happen_sometimes() {
+    let bench = with_asserter();
+    let sweep = |plan: &str| {
+        bench.write("scenario.yaml", asserting(plan, ""));
+        bench.tidelock(&format!("sweep scenario.yaml --seeds 1..24 --jobs 4 --store {plan}"))
+    };
+    sweep("retry").expect(0).says("24 passed");
+    let idle =
+        sweep("idle").expect(1).says("24 passed").says("no seed met the assertion \"it retries\"");
+    assert!(!idle.stdout.contains("heads"), "half of the seeds meet it");
+    bench.tidelock("results idle").says("no seed met");
+}
+
 /// As the SDK for Go does.
 #[test]
 fn truncating_the_file_takes_no_assertion_back() {

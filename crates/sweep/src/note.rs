@@ -1,5 +1,6 @@
 //! What an attempt at a seed leaves in the store. Notes are only ever added.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -36,6 +37,9 @@ pub struct Answer {
     pub digest: Digest,
     pub outcome: Outcome,
     pub signature: Option<String>,
+    /// Assertions that some seed must meet, and whether this one did.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sometimes: BTreeMap<String, bool>,
     pub worker: String,
     pub is_rerun: bool,
     /// By the worker's calendar, from taking the seed to having stored the trace.

@@ -229,6 +229,7 @@ impl Runner {
             digest,
             outcome: verdict.outcome,
             signature: verdict.signature,
+            sometimes: verdict.sometimes,
             worker: self.name.clone(),
             is_rerun,
             started_ms: attempt.started_ms,

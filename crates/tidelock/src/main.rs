@@ -20,6 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const AFTER_HELP: &str = "\
 Examples:
+  tidelock init
   tidelock run scenario.yaml --seed 41 --out run41
   tidelock trace syscalls run41 --host relay7
   tidelock replay run41
@@ -41,6 +42,8 @@ struct Arguments {
 /// A command's help is on its own arguments.
 #[derive(Subcommand)]
 enum Command {
+    Init(commands::init::Init),
+
     Run(commands::run::Run),
 
     Replay(commands::replay::Replay),
@@ -73,6 +76,8 @@ enum Command {
 
     Report(commands::report::Report),
 
+    Schema(commands::schema::Schema),
+
     Completions(commands::completions::Completions),
 
     #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
@@ -82,6 +87,8 @@ enum Command {
 impl Command {
     fn execute(self) -> Result<Exit> {
         match self {
+            Self::Init(command) => command.execute(),
+
             Self::Run(command) => command.execute(),
 
             Self::Replay(command) => command.execute(),
@@ -115,6 +122,8 @@ impl Command {
             Self::Doctor(command) => command.execute(),
 
             Self::Report(command) => command.execute(),
+
+            Self::Schema(command) => command.execute(),
 
             Self::Completions(command) => command.execute(),
         }

@@ -6,6 +6,7 @@ mod graphs;
 mod mistakes;
 mod places;
 mod robustness;
+mod variants;
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -10,6 +10,8 @@ pub mod diff;
 
 pub mod doctor;
 
+pub mod init;
+
 pub mod replay;
 
 pub mod run;
@@ -27,6 +29,8 @@ pub mod results;
 pub mod sweep;
 
 pub mod worker;
+
+pub mod schema;
 
 pub mod shrink;
 

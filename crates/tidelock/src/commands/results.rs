@@ -50,6 +50,7 @@ impl Results {
             }
             Ok(())
         })?;
+        findings::unmet(&survey).into_iter().for_each(note);
         note(findings::totals(&survey));
         let mut exit = Exit::Passed;
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {

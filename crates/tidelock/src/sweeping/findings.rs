@@ -112,7 +112,17 @@ pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
             writeln!(text, "  {command}").ok();
         }
     }
-    text + &totals(survey)
+    unmet(survey).into_iter().fold(text, |text, line| text + &line + "\n") + &totals(survey)
+}
+
+/// A line for each assertion that must be met sometimes, and that no seed has met.
+pub fn unmet(survey: &Survey) -> Vec<String> {
+    let mut is_met = BTreeMap::<_, bool>::new();
+    for answer in survey.values().flat_map(|history| answers(&history.state())) {
+        answer.sometimes.iter().for_each(|(name, met)| *is_met.entry(name).or_default() |= met);
+    }
+    let unmet = is_met.into_iter().filter(|(_, is_met)| !is_met);
+    unmet.map(|(name, _)| format!("failed: no seed met the assertion {name:?}")).collect()
 }
 
 pub fn totals(survey: &Survey) -> String {
@@ -127,7 +137,8 @@ pub fn exit(survey: &Survey) -> Exit {
     let has_result = |it: &History| matches!(it.state(), State::Finished(_) | State::Screened(_));
     match (survey.values().any(History::has_failed), survey.values().all(has_result)) {
         (true, _) => Exit::Failed,
-        (false, true) => Exit::Passed,
+        (false, true) if unmet(survey).is_empty() => Exit::Passed,
+        (false, true) => Exit::Failed,
         (false, false) => Exit::NoResult,
     }
 }

@@ -1,0 +1,68 @@
+use proptest::prelude::*;
+use tidelock_protocol::HostId;
+use tidelock_scenario::Variant;
+
+use crate::faults::{AT_RANDOM, with_faults};
+use crate::{parse, path, plan, resolve};
+
+const WITH_EVERYTHING: &str = r#"
+x-common: &common { path: ../a, args: [007, 1.10, 'no', '~', '', "it's", '{{name}}', '{name}'] }
+general: { stop_time: 100s, bootstrap_end_time: 1s, log_level: info, include: [data] }
+network:
+  graph:
+    type: gml
+    inline: |
+      graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 latency "9 ms" ]
+        edge [ source 0 target 0 latency "1 ms" ] edge [ source 1 target 1 latency "2 ms" ] ]
+host_option_defaults: { absent: [rseq], preemption_points: [a+0x10], user: root, cpus: 2 }
+hosts:
+  h:
+    count: 4
+    network_node_id: 0..1
+    latency: 1ms..9ms
+    host_options: { bandwidth: 1Mbit..2Mbit, log_level: debug }
+    processes:
+      - { <<: *common, environment: { ID: '{index}', 'null': 0x10 }, start_time: 1s..9s }
+      - { path: b, shutdown_time: 9s, shutdown_signal: 40, expected_final_state: { signaled: 40 } }
+  idle: { network_node_id: 1, ip_addr: 10.0.0.1, processes: [] }
+faults: [{ do: crash, at: 5s, hosts: h }, { do: partition, at: 9s, hosts: idle, peers: h1 }]
+checks: [{ assertions: antithesis, hosts: h }, { must_print: '\d+', hosts: h1, by: 1s }]
+"#;
+
+#[test]
+fn a_whole_variant_is_the_same_world() {
+    for text in [WITH_EVERYTHING, &with_faults(AT_RANDOM)] {
+        let written = Variant::whole(&parse(text).unwrap(), 41).unwrap().text();
+        let (original, again) = (resolve(text, 41), resolve(&written, 41));
+        assert!(original.table == again.table, "{written}");
+        assert_eq!(original.expected_final_states, again.expected_final_states);
+    }
+}
+
+#[test]
+fn hosts_that_are_left_keep_their_plans_addresses_and_paths() {
+    let scenario = parse(WITH_EVERYTHING).unwrap();
+    let mut variant = Variant::whole(&scenario, 41).unwrap();
+    variant.hosts = [0, 3, 4].map(HostId).into();
+    let (original, smaller) = (resolve(WITH_EVERYTHING, 41), resolve(&variant.text(), 41));
+    for name in ["h0", "h3", "idle"] {
+        let [before, after] = [original.world(), smaller.world()].map(|world| {
+            let address = world.ipv4(world.resolve(name).unwrap());
+            (plan(world, name), address, path(world, name, "h3", 0).latency)
+        });
+        assert_eq!(before, after);
+    }
+    assert_eq!((smaller.faults.len(), parse(&variant.text()).unwrap().checks().len()), (1, 1));
+}
+
+proptest! {
+    #[test]
+    fn any_argument_is_written_so_that_it_reads_back(word in "[^\0]{0,12}|[ -~\n]{0,4}") {
+        let escaped: String = word.chars().map(|it| format!("\\U{:08x}", u32::from(it))).collect();
+        let text = format!(
+            "general: {{ stop_time: 1s }}\nhosts: {{ h: {{ processes: [{{ path: a, args: [\"{escaped}\"] }}] }} }}"
+        );
+        let written = Variant::whole(&parse(&text).unwrap(), 1).unwrap().text();
+        prop_assert_eq!(&plan(resolve(&written, 1).world(), "h").processes[0].arguments[1], &word);
+    }
+}

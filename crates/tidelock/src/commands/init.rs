@@ -1,0 +1,45 @@
+use std::fs;
+use std::path::PathBuf;
+
+use crate::error::{Error, Exit, Result};
+use crate::output::note;
+
+const SCENARIO: &str = include_str!("init.yaml");
+
+/// Write a first scenario, which runs as it is, and its schema for your editor
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidelock init simulation && tidelock run simulation/scenario.yaml")]
+pub struct Init {
+    /// Where to put scenario.yaml and tidelock.schema.json
+    #[arg(default_value = ".")]
+    folder: PathBuf,
+}
+
+impl Init {
+    pub fn execute(self) -> Result<Exit> {
+        let path = self.folder.join("scenario.yaml");
+        let shown = path.display();
+        if path.symlink_metadata().is_ok() {
+            let problem = format_args!("{shown} exists already");
+            return Err(Error::new(Exit::BadInput, problem).help("name another folder"));
+        }
+        let write = || {
+            fs::create_dir_all(&self.folder)?;
+            let schema = format!("{:#}\n", tidelock_scenario::json_schema());
+            fs::write(self.folder.join("tidelock.schema.json"), schema)?;
+            fs::write(&path, SCENARIO)
+        };
+        write().map_err(|error| {
+            Error::new(Exit::BadInput, format_args!("can't write {shown}: {error}"))
+        })?;
+        note(format_args!(
+            "wrote {shown}. Try it, and then put your own programs in:\n  \
+             tidelock run {shown} --out first.run\n  \
+             tidelock trace output first.run\n  \
+             tidelock sweep {shown} --seeds 1..100 --store first.store"
+        ));
+        Ok(Exit::Passed)
+    }
+}

@@ -80,11 +80,11 @@ fn a_one_way_partition_cuts_only_what_its_hosts_send() {
 
 #[test]
 fn latency_changes_up_or_down_and_back() {
-    for (latency, delay_ms) in [("200ms", 210), ("1ms", 11)] {
+    for (latency, delay_ms) in [("0.200000000s", 210), ("0.001000000s", 11)] {
         let bench = in_the_middle(&format!("do: link, latency: {latency}"));
         let delays = [BEFORE, DURING, AFTER].map(|sent| delays_ms(&bench, sent));
         assert_eq!(delays, [20, delay_ms, 20].map(|delay| BTreeSet::from([delay])));
-        bench.tidelock("trace faults run").says(&format!("a latency {latency}"));
+        assert_shown(&bench, "a", &[(3, &format!("latency {latency}")), (6, "latency 0.010000000s")]);
     }
 }
 

@@ -1,6 +1,7 @@
 //! The project's chores. Each does all of its own set-up.
 
 mod bench;
+mod docs;
 mod hunt;
 mod setup;
 mod soak;
@@ -16,6 +17,8 @@ enum Task {
     Hunt,
     /// Install what the tests need, then check formatting and lints, and run every test
     Test,
+    /// Write the pages of the documentation that follow from the code
+    Docs,
     /// Measure the performance table of docs/performance.md
     Bench(bench::Bench),
     /// Run the examples in pairs under different circumstances, and compare their digests
@@ -29,6 +32,7 @@ fn main() -> Result<()> {
     match task {
         Task::Hunt => hunt::hunt(&shell),
         Task::Test => test(&shell),
+        Task::Docs => docs::write(&shell),
         Task::Bench(bench) => bench.run(&shell),
         Task::Soak(soak) => soak.run(),
     }

@@ -84,7 +84,11 @@ fn latency_changes_up_or_down_and_back() {
         let bench = in_the_middle(&format!("do: link, latency: {latency}"));
         let delays = [BEFORE, DURING, AFTER].map(|sent| delays_ms(&bench, sent));
         assert_eq!(delays, [20, delay_ms, 20].map(|delay| BTreeSet::from([delay])));
-        assert_shown(&bench, "a", &[(3, &format!("latency {latency}")), (6, "latency 0.010000000s")]);
+        assert_shown(
+            &bench,
+            "a",
+            &[(3, &format!("latency {latency}")), (6, "latency 0.010000000s")],
+        );
     }
 }
 

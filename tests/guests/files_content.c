@@ -42,6 +42,12 @@ static void seals(void) {
 }
 
 int main(void) {
+    int hinted = MUST(open("hinted", O_CREAT | O_RDWR, 0600));
+    uint64_t hint = 0;
+    SHOW(fcntl(hinted, F_SET_RW_HINT, &(uint64_t){RWH_WRITE_LIFE_LONG}));
+    SHOW(fcntl(hinted, F_SET_RW_HINT, &(uint64_t){6}));
+    SHOW(fcntl(hinted, F_GET_RW_HINT, &hint) ?: (long)hint);
+    MUST(close(hinted) + unlink("hinted"));
     char buffer[16];
     int fd = open("f", O_RDWR | O_CREAT, 0644), reader = open("f", O_RDONLY);
     SHOW(write(fd, "hello world", 11));

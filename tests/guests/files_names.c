@@ -17,6 +17,11 @@ static void renames(void) {
     TRY(rename("empty", "a"));
     TRY(rename("x/", "z"));
     TRY(rename("x", "z/"));
+    MUST(close(creat("plain", 0600)) + mkdir("folder", 0700));
+    TRY(renameat2(AT_FDCWD, "folder", AT_FDCWD, "plain/", RENAME_EXCHANGE));
+    TRY(renameat2(AT_FDCWD, "plain/", AT_FDCWD, "folder", RENAME_EXCHANGE));
+    TRY(renameat2(AT_FDCWD, "plain", AT_FDCWD, "folder/", RENAME_EXCHANGE));
+    MUST(remove("plain") + remove("folder"));
     TRY(rename("a/.", "z"));
     TRY(rename("gone", "z"));
     TRY(rename("x", "x"));

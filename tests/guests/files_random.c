@@ -16,9 +16,7 @@ static void draw_path(char *path) {
     if (below(10) == 0) strcat(path, endings[below(2)]);
 }
 
-static void trim_slash(char *path) {
-    if (path[strlen(path) - 1] == '/') path[strlen(path) - 1] = 0;
-}
+static int ends_in_slash(const char *path) { return path[strlen(path) - 1] == '/'; }
 
 static long describe(const char *path, int flags) {
     struct stat found;
@@ -69,9 +67,10 @@ int main(void) {
         for (int i = 0; i < 300; i++) {
             unsigned kind = i < 30 ? 0 : below(12);
             draw_path(one), draw_path(other);
-            // Versions of Linux differ in which of two faults rename reports if one is a final slash.
-            if (kind == 5) trim_slash(one), trim_slash(other);
             long result = step(kind, one, other);
+            // Versions of Linux differ in which of two faults rename reports if one is a final slash.
+            // So only the refusal is compared here; files_names.c has each such fault on its own.
+            if (kind == 5 && (ends_in_slash(one) || ends_in_slash(other))) errno = EINVAL;
             printf("%u %s %s: %ld %s\n", kind, one, other, result, result < 0 ? strerrorname_np(errno) : "");
         }
         MUST(chdir(".."));

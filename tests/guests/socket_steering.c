@@ -45,8 +45,19 @@ static void fast_open(void) {
     SHOW(connect(fd, ADDRESS(a)));
 }
 
+static void deferred_port(void) {
+    SECTION("leaving the port to connect");
+    int listener = bound("127.0.0.1", SOCK_STREAM), fd = socket(AF_INET, SOCK_STREAM, 0);
+    struct address local = ip("127.0.0.9", 0), peer = name_of(listener);
+    MUST(listen(listener, 1) + set(fd, SOL_IP, IP_BIND_ADDRESS_NO_PORT, 1) + bind(fd, ADDRESS(local)));
+    show_names(fd);
+    SHOW(connect(fd, ADDRESS(peer)));
+    show_names(fd);
+}
+
 int main(void) {
     devices();
+    deferred_port();
     overflow();
     fast_open();
 }

@@ -21,6 +21,8 @@ pub struct Options {
     pub v6_only: bool,
     /// `IP_FREEBIND`: an address that isn't the host's may be bound.
     pub free_bind: bool,
+    /// `IP_BIND_ADDRESS_NO_PORT`: `bind` leaves the choice of a port to `connect`.
+    pub defer_port: bool,
     /// `SO_BINDTODEVICE`: the index of the one interface that the socket uses, or zero.
     pub device: u32,
     /// `SO_BROADCAST`.
@@ -101,6 +103,7 @@ impl Default for Options {
             reuse_port: false,
             v6_only: false,
             free_bind: false,
+            defer_port: false,
             device: 0,
             broadcast: false,
             send_buffer_bytes: None,

@@ -23,6 +23,8 @@ pub struct Inode {
     pub opens: Cell<u32>,
     /// `O_TMPFILE` made it, so it may be linked although it has no links.
     pub awaits_name: Cell<bool>,
+    /// How long its data is expected to last. Only a real disk could care.
+    pub write_hint: Cell<u8>,
 }
 
 pub enum Body {
@@ -125,9 +127,18 @@ impl Attributes {
 
 impl Inode {
     pub fn new(number: u64, volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
-        let (extended_attributes, opens, awaits_name) = Default::default();
+        let (extended_attributes, opens, awaits_name, write_hint) = Default::default();
         let attributes = Cell::new(attributes);
-        Rc::new(Self { number, volume, body, attributes, extended_attributes, opens, awaits_name })
+        Rc::new(Self {
+            number,
+            volume,
+            body,
+            attributes,
+            extended_attributes,
+            opens,
+            awaits_name,
+            write_hint,
+        })
     }
 
     /// The number of an entry that no guest created. It follows from the name, so that a folder

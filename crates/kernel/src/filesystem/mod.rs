@@ -99,6 +99,17 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outc
             node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seal(argument as u32)?;
             Ok(0)
         }
+        F_GET_RW_HINT => {
+            let hint = u64::from(node_of(kernel, file).write_hint.get());
+            Ok(kernel.user.write(UserPtr::new(argument), &hint).map(|()| 0)?)
+        }
+        F_SET_RW_HINT => match kernel.user.read(UserPtr::<u64>::new(argument))? {
+            hint if hint > RWH_WRITE_LIFE_EXTREME.into() => Err(Errno::EINVAL.into()),
+            hint => {
+                node_of(kernel, file).write_hint.set(hint as u8);
+                Ok(0)
+            }
+        },
         F_GETLEASE => Ok(F_UNLCK.into()),
         F_SETLEASE => Err(Error::unsupported("fcntl:F_SETLEASE", Errno::EINVAL)),
         F_NOTIFY => Err(Error::unsupported("fcntl:F_NOTIFY", Errno::EINVAL)),

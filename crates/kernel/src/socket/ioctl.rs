@@ -3,7 +3,7 @@
 use core::net::{Ipv4Addr, SocketAddr};
 
 use linux_raw_sys::ioctl::*;
-use linux_raw_sys::net::{AF_NETLINK, SOCK_STREAM};
+use linux_raw_sys::net::{AF_NETLINK, AF_UNIX, SOCK_STREAM};
 
 use super::Socket;
 use super::inet::address;
@@ -47,6 +47,7 @@ pub fn perform(kernel: &mut Kernel, socket: &Socket, request: u32, argument: u64
         (TIOCOUTQ, _) => endpoint.queues(kernel).unacknowledged,
         (SIOCOUTQNSD, Some(_)) => endpoint.queues(kernel).unsent,
         (SIOCATMARK, Some(id)) => kernel.network.stack.at_urgent_mark(id).into(),
+        (SIOCATMARK, None) if socket.identity.family == AF_UNIX => 0,
         (SIOCOUTQNSD | SIOCATMARK, None) => return Err(Errno::ENOTTY.into()),
         (SIOCGIFCONF, _) => return list_addresses(kernel, argument),
         _ if SOCKET_REQUESTS.contains(&request) => {

@@ -110,11 +110,8 @@ fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> Outcome {
             control_owner(kernel, file, command, argument)
         }
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS
-        | F_GET_SEALS | F_GETLEASE | F_SETLEASE | F_NOTIFY => {
+        | F_GET_SEALS | F_GETLEASE | F_SETLEASE | F_NOTIFY | F_GET_RW_HINT | F_SET_RW_HINT => {
             filesystem::control(kernel, fd, command, argument)
-        }
-        F_GET_RW_HINT | F_SET_RW_HINT => {
-            Err(Error::unsupported("fcntl:F_SET_RW_HINT", Errno::EINVAL))
         }
         _ => Err(Errno::EINVAL.into()),
     }

@@ -69,8 +69,9 @@ impl Stack {
             return Err(Error::Invalid);
         }
         let claim = if socket.protocol == Protocol::Tcp { Claim::Bound } else { Claim::Receiving };
+        let is_deferred = address.port() == 0 && socket.options.defer_port;
         let before = core::mem::replace(&mut self.sockets[id].local, address);
-        match self.claim_port(id, claim) {
+        match if is_deferred { Ok(()) } else { self.claim_port(id, claim) } {
             Ok(()) => self.sockets[id].bound = address,
             Err(error) => {
                 self.sockets[id].local = before;

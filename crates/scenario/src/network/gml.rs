@@ -15,7 +15,7 @@ pub struct Graph {
     pub nodes: Vec<Node>,
     /// The place in `nodes` of each id.
     pub places: HashMap<u32, u32>,
-    /// For each node, the edges that leave it: the place of the other end, and the way there.
+    /// For each node, the edges that leave it, quickest first: the other end, and the way there.
     pub edges: Vec<Vec<(u32, Route)>>,
 }
 
@@ -99,6 +99,7 @@ impl<'a> Reader<'a> {
                 graph.edges[target as usize].push((source, route));
             }
         }
+        graph.edges.iter_mut().for_each(|edges| edges.sort_by_key(|(_, route)| route.latency));
         Ok(graph)
     }
 

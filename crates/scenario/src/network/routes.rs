@@ -12,6 +12,8 @@ use super::gml::Graph;
 /// Ordered as ways are preferred.
 type Cost = (Span, Chance);
 
+const VISITS_PER_BOUND: usize = 64;
+
 const NO_WAY: Cost = (Span::MAX, Chance::ALWAYS);
 
 /// The way from `source` to each node, if there is one.
@@ -31,11 +33,19 @@ pub fn ways_from(graph: &Graph, source: u32, shortest: bool) -> Vec<Option<Route
 fn extend_through_others(graph: &Graph, source: u32, costs: &mut [Cost]) {
     let reached = costs.iter().copied().zip(0..).filter(|&(cost, _)| cost != NO_WAY);
     let mut frontier: BinaryHeap<Reverse<(Cost, u32)>> = reached.map(Reverse).collect();
+    let (mut slowest, mut visited) = (Span::MAX, 0_usize);
     while let Some(Reverse((cost, node))) = frontier.pop() {
         if node == source || costs[node as usize] != cost {
             continue;
         }
-        for &(target, edge) in &graph.edges[node as usize] {
+        if visited.is_multiple_of(VISITS_PER_BOUND) {
+            let others = (0..).zip(&*costs).filter(|&(other, _)| other != source);
+            slowest = others.map(|(_, cost)| cost.0).max().unwrap_or(slowest);
+        }
+        visited += 1;
+        // An edge that leads past the slowest of the ways known so far can improve none.
+        let edges = graph.edges[node as usize].iter();
+        for &(target, edge) in edges.take_while(|(_, edge)| cost.0 + edge.latency <= slowest) {
             let (best, latency) = (&mut costs[target as usize], cost.0 + edge.latency);
             // In a dense graph nearly every edge ends here, before its loss is worked out.
             if latency > best.0 || target == source {

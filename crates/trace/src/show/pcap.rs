@@ -26,8 +26,10 @@ pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
             [host] if host == journey.destination => journey.down.map(|down| down.end),
             _ => journey.up.map(|up| up.start),
         };
+        // An answer leaves at the very instant at which its cause has arrived, and must follow it.
+        let is_leaving = filter.hosts != [journey.destination];
         if let Some(seen) = seen {
-            held.insert((seen, journey.source, journey.sequence), journey);
+            held.insert((seen, is_leaving, journey.source, journey.sequence), journey);
         }
         while let Some(first) = held.first_entry().filter(|first| first.key().0 < now) {
             write_packet(out, first.key().0, first.remove())?;

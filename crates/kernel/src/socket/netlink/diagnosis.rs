@@ -1,8 +1,8 @@
-//! The lists of TCP and UDP sockets that `ss` asks for: see sock_diag(7).
+//! The lists of sockets that `ss` asks for: see sock_diag(7).
 
 use core::net::{IpAddr, SocketAddr};
 
-use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNIX, SOL_TCP, SOL_UDP};
+use linux_raw_sys::net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX, SOL_RAW, SOL_TCP, SOL_UDP};
 use tidelock_net::{Family, Listing, Protocol, State};
 
 use super::wire::{Record, Request};
@@ -60,19 +60,22 @@ fn missing(feature: &str) -> Error {
 
 pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
     if request.kind() != BY_FAMILY || !request.is_dump() {
-        return Err(missing("SOCK_DIAG_OTHER"));
+        return Err(missing("SOCK_DIAG_SINGLE"));
     }
     let family = match u32::from(request.fixed::<u8>()?) {
         AF_INET => Family::V4,
         AF_INET6 => Family::V6,
-        AF_UNIX => return Err(missing("UNIX_DIAG")),
-        _ => return Err(missing("SOCK_DIAG_OTHER")),
+        AF_UNIX => return list_unix(kernel, request),
+        AF_NETLINK => return Err(missing("NETLINK_DIAG")),
+        // A socket of any other family would have stopped the run.
+        _ => return Ok(Vec::new()),
     };
     let query: Query = request.fixed()?;
     let protocol = match query.protocol.into() {
         SOL_TCP => Protocol::Tcp,
         SOL_UDP => Protocol::Udp,
-        _ => return Err(missing("SOCK_DIAG_OTHER")),
+        SOL_RAW => Protocol::RawIcmp,
+        _ => return Ok(Vec::new()),
     };
     let filter = request.attribute::<Query>(BYTECODE).unwrap_or_default();
     let mut records = Vec::new();
@@ -117,6 +120,32 @@ fn describe(kernel: &Kernel, query: &Query, socket: &Listing) -> Record {
         Some(info) => record.with(INFO, &options::TcpReport::from(info)),
         None => record,
     }
+}
+
+/// Names, peers and queues are told whether or not the request asks for them.
+fn list_unix(kernel: &Kernel, request: &Request) -> Result<Vec<Record>> {
+    const NAME: u16 = 0;
+    const PEER: u16 = 2;
+    const QUEUES: u16 = 4;
+    let [_, states] = request.fixed::<[u32; 2]>()?;
+    let records = kernel.sockets.unix.summaries().filter_map(|socket| {
+        let state = match socket.peer_inode {
+            _ if socket.is_listening => State::Listen,
+            Some(_) => State::Established,
+            None => State::Closed,
+        } as u8;
+        let head = u32::from_ne_bytes([AF_UNIX as u8, socket.kind as u8, state, 0]);
+        let inode = socket.inode as u32;
+        let mut record = Record::new(BY_FAMILY, &[head, inode, inode, 0]);
+        if let Some(name) = socket.name {
+            record = record.with(NAME, name);
+        }
+        if let Some(peer) = socket.peer_inode {
+            record = record.with(PEER, &(peer as u32));
+        }
+        (states >> state & 1 != 0).then(|| record.with(QUEUES, &socket.queues.map(|it| it as u32)))
+    });
+    Ok(records.collect())
 }
 
 fn padded(address: IpAddr) -> [u8; 16] {

@@ -5,6 +5,8 @@ use linux_raw_sys::netlink::*;
 use crate::prelude::*;
 
 const ALIGNMENT: usize = 4;
+/// A reader may count on a page being enough for each part of a dump.
+const DUMP_PART_BYTES: usize = 3776;
 
 /// `nlmsghdr`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -108,11 +110,18 @@ impl<'a> Request<'a> {
             Err(error) => return Err(error),
         };
         let flags = if self.is_dump() { NLM_F_MULTI } else { 0 };
-        let body = records.iter().flat_map(|record| frame(record.kind, flags, &record.body));
+        let mut datagrams = Vec::<Vec<u8>>::new();
+        for message in records.iter().map(|record| frame(record.kind, flags, &record.body)) {
+            match datagrams.last_mut() {
+                Some(last) if last.len() + message.len() <= DUMP_PART_BYTES => last.extend(message),
+                _ => datagrams.push(message),
+            }
+        }
         let end = match self.is_dump() {
             true => Some(frame(NLMSG_DONE as u16, flags, 0_i32.as_bytes())),
             false => self.has(NLM_F_ACK).then(|| acknowledge(0)),
         };
-        Ok((!records.is_empty()).then(|| body.collect()).into_iter().chain(end).collect())
+        datagrams.extend(end);
+        Ok(datagrams)
     }
 }

@@ -43,8 +43,7 @@ pub static V4: Level = Level {
         flag(IP_RECVERR_RFC4884),
         // A host has one way out.
         number(IP_UNICAST_IF, 0, Rule::Custom(unicast_interface)),
-        // It only saves ports: `bind` picks one at once all the same.
-        flag(IP_BIND_ADDRESS_NO_PORT),
+        flag(IP_BIND_ADDRESS_NO_PORT).sets(|options, on| options.defer_port = on != 0),
     ],
     get: get_v4,
     set: set_v4,

@@ -1,0 +1,69 @@
+//! The everyday tools with which people look at a host, and at a run.
+
+use std::process::Command;
+
+use tidelock_tests::{Bench, Ended, execute};
+
+/// Runs a shell script as root. Returns its output too.
+fn administer(script: &str) -> (Ended, String) {
+    let bench = Bench::default();
+    bench.write("script", script);
+    let scenario = "general: { stop_time: 1 min }
+hosts:
+  host:
+    user: root
+    processes: [{ path: sh, args: -e ../../../script, environment: { PATH: /usr/sbin:/usr/bin } }]
+";
+    (bench.run(scenario, "run", ""), bench.output("run", "host", "stdout"))
+}
+
+#[test]
+fn ss_lists_and_filters_sockets() {
+    let (ended, output) = administer(
+        r#"python3 -c '
+import socket, subprocess
+listeners = [socket.create_server(("", port), backlog=7) for port in range(1000, 1900)]
+client = socket.create_connection(("127.0.0.1", 1000), source_address=("", 99))
+local = socket.create_server("/run/s", family=socket.AF_UNIX, backlog=3)
+subprocess.run("""ss -Hltn | wc -l; ss -Hltn sport = :1000; ss -Htn dst 127.0.0.0/8:1000
+    ss -Htn dst 12.0.0.0/8; ss -Hlx | cut -d/ -f1,2; ss -H | wc -l""", shell=True)'"#,
+    );
+    ended.expect(0);
+    assert_eq!(
+        Vec::from_iter(output.split_whitespace()).join(" "),
+        "900 LISTEN 1 7 0.0.0.0:1000 0.0.0.0:* ESTAB 0 0 127.0.0.1:99 127.0.0.1:1000 \
+         u_str LISTEN 0 3 /run 2"
+    );
+}
+
+#[test]
+fn root_can_become_another_user_and_sees_process_1() {
+    let (ended, output) = administer("su nobody -s /bin/sh -c 'id -un'; ps -o comm= 1");
+    ended.expect(0);
+    assert_eq!(output, "nobody\ninit\n");
+}
+
+#[test]
+fn a_setting_that_would_not_be_obeyed_stops_the_run_and_names_the_program() {
+    administer("sysctl -w net.core.somaxconn=4096").0.expect(0);
+    let (ended, _) = administer("sysctl -w net.core.somaxconn=5; true");
+    ended.expect(3).says("write:/proc/sys/net/core/somaxconn").says("sysctl.1001");
+}
+
+#[test]
+fn in_a_capture_of_either_host_an_answer_follows_its_cause() {
+    let bench = Bench::default();
+    bench.compile("programs/stream.c", &[]);
+    let scenario = "general: { stop_time: 1 min }
+hosts:
+  client: { processes: [{ path: ./stream, args: send 11.1.1.1 30000, start_time: 1s }] }
+  server: { ip_addr: 11.1.1.1, processes: [{ path: ./stream, args: receive 1 }] }
+";
+    bench.run(scenario, "run", "--payloads").expect(0);
+    for host in ["client", "server"] {
+        bench.tidelock(&format!("trace packets run --host {host} --pcap {host}.pcap")).expect(0);
+        let mut tshark = Command::new("tshark");
+        tshark.args(["-Y", "tcp.analysis.flags && !tcp.analysis.window_update", "-r"]);
+        assert_eq!(execute(tshark.arg(bench.path(format!("{host}.pcap")))).expect(0).stdout, "");
+    }
+}

@@ -73,9 +73,11 @@ fn it_goes_back_and_forth_and_keeps_breakpoints() {
         "continue",
         "goto 9500ms",
         "print ticks",
+        "go-back 4s",
+        "print ticks",
     ];
     let ended = debug(&stored("count", &[], 0), "run --at 7.5s", &commands).expect(0);
-    assert_eq!(values(&ended), ["7", "1", "0.25", "9"]);
+    assert_eq!(values(&ended), ["7", "1", "0.25", "9", "5"]);
 }
 
 #[test]
@@ -160,6 +162,28 @@ fn children_pass_the_parents_breakpoints_and_can_be_chosen() {
     let commands = ["break tick", "continue", "print step", "continue"];
     let ended = debug(&bench, "run --process 1001", &commands).expect(0);
     assert_eq!(values(&ended.says(IDENTICAL)), ["100"]);
+}
+
+#[test]
+fn the_symbols_follow_a_change_of_program() {
+    let bench = stored("count", &[], 0);
+    let script = "-c 'sleep 1; exec /scenario/suspect count'";
+    bench.run(&tidelock_tests::alone("/bin/sh", script), "script", "").expect(0);
+    let commands = [
+        "goto 3.5s",
+        "print ticks",
+        "break tick",
+        "goto 0.5s sleep",
+        "backtrace",
+        "goto 0 suspect",
+        // gdb has turned the breakpoint off, because `sleep` has no such function.
+        "enable",
+        "continue",
+        "print ticks",
+    ];
+    let ended = debug(&bench, "script --at 0.5s", &commands).expect(0);
+    assert_eq!(values(&ended), ["2", "0"], "{ended:?}");
+    ended.says("its other processes").says("nanosleep").says("Breakpoint 1, tick");
 }
 
 #[test]

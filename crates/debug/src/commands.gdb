@@ -4,6 +4,8 @@ set can-use-hw-watchpoints 0
 set breakpoint pending on
 
 define tidelock-connect
+  # The process may run another program there. With no executable, gdb asks for it.
+  exec-file
   with confirm off -- target remote | exec "$TIDELOCK" debug "$TIDELOCK_RUN" --host "$TIDELOCK_HOST" --serve $arg0 $arg1
 end
 document tidelock-connect
@@ -14,12 +16,19 @@ define goto
   if $argc == 2
     tidelock-connect --at=$arg0 --process=$arg1
   else
-    tidelock-connect --at=$arg0 --process="$TIDELOCK_PROCESS"
+    tidelock-connect --at $arg0
   end
 end
 document goto
 Go to a virtual time, earlier or later, by replaying: goto TIME [PROCESS]
 Breakpoints are kept. A time has no space in it, as in 12.5s or 250ms.
+end
+
+define go-back
+  tidelock-connect --back $arg0
+end
+document go-back
+Go back by a span of virtual time, by replaying: go-back SPAN
 end
 
 define goto-event

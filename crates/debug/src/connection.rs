@@ -6,12 +6,14 @@ use std::sync::mpsc::{self, Receiver};
 use gdbstub::conn::Connection;
 use gdbstub::stub::GdbStub;
 use gdbstub::stub::state_machine::GdbStubStateMachine as State;
+use tidelock_protocol::{Instant, Span};
 use tidelock_runner::Alone;
 
+use crate::bookmark::Bookmark;
 use crate::history::Destination;
 use crate::session::Session;
 use crate::stub::{Reason, Stub};
-use crate::{Error, Result, Wish};
+use crate::{Error, Moment, Result, Wish};
 
 const PACKET_BYTES: usize = 32 << 10;
 const CTRL_C: u8 = 3;
@@ -30,9 +32,20 @@ impl Connection for Output {
     }
 }
 
-/// Replays the host as far as `wish` says, and then serves gdb until it leaves.
-pub fn serve(alone: &Alone, wish: &Wish) -> Result<()> {
-    let (input, destination) = (listen(), Destination::find(alone, wish)?);
+/// Replays the host as far as `wish` says, and then serves gdb until it leaves. With `back`, the
+/// time is that much before the one at which gdb last was.
+pub fn serve(alone: &Alone, mut wish: Wish, back: Option<Span>) -> Result<()> {
+    let (input, bookmark) = (listen(), Bookmark::open()?);
+    if let Some((then, process)) = bookmark.read() {
+        if let Some(back) = back {
+            let nanos = then.as_nanos().saturating_sub(back.as_nanos());
+            wish.moment = Moment::Time(Instant::from_nanos(nanos));
+        }
+        if let Moment::Time(_) = wish.moment {
+            wish.process.get_or_insert(process.to_string());
+        }
+    }
+    let destination = Destination::find(alone, &wish)?;
     let session = Session::arrive(alone, &destination)?;
     let (life, others) = (&session.life, &destination.others);
     let (process, program) = (life.process, life.program.escape_debug());
@@ -40,8 +53,11 @@ pub fn serve(alone: &Alone, wish: &Wish) -> Result<()> {
     if !others.is_empty() {
         eprintln!("tidelock: its other processes:{others}");
     }
-    let mut stub = Stub::new(session, destination.thread);
+    bookmark.write(session.now, process)?;
+    converse(Stub::new(session, destination.thread), &input, &bookmark)
+}
 
+fn converse(mut stub: Stub, input: &Receiver<u8>, bookmark: &Bookmark) -> Result<()> {
     let output = Output(BufWriter::new(io::stdout()));
     let builder = GdbStub::builder(output).packet_buffer_size(PACKET_BYTES).build();
     let mut state =
@@ -58,6 +74,7 @@ pub fn serve(alone: &Alone, wish: &Wish) -> Result<()> {
                     .flush()
                     .map_err(|error| Error::Protocol(error.to_string()))?;
                 let reason = stub.run(&|| input.try_iter().any(|byte| byte == CTRL_C))?;
+                bookmark.write(stub.session.now, stub.session.life.process)?;
                 running.report_stop(&mut stub, reason)
             }
             // It came too late: the host had stopped already.

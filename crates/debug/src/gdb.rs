@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidelock_runner::Alone;
 
 use crate::history::Destination;
-use crate::{Error, Moment, Result, Wish, sysroot};
+use crate::{Error, Moment, Result, Wish, bookmark, sysroot};
 
 const COMMANDS: &str = include_str!("commands.gdb");
 
@@ -46,6 +46,7 @@ pub fn run_gdb(
     command
         .env("TIDELOCK", std::env::current_exe().map_err(cannot("find this program"))?)
         .env("TIDELOCK_RUN", std::path::absolute(run).map_err(cannot("find the run"))?)
+        .env(bookmark::VARIABLE, folder.path().join("bookmark"))
         .env("TIDELOCK_HOST", alone.name())
         .env("TIDELOCK_PROCESS", wish.process.as_ref().unwrap_or(&pid));
     let mut gdb = command.spawn().map_err(cannot("start gdb"))?;

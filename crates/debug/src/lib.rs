@@ -4,6 +4,7 @@
 //! [`serve`] replays the host alone and speaks gdb's remote protocol. It only ever goes forwards:
 //! to go back, gdb starts another.
 
+mod bookmark;
 mod connection;
 mod gdb;
 mod history;

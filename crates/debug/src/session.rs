@@ -211,7 +211,7 @@ impl<'a> Session<'a> {
             End::Exec { program } => {
                 let (program, after) = (program.escape_debug(), at + Span::from_nanos(1));
                 eprintln!(
-                    "tidelock: process {process} now runs {program}; `goto {after} {process}` follows it"
+                    "tidelock: process {process} now runs {program}; `goto {after}` follows it"
                 );
                 return Ok(Stop::Stuck);
             }

@@ -22,7 +22,7 @@ use crate::{Error, Result};
 pub type Reason = MultiThreadStopReason<u64>;
 
 pub struct Stub<'a> {
-    session: Session<'a>,
+    pub session: Session<'a>,
     /// gdb selects the first thread that it is told of, and a stop must name one.
     selected: Option<u32>,
     motion: Motion,
@@ -244,7 +244,10 @@ impl MonitorCmd for Stub<'_> {
     fn handle_monitor_cmd(&mut self, command: &[u8], mut out: ConsoleOutput<'_>) -> Result<()> {
         match command {
             b"when" => outputln!(out, "{}", self.session.now),
-            _ => outputln!(out, "Tidelock adds the commands `when`, `goto` and `goto-event`."),
+            _ => outputln!(
+                out,
+                "Tidelock adds the commands `when`, `goto`, `go-back` and `goto-event`."
+            ),
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use crate::error::{Error, Exit, Result};
 #[derive(clap::Args)]
 #[command(after_help = "\
 The host is replayed alone. Virtual time stands still while you look, and nothing can be changed.
-In gdb, `when` shows the time, and `goto TIME` or `goto-event N` goes to another, earlier or later.
+In gdb, `when` shows the time, and `goto TIME`, `go-back SPAN` and `goto-event N` go to another.
 Exits with 0 if gdb does, and otherwise with 1.
 
 Examples:
@@ -44,6 +44,9 @@ pub struct Debug {
     /// Speak gdb's remote protocol on stdin and stdout. This is what gdb starts
     #[arg(long, hide = true)]
     serve: bool,
+    /// For `go-back` in gdb
+    #[arg(long, hide = true, value_parser = instant, requires = "serve")]
+    back: Option<Instant>,
     /// More arguments for gdb
     #[arg(last = true, value_name = "GDB_ARGUMENTS")]
     arguments: Vec<OsString>,
@@ -58,7 +61,7 @@ impl Debug {
         let moment = self.at.map(Moment::Time).or(self.event.map(Moment::Event));
         let wish = Wish { moment: moment.unwrap_or(Moment::Start), process: self.process };
         if self.serve {
-            tidelock_debug::serve(&alone, &wish)?;
+            tidelock_debug::serve(&alone, wish, self.back.map(|span| span - Instant::ZERO))?;
             return Ok(Exit::Passed);
         }
         // Ctrl-C is for gdb alone.

@@ -107,7 +107,7 @@ static void fill(unsigned place) {
 
 static void open_one_of_everything(void) {
     int pair[2], one = 1;
-    close_range(0, ~0u, 0);
+    syscall(SYS_close_range, 0, ~0u, 0);
     mkdir("d", 0777), mkfifo("fifo", 0666), (void)!symlink("a", "link");
     (void)!write(open("a", O_RDWR | O_CREAT, 0666), ARENA, 9000);
     open("d", O_RDONLY), open("/bin/true", O_RDONLY), (void)!pipe(pair), (void)!write(pair[1], ARENA, 100);
@@ -149,14 +149,14 @@ static void make_a_call(void) {
         arguments[i] = is_fresh || !draw(4) ? value() : shared->kept[number][slot][i];
         if (abs((int)arguments[i]) == supervisor) return;
     }
+    // Sending gibibytes of zeros to nowhere works, but takes a second each time.
+    if (number == SYS_sendfile && arguments[3] >> 24 && (int64_t)arguments[3] > 0) arguments[3] = 1 << 20;
     if (number == SYS_kill && (int)arguments[0] == -1) return;
 
     shared->calls++;
     long result = call(number, arguments);
     int error = result < 0 && result > -PAGE ? -result : 0;
     shared->successes += !error;
-    // Nor what takes long, such as sending gibibytes of zeros to nowhere.
-    if (result > 1 << 20 && number != SYS_mmap && number != SYS_mremap) return;
     if (error == EINVAL || error == EBADF || error == ENOSYS || error == ENOTSOCK) return;
     slot = error ? error % 8 : 8 + (arguments[0] % 7 + arguments[1] + 3 * arguments[2]) % (KEPT - 8);
     memcpy(shared->kept[number][slot], arguments, sizeof arguments);

@@ -151,7 +151,9 @@ pub fn pop_frame(kernel: &mut Kernel) -> Error {
 
 fn restore(kernel: &mut Kernel) -> Result<()> {
     let now = kernel.context().registers;
-    let context: UserContext = kernel.user.read(UserPtr::new(now.rsp))?;
+    // Not hashed: it holds flags that the manuals leave undefined, and processors differ on.
+    let mut context = UserContext::new_zeroed();
+    kernel.user.peek(now.rsp, context.as_mut_bytes())?;
     if context.registers.flags & TRAP_FLAG != 0 {
         return Err(Error::unsupported("rt_sigreturn:single_step", Errno::EINVAL));
     }

@@ -207,6 +207,7 @@ impl FromStr for Instruction {
 }
 
 /// What an `UnsupportedSyscall` names: a syscall, or after a colon one of its flags or options.
+/// A final `*` stands for any ending.
 #[derive(Serialize)]
 pub struct Feature(pub String);
 
@@ -217,7 +218,9 @@ impl FromStr for Feature {
         let call = text.split(':').next().unwrap_or(text);
         let known = || Sysno::iter().map(|call| call.name()).chain(["ia32"]);
         let is_number = call.strip_prefix("syscall_").is_some_and(|it| it.parse::<u64>().is_ok());
-        if is_number || known().any(|known| known == call) {
+        let is_pattern =
+            call.strip_suffix('*').is_some_and(|start| known().any(|it| it.starts_with(start)));
+        if is_number || is_pattern || known().any(|known| known == call) {
             return Ok(Self(text.to_owned()));
         }
         let help = match call.contains(|letter: char| letter.is_ascii_uppercase()) {

@@ -198,3 +198,13 @@ fn a_full_disk_gives_no_result() {
     command.args(["--map-root-user", "--mount", "sh", "-c", &script]).current_dir(bench.path(""));
     assert_eq!(execute(&mut command).says("No space left").stdout, "exit 4\n");
 }
+
+/// No limit of one process stops a hog that is many.
+#[test]
+fn a_machine_that_runs_out_of_memory_kills_a_guest_first() {
+    let bench = bench_with("trouble");
+    let (mut child, guests) = start_endless(&bench);
+    let adjustment = fs::read_to_string(format!("/proc/{}/oom_score_adj", guests[0]));
+    child.kill().and_then(|()| child.wait()).expect("it is killed");
+    assert_eq!(adjustment.expect("the guest was alive"), "1000\n");
+}

@@ -48,3 +48,7 @@ one worker.
   evenly over code that waits for memory.
 - Hosts' page tables made us try huge pages for the shim's code and the world's table. They save page faults at
   start-up. In steady state we could not see a gain above the noise.
+- Prefetching the host's heap at each wake-up, a line of every page or every line of the first 64 KiB, was no quicker:
+  43.8 s and 41.2 s of CPU against 38.3 s without, run side by side on a loaded machine. It was not kept.
+- Arming the `cpuid` trap in the workers too, so that a switch needn't change it, gave results on either side of the
+  noise on the small scenario, and needs a signal handler in the engine. It was not kept.

@@ -10,46 +10,27 @@
 #![no_std]
 #![forbid(unsafe_code)]
 #![deny(clippy::float_arithmetic)]
-#![allow(dead_code, unused_imports)] // Until every subsystem has its callers.
 
 extern crate alloc;
 
 mod cpu;
-
 mod error;
-
 mod file;
-
 mod filesystem;
-
-mod ipc;
-
 mod id_map;
-
+mod ipc;
 mod memory;
-
 mod network;
-
 pub mod platform;
-
 mod recorder;
-
 mod schedule;
-
 mod signal;
-
 mod slab;
-
 mod socket;
-
 mod store;
-
 pub mod syscall;
-
 mod task;
-
 mod time;
-
 mod user;
 
 use tidelock_protocol::random::Random;
@@ -106,11 +87,8 @@ pub struct Kernel {
 
     files: file::OpenFiles,
     terminals: file::terminal::Terminals,
-
     filesystem: filesystem::Filesystem,
-
     network: network::Network,
-
     sockets: socket::Sockets,
 }
 
@@ -141,13 +119,9 @@ impl Kernel {
 
             files: file::OpenFiles::default(),
             terminals: file::terminal::Terminals::new(),
-
             filesystem: filesystem::Filesystem::default(),
-
             network: network::Network::new(world, host),
-
             sockets: socket::Sockets::default(),
-
             plan,
         };
         task::boot(&mut kernel);

@@ -8,26 +8,16 @@
 extern crate alloc;
 
 pub mod call;
-
 pub mod debug;
-
 pub mod layout;
-
 pub mod lower;
-
 pub mod mailbox;
-
 pub mod packet;
-
 pub mod random;
-
 pub mod record;
-
 pub mod time;
-
-pub mod xsave;
-
 pub mod world;
+pub mod xsave;
 
 pub use packet::{Envelope, HostId};
 pub use time::{Instant, Span};

@@ -43,41 +43,23 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     Init(commands::init::Init),
-
     Run(commands::run::Run),
-
     Replay(commands::replay::Replay),
-
     Debug(commands::debug::Debug),
-
     Bundle(commands::bundle::Bundle),
-
     Sweep(commands::sweep::Sweep),
-
     Worker(commands::worker::Worker),
-
     Cluster(commands::cluster::Cluster),
-
     Results(commands::results::Results),
-
     Fetch(commands::fetch::Fetch),
-
     Collect(commands::collect::Collect),
-
     Shrink(commands::shrink::Shrink),
-
     Verify(commands::verify::Verify),
-
     Diff(commands::diff::Diff),
-
     Trace(commands::trace::Trace),
-
     Doctor(commands::doctor::Doctor),
-
     Report(commands::report::Report),
-
     Schema(commands::schema::Schema),
-
     Completions(commands::completions::Completions),
 
     #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
@@ -88,43 +70,24 @@ impl Command {
     fn execute(self) -> Result<Exit> {
         match self {
             Self::Init(command) => command.execute(),
-
             Self::Run(command) => command.execute(),
-
             Self::Replay(command) => command.execute(),
-
             Self::Debug(command) => command.execute(),
-
             Self::Bundle(command) => command.execute(),
-
             Self::Sweep(command) => command.execute(),
-
             Self::Worker(command) => command.execute(),
-
             Self::Cluster(command) => command.execute(),
-
             Self::Results(command) => command.execute(),
-
             Self::Fetch(command) => command.execute(),
-
             Self::Collect(command) => command.execute(),
-
             Self::RunForWorker => Ok(tidelock_sweep::serve_parent().map(|()| Exit::Passed)?),
-
             Self::Shrink(command) => command.execute(),
-
             Self::Verify(command) => command.execute(),
-
             Self::Diff(command) => command.execute(),
-
             Self::Trace(command) => command.execute(),
-
             Self::Doctor(command) => command.execute(),
-
             Self::Report(command) => command.execute(),
-
             Self::Schema(command) => command.execute(),
-
             Self::Completions(command) => command.execute(),
         }
     }

@@ -122,9 +122,9 @@ impl Balance {
         }
         to_rouse.iter().for_each(|&roused| self.is_idle[roused] = false);
         self.is_idle[worker] = false;
-        if needs_help && let Some(helper) = self.is_idle.iter().position(|&is_idle| is_idle) {
-            self.is_idle[helper] = false;
-            to_rouse.push(helper);
+        if needs_help && let Some(spare) = self.is_idle.iter().position(|&is_idle| is_idle) {
+            self.is_idle[spare] = false;
+            to_rouse.push(spare);
         }
         self.is_idle[worker] = taken == 0;
     }

@@ -4,7 +4,7 @@
 use tidelock_protocol::debug::Watched;
 use tidelock_protocol::random::Random;
 
-use super::{Call, Context, SpaceId, Watcher};
+use super::{Call, Context, Watcher};
 use crate::id_map::IdMap;
 use crate::platform::CpuState;
 use crate::prelude::*;

@@ -45,7 +45,7 @@ mod socket;
 use syscalls::Sysno;
 use tidelock_protocol::call::{Kind, Signature};
 
-pub(crate) use declare::{Argument, Handler, Syscall, kinds_of};
+pub(crate) use declare::{Handler, Syscall, kinds_of};
 
 const FAMILIES: &[&[Syscall]] = &[
     // Descriptors and memory.

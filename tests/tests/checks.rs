@@ -69,6 +69,7 @@ fn a_process_is_not_blamed_for_what_a_fault_did() {
 fn each_host_must_print_a_line_in_time() {
     let script = "printf rea; sleep $((5 + $0 * 10)); echo dy";
     assert_passes(script, "checks: [{ must_print: ^ready$ }]");
+    assert_passes(r"printf 'ready\r\n'", "checks: [{ must_print: ^ready$ }]");
     assert_passes(script, "checks: [{ must_print: ^ready$, by: 9s, hosts: h0 }]");
     let check = "checks: [{ must_print: ^ready$, by: 9s, name: starts }]";
     assert_fails(script, check, "check `starts`", &[("h1", 9)]);

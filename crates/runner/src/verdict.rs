@@ -93,8 +93,9 @@ fn final_states(
             let ending = process.end.as_ref().unwrap_or(&still_running);
             let state = state_of(ending.status);
             if state != expected && !is_work_of_fault(plan, process, ending) {
+                let verb = if matches!(expected, FinalState::Exited(_)) { "have" } else { "be" };
                 let mut text = format!(
-                    "{}: {}, but was expected to be {expected}",
+                    "{}: {}, but was expected to {verb} {expected}",
                     process.label(),
                     ending.status
                 );

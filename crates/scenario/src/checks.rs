@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use regex::bytes::Regex as Pattern;
+use regex::bytes::RegexBuilder;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::document::values::{Located, Words};
@@ -114,7 +115,8 @@ fn checker(command: &Located<Words>, timeout: Duration, places: &Places) -> Resu
 }
 
 fn pattern(text: &Located<String>) -> Result<Pattern> {
-    Pattern::new(text).map_err(|error| {
+    // So that `$` also ends a line of a network protocol, before its carriage return.
+    RegexBuilder::new(text).multi_line(true).crlf(true).build().map_err(|error| {
         let error = error.to_string();
         let cause = error.rsplit("error: ").next().unwrap_or_default();
         text.mistake(format!("bad regular expression: {cause}"), "put `\\` before a plain ( [ or {")

@@ -5,6 +5,7 @@ mod arguments;
 mod attempt;
 mod commands;
 mod error;
+mod hints;
 mod output;
 mod sweeping;
 

@@ -6,6 +6,7 @@ use tidelock_trace::Durability;
 
 use crate::attempt::{self, Computing};
 use crate::error::{Exit, Result};
+use crate::hints;
 use crate::output::{conclude, note};
 
 /// Run a scenario with one seed, store its trace, and print its digest
@@ -41,6 +42,10 @@ impl Run {
         let durability = if self.scratch { Durability::Scratch } else { Durability::Synced };
         let finished = attempt::run(attempt, &out, self.computing.options(durability))?;
         let exit = attempt::summarise(&finished);
+        if exit == Exit::Failed {
+            let hints = hints::after_failure(&out, &finished.hosts, scenario.folder());
+            hints.into_iter().flatten().for_each(note);
+        }
         note(format_args!("stored in {}", out.display()));
         conclude(exit, format_args!("digest {}", finished.manifest.digest))
     }

@@ -1,0 +1,68 @@
+//! Most first runs fail because a program gives up at once. This says what it printed last, and
+//! looks for the commonest reasons. They are guesses, so they are shown and never stored.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::Path;
+
+use tidelock_protocol::record::Status;
+use tidelock_protocol::world::{ProcessPlan, SCENARIO_FOLDER};
+use tidelock_trace::{HostSummary, Run, layout};
+
+const LAST_LINES: usize = 5;
+const LAST_BYTES: u64 = 1024;
+
+/// About the run's first failure, if that is the end of a process.
+pub fn after_failure(
+    folder: &Path,
+    hosts: &[HostSummary],
+    scenario_folder: &Path,
+) -> Option<Vec<String>> {
+    let run = Run::open(folder).ok()?;
+    let failure = run.manifest().verdict.failures.first()?;
+    let name = failure.host.as_ref()?;
+    let host = run.world().resolve(name)?;
+    let (process, end) = hosts[host.index()].processes.iter().find_map(|process| {
+        Some((process, process.end.as_ref().filter(|end| Some(end.at) == failure.at_ns)?))
+    })?;
+    let label = process.label();
+    let last_words = ["stdout", "stderr"].into_iter().filter_map(|stream| {
+        let path = folder.join(layout::HOSTS).join(name).join(format!("{label}.{stream}"));
+        let lines = last_lines(&path).ok().filter(|lines| !lines.is_empty())?;
+        Some(format!("note: {} ends with:{lines}", path.display()))
+    });
+    let mut hints: Vec<String> = last_words.collect();
+    let plan = run.world().plan(host);
+    hints.extend(misplaced_file(plan.processes.get(process.planned as usize)?, scenario_folder));
+    if end.status == Status::Exited(0) {
+        hints.push(format!(
+            "help: if {} puts itself in the background, give it its option to stay in the foreground",
+            process.program
+        ));
+    }
+    Some(hints)
+}
+
+/// Each on a new line, and with nothing that a terminal would obey.
+fn last_lines(path: &Path) -> io::Result<String> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LAST_BYTES)))?;
+    file.read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    let lines: Vec<&str> = text.lines().collect();
+    let last = &lines[lines.len().saturating_sub(LAST_LINES)..];
+    Ok(last.iter().map(|line| "\n  ".to_owned() + &line.replace(char::is_control, " ")).collect())
+}
+
+/// An argument that names a file beside the scenario by a path that a guest can't follow.
+fn misplaced_file(process: &ProcessPlan, scenario_folder: &Path) -> Option<String> {
+    let mut values = process.arguments.iter().skip(1).filter_map(|word| word.rsplit('=').next());
+    values.find_map(|value| {
+        let real = scenario_folder.join(value);
+        let name = real.strip_prefix(scenario_folder).ok().filter(|_| real.is_file())?.display();
+        Some(format!(
+            "help: a process starts in a folder of its own; \
+             to it, `{value}` beside the scenario is `{SCENARIO_FOLDER}/{name}`"
+        ))
+    })
+}

@@ -11,7 +11,7 @@ static const uint64_t SHIM = 0x6f0000000000, VSYSCALL = 0xffffffffff600000;
 
 static void on_fault(int signal, siginfo_t *info, void *context) {
     greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
-    uint64_t address = signal == SIGILL || signal == SIGTRAP ? 0 : (uint64_t)info->si_addr;
+    uint64_t address = signal == SIGSEGV ? (uint64_t)info->si_addr : 0;
     printf("SIG%s code %d at %lx trap %lld\n", sigabbrev_np(signal), info->si_code, address, registers[REG_TRAPNO]);
     _exit(0);
 }
@@ -63,6 +63,9 @@ int main(int argc, char **argv) {
     CASE("sysenter", __asm__ volatile("sysenter"));
     CASE("vmcall", __asm__ volatile("vmcall"));
     CASE("vmmcall", __asm__ volatile("vmmcall"));
+    // In the simulator's memory they are followed by whichever file some host asked for next.
+    CASE("past the trampolines", char *page = (char *)0x555555554000 - PAGE;
+         printf("%d\n", *((volatile char *)MUST(mremap(page, PAGE, 2 * PAGE, MREMAP_MAYMOVE)) + PAGE)));
     // The real kernel reports the address after a `syscall`, which would be the shim's first.
     CASE("just below the shim", __asm__ volatile("jmp *%0" : : "r"(generate(SHIM - 2, "\x0f\x05", 2)), "a"(SYS_getpid)));
 }

@@ -18,12 +18,9 @@
 #include <sys/un.h>
 
 #include "guest.h"
-
-#define COUNT(array) (sizeof(array) / sizeof *(array))
-#define PICK(array) (array)[draw(COUNT(array))]
+#include "random.h"
 
 enum { NUMBERS = 470, KEPT = 64, BATCH = 600, OBJECTS = 256, OBJECT_BYTES = 256, PAGE = 4096 };
-static const uint64_t SHIM = 0x6f0000000000, USER_END = 0x7ffffffff000;
 // Objects to point at, and then pages to map, unmap and protect.
 static char *const ARENA = (char *)0x20000000, *const PAGES = (char *)0x20000000 + OBJECTS * OBJECT_BYTES;
 
@@ -31,17 +28,9 @@ static struct {
     uint64_t calls, successes, kept[NUMBERS][KEPT][6];
     uint8_t is_kept[NUMBERS][KEPT];
 } *shared;
-static uint64_t state;
 static pid_t supervisor, self;
 // A batch makes most of its calls from a few runs of numbers, so that they meet each other's effects.
 static unsigned favourites[4];
-
-static uint64_t draw(uint64_t bound) {
-    uint64_t mixed = state += 0x9e3779b97f4a7c15;
-    mixed = (mixed ^ mixed >> 30) * 0xbf58476d1ce4e5b9;
-    mixed = (mixed ^ mixed >> 27) * 0x94d049bb133111eb;
-    return bound ? (mixed ^ mixed >> 31) % bound : mixed ^ mixed >> 31;
-}
 
 static uint64_t object(void) { return (uint64_t)ARENA + draw(OBJECTS) * OBJECT_BYTES; }
 
@@ -192,7 +181,7 @@ static void make_a_batch(void) {
 }
 
 int main(int argc, char **argv) {
-    state = strtoull(argv[1], 0, 10), supervisor = getpid();
+    state = strtoull(argv[1], 0, 10), supervisor = MUST(setsid());
     shared = (void *)MUST(mmap((void *)0x123456789000, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     MUST(mmap(ARENA, PAGES + 8 * PAGE - ARENA, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
     MUST(munmap(PAGES, PAGE));

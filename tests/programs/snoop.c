@@ -122,7 +122,7 @@ static void on_signal(int signal, siginfo_t *info, void *context) {
 
 static void *stack_left_overs(void *unused) {
     char *here = __builtin_frame_address(0);
-    print_bytes("below the stack", here - (256 << 10), 256 << 10);
+    print_bytes("below the stack", here - (96 << 10), 96 << 10);
     return 0;
 }
 

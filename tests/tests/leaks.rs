@@ -87,6 +87,7 @@ fn what_real_kernels_and_processors_disagree_on_has_one_answer() {
         ("sysenter", illegal),
         ("vmcall", illegal),
         ("vmmcall", illegal),
+        ("past the trampolines", "SIGBUS code 2 at 0 trap 14"),
         ("just below the shim", "ENOMEM"),
     ];
     let expected: String = expected
@@ -114,6 +115,16 @@ hosts:
     bench.tidelock("verify run").expect(0);
     bench.tidelock("replay run --workers 2 --strict-lockstep --no-fast-path").expect(0);
     assert!(bench.json("run/stats.json")["syscalls"].as_u64() > Some(100_000));
+}
+
+#[test]
+fn damaged_programs_are_refused_or_crash_by_themselves() {
+    let bench =
+        bench_for("random_programs", &[], &(alone("./random_programs", "1 5000") + LENIENT));
+    bench.tidelock("run scenario.yaml --out run").expect(0);
+    let counts = bench.output("run", "host", "stdout");
+    assert!(counts.split(", ").all(|count| !count.starts_with("0 ")), "{counts}");
+    bench.tidelock("replay run").expect(0);
 }
 
 #[test]

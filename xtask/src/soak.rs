@@ -119,6 +119,7 @@ fn run_pair(example: &Example, seed: u64) -> [Option<String>; 2] {
     let digests = runs.each_ref().map(Twisted::digest);
     if digests[0] != digests[1] || digests[0].is_none() {
         eprintln!("{}, seed {seed}: {digests:?}", example.name);
+        name_changed_inputs(&runs);
         for (run, twists) in runs.into_iter().zip(twists) {
             let said = run.ended.stderr.lines().find(|line| line.starts_with("error"));
             let folder = run.bench.keep().join(&run.out);
@@ -126,6 +127,20 @@ fn run_pair(example: &Example, seed: u64) -> [Option<String>; 2] {
         }
     }
     digests
+}
+
+/// The usual cause is a package that was installed between the two runs.
+fn name_changed_inputs(runs: &[Twisted; 2]) {
+    let inputs = |run: &Twisted| {
+        run.digest()?;
+        run.bench.json(&format!("{}/manifest.json", run.out))["inputs"].as_object().cloned()
+    };
+    let [Some(first), Some(second)] = runs.each_ref().map(inputs) else { return };
+    for (path, facts) in &first {
+        if second.get(path).is_some_and(|other| other != facts) {
+            eprintln!("  the input {path} differs");
+        }
+    }
 }
 
 fn draw_twists(example: &str, random: &mut fastrand::Rng) -> Vec<Twist> {

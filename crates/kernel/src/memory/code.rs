@@ -64,6 +64,7 @@ fn provide_trampolines(kernel: &mut Kernel, pages: &Range<u64>, mapping: &Mappin
     }
     let source = Source::Trampolines {
         input_offset: patched.trampolines.offset,
+        bytes: patched.trampolines.length,
         file_number,
         code: pages.start,
     };

@@ -68,6 +68,7 @@ pub(super) enum Source {
     /// They serve the patched code at `code`.
     Trampolines {
         input_offset: u64,
+        bytes: u64,
         file_number: u64,
         code: u64,
     },
@@ -107,8 +108,7 @@ impl Source {
         match self {
             Self::Input { content, .. } => content.original.length,
             Self::Written { node, .. } => node.size(),
-            Self::Shared { bytes, .. } => *bytes,
-            Self::Trampolines { .. } => Extent::BYTES,
+            Self::Shared { bytes, .. } | Self::Trampolines { bytes, .. } => *bytes,
         }
     }
 }

@@ -60,6 +60,8 @@ fn mistakes_in_a_graph_are_shown_in_the_scenario() {
     assert_reported(&broken(&edge(0, 7, 1)), 10, &["node 7"]);
     assert_reported(&broken("edge [ latency \"1 mss\" ]"), 10, &["is not a time"]);
     assert_reported(&broken("edge [ latency 1 ms ]"), 10, &["no value"]);
+    assert_reported(&broken("edge ["), 10, &["no `latency`"]);
+    assert_reported(&broken("label ["), 11, &["ends too soon"]);
     assert_reported(&broken("label \"open"), 10, &["ends too soon"]);
     assert_reported(&broken(&edge(0, 1, 1)), 6, &["no way from node 0 to node 2"]);
     let directed = ["directed 1".to_owned(), edge(0, 0, 1), edge(0, 1, 1), edge(1, 2, 1)];

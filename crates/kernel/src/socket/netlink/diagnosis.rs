@@ -12,6 +12,8 @@ use crate::socket::{inode_of, options};
 const BY_FAMILY: u16 = 20;
 /// The attribute of a request that holds a filter.
 const BYTECODE: u16 = 1;
+/// The one that holds a protocol whose number needs more than a byte.
+const PROTOCOL: u16 = 3;
 /// The attribute of an answer that holds a `tcp_info`.
 const INFO: u16 = 2;
 
@@ -71,7 +73,8 @@ pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
         _ => return Ok(Vec::new()),
     };
     let query: Query = request.fixed()?;
-    let protocol = match query.protocol.into() {
+    let wide = request.attribute::<Query>(PROTOCOL).and_then(|it| u32::read_from_bytes(it).ok());
+    let protocol = match wide.unwrap_or(query.protocol.into()) {
         SOL_TCP => Protocol::Tcp,
         SOL_UDP => Protocol::Udp,
         SOL_RAW => Protocol::RawIcmp,

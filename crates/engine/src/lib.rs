@@ -21,6 +21,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidelock_inputs::Inputs;
+use tidelock_protocol::profile::Activity;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
@@ -37,6 +38,7 @@ pub struct Options {
     pub strict_lockstep: bool,
     pub keeps_payloads: bool,
     pub uses_cpuid_faulting: bool,
+    pub is_profiled: bool,
     /// The real CPU time that a thread may use with no call, before the attempt is given up.
     pub cpu_budget: Duration,
 }
@@ -53,7 +55,7 @@ pub struct Tap<'a> {
     pub sink: &'a Sink<'a>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Summary {
     /// The stop time, or sooner after a named error.
     pub end: Instant,
@@ -61,6 +63,8 @@ pub struct Summary {
     pub stopped_by: Option<HostId>,
     pub wakeups: u64,
     pub guests_cpu: Duration,
+    /// For each host of a profiled run, by [`tidelock_protocol::profile::Activity`].
+    pub ticks: Vec<[u32; Activity::COUNT]>,
 }
 
 /// Why an attempt has no result.
@@ -139,5 +143,6 @@ pub fn run(
     });
     let wakeups = crew.wakeups.load(Relaxed);
     let (end, stopped_by) = crew.into_result()?;
-    Ok(Summary { end, stopped_by, wakeups, guests_cpu })
+    let ticks = if options.is_profiled { shared.ticks() } else { Vec::new() };
+    Ok(Summary { end, stopped_by, wakeups, guests_cpu, ticks })
 }

@@ -18,6 +18,7 @@ use tidelock_protocol::Span;
 use tidelock_protocol::layout::{CATALOG, MAILBOX, SWITCHBOARD, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{Bell, Mailbox, Setup, Switchboard};
+use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 
 use crate::{Error, Options, cannot};
 
@@ -67,6 +68,7 @@ impl Shared {
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
+            is_profiled: options.is_profiled,
             cpu_budget: options
                 .cpu_budget
                 .as_nanos()
@@ -115,6 +117,15 @@ impl Shared {
         // SAFETY: it is in the mapping, and any bytes are a mailbox. The key keeps other workers
         // out, and the host sleeps.
         unsafe { &mut *self.at(MAILBOX.offset + u64::from(key.0.0) * MAILBOX.bytes) }
+    }
+
+    pub fn ticks(&self) -> Vec<[u32; Activity::COUNT]> {
+        let of = |host| {
+            let at = MAILBOX.offset + u64::from(host) * MAILBOX.bytes + TICKS_AT;
+            // SAFETY: it is in the mapping, and all atomics.
+            unsafe { &*self.at::<Ticks>(at) }.each_ref().map(|count| count.load(Acquire))
+        };
+        self.hosts.clone().map(of).collect()
     }
 
     pub fn bell_of_worker(&self, worker: usize) -> Bell {

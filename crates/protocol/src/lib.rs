@@ -13,6 +13,9 @@ pub mod layout;
 pub mod lower;
 pub mod mailbox;
 pub mod packet;
+
+pub mod profile;
+
 pub mod random;
 pub mod record;
 pub mod time;

@@ -36,6 +36,7 @@ pub struct Setup {
     pub engine_pid: u32,
     pub keeps_payloads: bool,
     pub uses_cpuid_faulting: bool,
+    pub is_profiled: bool,
 }
 
 impl Switchboard {

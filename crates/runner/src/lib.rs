@@ -6,6 +6,7 @@ mod arrivals;
 mod bundle;
 mod checks;
 mod files;
+mod profile;
 mod recipe;
 mod verdict;
 
@@ -13,7 +14,6 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tidelock_inputs::{Inputs, Listing, Source};
 use tidelock_protocol::Instant;
@@ -23,6 +23,8 @@ use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
 pub use crate::files::source_of;
+pub use crate::profile::{Activity, Profile};
+use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
 
 /// Runs of different versions need not agree.
@@ -72,6 +74,7 @@ pub struct Options {
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
+    pub is_profiled: bool,
     pub durability: Durability,
 }
 
@@ -83,6 +86,7 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
+            is_profiled: self.is_profiled,
             cpu_budget: scenario.cpu_budget(),
         }
     }
@@ -96,6 +100,7 @@ impl Default for Options {
             keeps_payloads: false,
             uses_fast_path: true,
             uses_cpuid_faulting: true,
+            is_profiled: false,
             durability: Durability::Synced,
         }
     }
@@ -114,6 +119,7 @@ pub struct Finished {
     pub manifest: Manifest,
     pub hosts: Vec<HostSummary>,
     pub wall: Duration,
+    pub profile: Option<Profile>,
 }
 
 impl<'a> Attempt<'a> {
@@ -161,8 +167,13 @@ impl<'a> Attempt<'a> {
         let fast_path = options.uses_fast_path;
         let inputs = Inputs::new(self.source, tidelock_inputs::Options { fast_path })?;
         let engine_options = options.for_engine(self.scenario, world.host_count());
-        let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
+        let profiler = options.is_profiled.then(Profiler::start);
+        let sink = |host, records: &[u8]| {
+            let store = || Ok(writer.append(host, records)?);
+            profiler.as_ref().map_or_else(store, |profiler| profiler.time_trace(store))
+        };
         let summary = tidelock_engine::run(table, &inputs, &sink, None, engine_options, watch)?;
+        let profile = profiler.map(|profiler| profiler.finish(&summary, engine_options.workers));
 
         let draft = writer.finish()?;
         let mut evidence = checks::Evidence {
@@ -196,7 +207,7 @@ impl<'a> Attempt<'a> {
             stats: stats.into_iter().map(|(name, value)| (name.into(), value)).collect(),
             durability: options.durability,
         })?;
-        Ok(Finished { manifest, hosts, wall })
+        Ok(Finished { manifest, hosts, wall: started.elapsed(), profile })
     }
 }
 
@@ -206,8 +217,4 @@ pub fn check_processor() -> Result<()> {
         [answer.eax, answer.ebx, answer.ecx, answer.edx]
     });
     if missing.is_empty() { Ok(()) } else { Err(Error::Processor(missing)) }
-}
-
-fn own_cpu() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

@@ -13,7 +13,7 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::platform::Machine;
-use crate::{bell, debug, gate, linux, post, watchdog};
+use crate::{bell, debug, gate, linux, post, profiler, watchdog};
 
 /// What all of a host's processes share.
 struct Host {
@@ -65,9 +65,14 @@ pub fn boot(world: World<'static>, id: HostId) {
         HOST = Box::into_raw(Box::new(Host { kernel, processes: BTreeMap::new(), visit: None }));
     }
     add_process(SpaceId::FIRST, linux::own_pid());
-    watchdog::start();
+    start_timers();
     take_order();
     run(proceed());
+}
+
+fn start_timers() {
+    watchdog::start();
+    profiler::start();
 }
 
 pub extern "C" fn on_syscall() {
@@ -184,7 +189,7 @@ fn fork(child: SpaceId) {
                 sleep(&*bell);
             }
             post::listen_as(process(child).pid);
-            watchdog::start();
+            start_timers();
         }
     }
 }

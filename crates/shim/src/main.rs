@@ -24,6 +24,7 @@ mod launch;
 mod linux;
 mod platform;
 mod post;
+mod profiler;
 mod stepper;
 mod trap;
 mod watchdog;

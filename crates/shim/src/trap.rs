@@ -11,7 +11,7 @@ use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
-use crate::{bytes, cause, debug, gate, host, stepper, watchdog};
+use crate::{bytes, cause, debug, gate, host, profiler, stepper, watchdog};
 
 /// The trap that `int3` raises.
 const BREAKPOINT: u64 = 3;
@@ -68,6 +68,7 @@ pub fn install() {
     let flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTORER | SA_RESTART;
     let action = [on_signal as *const () as u64, flags.into(), sigreturn as *const () as u64, 0];
     let tick_action = [watchdog::on_tick as *const () as u64, action[1], action[2], 0];
+    let sample_action = [profiler::on_tick as *const () as u64, action[1], action[2], 0];
     let no_signals = 0_u64;
     // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
     // stack below the stack pointer, or at its top when the shim isn't using it.
@@ -77,6 +78,7 @@ pub fn install() {
             real!(rt_sigaction, signal, &raw const action, 0, size_of_val(&no_signals));
         }
         real!(rt_sigaction, SIGVTALRM, &raw const tick_action, 0, size_of_val(&no_signals));
+        real!(rt_sigaction, SIGPROF, &raw const sample_action, 0, size_of_val(&no_signals));
         real!(rt_sigprocmask, SIG_SETMASK, &raw const no_signals, 0, size_of_val(&no_signals));
     }
 }

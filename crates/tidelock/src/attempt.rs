@@ -38,6 +38,9 @@ pub struct Computing {
     /// Act as on a processor that can't trap `cpuid`
     #[arg(long)]
     no_cpuid_faulting: bool,
+    /// Show where the wall time went, and which hosts took it
+    #[arg(long)]
+    profile: bool,
 }
 
 impl Computing {
@@ -48,6 +51,7 @@ impl Computing {
             keeps_payloads: self.payloads,
             uses_fast_path: !self.no_fast_path,
             uses_cpuid_faulting: !self.no_cpuid_faulting,
+            is_profiled: self.profile,
             durability,
         }
     }
@@ -100,7 +104,8 @@ fn progress_bar(stop_time_ns: u64) -> ProgressBar {
 
 /// Tells stderr what happened, and returns the exit status for it.
 pub fn summarise(finished: &Finished) -> Exit {
-    let Finished { manifest, hosts, wall } = finished;
+    let Finished { manifest, hosts, wall, profile } = finished;
+    profile.iter().for_each(|profile| crate::profile::show(finished, profile));
     let named = || manifest.hosts.iter().map(|host| &host.name).zip(hosts);
     list(
         "spinners",

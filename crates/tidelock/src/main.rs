@@ -7,6 +7,7 @@ mod commands;
 mod error;
 mod hints;
 mod output;
+mod profile;
 mod sweeping;
 
 use std::process::ExitCode;

@@ -13,7 +13,12 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::TempDir;
 use xshell::{Shell, cmd};
 
+use super::marks::{self, Stretch};
 use super::memory;
+use super::scenarios::Steady;
+
+/// For a run of which only the counts matter.
+const COUNTING_WORKERS: usize = 8;
 
 pub struct Lab {
     /// In the project's root.
@@ -24,10 +29,11 @@ pub struct Lab {
     /// Where what is to run on one core runs. The first tends to get the interrupts.
     last_cpu: usize,
     round_trip_s: Option<f64>,
-    costs: BTreeMap<(String, usize), Cost>,
+    /// By scenario and workers.
+    steady_costs: BTreeMap<(String, usize), Cost>,
 }
 
-/// Of a whole run, from the command's start to its end, or the difference between two.
+/// Of a whole run, from the command's start to its end, or of a part of one.
 #[derive(Clone, Copy)]
 pub struct Cost {
     pub wall_s: f64,
@@ -79,7 +85,7 @@ impl Lab {
             tidelock: tidelock.map_or(Ok(own), std::path::absolute)?,
             last_cpu: (0..CpuSet::MAX_CPU).rfind(|&cpu| allowed.is_set(cpu)).context("no CPU")?,
             round_trip_s: None,
-            costs: BTreeMap::new(),
+            steady_costs: BTreeMap::new(),
         })
     }
 
@@ -99,17 +105,29 @@ impl Lab {
         time(self.on_one_core(program).args(arguments.split(' ')))
     }
 
-    pub fn cost(&mut self, scenario: &str, workers: usize) -> Result<Cost> {
-        let key = (scenario.to_owned(), workers);
-        if !self.costs.contains_key(&key) {
-            let cost = self.cost_of_file(&self.save(scenario)?, workers)?;
-            self.costs.insert(key.clone(), cost);
+    /// The counts are those of the whole run, less those of one that stops where the stretch begins.
+    pub fn steady_cost(&mut self, scenario: &Steady, workers: usize) -> Result<Cost> {
+        let key = (scenario.whole(), workers);
+        if !self.steady_costs.contains_key(&key) {
+            let mut run = self.run(&self.save(&key.0)?, workers)?;
+            let Stretch { wall_s, cpu_s } = marks::time(run.stderr(Stdio::null()), self.folder())?;
+            let whole = self.cost_of_last_run(wall_s)?;
+            let warm_up = self.cost_of_file(&self.save(&scenario.warm_up())?, COUNTING_WORKERS)?;
+            self.steady_costs.insert(key.clone(), Cost { wall_s, cpu_s, ..whole - warm_up });
         }
-        Ok(self.costs[&key])
+        Ok(self.steady_costs[&key])
+    }
+
+    /// On one core.
+    pub fn cost(&self, scenario: &str) -> Result<Cost> {
+        self.cost_of_file(&self.save(scenario)?, 1)
     }
 
     pub fn cost_of_file(&self, scenario: &Path, workers: usize) -> Result<Cost> {
-        let wall_s = time(&mut self.run(scenario, workers)?)?;
+        self.cost_of_last_run(time(&mut self.run(scenario, workers)?)?)
+    }
+
+    fn cost_of_last_run(&self, wall_s: f64) -> Result<Cost> {
         let stats = self.shell.read_file(self.folder().join("run/stats.json"))?;
         let stats: serde_json::Value = serde_json::from_str(&stats)?;
         let stat = |name: &str| stats[name].as_f64().with_context(|| format!("no {name} in stats"));

@@ -1,13 +1,14 @@
 //! What processes take of the machine's memory: their share of every page that they map, and
 //! their page tables.
 
-use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use xshell::Shell;
+
+use super::processes::{bytes_of, children_of};
 
 /// The most that an engine and its guests are seen to take at once.
 pub fn peak_bytes(mut engine: Child) -> Result<f64> {
@@ -56,21 +57,4 @@ impl Drop for KillOnDrop {
     fn drop(&mut self) {
         let _already_gone = self.0.kill().and_then(|()| self.0.wait());
     }
-}
-
-fn children_of(parent: u32) -> Result<Vec<u32>> {
-    let pids = fs::read_dir("/proc")?.flatten();
-    let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    Ok(pids.filter(|&pid| field(pid, "status", "PPid:") == Some(parent.into())).collect())
-}
-
-/// Nothing, if the process has gone.
-fn bytes_of(pid: u32, pages: &str) -> u64 {
-    let parts_kib = [field(pid, "smaps_rollup", pages), field(pid, "status", "VmPTE:")];
-    parts_kib.into_iter().flatten().sum::<u64>() << 10
-}
-
-fn field(pid: u32, file: &str, name: &str) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
-    text.split_whitespace().skip_while(|&word| word != name).nth(1)?.parse().ok()
 }

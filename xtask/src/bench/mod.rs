@@ -3,8 +3,10 @@
 //! different times and then compared.
 
 mod lab;
+mod marks;
 mod memory;
 mod plot;
+mod processes;
 mod rows;
 mod samples;
 mod scenarios;

@@ -1,7 +1,4 @@
 //! What is measured, and what it must reach.
-//!
-//! A steady figure is the difference between two runs that stop at different times. They are the
-//! same run until the first stops, so starting and ending cancel out.
 
 use std::time::Duration;
 
@@ -81,7 +78,7 @@ pub const ROWS: &[Row] = rows! {
     "memory" memory {
         "memory" "memory a process, above the program's own" "KiB" AtMost(250.0),
         "total" "Driftnet: all memory" "GiB" AtMost(4.0),
-        "flat" "small Driftnet: memory after an hour" "x after 10 min" AtMost(1.05),
+        "flat" "small Driftnet: memory after an hour" "x after 6 min" AtMost(1.05),
     }
     "30000" large { "30000" "30,000 processes: CPU a syscall" "x at 3,900" AtMost(1.5), }
     "idle" idle { "idle" "an idle day of 3,900 hosts: CPU" "x its events in 87 ms" AtMost(1.25), }
@@ -99,18 +96,14 @@ fn round_trip(lab: &mut Lab) -> Result<Vec<f64>> {
     Ok(vec![lab.round_trip_s()? * 1e6])
 }
 
-fn steady(lab: &mut Lab, scenario: &Steady, workers: usize) -> Result<Cost> {
-    Ok(lab.cost(&scenario.whole(), workers)? - lab.cost(&scenario.warm_up(), workers)?)
-}
-
 fn round_trips_a_syscall(lab: &mut Lab, scenario: &Steady) -> Result<f64> {
-    let cost = steady(lab, scenario, 1)?;
+    let cost = lab.steady_cost(scenario, 1)?;
     Ok(cost.cpu_s / cost.syscalls / lab.round_trip_s()?)
 }
 
 fn driftnet(lab: &mut Lab) -> Result<Vec<f64>> {
     let scenario = scenarios::driftnet();
-    let cost = steady(lab, &scenario, 1)?;
+    let cost = lab.steady_cost(&scenario, 1)?;
     Ok(vec![
         round_trips_a_syscall(lab, &scenario)?,
         cost.cpu_s / cost.simulated_s,
@@ -126,21 +119,17 @@ fn in_regions(lab: &mut Lab) -> Result<Vec<f64>> {
     Ok(vec![round_trips_a_syscall(lab, &scenarios::driftnet_in_regions())?])
 }
 
-/// Many workers get a longer stretch, or the noise of starting would drown it.
+/// Many workers get a longer stretch, to last some seconds too.
 fn cores(lab: &mut Lab) -> Result<Vec<f64>> {
     let speed = |cost: Cost| cost.syscalls / cost.wall_s;
-    let alone = speed(steady(lab, &scenarios::driftnet(), 1)?);
+    let alone = speed(lab.steady_cost(&scenarios::driftnet(), 1)?);
     let long = scenarios::long_driftnet();
-    [8, 32].into_iter().map(|workers| Ok(speed(steady(lab, &long, workers)?) / alone)).collect()
+    [8, 32].into_iter().map(|workers| Ok(speed(lab.steady_cost(&long, workers)?) / alone)).collect()
 }
 
-/// What the spinner adds over the whole run, against what the steady load takes for as long.
 fn spinner(lab: &mut Lab) -> Result<Vec<f64>> {
-    let plain = scenarios::driftnet();
-    let with = lab.cost(&scenarios::driftnet_with_spinner().whole(), 1)?;
-    let added_s = (with - lab.cost(&plain.whole(), 1)?).wall_s / with.simulated_s;
-    let load = steady(lab, &plain, 1)?;
-    Ok(vec![1.0 + added_s / (load.wall_s / load.simulated_s)])
+    let without = lab.steady_cost(&scenarios::driftnet(), 1)?;
+    Ok(vec![lab.steady_cost(&scenarios::driftnet_with_spinner(), 1)?.wall_s / without.wall_s])
 }
 
 fn calls(lab: &mut Lab) -> Result<Vec<f64>> {
@@ -161,14 +150,13 @@ fn calls(lab: &mut Lab) -> Result<Vec<f64>> {
     Ok(values)
 }
 
-fn cpu_of_calls_s(lab: &mut Lab, program: &str, call: &str, count: u64) -> Result<f64> {
-    let mut cost =
-        |count| lab.cost(&scenarios::one_process(program, &format!("{call} {count}")), 1);
+fn cpu_of_calls_s(lab: &Lab, program: &str, call: &str, count: u64) -> Result<f64> {
+    let cost = |count| lab.cost(&scenarios::one_process(program, &format!("{call} {count}")));
     Ok((cost(count)? - cost(0)?).cpu_s)
 }
 
 fn scaled_wall_s(lab: &mut Lab, scenario: &str) -> Result<f64> {
-    Ok(lab.cost(scenario, 1)?.wall_s * REFERENCE_ROUND_TRIP_S / lab.round_trip_s()?)
+    Ok(lab.cost(scenario)?.wall_s * REFERENCE_ROUND_TRIP_S / lab.round_trip_s()?)
 }
 
 fn bulk(lab: &mut Lab) -> Result<Vec<f64>> {
@@ -184,20 +172,18 @@ fn memory(lab: &mut Lab) -> Result<Vec<f64>> {
     let total = lab.peak_bytes(&scenarios::driftnet().warm_up())?;
     let above_own = total / DRIFTNET_PROCESSES - memory::native_driftnet_bytes(&lab.shell)?;
     let after = |minutes| lab.peak_bytes(&scenarios::small_driftnet(Duration::from_mins(minutes)));
-    Ok(vec![above_own / 1024.0, total / f64::from(1 << 30), after(60)? / after(10)?])
+    Ok(vec![above_own / 1024.0, total / f64::from(1 << 30), after(60)? / after(6)?])
 }
 
 /// Both on 8 workers, since one would take minutes.
 fn large(lab: &mut Lab) -> Result<Vec<f64>> {
-    let large = steady(lab, &scenarios::driftnet_of_30_000(), 8)?;
-    let full = steady(lab, &scenarios::long_driftnet(), 8)?;
+    let large = lab.steady_cost(&scenarios::driftnet_of_30_000(), 8)?;
+    let full = lab.steady_cost(&scenarios::long_driftnet(), 8)?;
     Ok(vec![(large.cpu_s / large.syscalls) / (full.cpu_s / full.syscalls)])
 }
 
 fn idle(lab: &mut Lab) -> Result<Vec<f64>> {
-    Ok(vec![
-        lab.cost(scenarios::IDLE_DAY, 1)?.cpu_s / lab.cost(&scenarios::idle_moment(), 1)?.cpu_s,
-    ])
+    Ok(vec![lab.cost(scenarios::IDLE_DAY)?.cpu_s / lab.cost(&scenarios::idle_moment())?.cpu_s])
 }
 
 fn examples(lab: &mut Lab) -> Result<Vec<f64>> {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::marks;
+
 const FULL: &str = include_str!("../../../examples/driftnet/full.yaml");
 const SMALL: &str = include_str!("../../../examples/driftnet/small.yaml");
 
@@ -22,41 +24,47 @@ impl Steady {
         stop_at(&self.text, Duration::from_secs(self.from_s))
     }
 
+    /// With the [`marks`], each a little early so that the run is still going at the second.
     pub fn whole(&self) -> String {
-        stop_at(&self.text, Duration::from_secs(self.until_s))
+        let marks = marks::FILES.iter().zip([self.from_s, self.until_s]).map(|(file, at_s)| {
+            let at_ms = at_s * 1000 - 200;
+            format!("{{ path: cat, args: /scenario/{file}, start_time: {at_ms}ms }}")
+        });
+        let processes = marks.collect::<Vec<_>>().join(", ");
+        let node = if self.text.contains("network_node_id") { "network_node_id: 0, " } else { "" };
+        let marker = format!("{node}latency: 5ms, processes: [{processes}]");
+        stop_at(&with_host(&self.text, "timer", &marker), Duration::from_secs(self.until_s))
     }
 }
 
 pub fn driftnet() -> Steady {
-    Steady { text: FULL.into(), from_s: 5, until_s: 15 }
+    Steady { text: FULL.into(), from_s: 5, until_s: 12 }
 }
 
 pub fn long_driftnet() -> Steady {
-    Steady { until_s: 35, ..driftnet() }
+    Steady { until_s: 20, ..driftnet() }
 }
 
 pub fn driftnet_at_5_ms() -> Steady {
-    Steady { text: edit(FULL, &[("5ms..300ms", "5ms")]), from_s: 1, until_s: 4 }
+    Steady { text: edit(FULL, &[("5ms..300ms", "5ms")]), from_s: 1, until_s: 3 }
 }
 
 pub fn driftnet_in_regions() -> Steady {
     let on_nodes = "    network_node_id: 0..11\n    processes:";
     let text = edit(FULL, &[("  latency: 5ms..300ms\n", ""), ("    processes:", on_nodes)]);
     let network = "network: { graph: { type: gml, file: { path: regions.gml } } }\n";
-    Steady { text: text + network, from_s: 2, until_s: 5 }
+    Steady { text: text + network, from_s: 2, until_s: 4 }
 }
 
 pub fn driftnet_of_30_000() -> Steady {
     let sizes = [("count: 900", "count: 6923"), ("relays 900", "relays 6923"), ("3000", "23077")];
-    Steady { text: edit(FULL, &sizes), from_s: 5, until_s: 10 }
+    Steady { text: edit(FULL, &sizes), from_s: 5, until_s: 8 }
 }
 
 pub fn driftnet_with_spinner() -> Steady {
     let for_ever = format!("path: ./calls-glibc, args: clock {}", i64::MAX);
-    let hosts = format!(
-        "\nhosts:\n  spinner: {{ processes: [{{ {for_ever}, expected_final_state: running }}] }}\n"
-    );
-    Steady { text: edit(FULL, &[("\nhosts:\n", &hosts)]), ..driftnet() }
+    let spinner = format!("processes: [{{ {for_ever}, expected_final_state: running }}]");
+    Steady { text: with_host(FULL, "spinner", &spinner), ..driftnet() }
 }
 
 /// Every process is loaded and runs until it first waits. No packet arrives.
@@ -64,8 +72,10 @@ pub fn driftnet_starting() -> String {
     stop_at(&edit(FULL, &[("0..500ms", "0")]), Duration::from_millis(5))
 }
 
+/// With no bug to end it, and at the full one's pace.
 pub fn small_driftnet(length: Duration) -> String {
-    stop_at(&edit(SMALL, &[("--credit-delay-us", "--fix-stall --credit-delay-us")]), length)
+    let fixed = ("--credit-delay-us", "--fix-stall --credit-delay-us");
+    stop_at(&edit(SMALL, &[fixed, ("--cell-gap-ms 40", "--cell-gap-ms 125")]), length)
 }
 
 /// The events of [`IDLE_DAY`], in a millionth of the time.
@@ -76,6 +86,11 @@ pub fn idle_moment() -> String {
 pub fn one_process(program: &str, arguments: &str) -> String {
     let process = format!("{{ path: {program}, args: {arguments} }}");
     format!("general: {{ stop_time: 100h }}\nhosts: {{ alone: {{ processes: [{process}] }} }}\n")
+}
+
+/// Addresses are handed out by name, so one that sorts after Driftnet's hosts changes none of theirs.
+fn with_host(scenario: &str, name: &str, settings: &str) -> String {
+    edit(scenario, &[("\nhosts:\n", &format!("\nhosts:\n  {name}: {{ {settings} }}\n"))])
 }
 
 fn stop_at(scenario: &str, time: Duration) -> String {

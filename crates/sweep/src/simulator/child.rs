@@ -116,6 +116,7 @@ fn run(order: &Order) -> Result<()> {
         keeps_payloads: definition.keeps_payloads,
         uses_fast_path: true,
         uses_cpuid_faulting: true,
+        is_profiled: false,
         durability: Durability::Scratch,
     };
     let attempt = Attempt::new(&scenario, order.seed, source)?;

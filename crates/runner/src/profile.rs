@@ -1,0 +1,70 @@
+//! Where a run's wall time went. The engine's own times are measured, the hosts' are sampled, and
+//! what is left of the workers' time was spent waiting.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_getres, clock_gettime};
+use tidelock_engine::Summary;
+pub use tidelock_protocol::profile::Activity;
+
+/// By [`Activity`].
+pub type Times = [Duration; Activity::COUNT];
+
+/// Processor time, summed over the workers.
+pub struct Profile {
+    pub workers: usize,
+    /// By [`tidelock_protocol::HostId`].
+    pub hosts: Vec<Times>,
+    /// What guests used when they could take no samples: being made, and ending.
+    pub life_cycle: Duration,
+    /// Routing packets, reading inputs, and the engine's side of switching.
+    pub engine: Duration,
+    /// Hashing, compressing and writing the trace as it comes.
+    pub trace: Duration,
+    pub waiting: Duration,
+    /// The wall time for which the engine ran.
+    pub simulating: Duration,
+}
+
+pub(crate) struct Profiler {
+    started: Instant,
+    cpu_before: Duration,
+    trace_ns: AtomicU64,
+}
+
+impl Profiler {
+    pub fn start() -> Self {
+        Self { started: Instant::now(), cpu_before: own_cpu(), trace_ns: AtomicU64::new(0) }
+    }
+
+    pub fn time_trace<T>(&self, store: impl FnOnce() -> T) -> T {
+        let started = Instant::now();
+        let result = store();
+        self.trace_ns.fetch_add(started.elapsed().as_nanos() as u64, Relaxed);
+        result
+    }
+
+    pub fn finish(self, summary: &Summary, workers: usize) -> Profile {
+        let (simulating, own) = (self.started.elapsed(), own_cpu() - self.cpu_before);
+        let count = summary.ticks.iter().flatten().fold(0, |sum, &ticks| ticks.saturating_add(sum));
+        // The coarse clock moves once a tick. By chance there can be more ticks than time for them.
+        let tick: Duration = clock_getres(ClockId::MonotonicCoarse).try_into().unwrap_or_default();
+        let tick = tick.min(summary.guests_cpu / count.max(1));
+        let trace = Duration::from_nanos(self.trace_ns.into_inner()).min(own);
+        Profile {
+            workers,
+            hosts: summary.ticks.iter().map(|host| host.map(|ticks| tick * ticks)).collect(),
+            life_cycle: summary.guests_cpu.saturating_sub(tick * count),
+            engine: own - trace,
+            trace,
+            waiting: (simulating * workers as u32).saturating_sub(own + summary.guests_cpu),
+            simulating,
+        }
+    }
+}
+
+pub(crate) fn own_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,49 @@
+//! Samples what the process is doing, for `--profile`. The shim can read no clock, so it counts
+//! the real scheduler's ticks. The timer's period is far shorter than a tick: every tick that finds
+//! the process running is then a sample, even if the process gets less than one in its life.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use linux_raw_sys::general::{FUTEX_WAKE, ITIMER_PROF, itimerval, timeval};
+use tidelock_kernel::platform::Registers;
+use tidelock_protocol::layout::{MAILBOX, SHIM};
+use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
+
+use crate::linux::real;
+use crate::trap::{SignalContext, SignalInfo};
+use crate::{bell, watchdog};
+
+const SYSCALL_BYTES: u64 = 2;
+
+/// Every new process calls this: timers are not inherited.
+pub fn start() {
+    if bell::switchboard().setup.is_profiled {
+        let at_once = timeval { tv_sec: 0, tv_usec: 1 };
+        let setting = itimerval { it_interval: at_once, it_value: at_once };
+        // SAFETY: it reads only the setting.
+        unsafe { real!(setitimer, ITIMER_PROF, &raw const setting) };
+    }
+}
+
+pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {
+    let mut registers = &context.registers;
+    if registers.rip == watchdog::on_tick as *const () as u64 {
+        // SAFETY: the same tick has called the watchdog, with its context as the third argument.
+        registers = unsafe { &(*(registers.rdx as *const SignalContext)).registers };
+    }
+    // SAFETY: the mailbox was mapped before the timer was started, and the counts are atomic.
+    let ticks = unsafe { &*((MAILBOX.address() + TICKS_AT) as *const Ticks) };
+    ticks[activity(registers) as usize].fetch_add(1, Relaxed);
+}
+
+fn activity(&Registers { rip, rcx, rdi, rsi, .. }: &Registers) -> Activity {
+    // `syscall` leaves the address after it in `rcx`. A call that is to be restarted is backed up.
+    let is_real_call = rcx == rip || rcx == rip.wrapping_add(SYSCALL_BYTES);
+    let is_at_a_bell = SHIM.contains(&rdi) && rsi <= FUTEX_WAKE.into();
+    match (SHIM.contains(&rip), is_real_call, is_at_a_bell) {
+        (false, ..) => Activity::Program,
+        (true, false, _) => Activity::Kernel,
+        (true, true, false) => Activity::Linux,
+        (true, true, true) => Activity::Switching,
+    }
+}

@@ -2,6 +2,8 @@
 
 pub mod circumstances;
 
+pub mod sweeps;
+
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -190,4 +192,14 @@ pub fn alone(program: &str, arguments: &str) -> String {
         "general: {{ stop_time: 10 min }}\n\
          hosts: {{ host: {{ processes: [{{ path: {program:?}, args: {arguments:?} }}] }} }}\n"
     )
+}
+
+/// Waits for something that must happen. The limit is there only so that a failure ends.
+#[track_caller]
+pub fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
+    let give_up = std::time::Instant::now() + std::time::Duration::from_secs(300);
+    while !has_happened() {
+        assert!(std::time::Instant::now() < give_up, "it never happened: {what}");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
 }

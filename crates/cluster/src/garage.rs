@@ -94,6 +94,10 @@ pub fn create_bucket(cluster: &Cluster) -> io::Result<()> {
     eventually(|| Ok(create()))?
 }
 
+pub fn repair(cluster: &Cluster) -> io::Result<()> {
+    (0..NODES).try_for_each(|node| garage(cluster, node, &["repair", "--yes", "tables"]).map(drop))
+}
+
 /// `ID@ADDRESS`, once the node has started for the first time.
 fn peer(cluster: &Cluster, node: usize) -> io::Result<String> {
     let key = fs::read(cluster.disk(Server::Store(node)).join("metadata/node_key.pub"))?;

@@ -86,9 +86,10 @@ impl Cluster {
         }
     }
 
-    /// A store node that has lost its disk has a new identity. This puts it in the old one's place.
-    pub fn admit_replacement(&self) -> io::Result<()> {
-        garage::introduce(self)
+    /// What an operator does after a store node has come back with an old or empty disk.
+    pub fn repair_store(&self) -> io::Result<()> {
+        garage::introduce(self)?;
+        garage::repair(self)
     }
 
     /// All that the server stores.

@@ -22,6 +22,8 @@ mod simulator;
 mod store;
 mod submitter;
 mod sweep;
+#[cfg(test)]
+mod tests;
 mod traces;
 mod worker;
 

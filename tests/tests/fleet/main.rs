@@ -1,0 +1,198 @@
+//! Sweeps through real NATS servers and Garage nodes, while things break. Faults are tied to the
+//! workers' progress and never to the clock, so that a slow machine runs the same test.
+
+mod relay;
+mod rig;
+mod security;
+
+use std::fs;
+
+use tidelock_cluster::Server::{Queue, Store};
+use tidelock_cluster::{NODES, Process};
+use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, tiny_bench, write_poison};
+use tidelock_tests::{alone, binary, eventually, execute};
+
+use crate::rig::{Rig, STORE, SUBMITTER, WORKERS, signal};
+
+#[test]
+fn workers_and_the_submitter_fail() {
+    let mut rig = Rig::start().with_workers();
+    rig.load();
+    rig.kill_client(0);
+    rig.open_gates(0..WORKERS);
+    rig.finish(0);
+    rig.revive_workers();
+
+    rig.round(|rig| rig.cut(|client, _| client == 0));
+    rig.cut(|_, _| false);
+    rig.round(|rig| rig.cut(|client, server| client == 1 && matches!(server, Store(_))));
+    rig.cut(|_, _| false);
+    rig.round(|rig| {
+        (0..WORKERS).for_each(|worker| rig.kill_client(worker));
+        rig.revive_workers();
+    });
+
+    let workers_finish_alone = |rig: &mut Rig| {
+        rig.wait("every result", |rig| rig.results().len() as u64 == rig.last_seed);
+    };
+    rig.round(|rig| {
+        rig.kill_client(SUBMITTER);
+        rig.submit();
+    });
+    rig.round(|rig| {
+        signal("STOP", rig.client(SUBMITTER));
+        workers_finish_alone(rig);
+        signal("CONT", rig.client(SUBMITTER));
+    });
+    rig.round(|rig| {
+        rig.cut(|client, _| client == SUBMITTER);
+        workers_finish_alone(rig);
+        rig.cut(|_, _| false);
+    });
+    rig.check();
+    assert!(rig.results().values().any(|result| result["confirmed"] == true));
+}
+
+#[test]
+fn a_stalled_or_slow_worker_is_overtaken_and_its_late_answer_changes_nothing() {
+    let mut rig = Rig::start().with_workers();
+    rig.load();
+    signal("STOP", rig.client(0));
+    rig.open_gates(0..WORKERS);
+    rig.finish(0);
+    let (before, log_bytes) = (rig.results(), rig.log(0).len());
+    signal("CONT", rig.client(0));
+    rig.wait("the late worker is done", |rig| rig.log(0)[log_bytes..].contains("finished"));
+    assert_eq!(rig.results(), before);
+
+    // This one renews its leases, and never ends a seed.
+    rig.load();
+    rig.open_gates(1..WORKERS);
+    rig.finish(0);
+    assert!((1..WORKERS).any(|worker| rig.log(worker).contains("Backup")));
+    rig.open_gates([0]);
+    rig.check();
+}
+
+#[test]
+fn queue_nodes_fail() {
+    let mut rig = Rig::start().with_workers();
+    rig.back_up_disk(Queue(1));
+    rig.round(|rig| rig.kill(Queue(0)));
+    rig.restart(Queue(0));
+    rig.round(|rig| signal("STOP", rig.server(Queue(1))));
+    signal("CONT", rig.server(Queue(1)));
+    rig.round(|rig| rig.cut(|_, server| server == Queue(2)));
+    rig.cut(|_, _| false);
+    rig.round(|rig| rig.replace_disk(Queue(1)));
+    rig.round(|rig| rig.replace_disk(Queue(2)));
+    rig.round(|rig| rig.restart_all(Queue, |_| {}));
+    rig.round(|rig| {
+        let wipe = |rig: &Rig, node| fs::remove_dir_all(rig.cluster.disk(Queue(node))).unwrap();
+        rig.restart_all(Queue, |rig| (0..NODES).for_each(|node| wipe(rig, node)));
+    });
+    rig.check();
+}
+
+#[test]
+fn store_nodes_fail() {
+    let mut rig = Rig::start().with_workers();
+    rig.round(|rig| rig.kill(Store(0)));
+    rig.restart(Store(0));
+    rig.round(|rig| signal("STOP", rig.server(Store(1))));
+    signal("CONT", rig.server(Store(1)));
+    rig.round(|rig| rig.cut(|_, server| server == Store(2)));
+    rig.cut(|_, _| false);
+    rig.round(|rig| rig.restart_all(Store, |_| {}));
+    rig.check();
+}
+
+#[test]
+fn store_nodes_come_back_with_old_and_empty_disks() {
+    let mut rig = Rig::start().with_workers();
+    let is_whole = |rig: &mut Rig| {
+        rig.results().len() as u64 == rig.last_seed
+            && rig.tidelock(&format!("verify {STORE}")).code == Some(0)
+    };
+    rig.round(|_| {});
+    rig.back_up_disk(Store(0));
+    rig.round(|rig| rig.kill(Store(1)));
+
+    // The only two nodes that are up both lack the last round.
+    (0..WORKERS).for_each(|worker| rig.kill_client(worker));
+    rig.kill(Store(2));
+    rig.replace_disk(Store(0));
+    rig.restart(Store(1));
+    rig.wait("a quorum", |rig| rig.tidelock(&format!("collect {STORE}")).code == Some(0));
+    let stale = rig.results();
+    assert!((stale.len() as u64) < rig.last_seed);
+    compare_with_plain_runs(&rig.bench, "tiny/scenario.yaml", &stale);
+    rig.restart(Store(2));
+    rig.cluster.repair_store().unwrap();
+    rig.wait("every result is back, with no worker to make it again", is_whole);
+
+    rig.revive_workers();
+    rig.round(|rig| rig.replace_disk(Store(2)));
+    rig.cluster.repair_store().unwrap();
+    rig.wait("every result is whole", is_whole);
+    rig.check();
+}
+
+#[test]
+fn a_seed_that_kills_workers_is_set_aside() {
+    let mut rig = Rig::start();
+    write_poison(&rig.bench, 5);
+    rig.variables = vec![("POISON", rig.bench.path("poison")), ("KILLS_WORKER", "yes".into())];
+    rig.last_seed = 12;
+    rig.submit();
+    rig.wait("the sweep ends", |rig| {
+        rig.revive_workers();
+        rig.client(SUBMITTER).check().is_err()
+    });
+    rig.finish(4);
+    assert!(rig.results().into_keys().eq((1..=12).filter(|&seed| seed != 5)));
+    rig.tidelock(&format!("results {STORE}")).says("workers died or stalled");
+}
+
+#[test]
+fn a_seed_that_looks_outside_the_bundle_waits_for_the_submitter() {
+    let mut rig = Rig::start().with_workers();
+    let script = "-c 'cat ../../../data/$(($(od -An -N1 -tu1 /dev/urandom) % 3))'";
+    rig.bench.write("tiny/scenario.yaml", alone("/bin/sh", script));
+    (0..3).for_each(|name| rig.bench.write(&format!("tiny/data/{name}"), format!("file {name}")));
+    rig.last_seed = 20;
+    rig.start_client(SUBMITTER, "sweep tiny/scenario.yaml --seeds 1..20 --detach --lease 2s");
+    rig.finish(0);
+
+    // The workers could read those files, being on this machine, but must not.
+    let all = |rig: &mut Rig| rig.tidelock(&format!("results {STORE} --all")).stdout;
+    rig.wait("every seed is tried", |rig| !all(rig).contains("pending"));
+    assert!(all(&mut rig).lines().any(|line| line.contains("waiting") && line.contains("/data/")));
+    rig.submit();
+    rig.finish(0);
+    rig.check();
+
+    fs::rename(rig.bench.path("tiny"), rig.bench.path("moved")).unwrap();
+    rig.start_client(SUBMITTER, "sweep --seeds 21..40 --lease 2s");
+    rig.finish(0);
+    fs::rename(rig.bench.path("moved"), rig.bench.path("tiny")).unwrap();
+    rig.last_seed = 40;
+    rig.check();
+}
+
+#[test]
+fn one_command_starts_a_cluster_and_prints_how_to_use_it() {
+    let bench = tiny_bench();
+    let cluster = Process::start(binary("tidelock"), &bench.path("log"), |command| {
+        command.args(["cluster", "--workers", "2"]).arg(bench.path("cluster"))
+    });
+    let (mut cluster, log) = (cluster.unwrap(), || fs::read_to_string(bench.path("log")).unwrap());
+    eventually("it is ready", || cluster.check().map(|()| log().contains("ready")).unwrap());
+    let script = log().lines().take(2).collect::<Vec<_>>().join("\n").replace("1..1000", "1..10");
+    let script = script.replace("SCENARIO", "tiny/scenario.yaml") + " >&2";
+    let script = format!("{script} && tidelock results s3://tidelock/sweep --json");
+    let path = format!("{}:/usr/bin", binary("").display());
+    let mut shell = std::process::Command::new("/bin/sh");
+    shell.args(["-c", &script]).env("PATH", path).env("XDG_CACHE_HOME", bench.path("cache"));
+    assert_eq!(by_seed(&execute(shell.current_dir(bench.path(""))).expect(0)).len(), 10);
+}

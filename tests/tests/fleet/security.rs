@@ -1,0 +1,98 @@
+//! Credentials, TLS, and what a worker tells the outside.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::Command;
+
+use tidelock_cluster::{Process, Server};
+use tidelock_tests::sweeps::{TINY, tiny_bench};
+use tidelock_tests::{binary, eventually, execute};
+
+use crate::rig::{Rig, STORE};
+
+const PASSWORD: &str = "correct-horse-battery";
+
+#[test]
+fn an_unauthenticated_queue_off_loopback_is_refused() {
+    let bench = tiny_bench();
+    for command in ["worker", "sweep tiny/scenario.yaml --seeds 1"] {
+        let arguments = format!("{command} --store store --queue nats://192.0.2.1:4222");
+        bench.tidelock(&arguments).expect(2).says("--allow-unauthenticated");
+    }
+}
+
+/// A NATS server of its own, and nginx in front of the store.
+fn start_with_tls(rig: &Rig, host: &str) -> [Process; 2] {
+    let (bench, store) = (&rig.bench, rig.cluster.address(Server::Store(0)));
+    let certificate = format!(
+        "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=test \
+         -addext subjectAltName=IP:{host} -addext basicConstraints=CA:false"
+    );
+    execute(rig.prepare(Command::new("openssl").args(certificate.split(' ')))).expect(0);
+    let nats = format!(
+        "listen: \"{host}:14443\"\njetstream {{ store_dir: jetstream }}\n\
+         authorization {{ user: hunter, password: {PASSWORD} }}\n\
+         tls {{ cert_file: certificate.pem, key_file: key.pem }}\n"
+    );
+    bench.write("nats.conf", nats);
+    let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+    let folders = folders.map(|name| format!("{name}_temp_path nginx;")).concat();
+    let nginx = format!(
+        "daemon off; master_process off; pid nginx.pid; events {{}}
+         http {{ access_log off; client_max_body_size 0; {folders} server {{
+             listen {host}:13443 ssl; ssl_certificate certificate.pem; ssl_certificate_key key.pem;
+             location / {{ proxy_pass http://{store}; proxy_set_header Host $http_host; }} }} }}"
+    );
+    bench.write("nginx.conf", nginx);
+    let servers = [
+        ("nats-server", "--config nats.conf", 14443),
+        ("nginx", "-p . -c nginx.conf -e stderr", 13443),
+    ];
+    servers.map(|(name, arguments, port)| {
+        let (program, log) = (format!("/usr/sbin/{name}"), bench.path(format!("{name}.log")));
+        let mut server =
+            Process::start(program, &log, |it| rig.prepare(it).args(arguments.split(' '))).unwrap();
+        eventually(name, || server.check().map(|()| TcpStream::connect((host, port)).is_ok()).unwrap());
+        server
+    })
+}
+
+#[test]
+fn credentials_and_tls_work_and_no_secret_is_logged_or_stored() {
+    let mut rig = Rig::start();
+    let host = rig.cluster.address(Server::Store(0)).ip().to_string();
+    let _servers = start_with_tls(&rig, &host);
+    rig.variables = vec![
+        ("AWS_ENDPOINT", format!("https://{host}:13443").into()),
+        ("SSL_CERT_FILE", "certificate.pem".into()),
+        ("NATS_CA", "certificate.pem".into()),
+    ];
+    rig.bench.write("tiny/scenario.yaml", TINY.replace("./gate", "\"sh -c 'env; false'\""));
+    let places = format!("--store {STORE} --queue tls://hunter:{PASSWORD}@{host}:14443");
+    let worker = format!("worker --jobs 1 --metrics {host}:19464 {places}");
+    let log = rig.bench.path("worker.log");
+    let _worker = Process::start(binary("tidelock"), &log, |it| rig.prepare(it).args(worker.split(' ')));
+
+    let sweep = format!("sweep tiny/scenario.yaml --seeds 1..4 {places}");
+    let refused = rig.tidelock(&sweep.replace("hunter", "poacher")).expect(2).says("credentials");
+    let swept = rig.tidelock(&sweep).expect(1).says("4 failed");
+    rig.tidelock(&format!("fetch {STORE} --seed 4 --out run")).expect(0);
+    let manifest = fs::read_to_string(rig.bench.path("run/manifest.json")).unwrap();
+    let log = fs::read_to_string(log).unwrap();
+    for line in log.lines() {
+        assert!(serde_json::from_str::<serde_json::Value>(line).unwrap()["message"].is_string());
+    }
+    let said = format!("{refused:?}{swept:?}{manifest}{log}");
+    assert!(!manifest.contains("AWS_") && !said.contains(PASSWORD));
+    for (name, secret) in rig.cluster.variables() {
+        assert!(!said.contains(&secret) || name == "AWS_REGION", "{name}");
+    }
+
+    let mut scrape = Command::new("curl");
+    scrape.args(["--noproxy", "*", &format!("http://{host}:19464/metrics")]);
+    let finished = "tidelock_seeds_total{event=\"finished\"} 3";
+    eventually(finished, || execute(&mut scrape).stdout.contains(finished));
+
+    rig.variables.clear();
+    rig.tidelock(&sweep).expect(4).says("certificate");
+}

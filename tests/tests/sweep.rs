@@ -1,0 +1,128 @@
+//! Sweeps on one machine, with a folder as the store.
+
+use std::fs;
+use std::process::Stdio;
+
+use tidelock_tests::sweeps::{TINY, by_seed, compare_with_plain_runs, tiny_bench, write_poison};
+use tidelock_tests::{Bench, alone, binary, eventually, execute};
+
+const SWEEP: &str = "sweep tiny/scenario.yaml --store store --jobs 4 --seeds";
+
+/// A program that fails in two ways, each for about a quarter of the seeds.
+fn flaky_bench() -> Bench {
+    let bench = Bench::default();
+    let script = "-c 'n=$(od -An -N1 -tu1 /dev/urandom); exit $((n < 128 ? 0 : n / 64))'";
+    bench.write("flaky.yaml", alone("/bin/sh", script));
+    bench
+}
+
+#[test]
+fn failures_are_grouped_and_the_printed_commands_replay_them() {
+    let bench = flaky_bench();
+    let swept = bench.tidelock("sweep flaky.yaml --seeds 1..40 --store store --jobs 4").expect(1);
+    let groups = swept.stdout.lines().filter(|line| line.starts_with("failed: "));
+    assert_eq!(groups.count(), 2, "{}", swept.stdout);
+    let results = by_seed(&bench.tidelock("results store --json").expect(0));
+    assert!(results.keys().copied().eq(1..=40));
+    compare_with_plain_runs(&bench, "flaky.yaml", &results);
+
+    let command = swept.stdout.lines().find(|line| line.contains("replay")).expect("a command");
+    let (fetch, replay) = command.split_once(" && tidelock").expect("two commands");
+    bench.tidelock(&fetch.replace("tidelock", "")).expect(0);
+    bench.tidelock(replay).expect(0).says("identical");
+    bench.tidelock(&replay.replace("replay", "verify")).expect(0);
+    bench.tidelock(&fetch.replace("tidelock", "")).expect(2).says("already exists");
+    bench.tidelock("fetch store --seed 41 --out none").expect(2);
+    bench.tidelock("verify store").expect(0).says("40 runs");
+    bench.tidelock("report store --out -").expect(0).says("exited with 3");
+}
+
+#[test]
+fn it_can_stop_at_the_first_failure_and_keep_only_failures() {
+    let bench = flaky_bench();
+    let sweep = "sweep flaky.yaml --store store --jobs 2 --rerun-percent 0 --seeds";
+    let first = format!("{sweep} 1..100000 --stop-at-first-failure --keep-failing-only");
+    bench.tidelock(&first).expect(1).says("pending");
+    bench.tidelock(&format!("{sweep} 1..20 --keep-failing-only")).expect(1).says("screened");
+    let kept = by_seed(&bench.tidelock("results store --json"));
+    assert!(kept.values().all(|result| result["outcome"] == "failed"));
+    let screened = (1..=20).find(|seed| !kept.contains_key(seed)).expect("one passes");
+    bench.tidelock(&format!("fetch store --seed {screened} --out run")).expect(2).says("screened");
+
+    bench.tidelock(&format!("{sweep} 1..20")).expect(1);
+    bench.tidelock(&format!("fetch store --seed {screened} --out run")).expect(0);
+}
+
+#[test]
+fn killed_again_and_again_it_resumes_and_repeats_no_finished_seed() {
+    let bench = tiny_bench();
+    let arguments = format!("{SWEEP} 1..120 --rerun-percent 0");
+    let results = || by_seed(&bench.tidelock("results store --json"));
+    for goal in [1, 30, 60] {
+        let mut command = bench.command(arguments.split(' '));
+        let mut sweep = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        eventually("progress", || results().len() >= goal);
+        sweep.kill().and_then(|()| sweep.wait()).unwrap();
+    }
+    bench.tidelock(&arguments).expect(0).says("resuming");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("120 runs");
+    compare_with_plain_runs(&bench, "tiny/scenario.yaml", &results());
+    assert_eq!(fs::read_dir(bench.path("store/cache/.tidelock-scratch")).unwrap().count(), 0);
+
+    // Were any seed run again, this would hold it for ever.
+    bench.write("closed", "");
+    execute(bench.command(arguments.split(' ')).env("GATE", bench.path("closed"))).expect(0);
+}
+
+#[test]
+fn a_seed_that_kills_its_run_is_set_aside_until_it_is_retried() {
+    let bench = tiny_bench();
+    write_poison(&bench, 3);
+    let mut poisoned = bench.command(format!("{SWEEP} 1..8").split(' '));
+    execute(poisoned.env("POISON", bench.path("poison"))).expect(4).says("set aside: the run died");
+    assert_eq!(by_seed(&bench.tidelock("results store --json")).len(), 7);
+    bench.tidelock(&format!("{SWEEP} 1..8")).expect(4);
+    bench.tidelock(&format!("{SWEEP} 1..8 --retry")).expect(0).says("8 passed");
+}
+
+#[test]
+fn another_scenario_or_program_never_mixes_in() {
+    let bench = tiny_bench();
+    let scenario = TINY.replace("/usr/bin/od", "./od");
+    fs::copy("/usr/bin/od", bench.path("tiny/od")).unwrap();
+    bench.write("tiny/scenario.yaml", &scenario);
+    bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    bench.tidelock("fetch store --seed 1 --out run").expect(0);
+    bench.tidelock("sweep tiny/scenario.yaml --seeds 1 --store run").expect(2);
+
+    bench.write("tiny/scenario.yaml", scenario.replace("N8", "N9"));
+    bench.tidelock(&format!("{SWEEP} 1..4")).expect(2).says("another scenario");
+    bench.write("tiny/scenario.yaml", &scenario);
+    fs::copy(binary("driftnet-relay"), bench.path("tiny/od")).unwrap();
+    bench.tidelock(&format!("{SWEEP} 1..4")).expect(2).says("/od was");
+
+    fs::remove_dir_all(bench.path("tiny")).unwrap();
+    bench.tidelock("sweep --store store --seeds 1..4").expect(0).says("4 passed");
+    let mut fetch = bench.command("fetch store --seed 4 --out run4 --bundle bundle".split(' '));
+    execute(fetch.env("XDG_CACHE_HOME", bench.path("cache"))).expect(0);
+    bench.tidelock("replay bundle").expect(0).says("identical");
+}
+
+#[test]
+fn a_damaged_trace_does_not_count_and_is_run_again() {
+    let bench = tiny_bench();
+    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
+    let objects = fs::read_dir(bench.path("store/seeds/2")).unwrap().map(|it| it.unwrap().path());
+    let part = objects.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&part).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&part, bytes).unwrap();
+
+    bench.tidelock("verify store").expect(1).says("seed 2");
+    bench.tidelock("fetch store --seed 2 --out run").expect(1);
+    assert!(!bench.path("run").exists());
+    bench.tidelock(&format!("{SWEEP} 1..3 --verify")).expect(0);
+    bench.tidelock("collect store").expect(0).says("deleted 2 objects");
+    bench.tidelock("verify store").expect(0).says("3 runs");
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tracing::warn;
 
 use crate::history::Need;
@@ -38,6 +38,7 @@ pub struct Submitter {
     /// When the queue is taken for stuck, if no worker has been heard by then.
     give_up: Instant,
     resets_in_a_row: u32,
+    has_sent: bool,
 }
 
 impl Submitter {
@@ -58,6 +59,7 @@ impl Submitter {
             supplied: BTreeMap::new(),
             give_up: Instant::now(),
             resets_in_a_row: 0,
+            has_sent: false,
             sweep,
             queue,
             policy,
@@ -75,7 +77,17 @@ impl Submitter {
     /// Queues all that is needed. Workers can then finish without a submitter, unless the queue is
     /// lost or a seed looks outside the bundle.
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
-        let is_new = self.survey.values().all(|history| history.entries.is_empty());
+        loop {
+            let submitted = self.try_to_submit(watcher).await;
+            if let Some(flow) = self.bear(submitted)? {
+                return Ok(flow);
+            }
+            sleep(CHECK_PERIOD).await;
+        }
+    }
+
+    async fn try_to_submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        let is_new = self.survey.values().all(|history| history.answers().next().is_none());
         if is_new
             && self.queue.is_shared()
             && let Some(&first) = self.outstanding.first()
@@ -91,8 +103,10 @@ impl Submitter {
             }
         }
         if flow.is_continue() && !self.outstanding.is_empty() {
+            // If an earlier try failed, the queue may be broken, and holds some of the jobs.
             let is_open = self.queue.backlog().await.is_ok_and(|backlog| backlog.is_some());
-            self.send_outstanding(!is_open).await?;
+            let resets = !is_open || std::mem::replace(&mut self.has_sent, true);
+            self.send_outstanding(resets).await?;
         }
         Ok(flow)
     }
@@ -100,8 +114,7 @@ impl Submitter {
     /// Submits, and then follows the workers to the end.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         let mut news = self.queue.listen().await?;
-        let submitted = self.submit(watcher).await;
-        let mut flow = self.bear(submitted)?;
+        let mut flow = self.submit(watcher).await?;
         let (mut to_read, mut reads) = (BTreeSet::new(), FuturesUnordered::new());
         let mut checks = interval(CHECK_PERIOD);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -127,19 +140,19 @@ impl Submitter {
                 }
                 _ = checks.tick(), if reads.is_empty() => self.repair_queue(watcher).await,
             };
-            flow = self.bear(step)?;
+            flow = self.bear(step)?.unwrap_or(flow);
         }
         self.finish(flow).await;
         Ok(())
     }
 
     /// Servers may be away for any length of time.
-    fn bear(&self, step: Result<ControlFlow<()>>) -> Result<ControlFlow<()>> {
+    fn bear(&self, step: Result<ControlFlow<()>>) -> Result<Option<ControlFlow<()>>> {
         match step {
             Err(error) if self.queue.is_shared() && error.may_pass() => warn!("{error}"),
-            step => return step,
+            step => return step.map(Some),
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(None)
     }
 
     fn heard_a_worker(&mut self) {

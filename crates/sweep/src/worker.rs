@@ -108,6 +108,9 @@ impl Worker {
         let (job, since_ms) = (claim.job, calendar_ms());
         let mut needs_backup = self.queue.is_shared() && job.purpose == Purpose::Run;
         let renew = async {
+            if claim.abandonments > 0 {
+                self.queue.announce(News::Working).await;
+            }
             loop {
                 sleep(job.policy.lease / 4).await;
                 claim.lease.renew().await;

@@ -3,6 +3,7 @@
 //! All that is asked of the server is that a write which it confirms is whole and lasts. There is
 //! no conditional write, and a listing or a "not found" may be out of date.
 
+mod endpoint;
 mod folder;
 mod s3;
 
@@ -13,27 +14,25 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use object_store::{ObjectStore, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelock_inputs::Hash;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+pub(crate) use self::endpoint::Endpoint;
+use self::endpoint::Try;
 use crate::{Error, Result};
 
 /// How long a server may be silent on the first try. Each further try allows twice as much.
 const FIRST_SILENCE: Duration = Duration::from_secs(4);
 const PAUSE: Duration = Duration::from_millis(50);
 
-type Failure = Box<dyn std::error::Error + Send + Sync>;
-
 #[derive(Clone)]
 pub struct Store {
     location: Arc<str>,
     folder: Option<PathBuf>,
     /// Ways to the same objects. When one fails, the next is used.
-    endpoints: Arc<[Arc<dyn ObjectStore>]>,
+    endpoints: Arc<[Endpoint]>,
     current: Arc<AtomicUsize>,
     patience: Duration,
 }
@@ -64,12 +63,12 @@ impl Store {
             return Ok(Self::over(location, s3::endpoints(location)?, Duration::from_secs(20)));
         }
         let (path, objects) = folder::open(location.as_ref())?;
-        Ok(Self { folder: Some(path), ..Self::over(location, vec![objects], 4 * PAUSE) })
+        Ok(Self { folder: Some(path), ..Self::over(location, vec![Endpoint::plain(objects)], 4 * PAUSE) })
     }
 
     pub(crate) fn over(
         location: &str,
-        endpoints: Vec<Arc<dyn ObjectStore>>,
+        endpoints: Vec<Endpoint>,
         patience: Duration,
     ) -> Self {
         let current = Arc::new(fastrand::usize(..endpoints.len()).into());
@@ -94,49 +93,21 @@ impl Store {
 
     /// Returns once the object is durable, and has been read back.
     pub(crate) async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
-        let (path, bytes) = (&key.into(), &bytes);
-        self.persist(|endpoint, silence| async move {
-            let per_mib = (bytes.len() >> 20) as u32;
-            timeout(silence * (1 + per_mib), endpoint.put(path, bytes.clone().into())).await??;
-            match read(&*endpoint, key, silence).await? {
-                Some(stored) if stored == *bytes => Ok(()),
-                _ => Err(format!("{key} did not read back as it was written").into()),
-            }
-        })
-        .await
+        self.persist(|endpoint, silence| endpoint.put(key, &bytes, silence)).await
     }
 
     pub(crate) async fn get(&self, key: &str) -> Result<Vec<u8>> {
-        let found =
-            self.persist(|endpoint, silence| async move { read(&*endpoint, key, silence).await });
-        found.await?.ok_or_else(|| Error::Missing(key.into()))
+        let found = self.persist(|endpoint, silence| endpoint.get(key, silence)).await?;
+        found.ok_or_else(|| Error::Missing(key.into()))
     }
 
-    /// Everything below the folder `prefix`, in no order.
-    pub(crate) async fn list(&self, prefix: &str) -> Result<Vec<Object>> {
-        self.persist(|endpoint, silence| async move {
-            let (mut found, mut objects) = (endpoint.list(Some(&prefix.into())), Vec::new());
-            while let Some(object) = timeout(silence, found.try_next()).await?? {
-                let modified_ms = object.last_modified.timestamp_millis();
-                objects.push(Object {
-                    key: object.location.into(),
-                    bytes: object.size,
-                    modified_ms,
-                });
-            }
-            Ok(objects)
-        })
-        .await
+    /// Everything below `folder`, in no order.
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<Object>> {
+        self.persist(|endpoint, silence| endpoint.list(folder, silence)).await
     }
 
     pub(crate) async fn delete(&self, key: &str) -> Result<()> {
-        self.persist(|endpoint, silence| async move {
-            match timeout(silence, endpoint.delete(&key.into())).await? {
-                Err(object_store::Error::NotFound { .. }) => Ok(()),
-                deleted => Ok(deleted?),
-            }
-        })
-        .await
+        self.persist(|endpoint, silence| endpoint.delete(key, silence)).await
     }
 
     /// Stores `value` as `prefix/HASH.json`.
@@ -161,9 +132,9 @@ impl Store {
     }
 
     /// Every request may be repeated, since none changes an object that exists.
-    async fn persist<T, F: Future<Output = std::result::Result<T, Failure>>>(
-        &self,
-        request: impl Fn(Arc<dyn ObjectStore>, Duration) -> F,
+    async fn persist<'a, T, F: Future<Output = Try<T>>>(
+        &'a self,
+        request: impl Fn(&'a Endpoint, Duration) -> F,
     ) -> Result<T> {
         let (give_up, mut tries) = (Instant::now() + self.patience, 0);
         loop {
@@ -171,7 +142,7 @@ impl Store {
             let round = 1 << (tries / self.endpoints.len()).min(5);
             // A disk that is slow is still the only one there is.
             let silence = FIRST_SILENCE * if self.folder.is_some() { 1000 } else { round };
-            let problem = match request(self.endpoints[current].clone(), silence).await {
+            let problem = match request(&self.endpoints[current], silence).await {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure.to_string(),
             };
@@ -186,19 +157,6 @@ impl Store {
             sleep(PAUSE * round).await;
         }
     }
-}
-
-async fn read(
-    endpoint: &dyn ObjectStore,
-    key: &str,
-    silence: Duration,
-) -> std::result::Result<Option<Vec<u8>>, Failure> {
-    let found = match timeout(silence, endpoint.get(&key.into())).await? {
-        Err(object_store::Error::NotFound { .. }) => return Ok(None),
-        found => found?,
-    };
-    let mebibytes = (found.meta.size >> 20) as u32;
-    Ok(Some(timeout(silence * (1 + mebibytes), found.bytes()).await??.into()))
 }
 
 impl fmt::Display for Store {

@@ -4,17 +4,17 @@
 use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
+use super::Endpoint;
 use crate::{Error, Result};
 
 const HELP: &str = "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, \
                     AWS_REGION and, unless the store is Amazon's, AWS_ENDPOINT";
 
 /// One for each of the endpoints that are listed, with commas between them.
-pub fn endpoints(location: &str) -> Result<Vec<Arc<dyn ObjectStore>>> {
+pub fn endpoints(location: &str) -> Result<Vec<Endpoint>> {
     let url =
         Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
     let url = url.ok_or_else(|| Error::refused("the store's address is malformed", HELP))?;
@@ -31,9 +31,9 @@ pub fn endpoints(location: &str) -> Result<Vec<Arc<dyn ObjectStore>>> {
         None => vec![builder],
         Some(list) => list.split(',').map(|it| at(builder.clone(), it)).collect::<Result<_>>()?,
     };
-    let build = |builder: AmazonS3Builder| -> Result<Arc<dyn ObjectStore>> {
-        let bucket = builder.build().map_err(|error| Error::refused(error, HELP))?;
-        Ok(Arc::new(PrefixStore::new(bucket, url.path())))
+    let build = |builder: AmazonS3Builder| -> Result<Endpoint> {
+        let bucket = Arc::new(builder.build().map_err(|error| Error::refused(error, HELP))?);
+        Ok(Endpoint { objects: bucket.clone(), pages: Some(bucket), root: url.path().into() })
     };
     builders.into_iter().map(build).collect()
 }

@@ -17,6 +17,7 @@ use tidelock_trace::{Durability, Publication, Writer};
 use crate::queue::{Job, Purpose};
 use crate::room::Place;
 use crate::simulator::{Ending, Order, Simulator};
+use crate::store::Endpoint;
 use crate::*;
 
 const POLICY: Policy = Policy { keeps_passing: true, rerun_percent: 0.0, lease: Duration::from_secs(600) };
@@ -55,7 +56,7 @@ struct Fixture {
 impl Fixture {
     async fn new(version: &str) -> Self {
         let objects = Arc::new(InMemory::new());
-        let store = Store::over("memory", vec![objects.clone()], Duration::ZERO);
+        let store = Store::over("memory", vec![Endpoint::plain(objects.clone())], Duration::ZERO);
         let definition = Definition { version: version.into(), ..Definition::default() };
         store.put_json(sweep::DEFINITIONS, &definition).await.unwrap();
         let sweep = Sweep::open(&store).await.unwrap();
@@ -187,7 +188,7 @@ async fn collection_never_loses_a_finished_seed() {
 }
 
 async fn deleted_in_a_stale_view(fixture: &Fixture, random: &mut fastrand::Rng) -> Vec<String> {
-    let store = Store::over("stale", vec![Arc::new(fixture.objects.fork())], Duration::ZERO);
+    let store = Store::over("stale", vec![Endpoint::plain(Arc::new(fixture.objects.fork()))], Duration::ZERO);
     let mut seen = Vec::new();
     for object in store.list("seeds").await.unwrap() {
         match random.usize(..4) {

@@ -1,0 +1,18 @@
+#!/bin/bash
+# Tiny seeds through a real queue and store on this machine: sweep.sh [WORKERS] [SEEDS]
+# For real machines, start the workers there, and end with the same last line.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+cargo build --release
+PATH=$PWD/target/release:$PATH
+folder=$(mktemp -d)
+ulimit -n "$(ulimit -Hn)"
+
+coproc cluster { exec tidelock cluster "$folder" --workers "${1:-1000}"; }
+trap 'kill $cluster_PID; wait; rm -rf "$folder"' EXIT
+read -ru "${cluster[0]}" _ variables
+read -ru "${cluster[0]}" command
+source "$variables"
+
+time tidelock sweep bench/tiny.yaml --seeds "1..${2:-100000}" --store s3://tidelock/sweep --queue "${command##* }"
+tidelock results s3://tidelock/sweep --json | bench/sweep_waits.py

@@ -154,7 +154,8 @@ impl Store {
             tracing::info!(problem, "trying the store again");
             let next = (current + 1) % self.endpoints.len();
             self.current.compare_exchange(current, next, Relaxed, Relaxed).ok();
-            sleep(PAUSE * round).await;
+            // A store that fails from overload recovers only if its clients back off, out of step.
+            sleep((PAUSE * (1 << tries.min(8))).mul_f64(fastrand::f64())).await;
         }
     }
 }

@@ -52,7 +52,11 @@ pub fn by_seed(results: &Ended) -> BTreeMap<u64, serde_json::Value> {
 }
 
 /// Every result must have the digest of a plain run.
-pub fn compare_with_plain_runs(bench: &Bench, scenario: &str, results: &BTreeMap<u64, serde_json::Value>) {
+pub fn compare_with_plain_runs(
+    bench: &Bench,
+    scenario: &str,
+    results: &BTreeMap<u64, serde_json::Value>,
+) {
     let compare = |(seed, result): &(&u64, &serde_json::Value)| {
         let out = format!("plain/{seed}");
         if !bench.path(&out).exists() {

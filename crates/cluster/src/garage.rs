@@ -22,6 +22,7 @@ pub fn start(cluster: &Cluster, node: usize) -> io::Result<Process> {
         replication_factor = {NODES}
         metadata_fsync = true
         data_fsync = true
+        block_size = "10M"
         compression_level = "none"
         rpc_timeout_msec = 3000
         rpc_ping_timeout_msec = 2000

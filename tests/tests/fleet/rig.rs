@@ -34,7 +34,8 @@ impl Rig {
         let cluster = Cluster::open(&bench.path("cluster")).unwrap();
         let servers = cluster.start_all().unwrap();
         let pairs = (0..=SUBMITTER).flat_map(|client| servers.iter().map(move |it| (client, it.0)));
-        let relays = pairs.map(|(client, to)| (client, to, Relay::to(cluster.address(to)))).collect();
+        let relays =
+            pairs.map(|(client, to)| (client, to, Relay::to(cluster.address(to)))).collect();
         let (clients, variables) = (BTreeMap::new(), Vec::new());
         Self { clients, servers, relays, cluster, variables, last_seed: 0, bench }
     }
@@ -63,7 +64,12 @@ impl Rig {
         };
         let log = self.bench.path(format!("client{client}.log"));
         let process = Process::start(binary("tidelock"), &log, |command| {
-            command.args(arguments.split(' ')).args(["--store", STORE, "--queue", &urls("nats", true)]);
+            command.args(arguments.split(' ')).args([
+                "--store",
+                STORE,
+                "--queue",
+                &urls("nats", true),
+            ]);
             self.prepare(command).env("AWS_ENDPOINT", urls("http", false));
             command.env("GATE", self.gate(client))
         });

@@ -52,7 +52,9 @@ fn start_with_tls(rig: &Rig, host: &str) -> [Process; 2] {
         let (program, log) = (format!("/usr/sbin/{name}"), bench.path(format!("{name}.log")));
         let mut server =
             Process::start(program, &log, |it| rig.prepare(it).args(arguments.split(' '))).unwrap();
-        eventually(name, || server.check().map(|()| TcpStream::connect((host, port)).is_ok()).unwrap());
+        eventually(name, || {
+            server.check().map(|()| TcpStream::connect((host, port)).is_ok()).unwrap()
+        });
         server
     })
 }
@@ -71,7 +73,8 @@ fn credentials_and_tls_work_and_no_secret_is_logged_or_stored() {
     let places = format!("--store {STORE} --queue tls://hunter:{PASSWORD}@{host}:14443");
     let worker = format!("worker --jobs 1 --metrics {host}:19464 {places}");
     let log = rig.bench.path("worker.log");
-    let _worker = Process::start(binary("tidelock"), &log, |it| rig.prepare(it).args(worker.split(' ')));
+    let _worker =
+        Process::start(binary("tidelock"), &log, |it| rig.prepare(it).args(worker.split(' ')));
 
     let sweep = format!("sweep tiny/scenario.yaml --seeds 1..4 {places}");
     let refused = rig.tidelock(&sweep.replace("hunter", "poacher")).expect(2).says("credentials");

@@ -63,14 +63,13 @@ impl Store {
             return Ok(Self::over(location, s3::endpoints(location)?, Duration::from_secs(20)));
         }
         let (path, objects) = folder::open(location.as_ref())?;
-        Ok(Self { folder: Some(path), ..Self::over(location, vec![Endpoint::plain(objects)], 4 * PAUSE) })
+        Ok(Self {
+            folder: Some(path),
+            ..Self::over(location, vec![Endpoint::plain(objects)], 4 * PAUSE)
+        })
     }
 
-    pub(crate) fn over(
-        location: &str,
-        endpoints: Vec<Endpoint>,
-        patience: Duration,
-    ) -> Self {
+    pub(crate) fn over(location: &str, endpoints: Vec<Endpoint>, patience: Duration) -> Self {
         let current = Arc::new(fastrand::usize(..endpoints.len()).into());
         Self {
             location: location.into(),

@@ -20,7 +20,8 @@ use crate::simulator::{Ending, Order, Simulator};
 use crate::store::Endpoint;
 use crate::*;
 
-const POLICY: Policy = Policy { keeps_passing: true, rerun_percent: 0.0, lease: Duration::from_secs(600) };
+const POLICY: Policy =
+    Policy { keeps_passing: true, rerun_percent: 0.0, lease: Duration::from_secs(600) };
 
 /// Writes a run of one idle host. The digest follows from the name that the function gives it.
 struct Fake<F>(F);
@@ -73,11 +74,17 @@ impl Fixture {
         Runner::new(&self.sweep, setup).await
     }
 
-    async fn complete(&self, seeds: &str, policy: Policy, simulator: impl Simulator + 'static) -> Survey {
+    async fn complete(
+        &self,
+        seeds: &str,
+        policy: Policy,
+        simulator: impl Simulator + 'static,
+    ) -> Survey {
         let (queue, seeds) = (Arc::new(MemoryQueue::default()), seeds.parse().unwrap());
         let (scout, wishes) = (self.runner(Fake(steady)).await.unwrap(), (policy, Scrutiny::Quick));
         let submitter = Submitter::attach(&self.sweep, queue.clone(), scout, &seeds, wishes);
-        let (mut submitter, watcher) = (submitter.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
+        let (mut submitter, watcher) =
+            (submitter.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
         let worker = Worker { runner: self.runner(simulator).await.unwrap(), queue };
         tokio::select! {
             done = submitter.complete(watcher) => done.unwrap(),
@@ -95,7 +102,8 @@ impl Fixture {
         runner.attempt(job, false, &runner.room.enter().await).await.unwrap();
         let mut writes = Vec::new();
         for object in elsewhere.sweep.store.list("seeds").await.unwrap() {
-            writes.push((object.key.clone(), elsewhere.sweep.store.get(&object.key).await.unwrap()));
+            writes
+                .push((object.key.clone(), elsewhere.sweep.store.get(&object.key).await.unwrap()));
         }
         writes.sort_by_key(|(key, _)| key.ends_with(".json"));
         writes
@@ -122,7 +130,8 @@ async fn a_finished_seed_is_never_run_again() {
 #[tokio::test]
 async fn two_digests_are_no_result_and_both_runs_are_kept() {
     let (fixture, count) = (Fixture::current().await, AtomicU64::new(0));
-    let shaky = Fake(move |seed| steady(if seed == 2 { count.fetch_add(1, Relaxed) } else { seed }));
+    let shaky =
+        Fake(move |seed| steady(if seed == 2 { count.fetch_add(1, Relaxed) } else { seed }));
     let policy = Policy { rerun_percent: 100.0, keeps_passing: false, ..POLICY };
     let survey = fixture.complete("1..3", policy, shaky).await;
     assert!(survey.values().all(|it| it.was_rerun() && it.has_failed() == (it.seed == 2)));
@@ -142,7 +151,11 @@ async fn two_digests_are_no_result_and_both_runs_are_kept() {
 async fn giving_way_for_memory_is_no_failure() {
     let (fixture, count) = (Fixture::current().await, AtomicU64::new(0));
     let crowded =
-        Fake(move |seed| if count.fetch_add(1, Relaxed) < 9 { Err(Ending::GaveWay) } else { steady(seed) });
+        Fake(
+            move |seed| {
+                if count.fetch_add(1, Relaxed) < 9 { Err(Ending::GaveWay) } else { steady(seed) }
+            },
+        );
     assert!(matches!(fixture.complete("1", POLICY, crowded).await[&1].state(), State::Finished(_)));
 }
 
@@ -164,7 +177,8 @@ async fn collection_never_loses_a_finished_seed() {
     for case in 0..300 {
         let (fixture, mut random) = (Fixture::current().await, fastrand::Rng::with_seed(case));
         let mut writes: Vec<_> = attempts.iter().map(|it| it.iter()).collect();
-        let (store, mut doomed, mut was_finished) = (&fixture.sweep.store, Vec::<String>::new(), false);
+        let (store, mut doomed, mut was_finished) =
+            (&fixture.sweep.store, Vec::<String>::new(), false);
         for _ in 0..24 {
             match random.usize(..5) {
                 3 => doomed.extend(deleted_in_a_stale_view(&fixture, &mut random).await),
@@ -188,7 +202,11 @@ async fn collection_never_loses_a_finished_seed() {
 }
 
 async fn deleted_in_a_stale_view(fixture: &Fixture, random: &mut fastrand::Rng) -> Vec<String> {
-    let store = Store::over("stale", vec![Endpoint::plain(Arc::new(fixture.objects.fork()))], Duration::ZERO);
+    let store = Store::over(
+        "stale",
+        vec![Endpoint::plain(Arc::new(fixture.objects.fork()))],
+        Duration::ZERO,
+    );
     let mut seen = Vec::new();
     for object in store.list("seeds").await.unwrap() {
         match random.usize(..4) {

@@ -43,15 +43,11 @@ const UTC: &[u8] = b"\
 pub const TERMINAL_GROUP: u32 = 5;
 
 /// The accounts that have the same number on most systems: the number, the user and the group.
-const COMMON_ACCOUNTS: &[(u32, &str, &str)] = &[
+const COMMON_ACCOUNTS: [(u32, &str, &str); 6] = [
     (0, "root", "root"),
     (1, "daemon", "daemon"),
     (2, "bin", "bin"),
-    (3, "sys", "sys"),
-    (4, "sync", "adm"),
     (TERMINAL_GROUP, "games", "tty"),
-    (8, "mail", "mail"),
-    (13, "proxy", "proxy"),
     (33, "www-data", "www-data"),
     (65534, "nobody", "nogroup"),
 ];
@@ -70,7 +66,7 @@ fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {
     let plan = &kernel.plan;
     let name = |uid| if uid == plan.uid { String::from("user") } else { format!("user{uid}") };
     let planned = plan.processes.iter().map(|process| process.uid).chain([plan.uid]);
-    let common = COMMON_ACCOUNTS.iter().map(|&(id, user, group)| (id, (user.into(), group.into())));
+    let common = COMMON_ACCOUNTS.map(|(id, user, group)| (id, (user.into(), group.into())));
     planned.map(|uid| (uid, (name(uid), name(uid)))).chain(common).collect()
 }
 

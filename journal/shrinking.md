@@ -1,0 +1,45 @@
+# Shrinking
+
+**The problem.** "Fails with the same signature" is too weak a test. `server: running` is also the signature of a server
+whose only client was taken away, and of any run that is cut to a second. A search that only compares signatures ends at
+those. This was plain on paper, so that version was never built.
+
+**Options.**
+
+- Leave hosts and time alone for failures that are an absence. Safe, but a client that exits with 1 is no absence, and
+  it slips in the same way.
+- Require the failing host's digest to stay the same. Exact, but records hold hosts' ids, which shift, and it would keep
+  every host that ever sent that one a packet.
+- A control: the smaller scenario, with no faults and on a seed that passes, must be free of the failure. It costs a second
+  run only for candidates that already fail, and only for steps that take hosts or waiting time away.
+
+We took the third, with the second's idea (same failure, same files) for when every seed fails.
+
+**Parallel, with one result.** Taking whichever candidate fails first is quicker, but makes the result depend on the
+machine. The first in the list wins instead, and those after it are killed. Tries are counted as if they ran in turn, so
+`--tries` is deterministic too. A child that gives no result ends the search, since calling that a pass would let a full
+disk change the answer. Redis's seed 1 gave the same file with 1 job and with 4.
+
+**Writing the file.** Editing the YAML as an untyped tree would turn the argument `007` into `7`, and editing the text
+breaks anchors. So the typed document is written out again. A test checks that a variant with nothing left out resolves to
+the same world, byte for byte. Guests' paths depend on the scenario's folder, which is why `general.folder` exists.
+
+**Figures**, on a 32-core machine with a load above 100, so the times are only rough:
+
+| run | hosts | faults | virtual time | tries | jobs | took |
+|---|---|---|---|---|---|---|
+| Redis, seed 1 | 3 → 3 | 15 → 1 | 120 s → 8 s | 35 | 4 | 32 s |
+| Redis, seed 4 | 3 → 3 | 10 → 1 | 120 s → 8 s | 36 | 4 | 36 s |
+| Redis, seed 5 | 3 → 3 | 17 → 1 | 120 s → 8 s | 42 | 4 | 31 s |
+| Redis, seed 6 | 3 → 3 | 14 → 1 | 120 s → 8 s | 34 | 4 | 27 s |
+| Redis, seed 8 | 3 → 3 | 16 → 1 | 120 s → 14 s | 44 | 4 | 28 s |
+| small Driftnet, seed 8 | 15 → 5 | 0 | 15 s → 5 s | 31 | 6 | 2.9 s |
+| small Driftnet, seed 66 | 15 → 8 | 0 | 15 s → 12 s | 41 | 6 | 4.4 s |
+| small Driftnet, seed 74 | 15 → 6 | 0 | 15 s → 15 s | 36 | 6 | 4.4 s |
+
+Four of the five Redis seeds end at the very same fault. The three shrunk Driftnet scenarios all pass with `--fix-stall`, so
+they still show the stall and not some other reason for a client to give up. The full Driftnet has not been shrunk.
+
+**Wrong guesses.** We expected the smallest Redis case to be a writer that is cut off together with the primary, for longer
+than Sentinel's 3 s. It is a partition of 2 s that has healed before the failover starts, and all three writers lose writes.
+We also expected Driftnet's stall, which is a race, to survive the loss of hardly any host. About half or more go.

@@ -36,6 +36,10 @@ The first version ran each host at the last moment, which is best for one worker
 then does 600 ms of its work in one turn, while the front, and so every other worker, waits for it. Now a host ripens
 earlier by three times the distance that the front would move during one of its turns. It costs 20% more wake-ups.
 
+Eight other settings of the head start, the batch size and the point at which a host is taken from its worker gave 30
+simulated seconds in 7.1 to 8.1 s on 8 workers, against 7.3 s, and in 4.7 to 6.1 s on 32, against 5.1 s. Only much
+smaller batches or much longer head starts were clearly worse, and none was clearly better.
+
 A barrier between rounds was never built: the same long turns would have stalled every round.
 
 What is left at 32 workers, from a profile: 25% idle, 9% switching between tasks whose instruction traps differ, 8%
@@ -50,5 +54,5 @@ one worker.
   start-up. In steady state we could not see a gain above the noise.
 - Prefetching the host's heap at each wake-up, a line of every page or every line of the first 64 KiB, was no quicker:
   43.8 s and 41.2 s of CPU against 38.3 s without, run side by side on a loaded machine. It was not kept.
-- Arming the `cpuid` trap in the workers too, so that a switch needn't change it, gave results on either side of the
-  noise on the small scenario, and needs a signal handler in the engine. It was not kept.
+- Arming the `cpuid` trap in the workers too, so that a switch needn't change it, gave 7.5 s and 4.9 s in
+  that test, which is noise, and needs a signal handler in the engine. It was not kept.

@@ -155,7 +155,7 @@ fn stutter(child: &mut Child) {
     let mut round = 0_u64;
     while child.try_wait().expect("it is our child").is_none() {
         round += 1;
-        let guests = if round % 3 == 0 { Vec::new() } else { children_of(child.id()) };
+        let guests = if round.is_multiple_of(3) { Vec::new() } else { children_of(child.id()) };
         let targets = guests.into_iter().take(16).chain((round % 3 != 1).then_some(child.id()));
         let open = |pid| pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok();
         let targets: Vec<_> = targets.filter_map(open).collect();

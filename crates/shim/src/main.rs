@@ -27,6 +27,7 @@ mod post;
 mod profiler;
 mod stepper;
 mod trap;
+mod warm;
 mod watchdog;
 
 #[panic_handler]

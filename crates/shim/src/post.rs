@@ -6,7 +6,7 @@ use tidelock_protocol::lower::{Answer, Question};
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, PATH_BYTES, Report};
 use tidelock_protocol::{Envelope, HostId, Instant};
 
-use crate::{bell, linux};
+use crate::{bell, linux, warm};
 
 const MAIL: *mut Mailbox = MAILBOX.address() as *mut Mailbox;
 
@@ -54,6 +54,7 @@ fn pass_turn(to: Bell, status: u32) {
 pub fn end_turn(status: u32, time: Instant) {
     mail!(report).time = time;
     pass_turn(order().next, status);
+    warm::after_waking();
 }
 
 #[cold]

@@ -118,6 +118,12 @@ impl Lab {
         Ok(self.steady_costs[&key])
     }
 
+    /// On one core, as by [`marks::time_from_start`].
+    pub fn start_and_whole_s(&self, scenario: &str) -> Result<[f64; 2]> {
+        let mut run = self.run(&self.save(scenario)?, 1)?;
+        marks::time_from_start(run.stderr(Stdio::null()), self.folder())
+    }
+
     /// On one core.
     pub fn cost(&self, scenario: &str) -> Result<Cost> {
         self.cost_of_file(&self.save(scenario)?, 1)

@@ -32,9 +32,24 @@ pub fn time(run: &mut Command, folder: &Path) -> Result<Stretch> {
     wait_for(&second, &mut engine)?;
     let wall_s = start.elapsed().as_secs_f64();
     let cpu_s = cpu_s(&engine)? - cpu_before_s;
+    finish(engine)?;
+    Ok(Stretch { wall_s, cpu_s })
+}
+
+/// The wall time from the command's start until the first mark, and until its end.
+pub fn time_from_start(run: &mut Command, folder: &Path) -> Result<[f64; 2]> {
+    let (first, start) = (watch(&folder.join(FILES[0]))?, Instant::now());
+    let mut engine = run.spawn()?;
+    wait_for(&first, &mut engine)?;
+    let until_mark_s = start.elapsed().as_secs_f64();
+    finish(engine)?;
+    Ok([until_mark_s, start.elapsed().as_secs_f64()])
+}
+
+fn finish(mut engine: Child) -> Result<()> {
     let status = engine.wait()?;
     ensure!(status.success(), "the run ended with {status}");
-    Ok(Stretch { wall_s, cpu_s })
+    Ok(())
 }
 
 fn watch(file: &Path) -> Result<OwnedFd> {

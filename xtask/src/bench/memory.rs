@@ -19,13 +19,13 @@ pub fn peak_bytes(mut engine: Child) -> Result<f64> {
             return Ok(peak as f64);
         }
         let processes = children_of(pid)?.into_iter().chain([pid]);
-        peak = peak.max(processes.map(|pid| bytes_of(pid, "Pss:")).sum());
+        peak = peak.max(processes.map(bytes_of).sum());
         sleep(Duration::from_millis(100));
     }
 }
 
 /// What a Driftnet process takes with no simulator, in a busy network of the full one's
-/// proportions. Files are left out: among thousands, a process's share of them is next to nothing.
+/// proportions.
 pub fn native_driftnet_bytes(shell: &Shell) -> Result<f64> {
     const RELAYS: usize = 30;
     const CLIENTS: usize = 100;
@@ -46,7 +46,7 @@ pub fn native_driftnet_bytes(shell: &Shell) -> Result<f64> {
     let mut total = 0;
     for KillOnDrop(process) in &mut processes {
         ensure!(process.try_wait()?.is_none(), "Driftnet doesn't run natively");
-        total += bytes_of(process.id(), "Pss_Anon:");
+        total += bytes_of(process.id());
     }
     Ok(total as f64 / processes.len() as f64)
 }

@@ -20,9 +20,11 @@ pub fn cpu_s(engine: u32) -> Result<f64> {
     Ok(running_ns.sum::<f64>() / 1e9)
 }
 
-/// Page tables, and the line of `smaps_rollup` that begins with `pages`.
-pub fn bytes_of(pid: u32, pages: &str) -> u64 {
-    let parts_kib = [field(pid, "smaps_rollup", pages), field(pid, "status", "VmPTE:")];
+/// Its page tables, and its share of the memory that it maps. That includes all that a guest maps.
+/// Real files are left out: among thousands, a process's share of them is next to nothing.
+pub fn bytes_of(pid: u32) -> u64 {
+    let share = |kind| field(pid, "smaps_rollup", kind);
+    let parts_kib = [share("Pss_Anon:"), share("Pss_Shmem:"), field(pid, "status", "VmPTE:")];
     parts_kib.into_iter().flatten().sum::<u64>() << 10
 }
 

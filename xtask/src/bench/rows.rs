@@ -74,7 +74,10 @@ pub const ROWS: &[Row] = rows! {
         "futex" "a futex hand-over" "R" AtMost(0.1),
     }
     "bulk" bulk { "bulk" "one TCP stream, scaled to R = 6 µs" "GB/s" AtLeast(1.0), }
-    "start" start { "start" "starting 3,900 processes, scaled to R = 6 µs" "s" AtMost(3.0), }
+    "start" start {
+        "start" "starting 3,900 processes, scaled to R = 6 µs" "s" AtMost(3.0),
+        "start-and-end" "the same, with ending them and storing the run" "s",
+    }
     "memory" memory {
         "memory" "memory a process, above the program's own" "KiB" AtMost(250.0),
         "total" "Driftnet: all memory" "GiB" AtMost(4.0),
@@ -155,17 +158,18 @@ fn cpu_of_calls_s(lab: &Lab, program: &str, call: &str, count: u64) -> Result<f6
     Ok((cost(count)? - cost(0)?).cpu_s)
 }
 
-fn scaled_wall_s(lab: &mut Lab, scenario: &str) -> Result<f64> {
-    Ok(lab.cost(scenario)?.wall_s * REFERENCE_ROUND_TRIP_S / lab.round_trip_s()?)
+fn scaled(lab: &mut Lab, time_s: f64) -> Result<f64> {
+    Ok(time_s * REFERENCE_ROUND_TRIP_S / lab.round_trip_s()?)
 }
 
 fn bulk(lab: &mut Lab) -> Result<Vec<f64>> {
-    Ok(vec![scenarios::BULK_BYTES / 1e9 / scaled_wall_s(lab, scenarios::BULK)?])
+    let wall_s = lab.cost(scenarios::BULK)?.wall_s;
+    Ok(vec![scenarios::BULK_BYTES / 1e9 / scaled(lab, wall_s)?])
 }
 
-/// The whole command: ending the processes and storing the run count too.
 fn start(lab: &mut Lab) -> Result<Vec<f64>> {
-    Ok(vec![scaled_wall_s(lab, &scenarios::driftnet_starting())?])
+    let times_s = lab.start_and_whole_s(&scenarios::driftnet_starting())?;
+    times_s.into_iter().map(|time_s| scaled(lab, time_s)).collect()
 }
 
 fn memory(lab: &mut Lab) -> Result<Vec<f64>> {

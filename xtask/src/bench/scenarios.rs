@@ -26,14 +26,8 @@ impl Steady {
 
     /// With the [`marks`], each a little early so that the run is still going at the second.
     pub fn whole(&self) -> String {
-        let marks = marks::FILES.iter().zip([self.from_s, self.until_s]).map(|(file, at_s)| {
-            let at_ms = at_s * 1000 - 200;
-            format!("{{ path: cat, args: /scenario/{file}, start_time: {at_ms}ms }}")
-        });
-        let processes = marks.collect::<Vec<_>>().join(", ");
-        let node = if self.text.contains("network_node_id") { "network_node_id: 0, " } else { "" };
-        let marker = format!("{node}latency: 5ms, processes: [{processes}]");
-        stop_at(&with_host(&self.text, "timer", &marker), Duration::from_secs(self.until_s))
+        let marked = with_marks(&self.text, &[self.from_s * 1000 - 200, self.until_s * 1000 - 200]);
+        stop_at(&marked, Duration::from_secs(self.until_s))
     }
 }
 
@@ -67,9 +61,11 @@ pub fn driftnet_with_spinner() -> Steady {
     Steady { text: with_host(FULL, "spinner", &spinner), ..driftnet() }
 }
 
-/// Every process is loaded and runs until it first waits. No packet arrives.
+/// A host may be left behind for as long as it can't be heard, so every latency is 5 ms here. By
+/// the mark each process has run until it first waits.
 pub fn driftnet_starting() -> String {
-    stop_at(&edit(FULL, &[("0..500ms", "0")]), Duration::from_millis(5))
+    let at_once = edit(FULL, &[("0..500ms", "0"), ("5ms..300ms", "5ms")]);
+    stop_at(&with_marks(&at_once, &[12]), Duration::from_millis(13))
 }
 
 /// With no bug to end it, and at the full one's pace.
@@ -86,6 +82,18 @@ pub fn idle_moment() -> String {
 pub fn one_process(program: &str, arguments: &str) -> String {
     let process = format!("{{ path: {program}, args: {arguments} }}");
     format!("general: {{ stop_time: 100h }}\nhosts: {{ alone: {{ processes: [{process}] }} }}\n")
+}
+
+fn with_marks(scenario: &str, times_ms: &[u64]) -> String {
+    let reader =
+        |(file, at_ms)| format!("{{ path: cat, args: /scenario/{file}, start_time: {at_ms}ms }}");
+    let readers: Vec<_> = marks::FILES.iter().zip(times_ms).map(reader).collect();
+    let node = if scenario.contains("network_node_id") { "network_node_id: 0, " } else { "" };
+    with_host(
+        scenario,
+        "timer",
+        &format!("{node}latency: 5ms, processes: [{}]", readers.join(", ")),
+    )
 }
 
 /// Addresses are handed out by name, so one that sorts after Driftnet's hosts changes none of theirs.

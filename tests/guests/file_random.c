@@ -34,14 +34,14 @@ static long step(int kind, int fd, int other, int size) {
     case 0: return pipe2(ends, O_NONBLOCK), place(ends[0], fd), place(ends[1], other), 0;
     case 1: return place(size % 4 ? epoll_create1(0) : eventfd(0, EFD_NONBLOCK), fd), 0;
     case 2: return size % 4 ? dup2(fd, other) : close(fd);
-    // Linux repeats the edge of an error when a pipe is resized, which nobody could rely on.
-    case 3: return poll(&entry, 1, 0), entry.revents & POLLERR ? 0 : fcntl(fd, F_SETPIPE_SZ, size);
+    case 3: return fcntl(fd, F_SETPIPE_SZ, size);
     // Linux's versions differ on a long write to a counter.
     case 4 ... 13: return write(fd, bytes + draw(100), lseek(fd, 0, SEEK_CUR) == 0 ? 8 : size);
     case 14 ... 19: return (count = read(fd, got, size)) > 0 ? count * 256 + got[count - 1] : count;
     case 20 ... 23: return poll(&entry, 1, 0), entry.revents;
     case 24 ... 35: return epoll_ctl(fd, kind < 32 ? EPOLL_CTL_ADD : 2 + size % 2, other, &(struct epoll_event){interest, {.u64 = other}});
-    case 36: return ioctl(fd, FIONREAD, &size) ? 0 : size;
+    // For an epoll instance, some of Linux's versions say EINVAL and others ENOTTY.
+    case 36: return ioctl(fd, FIONREAD, &size) ? errno = errno == EINVAL ? ENOTTY : errno, -1 : size;
     default: return collect(fd);
     }
 }

@@ -91,7 +91,10 @@ impl Pipe {
             return Err(Errno::EBUSY);
         }
         self.state.borrow_mut().most_pages = pages;
-        kernel.notify(self.channel, Events::WRITABLE);
+        // Linux wakes every writer, so one that has no reader hears of its error again.
+        let mut events = Events::WRITABLE;
+        events.set(Events::ERR, self.state.borrow().readers.open == 0);
+        kernel.notify(self.channel, events);
         Ok(())
     }
 

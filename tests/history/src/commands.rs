@@ -1,0 +1,144 @@
+//! Each command that a client can give. All of them end up in the record.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+use crate::clients::Plan;
+use crate::record::{Exchange, Folder, Line, Recorder, Request, now_ms};
+
+const SAID_LINES: usize = 8;
+
+pub struct Client<'a> {
+    pub plan: &'a Plan,
+    pub recorder: Recorder,
+    /// When any command that is still running is killed.
+    pub give_up: Instant,
+}
+
+struct Ended {
+    began_ms: u64,
+    ended_ms: u64,
+    exit: Option<i32>,
+    stdout: String,
+    stderr: String,
+}
+
+impl Client<'_> {
+    /// Is killed after `life`. Returns whether it saw the sweep to its end.
+    pub fn sweep(&self, attaches: bool, life: Duration) -> Result<bool> {
+        let Plan { first, last, screens, .. } = *self.plan;
+        let mut command = self.tidelock("sweep");
+        if !attaches {
+            command.arg(&self.plan.scenario);
+        }
+        command.args(["--seeds", &format!("{first}..{last}"), "--store", &self.plan.store]);
+        command.args(self.plan.queue.iter().flat_map(|queue| ["--queue", queue]));
+        command.args(screens.then_some("--keep-failing-only")).args(&self.plan.sweep_options);
+        let ended = execute(&mut command, self.give_up.min(Instant::now() + life))?;
+        self.note(&ended, Request::Sweep { first, last, screens, attaches })?;
+        // A sweep that is over says so on stdout, even if it leaves a seed without a result.
+        Ok(ended.exit.is_some() && !ended.stdout.is_empty())
+    }
+
+    pub fn results(&self) -> Result<Vec<Line>> {
+        let mut command = self.tidelock("results");
+        let ended = execute(command.args([&self.plan.store, "--json", "--all"]), self.give_up)?;
+        let lines = ended.stdout.lines().filter(|_| ended.exit.is_some()).map(serde_json::from_str);
+        let lines: Vec<Line> = lines.collect::<Result<_, _>>().context("a malformed result")?;
+        self.note(&ended, Request::Results(lines.clone())).map(|()| lines)
+    }
+
+    pub fn fetch(&self, seed: u64) -> Result<()> {
+        let (ended, left) = self.make_run(self.tidelock("fetch").arg(&self.plan.store), seed)?;
+        self.note(&ended, Request::Fetch { seed, left })
+    }
+
+    pub fn run(&self, seed: u64) -> Result<()> {
+        let mut command = self.tidelock("run");
+        command.arg(&self.plan.scenario).args(["--workers", &self.plan.run_workers.to_string()]);
+        let (ended, left) = self.make_run(&mut command, seed)?;
+        self.note(&ended, Request::Run { seed, left })
+    }
+
+    pub fn collect(&self) -> Result<()> {
+        let ended = execute(self.tidelock("collect").arg(&self.plan.store), self.give_up)?;
+        self.note(&ended, Request::Collect)
+    }
+
+    pub fn verify_store(&self) -> Result<()> {
+        let ended = execute(self.tidelock("verify").arg(&self.plan.store), self.give_up)?;
+        self.note(&ended, Request::VerifyStore)
+    }
+
+    fn make_run(&self, command: &mut Command, seed: u64) -> Result<(Ended, Option<Folder>)> {
+        // Guests see no name that starts like this.
+        let scratch = TempDir::with_prefix(".tidelock-history-")?;
+        let out = scratch.path().join("run");
+        command.args(["--seed", &seed.to_string(), "--out"]).arg(&out);
+        let ended = execute(command, self.give_up)?;
+        Ok((ended, out.exists().then(|| self.inspect(&out)).transpose()?))
+    }
+
+    fn inspect(&self, run: &Path) -> Result<Folder> {
+        let manifest = fs::read(run.join("manifest.json")).unwrap_or_default();
+        Ok(Folder {
+            verifies: self.tidelock("verify").arg(run).output()?.status.success(),
+            output: hash_tree(&run.join("hosts")).unwrap_or_default(),
+            ..serde_json::from_slice(&manifest).unwrap_or_default()
+        })
+    }
+
+    fn tidelock(&self, verb: &str) -> Command {
+        let mut command = Command::new(&self.plan.tidelock);
+        command.arg(verb).stdin(Stdio::null());
+        command
+    }
+
+    fn note(&self, ended: &Ended, request: Request) -> Result<()> {
+        let Ended { began_ms, ended_ms, exit, .. } = *ended;
+        let mut lines: Vec<_> = ended.stderr.lines().collect();
+        if !matches!(request, Request::Results(_)) {
+            lines.extend(ended.stdout.lines());
+        }
+        let said = lines[lines.len().saturating_sub(SAID_LINES)..].join(" | ");
+        self.recorder.write(&Exchange { began_ms, ended_ms, exit, said, request })
+    }
+}
+
+fn execute(command: &mut Command, kill_at: Instant) -> Result<Ended> {
+    let (stdout, stderr, began_ms) = (tempfile::tempfile()?, tempfile::tempfile()?, now_ms());
+    let child = command.stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).spawn();
+    let mut child = child.with_context(|| format!("can't start {:?}", command.get_program()))?;
+    while child.try_wait()?.is_none() && Instant::now() < kill_at {
+        sleep(Duration::from_millis(5));
+    }
+    child.kill()?;
+    let (exit, ended_ms) = (child.wait()?.code(), now_ms());
+    Ok(Ended { began_ms, ended_ms, exit, stdout: text_of(stdout)?, stderr: text_of(stderr)? })
+}
+
+fn text_of(mut file: File) -> Result<String> {
+    let mut bytes = Vec::new();
+    file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+fn hash_tree(folder: &Path) -> Result<String> {
+    let mut hasher = blake3::Hasher::new();
+    for entry in WalkDir::new(folder).sort_by_file_name() {
+        let entry = entry?;
+        if entry.file_type().is_file() {
+            hasher.update(entry.path().strip_prefix(folder)?.as_os_str().as_encoded_bytes());
+            hasher.update(blake3::hash(&fs::read(entry.path())?).as_bytes());
+        }
+    }
+    Ok(hasher.finalize().to_string())
+}

@@ -1,0 +1,128 @@
+//! The history check on one machine, with the real servers, while each kind of process is killed
+//! and paused, and servers come back with old and empty disks.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tidelock_cluster::{BUCKET, Cluster, NODES, Process, Server};
+use tidelock_tests::{Bench, alone, binary, execute};
+
+const WORKERS: usize = 4;
+const SEEDS: &str = "1500";
+/// Longer than the lease, so that seeds are taken over.
+const OUTAGE: Duration = Duration::from_secs(3);
+
+struct Rig {
+    servers: Vec<(Server, Process)>,
+    workers: Vec<Process>,
+    cluster: Cluster,
+    bench: Bench,
+}
+
+#[test]
+fn clients_are_told_one_story_whatever_fails() {
+    let mut rig = Rig::start();
+    let mut checker = rig.start_checker();
+    for node in 0..NODES {
+        rig.pause(&[&rig.workers[node], rig.process(Server::Queue(node))]);
+        rig.workers[node + 1] = rig.start_worker(node + 1);
+        rig.return_with_old_disk(Server::Store(node));
+        rig.pause(&[&rig.workers[node], rig.process(Server::Store(node))]);
+        rig.return_with_old_disk(Server::Queue(node));
+    }
+    rig.return_with_empty_disks(&[Server::Store(1)]);
+    rig.cluster.admit_replacement().unwrap();
+    rig.return_with_empty_disks(&[0, 1, 2].map(Server::Queue));
+    rig.crash(&[0, 1, 2].map(Server::Store), |_| ());
+
+    let has_passed = checker.child.wait().unwrap().success();
+    let judgement = fs::read_to_string(&checker.log).unwrap();
+    assert!(has_passed && judgement.contains(&format!("{SEEDS} plain run: exit 0")), "{judgement}");
+    println!("{judgement}");
+}
+
+impl Rig {
+    fn start() -> Self {
+        let bench = Bench::default();
+        bench.write("scenario/scenario.yaml", alone("/bin/od", "-N4096 -tx1 /dev/urandom"));
+        let cluster = Cluster::open(&bench.path("cluster")).unwrap();
+        let servers = cluster.start_all().unwrap();
+        let mut rig = Self { servers, workers: Vec::new(), cluster, bench };
+        rig.workers = (0..WORKERS).map(|index| rig.start_worker(index)).collect();
+        rig
+    }
+
+    fn start_worker(&self, index: usize) -> Process {
+        let name = format!("worker{index}");
+        self.start_client(&binary("tidelock"), &name, |it| it.args(["worker", "--jobs=1"]), &[])
+    }
+
+    fn start_checker(&self) -> Process {
+        let program = env!("CARGO_BIN_EXE_history-check").as_ref();
+        let options = ["--last", SEEDS, "--submitter-life-s=10", "--at-least-s=70"];
+        let sweep_options = ["--", "--lease=2s", "--rerun-percent=10"];
+        self.start_client(program, "checker", |command| {
+            command.args(["record", "record.jsonl", "--scenario=scenario/scenario.yaml"]);
+            command.arg("--tidelock").arg(binary("tidelock")).args(options)
+        }, &sweep_options)
+    }
+
+    fn start_client(
+        &self,
+        program: &std::path::Path,
+        name: &str,
+        prepare: impl FnOnce(&mut Command) -> &mut Command,
+        last: &[&str],
+    ) -> Process {
+        let store = format!("s3://{BUCKET}/history");
+        let started = Process::start(program, &self.bench.path(format!("{name}.log")), |command| {
+            prepare(command).args(["--queue", &self.cluster.queue(), "--store", &store]).args(last);
+            command.envs(self.cluster.variables()).env("XDG_CACHE_HOME", self.bench.path(name));
+            command.current_dir(self.bench.path(""))
+        });
+        started.unwrap()
+    }
+
+    fn process(&self, server: Server) -> &Process {
+        &self.servers.iter().find(|(it, _)| *it == server).unwrap().1
+    }
+
+    fn pause(&self, processes: &[&Process]) {
+        signal(processes, Signal::STOP);
+        sleep(OUTAGE);
+        signal(processes, Signal::CONT);
+    }
+
+    fn crash(&mut self, servers: &[Server], meanwhile: impl FnOnce(&Cluster)) {
+        self.servers.retain(|(server, _)| !servers.contains(server));
+        meanwhile(&self.cluster);
+        sleep(OUTAGE);
+        self.servers.extend(servers.iter().map(|&it| (it, self.cluster.start(it).unwrap())));
+    }
+
+    fn return_with_old_disk(&mut self, server: Server) {
+        let (disk, old) = (self.cluster.disk(server), self.bench.path("old"));
+        signal(&[self.process(server)], Signal::STOP);
+        execute(Command::new("cp").arg("-a").arg(&disk).arg(&old)).expect(0);
+        signal(&[self.process(server)], Signal::CONT);
+        sleep(OUTAGE);
+        self.crash(&[server], |_| {
+            fs::remove_dir_all(&disk).and_then(|()| fs::rename(&old, &disk)).unwrap();
+        });
+    }
+
+    fn return_with_empty_disks(&mut self, servers: &[Server]) {
+        self.crash(servers, |cluster| {
+            servers.iter().for_each(|&server| fs::remove_dir_all(cluster.disk(server)).unwrap());
+        });
+    }
+}
+
+fn signal(processes: &[&Process], signal: Signal) {
+    for process in processes {
+        kill_process(Pid::from_child(&process.child), signal).unwrap();
+    }
+}

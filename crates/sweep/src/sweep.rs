@@ -41,7 +41,7 @@ impl Sweep {
     /// The sweep in `store`, if one has been started.
     pub async fn find(store: &Store) -> Result<Option<Self>> {
         match &store.list(DEFINITIONS).await?[..] {
-            [] => Ok(None),
+            [] => store.confirm_absence().map(|()| None),
             [only] => {
                 let (id, definition) = store.get_json(&only.key).await?;
                 Ok(Some(Self { store: store.clone(), id, definition: Arc::new(definition) }))
@@ -112,7 +112,16 @@ impl Sweep {
 
     pub async fn history(&self, seed: u64) -> Result<History> {
         let objects = self.store.list(&Self::folder_of(seed)).await?;
-        History::read(self, seed, objects, Scrutiny::Quick).await
+        self.read_listed(seed, objects, Scrutiny::Quick).await
+    }
+
+    /// What was listed may have been collected since, in favour of a copy that was not listed.
+    async fn read_listed(&self, seed: u64, objects: Vec<Object>, scrutiny: Scrutiny) -> Result<History> {
+        let history = History::read(self, seed, objects, scrutiny).await?;
+        if history.damage.is_empty() || history.copies().next().is_some() {
+            return Ok(history);
+        }
+        History::read(self, seed, self.store.list(&Self::folder_of(seed)).await?, scrutiny).await
     }
 
     pub(crate) async fn objects_by_seed(&self) -> Result<BTreeMap<u64, Vec<Object>>> {
@@ -137,7 +146,7 @@ impl Sweep {
             by_seed.entry(seed).or_default();
         }
         let read = |(seed, objects)| async move {
-            Ok((seed, History::read(self, seed, objects, scrutiny).await?))
+            Ok((seed, self.read_listed(seed, objects, scrutiny).await?))
         };
         stream::iter(by_seed).map(read).buffer_unordered(PARALLEL_READS).try_collect().await
     }

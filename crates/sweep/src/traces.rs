@@ -62,6 +62,15 @@ impl Sweep {
         if out.symlink_metadata().is_ok() {
             return Err(tidelock_trace::Error::Exists(out.into()).into());
         }
+        // A copy may be collected while it is read, in favour of a later one.
+        let fetched = match self.fetch_listed(seed, digest, out).await {
+            Err(Error::Missing(_)) => self.fetch_listed(seed, digest, out).await,
+            fetched => fetched,
+        };
+        fetched.or_else(|error| self.store.confirm_absence().and(Err(error)))
+    }
+
+    async fn fetch_listed(&self, seed: u64, digest: Option<&str>, out: &Path) -> Result<Digest> {
         let history = self.history(seed).await?;
         let mut failure = match (history.state(), history.damage.first()) {
             (State::Diverged(answers), _) if digest.is_none() => {

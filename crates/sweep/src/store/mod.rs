@@ -3,10 +3,12 @@
 //! All that is asked of the server is that a write which it confirms is whole and lasts. There is
 //! no conditional write, and a listing or a "not found" may be out of date.
 
+mod canvass;
 mod endpoint;
 mod folder;
 mod s3;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +37,7 @@ pub struct Store {
     endpoints: Arc<[Endpoint]>,
     current: Arc<AtomicUsize>,
     patience: Duration,
+    silences: Option<Arc<canvass::Silences>>,
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +80,7 @@ impl Store {
             endpoints: endpoints.into(),
             current,
             patience,
+            silences: None,
         }
     }
 
@@ -96,13 +100,22 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, key: &str) -> Result<Vec<u8>> {
-        let found = self.persist(|endpoint, silence| endpoint.get(key, silence)).await?;
+        let mut found = self.persist(|endpoint, silence| endpoint.get(key, silence)).await?;
+        if found.is_none() {
+            let answers = self.canvass(|endpoint, silence| endpoint.get(key, silence)).await;
+            found = answers.into_iter().flatten().next();
+        }
         found.ok_or_else(|| Error::Missing(key.into()))
     }
 
     /// Everything below `folder`, in no order.
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        self.persist(|endpoint, silence| endpoint.list(folder, silence)).await
+        let listings = self.canvass(|endpoint, silence| endpoint.list(folder, silence)).await;
+        if listings.is_empty() {
+            return self.persist(|endpoint, silence| endpoint.list(folder, silence)).await;
+        }
+        let objects = listings.into_iter().flatten().map(|object| (object.key.clone(), object));
+        Ok(objects.collect::<BTreeMap<_, _>>().into_values().collect())
     }
 
     pub(crate) async fn delete(&self, key: &str) -> Result<()> {
@@ -138,10 +151,11 @@ impl Store {
         let (give_up, mut tries) = (Instant::now() + self.patience, 0);
         loop {
             let current = self.current.load(Relaxed);
+            let chosen = if tries == 0 { self.pass_over_silent(current) } else { current };
             let round = 1 << (tries / self.endpoints.len()).min(5);
             // A disk that is slow is still the only one there is.
             let silence = FIRST_SILENCE * if self.folder.is_some() { 1000 } else { round };
-            let problem = match request(&self.endpoints[current], silence).await {
+            let problem = match request(&self.endpoints[chosen], silence).await {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure.to_string(),
             };

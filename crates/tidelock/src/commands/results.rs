@@ -7,7 +7,8 @@ use crate::sweeping::{findings, with_sweep};
 /// Print a line for each seed of a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits with 1 if a seed gave two digests.
+Exits with 1 if a seed gave two digests, and with 4 if a seed lacks a result while one of the
+store's endpoints is silent: the list may then be too short.
 
 Example:
   tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]
@@ -24,8 +25,9 @@ pub struct Results {
 
 impl Results {
     pub fn execute(self) -> Result<Exit> {
-        let survey =
-            with_sweep(&self.store, async |it| Ok(it.survey(None, Scrutiny::Quick).await?))?;
+        let (survey, store) = with_sweep(&self.store, async |sweep| {
+            Ok((sweep.survey(None, Scrutiny::Quick).await?, sweep.store))
+        })?;
         write_to(None, |out| {
             for (seed, history) in &survey {
                 match history.state() {
@@ -59,6 +61,9 @@ impl Results {
                 history.seed
             ));
             exit = Exit::Failed;
+        }
+        if matches!(exit, Exit::Passed) && !survey.values().all(findings::has_result) {
+            store.confirm_absence()?;
         }
         Ok(exit)
     }

@@ -133,8 +133,11 @@ pub fn totals(survey: &Survey) -> String {
     format!("{} seeds: {}; {reruns} run twice to compare", survey.len(), counts.join(", "))
 }
 
+pub fn has_result(history: &History) -> bool {
+    matches!(history.state(), State::Finished(_) | State::Screened(_))
+}
+
 pub fn exit(survey: &Survey) -> Exit {
-    let has_result = |it: &History| matches!(it.state(), State::Finished(_) | State::Screened(_));
     match (survey.values().any(History::has_failed), survey.values().all(has_result)) {
         (true, _) => Exit::Failed,
         (false, true) if unmet(survey).is_empty() => Exit::Passed,

@@ -39,6 +39,8 @@ pub struct Submitter {
     give_up: Instant,
     resets_in_a_row: u32,
     has_sent: bool,
+    /// Whether an earlier submitter has asked for all of these seeds.
+    is_successor: bool,
 }
 
 impl Submitter {
@@ -51,6 +53,7 @@ impl Submitter {
         (policy, scrutiny): (Policy, Scrutiny),
     ) -> Result<Self> {
         let sweep = Sweep { store: sweep.store.clone().patient(), ..sweep.clone() };
+        let is_successor = sweep.requested().await?.0.is_superset(&seeds.0);
         sweep.request(seeds).await?;
         scout.is_alone = true;
         Ok(Self {
@@ -60,6 +63,7 @@ impl Submitter {
             give_up: Instant::now(),
             resets_in_a_row: 0,
             has_sent: false,
+            is_successor,
             sweep,
             queue,
             policy,
@@ -77,6 +81,12 @@ impl Submitter {
     /// Queues all that is needed. Workers can then finish without a submitter, unless the queue is
     /// lost or a seed looks outside the bundle.
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        // This one won't be there to send what the queue turns out to lack.
+        self.is_successor = false;
+        self.fill_queue(watcher).await
+    }
+
+    async fn fill_queue(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
         loop {
             let submitted = self.try_to_submit(watcher).await;
             if let Some(flow) = self.bear(submitted)? {
@@ -103,9 +113,14 @@ impl Submitter {
             }
         }
         if flow.is_continue() && !self.outstanding.is_empty() {
+            let backlog = self.queue.backlog().await.unwrap_or(None);
+            if std::mem::take(&mut self.is_successor) && backlog > Some(0) {
+                // Sending them all again would only put reruns behind a queue of duplicates.
+                self.give_up = Instant::now() + 2 * self.policy.lease;
+                return Ok(flow);
+            }
             // If an earlier try failed, the queue may be broken, and holds some of the jobs.
-            let is_open = self.queue.backlog().await.is_ok_and(|backlog| backlog.is_some());
-            let resets = !is_open || std::mem::replace(&mut self.has_sent, true);
+            let resets = backlog.is_none() || std::mem::replace(&mut self.has_sent, true);
             self.send_outstanding(resets).await?;
         }
         Ok(flow)
@@ -114,7 +129,7 @@ impl Submitter {
     /// Submits, and then follows the workers to the end.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         let mut news = self.queue.listen().await?;
-        let mut flow = self.submit(watcher).await?;
+        let mut flow = self.fill_queue(watcher).await?;
         let (mut to_read, mut reads) = (BTreeSet::new(), FuturesUnordered::new());
         let mut checks = interval(CHECK_PERIOD);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);

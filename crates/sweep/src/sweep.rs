@@ -116,7 +116,12 @@ impl Sweep {
     }
 
     /// What was listed may have been collected since, in favour of a copy that was not listed.
-    async fn read_listed(&self, seed: u64, objects: Vec<Object>, scrutiny: Scrutiny) -> Result<History> {
+    async fn read_listed(
+        &self,
+        seed: u64,
+        objects: Vec<Object>,
+        scrutiny: Scrutiny,
+    ) -> Result<History> {
         let history = History::read(self, seed, objects, scrutiny).await?;
         if history.damage.is_empty() || history.copies().next().is_some() {
             return Ok(history);

@@ -83,6 +83,8 @@ impl Judge {
             Request::Results(lines) if matches!(exchange.exit, Some(0 | 1)) => {
                 self.hear_results(exchange, lines);
             }
+            // A list that may be too short is still held to what it does say.
+            Request::Results(lines) => lines.iter().for_each(|line| self.hear_line(exchange, line)),
             Request::Fetch { seed, left } => self.hear_fetch(exchange, *seed, left.as_ref()),
             Request::Run { seed, left: Some(folder) } => self.hear_folder(exchange, *seed, folder),
             _ => {}
@@ -188,7 +190,8 @@ impl Judge {
         for line in lines {
             self.count(format!("in the end: {}", line.outcome.as_ref().unwrap_or(&line.state)));
         }
-        let blames = |it: &&&Exchange| matches!(it.request, Request::Sweep { .. }) && it.exit == Some(1);
+        let blames =
+            |it: &&&Exchange| matches!(it.request, Request::Sweep { .. }) && it.exit == Some(1);
         if let Some(sweep) = record.iter().find(blames)
             && !lines.iter().any(Line::has_failed)
         {

@@ -26,12 +26,23 @@ pub struct Exchange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
-    Sweep { first: u64, last: u64, screens: bool, attaches: bool },
+    Sweep {
+        first: u64,
+        last: u64,
+        screens: bool,
+        attaches: bool,
+    },
     Results(Vec<Line>),
     /// `left` is what the command left at `--out`.
-    Fetch { seed: u64, left: Option<Folder> },
+    Fetch {
+        seed: u64,
+        left: Option<Folder>,
+    },
     /// A plain `run`, which no queue or store has a part in.
-    Run { seed: u64, left: Option<Folder> },
+    Run {
+        seed: u64,
+        left: Option<Folder>,
+    },
     Collect,
     VerifyStore,
 }
@@ -90,7 +101,8 @@ impl Recorder {
 }
 
 pub fn read(path: &Path) -> Result<Vec<Exchange>> {
-    let text = fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
+    let text =
+        fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
     text.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
 }
 

@@ -34,7 +34,7 @@ fn clients_are_told_one_story_whatever_fails() {
         rig.return_with_old_disk(Server::Queue(node));
     }
     rig.return_with_empty_disks(&[Server::Store(1)]);
-    rig.cluster.admit_replacement().unwrap();
+    rig.cluster.repair_store().unwrap();
     rig.return_with_empty_disks(&[0, 1, 2].map(Server::Queue));
     rig.crash(&[0, 1, 2].map(Server::Store), |_| ());
 
@@ -64,10 +64,15 @@ impl Rig {
         let program = env!("CARGO_BIN_EXE_history-check").as_ref();
         let options = ["--last", SEEDS, "--submitter-life-s=10", "--at-least-s=70"];
         let sweep_options = ["--", "--lease=2s", "--rerun-percent=10"];
-        self.start_client(program, "checker", |command| {
-            command.args(["record", "record.jsonl", "--scenario=scenario/scenario.yaml"]);
-            command.arg("--tidelock").arg(binary("tidelock")).args(options)
-        }, &sweep_options)
+        self.start_client(
+            program,
+            "checker",
+            |command| {
+                command.args(["record", "record.jsonl", "--scenario=scenario/scenario.yaml"]);
+                command.arg("--tidelock").arg(binary("tidelock")).args(options)
+            },
+            &sweep_options,
+        )
     }
 
     fn start_client(

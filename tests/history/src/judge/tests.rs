@@ -8,7 +8,16 @@ type Step = (i32, Request);
 fn listing(state: &str, digest: &str) -> Step {
     let outcome = (state == "finished").then(|| "passed".into());
     let digest = outcome.is_some().then(|| digest.into());
-    (0, Request::Results(vec![Line { seed: 1, state: state.into(), digest, outcome, ..Line::default() }]))
+    (
+        0,
+        Request::Results(vec![Line {
+            seed: 1,
+            state: state.into(),
+            digest,
+            outcome,
+            ..Line::default()
+        }]),
+    )
 }
 
 fn folder(change: fn(&mut Folder)) -> Option<Folder> {

@@ -47,7 +47,9 @@ fn clients_are_told_one_story_whatever_fails() {
 impl Rig {
     fn start() -> Self {
         let bench = Bench::default();
-        bench.write("scenario/scenario.yaml", alone("/bin/od", "-N4096 -tx1 /dev/urandom"));
+        // Static, so that installing a package meanwhile changes none of its inputs.
+        bench.compile("programs/random_bytes.c", &["-static"]);
+        bench.write("scenario.yaml", alone("./random_bytes", ""));
         let cluster = Cluster::open(&bench.path("cluster")).unwrap();
         let servers = cluster.start_all().unwrap();
         let mut rig = Self { servers, workers: Vec::new(), cluster, bench };
@@ -68,7 +70,7 @@ impl Rig {
             program,
             "checker",
             |command| {
-                command.args(["record", "record.jsonl", "--scenario=scenario/scenario.yaml"]);
+                command.args(["record", "record.jsonl", "--scenario=scenario.yaml"]);
                 command.arg("--tidelock").arg(binary("tidelock")).args(options)
             },
             &sweep_options,

@@ -154,6 +154,11 @@ pub fn allow_unaligned_access() {
     }
 }
 
+fn xmm() -> *mut [u8; 256] {
+    // SAFETY: it only takes an address.
+    unsafe { &raw mut STACK.frame.xmm }
+}
+
 /// Drops what tells a trap from a jump, such as the resume flag.
 pub fn normal_flags(flags: u64) -> u64 {
     flags & OWN_FLAGS | FIXED_FLAGS
@@ -173,7 +178,7 @@ pub fn save_cpu(state: &mut CpuState) {
     unsafe {
         asm!("xsave64 [{}]", in(reg) &raw mut area, in("eax") u32::from(xsave::COMPONENTS), in("edx") 0);
         asm!("rdfsbase {}", "rdgsbase {}", out(reg) state.fs_base, out(reg) state.gs_base);
-        state.xsave[XMM].copy_from_slice(&*(&raw const STACK.frame.xmm));
+        state.xsave[XMM].copy_from_slice(&*xmm());
     }
     // Copy only what means something: not the pointers to the last x87 instruction, which some
     // processors leave out, and no component that is marked as being in its initial state.
@@ -209,7 +214,7 @@ pub fn load_cpu(state: &CpuState) {
             in("eax") u32::from(xsave::COMPONENTS), in("edx") 0, clobber_abi("C"),
         );
         asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
-        (*(&raw mut STACK.frame.xmm)).copy_from_slice(&state.xsave[XMM]);
+        (*xmm()).copy_from_slice(&state.xsave[XMM]);
     }
 }
 

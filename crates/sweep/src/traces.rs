@@ -36,7 +36,7 @@ pub(crate) async fn download(
     parts: &[Part],
     folder: &Path,
 ) -> Result<()> {
-    let (store, parts, folder) = (store.clone(), parts.to_vec().into_iter(), folder.to_owned());
+    let (store, parts, folder) = (store.clone(), Vec::from(parts).into_iter(), folder.to_owned());
     let reader = PartReader { store, copy, parts, current: Cursor::default() };
     let damaged = move || Error::Damaged(format!("the run {copy} of seed {}", copy.seed));
     blocking(move || match pack::unpack(reader, &folder) {

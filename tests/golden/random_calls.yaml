@@ -1,0 +1,3 @@
+general: { stop_time: 1h, root: ./root }
+hosts:
+  host: { user: root, absent: ["*"], processes: [{ path: /bin/random_calls, args: 1 50000 }] }

@@ -1,0 +1,3 @@
+general: { stop_time: 10s, root: ./root }
+hosts:
+  host: { absent: ["*", ia32], processes: [{ path: /bin/snoop }] }

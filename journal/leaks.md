@@ -63,13 +63,14 @@ the same share of the time, so the cheap ones make most of the pairs. The machin
 |---|---|---|---|---|
 | first | 2,200 | 2,196 | 2 | 2 |
 | second, with all the fixes above | 2,000 | 1,996 | 0 | 4 |
+| etcd, go, java, node and postgresql only | 200 | 200 | 0 | 0 |
 
 All six that differed straddled one of two moments at which a package was installed on the machine: their manifests show two
 different `/etc/ld.so.cache`, which is an input. Run again with the same seeds and circumstances, they were equal. The soak
 now names such an input. The two without a result were Java's counting loops, which gave exit 4 in both runs.
 
 Equal pairs by example: busybox 1,045, musl 998, tokio 471, quic 391, bash 381, address-sanitizer 297, driftnet 152, redis 101,
-go 86, iperf3 78, nginx 54, python-asyncio 46, node 30, etcd 24, postgresql 24, java 8, tor 6.
+go 180, iperf3 78, node 63, etcd 55, nginx 54, postgresql 54, python-asyncio 46, java 20, tor 6.
 
 ## Golden digests
 

@@ -68,9 +68,11 @@ int main(void) {
             unsigned kind = i < 30 ? 0 : below(12);
             draw_path(one), draw_path(other);
             long result = step(kind, one, other);
-            // Versions of Linux differ in which of two faults rename reports if one is a final slash.
-            // So only the refusal is compared here; files_names.c has each such fault on its own.
-            if (kind == 5 && (ends_in_slash(one) || ends_in_slash(other))) errno = EINVAL;
+            // Versions of Linux differ in whether rename first objects to a final slash, or to one path
+            // holding the other. Only those two are merged; files_names.c has each on its own.
+            int is_either = errno == ENOTDIR || errno == ENOTEMPTY;
+            int is_nested = *one == *other && (ends_in_slash(one) || ends_in_slash(other));
+            if (kind == 5 && is_nested && is_either) errno = EINVAL;
             printf("%u %s %s: %ld %s\n", kind, one, other, result, result < 0 ? strerrorname_np(errno) : "");
         }
         MUST(chdir(".."));

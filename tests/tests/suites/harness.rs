@@ -19,6 +19,8 @@ use crate::exceptions::Exceptions;
 
 /// A run starts in 2000, before the certificates in the suites were issued. This is to 2025.
 const YEARS_AHEAD: &str = "9132d";
+/// However many exceptions are listed.
+const LEAST_PERCENT: usize = 98;
 const NOBODY: u32 = 65534;
 
 pub trait Suite: Sync {
@@ -60,6 +62,8 @@ pub fn check(suite: &dyn Suite) {
     let needless = exceptions.needless(&inside.keys().collect::<Vec<_>>());
     assert!(needless.is_empty(), "these exceptions are no longer needed: {needless:#?}");
     assert!(passed > 0, "the suite has no cases");
+    let percent = 100 * passed / (passed + ours.len());
+    assert!(percent >= LEAST_PERCENT, "only {percent}% of what passes natively passes inside");
 }
 
 type Runner = fn(&dyn Suite, &[String]) -> Ended;

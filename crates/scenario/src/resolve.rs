@@ -179,7 +179,7 @@ impl<'a> Resolver<'a> {
             self.programs.insert(&process.path, found);
         }
         let path = self.programs[process.path.as_str()].clone();
-        let arguments = process.args.0.iter().map(|argument| fill_in(argument, host));
+        let arguments = process.args.value.0.iter().map(|argument| fill_in(argument, host));
         let variables = process.environment.0.iter();
         let mut environment: Vec<String> = variables
             .map(|(name, value)| format!("{}={}", name.value, fill_in(value, host)))

@@ -219,7 +219,7 @@ pub struct Process {
     pub path: Located<String>,
     /// In a group, `{index}` and `{name}` stand for the host's.
     #[serde(default)]
-    pub args: Words,
+    pub args: Located<Words>,
     /// The whole environment. Nothing is inherited.
     #[serde(default)]
     #[schemars(with = "Option<BTreeMap<String, serde_json::Value>>")]

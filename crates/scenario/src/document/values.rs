@@ -286,8 +286,8 @@ impl FromStr for Address {
 pub struct Words(pub Vec<String>);
 
 schema!(Words, {
-    "type": ["string", "number", "array"],
-    "items": { "type": ["string", "number", "boolean"] }
+    "type": ["string", "number", "boolean", "null", "array"],
+    "items": { "type": ["string", "number", "boolean", "null"] }
 });
 
 impl<'de> Deserialize<'de> for Words {
@@ -297,6 +297,19 @@ impl<'de> Deserialize<'de> for Words {
             return Err(D::Error::custom("this holds a NUL character; remove it"));
         }
         Ok(Self(words))
+    }
+}
+
+impl Located<Words> {
+    /// To tell a list from a lone word, the parser has to give that word a type, and so makes 755
+    /// of `0755`. This takes the word from the scenario's `text` again.
+    pub(super) fn keep_spelling(&mut self, text: &str) {
+        let written = text.get(self.bytes.clone()).unwrap_or_default();
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "+-._~".contains(letter);
+        // A list begins with a dash.
+        if !matches!(written, "" | "-") && written.chars().all(is_plain) {
+            self.value = Words(vec![written.to_owned()]);
+        }
     }
 }
 
@@ -312,6 +325,10 @@ impl<'de> Visitor<'de> for WordsVisitor {
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
         shlex::split(text)
             .ok_or_else(|| E::custom("a quote is left open; close it, or write a list of words"))
+    }
+
+    fn visit_bool<E>(self, truth: bool) -> Result<Self::Value, E> {
+        Ok(vec![truth.to_string()])
     }
 
     fn visit_u64<E>(self, number: u64) -> Result<Self::Value, E> {

@@ -32,6 +32,7 @@ impl Document {
         let options = serde_saphyr::options! {
             with_snippet: false,
             strict_booleans: true,
+            null_as_string: true,
             budget: serde_saphyr::budget! {
                 max_events: MOST_EVENTS,
                 max_nodes: MOST_EVENTS,
@@ -44,9 +45,14 @@ impl Document {
             },
             alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: MOST_EVENTS },
         };
-        let document: Self = serde_saphyr::from_str_with_options(text, options)
+        let mut document: Self = serde_saphyr::from_str_with_options(text, options)
             .map_err(|error| explain(&error, text))?;
         document.check_experimental()?;
+        let processes = document.hosts.0.iter_mut().flat_map(|(_, host)| &mut host.processes);
+        let commands = document.checks.iter_mut().filter_map(|check| check.value.run.as_mut());
+        for words in processes.map(|process| &mut process.args).chain(commands) {
+            words.keep_spelling(text);
+        }
         Ok(document)
     }
 }

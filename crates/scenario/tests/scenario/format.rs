@@ -189,3 +189,43 @@ fn the_reference_names_every_key_of_the_schema() {
     let missing: Vec<_> = keys.filter(|key| !reference.contains(&format!("`{key}`"))).collect();
     assert!(missing.is_empty(), "{missing:?}");
 }
+
+#[test]
+fn unquoted_words_reach_the_program_as_written() {
+    let huge = "1".repeat(50);
+    let words = "0755 1e3 0x10 0o7 1.10 1_000 +1 -0 .inf 1e999 .nan yes True null ~ 2001-01-01";
+    for word in words.split(' ').chain([&*huge]) {
+        let text = format!(
+            "x-word: &word {word}
+general: {{ stop_time: 1s }}
+hosts:
+  h:
+    processes:
+    - path: a
+      args: {word} # é
+      environment:
+        A: {word}
+    - {{ path: a, args: [{word}], environment: {{ A: *word }} }}
+    - {{ path: a, args: *word, environment: {{ A: {word} }} }}
+    - path: a
+      environment: {{ A: '{word}' }}
+      args:
+      - {word}
+"
+        );
+        for process in plan(resolve(&text, 1).world(), "h").processes {
+            assert_eq!(process.arguments[1..], [word]);
+            assert_eq!(process.environment, [format!("A={word}")]);
+        }
+    }
+}
+
+#[test]
+fn arguments_that_are_left_out_are_none() {
+    for args in ["", " ''", " []", "\n      start_time: 0"] {
+        let text = format!(
+            "general: {{ stop_time: 1s }}\nhosts:\n  h:\n    processes:\n    - path: a\n      args:{args}\n"
+        );
+        assert_eq!(plan(resolve(&text, 1).world(), "h").processes[0].arguments.len(), 1, "{args}");
+    }
+}

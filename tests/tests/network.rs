@@ -103,3 +103,21 @@ fn musl_and_go_resolve() {
         assert_eq!(look_up(&bench, program, "", ""), FOUND, "{program}");
     }
 }
+
+#[test]
+fn a_packet_for_nobody_is_not_one_between_hosts() {
+    let bench = Bench::default();
+    let scenario = "
+general: { stop_time: 1 min }
+hosts:
+  a: { processes: [{ path: bash, args: [-c, 'echo > /dev/udp/12.0.0.9/7; echo > /dev/udp/b/7'] }] }
+  b: { processes: [] }";
+    bench.run(scenario, "run", "").expect(0);
+    bench.tidelock("verify run").expect(0);
+    bench.tidelock("trace packets run").says("> 12.0.0.9:7").says("no_route");
+    let json = |text: &str| text.parse::<serde_json::Value>().unwrap();
+    let ends = |line| ["src", "dst"].map(|end| json(line)[end].as_str().unwrap().to_owned());
+    let shown = bench.tidelock("trace packets run --json").expect(0).stdout;
+    assert_eq!(Vec::from_iter(shown.lines().map(ends)), [["a", "b"], ["b", "a"]]);
+    assert_eq!(json(&std::fs::read_to_string(bench.path("run/stats.json")).unwrap())["packets"], 2);
+}

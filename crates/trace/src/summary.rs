@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::record::{Arguments, Event, Record, Returned, Status};
+use tidelock_protocol::record::{Dropped, Arguments, Event, Record, Returned, Status};
 use tidelock_protocol::{HostId, Instant};
 
 const EAGAIN: u16 = 11;
@@ -112,6 +112,7 @@ impl HostSummary {
             Record::ClockReads { count, .. } => {
                 counts.clock_reads = counts.clock_reads.saturating_add(*count);
             }
+            Record::Sent(sent) if sent.dropped == Some(Dropped::NoRoute) => {}
             Record::Sent(sent) => {
                 counts.packets += 1;
                 self.destinations.insert(sent.destination);

@@ -1,4 +1,5 @@
-//! A line for each packet between two hosts, in the order in which they were sent.
+//! A line for each packet between two hosts, in the order in which they were sent. The text
+//! form also has those for an address that no host has.
 
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -49,16 +50,26 @@ pub fn packets(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) ->
     run.journeys(filter, |journey| {
         match style {
             Style::Text => write_text(run, &journey, out)?,
+            Style::Json if is_for_nobody(&journey) => {}
             Style::Json => write_json_line(out, &row(run, &journey))?,
         }
         Ok(())
     })
 }
 
+/// Such a packet is recorded with its source as its destination.
+fn is_for_nobody(journey: &Journey) -> bool {
+    journey.dropped == Some(Dropped::NoRoute)
+}
+
 fn write_text(run: &Run, journey: &Journey, out: &mut dyn Write) -> io::Result<()> {
     let Journey { sent, length, payload_bytes, up, down, dropped, .. } = *journey;
     let (source, destination) = (run.name(journey.source), run.name(journey.destination));
     match journey.headers() {
+        Some(headers) if is_for_nobody(journey) => {
+            let (from, to) = (headers.source.port(), headers.destination);
+            write!(out, "{sent} {source}:{from} > {to} {}", headers.transport)?;
+        }
         Some(headers) => {
             let (from, to) = (headers.source.port(), headers.destination.port());
             write!(out, "{sent} {source}:{from} > {destination}:{to} {}", headers.transport)?;

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use object::read::elf::ElfFile64;
-use object::{Endianness, Object, ObjectSection};
+use object::{Endianness, Object, ObjectSection, ObjectSegment};
+
+type Shim<'a> = ElfFile64<'a, Endianness>;
 
 fn main() {
     let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
@@ -29,14 +31,20 @@ fn main() {
         .status()
         .expect("Cargo runs");
     assert!(status.success(), "the shim did not build");
-    std::fs::copy(target.join("shim/tidelock-shim"), out.join("shim")).expect("the shim is there");
-    println!("cargo::rustc-env=SHIM_HASH={:.12}", hash_of_code(&out.join("shim")).to_hex());
+    let bytes = std::fs::read(target.join("shim/tidelock-shim")).expect("the shim is there");
+    let shim = Shim::parse(&bytes).expect("the shim is an ELF file");
+    std::fs::write(out.join("shim"), &bytes[..loaded_bytes(&shim)]).expect("there is room");
+    println!("cargo::rustc-env=SHIM_HASH={:.12}", hash_of_code(&shim).to_hex());
+}
+
+/// Where the last segment ends. What follows is for debuggers, and is most of the file.
+fn loaded_bytes(shim: &Shim<'_>) -> usize {
+    let ends = shim.segments().map(|segment| segment.file_range()).map(|(at, bytes)| at + bytes);
+    ends.max().expect("the shim has segments") as usize
 }
 
 /// Of what gets loaded. Debugging information, which names the folder of the build, is left out.
-fn hash_of_code(path: &Path) -> blake3::Hash {
-    let bytes = std::fs::read(path).expect("the shim is there");
-    let shim = ElfFile64::<Endianness>::parse(&*bytes).expect("the shim is an ELF file");
+fn hash_of_code(shim: &Shim<'_>) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
     for section in shim.sections().filter(|section| section.address() != 0) {
         if !section.name().is_ok_and(|name| name.starts_with(".note")) {

@@ -208,3 +208,9 @@ fn a_machine_that_runs_out_of_memory_kills_a_guest_first() {
     child.kill().and_then(|()| child.wait()).expect("it is killed");
     assert_eq!(adjustment.expect("the guest was alive"), "1000\n");
 }
+
+#[test]
+fn the_binary_is_small_enough_to_copy_around() {
+    let bytes = tidelock_tests::binary("tidelock").metadata().unwrap().len();
+    assert!(bytes < 48 << 20, "{bytes} bytes");
+}

@@ -99,7 +99,7 @@ impl Drop for KillOnDrop<'_> {
 
 fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid, PipeReader)> {
     let mut writable = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
-    writable.write_all(loaded_part(SHIM))?;
+    writable.write_all(SHIM)?;
     let (messages, messenger) = io::pipe()?;
     rustix::io::ioctl_fionbio(&messages, true)?;
     rustix::io::ioctl_fionbio(&messenger, true)?;
@@ -131,15 +131,6 @@ fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid,
 fn volunteer_for_the_oom_killer() -> rustix::io::Result<usize> {
     let file = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())?;
     rustix::io::write(file, b"1000")
-}
-
-/// The shim without its debugging information, which follows its last segment.
-fn loaded_part(elf: &[u8]) -> &[u8] {
-    let word =
-        |at: usize| usize::from_le_bytes(*elf[at..].first_chunk().expect("the shim is whole"));
-    let (headers, count) = (word(32), usize::from(elf[56]));
-    let ends = (0..count).map(|index| headers + index * 56).map(|at| word(at + 8) + word(at + 32));
-    &elf[..ends.max().expect("the shim has segments")]
 }
 
 fn wait_for_any(group: Pid) -> io::Result<(ExitStatus, Duration)> {

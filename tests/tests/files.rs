@@ -76,6 +76,56 @@ fn tmp_holds_only_what_the_scenario_names() {
 }
 
 #[test]
+fn a_file_may_name_the_scenarios_own_part_of_tmp_and_what_it_includes() {
+    let [own, included, litter] = [(); 3].map(|()| tempfile::tempdir_in("/tmp").unwrap());
+    let [own, included, litter] = [&own, &included, &litter].map(|it| it.path().to_str().unwrap());
+    fs::write(format!("{own}/data"), "own\n").unwrap();
+    fs::write(format!("{included}/data"), "included\n").unwrap();
+    fs::create_dir(format!("{own}/rig")).unwrap();
+    let script = format!("ls -A /tmp; test ! -e {litter}; cat {own}/data {included}/data");
+    fs::write(format!("{own}/rig/script"), script).unwrap();
+    let scenario = format!(
+        "general: {{ stop_time: 1 min, folder: {own}/rig, include: [{included}/data] }}
+hosts: {{ host: {{ processes: [{{ path: sh, args: -e /scenario/script }}] }} }}"
+    );
+    let bench = Bench::default();
+    bench.run(&scenario, "out", "").expect(0);
+    assert_eq!(bench.output("out", "host", "stdout"), "own\nincluded\n");
+    bench.tidelock("replay out").expect(0);
+    bench.tidelock("bundle out --out packed").expect(0);
+    fs::remove_file(format!("{own}/data")).unwrap();
+    bench.tidelock("replay packed").expect(0);
+}
+
+#[test]
+fn using_tmp_does_not_tell_where_the_scenario_is() {
+    let [one, other] = [(); 2].map(|()| {
+        let bench = Bench::default();
+        shell(&bench, "mktemp; ls -Ai /tmp /", "", "out");
+        bench.digest("out")
+    });
+    assert_eq!(one, other);
+}
+
+#[test]
+fn an_argument_may_climb_out_of_the_scenarios_folder() {
+    let bench = Bench::default();
+    for name in ["top/rig/own", "top/near-by/file", "far-off", "top/lib/file"] {
+        bench.write(name, format!("{name}\n"));
+    }
+    let scenario = "
+general: { stop_time: 1 min, folder: top/rig }
+hosts:
+  host:
+    processes:
+    - path: cat
+      args: ../../../own ../../../../near-by/file ../../../../../far-off
+      environment: { NOT_THE_SYSTEMS: ../../../../lib/file }";
+    bench.run(scenario, "out", "").expect(0);
+    assert_eq!(bench.output("out", "host", "stdout"), "top/rig/own\ntop/near-by/file\nfar-off\n");
+}
+
+#[test]
 fn a_crash_loses_what_was_not_synced() {
     let bench = Bench::default();
     bench.write("lower", "as installed");

@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidelock_protocol::lower::{Kind, Question};
+use tidelock_protocol::lower::{Kind, Question, REVEALED, SCRATCH_FOLDERS};
 
 use crate::folder::{Folder, Links};
 use crate::image::Image;
@@ -40,8 +40,8 @@ pub struct Source {
     base: Arc<dyn Tree>,
     /// By the guest's path, so that the deepest mount over a path is the last.
     mounts: BTreeMap<PathBuf, Folder>,
-    /// Folders that are listed as they once were.
-    earlier_entries: BTreeMap<Name, Fact>,
+    /// Folders whose entries are given: as they once were, or those below [`REVEALED`].
+    given_entries: BTreeMap<Name, Fact>,
 }
 
 impl Source {
@@ -71,7 +71,7 @@ impl Source {
     }
 
     fn over(base: impl Tree + 'static) -> Self {
-        Self { base: Arc::new(base), mounts: BTreeMap::new(), earlier_entries: BTreeMap::new() }
+        Self { base: Arc::new(base), mounts: BTreeMap::new(), given_entries: BTreeMap::new() }
     }
 
     /// Shows a real file or folder at a guest's path, whose parents become folders.
@@ -83,9 +83,23 @@ impl Source {
         Ok(self)
     }
 
+    /// If `path` is in a scratch folder, lets guests look up the entry there that holds it.
+    pub fn reveal(mut self, path: &Path) -> Self {
+        for folder in SCRATCH_FOLDERS {
+            if let Some(name) = path.strip_prefix(folder).ok().and_then(|rest| rest.iter().next())
+                && let Fact::Entries(entries) = (self.given_entries)
+                    .entry(Path::new(&format!("{REVEALED}{folder}")).into())
+                    .or_insert(Fact::Entries(BTreeMap::new()))
+            {
+                entries.insert(name.into(), Kind::Directory);
+            }
+        }
+        self
+    }
+
     /// Lists a folder that has grown as it was before.
     pub fn before(mut self, growth: Change) -> Self {
-        self.earlier_entries.insert(growth.path, growth.before);
+        self.given_entries.insert(growth.path, growth.before);
         self
     }
 
@@ -101,7 +115,7 @@ impl Source {
 
     pub(crate) fn look(&self, question: Question, path: &Name) -> Result<Found> {
         require_normal(path)?;
-        if let (Question::List, Some(entries)) = (question, self.earlier_entries.get(path)) {
+        if let (Question::List, Some(entries)) = (question, self.given_entries.get(path)) {
             return Ok(entries.clone().into());
         }
         let path = path.as_path();

@@ -155,6 +155,11 @@ impl Scenario {
         &self.places.mounts
     }
 
+    /// What arguments name by climbing out of the scenario's folder, and where `..` takes a guest.
+    pub fn neighbours(&self) -> &[Mount] {
+        &self.places.neighbours
+    }
+
     /// Folders, as guests see them, that a bundle holds whole.
     pub fn included_folders(&self) -> &[String] {
         &self.places.included

@@ -43,6 +43,7 @@ pub struct Places {
     pub folder: PathBuf,
     pub root: Option<PathBuf>,
     pub mounts: Vec<Mount>,
+    pub neighbours: Vec<Mount>,
     pub included: Vec<String>,
     pub notice: Option<String>,
     has_template: bool,
@@ -65,6 +66,7 @@ impl Places {
         Ok(Self {
             root: general.root.as_ref().map(|root| real_path(&folder, root)),
             mounts: mounts.into_iter().collect(),
+            neighbours: neighbours(document, &folder),
             included: general.include.iter().map(|path| guest_path(path)).collect(),
             has_template: template.is_some(),
             notice,
@@ -123,6 +125,26 @@ impl Places {
             path.mistake(format!("the program `{name}` wasn't found"), help)
         })
     }
+}
+
+/// From a working directory, `../../../../data` is beside the scenario's folder. For a guest it is
+/// `/data`, as it is with any more `..`.
+fn neighbours(document: &Document, folder: &Path) -> Vec<Mount> {
+    let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
+    let texts = processes.flat_map(|process| {
+        process.args.value.0.iter().chain(process.environment.0.iter().map(|(_, value)| value))
+    });
+    let is_separator = |letter: char| letter.is_whitespace() || "\"'=:;,()<>|&@`".contains(letter);
+    let words = texts.flat_map(|text| text.split(is_separator).chain([text.as_str()]));
+    let climbing: BTreeSet<&str> = words.filter(|word| word.starts_with("../")).collect();
+    let mount = |word: &str| match Base::of(&format!("run/hosts/name/{word}")) {
+        (base @ Base::Above(1..), parts) => {
+            let name = parts.first().filter(|name| !matches!(**name, "scenario" | "outside"))?;
+            Some(Mount { guest: format!("/{name}"), real: base.real(folder).join(name) })
+        }
+        _ => None,
+    };
+    Vec::from_iter(climbing.into_iter().filter_map(mount).collect::<BTreeSet<_>>())
 }
 
 fn find_template<'a>(

@@ -2,7 +2,7 @@
 //! the files in `/etc` that describe a machine. Each is a [`Seed`] until it is first looked up.
 
 use linux_raw_sys::general::*;
-use tidelock_protocol::lower::{Answer, Question};
+use tidelock_protocol::lower::{Answer, Question, SCRATCH_FOLDERS};
 
 use super::content::Content;
 use super::folder::Folder;
@@ -76,9 +76,8 @@ pub fn seeds(path: &[u8]) -> &'static [(&'static str, Seed)] {
 }
 
 pub fn is_in_scratch_folder(path: &[u8]) -> bool {
-    ["/tmp/", "/var/tmp/", "/run/", "/dev/shm/"]
-        .iter()
-        .any(|folder| path.starts_with(folder.as_bytes()))
+    let mut rests = SCRATCH_FOLDERS.iter().filter_map(|it| path.strip_prefix(it.as_bytes()));
+    rests.any(|rest| rest.starts_with(b"/"))
 }
 
 impl Seed {

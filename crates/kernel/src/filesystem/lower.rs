@@ -4,7 +4,7 @@
 //! in the private layer, and a daemon finds that it owns its data.
 
 use linux_raw_sys::general::*;
-use tidelock_protocol::lower::{Answer, Entries, Extent, Kind, Question};
+use tidelock_protocol::lower::{Answer, Entries, Extent, Kind, Question, REVEALED};
 
 use super::content::Content;
 use super::folder::Folder;
@@ -53,7 +53,7 @@ impl Origin {
         {
             return Ok(seed.grow(kernel, self, folder, name));
         }
-        if !self.is_open() && !self.mentioned(kernel).contains(name) {
+        if !self.is_open() && !self.mentioned(kernel).contains(name) && !self.reveals(kernel, name) {
             return Ok(None);
         }
         let path = self.path_of(name);
@@ -108,6 +108,18 @@ impl Origin {
             };
         }
         Ok(all)
+    }
+
+    /// Whether the entry holds the scenario itself, or something that it includes. Listings leave
+    /// these out, so a guest can't tell where the scenario is unless it knows already.
+    fn reveals(&self, kernel: &Kernel, name: &[u8]) -> bool {
+        let path = [REVEALED.as_bytes(), &self.path].concat();
+        match (self.reach == Reach::Mentioned).then(|| kernel.platform.ask(Question::List, &path)) {
+            Some(Answer::Listing { entries }) => {
+                Entries::new(&read_input(kernel, entries)).any(|entry| entry.0 == name)
+            }
+            _ => false,
+        }
     }
 
     /// The entries that occur in the paths, arguments and environments of the host's processes,

@@ -21,6 +21,13 @@ use serde::{Deserialize, Serialize};
 /// beside its scenario would change the inputs of its own replay.
 pub const MARKER: &str = ".tidelock-run";
 
+/// Guests find these all but empty, whatever the machine has left in them.
+pub const SCRATCH_FOLDERS: [&str; 4] = ["/tmp", "/var/tmp", "/run", "/dev/shm"];
+
+/// This and a scratch folder's path can be listed, for the entries that guests may yet look up
+/// there. It isn't in the hosts' plans, because they don't depend on where the scenario is.
+pub const REVEALED: &str = "/.tidelock-revealed";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Question {

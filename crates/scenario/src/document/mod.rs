@@ -81,7 +81,7 @@ pub struct General {
     pub template_directory: Option<Located<String>>,
     /// A folder or an OCI image archive that guests see as `/`, in place of the machine's files.
     pub root: Option<Located<String>>,
-    /// Folders that a bundle holds whole, though no run has read them yet.
+    /// Folders that a bundle holds whole, and that guests can find even in `/tmp`.
     #[serde(default)]
     pub include: Vec<String>,
     /// How much real CPU time a thread may use without making a call.

@@ -190,3 +190,21 @@ hosts: { host: { processes: [{ path: /busybox, args: 'grep -o ^[su][a-z]*:x:[0-9
     bench.run(scenario, "out", "").expect(0);
     assert_eq!(bench.output("out", "host", "stdout"), "service:x:70\nuser:x:1000\n");
 }
+
+#[test]
+fn a_daemon_can_drop_to_an_account_that_the_scenario_names() {
+    let settings = "host_option_defaults: { user: root, accounts: [service, nobody, _other] }";
+    let script = "for name in service _other nobody; do setpriv --reuid $name --regid $(id -g $name) --init-groups id; done";
+    let expected = "uid=500(service) gid=500(service) groups=500(service)
+uid=501(_other) gid=501(_other) groups=501(_other)
+uid=65534(nobody) gid=65534(nogroup) groups=65534(nogroup)\n";
+    assert_eq!(shell(&Bench::default(), script, settings, "out"), expected);
+}
+
+#[test]
+fn a_hosts_own_name_has_both_addresses_and_ipv4_first() {
+    let script = "getent ahosts host | grep STREAM | cut -d' ' -f1; getent ahostsv6 host | grep -c ^::ffff || :";
+    let printed = shell(&Bench::default(), script, "", "out");
+    let [first, second, mapped] = Vec::from_iter(printed.lines())[..] else { panic!("{printed}") };
+    assert!(first.contains('.') && second.contains(':') && mapped == "0", "{printed}");
+}

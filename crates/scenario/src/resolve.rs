@@ -148,6 +148,7 @@ impl<'a> Resolver<'a> {
             has_own_root: scenario.root().is_some(),
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
             uid,
+            accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             preemption_points: self
                 .all_of(host, |given| given.preemption_points)

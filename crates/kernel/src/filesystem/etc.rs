@@ -52,14 +52,18 @@ const COMMON_ACCOUNTS: [(u32, &str, &str); 6] = [
     (65534, "nobody", "nogroup"),
 ];
 
+/// Distributions count up from 100 or down from 999, so an image seldom has this one.
+const FIRST_SERVICE_ACCOUNT: u32 = 500;
+
 pub fn machine_id(kernel: &Kernel) -> u128 {
     xxh3_128_with_seed(kernel.plan.name.as_bytes(), kernel.world.seed())
 }
 
 /// Other hosts are left to DNS: thousands of lines would slow every look-up.
 fn hosts(kernel: &Kernel) -> String {
-    let (name, address) = (&kernel.plan.name, kernel.world.ipv4(kernel.host));
-    format!("127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n{address}\t{name}\n")
+    const LOOPBACK: &str = "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback";
+    let (name, world, host) = (&kernel.plan.name, &kernel.world, kernel.host);
+    format!("{LOOPBACK}\n{}\t{name}\n{}\t{name}\n", world.ipv4(host), world.ipv6(host))
 }
 
 fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {
@@ -67,7 +71,18 @@ fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {
     let name = |uid| if uid == plan.uid { String::from("user") } else { format!("user{uid}") };
     let planned = plan.processes.iter().map(|process| process.uid).chain([plan.uid]);
     let common = COMMON_ACCOUNTS.map(|(id, user, group)| (id, (user.into(), group.into())));
-    planned.map(|uid| (uid, (name(uid), name(uid)))).chain(common).collect()
+    let mut all: BTreeMap<u32, (String, String)> =
+        planned.map(|uid| (uid, (name(uid), name(uid)))).chain(common).collect();
+    let mut id = FIRST_SERVICE_ACCOUNT;
+    for name in &plan.accounts {
+        if all.values().all(|(user, _)| user != name) {
+            while all.contains_key(&id) {
+                id += 1;
+            }
+            all.insert(id, (name.clone(), name.clone()));
+        }
+    }
+    all
 }
 
 fn users(kernel: &Kernel) -> String {

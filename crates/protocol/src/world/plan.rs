@@ -18,6 +18,8 @@ pub struct HostPlan {
     pub cpus: u32,
     /// Who owns the working directory.
     pub uid: u32,
+    /// Further users, each with a group of its name.
+    pub accounts: Vec<String>,
     /// Features to report as missing, such as `io_uring_setup` or `setsockopt:TCP_FASTOPEN`.
     pub absent: Vec<String>,
     /// Places in loops that make no call, at which a thread gives way to others.

@@ -16,7 +16,7 @@ use tidelock_protocol::Instant;
 
 pub use self::fault::{Fault, FaultKind};
 use self::units::{Bandwidth, Drawn, Fraction, Time};
-use self::values::{Address, Entries, Feature, Ignored, Instruction, Located, Nodes, User, Words};
+use self::values::{Account, Address, Entries, Feature, Ignored, Instruction, Located, Nodes, User, Words};
 pub use self::values::{FinalState, Signal};
 
 /// The format as a JSON schema, for editors.
@@ -188,6 +188,8 @@ with_settings! {
         cpus: Located<NonZeroU32>,
         /// Who runs the host's processes: `root`, `nobody` or a number.
         user: User,
+        /// Users to add, each with a group of its name, for daemons that drop their privileges.
+        accounts: Vec<Account>,
         /// Features to report as missing, as an older Linux would.
         absent: Vec<Feature>,
         /// Places in loops that make no call, at which a thread gives way to others.

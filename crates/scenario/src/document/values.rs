@@ -85,7 +85,7 @@ macro_rules! scalars {
 
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "11.0.0.1");
 scalars!(Instruction: "libexample.so+0x1f2e");
-scalars!(Feature: "io_uring_setup");
+scalars!(Feature: "io_uring_setup", Account: "sshd");
 
 /// One of Shadow's tuning options, which may be anything.
 pub type Ignored = Option<Anything>;
@@ -178,6 +178,23 @@ impl FromStr for User {
             ("nobody", _) => Ok(Self(65534)),
             (_, Ok(uid)) if uid != u32::MAX => Ok(Self(uid)),
             _ => Err(format!("`{text}` is not a user; write `root`, `nobody` or a number")),
+        }
+    }
+}
+
+/// The name of a user, and of its group.
+#[derive(Serialize)]
+pub struct Account(pub String);
+
+impl FromStr for Account {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let may_begin = |letter: char| letter.is_ascii_alphabetic() || letter == '_';
+        let may_follow = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
+        match text.starts_with(may_begin) && text.chars().all(may_follow) {
+            true => Ok(Self(text.to_owned())),
+            false => Err(format!("`{text}` is not an account's name; write one such as `sshd`")),
         }
     }
 }

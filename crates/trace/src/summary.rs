@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::record::{Dropped, Arguments, Event, Record, Returned, Status};
+use tidelock_protocol::record::{Arguments, Dropped, Event, Record, Returned, Status};
 use tidelock_protocol::{HostId, Instant};
 
 const EAGAIN: u16 = 11;

@@ -53,7 +53,8 @@ impl Origin {
         {
             return Ok(seed.grow(kernel, self, folder, name));
         }
-        if !self.is_open() && !self.mentioned(kernel).contains(name) && !self.reveals(kernel, name) {
+        if !self.is_open() && !self.mentioned(kernel).contains(name) && !self.reveals(kernel, name)
+        {
             return Ok(None);
         }
         let path = self.path_of(name);

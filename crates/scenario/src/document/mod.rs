@@ -16,7 +16,9 @@ use tidelock_protocol::Instant;
 
 pub use self::fault::{Fault, FaultKind};
 use self::units::{Bandwidth, Drawn, Fraction, Time};
-use self::values::{Account, Address, Entries, Feature, Ignored, Instruction, Located, Nodes, User, Words};
+use self::values::{
+    Account, Address, Entries, Feature, Ignored, Instruction, Located, Nodes, User, Words,
+};
 pub use self::values::{FinalState, Signal};
 
 /// The format as a JSON schema, for editors.

@@ -33,6 +33,7 @@ impl Document {
             with_snippet: false,
             strict_booleans: true,
             null_as_string: true,
+            non_finite_float_policy: serde_saphyr::NonFiniteFloatPolicy::AsString,
             budget: serde_saphyr::budget! {
                 max_events: MOST_EVENTS,
                 max_nodes: MOST_EVENTS,

@@ -88,11 +88,15 @@ impl NatsQueue {
         Ok(())
     }
 
-    async fn publish(&self, subject: &str, job: &Job) -> Result<()> {
-        let payload = serde_json::to_vec(job).expect("a job is plain data");
-        let sent =
-            within(REQUEST_TIMEOUT, self.context.publish(subject.to_owned(), payload.into()));
-        within(REQUEST_TIMEOUT, sent.await?.into_future()).await.map(drop)
+    /// In order, without waiting for one to be confirmed before the next is sent.
+    async fn publish(&self, subject: &str, jobs: &[Job]) -> Result<()> {
+        let mut confirmations = Vec::new();
+        for job in jobs {
+            let payload = serde_json::to_vec(job).expect("a job is plain data");
+            let sent = self.context.publish(subject.to_owned(), payload.into());
+            confirmations.push(within(REQUEST_TIMEOUT, sent).await?.into_future());
+        }
+        within(REQUEST_TIMEOUT, future::try_join_all(confirmations)).await.map(drop)
     }
 
     async fn pull(&self) -> Result<Option<Claim>> {
@@ -130,9 +134,8 @@ impl Queue for NatsQueue {
     async fn send(&self, jobs: &[Job]) -> Result<()> {
         let consumer = self.consumer().await?.ok_or_else(|| Error::queue("it is closed"))?;
         for some in jobs.chunks(JOBS_IN_FLIGHT) {
-            let sent =
-                some.iter().map(|job| self.publish(&consumer.cached_info().stream_name, job));
-            future::try_join_all(sent).await.inspect_err(|_| *self.known() = None)?;
+            let subject = &consumer.cached_info().stream_name;
+            self.publish(subject, some).await.inspect_err(|_| *self.known() = None)?;
         }
         Ok(())
     }

@@ -25,7 +25,6 @@ pub fn start(cluster: &Cluster, node: usize) -> io::Result<Process> {
         block_size = "10M"
         compression_level = "none"
         rpc_timeout_msec = 3000
-        rpc_ping_timeout_msec = 2000
         rpc_bind_addr = "{rpc}"
         rpc_public_addr = "{rpc}"
         rpc_secret = "{secret}"

@@ -10,7 +10,7 @@ use tidelock_protocol::layout::SHIM;
 use crate::linux::real;
 
 /// The most frequent come first.
-const ALLOWED: [Sysno; 20] = {
+const ALLOWED: [Sysno; 22] = {
     use Sysno::*;
     [
         futex,
@@ -33,6 +33,8 @@ const ALLOWED: [Sysno; 20] = {
         write,
         memfd_create,
         ftruncate,
+        timer_create,
+        timer_settime,
     ]
 };
 

@@ -4,7 +4,7 @@
 
 use core::sync::atomic::Ordering::Relaxed;
 
-use linux_raw_sys::general::{FUTEX_WAKE, ITIMER_PROF, itimerval, timeval};
+use linux_raw_sys::general::*;
 use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::{MAILBOX, SHIM};
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
@@ -13,15 +13,25 @@ use crate::linux::real;
 use crate::trap::{SignalContext, SignalInfo};
 use crate::{bell, watchdog};
 
+const PERIOD_NS: i64 = 1_000;
 const SYSCALL_BYTES: u64 = 2;
 
-/// Every new process calls this: timers are not inherited.
+/// Every new process calls this: timers are not inherited. `setitimer` won't do, because Linux adds
+/// a tick to its first period.
 pub fn start() {
-    if bell::switchboard().setup.is_profiled {
-        let at_once = timeval { tv_sec: 0, tv_usec: 1 };
-        let setting = itimerval { it_interval: at_once, it_value: at_once };
-        // SAFETY: it reads only the setting.
-        unsafe { real!(setitimer, ITIMER_PROF, &raw const setting) };
+    if !bell::switchboard().setup.is_profiled {
+        return;
+    }
+    // SAFETY: it is all integers.
+    let zeros: sigevent = unsafe { core::mem::zeroed() };
+    let event =
+        sigevent { sigev_signo: SIGPROF as i32, sigev_notify: SIGEV_SIGNAL as i32, ..zeros };
+    let period = timespec { tv_sec: 0, tv_nsec: PERIOD_NS };
+    let (setting, mut timer) = (itimerspec { it_interval: period, it_value: period }, 0_i32);
+    // SAFETY: they read only the event and the setting, and write only the timer's number.
+    unsafe {
+        real!(timer_create, CLOCK_THREAD_CPUTIME_ID, &raw const event, &raw mut timer);
+        real!(timer_settime, timer, 0, &raw const setting);
     }
 }
 

@@ -25,7 +25,8 @@ fn main() {
         .arg(&target)
         .current_dir(&workspace)
         // Flags such as `target-cpu=native` would have the shim use a guest's vector registers.
-        .env("CARGO_ENCODED_RUSTFLAGS", "")
+        // And joining loads of registers that were just saved one by one only stalls.
+        .env("CARGO_ENCODED_RUSTFLAGS", "-Cno-vectorize-slp")
         .env_remove("CARGO_BUILD_TARGET")
         .env_remove("RUSTC_WORKSPACE_WRAPPER")
         .status()

@@ -33,6 +33,7 @@ pub trait Platform {
     fn write_store(&self, offset: u64, from: &[u8]);
     fn erase_store(&self, bytes: Range<u64>);
 
+    /// No guest may run after this until a state has been loaded.
     fn save_cpu(&self, into: &mut CpuState);
     /// The caller has checked that the state is one that the processor accepts.
     fn load_cpu(&self, from: &CpuState);

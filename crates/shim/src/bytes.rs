@@ -9,8 +9,9 @@ global_asm!(
     // above that it goes forwards, and the last 64 bytes are read first.
     ".macro COPY",
     "    mov rax, rdi",
+    // Sixteen bytes are usually two words just stored, which one wide load would stall on.
     "    cmp rdx, 16",
-    "    jb 4f",
+    "    jbe 4f",
     "    cmp rdx, 32",
     "    ja 2f",
     "    movups xmm0, [rsi]; movups xmm1, [rsi + rdx - 16]",

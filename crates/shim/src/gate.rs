@@ -6,7 +6,7 @@
 //! is, because the shim doesn't use it, until the kernel wants another thread's.
 
 use core::arch::{asm, global_asm};
-use core::mem::offset_of;
+use core::mem::{MaybeUninit, offset_of};
 
 use tidelock_kernel::platform::{CpuState, Registers};
 use tidelock_protocol::xsave;
@@ -16,6 +16,8 @@ pub const STACK_BYTES: usize = 512 << 10;
 /// The flags that a program controls, but for the trap flag.
 const OWN_FLAGS: u64 = 0x24_4cd5;
 const ALIGNMENT_CHECK: u64 = 1 << 18;
+/// The others are clear while the shim runs.
+const ARITHMETIC_FLAGS: u64 = 0x8d5;
 const FIXED_FLAGS: u64 = 0x202;
 
 /// `_fpx_sw_bytes.xfeatures`, which Linux puts in the unused end of a signal's legacy `xsave` area.
@@ -58,8 +60,7 @@ global_asm!(
     "    push \\register",
     "    .endr",
     "    lea rbx, [rip + {on_syscall}]",
-    "    cld",
-    "    test r11d, {alignment_check}",
+    "    test r11d, {rare_flags}",
     "    jz 2f",
     "    push 0",
     "    popfq",
@@ -76,18 +77,26 @@ global_asm!(
     "    mov rax, [rip + REGISTERS + {rip_at}]",
     "    mov [rip + FRAME + {target}], rax",
     "    mov rax, [rip + REGISTERS + {flags_at}]",
-    "    and eax, {own_flags}",
-    "    push rax",
-    "    popfq",
-    "    lea rsp, [rip + REGISTERS]",
+    "    test eax, {rare_flags}",
+    "    jnz 4f",
+    // `popfq` is slow. This sets the overflow flag, and then the other arithmetic ones.
+    "    mov ecx, eax; shr ecx, 11; and ecx, 1; add cl, 0x7f",
+    "    mov ah, al; sahf",
+    "3:  lea rsp, [rip + REGISTERS]",
     "    .irp register, r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp",
     "    pop \\register",
     "    .endr",
     "    jmp [rip + FRAME + {target}]",
+    "4:  and eax, {own_flags}",
+    "    push rax",
+    "    popfq",
+    "    jmp 3b",
     //
     // Takes the saved vector state and the function to call. It abandons the signal's frame,
     // which is cheaper than `sigreturn`, and sound because no signal was masked.
     "enter_from_signal:",
+    "    push 0",
+    "    popfq",
     "    mov rbx, rsi",
     "    mov eax, [rdi + {saved_components}]",
     "    xor edx, edx",
@@ -118,7 +127,7 @@ global_asm!(
     trap_flag = const crate::stepper::TRAP_FLAG,
     jump_to = sym crate::stepper::jump_to,
     own_flags = const OWN_FLAGS,
-    alignment_check = const ALIGNMENT_CHECK,
+    rare_flags = const OWN_FLAGS & !ARITHMETIC_FLAGS,
     saved_components = const SAVED_COMPONENTS_AT,
     on_syscall = sym crate::host::on_syscall,
     launch = sym crate::launch::launch,
@@ -171,50 +180,66 @@ const X87_REGISTERS: core::ops::Range<usize> = xsave::X87_REGISTERS_AT..xsave::S
 const XMM: core::ops::Range<usize> = xsave::SSE_AT..xsave::SSE_AT + 256;
 const YMM_HIGH: core::ops::Range<usize> = xsave::AVX_AT..xsave::AREA_BYTES;
 
+const X87_CONTROL: core::ops::Range<usize> = 0..5;
+const INITIAL_X87_CONTROL: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
+
+/// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
+static mut X87_IS_INITIAL: bool = false;
+
 pub fn save_cpu(state: &mut CpuState) {
-    let mut area = XsaveArea([0; xsave::AREA_BYTES]);
-    *state = CpuState::default();
-    // SAFETY: the area is aligned, and holds the components asked for. The frame is ours.
-    unsafe {
-        asm!("xsave64 [{}]", in(reg) &raw mut area, in("eax") u32::from(xsave::COMPONENTS), in("edx") 0);
+    let mut area = MaybeUninit::<XsaveArea>::uninit();
+    // SAFETY: the area is aligned, and holds the components asked for. Afterwards it has plain
+    // bytes, of which only those written are used. The frame is ours.
+    let area = unsafe {
+        asm!("xsave64 [{}]", in(reg) area.as_mut_ptr(), in("eax") u32::from(xsave::COMPONENTS), in("edx") 0);
         asm!("rdfsbase {}", "rdgsbase {}", out(reg) state.fs_base, out(reg) state.gs_base);
         state.xsave[XMM].copy_from_slice(&*xmm());
-    }
+        &area.assume_init_ref().0
+    };
     // Copy only what means something: not the pointers to the last x87 instruction, which some
     // processors leave out, and no component that is marked as being in its initial state.
-    let in_use = area.0[xsave::IN_USE_AT];
+    let in_use = area[xsave::IN_USE_AT];
+    state.xsave[..xsave::MXCSR_AT].fill(0);
+    state.xsave[X87_CONTROL].copy_from_slice(&INITIAL_X87_CONTROL);
+    state.xsave[X87_REGISTERS].fill(0);
+    state.xsave[YMM_HIGH].fill(0);
     let mut keep = |part: core::ops::Range<usize>| {
-        state.xsave[part.clone()].copy_from_slice(&area.0[part]);
+        state.xsave[part.clone()].copy_from_slice(&area[part]);
     };
     keep(xsave::MXCSR_AT..xsave::MXCSR_AT + 2);
     if in_use & xsave::X87 != 0 {
-        keep(0..5);
+        keep(X87_CONTROL);
         X87_REGISTERS.step_by(16).for_each(|register| keep(register..register + 10));
     }
     if in_use & xsave::AVX != 0 {
         keep(YMM_HIGH);
     }
+    // SAFETY: the process has one thread.
+    unsafe { X87_IS_INITIAL = in_use & xsave::X87 == 0 };
 }
 
 pub fn load_cpu(state: &CpuState) {
-    let mut area = XsaveArea(state.xsave);
-    // Restoring is quicker for a component that is marked as being in its initial state.
-    if area.0[..5] == [0x7f, 0x03, 0, 0, 0] && is_zero(&area.0[X87_REGISTERS]) {
-        area.0[xsave::IN_USE_AT] &= !xsave::X87;
-    }
+    let bytes = &state.xsave;
+    let uses_x87 = bytes[X87_CONTROL] != INITIAL_X87_CONTROL || !is_zero(&bytes[X87_REGISTERS]);
     // Upper halves that count as in use slow SSE code down on some processors.
-    if is_zero(&area.0[YMM_HIGH]) {
-        area.0[xsave::IN_USE_AT] &= !xsave::AVX;
-    }
+    let uses_avx = !is_zero(&bytes[YMM_HIGH]);
     // SAFETY: the kernel has checked the state. The shim uses neither x87, floating point nor
     // the segment bases, and the vector registers are declared clobbered. The frame is ours.
     unsafe {
-        asm!(
-            "xrstor64 [{}]", in(reg) &raw const area,
-            in("eax") u32::from(xsave::COMPONENTS), in("edx") 0, clobber_abi("C"),
-        );
+        if X87_IS_INITIAL && !uses_x87 && !uses_avx {
+            asm!("vzeroupper", "ldmxcsr [{}]", in(reg) &raw const bytes[xsave::MXCSR_AT]);
+        } else {
+            let mut area = XsaveArea(*bytes);
+            area.0[xsave::IN_USE_AT] =
+                xsave::SSE | (xsave::X87 * u8::from(uses_x87)) | (xsave::AVX * u8::from(uses_avx));
+            asm!(
+                "xrstor64 [{}]", in(reg) &raw const area,
+                in("eax") u32::from(xsave::COMPONENTS), in("edx") 0, clobber_abi("C"),
+            );
+        }
+        X87_IS_INITIAL = false;
         asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
-        (*xmm()).copy_from_slice(&state.xsave[XMM]);
+        (*xmm()).copy_from_slice(&bytes[XMM]);
     }
 }
 

@@ -111,6 +111,7 @@ impl Kernel {
         let mut cpu = context.cpu.clone();
         if self.spaces.loaded_in(context.space) == Some(tid) {
             self.platform.save_cpu(&mut cpu);
+            self.platform.load_cpu(&cpu);
         }
         let it = context.registers;
         let general = [

@@ -78,3 +78,16 @@ fn a_skewed_host_keeps_time_by_its_own_clock() {
     let slow = suffer("tick", "20200ms", "do: clock_skew, at: 0s, rate: -100000ppm");
     assert_eq!(printed(&slow, "parent"), Vec::from_iter(0..=18));
 }
+
+#[test]
+fn a_time_daemon_can_steer_slew_and_step_the_clock() {
+    let bench = Bench::default();
+    bench.compile("programs/steer.c", &[]);
+    let scenario = "
+general: { stop_time: 1 h }
+hosts: { host: { user: root, processes: [{ path: ./steer }] } }";
+    bench.run(scenario, "run", "").expect(0);
+    let expected = "99980 100100 100000 99970 100050 100020 100000 \n\
+        stepped -60, state 5, error 16000000\nadjtimex(&bad): EINVAL\nadjtimex(&step): EPERM\n";
+    assert_eq!(bench.output("run", "host", "stdout"), expected);
+}

@@ -4,7 +4,7 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_TIME, TIMER_ABSTIME};
 
 use crate::prelude::*;
 use crate::signal;
-use crate::time::{Clock, Timespec, Timeval, set_calendar};
+use crate::time::{Clock, Timespec, Timeval, Timex, set_calendar, set_discipline};
 
 syscalls![
     clock_gettime,
@@ -66,44 +66,43 @@ fn step(kernel: &mut Kernel, calendar: Span) -> Outcome {
     }
     kernel.credentials().require(CAP_SYS_TIME)?;
     set_calendar(kernel, calendar);
+    set_discipline(kernel, kernel.clocks.discipline.stepped(), Some(0));
     Ok(0)
 }
 
-/// `struct timex`, with the fields that aren't zero for a clock in perfect order.
-#[derive(Default, IntoBytes, Immutable)]
-#[repr(C)]
-struct Discipline {
-    modes: u64,
-    offset_to_status: [u64; 5],
-    time_constant: u64,
-    precision_us: u64,
-    tolerance: u64,
-    time: Timeval,
-    tick_us: u64,
-    rest: [u64; 14],
-}
-
-fn adjtimex(kernel: &mut Kernel, state: UserPtr<Discipline>) -> Outcome {
-    const READ_ADJUSTMENT: u32 = 0xa001;
-    let modes: u32 = kernel.user.read(state.cast())?;
-    if modes != 0 && modes != READ_ADJUSTMENT {
-        kernel.credentials().require(CAP_SYS_TIME)?;
-        return Err(Error::unsupported("adjtimex:modes", Errno::EPERM));
+fn adjtimex(kernel: &mut Kernel, state: UserPtr<Timex>) -> Outcome {
+    let asked = kernel.user.read(state)?;
+    let is_adjtime = asked.has(Timex::ADJTIME);
+    if is_adjtime && !asked.has(Timex::SLEW) {
+        return Err(Errno::EINVAL.into());
     }
-    let discipline = Discipline {
-        modes: modes.into(),
-        time_constant: 2,
-        precision_us: 1,
-        tolerance: 500 << 16,
-        time: kernel.calendar().into(),
-        tick_us: 10_000,
-        ..Discipline::default()
-    };
-    kernel.user.write(state, &discipline)?;
-    Ok(0)
+    let offset = if is_adjtime { kernel.clocks.slew_left_ns(kernel.now) / 1000 } else { 0 };
+    if asked.modes != 0 && !asked.has(Timex::READ_SLEW) {
+        kernel.credentials().require(CAP_SYS_TIME)?;
+        adjust(kernel, &asked)?;
+    }
+    let discipline = kernel.clocks.discipline;
+    kernel.user.write(state, &discipline.report(asked.modes, offset, kernel.calendar()))?;
+    Ok(discipline.state())
 }
 
-fn clock_adjtime(kernel: &mut Kernel, id: i32, state: UserPtr<Discipline>) -> Outcome {
+fn adjust(kernel: &mut Kernel, asked: &Timex) -> Result<()> {
+    let before = kernel.clocks.discipline;
+    if asked.has(Timex::SLEW) {
+        set_discipline(kernel, before, Some(asked.offset.saturating_mul(1000)));
+        return Ok(());
+    }
+    let step_ns = asked.step_ns()?;
+    let after = if step_ns.is_some() { before.stepped() } else { before }.adjusted(asked)?;
+    if let Some(step_ns) = step_ns {
+        let calendar = kernel.calendar().as_nanos().checked_add_signed(step_ns);
+        step(kernel, Span::from_nanos(calendar.ok_or(Errno::EINVAL)?))?;
+    }
+    set_discipline(kernel, after, None);
+    Ok(())
+}
+
+fn clock_adjtime(kernel: &mut Kernel, id: i32, state: UserPtr<Timex>) -> Outcome {
     Clock::from_id(kernel, id)?;
     if id as u32 == linux::CLOCK_REALTIME {
         adjtimex(kernel, state)

@@ -3,9 +3,12 @@
 use linux_raw_sys::general as linux;
 use tidelock_protocol::time::START_OF_RUN;
 
+use super::Discipline;
 use crate::prelude::*;
 
 const BILLION: u128 = 1_000_000_000;
+/// While the clocks slew, they gain or lose a nanosecond in this many.
+const SLEW_PERIOD: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clock {
@@ -24,6 +27,11 @@ pub struct Clocks {
     calendar: Span,
     /// How many of the host's nanoseconds pass in a true second.
     rate: u64,
+    /// The same, before the discipline's correction.
+    crystal_rate: u64,
+    /// What `adjtime` has asked the clocks to gain, and they hadn't at `since`.
+    slew_ns: i64,
+    pub discipline: Discipline,
 }
 
 impl Clocks {
@@ -32,36 +40,70 @@ impl Clocks {
     pub const UPTIME_AT_START: Span = Span::from_secs(24 * 60 * 60);
 
     fn elapsed(&self, now: Instant) -> Span {
+        let steady = self.steadily_elapsed(now);
+        Span::from_nanos(steady.as_nanos().saturating_add_signed(self.slewed_ns(steady)))
+    }
+
+    fn steadily_elapsed(&self, now: Instant) -> Span {
         match u128::from(self.rate) {
             BILLION => now - self.since,
             rate => saturated(u128::from((now - self.since).as_nanos()) * rate / BILLION),
         }
     }
 
-    /// The least true time in which the host's clocks advance by `span`.
+    fn slewed_ns(&self, steady: Span) -> i64 {
+        let most = (steady.as_nanos() / SLEW_PERIOD) as i64;
+        self.slew_ns.clamp(-most, most)
+    }
+
+    /// The least true time after `since` in which the host's clocks advance by `span`.
     fn true_span(&self, span: Span) -> Span {
+        let (nanos, slew) = (span.as_nanos(), self.slew_ns.unsigned_abs());
+        let steady = match self.slew_ns {
+            0 => nanos,
+            1.. => nanos - slew.min(nanos / (SLEW_PERIOD + 1)),
+            _ => nanos.saturating_add(slew.min(nanos.saturating_sub(1) / (SLEW_PERIOD - 1))),
+        };
         match u128::from(self.rate) {
-            BILLION => span,
-            rate => saturated((u128::from(span.as_nanos()) * BILLION).div_ceil(rate)),
+            BILLION => Span::from_nanos(steady),
+            rate => saturated((u128::from(steady) * BILLION).div_ceil(rate)),
         }
     }
 
     fn anchored_at(self, now: Instant) -> Self {
         let elapsed = self.elapsed(now);
         let (monotonic, calendar) = (self.monotonic + elapsed, self.calendar + elapsed);
-        Self { since: now, monotonic, calendar, ..self }
+        Self { since: now, monotonic, calendar, slew_ns: self.slew_left_ns(now), ..self }
+    }
+
+    pub fn slew_left_ns(&self, now: Instant) -> i64 {
+        self.slew_ns - self.slewed_ns(self.steadily_elapsed(now))
+    }
+
+    /// The clocks never stand still or run backwards, whatever is asked.
+    fn with_rate(self, crystal_rate: u64, discipline: Discipline) -> Self {
+        let rate = u128::from(crystal_rate) * u128::from(discipline.rate()) / BILLION;
+        Self { rate: saturated(rate).as_nanos().max(1), crystal_rate, discipline, ..self }
     }
 
     /// The calendar keeps its error, as a battery-backed clock would.
     pub fn reboot(&mut self, now: Instant) {
-        *self = Self { monotonic: Self::UPTIME_AT_START, ..self.anchored_at(now) };
+        let booted = Self { monotonic: Self::UPTIME_AT_START, slew_ns: 0, ..self.anchored_at(now) };
+        *self = booted.with_rate(self.crystal_rate, Discipline::default());
     }
 }
 
 impl Default for Clocks {
     fn default() -> Self {
-        let monotonic = Self::UPTIME_AT_START;
-        Self { since: Instant::ZERO, monotonic, calendar: START_OF_RUN, rate: BILLION as u64 }
+        Self {
+            since: Instant::ZERO,
+            monotonic: Self::UPTIME_AT_START,
+            calendar: START_OF_RUN,
+            rate: BILLION as u64,
+            crystal_rate: BILLION as u64,
+            slew_ns: 0,
+            discipline: Discipline::default(),
+        }
     }
 }
 
@@ -156,7 +198,11 @@ impl Kernel {
 
     /// When a timeout that the present call was given ends.
     pub(crate) fn deadline_after(&mut self, timeout: Span) -> Instant {
-        self.call().started + self.clocks.true_span(timeout)
+        let (started, clocks) = (self.call().started, &self.clocks);
+        if clocks.slew_ns != 0 && started > clocks.since {
+            return clocks.since + clocks.true_span(clocks.elapsed(started) + timeout);
+        }
+        started + clocks.true_span(timeout)
     }
 }
 
@@ -164,10 +210,17 @@ pub fn set_calendar(kernel: &mut Kernel, calendar: Span) {
     change(kernel, Clocks { calendar, ..kernel.clocks.anchored_at(kernel.now) });
 }
 
-/// The clocks never stand still or run backwards, whatever is asked.
 pub fn set_skew(kernel: &mut Kernel, parts_per_billion: i64) {
     let rate = (BILLION as u64).saturating_add_signed(parts_per_billion).max(1);
-    change(kernel, Clocks { rate, ..kernel.clocks.anchored_at(kernel.now) });
+    let clocks = kernel.clocks.anchored_at(kernel.now);
+    change(kernel, clocks.with_rate(rate, clocks.discipline));
+}
+
+/// With no `slew_ns`, a slew that is under way goes on.
+pub fn set_discipline(kernel: &mut Kernel, discipline: Discipline, slew_ns: Option<i64>) {
+    let clocks = kernel.clocks.anchored_at(kernel.now);
+    let clocks = Clocks { slew_ns: slew_ns.unwrap_or(clocks.slew_ns), ..clocks };
+    change(kernel, clocks.with_rate(clocks.crystal_rate, discipline));
 }
 
 /// Has all who wait for a time work out again when it comes.

@@ -1,0 +1,178 @@
+//! What a time daemon tells the kernel through adjtimex(2): how much faster the clocks should run,
+//! and how far it trusts them. Linux's own phase-locked loop and leap seconds are left out.
+
+use crate::prelude::*;
+
+const STA_PLL: u32 = 0x1;
+/// Pulses per second, and leap seconds.
+const STA_UNSUPPORTED: u32 = 0x2 | 0x4 | 0x10 | 0x20;
+const STA_UNSYNC: u32 = 0x40;
+const STA_NANO: u32 = 0x2000;
+const STA_READ_ONLY: u32 = 0xff00;
+
+/// In 65,536ths of a part per million, as all frequencies are.
+const MOST_FREQUENCY: i64 = 500 << 16;
+const MOST_ERROR_US: i64 = 16_000_000;
+
+/// `struct timex`.
+#[derive(Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Timex {
+    pub modes: u32,
+    padding: u32,
+    pub offset: i64,
+    frequency: i64,
+    most_error_us: i64,
+    estimated_error_us: i64,
+    status: [u32; 2],
+    constant: i64,
+    precision_us: i64,
+    tolerance: i64,
+    /// Seconds, and microseconds or nanoseconds.
+    time: [i64; 2],
+    tick_us: i64,
+    about_pulses: [u64; 14],
+}
+
+impl Timex {
+    const OFFSET: u32 = 0x1;
+    const FREQUENCY: u32 = 0x2;
+    const MOST_ERROR: u32 = 0x4;
+    const ESTIMATED_ERROR: u32 = 0x8;
+    const STATUS: u32 = 0x10;
+    const TIME_CONSTANT: u32 = 0x20;
+    const TAI: u32 = 0x80;
+    const STEP: u32 = 0x100;
+    const MICROSECONDS: u32 = 0x1000;
+    const NANOSECONDS: u32 = 0x2000;
+    const TICK: u32 = 0x4000;
+    /// The call is `adjtime`'s, and other modes mean something else.
+    pub const ADJTIME: u32 = 0x8000;
+    pub const SLEW: u32 = Self::ADJTIME | Self::OFFSET;
+    pub const READ_SLEW: u32 = Self::SLEW | 0x2000;
+
+    pub fn has(&self, modes: u32) -> bool {
+        self.modes & modes == modes
+    }
+
+    /// How far to step the calendar, if at all.
+    pub fn step_ns(&self) -> Result<Option<i64>, Errno> {
+        let [seconds, fraction] = self.time;
+        match fraction.saturating_mul(if self.has(Self::NANOSECONDS) { 1 } else { 1000 }) {
+            _ if !self.has(Self::STEP) => Ok(None),
+            nanos @ 0..1_000_000_000 => {
+                Ok(Some(seconds.saturating_mul(1_000_000_000).saturating_add(nanos)))
+            }
+            _ => Err(Errno::EINVAL),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Discipline {
+    frequency: i64,
+    /// The length of a hundredth of a second.
+    tick_us: i64,
+    most_error_us: i64,
+    estimated_error_us: i64,
+    time_constant: i64,
+    status: u32,
+}
+
+/// A clock in perfect order.
+impl Default for Discipline {
+    fn default() -> Self {
+        Self {
+            frequency: 0,
+            tick_us: 10_000,
+            most_error_us: 0,
+            estimated_error_us: 0,
+            time_constant: 2,
+            status: 0,
+        }
+    }
+}
+
+impl Discipline {
+    /// How many nanoseconds to count for each second of the crystal.
+    pub fn rate(&self) -> u64 {
+        (self.tick_us * 100_000 + self.frequency * 1000 / 65_536) as u64
+    }
+
+    /// After a step, nothing is known of the error.
+    pub fn stepped(self) -> Self {
+        let status = self.status | STA_UNSYNC;
+        Self { status, most_error_us: MOST_ERROR_US, estimated_error_us: MOST_ERROR_US, ..self }
+    }
+
+    pub fn adjusted(mut self, asked: &Timex) -> Result<Self> {
+        if asked.has(Timex::TICK) && !(9000..=11_000).contains(&asked.tick_us) {
+            return Err(Errno::EINVAL.into());
+        }
+        self.status = self.status_after(asked);
+        let unsupported = |feature| Err(Error::unsupported(feature, Errno::EINVAL));
+        if self.status & STA_UNSUPPORTED != 0 {
+            return unsupported("adjtimex:ADJ_STATUS");
+        } else if asked.has(Timex::OFFSET) && self.status & STA_PLL != 0 && asked.offset != 0 {
+            return unsupported("adjtimex:ADJ_OFFSET");
+        } else if asked.has(Timex::TAI) && asked.constant > 0 {
+            return unsupported("adjtimex:ADJ_TAI");
+        }
+        let bias = if self.status & STA_NANO == 0 { 4 } else { 0 };
+        let error_us = |given: i64| given.clamp(0, MOST_ERROR_US);
+        let frequency = asked.frequency.clamp(-MOST_FREQUENCY, MOST_FREQUENCY);
+        let time_constant = (asked.constant.clamp(0, 10) + bias).min(10);
+        let settings = [
+            (Timex::FREQUENCY, &mut self.frequency, frequency),
+            (Timex::TICK, &mut self.tick_us, asked.tick_us),
+            (Timex::MOST_ERROR, &mut self.most_error_us, error_us(asked.most_error_us)),
+            (
+                Timex::ESTIMATED_ERROR,
+                &mut self.estimated_error_us,
+                error_us(asked.estimated_error_us),
+            ),
+            (Timex::TIME_CONSTANT, &mut self.time_constant, time_constant),
+        ];
+        for (_, setting, value) in settings.into_iter().filter(|(mode, ..)| asked.has(*mode)) {
+            *setting = value;
+        }
+        Ok(self)
+    }
+
+    fn status_after(&self, asked: &Timex) -> u32 {
+        let status = match asked.status[0] & !STA_READ_ONLY {
+            _ if !asked.has(Timex::STATUS) => self.status,
+            // Turning the loop off forgets the rest.
+            given if self.status & !given & STA_PLL != 0 => given,
+            given => self.status & STA_READ_ONLY | given,
+        };
+        match (asked.has(Timex::MICROSECONDS), asked.has(Timex::NANOSECONDS)) {
+            (true, _) => status & !STA_NANO,
+            (_, true) => status | STA_NANO,
+            _ => status,
+        }
+    }
+
+    /// The call's result, `TIME_OK` or `TIME_ERROR`.
+    pub fn state(&self) -> u64 {
+        if self.status & STA_UNSYNC == 0 { 0 } else { 5 }
+    }
+
+    pub fn report(&self, modes: u32, offset: i64, calendar: Span) -> Timex {
+        let unit_ns = if self.status & STA_NANO == 0 { 1000 } else { 1 };
+        Timex {
+            modes,
+            offset,
+            frequency: self.frequency,
+            most_error_us: self.most_error_us,
+            estimated_error_us: self.estimated_error_us,
+            status: [self.status, 0],
+            constant: self.time_constant,
+            precision_us: 1,
+            tolerance: MOST_FREQUENCY,
+            time: [calendar.as_secs() as i64, calendar.subsec_nanos() as i64 / unit_ns],
+            tick_us: self.tick_us,
+            ..Timex::default()
+        }
+    }
+}

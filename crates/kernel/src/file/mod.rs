@@ -97,10 +97,13 @@ impl OpenFiles {
         }))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (FileId, &OpenFile)> {
+        self.0.iter().map(|(id, open)| (FileId(id), open))
+    }
+
     /// Looks through every file, so it is for rare events.
     pub fn announced_on(&self, channel: Channel) -> Option<FileId> {
-        let found = self.0.iter().find(|(_, open)| open.object.channel() == Some(channel));
-        found.map(|(id, _)| FileId(id))
+        self.iter().find(|(_, open)| open.object.channel() == Some(channel)).map(|(id, _)| id)
     }
 
     pub fn retain(&mut self, file: FileId) {

@@ -1,7 +1,9 @@
 //! Signal-driven input and output. A file with `O_ASYNC` watches its own channel, and signals its
 //! owner at each event.
 
-use linux_raw_sys::general::{FASYNC, POLL_ERR, POLL_HUP, POLL_IN, POLL_OUT, POLL_PRI};
+use linux_raw_sys::general::{
+    FASYNC, POLL_ERR, POLL_HUP, POLL_IN, POLL_MSG, POLL_OUT, POLL_PRI, POLLMSG,
+};
 
 use crate::prelude::*;
 use crate::schedule::Watcher;
@@ -48,9 +50,25 @@ pub(super) fn signal(kernel: &mut Kernel, file: FileId, events: Events) {
         _ if events.contains(Events::HUP) => (POLL_HUP, Events::HUP | Events::ERR),
         _ => (POLL_OUT, Events::WRITABLE | Events::WRBAND),
     };
+    send_event(kernel, file, code, band.bits());
+}
+
+/// Makes the caller the owner, if there is none.
+pub fn adopt(kernel: &mut Kernel, file: FileId, fd: Fd) {
+    let caller = Recipient::Process(kernel.pid());
+    let owner = &mut kernel.files[file].owner;
+    (owner.recipient, owner.fd) = (owner.recipient.or(Some(caller)), fd.0);
+}
+
+/// Tells the owner of a lease that is wanted back, or of a change in a folder.
+pub fn send_message(kernel: &mut Kernel, file: FileId) {
+    send_event(kernel, file, POLL_MSG, Events::READABLE.bits() | POLLMSG);
+}
+
+fn send_event(kernel: &mut Kernel, file: FileId, code: u32, band: u32) {
     let owner = kernel.files[file].owner;
     let info = match owner.signal {
-        Some(signal) => Info::new(signal, code as i32, [band.bits().into(), owner.fd as u64, 0, 0]),
+        Some(signal) => Info::new(signal, code as i32, [band.into(), owner.fd as u64, 0, 0]),
         None => Info::kernel(Signal::SIGIO),
     };
     send(kernel, file, info);

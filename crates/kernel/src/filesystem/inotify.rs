@@ -5,6 +5,7 @@ use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::general::*;
 
+use super::dnotify;
 use super::node::Node;
 use super::walk::Last;
 use crate::file::{Object, Transfer};
@@ -145,7 +146,7 @@ impl Object for Inotify {
 
 /// Tells those who watch the node, or its folder.
 pub fn happened(kernel: &mut Kernel, node: &Node, event: u32) {
-    if kernel.filesystem.watches.all.is_empty() {
+    if kernel.filesystem.watches.all.is_empty() && kernel.filesystem.notices.is_empty() {
         return;
     }
     let excluded = if node.is_removed() { IN_EXCL_UNLINK } else { 0 };
@@ -168,6 +169,9 @@ pub(super) fn happened_in(kernel: &mut Kernel, place: &Last, node: &Node, event:
 pub(super) fn moved(kernel: &mut Kernel, node: &Node, from: &Last, to: &Last) {
     let cookie = kernel.filesystem.watches.renames.checked_add(1).unwrap_or(1);
     kernel.filesystem.watches.renames = cookie;
+    if from.folder.is_same_file(&to.folder) {
+        dnotify::happened(kernel, &from.folder, dnotify::RENAMED);
+    }
     happened_in(kernel, from, node, IN_MOVED_FROM, cookie);
     happened_in(kernel, to, node, IN_MOVED_TO, cookie);
     happened_to_inode(kernel, node, IN_MOVE_SELF);
@@ -214,6 +218,7 @@ fn folder_bit(node: &Node) -> u32 {
 
 /// With `IN_EXCL_UNLINK` in `event`, watches that have that flag are passed over.
 fn deliver(kernel: &mut Kernel, watched: &Node, event: u32, cookie: u32, name: &[u8]) {
+    dnotify::happened(kernel, watched, event);
     let Some(mut watches) = kernel.filesystem.watches.all.remove(&watched.number) else { return };
     watches.retain(|watch| {
         if watch.mask & event & IN_ALL_EVENTS == 0 || watch.mask & event & IN_EXCL_UNLINK != 0 {

@@ -7,6 +7,7 @@
 
 mod content;
 mod device;
+mod dnotify;
 mod etc;
 mod folder;
 mod handle;
@@ -14,6 +15,7 @@ mod image;
 mod inode;
 pub mod inotify;
 mod layout;
+pub mod leases;
 pub mod locks;
 mod lower;
 mod made;
@@ -53,6 +55,8 @@ pub struct Filesystem {
     /// What was written to the made-up files that only remember it, by inode number.
     settings: BTreeMap<u64, Vec<u8>>,
     locks: locks::Locks,
+    leases: leases::Leases,
+    notices: Vec<dnotify::Notice>,
     watches: inotify::Watches,
 }
 
@@ -110,9 +114,9 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outc
                 Ok(0)
             }
         },
-        F_GETLEASE => Ok(F_UNLCK.into()),
-        F_SETLEASE => Err(Error::unsupported("fcntl:F_SETLEASE", Errno::EINVAL)),
-        F_NOTIFY => Err(Error::unsupported("fcntl:F_NOTIFY", Errno::EINVAL)),
+        F_GETLEASE => Ok(leases::get(kernel, file).into()),
+        F_SETLEASE => leases::set(kernel, fd, file, argument as u32),
+        F_NOTIFY => dnotify::request(kernel, fd, file, argument as u32),
         _ => Err(Errno::EINVAL.into()),
     }
 }
@@ -120,6 +124,8 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outc
 /// The last reference to an open file is gone.
 pub fn on_release(kernel: &mut Kernel, file: FileId) {
     locks::on_release(kernel, file);
+    leases::on_release(kernel, file);
+    dnotify::on_release(kernel, file);
     if let Some(node) = kernel.files[file].node.clone() {
         inotify::closed(kernel, &node, kernel.files[file].flags);
     }

@@ -8,7 +8,7 @@ use super::made::MadeHandle;
 use super::names::{self, Shape};
 use super::node::Node;
 use super::walk::Walk;
-use super::{device, inotify};
+use super::{device, inotify, leases};
 use crate::file::Object;
 use crate::prelude::*;
 
@@ -41,6 +41,7 @@ impl Opening {
             node.awaits_name.set(!self.has(O_EXCL));
         } else if !is_new && !self.has(O_PATH) {
             self.admit(kernel, &node)?;
+            leases::await_break(kernel, &node, self.flags)?;
         }
         let file = self.open_node(kernel, &node)?;
         if let Some(regular) = node.regular().filter(|_| self.has(O_TRUNC) && !is_new) {

@@ -30,6 +30,7 @@ fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> Outcome {
     if node.is_running(kernel) {
         return Err(Errno::ETXTBSY.into());
     }
+    filesystem::leases::await_break(kernel, &node, linux_raw_sys::general::O_WRONLY)?;
     file.resize(kernel, size)?;
     Ok(0)
 }

@@ -208,3 +208,23 @@ fn a_hosts_own_name_has_both_addresses_and_ipv4_first() {
     let [first, second, mapped] = Vec::from_iter(printed.lines())[..] else { panic!("{printed}") };
     assert!(first.contains('.') && second.contains(':') && mapped == "0", "{printed}");
 }
+
+#[test]
+fn a_failure_for_want_of_a_file_in_tmp_suggests_including_it() {
+    let (bench, file) = (Bench::default(), tempfile::NamedTempFile::new_in("/tmp").unwrap());
+    let path = file.path().display();
+    bench.write("script", format!("cat {path}"));
+    let ended = bench.run(&alone("/bin/sh", "-e /scenario/script"), "out", "").expect(1);
+    ended.says(&format!("`{path}`, add that to `include`"));
+
+    bench.write("script", format!("cat {path}; echo {path}; exit 1"));
+    let ended = bench.run(&alone("/bin/sh", &format!("/scenario/script {path}")), "seen", "");
+    assert!(!ended.expect(1).stderr.contains("`include`"));
+}
+
+#[test]
+fn a_lease_that_is_not_given_up_runs_out() {
+    let script = r#"echo > file; perl -e '$SIG{IO} = "IGNORE"; open HELD, "file";
+        fcntl HELD, 1024, 0 or die; $start = time; open OTHER, ">file"; print time - $start'"#;
+    assert_eq!(shell(&Bench::default(), script, "", "out"), "45");
+}

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 
+use tidelock_protocol::lower::SCRATCH_FOLDERS;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::{ProcessPlan, SCENARIO_FOLDER};
 use tidelock_trace::{HostSummary, Run, layout};
@@ -26,12 +27,14 @@ pub fn after_failure(
         Some((process, process.end.as_ref().filter(|end| Some(end.at) == failure.at_ns)?))
     })?;
     let label = process.label();
-    let last_words = ["stdout", "stderr"].into_iter().filter_map(|stream| {
+    let mut hints = Vec::new();
+    for stream in ["stdout", "stderr"] {
         let path = folder.join(layout::HOSTS).join(name).join(format!("{label}.{stream}"));
-        let lines = last_lines(&path).ok().filter(|lines| !lines.is_empty())?;
-        Some(format!("note: {} ends with:{lines}", path.display()))
-    });
-    let mut hints: Vec<String> = last_words.collect();
+        if let Some(lines) = last_lines(&path).ok().filter(|lines| !lines.is_empty()) {
+            hints.push(format!("note: {} ends with:{lines}", path.display()));
+            hints.extend(hidden_file(&lines, &run.manifest().inputs));
+        }
+    }
     let plan = run.world().plan(host);
     hints.extend(misplaced_file(plan.processes.get(process.planned as usize)?, scenario_folder));
     if end.status == Status::Exited(0) {
@@ -64,5 +67,20 @@ fn misplaced_file(process: &ProcessPlan, scenario_folder: &Path) -> Option<Strin
             "help: a process starts in a folder of its own; \
              to it, `{value}` beside the scenario is `{SCENARIO_FOLDER}/{name}`"
         ))
+    })
+}
+
+/// A path in `last_words` that the machine has in a scratch folder, and that no guest was shown.
+fn hidden_file(last_words: &str, inputs: &serde_json::Value) -> Option<String> {
+    let is_separator = |letter: char| letter.is_whitespace() || "\"'‘’=:;,()[]`".contains(letter);
+    last_words.split(is_separator).find_map(|word| {
+        let path = Path::new(word);
+        let folder = SCRATCH_FOLDERS.iter().find(|it| path.starts_with(it) && word != **it)?;
+        (path.exists() && inputs.get(word).is_none()).then(|| {
+            format!(
+                "help: a guest's {folder} starts empty; \
+                 to let it find `{word}`, add that to `include` under `general`"
+            )
+        })
     })
 }

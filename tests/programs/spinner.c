@@ -47,6 +47,15 @@ static void *set_guarded(void *unused) {
     return 0;
 }
 
+// Hands the flag back and forth with another thread, and makes no call between the waits.
+static void *play(void *side) {
+    for (volatile int round = 0; round < 60; round++) {
+        while (*flag != (long)side) {}
+        *flag = !side;
+    }
+    return 0;
+}
+
 // Shows where on its circle the spinner was stopped.
 static void on_alarm(int signal, siginfo_t *info, void *context) {
     gregset_t *registers = &((ucontext_t *)context)->uc_mcontext.gregs;
@@ -75,6 +84,17 @@ int main(int count, char **arguments) {
         pthread_create(&thread, 0, set_guarded, 0);
         while (!*flag)
             if (!pthread_mutex_trylock(&mutex)) *flag = guarded, pthread_mutex_unlock(&mutex);
+    }
+    if (!strcmp(way, "backoff")) {
+        pthread_create(&thread, 0, raise_flag, 0);
+        for (int pauses = 1; !*flag; pauses = pauses < 1024 ? pauses * 2 : pauses)
+            for (int turn = 0; turn < pauses; turn++) __builtin_ia32_pause();
+    }
+    if (!strcmp(way, "relay")) {
+        pthread_create(&thread, 0, play, (void *)1);
+        play(0);
+        pthread_join(thread, 0);
+        *flag = 1;
     }
     // Its registers repeat, but its memory doesn't: another thread must not get to run meanwhile.
     if (!strcmp(way, "computation")) {

@@ -40,6 +40,11 @@ fn a_flag_is_raised_by_a_handler_that_looks_at_the_registers() {
 }
 
 #[test]
+fn a_long_cycle_backs_off_with_pause() {
+    assert_eq!(spin("backoff"), "done at 50 ms\n");
+}
+
+#[test]
 fn spinning_counts_as_cpu_time() {
     assert_ends_in_time("profiler");
 }
@@ -57,6 +62,13 @@ fn a_spinlock_changes_hands() {
 #[test]
 fn two_spinners_share_a_lock() {
     assert_ends_in_time("trylock");
+}
+
+/// Sixty rounds of 100 µs. Were they taken for one long wait, they would last a second.
+#[test]
+fn spinners_that_get_somewhere_are_not_held_back() {
+    let output = spin("relay");
+    assert!((0..=12).any(|time| output == format!("done at {time} ms\n")), "{output}");
 }
 
 #[test]

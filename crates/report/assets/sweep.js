@@ -17,6 +17,10 @@ function totals() {
 function failures() {
   const groups = data.groups.filter((group) => !isFine(group));
   if (!groups.length) return section("failures", "Failures by signature", note("No seed failed."));
+  // A seed that has not run says nothing about how rare a failure is.
+  const hasRun = (group) => group.outcome !== "unfinished";
+  const tried = seeds.filter(({ group }) => hasRun(group)).length;
+  const rate = (group) => hasRun(group) ? `1 in ${count(Number((tried / group.seeds.length).toPrecision(3)))}` : "";
   const detail = html("div", {});
   const choose = (group) => show(detail,
     html("h3", {}, plural(group.seeds.length, "seed"), ": ", group.signature ?? group.outcome),
@@ -28,7 +32,7 @@ function failures() {
     ["Outcome", outcomeOf],
     ["Signature", (group) => group.signature],
     ["Seeds", (group) => count(group.seeds.length), "number"],
-    ["Rate", (group) => `1 in ${count(Number((seeds.length / group.seeds.length).toPrecision(3)))}`, "number"],
+    ["Rate", rate, "number"],
     ["First", (group) => group.seeds[0], "number"],
   ], groups, { choose }), detail);
 }

@@ -124,3 +124,17 @@ fn a_sweep_of_100_000_seeds_makes_a_small_page() {
     assert!(body.len() < 10_000);
     assert_has(&shown(&page, &type_in(&u64::MAX.to_string())), &["Seed 18446744073709551615: "]);
 }
+
+#[test]
+fn a_rate_counts_only_seeds_that_have_run() {
+    let seed = |seed: u64| {
+        let outcome = match seed {
+            1..8 => SeedOutcome::Passed,
+            8 => SeedOutcome::Failed,
+            _ => SeedOutcome::Unfinished,
+        };
+        Seed { seed, outcome, signature: None, replay: String::new() }
+    };
+    let page = sweep_report("cut short", &(1..=2000).map(seed).collect::<Vec<_>>(), &[]);
+    assert_has(&shown(&page, &type_in("8")), &[">1 in 8<"]);
+}

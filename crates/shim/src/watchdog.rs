@@ -20,8 +20,10 @@ use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{bell, cycle, gate, host};
 
 const TICK: Span = Span::from_millis(4);
-/// What 2% of a tick pays for, at 18 µs a step in a virtual machine.
-const STEPS_A_TICK: usize = 4;
+/// At 18 µs a step in a virtual machine, these and the tick itself come to 1.6% of its period.
+const STEPS_A_TICK: usize = 2;
+/// A thread that says it is waiting has no computation to slow down.
+const STEPS_A_TICK_AT_PAUSE: usize = 256;
 const FEWEST_STEPS: usize = 1 << 10;
 const MOST_STEPS: usize = 1 << 20;
 const LONGEST_PENALTY_TICKS: usize = 256;
@@ -32,9 +34,12 @@ struct Watchdog {
     /// The CPU time since that last changed.
     quiet: Span,
     is_inspecting: bool,
-    /// No inspection for this many ticks, which pays for the last one that failed.
-    debt_ticks: usize,
-    /// The least debt. It doubles with every failure.
+    /// Steps that ticks have earned, and no failed inspection has spent. All but the first
+    /// inspection are paid for beforehand, so that a short computation doesn't end in debt.
+    saved_steps: usize,
+    /// No inspection for this many ticks, because even a short one protects all memory.
+    idle_ticks: usize,
+    /// The last such number. It doubles with every failure.
     penalty_ticks: usize,
     /// How often an inspection has run out of steps. Each time doubles their number.
     shortfalls: u32,
@@ -46,7 +51,8 @@ static mut WATCHDOG: Watchdog = Watchdog {
     progress: Instant::ZERO,
     quiet: Span::ZERO,
     is_inspecting: false,
-    debt_ticks: 0,
+    saved_steps: FEWEST_STEPS,
+    idle_ticks: 0,
     penalty_ticks: 0,
     shortfalls: 0,
     seen: [0; _],
@@ -75,7 +81,9 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     let (watchdog, progress) = (watchdog(), host::kernel().progress());
     let is_quiet = core::mem::replace(&mut watchdog.progress, progress) == progress;
     watchdog.quiet = if is_quiet { watchdog.quiet + TICK } else { Span::ZERO };
-    watchdog.debt_ticks = watchdog.debt_ticks.saturating_sub(1);
+    watchdog.saved_steps +=
+        if has_paused(&context.registers) { STEPS_A_TICK_AT_PAUSE } else { STEPS_A_TICK };
+    watchdog.idle_ticks = watchdog.idle_ticks.saturating_sub(1);
 
     let budget = bell::switchboard().setup.cpu_budget;
     if watchdog.quiet > budget {
@@ -86,7 +94,7 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     }
     let seen = glimpse(&context.registers);
     let can_step = context.is_64_bit() && context.registers.flags & stepper::TRAP_FLAG == 0;
-    if can_step && watchdog.has_seen(seen) && watchdog.debt_ticks == 0 {
+    if can_step && watchdog.has_seen(seen) && watchdog.can_pay() {
         stepper::take_over(context, inspect);
     } else if is_quiet {
         watchdog.remember(seen);
@@ -99,6 +107,12 @@ fn glimpse(registers: &Registers) -> u64 {
     let mut frame = [0; 2 * RED_ZONE_BYTES as usize];
     let _only_a_hint = Machine.read(registers.rsp.wrapping_sub(RED_ZONE_BYTES), &mut frame);
     cycle::fingerprint(registers, xxh3_64(&frame))
+}
+
+/// `pause` is so slow that most ticks in a loop with it come just after it.
+fn has_paused(registers: &Registers) -> bool {
+    let mut code = [0; 2];
+    Machine.read(registers.rip.wrapping_sub(2), &mut code).is_ok() && code == [0xf3, 0x90]
 }
 
 impl Watchdog {
@@ -114,23 +128,29 @@ impl Watchdog {
         FEWEST_STEPS << self.shortfalls
     }
 
+    fn can_pay(&self) -> bool {
+        self.idle_ticks == 0 && self.saved_steps >= self.most_steps()
+    }
+
     fn pay_for_failure(&mut self, steps: usize) {
         self.shortfalls += u32::from(steps == self.most_steps() && steps < MOST_STEPS);
         self.penalty_ticks = (self.penalty_ticks * 2).clamp(1, LONGEST_PENALTY_TICKS);
-        self.debt_ticks = self.penalty_ticks.max(steps / STEPS_A_TICK);
+        self.idle_ticks = self.penalty_ticks;
+        self.saved_steps -= steps;
     }
 }
 
 fn inspect(stepper: &mut Stepper) {
     watchdog().is_inspecting = true;
-    let is_caught = catch_cycle(stepper);
+    let identity = catch_cycle(stepper);
     watchdog().is_inspecting = false;
-    if is_caught {
-        trap::enter(Trap::Cycle, stepper.context());
+    if let Some(identity) = identity {
+        trap::enter(Trap::Cycle { identity }, stepper.context());
     }
 }
 
-fn catch_cycle(stepper: &mut Stepper) -> bool {
+/// Returns the cycle's least glimpse, which doesn't depend on where we came in.
+fn catch_cycle(stepper: &mut Stepper) -> Option<u64> {
     let (salt, writable) = (host::kernel().times_parked(), host::kernel().writable_memory());
     let (mut glimpses, mut fingerprints) = (Vec::new(), Vec::new());
     let is_cycle = cycle::go_round(stepper, writable, watchdog().most_steps(), |registers| {
@@ -139,12 +159,13 @@ fn catch_cycle(stepper: &mut Stepper) -> bool {
     });
     let Some(steps) = is_cycle.then(|| cycle::fixed_point(&fingerprints)).flatten() else {
         watchdog().pay_for_failure(glimpses.len());
-        return false;
+        return None;
     };
     // The next time round, the first tick will know it.
-    glimpses.into_iter().for_each(|seen| watchdog().remember(seen));
+    glimpses.iter().for_each(|&seen| watchdog().remember(seen));
     watchdog().penalty_ticks = 0;
-    (0..steps).all(|_| matches!(stepper.step(), Step::Done))
+    let is_there = (0..steps).all(|_| matches!(stepper.step(), Step::Done));
+    glimpses.into_iter().min().filter(|_| is_there)
 }
 
 /// An instruction that faults is left to do so again, which brings the thread to the kernel too.

@@ -11,6 +11,7 @@ use crate::network;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::signal::{self, Verdict};
+use crate::socket::Socket;
 use crate::syscall::{self, Syscall};
 use crate::task::seccomp;
 
@@ -139,7 +140,7 @@ impl Kernel {
             Err(Error::NoReturn) => self.end_call(&call, Returned::Never),
             Err(Error::Unsupported(unsupported)) => self.refuse_call(&call, &unsupported),
             Err(Error::Block(interruption)) => match signal::interrupt(self, interruption) {
-                Verdict::Wait => self.block(),
+                Verdict::Wait => self.block(call.number),
                 Verdict::Fail => self.fail_call(&call, Errno::EINTR),
                 Verdict::Restart => {
                     self.context().registers.rip -= INSTRUCTION_BYTES;
@@ -153,7 +154,7 @@ impl Kernel {
         }
     }
 
-    fn block(&mut self) {
+    fn block(&mut self, number: u64) {
         let tid = self.tid();
         if self.scheduler.get(tid).is_none() {
             return;
@@ -161,7 +162,7 @@ impl Kernel {
         for &(channel, interest) in &self.scheduler.wanted {
             self.waits.watch(channel, Watcher::Thread(tid), interest);
         }
-        let deadline = self.scheduler.deadline;
+        let (now, deadline) = (self.now, self.scheduler.deadline);
         let wake = |kernel: &mut Kernel, tid| kernel.wake(Tid(tid as u32));
         let timer =
             (deadline != Instant::NEVER).then(|| self.timers.arm(deadline, wake, tid.0.into()));
@@ -174,7 +175,7 @@ impl Kernel {
             core::mem::swap(&mut context.wait.channels, &mut channels);
             context.wait.timer = timer;
             context.is_blocked = true;
-            context.pace.rest();
+            context.pace.note_wait(number, now, deadline);
             context.call =
                 context.call.map(|call| Call { has_blocked: true, hash, pinned, ..call });
         });
@@ -206,13 +207,17 @@ impl Kernel {
             self.recorder.record(self.now, &Record::Call(record));
         }
 
+        let file = self.scheduler.first_file;
         let Some(context) = self.scheduler.get_mut(tid) else { return };
         context.call = None;
         match result {
             Returned::Value(value) => {
                 context.registers.rax = value;
                 if syscall.is_some_and(|syscall| pace::is_work(syscall.number, value)) {
-                    context.pace.rest();
+                    let fingerprint = call.subject() ^ value.rotate_left(40) ^ self.user.hash();
+                    context.pace.note_work(fingerprint, || {
+                        file.is_some_and(|(_, file)| self.files[file].object_as::<Socket>().is_some())
+                    });
                 }
             }
             Returned::Errno(errno) => context.registers.rax = u64::from(errno).wrapping_neg(),

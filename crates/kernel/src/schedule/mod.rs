@@ -8,6 +8,7 @@ mod context;
 mod debug;
 mod pace;
 mod park;
+mod recent;
 mod spaces;
 mod threads;
 mod timers;
@@ -33,7 +34,10 @@ pub enum Trap {
     Syscall32,
     Exception(Exception),
     /// It goes round in a circle with no call in it, and has been brought to a fixed point on it.
-    Cycle,
+    /// `identity` is the same wherever on the circle that is.
+    Cycle {
+        identity: u64,
+    },
     /// It has come to a preemption point, and has been stepped past it unless that is impossible.
     PreemptionPoint {
         is_past: bool,
@@ -67,7 +71,7 @@ impl Kernel {
             Trap::Syscall if self.take_call(registers) => return Next::Run,
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
-            Trap::Cycle => self.park(registers),
+            Trap::Cycle { identity } => self.park(registers, identity),
             Trap::PreemptionPoint { is_past } => self.pass_preemption_point(registers, is_past),
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }

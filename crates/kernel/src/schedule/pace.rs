@@ -5,9 +5,13 @@
 //! repeats a recent one costs a fixed share of the time that it has spun so far, up to a cap. A
 //! spinner thus overshoots its event by little, and makes few calls in a simulated second. A loop
 //! over many descriptors repeats nothing recent, and stays cheap.
+//!
+//! A loop may also wait by reading one file again and again, or by sleeping for no time to speak
+//! of. A little of that is ordinary, so it counts as work until there has been a long run of it.
 
 use syscalls::Sysno;
 
+use super::recent::Recent;
 use crate::prelude::*;
 
 pub const CALL_COST: Span = Span::from_nanos(1_000);
@@ -17,24 +21,30 @@ const COST_CAP: Span = Span::from_micros(25);
 const SHARE_OF_SPIN: u64 = 256;
 /// After this long a thread is reported as a spinner.
 const LONG_SPIN: Span = Span::from_millis(100);
+/// The same for one whose calls all differ, and so stay cheap. It may just be closing every descriptor.
+const LONG_SEARCH: Span = Span::from_millis(2_000);
+/// A wait with a nearer deadline than this is a way of spinning.
+const SHORTEST_REST: Span = Span::from_micros(10);
+/// How often in a row a thread may do the very same work, and have it count.
+const MOST_STALE_RESTS: u32 = 10_000;
 
 #[derive(Default)]
 pub struct Pace {
+    /// What the calls since the last rest have cost: those that repeated another, and the others.
     spun: Span,
+    searched: Span,
+    stale_rests: u32,
     total: Span,
     is_reported: bool,
-    /// Hashes of recent calls, each in the place that its other bits choose.
-    recent: [u16; 32],
+    calls: Recent,
+    work: Recent,
 }
 
 impl Pace {
     /// `subject` tells the call from others: its number and what it is about.
     pub fn charge(&mut self, least: Span, subject: u64) -> Span {
-        let hash = subject.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 43;
-        // Two places, so that two calls of one loop don't keep pushing each other out.
-        let (place, hash) = ((hash >> 16) as usize, hash as u16);
-        if self.recent[place] != hash && self.recent[place ^ 1] != hash {
-            self.recent[place ^ 1] = core::mem::replace(&mut self.recent[place], hash);
+        if self.calls.insert(subject) {
+            self.searched += least;
             self.total += least;
             return least;
         }
@@ -52,8 +62,24 @@ impl Pace {
         self.total
     }
 
-    pub fn rest(&mut self) {
-        self.spun = Span::ZERO;
+    /// The thread has done work. `fingerprint` tells it from other work: the call and its data.
+    /// What `is_traffic` always counts, or a server that gets one request often would slow down.
+    pub fn note_work(&mut self, fingerprint: u64, is_traffic: impl FnOnce() -> bool) {
+        let is_fresh = self.work.insert(fingerprint) || is_traffic();
+        self.rest(is_fresh);
+    }
+
+    /// The thread blocks in `call`, until `deadline` at the latest. A `connect` may be refused at
+    /// once, and counts as work if it isn't.
+    pub fn note_wait(&mut self, call: u64, now: Instant, deadline: Instant) {
+        self.rest(deadline >= now + SHORTEST_REST && call != Sysno::connect as u64);
+    }
+
+    fn rest(&mut self, is_fresh: bool) {
+        self.stale_rests = if is_fresh { 0 } else { self.stale_rests.saturating_add(1) };
+        if self.stale_rests <= MOST_STALE_RESTS {
+            (self.spun, self.searched) = (Span::ZERO, Span::ZERO);
+        }
     }
 
     /// Whether the thread should let the others run after every call.
@@ -63,7 +89,7 @@ impl Pace {
 
     /// True once in a thread's life, when it has first spun for long.
     pub fn take_report(&mut self) -> bool {
-        let is_due = self.spun >= LONG_SPIN && !self.is_reported;
+        let is_due = (self.spun >= LONG_SPIN || self.searched >= LONG_SEARCH) && !self.is_reported;
         self.is_reported |= is_due;
         is_due
     }

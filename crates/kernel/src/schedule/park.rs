@@ -11,6 +11,7 @@ use tidelock_protocol::record::Event;
 
 use super::Context;
 use super::pace::CALL_COST;
+use super::recent::Recent;
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
 use crate::{memory, task};
@@ -29,6 +30,9 @@ pub struct Parking {
     cpu_time: Span,
     /// Set while it is parked.
     since: Option<Instant>,
+    /// The circles that it was caught in. A new one shows that it has got somewhere, as threads do
+    /// that hand work to each other with no call at all.
+    circles: Recent,
 }
 
 impl Parking {
@@ -39,17 +43,15 @@ impl Parking {
 }
 
 impl Kernel {
-    pub(super) fn park(&mut self, registers: &Registers) {
+    pub(super) fn park(&mut self, registers: &Registers, circle: u64) {
         let (tid, now, cpu_time) = (self.tid(), self.now, self.context().pace.total());
         self.charge(CALL_COST, None);
         let context = self.context();
-        let Parking { times, delay, cpu_time: before, .. } = context.parking;
-        let delay = if times > 0 && cpu_time == before {
-            delay + delay / SHARE_OF_WAIT
-        } else {
-            FIRST_DELAY
-        };
-        context.parking = Parking { times: times + 1, delay, cpu_time, since: Some(now) };
+        let parking = &mut context.parking;
+        let is_same_wait = !parking.circles.insert(circle) && cpu_time == parking.cpu_time;
+        let grown = parking.delay + parking.delay / SHARE_OF_WAIT;
+        let delay = if is_same_wait { grown.max(FIRST_DELAY) } else { FIRST_DELAY };
+        (parking.times, parking.delay, parking.since) = (parking.times + 1, delay, Some(now));
         context.errand = Some(Box::new(Self::unpark));
         context.registers = *registers;
         self.scheduler.change(tid, |context| context.is_blocked = true);

@@ -1,0 +1,36 @@
+//! Loops of calls see their event in time, cost little, and are named.
+
+use tidelock_tests::{Bench, alone};
+
+/// Three seconds of calls at their least cost.
+const CHEAP_CALLS: u64 = 3_000_000;
+
+/// Returns how many calls the run made, and whether its summary names a spinner.
+fn poll(way: &str) -> (u64, bool) {
+    let bench = Bench::default();
+    bench.compile("programs/poller.c", &[]);
+    let summary = bench.run(&alone("./poller", way), "run", "").expect(0).stderr;
+    let late_us: u64 = bench.output("run", "host", "stdout").trim().parse().unwrap();
+    assert!(late_us <= 1_000, "{way}: {late_us} µs late");
+    let words = summary.split_once(" syscalls").expect("a count").0;
+    (words.rsplit(' ').next().unwrap().parse().unwrap(), summary.contains("was spinning"))
+}
+
+#[test]
+fn a_loop_that_does_nothing_new_slows_down_and_is_named() {
+    for way in ["yield", "file", "connect", "write", "nap"] {
+        let (calls, is_named) = poll(way);
+        assert!(calls < CHEAP_CALLS / 10 && is_named, "{way}: {calls} calls, named: {is_named}");
+    }
+}
+
+#[test]
+fn a_loop_whose_calls_all_differ_is_named() {
+    assert!(poll("search").1);
+}
+
+#[test]
+fn the_same_message_again_and_again_is_work() {
+    let (calls, is_named) = poll("traffic");
+    assert!(calls >= CHEAP_CALLS && !is_named, "{calls} calls, named: {is_named}");
+}

@@ -32,3 +32,17 @@ been woken since. No rule about turns helps with that, so the rule was dropped a
 The last is the worst that we could build: its ticks repeat, and each inspection runs out of steps and doubles their number.
 Inspections are paid for afterwards, so a short run ends in debt; the rate allowed is 2%. Its cost made us halve that rate,
 which we had set from a guess of 10 µs a step, and add the innermost frame to the hash, which is what saves the second row.
+
+**What a second set of programs found.**
+
+- *Paying afterwards broke the 2%.* Now every inspection but the first is saved up for, at two steps a tick, and the last row is
+  1.4% (the same loop shows 1.6% of kernel samples natively, on that loaded machine). Three steps a tick gave 2.7%, and already took
+  a back-off of 1,024 `pause`s from 8 s to beyond 12. So a tick that lands just after a `pause` earns 256 steps, and that loop is
+  caught in 0.5 to 1.1 s.
+- *"No call since" is not "still waiting".* Two threads that passed a flag back and forth were taken for one long wait, and 100
+  rounds took 90 simulated seconds. A cycle now has an identity, and a new one restarts the delay: 10 ms. Progress that shows
+  only in the heap still goes unseen.
+- *Loops of calls that move data escaped the pace.* Opening, reading and closing one file made 3 million calls in 3 simulated
+  seconds, took 3.6 s, and wasn't named. Counting only new data as work gives 150,000 calls and 0.24 s.
+- *Two calls could hide a loop.* The table of recent calls moved a hash to the neighbouring place, so two whose places were
+  neighbours pushed each other out for ever, and stayed cheap. It now has rows of four.

@@ -26,7 +26,7 @@ fn a_stock_jvm_passes_with_the_preemption_points_that_were_suggested() {
                 break;
             }
             let advice = ended.expect(4).stderr;
-            let place = advice.split('"').find(|part| part.contains("libjvm.so+0x"));
+            let place = advice.split('"').nth(1).filter(|part| part.contains("libjvm.so+0x"));
             points.push(place.expect(&advice).to_owned());
             assert!(points.len() <= MOST_POINTS, "{points:?}");
         }

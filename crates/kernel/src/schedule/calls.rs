@@ -216,7 +216,9 @@ impl Kernel {
                 if syscall.is_some_and(|syscall| pace::is_work(syscall.number, value)) {
                     let fingerprint = call.subject() ^ value.rotate_left(40) ^ self.user.hash();
                     context.pace.note_work(fingerprint, || {
-                        file.is_some_and(|(_, file)| self.files[file].object_as::<Socket>().is_some())
+                        file.is_some_and(|(_, file)| {
+                            self.files[file].object_as::<Socket>().is_some()
+                        })
                     });
                 }
             }

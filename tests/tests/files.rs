@@ -202,11 +202,9 @@ uid=65534(nobody) gid=65534(nogroup) groups=65534(nogroup)\n";
 }
 
 #[test]
-fn a_hosts_own_name_has_both_addresses_and_ipv4_first() {
-    let script = "getent ahosts host | grep STREAM | cut -d' ' -f1; getent ahostsv6 host | grep -c ^::ffff || :";
-    let printed = shell(&Bench::default(), script, "", "out");
-    let [first, second, mapped] = Vec::from_iter(printed.lines())[..] else { panic!("{printed}") };
-    assert!(first.contains('.') && second.contains(':') && mapped == "0", "{printed}");
+fn a_hosts_own_name_is_one_address_unless_ipv6_is_asked_for() {
+    let script = "hostname -i; getent ahostsv6 host | grep STREAM | cut -d' ' -f1";
+    assert_eq!(shell(&Bench::default(), script, "", "out"), "11.0.0.1\nfd00::b00:1\n");
 }
 
 #[test]

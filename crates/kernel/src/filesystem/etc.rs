@@ -60,10 +60,10 @@ pub fn machine_id(kernel: &Kernel) -> u128 {
 }
 
 /// Other hosts are left to DNS: thousands of lines would slow every look-up.
+/// So is the host's own IPv6 address, because scripts take `hostname -i` for one word.
 fn hosts(kernel: &Kernel) -> String {
-    const LOOPBACK: &str = "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback";
-    let (name, world, host) = (&kernel.plan.name, &kernel.world, kernel.host);
-    format!("{LOOPBACK}\n{}\t{name}\n{}\t{name}\n", world.ipv4(host), world.ipv6(host))
+    let (name, address) = (&kernel.plan.name, kernel.world.ipv4(kernel.host));
+    format!("127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n{address}\t{name}\n")
 }
 
 fn accounts(kernel: &Kernel) -> BTreeMap<u32, (String, String)> {

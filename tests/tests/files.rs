@@ -203,7 +203,8 @@ uid=65534(nobody) gid=65534(nogroup) groups=65534(nogroup)\n";
 
 #[test]
 fn a_hosts_own_name_is_one_address_unless_ipv6_is_asked_for() {
-    let script = "hostname -i; getent ahostsv6 host | grep STREAM | cut -d' ' -f1";
+    let script = r#"hostname -i
+        python3 -c 'from socket import *; print(getaddrinfo("host", 1, AF_INET6)[0][4][0])'"#;
     assert_eq!(shell(&Bench::default(), script, "", "out"), "11.0.0.1\nfd00::b00:1\n");
 }
 

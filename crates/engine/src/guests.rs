@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
+use rustix::process::{Pid, Signal, kill_process_group};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::layout::{INPUTS_FD, RUN_FD};
 
@@ -51,9 +51,7 @@ impl Guests {
             match wait_for_any(self.group) {
                 Ok((status, used)) => {
                     cpu += used;
-                    if *self.is_ending.lock() {
-                        self.wait_for_oldest();
-                    } else if !status.success() {
+                    if !status.success() && !*self.is_ending.lock() {
                         abort(Error::Guest(self.cause_of(status)));
                     }
                 }
@@ -65,13 +63,6 @@ impl Guests {
             abort(Error::Guest("every guest process has gone".into()));
         }
         cpu
-    }
-
-    /// Linux kills a group from its youngest on, and looks for the dead from the oldest on. Reaping
-    /// them as they die would go through all the living for each.
-    fn wait_for_oldest(&self) {
-        let unreaped = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        let _already_gone = waitid(WaitId::Pid(self.group), unreaped);
     }
 
     fn cause_of(&self, status: ExitStatus) -> String {

@@ -53,6 +53,7 @@ one worker.
 - Hosts' page tables made us try huge pages for the shim's code and the world's table. They save page faults at
   start-up. In steady state we could not see a gain above the noise.
 - Prefetching the host's heap at each wake-up, a line of every page or every line of the first 64 KiB, was no quicker:
-  43.8 s and 41.2 s of CPU against 38.3 s without, run side by side on a loaded machine. It was not kept.
+  43.8 s and 41.2 s of CPU against 38.3 s without, run side by side on a loaded machine. A closer look found a small gain
+  (`performance.md`).
 - Arming the `cpuid` trap in the workers too, so that a switch needn't change it, gave 7.5 s and 4.9 s in
   that test, which is noise, and needs a signal handler in the engine. It was not kept.

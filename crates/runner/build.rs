@@ -7,8 +7,18 @@ use std::{env, fs};
 use walkdir::WalkDir;
 
 /// This crate, and all of ours that it rests on.
-const CRATES: [&str; 10] = [
-    "engine", "inputs", "kernel", "net", "patch", "protocol", "runner", "scenario", "shim", "trace",
+const CRATES: [&str; 11] = [
+    "engine",
+    "inputs",
+    "kernel",
+    "net",
+    "patch",
+    "protocol",
+    "runner",
+    "scenario",
+    "shim",
+    "trace",
+    "untrusted",
 ];
 const KINDS: [&str; 4] = ["ld", "lock", "rs", "toml"];
 

@@ -162,6 +162,18 @@ impl Bench {
         fs::write(path, contents).expect("the folder is writable");
     }
 
+    /// The regular files at or below `name`, in order.
+    pub fn files(&self, name: &str) -> Vec<PathBuf> {
+        let entries = walkdir::WalkDir::new(self.path(name)).sort_by_file_name().into_iter();
+        entries.flatten().filter(|it| it.file_type().is_file()).map(|it| it.into_path()).collect()
+    }
+
+    /// Replaces `to` with a copy of `from`.
+    pub fn copy(&self, from: &str, to: &str) {
+        fs::remove_dir_all(self.path(to)).ok();
+        execute(Command::new("cp").arg("-a").args([self.path(from), self.path(to)])).expect(0);
+    }
+
     /// Builds a C program, given relative to `tests/`, under the name of its file.
     pub fn compile(&self, source: &str, flags: &[&str]) {
         let source = root().join("tests").join(source);

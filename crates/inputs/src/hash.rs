@@ -1,6 +1,7 @@
 //! The name of some content.
 
 use std::fmt;
+use std::io::{self, Read};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,10 @@ pub struct Hash([u8; blake3::OUT_LEN]);
 impl Hash {
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
+    }
+
+    pub fn of_stream(bytes: impl Read) -> io::Result<Self> {
+        Ok(Self(blake3::Hasher::new().update_reader(bytes)?.finalize().into()))
     }
 }
 

@@ -1,10 +1,11 @@
 //! A listing and the contents that it names, as a tree. It never falls back on this machine.
 
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use tidelock_protocol::lower::Question;
+use tidelock_untrusted::{Directory, Sparse};
 
 use crate::source::{Found, Tree};
 use crate::{Error, Fact, Hash, Listing, Name, Result};
@@ -49,20 +50,30 @@ impl ContentFolder {
 
     /// Whether it is there, and whole.
     pub fn contains(&self, hash: Hash) -> bool {
-        self.read(hash).is_ok_and(|bytes| Hash::of(&bytes) == hash)
+        self.open(hash).and_then(Hash::of_stream).is_ok_and(|found| found == hash)
     }
 
     pub fn insert(&self, bytes: &[u8]) -> Result<Hash> {
         let hash = Hash::of(bytes);
+        self.insert_from(hash, &mut &*bytes).map(|()| hash)
+    }
+
+    /// Nothing is synced: this is a cache, and whoever reads a file checks it.
+    pub fn insert_from(&self, hash: Hash, bytes: &mut dyn Read) -> Result<()> {
         let path = self.path(hash);
-        let write = || {
-            let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
-            file.write_all(bytes)?;
-            file.as_file().sync_data()?;
+        let mut write = || {
+            let file = tempfile::NamedTempFile::new_in(&self.0)?;
+            let mut writer = BufWriter::with_capacity(1 << 20, Sparse::new(file.as_file()));
+            io::copy(bytes, &mut writer).and_then(|_| writer.flush())?;
+            drop(writer);
             file.persist(&path)?;
-            Ok(hash)
+            Ok(())
         };
         write().map_err(Error::writing(&path))
+    }
+
+    fn open(&self, hash: Hash) -> io::Result<File> {
+        Directory::open(&self.0)?.file(&hash.to_string())
     }
 
     pub fn path(&self, hash: Hash) -> PathBuf {
@@ -72,7 +83,8 @@ impl ContentFolder {
 
 impl Contents for ContentFolder {
     fn read(&self, hash: Hash) -> Result<Vec<u8>> {
-        let path = self.path(hash);
-        fs::read(&path).map_err(Error::reading(&path))
+        let mut bytes = Vec::new();
+        let read = self.open(hash).and_then(|mut file| file.read_to_end(&mut bytes));
+        read.map(|_| bytes).map_err(Error::reading(&self.path(hash)))
     }
 }

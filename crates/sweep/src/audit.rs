@@ -1,11 +1,12 @@
 //! Checks all that a store holds: the bundle, every note, and every run as `verify RUN` would.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tidelock_inputs::Listing;
 
-use crate::bundle::{Layers, get_content};
 use crate::error::cannot;
+use crate::layers::Layers;
 use crate::note::{Part, RunCopy};
-use crate::{History, Result, Scrutiny, State, Sweep, blocking, traces};
+use crate::{History, Result, Scrutiny, State, Sweep, blocking, contents, traces};
 
 /// Each takes as much temporary space as the run has.
 const PARALLEL_RUNS: usize = 4;
@@ -17,22 +18,29 @@ pub struct Audit {
     pub packets: u64,
     /// Empty if all is well.
     pub problems: Vec<String>,
+    /// What the guests of the runs saw, for one seed.
+    seen: Vec<Listing>,
 }
 
 impl Sweep {
     /// `progress` is told how many seeds have been checked, and of how many.
     pub async fn audit(&self, progress: &dyn Fn(usize, usize)) -> Result<Audit> {
         let mut audit = Audit::default();
-        if let Some(layers) = audit.unless_damaged(Layers::read(self).await)? {
-            for hash in layers.contents(self) {
-                audit.inputs +=
-                    audit.unless_damaged(get_content(&self.store, hash).await)?.iter().count();
-            }
+        let mut layers = audit.unless_damaged(Layers::read(self, None).await)?;
+        for hash in layers.iter().flat_map(Layers::contents) {
+            let checked = contents::check(&self.store, hash).await;
+            audit.inputs += audit.unless_damaged(checked)?.iter().count();
         }
         let survey = self.survey(None, Scrutiny::Quick).await?;
         let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
+        let mut order = survey.keys();
         let (mut seeds, mut done) = (seeds.buffered(PARALLEL_RUNS), 0);
-        while let Some(Audit { runs, packets, problems, .. }) = seeds.try_next().await? {
+        while let Some(Audit { runs, packets, problems, seen, .. }) = seeds.try_next().await? {
+            if let Some(layers) = &mut layers {
+                let seed = order.next().unwrap_or(&0);
+                let problem = audit.unless_damaged(disagreement(layers, &seen).await)?.flatten();
+                audit.problems.extend(problem.map(|problem| format!("seed {seed}: {problem}")));
+            }
             audit.runs += runs;
             audit.packets += packets;
             audit.problems.extend(problems);
@@ -64,10 +72,11 @@ impl Sweep {
             audit.problems.push(format!("it is not deterministic: {} digests", answers.len()));
         }
         for (copy, answer) in history.copies() {
-            if let Some(found) =
+            if let Some((found, seen)) =
                 audit.unless_damaged(self.verify_copy(copy, &answer.parts).await)?
             {
                 audit.runs += 1;
+                audit.seen.push(seen);
                 audit.packets += found.packets;
                 audit.problems.extend(found.problems.iter().map(ToString::to_string));
             }
@@ -80,12 +89,31 @@ impl Sweep {
         &self,
         copy: RunCopy,
         parts: &[Part],
-    ) -> Result<tidelock_trace::Verification> {
+    ) -> Result<(tidelock_trace::Verification, Listing)> {
         let folder = tempfile::Builder::new().prefix(".tidelock-").tempdir();
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
-        traces::download(&self.store, copy, parts, folder.path()).await?;
-        Ok(blocking(move || tidelock_trace::verify(folder.path())).await?)
+        let manifest = traces::download(&self.store, copy, parts, folder.path()).await?;
+        let found = blocking(move || tidelock_trace::verify(folder.path())).await?;
+        Ok((found, traces::inputs_of(&manifest)?))
     }
+}
+
+/// How the bundle differs from what the runs of one seed saw.
+async fn disagreement(layers: &mut Layers, seen: &[Listing]) -> Result<Option<String>> {
+    let find = |layers: &Layers| {
+        seen.iter().flat_map(Listing::iter).find_map(|(question, path, fact)| {
+            match layers.listing.get(question, path) {
+                None => Some(format!("it read {path}, which the sweep's inputs lack")),
+                Some(other) if other == fact => None,
+                Some(other) => Some(format!("it saw {path} as {fact}, and the sweep has {other}")),
+            }
+        })
+    };
+    if find(layers).is_some() {
+        // The sweep may be going on.
+        layers.refresh().await?;
+    }
+    Ok(find(layers))
 }
 
 impl Audit {

@@ -1,5 +1,4 @@
-//! The files that a sweep's guests see. The store holds them as layers, each of which only adds
-//! answers, so a worker that lacks a layer may have to wait but can never see a different file.
+//! The files that a sweep's guests see: the store's layers, with a copy of their contents here.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -7,13 +6,17 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidelock_inputs::{ContentFolder, Fact, Hash, Listing, Name, Source};
+use tidelock_inputs::{ContentFolder, Hash, Listing, Name, Source};
 use tidelock_protocol::lower::Question;
+use tidelock_untrusted::Directory;
 use tokio::sync::Mutex;
 
-use crate::{Error, Result, Store, Sweep, blocking};
+use crate::contents::{self, PARALLEL_FILES};
+use crate::error::cannot;
+use crate::layers::{Layer, Layers, Origin};
+use crate::{Result, Sweep};
 
-const PARALLEL_FILES: usize = 8;
+const CONTENTS: &str = "contents";
 
 /// A question that a guest had about a path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,35 +25,6 @@ pub struct Look {
     pub path: Name,
 }
 
-pub(crate) struct Layers {
-    pub listing: Arc<Listing>,
-    keys: BTreeSet<String>,
-}
-
-impl Layers {
-    pub async fn read(sweep: &Sweep) -> Result<Self> {
-        let listing = Arc::new(sweep.definition.inputs.clone());
-        let mut layers = Self { listing, keys: BTreeSet::new() };
-        layers.refresh(sweep).await.map(|()| layers)
-    }
-
-    async fn refresh(&mut self, sweep: &Sweep) -> Result<()> {
-        for object in sweep.store.list(&folder_of(sweep)).await? {
-            if !self.keys.contains(&object.key) {
-                let (_, layer) = sweep.store.get_json(&object.key).await?;
-                Arc::make_mut(&mut self.listing).merge(&layer)?;
-                self.keys.insert(object.key);
-            }
-        }
-        Ok(())
-    }
-
-    pub fn contents(&self, sweep: &Sweep) -> BTreeSet<Hash> {
-        self.listing.contents().into_keys().chain(sweep.definition.files()).collect()
-    }
-}
-
-/// The bundle, with a copy of its contents on this machine.
 pub(crate) struct Bundle {
     sweep: Sweep,
     pub cache: PathBuf,
@@ -66,90 +40,54 @@ struct State {
 }
 
 impl Bundle {
-    pub async fn open(sweep: &Sweep, cache: &Path) -> Result<Self> {
-        let state =
-            State { layers: Layers::read(sweep).await?, cached: BTreeSet::new(), ready: None };
-        Ok(Self { sweep: sweep.clone(), cache: cache.join("contents"), state: state.into() })
+    pub async fn open(sweep: &Sweep, cache: &Path, origin: Option<Origin>) -> Result<Self> {
+        let layers = Layers::read(sweep, origin).await?;
+        // The cache may be part of a store that came from elsewhere, where this could be a link.
+        let made = std::fs::create_dir_all(cache)
+            .and_then(|()| Directory::open(cache)?.make_directory(CONTENTS));
+        made.map_err(cannot("write in", cache))?;
+        let state = State { layers, cached: BTreeSet::new(), ready: None };
+        Ok(Self { sweep: sweep.clone(), cache: cache.join(CONTENTS), state: state.into() })
     }
 
     /// A listing whose contents are all in the cache.
     pub async fn listing(&self) -> Result<Arc<Listing>> {
         let state = &mut *self.state.lock().await;
         if state.ready.as_ref().is_none_or(|ready| !Arc::ptr_eq(ready, &state.layers.listing)) {
-            let contents = state.layers.contents(&self.sweep);
-            let missing: Vec<Hash> = contents.difference(&state.cached).copied().collect();
-            let downloads = stream::iter(missing).map(|hash| self.download(hash));
+            let (needed, folder) = (state.layers.contents(), ContentFolder::create(&self.cache)?);
+            let missing: Vec<Hash> = needed.difference(&state.cached).copied().collect();
+            let download = |hash| contents::download(&self.sweep.store, hash, folder.clone());
+            let downloads = stream::iter(missing).map(download);
             downloads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
-            (state.cached, state.ready) = (contents, Some(state.layers.listing.clone()));
+            (state.cached, state.ready) = (needed, Some(state.layers.listing.clone()));
         }
         Ok(state.layers.listing.clone())
-    }
-
-    async fn download(&self, hash: Hash) -> Result<()> {
-        let folder = ContentFolder::create(&self.cache)?;
-        let same_folder = folder.clone();
-        if !blocking(move || same_folder.contains(hash)).await {
-            let bytes = get_content(&self.sweep.store, hash).await?;
-            blocking(move || folder.insert(&bytes)).await?;
-        }
-        Ok(())
     }
 
     /// Whether the store can answer `look` by now.
     pub async fn answers(&self, look: &Look) -> Result<bool> {
         let layers = &mut self.state.lock().await.layers;
         if layers.listing.get(look.question, &look.path).is_none() {
-            layers.refresh(&self.sweep).await?;
+            layers.refresh().await?;
         }
         Ok(layers.listing.get(look.question, &look.path).is_some())
     }
 
-    /// Adds what a run has seen of `source`. Fails if that contradicts the bundle.
-    pub async fn add(&self, seen: &Listing, source: &Source) -> Result<()> {
+    /// Adds what a run of `seed` on this machine has seen of `source`. That is the only way by
+    /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
+    pub async fn add(&self, seed: u64, seen: &Listing, source: &Source) -> Result<()> {
         let layers = &mut self.state.lock().await.layers;
-        if seen.beyond(&layers.listing) == Listing::default() {
-            return Ok(());
+        let beyond = |layers: &Layers| {
+            Some(seen.beyond(&layers.listing)).filter(|news| *news != Listing::default())
+        };
+        if beyond(layers).is_some() {
+            layers.refresh().await?;
         }
-        layers.refresh(&self.sweep).await?;
-        let (layer, mut merged) = (seen.beyond(&layers.listing), Listing::clone(&layers.listing));
-        merged.merge(&layer)?;
-        put_contents(&self.sweep.store, &layer, source).await?;
-        self.sweep.store.put_json(&folder_of(&self.sweep), &layer).await?;
-        layers.listing = Arc::new(merged);
+        while let Some(listing) = beyond(layers) {
+            Listing::clone(&layers.listing).merge(&listing)?;
+            contents::put_all(&self.sweep.store, &listing, source).await?;
+            layers.push(&Layer { seeds: vec![seed], listing }).await?;
+        }
         Ok(())
     }
-
-    /// Adds the answer to `look`. A guest that finds a file is about to read it, so that too.
-    pub async fn supply(&self, look: &Look, source: &Source) -> Result<()> {
-        let mut seen = Listing::clone(&self.state.lock().await.layers.listing);
-        if let Fact::File { .. } = seen.record(source, look.question, &look.path)? {
-            seen.record(source, Question::Content, &look.path)?;
-        }
-        self.add(&seen, source).await
-    }
-}
-
-fn folder_of(sweep: &Sweep) -> String {
-    format!("inputs/{}", sweep.id)
-}
-
-pub(crate) async fn put_contents(store: &Store, listing: &Listing, source: &Source) -> Result<()> {
-    let contents: Vec<(Hash, Name)> =
-        listing.contents().into_iter().map(|(hash, path)| (hash, path.clone())).collect();
-    let uploads = stream::iter(contents)
-        .map(|(hash, path)| async move { put_content(store, &source.read(&path, hash)?).await });
-    uploads.buffer_unordered(PARALLEL_FILES).try_collect().await
-}
-
-pub(crate) async fn put_content(store: &Store, bytes: &[u8]) -> Result<()> {
-    let (key, bytes) = (format!("contents/{}", Hash::of(bytes)), bytes.to_vec());
-    let packed = blocking(move || zstd::encode_all(&*bytes, 1)).await;
-    store.put(&key, packed.expect("it is all in memory").into()).await
-}
-
-pub(crate) async fn get_content(store: &Store, hash: Hash) -> Result<Vec<u8>> {
-    let key = format!("contents/{hash}");
-    let packed = store.get(&key).await?;
-    let unpack = move || zstd::decode_all(&*packed).ok().filter(|bytes| Hash::of(bytes) == hash);
-    blocking(unpack).await.ok_or(Error::Damaged(key))
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use crate::history::{History, Scrutiny};
 use crate::note::{AttemptId, Event, RunCopy};
 use crate::store::Object;
-use crate::{Answer, Result, Sweep, traces};
+use crate::{Answer, Result, State, Sweep, traces};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Collected {
@@ -60,7 +60,10 @@ impl Sweep {
                 answer.is_some_and(|(copy, it)| !it.parts.is_empty() && is_superseded(copy))
             });
             let parts = objects.iter().filter(|it| copy_of(&it.key).is_some_and(is_superseded));
-            for object in notes.map(|entry| &entry.object).chain(parts) {
+            // A damaged note says nothing. It only shows, until there is a result, that one was lost.
+            let has_result = matches!(history.state(), State::Finished(_) | State::Screened(_));
+            let damaged = history.damaged_notes.iter().filter(|_| has_result);
+            for object in notes.map(|entry| &entry.object).chain(damaged).chain(parts) {
                 self.store.delete(&object.key).await?;
                 collected.objects += 1;
                 collected.bytes += object.bytes;

@@ -7,20 +7,19 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidelock_inputs::{ContentFolder, Contents, Fact, Hash, Listing, Name, Source};
+use tidelock_inputs::{ContentFolder, Contents, Fact, Hash, Listing, Name};
 use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, VERSION, source_of};
 use tidelock_scenario::Scenario;
 
 use crate::error::cannot;
+use crate::layers::Origin;
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Definition {
     pub version: String,
-    /// Where it was first stored, so that twin sweeps don't take each other's jobs from one queue.
-    pub(crate) store: String,
-    /// Where the scenario was.
+    /// Where the scenario was. It is stored empty, so that it is no part of the hash.
     pub path: PathBuf,
     pub(crate) text: String,
     pub(crate) side_files: BTreeMap<String, Hash>,
@@ -35,7 +34,7 @@ pub struct Definition {
 /// A scenario on this machine, about to be swept.
 pub struct Proposal {
     pub(crate) definition: Definition,
-    pub(crate) source: Source,
+    pub(crate) origin: Origin,
     /// Side files and checkers.
     pub(crate) files: Vec<Vec<u8>>,
 }
@@ -71,7 +70,6 @@ impl Proposal {
         let side_files = scenario.side_files().iter();
         let definition = Definition {
             version: VERSION.into(),
-            store: String::new(),
             path: scenario.absolute_path(),
             text: scenario.text().into(),
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
@@ -80,7 +78,9 @@ impl Proposal {
             hosts,
             inputs,
         };
-        Ok(Self { definition, source, files })
+        let origin = Origin::new(definition.path.clone(), source);
+        origin.vouch_for(&definition.inputs);
+        Ok(Self { definition, origin, files })
     }
 }
 

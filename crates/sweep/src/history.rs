@@ -26,6 +26,7 @@ pub struct History {
     /// In the order of their attempts.
     pub(crate) entries: Vec<Entry>,
     pub(crate) damage: Vec<Damage>,
+    pub(crate) damaged_notes: Vec<Object>,
 }
 
 /// Why a note, or the trace that it names, doesn't count.
@@ -71,8 +72,11 @@ impl History {
     ) -> Result<Self> {
         let mut history = Self { seed, ..Self::default() };
         let by_key = objects.iter().map(|object| (&*object.key, object)).collect();
-        for object in objects.iter().filter(|object| object.key.ends_with(".json")) {
+        for object in objects.iter().filter(|object| Note::is_key(&object.key)) {
             let read = sweep.store.get_json::<Note>(&object.key).await;
+            history
+                .damaged_notes
+                .extend(matches!(read, Err(Error::Damaged(_))).then(|| object.clone()));
             let Some((_, note)) = history.unless_damaged(read, None)? else { continue };
             if (note.sweep, note.seed) != (sweep.id, seed) {
                 continue;

@@ -102,7 +102,8 @@ impl RunCopy {
     pub fn of_key(seed: u64, key: &str) -> Option<Self> {
         let mut fields = key.rsplit('/').next()?.split('.');
         let attempt = AttemptId::parse(fields.next()?)?;
-        Some(Self { seed, attempt, digest: fields.next()?.to_owned().try_into().ok()? })
+        let copy = Self { seed, attempt, digest: fields.next()?.to_owned().try_into().ok()? };
+        (copy.key(fields.next()?.parse().ok()?) == key).then_some(copy)
     }
 }
 
@@ -113,6 +114,12 @@ impl fmt::Display for RunCopy {
 }
 
 impl Note {
+    /// Whether we could have given a note this key. Anything else in a store is left alone.
+    pub fn is_key(key: &str) -> bool {
+        let name = key.rsplit('/').next().and_then(|name| name.strip_suffix(".json"));
+        name.is_some_and(|name| name.parse::<Hash>().is_ok())
+    }
+
     pub fn answer(&self) -> Option<(RunCopy, &Answer)> {
         let Event::Ran(answer) = &self.event else { return None };
         Some((RunCopy { seed: self.seed, attempt: self.attempt, digest: answer.digest }, answer))

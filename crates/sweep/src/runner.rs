@@ -1,14 +1,15 @@
 //! One attempt at a job: ask the store whether it is still needed, run it, store the trace, and
 //! only then write the note that makes it count. It is safe to stop or stall at any point.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{counter, histogram};
-use serde::Deserialize;
-use tidelock_inputs::{Listing, Source};
+use rustix::io::Errno;
+use tidelock_inputs::Listing;
 use tidelock_trace::{Manifest, Outcome};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -17,12 +18,13 @@ use tracing::{error, info};
 use crate::bundle::Bundle;
 use crate::error::cannot;
 use crate::history::Need;
+use crate::layers::Origin;
 use crate::note::{AttemptId, Event, RunCopy, calendar_ms};
 use crate::queue::{Job, Purpose};
 use crate::room::{Place, Room};
 use crate::scratch::Scratch;
 use crate::simulator::{Ending, Order, Simulator};
-use crate::{Answer, History, Proposal, Result, State, Sweep, blocking, traces};
+use crate::{Answer, Error, History, Proposal, Result, State, Sweep, blocking, traces};
 
 /// A seed is set aside after this many failed runs, or when it is abandoned again after this many
 /// takeovers.
@@ -40,7 +42,7 @@ pub struct Runner {
     scratch: Scratch,
     simulator: Box<dyn Simulator>,
     /// The scenario and its files, if this is the submitter's machine.
-    pub(crate) origin: Option<(PathBuf, Source)>,
+    pub(crate) origin: Option<Origin>,
     pub(crate) is_alone: bool,
     has_peers: bool,
     latest_run_ms: AtomicU64,
@@ -72,14 +74,15 @@ impl Runner {
         let unwritable = cannot("write in", setup.cache);
         let cache = std::path::absolute(setup.cache).map_err(&unwritable)?;
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let origin = setup.proposal.map(|proposal| proposal.origin.clone());
         Ok(Self {
             name: format!("{machine}/{}", std::process::id()),
-            bundle: Bundle::open(&sweep, &cache).await?,
+            bundle: Bundle::open(&sweep, &cache, origin.clone()).await?,
             room: Room::on_this_machine(setup.jobs, sweep.definition.hosts),
             uploads: Semaphore::new(setup.jobs),
             scratch: Scratch::create(&cache).map_err(unwritable)?,
             simulator: setup.simulator,
-            origin: setup.proposal.map(|it| (it.definition.path.clone(), it.source.clone())),
+            origin,
             is_alone: false,
             has_peers: setup.has_peers,
             latest_run_ms: AtomicU64::new(0),
@@ -140,6 +143,11 @@ impl Runner {
                 self.sweep.add_note(job.seed, attempt, Event::Waiting(look)).await?;
                 Next::Nothing
             }
+            // A full disk is no fault of the seed's, and here no other machine can take over.
+            Ending::Failed(reason) if !self.has_peers && tells_of_a_full_disk(&reason) => {
+                let action = format!("run seed {}", job.seed);
+                return Err(Error::Machine { action, cause: io::Error::other(reason) });
+            }
             Ending::Failed(reason) => {
                 self.failures_in_a_row.fetch_add(1, Relaxed);
                 self.sweep.add_note(job.seed, attempt, Event::Failed(reason)).await?;
@@ -185,20 +193,34 @@ impl Runner {
     /// Starts again if the run looked outside the bundle, and the bundle has grown meanwhile.
     async fn simulate(&self, seed: u64, out: &Path, place: &Place) -> Result<(Ending, Duration)> {
         loop {
-            let order = Order {
-                definition: self.sweep.definition.clone(),
-                listing: self.bundle.listing().await?,
-                contents: self.bundle.cache.clone(),
-                origin: self.origin.as_ref().map(|(path, _)| path.clone()),
-                seed,
-                is_alone: self.is_alone,
-                out: out.into(),
-            };
+            let order = self.order(seed, self.bundle.listing().await?, out);
             let started = Instant::now();
             match self.simulator.run(&order, place).await {
                 Ending::Unrecorded(look) if self.bundle.answers(&look).await? => {}
                 ending => return Ok((ending, started.elapsed())),
             }
+        }
+    }
+
+    fn order(&self, seed: u64, listing: Arc<Listing>, out: &Path) -> Order {
+        Order {
+            definition: self.sweep.definition.clone(),
+            listing,
+            contents: self.bundle.cache.clone(),
+            origin: self.origin.as_ref().map(|origin| origin.scenario.clone()),
+            seed,
+            is_alone: self.is_alone,
+            out: out.into(),
+        }
+    }
+
+    /// Runs `seed` on the origin's files alone, and stores nothing. Returns what its guests saw.
+    pub(crate) async fn rehearse(&self, seed: u64) -> Result<Listing> {
+        let folder = self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))?;
+        let order = self.order(seed, Arc::default(), &folder.path().join("run"));
+        match self.simulator.run(&order, &self.room.enter().await).await {
+            Ending::Ran => traces::inputs_of(&Manifest::read(&order.out)?),
+            _ => Ok(Listing::default()),
         }
     }
 
@@ -225,10 +247,8 @@ impl Runner {
     ) -> Result<Next> {
         let (Job { seed, policy, .. }, folder) = (job, run_folder.clone());
         let manifest = blocking(move || Manifest::read(&folder)).await?;
-        if let Some((_, source)) = &self.origin {
-            let seen = Listing::deserialize(&manifest.inputs);
-            let seen = seen.map_err(|error| tidelock_runner::Error::Recipe(error.to_string()))?;
-            self.bundle.add(&seen, source).await?;
+        if let Some(origin) = &self.origin {
+            self.bundle.add(seed, &traces::inputs_of(&manifest)?, &origin.source).await?;
         }
         let (digest, verdict) = (manifest.digest, manifest.verdict.clone());
         let is_rerun = history.need(&policy) == Some(Need::Rerun);
@@ -262,6 +282,11 @@ impl Runner {
         self.sweep.add_note(seed, attempt, Event::Ran(answer)).await?;
         Ok(if policy.samples(seed) && !is_rerun { Next::Rerun } else { Next::Nothing })
     }
+}
+
+/// The error may have been met by the run's process or by a checker, so only its text is known.
+fn tells_of_a_full_disk(reason: &str) -> bool {
+    [Errno::NOSPC, Errno::DQUOT].iter().any(|errno| reason.contains(&errno.to_string()))
 }
 
 fn reason_to_set_aside(history: &History, was_abandoned: bool) -> Option<String> {

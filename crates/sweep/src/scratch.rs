@@ -1,35 +1,38 @@
 //! Where a worker keeps runs until they are stored. Each worker locks a folder of its own, and
 //! removes those that nobody has locked, so a worker that was killed leaves nothing for long.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tempfile::TempDir;
+use tidelock_untrusted::Directory;
 
-/// In a store that is a folder, the cache of the workers on its machine.
-pub const FOLDER: &str = "cache";
+const PARENT: &str = ".tidelock-scratch";
+const PREFIX: &str = "worker-";
 
 pub struct Scratch {
     folder: TempDir,
-    _lock: File,
+    _lock: Directory,
 }
 
 impl Scratch {
     pub fn create(cache: &Path) -> io::Result<Self> {
-        let parent = cache.join(".tidelock-scratch");
-        fs::create_dir_all(&parent)?;
+        fs::create_dir_all(cache)?;
+        let parent = Directory::open(cache)?.make_directory(PARENT)?;
         // No other worker may see the new folder before it is locked.
-        let turn = File::open(&parent)?;
-        turn.lock()?;
-        for entry in parent.read_dir()?.flatten() {
-            if File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok()) {
-                fs::remove_dir_all(entry.path()).ok();
+        parent.as_file().lock()?;
+        for entry in parent.entries()?.iter().filter(|entry| entry.name.starts_with(PREFIX)) {
+            if parent.directory(&entry.name).is_ok_and(|it| it.as_file().try_lock().is_ok()) {
+                parent.remove_tree(&entry.name).ok();
             }
         }
-        let folder = tempfile::tempdir_in(parent)?;
-        let lock = File::open(folder.path())?;
-        lock.lock()?;
+        let private = PermissionsExt::from_mode(0o700);
+        let mut builder = tempfile::Builder::new();
+        let folder = builder.prefix(PREFIX).permissions(private).tempdir_in(cache.join(PARENT))?;
+        let lock = Directory::open(folder.path())?;
+        lock.as_file().lock()?;
         Ok(Self { folder, _lock: lock })
     }
 

@@ -22,26 +22,40 @@ impl Seeds {
         }
         ranges
     }
+
+    /// The first and last of one range, or of one seed.
+    pub(crate) fn range(text: &str) -> Result<(u64, u64), String> {
+        let number = |text: &str| {
+            text.trim().parse::<u64>().map_err(|_| "write seeds like 1..2000 or 7,41".to_owned())
+        };
+        let (first, last) = text.split_once("..").unwrap_or((text, text));
+        match (number(first)?, number(last)?) {
+            (first, last) if first <= last => Ok((first, last)),
+            _ => Err(format!("{text} holds no seed; put the smaller end first")),
+        }
+    }
+
+    /// Counts the seeds before it takes any memory for them.
+    pub(crate) fn of_ranges(mut ranges: Vec<(u64, u64)>) -> Result<Self, String> {
+        ranges.sort_unstable();
+        ranges.dedup_by(|(first, last), (_, end)| {
+            let overlaps = first <= end;
+            *end = if overlaps { *last.max(end) } else { *end };
+            overlaps
+        });
+        let count: u128 = ranges.iter().map(|(first, last)| u128::from(last - first) + 1).sum();
+        if count > MOST_SEEDS.into() {
+            return Err(format!("a store holds {MOST_SEEDS} seeds at most"));
+        }
+        Ok(Self(ranges.into_iter().flat_map(|(first, last)| first..=last).collect()))
+    }
 }
 
 impl FromStr for Seeds {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let number = |text: &str| {
-            text.trim().parse::<u64>().map_err(|_| "write seeds like 1..2000 or 7,41".to_owned())
-        };
-        let mut seeds = BTreeSet::new();
-        for range in text.split(',') {
-            let (first, last) = range.split_once("..").unwrap_or((range, range));
-            let (first, last) = (number(first)?, number(last)?);
-            match last.checked_sub(first) {
-                None => return Err(format!("{range} holds no seed; put the smaller end first")),
-                Some(MOST_SEEDS..) => return Err(format!("sweep {MOST_SEEDS} seeds at most")),
-                Some(_) => seeds.extend(first..=last),
-            }
-        }
-        Ok(Self(seeds))
+        Self::of_ranges(text.split(',').map(Self::range).collect::<Result<_, _>>()?)
     }
 }
 
@@ -62,10 +76,11 @@ impl fmt::Display for Seeds {
 
 #[test]
 fn seeds_read_back_as_they_are_printed() {
-    let seeds: Seeds = "9,1..3,4,18446744073709551615".parse().unwrap();
+    let seeds: Seeds = "9,1..3,2,3..4,18446744073709551615".parse().unwrap();
     assert_eq!(seeds.to_string(), "1..4,9,18446744073709551615");
     assert_eq!(format!("{seeds:.1}"), "1..4,…");
-    for bad in ["", "5..1", "1..", "-1", "0..18446744073709551615"] {
+    for bad in ["", "5..1", "1..", "-1", "0..18446744073709551615", "1..6000000,7000000..13000000"]
+    {
         assert!(bad.parse::<Seeds>().is_err(), "{bad}");
     }
 }

@@ -15,11 +15,10 @@ use tracing::warn;
 
 use crate::history::Need;
 use crate::queue::{Job, News, Policy, Purpose, Queue};
+use crate::runner::Next;
 use crate::sweep::PARALLEL_READS;
 use crate::{History, Result, Runner, Scrutiny, Seeds, State, Survey, Sweep};
 
-/// A seed that has waited this often is run here, to find all that it reads in one go.
-const SCOUT_AFTER_WAITS: usize = 3;
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Is shown each seed once it needs nothing more, and may stop the sweep.
@@ -203,12 +202,12 @@ impl Submitter {
             return Ok(true);
         }
         if !self.scout.bundle.answers(look).await? {
-            let Some((_, source)) = &self.scout.origin else { return Ok(false) };
-            warn!("seed {seed} is waiting for {}; adding it", look.path);
-            self.scout.bundle.supply(look, source).await?;
-            if waits >= SCOUT_AFTER_WAITS {
-                *history = self.scout(seed).await?;
+            if self.scout.origin.is_none() {
+                return Ok(false);
             }
+            // Anybody may have written that note. Only a run here shows what guests really read.
+            warn!("seed {seed} is waiting for {}; running it here", look.path);
+            *history = self.scout(seed).await?;
         }
         self.supplied.insert(seed, waits);
         // If the queue can't take it now, a repair will send it.
@@ -220,7 +219,9 @@ impl Submitter {
     async fn scout(&self, seed: u64) -> Result<History> {
         if self.scout.origin.is_some() {
             let job = Job::new(seed, Purpose::Run, self.policy);
-            self.scout.attempt(job, false, self.scout.room.enter().await).await?;
+            let attempt =
+                async || self.scout.attempt(job, false, self.scout.room.enter().await).await;
+            while let Next::Again = attempt().await? {}
         }
         self.sweep.history(seed).await
     }

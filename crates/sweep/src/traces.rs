@@ -1,10 +1,11 @@
 //! Moves a packed run into the store and out again, a part at a time.
 
-use std::fs;
+use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
-use tidelock_inputs::{ContentFolder, Hash, Source};
+use serde::Deserialize;
+use tidelock_inputs::{ContentFolder, Hash, Listing, Source};
 use tidelock_trace::{Digest, Durability, Manifest, commit};
 use tokio::runtime::Handle;
 
@@ -36,19 +37,42 @@ pub(crate) async fn download(
     parts: &[Part],
     folder: &Path,
 ) -> Result<Manifest> {
-    let (store, parts, folder) = (store.clone(), Vec::from(parts).into_iter(), folder.to_owned());
+    let into = folder.to_owned();
+    read_with(store, copy, parts, folder, move |packed, bytes| pack::unpack(packed, bytes, &into))
+        .await
+}
+
+/// What the run's guests saw. It takes only the first of the parts, as a rule.
+pub(crate) async fn inputs(store: &Store, copy: RunCopy, parts: &[Part]) -> Result<Listing> {
+    let read = |packed, bytes| Ok(pack::open(packed, bytes)?.0);
+    inputs_of(&read_with(store, copy, parts, Path::new("memory"), read).await?)
+}
+
+pub(crate) fn inputs_of(manifest: &Manifest) -> Result<Listing> {
+    let damaged = |_| Error::Damaged(format!("the manifest of seed {}", manifest.seed));
+    Listing::deserialize(&manifest.inputs).map_err(damaged)
+}
+
+/// `read` is given the packed run and its size, and puts it in `place`.
+async fn read_with(
+    store: &Store,
+    copy: RunCopy,
+    parts: &[Part],
+    place: &Path,
+    read: impl FnOnce(PartReader, u64) -> io::Result<Manifest> + Send + 'static,
+) -> Result<Manifest> {
+    // A note that names one part many times must not earn a larger budget by that.
+    let distinct: BTreeMap<_, _> = parts.iter().map(|part| (part.hash, part.bytes)).collect();
+    let bytes = distinct.into_values().fold(0, u64::saturating_add);
+    let (store, parts) = (store.clone(), Vec::from(parts).into_iter());
     let reader = PartReader { store, copy, parts, current: Cursor::default() };
-    let damaged = move || Error::Damaged(format!("the run {copy} of seed {}", copy.seed));
-    blocking(move || match pack::unpack(reader, &folder) {
-        Ok(manifest) if (manifest.seed, manifest.digest) == (copy.seed, copy.digest) => {
-            Ok(manifest)
-        }
+    match blocking(move || read(reader, bytes)).await {
+        Ok(it) if (it.seed, it.digest) == (copy.seed, copy.digest) => Ok(it),
         Err(error) if error.kind() != ErrorKind::InvalidData => {
-            Err(cannot("write in", &folder)(error))
+            Err(cannot("write in", place)(error))
         }
-        _ => Err(damaged()),
-    })
-    .await
+        _ => Err(Error::Damaged(format!("the run {copy} of seed {}", copy.seed))),
+    }
 }
 
 pub(crate) async fn get_part(store: &Store, copy: RunCopy, part: Part) -> Result<Vec<u8>> {
@@ -106,7 +130,7 @@ impl Sweep {
         let failed = cannot("create", out);
         let out = std::path::absolute(out).map_err(&failed)?;
         let parent = out.parent().unwrap_or(&out);
-        fs::create_dir_all(parent).map_err(&failed)?;
+        tidelock_untrusted::create_directories(parent).map_err(&failed)?;
         let draft = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
         let draft = draft.map_err(&failed)?;
         let manifest = download(&self.store, copy, parts, draft.path()).await?;
@@ -115,7 +139,7 @@ impl Sweep {
 
     /// The bundle's files, copied into `cache`.
     pub async fn source(&self, cache: &Path) -> Result<Source> {
-        let bundle = Bundle::open(self, cache).await?;
+        let bundle = Bundle::open(self, cache, None).await?;
         let listing = bundle.listing().await?;
         Ok(Source::recorded((*listing).clone(), ContentFolder::create(&bundle.cache)?))
     }

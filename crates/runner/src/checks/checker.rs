@@ -133,7 +133,7 @@ fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
         return symlink(fs::read_link(from)?, to);
     }
     if !kind.is_dir() {
-        return fs::copy(from, to).map(drop);
+        return tidelock_untrusted::copy_sparse(from, to);
     }
     fs::create_dir(to)?;
     fs::read_dir(from)?.try_for_each(|entry| {

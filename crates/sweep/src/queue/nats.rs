@@ -41,7 +41,7 @@ impl NatsQueue {
     pub async fn connect(address: &QueueAddress, sweep: &Sweep) -> Result<Self> {
         let mut context = jetstream::new(address.connect().await?);
         context.set_timeout(REQUEST_TIMEOUT);
-        let prefix = format!("tidelock-{:.16}", sweep.id.to_string());
+        let prefix = format!("tidelock-{:.16}", sweep.instance.to_string());
         Ok(Self { context, prefix, consumer: Mutex::default(), failed_look_ups: 0.into() })
     }
 

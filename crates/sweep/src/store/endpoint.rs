@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::time::{Instant, timeout};
 
 use super::Object;
@@ -43,6 +43,16 @@ impl Endpoint {
         let (path, size) = (self.path(key), bytes.len() as u64);
         self.within(silence, size, self.objects.put(&path, bytes.clone().into())).await??;
         Ok(())
+    }
+
+    /// Succeeds too if the key is taken, and then changes nothing.
+    pub async fn put_if_absent(&self, key: &str, bytes: &Bytes, silence: Duration) -> Try<()> {
+        let (path, size) = (self.path(key), bytes.len() as u64);
+        let put = self.objects.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+        match self.within(silence, size, put).await? {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub async fn get(&self, key: &str, silence: Duration) -> Try<Option<Vec<u8>>> {

@@ -1,59 +1,69 @@
-//! A folder as a store.
+//! A folder as a store: how one is made and recognised.
 
-use std::fs::{self, File};
+use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use object_store::ObjectStore;
-use object_store::local::LocalFileSystem;
 use tidelock_inputs::MARKER;
-use walkdir::WalkDir;
+use tidelock_untrusted::{Directory, create_directories};
 
+use super::Store;
+use super::files::Files;
 use crate::error::cannot;
-use crate::sweep::DEFINITIONS;
+use crate::identity::{DEFINITIONS, HEAD};
 use crate::{Error, Result};
 
-/// A writer that is still alive after this long only has to write again.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// The cache of the workers on the store's own machine.
+const CACHE: &str = "cache";
+
+/// Some tools leave hidden files out of a copy, and so the marker.
+pub fn is_store(path: &Path) -> bool {
+    path.join(DEFINITIONS).is_dir() && [MARKER, HEAD].iter().any(|name| path.join(name).is_file())
+}
 
 pub fn create(path: &Path) -> Result<()> {
     let mut names = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name());
-    let is_in_use = names.any(|name| name != "lost+found") || path.is_file();
-    if is_in_use && !path.join(DEFINITIONS).is_dir() {
+    let is_in_use = names.any(|name| name != "lost+found" && name != MARKER) || path.is_file();
+    if is_in_use && !is_store(path) {
         let problem = format!("{} exists, and is not a sweep's store", path.display());
         return Err(Error::refused(problem, "give --store a new or empty folder"));
     }
     let create = || {
-        fs::create_dir_all(path.join(DEFINITIONS))?;
-        // It hides the store from guests.
-        File::options().create(true).append(true).open(path.join(MARKER))?;
-        path.canonicalize()?.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
+        create_directories(path)?;
+        let root = Directory::open(path)?;
+        // It hides the store from guests, and must be there before anything else is.
+        match root.create_new(MARKER) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => File::sync_all(root.as_file())?,
+        }
+        root.make_directory(DEFINITIONS).map(drop)
     };
     create().map_err(cannot("create", path))
 }
 
 pub fn open(path: &Path) -> Result<(PathBuf, Arc<dyn ObjectStore>)> {
-    let refusal = || {
+    let Some(path) = path.canonicalize().ok().filter(|path| is_store(path)) else {
         let problem = format!("{} is not a sweep's store", path.display());
-        Error::refused(problem, "give the folder that `tidelock sweep` had as its --store")
+        let help = "give the folder that `tidelock sweep` had as its --store";
+        return Err(Error::refused(problem, help));
     };
-    let path = path.canonicalize().ok().filter(|path| path.join(DEFINITIONS).is_dir());
-    let path = path.ok_or_else(refusal)?;
-    let objects = LocalFileSystem::new_with_prefix(&path).map_err(|_| refusal())?;
-    Ok((path, Arc::new(objects.with_fsync(true))))
+    let files = Files::open(&path).map_err(cannot("read", &path))?;
+    Ok((path, Arc::new(files)))
 }
 
-/// `object_store` writes to `KEY#N`, and then renames that.
+/// Returns the size of what was removed.
 pub fn remove_unfinished_writes(store: &Path) -> u64 {
-    let files = WalkDir::new(store)
-        .into_iter()
-        .filter_entry(|entry| entry.depth() != 1 || entry.file_name() != crate::scratch::FOLDER);
-    let removed = files.flatten().filter_map(|file| {
-        file.file_name().to_str()?.rsplit_once('#')?.1.parse::<u64>().ok()?;
-        let metadata = file.metadata().ok()?;
-        let is_abandoned = metadata.modified().ok()?.elapsed().ok()? > ABANDONED_AFTER;
-        (is_abandoned && fs::remove_file(file.path()).is_ok()).then_some(metadata.len())
-    });
-    removed.sum()
+    Files::open(store).and_then(|files| files.remove_abandoned_drafts()).unwrap_or(0)
+}
+
+impl Store {
+    /// Where the workers on this machine keep their files, unless the store is a bucket.
+    pub fn cache(&self) -> Result<Option<PathBuf>> {
+        let make = |store: &Path| -> io::Result<PathBuf> {
+            Directory::open(store)?.make_directory(CACHE).map(|_| store.join(CACHE))
+        };
+        self.folder().map(|store| make(store).map_err(cannot("write in", store))).transpose()
+    }
 }

@@ -1,10 +1,12 @@
 //! A folder or an S3 bucket, as objects that are written once and named by their checksums.
 //!
-//! All that is asked of the server is that a write which it confirms is whole and lasts. There is
-//! no conditional write, and a listing or a "not found" may be out of date.
+//! All that is asked of the server is that a write which it confirms is whole and lasts, and that
+//! a put-if-absent is atomic. A listing or a "not found" may be out of date.
 
 mod asking;
+mod claims;
 mod endpoint;
+mod files;
 mod folder;
 mod s3;
 
@@ -49,7 +51,7 @@ pub(crate) struct Object {
 impl Store {
     /// Whether `location` is meant as a store, and not as a run.
     pub fn is_at(location: &str) -> bool {
-        location.contains("://") || Path::new(location).join(crate::sweep::DEFINITIONS).is_dir()
+        location.contains("://") || folder::is_store(location.as_ref())
     }
 
     /// As [`open`](Self::open), but makes a folder if there is none.

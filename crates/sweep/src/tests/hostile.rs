@@ -32,7 +32,7 @@ async fn a_pack_can_not_write_outside_its_folder() {
         let mut packed = zstd::Encoder::new(Vec::new(), 1).unwrap();
         packed.write_all(&[&(head.len() as u64).to_le_bytes(), &head[..]].concat()).unwrap();
         let folder = tempfile::tempdir_in(outside.path()).unwrap();
-        assert_eq!(unpack(&*packed.finish().unwrap(), folder.path()).is_ok(), is_harmless);
+        assert_eq!(unpack(&*packed.finish().unwrap(), 0, folder.path()).is_ok(), is_harmless);
         assert_eq!(outside.path().read_dir().unwrap().count(), 1);
     }
 }

@@ -42,7 +42,8 @@ fn write_run(order: &Order, name: String) -> Ending {
     let mut world = WorldBuilder::new(order.seed, Instant::NEVER);
     world.add_host(HostEntry { plan, address, node: 0, timeline });
     let draft = Writer::create(&order.out, &world.build()).unwrap().finish().unwrap();
-    draft.publish(Publication { durability: Durability::Scratch, ..Default::default() }).unwrap();
+    let (durability, inputs) = (Durability::Scratch, serde_json::json!({}));
+    draft.publish(Publication { durability, inputs, ..Default::default() }).unwrap();
     Ending::Ran
 }
 
@@ -61,7 +62,9 @@ impl Fixture {
         let objects = Arc::new(InMemory::new());
         let store = Store::over("memory", vec![Endpoint::plain(objects.clone())], Duration::ZERO);
         let definition = Definition { version: version.into(), ..Definition::default() };
-        store.put_json(sweep::DEFINITIONS, &definition).await.unwrap();
+        let sweep = store.put_json(identity::DEFINITIONS, &definition).await.unwrap();
+        let head = identity::Head { sweep, scenario: "".into(), store: "memory".into() };
+        store.claim(identity::HEAD, &head).await.unwrap();
         let sweep = Sweep::open(&store).await.unwrap();
         Self { objects, sweep, folder: tempfile::tempdir().unwrap() }
     }

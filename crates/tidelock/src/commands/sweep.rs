@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelock_scenario::Scenario;
 use tidelock_sweep::{
-    CACHE_FOLDER, ChildProcess, History, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner,
-    Scrutiny, Seeds, Setup, State, Store, Submitter, Worker,
+    ChildProcess, History, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner, Scrutiny,
+    Seeds, Setup, State, Store, Submitter, Worker,
 };
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -51,7 +51,7 @@ pub struct Sweep {
     /// Try again the seeds that were set aside
     #[arg(long)]
     retry: bool,
-    /// First read every stored trace, and run again the seeds whose traces are damaged
+    /// First read all that is stored, mend damaged inputs, and run again the seeds whose traces are damaged
     #[arg(long)]
     verify: bool,
     /// How long a worker may be silent before its seeds go to others
@@ -109,14 +109,15 @@ impl Sweep {
             Some(address) => Arc::new(NatsQueue::connect(address, &sweep).await?),
             None => Arc::new(MemoryQueue::default()),
         };
-        let cache = sweep.store.folder().map_or_else(default_cache, |it| it.join(CACHE_FOLDER));
-        let runner = || {
+        let cache = sweep.store.cache()?.unwrap_or_else(default_cache);
+        let setup = || {
             let (jobs, simulator) = (self.working.jobs(), Box::new(ChildProcess));
-            Runner::new(
-                &sweep,
-                Setup { jobs, cache: &cache, simulator, proposal, has_peers: false },
-            )
+            Setup { jobs, cache: &cache, simulator, proposal, has_peers: false }
         };
+        let runner = || Runner::new(&sweep, setup());
+        if self.verify {
+            sweep.mend_inputs(setup()).await?;
+        }
         let mut submitter = self.attach(&sweep, queue.clone(), runner().await?).await?;
 
         let mut progress = Progress::new(submitter.survey.len(), self.stop_at_first_failure);

@@ -38,7 +38,7 @@ fn verify_store(location: &str) -> Result<Exit> {
     let progress = |done, all| (bar.set_length(all as u64), bar.set_position(done as u64)).1;
     let audit = with_sweep(location, async |sweep| Ok(sweep.audit(&progress).await?));
     bar.finish_and_clear();
-    let Audit { inputs, runs, packets, problems } = audit?;
+    let Audit { inputs, runs, packets, problems, .. } = audit?;
     if !problems.is_empty() {
         return report_problems(location, &problems);
     }

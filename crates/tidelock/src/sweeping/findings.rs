@@ -7,6 +7,7 @@ use serde_json::json;
 use tidelock_report::SeedOutcome;
 use tidelock_sweep::{Answer, History, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
+use tidelock_untrusted::Escaped;
 
 use crate::error::Exit;
 
@@ -28,6 +29,11 @@ pub fn status(state: &State) -> &'static str {
 
 /// Why it has not passed. It is the same for seeds that have the same trouble.
 pub fn cause(state: &State) -> Option<String> {
+    raw_cause(state).map(|cause| Escaped::field(cause).to_string())
+}
+
+/// As a guest or a note had it, which only JSON and HTML can show safely.
+fn raw_cause(state: &State) -> Option<String> {
     match state {
         State::Pending | State::Screened(_) => None,
         State::Waiting(look) => Some(format!("{} is not in the sweep's bundle", look.path)),
@@ -71,7 +77,7 @@ pub fn to_json(history: &History) -> serde_json::Value {
     let State::Finished(answer) = state else {
         let digests: Vec<_> = answers(&state).iter().map(|answer| answer.digest).collect();
         let name = status(&state).to_lowercase().replace(' ', "_");
-        return json!({ "seed": seed, "state": name, "cause": cause(&state), "digests": digests });
+        return json!({ "seed": seed, "state": name, "cause": raw_cause(&state), "digests": digests });
     };
     json!({
         "seed": seed, "state": "finished", "digest": answer.digest, "outcome": answer.outcome,
@@ -89,7 +95,7 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
         _ => SeedOutcome::Unfinished,
     };
     let replay = replay_command(sweep, history).unwrap_or_default();
-    tidelock_report::Seed { seed: history.seed, outcome, signature: cause(&state), replay }
+    tidelock_report::Seed { seed: history.seed, outcome, signature: raw_cause(&state), replay }
 }
 
 /// The seeds that have not passed, grouped by cause, and then the totals.
@@ -110,6 +116,9 @@ pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
         writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
         for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {
             writeln!(text, "  {command}").ok();
+        }
+        if let State::SetAside(_) = members[0].state() {
+            text += "  --retry tries again\n";
         }
     }
     unmet(survey).into_iter().fold(text, |text, line| text + &line + "\n") + &totals(survey)

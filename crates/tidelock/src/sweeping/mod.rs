@@ -17,6 +17,8 @@ Environment:
   NATS_USER and NATS_PASSWORD, or NATS_TOKEN, or NATS_CREDS
   NATS_CA, NATS_CERT, NATS_KEY, SSL_CERT_FILE      for TLS";
 
+const MEND: &str = "`tidelock sweep SCENARIO --verify` mends what can be computed again";
+
 #[derive(clap::Args)]
 pub struct Working {
     /// The most seeds to run at once on this machine; fewer if memory is short [default: one for
@@ -73,8 +75,8 @@ impl From<tidelock_sweep::Error> for Error {
             Sweep::Refused { problem, help } => Self::new(Exit::BadInput, problem).help(help),
             Sweep::Runner(error) => error.into(),
             // What is only missing may lie on a node that has just gone away.
-            Sweep::Damaged(_) => Self::new(Exit::Failed, error)
-                .help("`tidelock sweep --verify` runs again the seeds whose traces are damaged"),
+            Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(MEND),
+            Sweep::Missing(_) => Self::new(Exit::NoResult, error).help(MEND),
             _ => Self::new(Exit::NoResult, error),
         }
     }

@@ -1,0 +1,127 @@
+//! Which sweep a store holds.
+//!
+//! Each submitter stores its definition under that definition's hash, and then claims the store's
+//! *head* for it. The claim is atomic, so of any number that start at once exactly one decides, and
+//! the others join it or are refused.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::Hash;
+
+use crate::sweep::RANGES;
+use crate::{Definition, Error, Proposal, Result, Store, Sweep, contents};
+
+pub(crate) const HEAD: &str = "head.json";
+pub(crate) const DEFINITIONS: &str = "sweep";
+pub(crate) const USE_ANOTHER: &str = "sweep into another store";
+
+/// All but `sweep` says where the sweep began, which is no part of what it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub sweep: Hash,
+    pub scenario: PathBuf,
+    pub store: String,
+}
+
+impl Head {
+    fn new(sweep: Hash, scenario: PathBuf, store: &Store) -> Self {
+        let store = store.folder().map_or(store.to_string(), |path| path.display().to_string());
+        Self { sweep, scenario: scenario.to_string_lossy().into_owned().into(), store }
+    }
+
+    async fn read(store: &Store) -> Result<Option<Self>> {
+        match store.get_claim(HEAD).await {
+            Err(Error::Missing(_)) if store.list(RANGES).await?.is_empty() => {
+                store.confirm_absence().map(|()| None)
+            }
+            // Seeds are asked for only once there is a head, so it is either new or lost.
+            Err(Error::Missing(_)) => store.get_claim(HEAD).await.map(Some),
+            head => head.map(Some),
+        }
+    }
+
+    fn definition_key(&self) -> String {
+        format!("{DEFINITIONS}/{}.json", self.sweep)
+    }
+}
+
+impl Sweep {
+    /// The sweep in `store`, if one has been started.
+    pub async fn find(store: &Store) -> Result<Option<Self>> {
+        match Head::read(store).await? {
+            Some(head) => Self::at(store, head).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    pub async fn open(store: &Store) -> Result<Self> {
+        let help = "start one with `tidelock sweep SCENARIO --seeds FIRST..LAST`";
+        let none = || Error::refused(format!("{store} holds no sweep"), help);
+        Self::find(store).await?.ok_or_else(none)
+    }
+
+    async fn at(store: &Store, head: Head) -> Result<Self> {
+        let (id, definition) = store.get_json(&head.definition_key()).await?;
+        Ok(Self {
+            store: store.clone(),
+            id,
+            instance: Hash::of(format!("{id} {}", head.store).as_bytes()),
+            definition: Arc::new(Definition { path: head.scenario, ..definition }),
+        })
+    }
+
+    /// Starts the sweep that is proposed, or joins it if it has been started. Whether the files that
+    /// guests read are the same is for each [`crate::Runner`] to find.
+    pub async fn propose(store: &Store, proposal: &Proposal) -> Result<Self> {
+        let definition = Definition { path: PathBuf::new(), ..proposal.definition.clone() };
+        let id = Hash::of(&serde_json::to_vec(&definition).expect("it is plain data"));
+        let ours = Head::new(id, proposal.definition.path.clone(), store);
+        let sweep = match Self::find(store).await {
+            Ok(Some(sweep)) => sweep,
+            Ok(None) => Self::start(store, proposal, &definition, ours).await?,
+            Err(error) if error.is_damage() && is_only_definition(store, &ours).await? => {
+                store.put_json(DEFINITIONS, &definition).await?;
+                store.replace_claim(HEAD, &ours).await?;
+                Self::at(store, ours).await?
+            }
+            Err(error) => return Err(error),
+        };
+        sweep.definition.require_this_version()?;
+        match sweep.definition.difference(&definition) {
+            Some(it) => Err(Error::refused(format!("{store} holds a sweep of {it}"), USE_ANOTHER)),
+            None => Ok(sweep),
+        }
+    }
+
+    async fn start(
+        store: &Store,
+        proposal: &Proposal,
+        definition: &Definition,
+        ours: Head,
+    ) -> Result<Self> {
+        for file in &proposal.files {
+            contents::put(store, file).await?;
+        }
+        contents::put_all(store, &definition.inputs, &proposal.origin.source).await?;
+        store.put_json(DEFINITIONS, definition).await?;
+        let head = store.claim(HEAD, &ours).await?;
+        if head.sweep != ours.sweep {
+            store.delete(&ours.definition_key()).await?;
+        }
+        Self::at(store, head).await
+    }
+}
+
+/// Whether the store can only have been started with `ours`, going by whatever is left of it.
+async fn is_only_definition(store: &Store, ours: &Head) -> Result<bool> {
+    match Head::read(store).await {
+        Ok(head) => Ok(head.is_some_and(|head| head.sweep == ours.sweep)),
+        Err(error) if error.is_damage() => {
+            let definitions = store.list(DEFINITIONS).await?;
+            Ok(definitions.into_iter().map(|it| it.key).eq([ours.definition_key()]))
+        }
+        Err(error) => Err(error),
+    }
+}

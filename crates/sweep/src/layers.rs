@@ -1,0 +1,147 @@
+//! What a sweep's guests have seen of the submitter's files, as numbered layers that only add answers.
+//!
+//! A layer is added by claiming the next number, after a check against all the layers before it. So
+//! the store never has two answers for one path, however many submitters race. A worker that lacks a
+//! layer may have to wait, but can never see a different file.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::{Hash, Listing, Source};
+
+use crate::identity::USE_ANOTHER;
+use crate::{Error, Result, Sweep, blocking};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Layer {
+    /// Seeds whose guests looked at all of this.
+    pub seeds: Vec<u64>,
+    pub listing: Listing,
+}
+
+/// The scenario and its files, on the submitter's machine.
+#[derive(Clone)]
+pub(crate) struct Origin {
+    pub scenario: PathBuf,
+    pub source: Source,
+    /// The listings that were true of `source` at some time, though it may have been rebuilt since.
+    vetted: Arc<Mutex<BTreeSet<Hash>>>,
+}
+
+impl Origin {
+    pub fn new(scenario: PathBuf, source: Source) -> Self {
+        Self { scenario, source, vetted: Arc::default() }
+    }
+
+    /// Takes `listing` for true from now on.
+    pub fn vouch_for(&self, listing: &Listing) {
+        self.with_vetted(listing, |vetted, hash| vetted.insert(hash));
+    }
+
+    /// Guests here can read this machine, so they must never be given a file that somebody else put
+    /// in the store: it could be a program that reads any other, which we would then upload.
+    async fn vet(&self, listing: &Listing, sweep: &Sweep) -> Result<()> {
+        if self.with_vetted(listing, |vetted, hash| vetted.contains(&hash)) {
+            return Ok(());
+        }
+        let (theirs, source) = (listing.clone(), self.source.clone());
+        let changes = blocking(move || theirs.changes(&source)).await?;
+        if changes.is_empty() {
+            self.vouch_for(listing);
+            return Ok(());
+        }
+        let listed: String = changes.iter().take(20).map(|it| format!("\n  {it}")).collect();
+        Err(Error::refused(
+            format!("the sweep in {} was started with other files:{listed}", sweep.store),
+            format!("{USE_ANOTHER}, or leave out the scenario to go on with the stored files"),
+        ))
+    }
+
+    fn with_vetted(&self, listing: &Listing, act: fn(&mut BTreeSet<Hash>, Hash) -> bool) -> bool {
+        let hash = Hash::of(&serde_json::to_vec(listing).expect("it is plain data"));
+        act(&mut self.vetted.lock().unwrap_or_else(PoisonError::into_inner), hash)
+    }
+}
+
+pub(crate) struct Layers {
+    sweep: Sweep,
+    origin: Option<Origin>,
+    /// The definition's inputs, and all the layers so far.
+    pub listing: Arc<Listing>,
+    count: u64,
+}
+
+impl Layers {
+    /// With an `origin`, fails now or later if the store has other files than that.
+    pub async fn read(sweep: &Sweep, origin: Option<Origin>) -> Result<Self> {
+        let mut layers = Self { sweep: sweep.clone(), origin, listing: Arc::default(), count: 0 };
+        layers.merge(&sweep.definition.inputs).await?;
+        layers.refresh().await.map(|()| layers)
+    }
+
+    pub async fn refresh(&mut self) -> Result<()> {
+        let stored = Self::count_stored(&self.sweep).await?;
+        while self.count < stored {
+            let layer: Layer = self.sweep.store.get_claim(&self.next_key()).await?;
+            self.merge(&layer.listing).await?;
+            self.count += 1;
+        }
+        Ok(())
+    }
+
+    /// Tries to make `layer` the next. If another was quicker, that one is taken in instead.
+    pub async fn push(&mut self, layer: &Layer) -> Result<()> {
+        Listing::clone(&self.listing).merge(&layer.listing)?;
+        self.origin.iter().for_each(|origin| origin.vouch_for(&layer.listing));
+        let winner = self.sweep.store.claim(&self.next_key(), layer).await?;
+        let witness = format!("{}/{}", witnesses(&self.sweep), self.count);
+        self.sweep.store.put(&witness, Default::default()).await?;
+        self.merge(&winner.listing).await?;
+        self.count += 1;
+        Ok(())
+    }
+
+    async fn merge(&mut self, listing: &Listing) -> Result<()> {
+        if let Some(origin) = &self.origin {
+            origin.vet(listing, &self.sweep).await?;
+        }
+        let merged = Arc::make_mut(&mut self.listing).merge(listing);
+        merged.map_err(|_| Error::Damaged(self.next_key()))
+    }
+
+    /// The files that workers need.
+    pub fn contents(&self) -> BTreeSet<Hash> {
+        self.listing.contents().into_keys().chain(self.sweep.definition.files()).collect()
+    }
+
+    /// How many layers the store has, or has had.
+    pub async fn count_stored(sweep: &Sweep) -> Result<u64> {
+        let (folder, witnesses) = (folder(sweep), witnesses(sweep));
+        let listed = tokio::try_join!(sweep.store.list(&folder), sweep.store.list(&witnesses))?;
+        let objects = listed.0.iter().chain(&listed.1);
+        let numbers = objects.filter_map(|object| {
+            object.key.rsplit('/').next()?.trim_end_matches(".json").parse::<u32>().ok()
+        });
+        Ok(numbers.max().map_or(0, |last| u64::from(last) + 1))
+    }
+
+    pub fn key(sweep: &Sweep, number: u64) -> String {
+        format!("{}/{number}.json", folder(sweep))
+    }
+
+    fn next_key(&self) -> String {
+        Self::key(&self.sweep, self.count)
+    }
+}
+
+fn folder(sweep: &Sweep) -> String {
+    format!("inputs/{}", sweep.id)
+}
+
+/// An empty object for each layer. Without it the loss of the last layer would leave no gap, and
+/// another version of its files could take its place.
+fn witnesses(sweep: &Sweep) -> String {
+    format!("witnesses/{}", sweep.id)
+}

@@ -1,0 +1,176 @@
+//! Restores the inputs that a store has lost. (A damaged run needs nothing here: it doesn't count,
+//! so its seed is run again.)
+//!
+//! A layer is rebuilt from the manifests of the runs, each of which lists what its guests saw. A
+//! file is stored again from this machine's cache, or else from the submitter's own copy.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
+use tracing::warn;
+
+use crate::layers::{Layer, Layers};
+use crate::sweep::PARALLEL_READS;
+use crate::{Error, History, Proposal, Result, Runner, Scrutiny, Setup, Survey, Sweep};
+use crate::{contents, traces};
+
+/// More numbers than this without a layer are no accident.
+const MAX_LOST_LAYERS: usize = 100_000;
+
+impl Sweep {
+    /// Reads every input, and mends those that are missing or damaged.
+    pub async fn mend_inputs(&self, setup: Setup<'_>) -> Result<()> {
+        let layers = self.mend_layers().await?;
+        let (proposal, cache) = (setup.proposal, setup.cache);
+        let runner = Runner::new(self, setup).await?;
+        let mut lost = BTreeSet::new();
+        for hash in Layers::read(self, None).await?.contents() {
+            if unless_damaged(contents::check(&self.store, hash).await)?.is_none() {
+                lost.insert(hash);
+            }
+        }
+        self.mend_from_cache(&mut lost, &runner.bundle.cache).await?;
+        if let Some(proposal) = proposal {
+            self.mend_from_origin(&mut lost, proposal, &layers, &runner).await?;
+        }
+        let Some(hash) = lost.first() else { return Ok(()) };
+        Err(Error::refused(
+            format!(
+                "the input {hash} is lost from {}, and {} has no copy",
+                self.store,
+                cache.display()
+            ),
+            "give the scenario too, on a machine that has the files that the sweep began with",
+        ))
+    }
+
+    /// Returns all the layers.
+    async fn mend_layers(&self) -> Result<Vec<Layer>> {
+        // A run is stored after its layer, so a sweep that is going on shows no loss in this order.
+        let survey = self.survey(None, Scrutiny::Quick).await?;
+        let (mut layers, mut holes) = (Vec::new(), Vec::new());
+        let mut known = self.definition.inputs.clone();
+        for number in 0..Layers::count_stored(self).await? {
+            let key = Layers::key(self, number);
+            match unless_damaged(self.store.get_claim::<Layer>(&key).await)? {
+                Some(layer) => layers.push(known.merge(&layer.listing).map(|()| layer)?),
+                None if holes.len() < MAX_LOST_LAYERS => holes.push(key),
+                None => return Err(Error::Missing(key)),
+            }
+        }
+        let mut lost = self.seen_beyond(&known, &survey).await?;
+        layers.push(lost.clone());
+        if !holes.is_empty() || !lost.seeds.is_empty() {
+            self.forget_screened(&survey).await?;
+        }
+        for key in holes {
+            warn!("mending {key}");
+            self.store.replace_claim(&key, &std::mem::take(&mut lost)).await?;
+        }
+        if !lost.seeds.is_empty() {
+            warn!("mending the list of the files that the runs read");
+            Layers::read(self, None).await?.push(&lost).await?;
+        }
+        Ok(layers)
+    }
+
+    /// What the stored runs saw, and `known` doesn't say.
+    async fn seen_beyond(&self, known: &Listing, survey: &Survey) -> Result<Layer> {
+        let copies = survey.values().flat_map(History::copies);
+        let reads = stream::iter(copies).map(async |(copy, answer)| {
+            let seen = unless_damaged(traces::inputs(&self.store, copy, &answer.parts).await)?;
+            Result::Ok((copy.seed, seen.unwrap_or_default()))
+        });
+        let (mut reads, mut lost) = (reads.buffered(PARALLEL_READS / 8), Layer::default());
+        let mut known = known.clone();
+        while let Some((seed, seen)) = reads.try_next().await? {
+            let news = seen.beyond(&known);
+            if news != Listing::default() {
+                known.merge(&news)?;
+                lost.listing.merge(&news)?;
+                lost.seeds.push(seed);
+            }
+        }
+        Ok(lost)
+    }
+
+    /// A seed that was screened has no manifest, so nothing says any more which files it passed with.
+    async fn forget_screened(&self, survey: &Survey) -> Result<()> {
+        for history in survey.values().filter(|history| history.copies().next().is_none()) {
+            for entry in &history.entries {
+                if entry.note.answer().is_some_and(|(_, answer)| answer.parts.is_empty()) {
+                    self.store.delete(&entry.object.key).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn mend_from_cache(&self, lost: &mut BTreeSet<Hash>, cache: &Path) -> Result<()> {
+        // The user's own cache has the files of other sweeps, which this store may not ask for.
+        if self.store.folder().is_some_and(|store| cache.starts_with(store)) {
+            let cache = ContentFolder::create(cache)?;
+            for hash in lost.clone().into_iter().filter(|&hash| cache.contains(hash)) {
+                self.restore(lost, &cache.read(hash)?).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The store's word is no reason to upload a file. So only what the scenario itself names is
+    /// restored, and what guests read when a seed is run here.
+    async fn mend_from_origin(
+        &self,
+        lost: &mut BTreeSet<Hash>,
+        proposal: &Proposal,
+        layers: &[Layer],
+        runner: &Runner,
+    ) -> Result<()> {
+        let cache = ContentFolder::create(&runner.bundle.cache)?;
+        for file in &proposal.files {
+            cache.insert(file)?;
+            self.restore(lost, file).await?;
+        }
+        self.restore_listed(lost, &proposal.definition.inputs, proposal).await?;
+        for layer in layers {
+            for &seed in &layer.seeds {
+                if layer.listing.contents().keys().any(|hash| lost.contains(hash)) {
+                    self.restore_listed(lost, &runner.rehearse(seed).await?, proposal).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn restore_listed(
+        &self,
+        lost: &mut BTreeSet<Hash>,
+        listing: &Listing,
+        proposal: &Proposal,
+    ) -> Result<()> {
+        for (hash, path) in listing.contents() {
+            if lost.contains(&hash) {
+                self.restore(lost, &proposal.origin.source.read(path, hash)?).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn restore(&self, lost: &mut BTreeSet<Hash>, bytes: &[u8]) -> Result<()> {
+        let hash = Hash::of(bytes);
+        if lost.remove(&hash) {
+            warn!("mending the input {hash}");
+            contents::put(&self.store, bytes).await?;
+        }
+        Ok(())
+    }
+}
+
+fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,48 @@
+//! Objects whose names are raced for. The first to be stored under a name stays there for ever.
+//!
+//! Such a name can't be the object's checksum, so the object carries one: it is two lines of JSON,
+//! of which the second is the hash of the first.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidelock_inputs::Hash;
+
+use super::{Endpoint, Store};
+use crate::{Error, Result};
+
+impl Store {
+    /// Stores `value` unless `key` is taken, atomically. Returns what `key` holds afterwards.
+    pub(crate) async fn claim<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &str,
+        value: &T,
+    ) -> Result<T> {
+        let bytes = &seal(value);
+        let put = |endpoint, silence| Endpoint::put_if_absent(endpoint, key, bytes, silence);
+        self.ask_one(put).await?;
+        self.get_claim(key).await
+    }
+
+    /// Only for mending a claim that is damaged.
+    pub(crate) async fn replace_claim(&self, key: &str, value: &impl Serialize) -> Result<()> {
+        self.put(key, seal(value)).await
+    }
+
+    pub(crate) async fn get_claim<T: DeserializeOwned>(&self, key: &str) -> Result<T> {
+        let bytes = self.get(key).await?;
+        let (body, end) = bytes.split_at(bytes.len().saturating_sub(checksum_line(&[]).len()));
+        let value = serde_json::from_slice(body).ok();
+        value.filter(|_| end == checksum_line(body)).ok_or_else(|| Error::Damaged(key.into()))
+    }
+}
+
+fn seal(value: &impl Serialize) -> Bytes {
+    let mut bytes = serde_json::to_vec(value).expect("what a sweep stores is plain data");
+    bytes.extend(checksum_line(&bytes));
+    bytes.into()
+}
+
+fn checksum_line(body: &[u8]) -> Vec<u8> {
+    format!("\n\"{}\"\n", Hash::of(body)).into()
+}

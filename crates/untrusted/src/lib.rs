@@ -1,0 +1,28 @@
+//! A run, a bundle, a store or an image may come from anybody. Every reader of one goes through
+//! these few mechanisms, so that each rule of `docs/security.md` is kept in one place.
+//!
+//! | rule | mechanism |
+//! |---|---|
+//! | no link is followed, and no device or pipe is opened | [`Directory`] |
+//! | memory is in proportion to the size of the input | [`budget`] |
+//! | holes stay holes | [`Sparse`] |
+//! | text can't command a terminal, or forge a line | [`Escaped`] |
+//! | nothing is overwritten | [`NewFile`] |
+
+pub mod budget;
+mod directory;
+mod new_file;
+mod sparse;
+mod text;
+
+pub use directory::{Directory, Entry};
+pub use new_file::{NewFile, create_directories, parent_of};
+pub use sparse::{Sparse, copy_sparse};
+pub use text::Escaped;
+
+use std::io;
+
+/// The error for input that is malformed, as opposed to a machine that fails.
+pub fn invalid(problem: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
+}

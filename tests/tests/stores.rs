@@ -1,0 +1,201 @@
+//! A local store that is raced for, damaged, or made by somebody else. Where they can, these tests
+//! act on every file of the store, and so know nothing of its layout.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::PathBuf;
+use std::process::Command;
+
+use rayon::prelude::*;
+use serde_json::json;
+use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::{Bench, alone, binary, execute};
+
+const SWEEP: &str = "sweep a/s.yaml --store store --jobs 1 --rerun-percent 0 --seeds";
+
+/// The scenario `a/s.yaml`, which prints its `conf`, swept with two seeds.
+fn swept() -> Bench {
+    let bench = checkouts(&[("a", "one")]);
+    bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    fs::remove_dir_all(bench.path("store/cache")).unwrap();
+    bench
+}
+
+fn checkouts(versions: &[(&str, &str)]) -> Bench {
+    let bench = Bench::default();
+    for (name, conf) in versions {
+        bench.write(&format!("{name}/s.yaml"), alone("/bin/cat", "/scenario/conf"));
+        bench.write(&format!("{name}/conf"), conf);
+    }
+    bench
+}
+
+fn store_holds(bench: &Bench, text: &str) -> bool {
+    bench.files("store").iter().any(|file| {
+        let bytes = fs::read(file).unwrap();
+        let bytes = zstd::decode_all(&*bytes).unwrap_or(bytes);
+        bytes.windows(text.len()).any(|window| window == text.as_bytes())
+    })
+}
+
+/// The exit statuses of sweeps that start at once, each of one checkout and its own seed.
+fn race(bench: &Bench, names: &[&str]) -> Vec<i32> {
+    let sweep = |(seed, name)| {
+        let sweep = format!("sweep {name}/s.yaml --store store --jobs 1 --seeds {seed}");
+        bench.tidelock(&sweep).code.unwrap()
+    };
+    std::thread::scope(|scope| {
+        let racers = names.iter().enumerate().map(|it| scope.spawn(move || sweep(it)));
+        racers.collect::<Vec<_>>().into_iter().map(|racer| racer.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn checkouts_of_one_scenario_share_a_store_and_an_identity() {
+    for _ in 0..4 {
+        let bench = checkouts(&[("a", "same"), ("b", "same"), ("c/d", "same")]);
+        assert_eq!(race(&bench, &["a", "b", "c/d"]), [0; 3]);
+        bench.tidelock("verify store").expect(0).says("3 runs");
+        bench.tidelock("sweep b/s.yaml --store other --seeds 1").expect(0);
+        let definition = |store| bench.files(store).pop().unwrap().file_name().unwrap().to_owned();
+        assert_eq!(definition("store/sweep"), definition("other/sweep"));
+    }
+}
+
+#[test]
+fn of_racers_with_other_files_or_scenarios_exactly_one_wins() {
+    for _ in 0..4 {
+        let bench = checkouts(&[("a", "one"), ("b", "two"), ("c", "three")]);
+        bench.write("d/s.yaml", alone("/bin/echo", "four"));
+        let mut statuses = race(&bench, &["a", "b", "c", "d"]);
+        statuses.sort();
+        assert_eq!(statuses, [0, 2, 2, 2]);
+        bench.tidelock("verify store").expect(0).says("1 runs");
+    }
+}
+
+#[test]
+fn any_object_that_is_damaged_or_lost_is_found_and_mended() {
+    let whole = swept();
+    let results = by_seed(&whole.tidelock("results store --json"));
+    let mut files = whole.files("store");
+    files.retain(|file| file.metadata().unwrap().len() > 0);
+    let cases: Vec<_> = files.iter().flat_map(|file| [(file, true), (file, false)]).collect();
+    cases.par_iter().for_each(|&(file, is_lost)| {
+        let bench = checkouts(&[("a", "one"), ("b", "two")]);
+        bench.copy(whole.path("store").to_str().unwrap(), "store");
+        let file = bench.path(file.strip_prefix(whole.path("")).unwrap());
+        let mut bytes = fs::read(&file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        if is_lost { fs::remove_file(&file) } else { fs::write(&file, bytes) }.unwrap();
+
+        // A seed whose result is lost without a trace is merely pending.
+        let is_pending = || bench.tidelock("results store").stderr.contains("pending");
+        assert!(bench.tidelock("verify store").code != Some(0) || is_pending(), "{file:?}");
+        let other = bench.tidelock("sweep b/s.yaml --store store --seeds 3");
+        assert_ne!(other.code, Some(0), "{file:?}");
+        bench.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
+        bench.tidelock("collect store").expect(0);
+        bench.tidelock("verify store").expect(0).says("2 runs");
+        bench.tidelock("fetch store --seed 2 --out run --bundle bundle").expect(0);
+        assert_eq!(results[&2]["digest"], bench.digest("run"));
+    });
+}
+
+#[test]
+fn a_link_in_place_of_any_folder_of_a_store_leads_nowhere() {
+    let whole = swept();
+    whole.tidelock(&format!("{SWEEP} 3")).expect(0);
+    let entries = walkdir::WalkDir::new(whole.path("store")).min_depth(1).into_iter().flatten();
+    let folders: Vec<PathBuf> =
+        entries.filter(|it| it.file_type().is_dir()).map(|it| it.into_path()).collect();
+    folders.par_iter().for_each(|folder| {
+        let bench = checkouts(&[("a", "one")]);
+        bench.copy(whole.path("store").to_str().unwrap(), "store");
+        let folder = bench.path(folder.strip_prefix(whole.path("")).unwrap());
+        fs::rename(&folder, bench.path("home")).unwrap();
+        symlink(bench.path("home"), &folder).unwrap();
+        bench.write("home/worker-papers/thesis", "");
+        let before = bench.files("home");
+        bench.tidelock(&format!("{SWEEP} 1..4 --verify --retry"));
+        bench.tidelock("collect store");
+        assert_eq!(bench.files("home"), before, "{folder:?}");
+    });
+}
+
+#[test]
+fn collect_deletes_no_file_of_the_users() {
+    let bench = swept();
+    let neighbours = bench.files("store").into_iter().flat_map(|file| {
+        ["#1", ".bak", ".json"].map(|suffix| format!("{}{suffix}", file.display()))
+    });
+    for file in neighbours {
+        fs::File::create(file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let before = bench.files("store");
+    bench.tidelock("collect store").expect(0).says("deleted 0 objects");
+    assert_eq!(bench.files("store"), before);
+
+    bench.write("home/sweep/notes", "");
+    bench.tidelock("sweep a/s.yaml --seeds 1 --store home").expect(2).says("not a sweep's store");
+}
+
+#[test]
+fn a_forged_note_makes_the_submitter_upload_nothing() {
+    let bench = swept();
+    bench.write("a/key", "CANARY");
+    let definition = bench.files("store/sweep").remove(0);
+    let note = json!({
+        "sweep": definition.file_stem().unwrap().to_str(), "seed": 3,
+        "attempt": { "started_ms": 1, "nonce": 1 },
+        "event": { "waiting": { "question": "content", "path": "/scenario/key" } },
+    });
+    let note = note.to_string();
+    bench.write(&format!("store/seeds/3/{}.json", blake3::hash(note.as_bytes())), note);
+    bench.tidelock("results store").says("waiting");
+    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0).says("3 passed");
+    assert!(!store_holds(&bench, "CANARY"));
+}
+
+#[test]
+fn a_file_that_guests_only_test_for_stays_here() {
+    let bench = Bench::default();
+    let script = "-c '[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] || test -f /scenario/key'";
+    bench.write("a/s.yaml", alone("/bin/sh", script));
+    bench.write("a/key", "CANARY");
+    let makes_others_wait = |first| {
+        fs::remove_dir_all(bench.path("store")).ok();
+        bench.tidelock(&format!("{SWEEP} {first}")).expect(0);
+        bench.tidelock("sweep --store store --seeds 1..12").stdout.contains("waiting")
+    };
+    assert!((1..12).any(makes_others_wait));
+    bench.tidelock(&format!("{SWEEP} 1..12")).expect(0).says("12 passed");
+    assert!(!store_holds(&bench, "CANARY"));
+}
+
+#[test]
+fn holes_stay_holes() {
+    let bench = Bench::default();
+    let check = "checks: [{ run: [sh, -c, 'test $(du -sm . | cut -f1) -lt 10'] }]";
+    bench.write("a/s.yaml", alone("/usr/bin/truncate", "-s 100M db") + check);
+    bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+    bench.tidelock("fetch store --seed 1 --out run").expect(0);
+    let file = bench.path("run/hosts/host/db").metadata().unwrap();
+    assert!(file.len() == 100 << 20 && file.blocks() < 2048);
+    bench.tidelock("verify run").expect(0);
+}
+
+#[test]
+fn a_full_disk_stops_a_sweep_and_sets_no_seed_aside() {
+    let bench = Bench::default();
+    bench.write("a/s.yaml", alone("/bin/dd", "if=/dev/urandom of=f bs=300k count=1"));
+    let script = format!(
+        r#"mkdir store && mount -t tmpfs -o size=100m none store && "$0" {SWEEP} 1 || exit 9
+        mount -o remount,size=$(($(du -sk store | cut -f1) + 200))k store
+        "$0" {SWEEP} 1..5; [ $? = 4 ] && mount -o remount,size=100m store && "$0" {SWEEP} 1..5"#
+    );
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(binary("tidelock"));
+    execute(shell.current_dir(bench.path(""))).expect(0).says("No space left").says("5 passed");
+}

@@ -3,7 +3,8 @@
 
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::{RngCore, SeedableRng};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_128;
+use zerocopy::IntoBytes;
 
 #[derive(Clone, Debug)]
 pub struct Random(Xoshiro256PlusPlus);
@@ -11,8 +12,11 @@ pub struct Random(Xoshiro256PlusPlus);
 impl Random {
     /// `owner` is usually a host's name.
     pub fn new(seed: u64, owner: &str, purpose: &str) -> Self {
-        let key = xxh3_64_with_seed(purpose.as_bytes(), xxh3_64_with_seed(owner.as_bytes(), seed));
-        Self(Xoshiro256PlusPlus::seed_from_u64(key))
+        // The seed is hashed as data. XXH3's own seed is only XORed into a short input, so a change
+        // of seed could undo a change of name, and neighbouring seeds would swap their streams.
+        let [owner, purpose] = [owner, purpose].map(|text| xxh3_128(text.as_bytes()));
+        let state = [0, 1].map(|half| xxh3_128([seed.into(), owner, purpose, half].as_bytes()));
+        Self(Xoshiro256PlusPlus::from_seed(zerocopy::transmute!(state)))
     }
 
     pub fn draw(&mut self) -> u64 {

@@ -1,7 +1,7 @@
 //! The files in `/etc` that tell one machine from another. They are ordinary files once made.
 
 use tidelock_protocol::lower::{Answer, Question};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use tidelock_protocol::random::Random;
 
 use super::layout::Seed;
 use super::lower::read_input;
@@ -56,7 +56,9 @@ const COMMON_ACCOUNTS: [(u32, &str, &str); 6] = [
 const FIRST_SERVICE_ACCOUNT: u32 = 500;
 
 pub fn machine_id(kernel: &Kernel) -> u128 {
-    xxh3_128_with_seed(kernel.plan.name.as_bytes(), kernel.world.seed())
+    let mut bytes = [0; 16];
+    Random::new(kernel.world.seed(), &kernel.plan.name, "machine id").fill(&mut bytes);
+    u128::from_le_bytes(bytes)
 }
 
 /// Other hosts are left to DNS: thousands of lines would slow every look-up.

@@ -107,16 +107,11 @@ impl<'a> Resolver<'a> {
 
     fn conditions(&self, id: HostId, host: &Host) -> Conditions {
         let node = self.scenario.network.node_of(id).1;
-        // Both directions use one stream, so `bandwidth` gives both the same value.
-        let bandwidth = |range: Option<&Drawn<Bandwidth>>, of_node: Option<Bandwidth>| {
-            let drawn = range.map(|&range| self.draw(host, "bandwidth", range));
-            drawn.or(of_node).unwrap_or(DEFAULT_BANDWIDTH).0
-        };
-        let up = self.setting(host, |given| given.bandwidth_up.or(given.bandwidth));
-        let down = self.setting(host, |given| given.bandwidth_down.or(given.bandwidth));
+        let up = self.bandwidth(host, "bandwidth up", |given| given.bandwidth_up);
+        let down = self.bandwidth(host, "bandwidth down", |given| given.bandwidth_down);
         let link = Link {
-            up_bits_per_second: bandwidth(up, node.bandwidth_up),
-            down_bits_per_second: bandwidth(down, node.bandwidth_down),
+            up_bits_per_second: up.or(node.bandwidth_up).unwrap_or(DEFAULT_BANDWIDTH).0,
+            down_bits_per_second: down.or(node.bandwidth_down).unwrap_or(DEFAULT_BANDWIDTH).0,
         };
 
         let span = |purpose, range: &Drawn<Time>| self.draw(host, purpose, *range).span();
@@ -132,6 +127,20 @@ impl<'a> Resolver<'a> {
             loss: loss.map_or(Chance::NEVER, |&range| self.draw(host, "loss rate", range).chance()),
             ..Conditions::clean(latency, link)
         }
+    }
+
+    /// A range for one direction has a stream of its own. One for both gives them the same value.
+    fn bandwidth(
+        &self,
+        host: &Host,
+        direction: &str,
+        one_way: fn(Settings<'a>) -> Option<&'a Drawn<Bandwidth>>,
+    ) -> Option<Bandwidth> {
+        let (purpose, range) = self.setting(host, |given| {
+            let both_ways = given.bandwidth.map(|range| ("bandwidth", range));
+            one_way(given).map(|range| (direction, range)).or(both_ways)
+        })?;
+        Some(self.draw(host, purpose, *range))
     }
 
     fn plan(&mut self, host: &Host) -> Result<HostPlan> {

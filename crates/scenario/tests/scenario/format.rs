@@ -229,3 +229,17 @@ fn arguments_that_are_left_out_are_none() {
         assert_eq!(plan(resolve(&text, 1).world(), "h").processes[0].arguments.len(), 1, "{args}");
     }
 }
+
+#[test]
+fn each_direction_of_a_link_has_its_own_draw_unless_one_range_names_both() {
+    let symmetric_links = |settings: &str| {
+        let text = format!(
+            "{{ general: {{ stop_time: 1s }}, hosts: {{ a: {{ count: 20, {settings}, processes: [] }} }} }}"
+        );
+        let resolved = resolve(&text, 1);
+        let link = |host| resolved.world().link(HostId(host), second(0));
+        (0..20).map(link).filter(|it| it.up_bits_per_second == it.down_bits_per_second).count()
+    };
+    assert_eq!(symmetric_links("bandwidth: 1Mbit..1Gbit"), 20);
+    assert_eq!(symmetric_links("bandwidth_up: 1Mbit..1Gbit, bandwidth_down: 1Mbit..1Gbit"), 0);
+}

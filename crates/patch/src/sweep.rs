@@ -6,7 +6,7 @@
 //! program could hold. About one in five decoded from random bytes could not, so data passes that
 //! test once in 100,000 tries at the very start of a table, and once in billions within one.
 
-use std::collections::BTreeSet;
+use std::mem;
 
 use iced_x86::{Code as Opcode, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
 
@@ -49,18 +49,23 @@ impl<'a> Sweep<'a> {
         self.reached.get(index) == Some(&true) || self.is_deep_in_plausible_code(index)
     }
 
-    /// For each instruction, whether falling through and forward branches lead there from `entry`.
+    /// For each instruction, whether falling through and direct branches lead there from `entry`.
     pub fn reached_from(&self, entry: usize) -> Vec<bool> {
         let mut reached = vec![false; self.instructions.len()];
-        let (mut targets, mut falls) = (BTreeSet::new(), true);
-        for (index, instruction) in self.instructions.iter().enumerate().skip(entry) {
-            reached[index] = (falls || targets.remove(&instruction.ip())) && self.possible[index];
-            falls = reached[index] && !ends_flow(instruction);
-            if reached[index] {
-                targets.extend(jump_target(instruction));
+        let mut pending = vec![entry];
+        while let Some(index) = pending.pop() {
+            if self.possible.get(index) != Some(&true) || mem::replace(&mut reached[index], true) {
+                continue;
             }
+            let instruction = &self.instructions[index];
+            pending.extend(jump_target(instruction).and_then(|target| self.index_at(target)));
+            pending.extend((!ends_flow(instruction)).then_some(index + 1));
         }
         reached
+    }
+
+    fn index_at(&self, address: u64) -> Option<usize> {
+        self.instructions.binary_search_by_key(&address, Instruction::ip).ok()
     }
 
     fn is_deep_in_plausible_code(&self, index: usize) -> bool {

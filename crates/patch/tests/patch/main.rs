@@ -1,5 +1,7 @@
 //! The patcher against code written to mislead it, against real libraries, and against damage.
 
+mod installed;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;

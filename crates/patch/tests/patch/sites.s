@@ -90,6 +90,14 @@ trap2:  rdrand eax
 trap8:  fxsave [rdi]
         end
 
+        function                # A loop's body that only a backward branch reaches.
+        jmp 2f
+1:
+trap9:  lsl eax, eax
+        ret
+2:      jmp 1b
+        .cfi_endproc
+
         function                # Lazy binding; then a mask that isn't known.
 detour4: mov eax, 0xee
         xor edx, edx

@@ -1,0 +1,127 @@
+//! The patcher against `objdump` and `readelf`, on this machine's programs and libraries.
+//!
+//! The test takes a sample of the smaller files. With `ALL_FILES=1` it takes every one.
+//!
+//! `objdump` decodes straight through, so it also finds "instructions" in tables. We believe one
+//! unless `objdump` itself sees bytes that no program could run: anywhere in the same function, or
+//! nearby where the unwind tables name no function.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use rayon::prelude::*;
+use tidelock_patch::{Calls, patch};
+use walkdir::WalkDir;
+
+use crate::output;
+
+const SAMPLE_FILES: usize = 200;
+const SAMPLE_FILE_BYTES: u64 = 1 << 20;
+const NEARBY_INSTRUCTIONS: usize = 64;
+
+const REVEALING: &str = "cpuid xgetbv rdtsc rdtscp rdrand rdseed rdpid rdpru rdpkru wrpkru \
+    sysenter vmcall vmmcall lsl sgdt sidt fxsave fxsave64 xsave xsave64 xsaveopt xsaveopt64 \
+    xsavec xsavec64 xrstor xrstor64";
+const SIGNS_OF_DATA: &str = "(bad) .byte in out ins outs cli sti int1 iret iretd retf enter xlat";
+
+struct Instruction {
+    addresses: Range<u64>,
+    /// The mnemonic, with any prefixes and operands.
+    words: Vec<String>,
+}
+
+impl Instruction {
+    fn is_one_of(&self, mnemonics: &str) -> bool {
+        mnemonics.split(' ').any(|mnemonic| self.words.iter().any(|word| word == mnemonic))
+    }
+}
+
+fn disassemble(path: &Path) -> Vec<Instruction> {
+    let options = ["--disassemble", "--insn-width=16", "--disassemble-zeroes", "-Mintel"];
+    let text = output(Command::new("objdump").args(options).arg(path));
+    let parse = |line: &str| {
+        let (address, rest) = line.trim().split_once(":\t")?;
+        let (bytes, text) = rest.split_once('\t')?;
+        let start = u64::from_str_radix(address, 16).ok()?;
+        let end = start + bytes.split_whitespace().count() as u64;
+        let text = if bytes.trim() == "00 00" { "(bad)" } else { text };
+        let words = text.split_whitespace().take(3).map(String::from).collect();
+        Some(Instruction { addresses: start..end, words })
+    };
+    let mut instructions: Vec<_> = text.lines().filter_map(parse).collect();
+    instructions.sort_by_key(|it| it.addresses.start);
+    instructions
+}
+
+fn functions(path: &Path) -> Vec<Range<u64>> {
+    let frames = Command::new("readelf").arg("--debug-dump=frames").arg(path).output().unwrap();
+    let parse = |line: &str| {
+        let (start, end) = line.split_once(" pc=")?.1.split_once("..")?;
+        Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
+    };
+    String::from_utf8_lossy(&frames.stdout).lines().filter_map(parse).collect()
+}
+
+/// How many traps the file gets, and what the tools dispute.
+fn compare(path: &Path) -> (usize, Vec<String>) {
+    let patch = patch(&fs::read(path).unwrap(), Calls::Direct).unwrap_or_default();
+    let (instructions, functions) = (disassemble(path), functions(path));
+    let index_of = |address| instructions.partition_point(|it| it.addresses.end <= address);
+    let mut disputes = Vec::new();
+    let mut dispute = |what, at: u64| disputes.push(format!("{}: {what} {at:x}", path.display()));
+
+    let trapped: BTreeSet<usize> = patch.traps.iter().map(|trap| index_of(trap.address)).collect();
+    for trap in &patch.traps {
+        if !instructions.get(index_of(trap.address)).is_some_and(|it| it.is_one_of(REVEALING)) {
+            dispute("a trap in something else at", trap.address);
+        }
+    }
+    for jump in &patch.detours {
+        if instructions
+            .get(index_of(jump.address))
+            .is_none_or(|it| it.addresses.start != jump.address)
+        {
+            dispute("a jump inside an instruction at", jump.address);
+        }
+    }
+    for (index, site) in instructions.iter().enumerate().filter(|it| it.1.is_one_of(REVEALING)) {
+        let around = match functions.iter().find(|it| it.contains(&site.addresses.start)) {
+            Some(function) => index_of(function.start)..index_of(function.end),
+            None => index.saturating_sub(NEARBY_INSTRUCTIONS)..index + NEARBY_INSTRUCTIONS,
+        };
+        let mut around = instructions.iter().take(around.end).skip(around.start);
+        if !trapped.contains(&index) && !around.any(|it| it.is_one_of(SIGNS_OF_DATA)) {
+            dispute("a missed instruction at", site.addresses.start);
+        }
+    }
+    (patch.traps.len(), disputes)
+}
+
+fn is_linked_for_x86_64(path: &Path) -> bool {
+    let mut header = [0; 20];
+    let read =
+        fs::File::open(path).and_then(|mut it| std::io::Read::read_exact(&mut it, &mut header));
+    read.is_ok() && header.starts_with(b"\x7fELF\x02") && matches!(header[16..], [2 | 3, 0, 62, 0])
+}
+
+#[test]
+fn no_revealing_instruction_is_missed_and_nothing_else_is_changed() {
+    let takes_all = env::var_os("ALL_FILES").is_some();
+    let entries = WalkDir::new("/usr").sort_by_file_name().into_iter().flatten();
+    let is_wanted =
+        |file: fs::Metadata| file.is_file() && (takes_all || file.len() < SAMPLE_FILE_BYTES);
+    let entries = entries.filter(|entry| entry.metadata().is_ok_and(is_wanted));
+    let mut files: Vec<PathBuf> = entries.map(|entry| entry.into_path()).collect();
+    files.retain(|path| is_linked_for_x86_64(path) && !path.starts_with("/usr/lib/debug"));
+    if !takes_all {
+        files = files.iter().step_by(files.len().div_ceil(SAMPLE_FILES)).cloned().collect();
+        files.push("/lib64/ld-linux-x86-64.so.2".into());
+    }
+    let (traps, disputes): (Vec<_>, Vec<_>) = files.par_iter().map(|it| compare(it)).unzip();
+    let (traps, disputes) = (traps.iter().sum::<usize>(), disputes.concat());
+    println!("{} files, {traps} traps, {} disputes", files.len(), disputes.len());
+    assert!(traps > 0 && disputes.is_empty(), "{}", disputes.join("\n"));
+}

@@ -60,3 +60,17 @@ there, so a trampoline runs them natively with a smaller mask, and overwrites th
 
 **The slow variant** has the same jumps, and its trampolines go back to the `syscall`. So `--no-fast-path` changes no byte of
 a program's code and no address.
+
+**Backward branches.** "A known path reaches it" followed only forward branches, in one pass. `gcc -O1` enters a loop by jumping to
+its test, so the body is reached only backwards. The second rule usually covered for that, but not next to a rare instruction, and
+there `rdpid` showed the real processor. It is a worklist now.
+
+**Programs that guests write** were not patched at all. That was listed as a limit, and it was worse than a leak: a copied `ld.so`
+sized its save area by our `cpuid` and then ran the real `xsave`, which wrote AVX-512 state over its stack. The patcher needs `std`
+and a decoder, so it can't live in the kernel, and the engine holds no descriptor of a host's store. So the host sends the file
+through its mailbox, once for each content in the whole run: it first looks its hash up in the catalog. The file is hashed again
+for each mapping and not remembered by inode, because a write through a shared mapping leaves no sign on the inode.
+
+**Code that was writable first** can't be swapped for the patched copy, since the program may have changed it. Its traps are written
+in place instead, wherever the three bytes that name the instruction are still the file's. It gets no trampolines, so its calls
+are slower.

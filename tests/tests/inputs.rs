@@ -126,3 +126,54 @@ fn a_listed_folder_may_gain_names_but_not_lose_them() {
     fs::remove_file(bench.path("listed")).unwrap();
     bench.tidelock("replay stored").expect(2).says("has lost listed");
 }
+
+#[test]
+fn what_tidelock_writes_beside_a_scenario_changes_no_run() {
+    let bench = Bench::default();
+    let scenario = alone("/bin/ls", "-la /scenario");
+    bench.run(&scenario, "before", "").expect(0);
+    for command in [
+        "report before --out report.html",
+        "trace packets before --pcap packets.pcap",
+        "trace perfetto before --out perfetto.json",
+        "bundle before --out before.bundle",
+    ] {
+        bench.tidelock(command).expect(0);
+    }
+    bench.run(&scenario, "after", "").expect(0);
+    assert_eq!(bench.digest("before"), bench.digest("after"));
+}
+
+#[test]
+fn programs_that_guests_copy_or_unpack_are_patched() {
+    for linking in ["-pie", "-static"] {
+        let bench = Bench::default();
+        bench.compile("programs/processor.c", &[linking, "-Wl,-z,lazy"]);
+        let linker = if linking == "-pie" { "./ld-linux-x86-64.so.2" } else { "" };
+        let script = format!(
+            "-c 'tar -C /scenario -c processor | tar -x; cp /lib64/ld-linux* . && ./processor && \
+             {linker} ./processor && cat /bin/echo > processor && ./processor rewritten'"
+        );
+        let scenario = alone("/bin/sh", &script).replace("{ processes", "{ count: 3, processes");
+        bench.run(&scenario, "run", "--workers 2").expect(0);
+        assert_eq!(
+            bench.output("run", "host2", "stdout"),
+            [PROCESSOR, PROCESSOR, "rewritten\n"].concat()
+        );
+        for option in ["--no-fast-path", "--no-cpuid-faulting", "--host host1"] {
+            bench.tidelock(&format!("replay run {option}")).expect(0);
+        }
+    }
+}
+
+#[test]
+fn code_that_a_program_maps_for_itself_is_patched() {
+    let bench = Bench::with_program("own_loader");
+    for (run, script) in
+        [("input", "/scenario/own_loader"), ("copy", "cp /scenario/own_loader .; ./own_loader")]
+    {
+        bench.run(&alone("/bin/sh", &format!("-c '{script}'")), run, "").expect(0);
+        assert_eq!(bench.output(run, "host", "stdout"), "7 7 7 42\n");
+        bench.tidelock(&format!("replay {run}")).expect(0);
+    }
+}

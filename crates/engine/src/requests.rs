@@ -1,18 +1,23 @@
 //! What a host may ask for in the middle of its turn, packets apart.
 
+use std::mem;
+
 use tidelock_inputs::Inputs;
-use tidelock_protocol::lower::Question;
+use tidelock_protocol::lower::{Catalog, Question};
 use tidelock_protocol::mailbox::{Mailbox, Report};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
 use crate::shared::Shared;
 
-/// False if the host, which is called `name`, asks for nothing.
+/// False if the host, which is called `name`, asks for nothing. `program` gathers the parts of a
+/// program that it sends.
 pub fn serve(
     shared: &Shared,
     inputs: &Inputs,
     name: &str,
     mailbox: &mut Mailbox,
+    program: &mut Vec<u8>,
 ) -> Result<bool, Error> {
     match mailbox.report.status {
         Report::NEEDS_ANSWER => {
@@ -20,6 +25,15 @@ pub fn serve(
             let question = question.ok_or_else(|| damaged(name))?;
             let answer = inputs.answer(question, mailbox.path.contents())?;
             shared.add_to_catalog(question, mailbox.path.contents(), answer);
+            mailbox.answer = answer.to_words();
+        }
+        Report::SENDS_PROGRAM if !mailbox.path.contents().is_empty() => {
+            program.extend_from_slice(mailbox.path.contents());
+        }
+        Report::SENDS_PROGRAM => {
+            let name = Catalog::name_of_program(xxh3_128(program));
+            let answer = inputs.patch_written(mem::take(program))?;
+            shared.add_to_catalog(Question::Content, &name, answer);
             mailbox.answer = answer.to_words();
         }
         Report::HAS_WARNING => {

@@ -146,6 +146,7 @@ impl Solo {
 
     fn take_turn(&mut self, listener: &mut Listener) -> Result<Report, Error> {
         let bell = self.shared.bell_of_worker(0);
+        let mut program = Vec::new();
         loop {
             self.shared.ring(Bell::of(self.host), bell);
             self.shared.wait(bell);
@@ -156,7 +157,13 @@ impl Solo {
             mailbox.records.clear();
             if mailbox.report.status == Report::NEEDS_EXCHANGE {
                 self.arrivals.deliver(mailbox)?;
-            } else if !requests::serve(&self.shared, &self.inputs, &self.name, mailbox)? {
+            } else if !requests::serve(
+                &self.shared,
+                &self.inputs,
+                &self.name,
+                mailbox,
+                &mut program,
+            )? {
                 return Ok(mailbox.report);
             }
         }

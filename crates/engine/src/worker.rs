@@ -32,6 +32,8 @@ pub struct Worker<'a> {
     posted: Vec<Train>,
     spares: Spares,
     wakeups: u64,
+    /// The parts so far of a program that the running host is sending to be patched.
+    program: Vec<u8>,
 }
 
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
@@ -56,6 +58,7 @@ impl<'a> Worker<'a> {
             posted,
             spares,
             wakeups,
+            program: Vec::new(),
         }
     }
 
@@ -198,9 +201,9 @@ impl<'a> Worker<'a> {
         let mailbox = crew.shared.mailbox(&mut seat.key);
         if mailbox.report.status != Report::NEEDS_EXCHANGE {
             let name = crew.world.name(host);
-            return crew
-                .on_inputs
-                .time(|| requests::serve(crew.shared, crew.inputs, name, mailbox));
+            return crew.on_inputs.time(|| {
+                requests::serve(crew.shared, crew.inputs, name, mailbox, &mut self.program)
+            });
         }
         self.collect(host, mailbox)?;
         self.route();

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs::{self, Metadata};
-use std::io::{self, ErrorKind};
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use rustix::io::Errno;
-use tidelock_protocol::lower::{MARKER, Question};
+use tidelock_protocol::lower::{MARKER, Question, exports};
 
 use crate::bundle::is_bundle;
 use crate::source::{Found, Tree};
@@ -57,7 +57,9 @@ impl Folder {
     }
 
     fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
-        if metadata.is_file() && !is_bundle(real, metadata.len()) {
+        let is_mounted = matches!(self.links, Links::MountedAt(_));
+        let is_ours = || is_bundle(real, metadata.len()) || (is_mounted && is_export(real));
+        if metadata.is_file() && !is_ours() {
             Fact::File {
                 size: metadata.len(),
                 executable: metadata.mode() & 0o111 != 0,
@@ -131,6 +133,13 @@ fn join(base: &Path, rest: &Path) -> PathBuf {
 
 fn is_hidden(name: &OsStr) -> bool {
     name.as_bytes().starts_with(HIDDEN_PREFIX)
+}
+
+fn is_export(path: &Path) -> bool {
+    let mut start = Vec::new();
+    let longest = exports::ALL.iter().map(|it| it.len() as u64).max().unwrap_or(0);
+    File::open(path).and_then(|file| file.take(longest).read_to_end(&mut start)).is_ok()
+        && exports::ALL.iter().any(|export| start.starts_with(export))
 }
 
 /// Tells the errors that describe the files from those that describe a failing machine.

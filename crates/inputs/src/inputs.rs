@@ -5,13 +5,13 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidelock_patch::{Calls, Edit};
+use tidelock_patch::{Calls, Edit, Patch};
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{Answer, Content, Extent, Patched, Question, push_entry};
 
 use crate::memory::Memory;
 use crate::source::Found;
-use crate::{Change, Error, Fact, Listing, Name, Result, Source};
+use crate::{Change, Error, Fact, Hash, Listing, Name, Result, Source};
 
 /// Choices that change speed, never a result.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +35,7 @@ pub struct Inputs {
     calls: Calls,
     memory: Memory,
     slots: Mutex<BTreeMap<(Question, Name), Slot>>,
+    written: Mutex<BTreeMap<Hash, Slot>>,
     listing: Mutex<Listing>,
 }
 
@@ -50,7 +51,8 @@ impl Inputs {
 
     fn with_calls(source: Source, calls: Calls) -> Result<Self> {
         let memory = Memory::new().map_err(Error::Memory)?;
-        Ok(Self { source, calls, memory, slots: Mutex::default(), listing: Mutex::default() })
+        let (slots, written, listing) = Default::default();
+        Ok(Self { source, calls, memory, slots, written, listing })
     }
 
     /// Says that so many more processes map the answers. That decides what is worth making fast.
@@ -75,6 +77,19 @@ impl Inputs {
         Ok(*slot.insert(self.publish(found).map_err(Error::Memory)?))
     }
 
+    /// The patched copy of a program that a guest has written, or `Missing` if it needs none.
+    /// It follows from the run itself, so it is no input and isn't recorded.
+    pub fn patch_written(&self, program: Vec<u8>) -> Result<Answer> {
+        let slot = Arc::clone(lock(&self.written).entry(Hash::of(&program)).or_default());
+        let mut slot = lock(&slot);
+        if let Some(answer) = *slot {
+            return Ok(answer);
+        }
+        let patch = tidelock_patch::patch(&program, self.calls);
+        let content = patch.map(|patch| self.publish_file(program, Some(patch))).transpose();
+        Ok(*slot.insert(content.map_err(Error::Memory)?.map_or(Answer::Missing, Answer::Content)))
+    }
+
     /// Everything asked so far.
     pub fn listing(&self) -> Listing {
         lock(&self.listing).clone()
@@ -83,12 +98,8 @@ impl Inputs {
     /// Fails if the files changed under the run in a way that no replay could repeat.
     fn record(&self, question: Question, path: &Name, found: &Found) -> Result<()> {
         let mut listing = lock(&self.listing);
-        if let (Fact::Blake3(_), Some(before @ &Fact::File { size, executable, modified })) =
-            (&found.fact, listing.get(Question::Stat, path))
-            && size != found.bytes.len() as u64
-        {
-            let now = Fact::File { size: found.bytes.len() as u64, executable, modified };
-            return Err(Change { path: path.clone(), before: before.clone(), now }.into());
+        if let Some(change) = contradiction(&listing, question, path, found) {
+            return Err(change.into());
         }
         listing.insert(question, path, found.fact.clone())
     }
@@ -111,13 +122,16 @@ impl Inputs {
                 }
                 Answer::Listing { entries: self.memory.append(&bytes)? }
             }
-            Fact::Blake3(_) => Answer::Content(self.publish_file(found.bytes)?),
+            Fact::Blake3(_) => {
+                let patch = tidelock_patch::patch(&found.bytes, self.calls);
+                Answer::Content(self.publish_file(found.bytes, patch)?)
+            }
         })
     }
 
-    fn publish_file(&self, mut bytes: Vec<u8>) -> io::Result<Content> {
+    fn publish_file(&self, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
         let original = self.memory.append(&bytes)?;
-        let Some(patch) = tidelock_patch::patch(&bytes, self.calls) else {
+        let Some(patch) = patch else {
             return Ok(Content { original, patched: None });
         };
         let page = PAGE_BYTES as usize;
@@ -140,6 +154,34 @@ impl Inputs {
             trampolines_address: patch.trampolines_address,
         };
         Ok(Content { original, patched: Some(patched) })
+    }
+}
+
+/// A guest learns of one file by several questions, asked at different times. Finds an answer that
+/// no single state of the files could give together with the earlier ones.
+fn contradiction(
+    listing: &Listing,
+    question: Question,
+    path: &Name,
+    found: &Found,
+) -> Option<Change> {
+    let change =
+        |before: &Fact, now| Some(Change { path: path.clone(), before: before.clone(), now });
+    match (question, listing.get(Question::Stat, path), &found.fact) {
+        (Question::Content, Some(before @ Fact::File { .. }), Fact::Missing)
+        | (Question::List, Some(before @ Fact::Directory), Fact::Missing) => {
+            change(before, Fact::Missing)
+        }
+        (_, Some(before @ &Fact::File { size, executable, modified }), Fact::Blake3(_))
+            if size != found.bytes.len() as u64 =>
+        {
+            change(before, Fact::File { size: found.bytes.len() as u64, executable, modified })
+        }
+        (Question::Stat, _, now) => listing.disagreement_with_parent(path, now),
+        (Question::List, _, Fact::Entries(entries)) => {
+            listing.disagreement_with_children(path, entries)
+        }
+        _ => None,
     }
 }
 

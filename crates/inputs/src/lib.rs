@@ -12,6 +12,7 @@ mod folder;
 mod hash;
 mod image;
 mod inputs;
+mod linker;
 mod listing;
 mod memory;
 mod name;

@@ -222,6 +222,43 @@ impl Listing {
         Ok(())
     }
 
+    /// Whether `path`, which is `now` this, was listed in its directory as something else.
+    pub(crate) fn disagreement_with_parent(&self, path: &Name, now: &Fact) -> Option<Change> {
+        let (parent, name) = (Name::from(path.as_path().parent()?), path.as_path().file_name()?);
+        let before @ Fact::Entries(listed) = self.0.get(&parent)?.get(&Question::List)? else {
+            return None;
+        };
+        if *now == Fact::Denied || listed.get(&name.into()) == now.kind().as_ref() {
+            return None;
+        }
+        let mut entries = listed.clone();
+        entries.remove(&name.into());
+        entries.extend(now.kind().map(|kind| (name.into(), kind)));
+        Some(Change { path: parent, before: before.clone(), now: Fact::Entries(entries) })
+    }
+
+    /// Whether a directory that has these `entries` was found before to hold something else.
+    pub(crate) fn disagreement_with_children(
+        &self,
+        directory: &Name,
+        entries: &BTreeMap<Name, Kind>,
+    ) -> Option<Change> {
+        let mut before = entries.clone();
+        let below = self.0.range(directory..);
+        let below = below.take_while(|(path, _)| path.as_bytes().starts_with(directory.as_bytes()));
+        for (path, facts) in below {
+            if path.as_path().parent() == Some(directory.as_path())
+                && let Some(fact) = facts.get(&Question::Stat).filter(|it| **it != Fact::Denied)
+            {
+                let name = Name::from(path.as_path().file_name()?);
+                before.remove(&name);
+                before.extend(fact.kind().map(|kind| (name, kind)));
+            }
+        }
+        let [before, now] = [before, entries.clone()].map(Fact::Entries);
+        (before != now).then(|| Change { path: directory.clone(), before, now })
+    }
+
     fn admit(&self, question: Question, path: &Name, now: &Fact) -> Result<()> {
         match self.get(question, path) {
             Some(before) if before != now => {

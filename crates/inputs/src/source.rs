@@ -10,6 +10,7 @@ use tidelock_protocol::lower::{Kind, Question, REVEALED, SCRATCH_FOLDERS};
 
 use crate::folder::{Folder, Links};
 use crate::image::Image;
+use crate::linker::WithLinker;
 use crate::recorded::Recorded;
 use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result};
 
@@ -57,17 +58,21 @@ enum Times {
 impl Source {
     /// This machine's own files.
     pub fn machine() -> Self {
-        Self::over(Folder::machine())
+        Self::over(WithLinker::new(Folder::machine()))
     }
 
     /// A folder that guests see as `/`.
     pub fn folder(root: &Path) -> Result<Self> {
-        Ok(Self::over(Folder::new(root, Links::AsWritten)?))
+        Ok(Self::over(WithLinker::new(Folder::new(root, Links::AsWritten)?)))
     }
 
     /// A folder, or the archive of a container image, that guests see as `/`.
     pub fn root(root: &Path) -> Result<Self> {
-        if root.is_file() { Image::open(root).map(Self::over) } else { Self::folder(root) }
+        if root.is_file() {
+            Image::open(root).map(WithLinker::new).map(Self::over)
+        } else {
+            Self::folder(root)
+        }
     }
 
     /// What `listing` recorded, and nothing else: any other look is [`Error::Unrecorded`].

@@ -5,7 +5,7 @@
 
 use core::ops::Range;
 
-use tidelock_protocol::lower::{Answer, Question};
+use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::xsave;
 use tidelock_protocol::{Envelope, Instant};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -37,6 +37,9 @@ pub trait Platform {
     /// machine, so it may only spare work.
     fn skip_store_hole(&self, offset: u64) -> u64;
     fn erase_store(&self, bytes: Range<u64>);
+    /// Has the ELF file at these bytes of the store patched, and copied into the inputs.
+    /// `None` if nothing in it needs changing.
+    fn patch_store(&self, bytes: Range<u64>) -> Option<Content>;
 
     /// No guest may run after this until a state has been loaded.
     fn save_cpu(&self, into: &mut CpuState);

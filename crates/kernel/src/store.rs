@@ -4,6 +4,8 @@
 use alloc::rc::Rc;
 use core::ops::Range;
 
+use tidelock_protocol::lower::Content;
+
 use crate::platform::{Backing, Platform};
 
 pub struct Store {
@@ -58,6 +60,11 @@ impl Extent {
 
     pub fn erase(&self, bytes: Range<u64>) {
         self.platform.erase_store(self.start + bytes.start..self.start + bytes.end);
+    }
+
+    /// See [`Platform::patch_store`].
+    pub fn patch(&self, file_bytes: u64) -> Option<Content> {
+        self.platform.patch_store(self.start..self.start + file_bytes)
     }
 
     pub fn backing(&self, offset: u64, shared: bool) -> Backing {

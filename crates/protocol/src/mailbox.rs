@@ -124,6 +124,9 @@ impl Report {
     pub const HALTED: u32 = 6;
     /// `path` holds the next part of the reply to a request. An empty one is the last.
     pub const REPLIED: u32 = 7;
+    /// `path` holds the next part of a program that a guest has written. An empty part is the last:
+    /// the worker is to patch the whole, and give it as the answer. It rings back after each part.
+    pub const SENDS_PROGRAM: u32 = 8;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

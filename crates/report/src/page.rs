@@ -4,6 +4,7 @@
 //! data, the page's policy forbids turning strings into markup, and it forbids every request.
 
 use serde::Serialize;
+use tidelock_protocol::lower::exports::REPORT;
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'; \
                       require-trusted-types-for 'script'; base-uri 'none'; form-action 'none'";
@@ -14,8 +15,7 @@ pub fn page(data: &impl Serialize, scripts: &[&str]) -> String {
     let style = include_str!("../assets/style.css");
     let (common, scripts) = (include_str!("../assets/common.js"), scripts.concat());
     format!(
-        r#"<!doctype html>
-<html lang="en">
+        r#"{REPORT}<html lang="en">
 <head>
 <meta charset="utf-8">
 <meta http-equiv="Content-Security-Policy" content="{POLICY}">

@@ -8,7 +8,9 @@ use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_protocol::Envelope;
 use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM};
-use tidelock_protocol::lower::{Answer, Catalog, Question};
+use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
+use tidelock_protocol::mailbox::PATH_BYTES;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::linux::{self, attempt, real};
 use crate::{bell, bytes, gate, post};
@@ -49,6 +51,22 @@ fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
             unsafe { real!(pread64, fd, rest.as_mut_ptr(), rest.len(), offset + done as u64) };
         assert!(read > 0, "a read past the end of a memory file");
         done += read;
+    }
+}
+
+fn catalog() -> Catalog<'static> {
+    let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
+    // SAFETY: the catalog is mapped for good, and only ever read here.
+    Catalog::new(unsafe { core::slice::from_raw_parts(CATALOG.address() as *const _, words) })
+}
+
+/// Reads these bytes of the store in parts that fit the mailbox.
+fn for_each_part(bytes: &Range<u64>, mut visit: impl FnMut(&[u8])) {
+    let mut buffer = alloc::vec![0; PATH_BYTES];
+    for start in bytes.clone().step_by(PATH_BYTES) {
+        let part = &mut buffer[..PATH_BYTES.min((bytes.end - start) as usize)];
+        read_file(store(), start, part);
+        visit(part);
     }
 }
 
@@ -113,11 +131,7 @@ impl Platform for Machine {
     }
 
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
-        let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
-        // SAFETY: the catalog is mapped for good, and only ever read here.
-        let words =
-            unsafe { core::slice::from_raw_parts(CATALOG.address() as *const AtomicU64, words) };
-        Catalog::new(words).get(question, path).unwrap_or_else(|| post::ask(question, path))
+        catalog().get(question, path).unwrap_or_else(|| post::ask(question, path))
     }
 
     fn read_input(&self, offset: u64, into: &mut [u8]) {
@@ -145,6 +159,18 @@ impl Platform for Machine {
             Err(syscalls::Errno::ENXIO) => u64::MAX,
             Err(_) => offset,
         }
+    }
+
+    fn patch_store(&self, bytes: Range<u64>) -> Option<Content> {
+        // Many hosts unpack the same program, and each runs it many times. Only the first sends it.
+        let mut hasher = Xxh3Default::new();
+        for_each_part(&bytes, |part| hasher.update(part));
+        let known = catalog().get(Question::Content, &Catalog::name_of_program(hasher.digest128()));
+        let answer = known.unwrap_or_else(|| {
+            for_each_part(&bytes, post::send_part_of_program);
+            post::end_program()
+        });
+        if let Answer::Content(content) = answer { Some(content) } else { None }
     }
 
     fn erase_store(&self, bytes: Range<u64>) {

@@ -90,6 +90,17 @@ pub fn ask(question: Question, path: &[u8]) -> Answer {
     Answer::from_words(*mail!(answer)).expect("the engine has answered")
 }
 
+pub fn send_part_of_program(part: &[u8]) {
+    leave_message(part);
+    pass_turn(order().worker, Report::SENDS_PROGRAM);
+}
+
+/// Returns the patched copy of the parts that were sent.
+pub fn end_program() -> Answer {
+    send_part_of_program(&[]);
+    Answer::from_words(*mail!(answer)).expect("the engine has answered")
+}
+
 /// Has the user told of something that is no part of the run.
 pub fn warn(text: &str) {
     mail!(path).clear();

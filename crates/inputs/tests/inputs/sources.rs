@@ -99,6 +99,27 @@ fn a_file_that_grows_during_a_run_ends_it() {
 }
 
 #[test]
+fn a_file_that_comes_or_goes_between_two_questions_ends_the_run() {
+    use Question::{Content, List, Stat};
+    for (first, second) in [
+        ((Stat, "/folder/old"), (Content, "/folder/old")),
+        ((Stat, "/folder/old"), (List, "/folder")),
+        ((List, "/folder"), (Stat, "/folder/old")),
+        ((Stat, "/folder/new"), (List, "/folder")),
+        ((List, "/folder"), (Stat, "/folder/new")),
+        ((Stat, "/folder/inner"), (List, "/folder/inner")),
+    ] {
+        let root = folder(&[("folder/old", "1"), ("folder/inner/file", "")]);
+        let guest = Guest::new(Source::folder(root.path()).unwrap());
+        guest.ask(first.0, first.1);
+        fs::remove_dir_all(root.path().join("folder/inner")).unwrap();
+        fs::rename(root.path().join("folder/old"), root.path().join("folder/new")).unwrap();
+        let answer = guest.0.answer(second.0, second.1.as_bytes());
+        assert!(matches!(answer, Err(Error::Changed(_))), "{first:?}, {second:?}: {answer:?}");
+    }
+}
+
+#[test]
 fn a_recorded_source_knows_whole_folders_and_names_what_it_lacks() {
     let (root, cache) = (folder(&[("lib/deep/a", "one"), ("other", "")]), folder(&[]));
     let source = Source::folder(root.path()).unwrap();

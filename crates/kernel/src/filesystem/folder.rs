@@ -69,6 +69,19 @@ impl Node {
             .inspect(|node| self.cover_origin(name, node.clone())))
     }
 
+    /// Whether `name` here stands for the lower layer's `path`, unchanged. It asks that layer nothing.
+    pub(super) fn shows_lower_file(&self, name: &[u8], path: &[u8]) -> bool {
+        let Body::Folder(folder) = &self.body else { return false };
+        let folder = folder.borrow();
+        let is_untouched = |node: &Node| {
+            let attributes = node.attributes.get();
+            node.number == self.number_of_child(name)
+                && attributes.changed.seconds == attributes.born.seconds
+        };
+        folder.origin.as_ref().is_some_and(|origin| *origin.path_of(name) == *path)
+            && folder.entries.get(name).is_none_or(|it| it.node.as_ref().is_some_and(is_untouched))
+    }
+
     pub(super) fn set_child(&self, name: &[u8], child: Option<Node>) {
         let Body::Folder(folder) = &self.body else { return };
         let folder = &mut *folder.borrow_mut();

@@ -16,6 +16,7 @@ mod inode;
 pub mod inotify;
 mod layout;
 pub mod leases;
+mod linker;
 pub mod locks;
 mod lower;
 mod made;
@@ -56,6 +57,7 @@ pub struct Filesystem {
     settings: BTreeMap<u64, Vec<u8>>,
     /// The FIFO behind each file whose `open` waits for the other end.
     fifos_being_opened: BTreeMap<FileId, Node>,
+    libraries: linker::Libraries,
     locks: locks::Locks,
     leases: leases::Leases,
     notices: Vec<dnotify::Notice>,

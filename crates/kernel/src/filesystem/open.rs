@@ -8,7 +8,7 @@ use super::made::MadeHandle;
 use super::names::{self, Shape};
 use super::node::Node;
 use super::walk::Walk;
-use super::{device, inotify, leases};
+use super::{device, inotify, leases, linker};
 use crate::file::{Object, open_fifo};
 use crate::prelude::*;
 
@@ -33,6 +33,10 @@ impl Opening {
             && let Some(fifo) = kernel.filesystem.fifos_being_opened.remove(&file)
         {
             return self.open_node(kernel, &fifo);
+        }
+        if let Some(node) = linker::substitute(kernel, path, self.flags) {
+            self.admit(kernel, &node)?;
+            return self.open_node(kernel, &node);
         }
         let (mut walk, start) = Walk::begin(kernel, fd, path, self.restrictions)?;
         let (mut node, is_new) = match self.has(O_CREAT) {

@@ -1,35 +1,82 @@
-//! Patched code. An executable mapping of a lower-layer file shows a copy whose `syscall`
+//! Patched code. An executable mapping of an ELF file shows a copy whose `syscall`
 //! instructions jump to trampolines, which must lie just below the image.
 //!
 //! A dynamic linker doesn't know that. It first maps the whole file wherever we like, so we leave
 //! room below; then it maps the code over that, and we put the trampolines in the room. If there
 //! is none, the mapping gets the slower copy that needs no trampolines.
+//!
+//! The engine patches a lower-layer file when it is first read, and a file that a guest has written
+//! when it is first mapped.
 
 use core::ops::Range;
 
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{Content, Patched};
 
 use super::elf::Image;
 use super::mapping::{Edition, Mapping, Source, Traits};
 use super::{AddressSpace, page_down};
-use crate::platform::Protection;
+use crate::platform::{Platform, Protection};
 use crate::prelude::*;
 
-fn patches(mapping: &Mapping) -> Option<(&Content, Patched)> {
-    let Source::Input { content, .. } = mapping.source()? else { return None };
+/// Where the file's bytes and their patched copies are in the inputs.
+pub(super) fn patches(mapping: &Mapping) -> Option<(Content, Patched)> {
+    let content = match mapping.source()? {
+        Source::Written { code, .. } => (*code.get_or_init(|| current_content(mapping)))?,
+        _ => current_content(mapping)?,
+    };
     Some((content, content.patched?))
+}
+
+fn current_content(mapping: &Mapping) -> Option<Content> {
+    match mapping.source()? {
+        Source::Input { content, .. } => Some(*content),
+        // A shared mapping must go on showing what is written to the file.
+        Source::Written { node, extent, .. } if !mapping.traits.contains(Traits::SHARED) => {
+            Image::read(node.size(), |offset, into| extent.read(offset, into)).ok()?;
+            extent.patch(node.size())
+        }
+        _ => None,
+    }
 }
 
 /// The room to leave below a mapping that is not yet placed.
 pub fn room_below(mapping: &Mapping) -> u64 {
-    let from_the_start = patches(mapping).filter(|_| mapping.offset_at(0) == 0);
-    from_the_start.map_or(0, |(_, patched)| patched.trampolines.length)
+    let from_the_start = (mapping.offset_at(0) == 0).then(|| current_content(mapping)?.patched);
+    from_the_start.flatten().map_or(0, |patched| patched.trampolines.length)
 }
 
 pub fn needs_patches(mapping: &Mapping) -> bool {
     mapping.protection.contains(Protection::EXECUTE)
-        && patches(mapping).is_some()
         && mapping.view.as_ref().is_some_and(|view| view.edition == Edition::Original)
+        && patches(mapping).is_some()
+}
+
+/// Code that was writable before it became executable may hold the program's own changes, so no
+/// patched copy can take its place. Each instruction that must trap is changed where it is instead,
+/// unless the program has overwritten it.
+pub fn plant_traps(platform: &dyn Platform, mapping: &Mapping, pages: Range<u64>) {
+    /// The `0F`, the opcode and the byte after it say what an instruction is.
+    const TELLING_BYTES: usize = 3;
+    let Some((content, patched)) = needs_patches(mapping).then(|| patches(mapping)).flatten()
+    else {
+        return;
+    };
+    let code = patched.code.offset..patched.code.offset + patched.code.length;
+    let [start, end] = [code.start, code.end].map(|offset| mapping.address_of(offset, &pages));
+    let [mut original, mut trapped] = [(); 2].map(|()| vec![0; PAGE_BYTES as usize]);
+    for page in (start..end).step_by(PAGE_BYTES as usize) {
+        let offset = mapping.offset_at(page);
+        platform.read_input(content.original.offset + offset, &mut original);
+        platform.read_input(patched.standalone + (offset - code.start), &mut trapped);
+        for at in (0..original.len()).filter(|&at| original[at] != trapped[at]) {
+            let expected = &original[at..original.len().min(at + TELLING_BYTES)];
+            let present = &mut [0; TELLING_BYTES][..expected.len()];
+            if platform.read(page + at as u64, present).is_ok() && present == expected {
+                mapping.poke(platform, page + at as u64, trapped[at]);
+            }
+        }
+    }
 }
 
 /// Called just before `mapping` is made at `pages`.
@@ -51,7 +98,7 @@ fn provide_trampolines(kernel: &mut Kernel, pages: &Range<u64>, mapping: &Mappin
         return Some(());
     }
     let start =
-        load_bias(kernel, content, pages, mapping)?.wrapping_add(patched.trampolines_address);
+        load_bias(kernel, &content, pages, mapping)?.wrapping_add(patched.trampolines_address);
     let place = start..start.checked_add(patched.trampolines.length)?;
     let file_number = mapping.node()?.number;
     let space = kernel.spaces.memory_here();

@@ -91,6 +91,8 @@ pub struct Image {
     pub alignment: u64,
     /// Where in the file the path of the dynamic linker is, with its NUL.
     pub interpreter: Option<Range<u64>>,
+    /// Where in the file the dynamic section is.
+    pub dynamic: Option<Range<u64>>,
     /// The addresses of `.eh_frame_hdr`, unchecked.
     pub unwinding_index: Option<Range<u64>>,
     pub executable_stack: bool,
@@ -130,6 +132,7 @@ impl Image {
             extent: Range { start: u64::MAX, end: 0 },
             alignment: PAGE_BYTES,
             interpreter: None,
+            dynamic: None,
             unwinding_index: None,
             executable_stack: false,
             program_headers_address: 0,
@@ -141,6 +144,9 @@ impl Image {
                 PT_INTERP if image.interpreter.is_none() => {
                     require((2..=MOST_PATH_BYTES).contains(&entry.file_bytes))?;
                     image.interpreter = Some(within(entry.offset, entry.file_bytes, file_bytes)?);
+                }
+                PT_DYNAMIC => {
+                    image.dynamic = within(entry.offset, entry.file_bytes, file_bytes).ok()
                 }
                 PT_GNU_EH_FRAME => {
                     image.unwinding_index =

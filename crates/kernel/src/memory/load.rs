@@ -47,6 +47,9 @@ pub fn load(kernel: &mut Kernel, program: Program) {
         Some(linker) => {
             let linker_bias = find_bias(kernel, linker);
             map_binary(kernel, linker, linker_bias);
+            let extent = &linker.image.extent;
+            kernel.spaces.memory_here().linker =
+                linker_bias + extent.start..linker_bias + extent.end;
             (linker_bias, linker_bias + linker.image.entry)
         }
         None => (0, bias + main.entry),

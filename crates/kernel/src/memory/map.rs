@@ -168,6 +168,7 @@ pub fn protect(
             install(kernel, part, new);
         } else {
             new.realise_protection(kernel.platform, part.clone());
+            code::plant_traps(kernel.platform, &new, part.clone());
             kernel.spaces.memory_here().set(part, new);
         }
     }

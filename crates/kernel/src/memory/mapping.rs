@@ -1,6 +1,7 @@
 //! What is at an address. A [`Mapping`] holds no address of its own, only the distance between
 //! addresses and offsets, so both halves of a split mapping are equal and equal neighbours merge.
 
+use core::cell::OnceCell;
 use core::ops::Range;
 
 use tidelock_protocol::lower::{Content, Patched};
@@ -59,6 +60,8 @@ pub(super) enum Source {
     Written {
         node: Node,
         extent: Rc<Extent>,
+        /// A patched copy of the file as it was when it was first mapped as code.
+        code: OnceCell<Option<Content>>,
     },
     Shared {
         name: Vec<u8>,
@@ -74,7 +77,7 @@ pub(super) enum Source {
     },
 }
 
-/// Which copy of a lower-layer file is mapped.
+/// Which copy of a file's code is mapped.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Edition {
     Original,
@@ -143,7 +146,7 @@ impl Mapping {
         let breakpoints = super::breakpoints::offsets_in(kernel, &node);
         let source = match node.pages(kernel, writes_through)? {
             Pages::Input(content) => Source::Input { node, content },
-            Pages::Store(extent) => Source::Written { node, extent },
+            Pages::Store(extent) => Source::Written { node, extent, code: OnceCell::new() },
             Pages::Zero if traits.contains(Traits::SHARED) => {
                 return Ok(super::share_zeros(kernel, Extent::BYTES, protection, traits));
             }
@@ -247,29 +250,22 @@ impl Mapping {
     pub(super) fn backing_at(&self, address: u64) -> Backing {
         let Some(view) = &self.view else { return Backing::Zero };
         let offset = self.offset_at(address);
-        let start = match &*view.source {
-            Source::Written { extent, .. } | Source::Shared { extent, .. } => {
+        let start = match (&*view.source, self.patched_code()) {
+            (_, Some((code, copy))) if code.contains(&offset) => copy.wrapping_sub(code.start),
+            (Source::Written { extent, .. } | Source::Shared { extent, .. }, _) => {
                 return extent.backing(offset, self.traits.contains(Traits::SHARED));
             }
-            Source::Trampolines { input_offset, .. } => *input_offset,
-            Source::Input { content, .. } => match self.patched_code() {
-                Some((code, copy)) if code.contains(&offset) => copy.wrapping_sub(code.start),
-                _ => content.original.offset,
-            },
+            (Source::Trampolines { input_offset, .. }, _) => *input_offset,
+            (Source::Input { content, .. }, _) => content.original.offset,
         };
         Backing::Input { offset: start.wrapping_add(offset) }
     }
 
     /// The offsets at which its edition isn't the original, and where that copy is in the inputs.
     fn patched_code(&self) -> Option<(Range<u64>, u64)> {
-        let view = self.view.as_ref()?;
-        let Source::Input { content, .. } = &*view.source else { return None };
-        let Patched { code, fast, standalone, .. } = content.patched?;
-        let copy = match view.edition {
-            Edition::Original => return None,
-            Edition::Fast => fast,
-            Edition::Standalone => standalone,
-        };
+        let view = self.view.as_ref().filter(|view| view.edition != Edition::Original)?;
+        let (_, Patched { code, fast, standalone, .. }) = super::code::patches(self)?;
+        let copy = if view.edition == Edition::Fast { fast } else { standalone };
         Some((code.offset..code.offset + code.length, copy))
     }
 

@@ -31,7 +31,7 @@ pub use listing::module_at;
 pub use load::load;
 pub use map::{Placement, map, move_break, protect, unmap};
 pub use mapping::{Mapping, Traits};
-pub use program::{Program, StringRoom, prepare};
+pub use program::{Program, StringRoom, needed_libraries, prepare};
 pub use remap::{Destination, remap};
 pub use shared::{attach, attachments, detach, share_zeros, shared_location};
 pub use space::AddressSpace;

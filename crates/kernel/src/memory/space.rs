@@ -41,6 +41,8 @@ pub struct AddressSpace {
     /// Those strings as they were at the start, for other processes to read.
     pub first_strings: Rc<[u8]>,
     pub executable: Option<crate::filesystem::Node>,
+    /// Where the program's dynamic linker was loaded.
+    pub linker: Range<u64>,
     /// The stack pointer with which the program started.
     pub stack_start: u64,
     /// The contexts of `io_setup`, by address. A forked child has none.
@@ -63,6 +65,7 @@ impl Default for AddressSpace {
             environment: 0..0,
             first_strings: Rc::default(),
             executable: None,
+            linker: 0..0,
             stack_start: 0,
             completions: BTreeMap::new(),
         }

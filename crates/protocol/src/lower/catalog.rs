@@ -58,6 +58,14 @@ impl<'a> Catalog<'a> {
         link.store(start as u64, Release);
     }
 
+    /// What stands for the path of a program that a guest has written, given the XXH3 of its bytes.
+    /// No real path is the same, since those start with a slash.
+    pub fn name_of_program(hash: u128) -> [u8; 17] {
+        let mut name = [0; 17];
+        name[1..].copy_from_slice(&hash.to_le_bytes());
+        name
+    }
+
     fn find(self, key: u128) -> Option<Place<'a>> {
         let mut link = self.0.get(ROOT)?;
         for shift in (0..u128::BITS).step_by(2) {

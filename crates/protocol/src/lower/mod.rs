@@ -21,6 +21,27 @@ use serde::{Deserialize, Serialize};
 /// beside its scenario would change the inputs of its own replay.
 pub const MARKER: &str = ".tidelock-run";
 
+/// How each kind of file starts that Tidelock makes from a run. The scenario's folder is shown
+/// without them, because a program that lists it would otherwise change with every report.
+pub mod exports {
+    pub const REPORT: &str = "<!doctype html>\n<!-- A Tidelock report -->\n";
+    pub const PERFETTO: &str = r#"{"otherData":{"source":"tidelock"},"#;
+    /// Nanoseconds, version 2.4, and a mark in the second of two words that readers must ignore.
+    pub const PCAP: &[u8] = b"\x4d\x3c\xb2\xa1\x02\0\x04\0\0\0\0\0TdLk";
+
+    pub const ALL: [&[u8]; 3] = [REPORT.as_bytes(), PERFETTO.as_bytes(), PCAP];
+}
+
+/// The dynamic linker's view of `/etc/ld.so.cache`, which holds only what a host's programs need.
+/// Guests can't reach these paths.
+pub mod linker {
+    /// This and `/NAME` is a link to the library of that name, if the real cache finds it outside
+    /// the directories that the linker searches anyway.
+    pub const PLACES: &str = "/.tidelock-linker/places";
+    /// This, followed by `/NAME` for any number of those, is a cache that holds just them.
+    pub const CACHE: &str = "/.tidelock-linker/cache";
+}
+
 /// Guests find these all but empty, whatever the machine has left in them.
 pub const SCRATCH_FOLDERS: [&str; 4] = ["/tmp", "/var/tmp", "/run", "/dev/shm"];
 

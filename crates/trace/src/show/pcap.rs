@@ -7,17 +7,17 @@ use std::io::{self, Write};
 
 use tidelock_net::wire::fill_checksums;
 use tidelock_protocol::Instant;
+use tidelock_protocol::lower::exports;
 use tidelock_protocol::time::START_OF_RUN;
 
 use crate::{Filter, Journey, Result, Run};
 
-const MAGIC_FOR_NANOSECONDS: u32 = 0xa1b2_3c4d;
-const VERSION_2_4: u32 = 4 << 16 | 2;
 const SNAP_LENGTH: u32 = 1 << 18;
 const LINKTYPE_RAW: u32 = 101;
 
 pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
-    write_words(out, &[MAGIC_FOR_NANOSECONDS, VERSION_2_4, 0, 0, SNAP_LENGTH, LINKTYPE_RAW])?;
+    out.write_all(exports::PCAP)?;
+    write_words(out, &[SNAP_LENGTH, LINKTYPE_RAW])?;
     // Journeys come in the order of sending, and none is seen before it was sent.
     let mut held = BTreeMap::new();
     run.journeys(filter, |journey| {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use serde_json::{Value, json};
+use tidelock_protocol::lower::exports;
 use tidelock_protocol::record::{Crossing, Dropped, Event, Record};
 use tidelock_protocol::{HostId, Instant};
 
@@ -37,7 +38,8 @@ pub fn perfetto(
     signatures: Signatures,
     out: &mut dyn Write,
 ) -> Result<()> {
-    out.write_all(br#"{"displayTimeUnit":"ns","traceEvents":["#)?;
+    out.write_all(exports::PERFETTO.as_bytes())?;
+    out.write_all(br#""displayTimeUnit":"ns","traceEvents":["#)?;
     let mut timeline = Timeline { run, out, is_empty: true, tracks: Vec::new(), earlier_tracks: 0 };
     let hosts: BTreeSet<HostId> = run.cursors(filter).map(|(host, _)| host).collect();
     for (host, mut cursor) in run.cursors(filter) {

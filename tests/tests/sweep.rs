@@ -103,7 +103,7 @@ fn another_scenario_or_program_never_mixes_in() {
     bench.tidelock(&format!("{SWEEP} 1..4")).expect(2).says("/od was");
 
     fs::remove_dir_all(bench.path("tiny")).unwrap();
-    bench.tidelock("sweep --store store --seeds 1..4").expect(0).says("4 passed");
+    bench.tidelock("sweep --allow-checkers --store store --seeds 1..4").expect(0).says("4 passed");
     let mut fetch = bench.command("fetch store --seed 4 --out run4 --bundle bundle".split(' '));
     execute(fetch.env("XDG_CACHE_HOME", bench.path("cache"))).expect(0);
     bench.tidelock("replay bundle").expect(0).says("identical");
@@ -140,8 +140,11 @@ fn what_the_store_lacks_for_now_is_no_failure_of_the_sweep() {
     bench.tidelock(&format!("{SWEEP} 1..1")).expect(0);
     fs::remove_dir_all(bench.path("store/cache")).unwrap();
     fs::rename(bench.path("store/contents"), bench.path("contents")).unwrap();
-    bench.tidelock("sweep --store store --seeds 1..2").expect(4).says("is missing from the store");
+    bench
+        .tidelock("sweep --allow-checkers --store store --seeds 1..2")
+        .expect(4)
+        .says("is missing from the store");
     bench.tidelock("verify store").expect(1);
     fs::rename(bench.path("contents"), bench.path("store/contents")).unwrap();
-    bench.tidelock("sweep --store store --seeds 1..2").expect(0);
+    bench.tidelock("sweep --allow-checkers --store store --seeds 1..2").expect(0);
 }

@@ -21,10 +21,25 @@ function lastWords({ host, at_ns }) {
   return line && html("span", { class: "stderr" }, "\n", line);
 }
 
+// A row for each signature, so that many failures of one kind hide no other.
+function signatures() {
+  const bySignature = new Map();
+  for (const failure of data.failures) {
+    if (!bySignature.has(failure.signature)) bySignature.set(failure.signature, []);
+    bySignature.get(failure.signature).push(failure);
+  }
+  return bySignature.size > 0 && table([
+    ["Signature", ([first]) => harmless(first.signature)],
+    ["Failures", (failures) => count(failures.length), "number"],
+    ["First", ([first]) => first.at_ns !== null && seconds(first.at_ns), "number"],
+  ], [...bySignature.values()], { first: bySignature.size });
+}
+
 function verdictSection() {
   return html("section", { id: "verdict" },
     html("h1", {}, `Seed ${data.seed} `, html("span", { class: data.outcome }, data.outcome)),
-    data.signature && html("p", {}, data.signature),
+    signatures(),
+    (data.skipped ?? []).map((name) => html("p", { class: "failed" }, `The check ${name} was skipped.`)),
     figures([
       [count(data.hosts.length), "hosts"],
       [duration(data.ended_ns), "simulated"],

@@ -1,13 +1,21 @@
 // A sweep: the totals, the failures by signature, and a map with a cell for every seed.
 
-const seeds = data.groups.flatMap((group) => group.seeds.map((seed, place) => ({ seed, group, place })));
+// A seed that failed in several ways is in several groups.
+const bySeed = new Map();
+for (const group of data.groups) {
+  group.seeds.forEach((seed, place) => {
+    if (!bySeed.has(seed)) bySeed.set(seed, { seed, group, place, signatures: [] });
+    if (group.signature) bySeed.get(seed).signatures.push(group.signature);
+  });
+}
+const seeds = [...bySeed.values()];
 seeds.sort((a, b) => a.seed.length - b.seed.length || (a.seed < b.seed ? -1 : 1));
 const isFine = (group) => group.outcome === "passed" || group.outcome === "screened";
 const outcomeOf = (group) => html("span", { class: group.outcome }, group.outcome);
 
 function totals() {
   const byOutcome = new Map();
-  for (const { outcome, seeds } of data.groups) byOutcome.set(outcome, (byOutcome.get(outcome) ?? 0) + seeds.length);
+  for (const { group: { outcome } } of bySeed.values()) byOutcome.set(outcome, (byOutcome.get(outcome) ?? 0) + 1);
   return html("section", { id: "verdict" },
     html("h1", {}, "Sweep of ", data.title),
     figures([[count(seeds.length), "seeds"], ...[...byOutcome].map(([name, total]) => [count(total), name, name])]),
@@ -44,8 +52,8 @@ function seedMap() {
   const columns = Math.floor(WIDTH / size);
   const canvas = html("canvas", { width: WIDTH, height: Math.ceil(seeds.length / columns) * size });
   const detail = html("div", {}, note("Point at a cell, or type a seed."));
-  const describe = ({ seed, group, place }) => show(detail,
-    html("p", {}, `Seed ${seed}: `, outcomeOf(group), " ", group.signature),
+  const describe = ({ seed, group, place, signatures }) => show(detail,
+    html("p", {}, `Seed ${seed}: `, outcomeOf(group), " ", signatures.join("; ")),
     group.replays[place] && command(group.replays[place]));
   canvas.addEventListener("mousemove", ({ offsetX, offsetY }) => {
     const cell = (offset) => Math.floor((offset * WIDTH) / canvas.clientWidth / size);

@@ -11,8 +11,8 @@ use crate::page::page;
 pub struct Seed {
     pub seed: u64,
     pub outcome: SeedOutcome,
-    /// Why it didn't pass. Seeds with the same outcome and signature are shown together.
-    pub signature: Option<String>,
+    /// Why it didn't pass. It is shown under each, with the seeds that have the same outcome.
+    pub signatures: Vec<String>,
     /// The command that replays it. Those of seeds that passed are left out of the page.
     pub replay: String,
 }
@@ -38,6 +38,7 @@ impl From<Outcome> for SeedOutcome {
             Outcome::Passed => Self::Passed,
             Outcome::Failed => Self::Failed,
             Outcome::Stopped => Self::Stopped,
+            Outcome::Unchecked => Self::Unfinished,
         }
     }
 }
@@ -65,8 +66,12 @@ pub fn sweep_report(title: &str, totals: &str, seeds: &[Seed], notes: &[String])
     let mut sorted: Vec<&Seed> = seeds.iter().collect();
     sorted.sort_by_key(|seed| seed.seed);
     let mut groups = BTreeMap::new();
-    for Seed { seed, outcome, signature, replay } in sorted {
-        let (outcome, signature) = (*outcome, signature.as_deref());
+    let entries = sorted.into_iter().flat_map(|seed| {
+        let none = seed.signatures.is_empty().then_some(None);
+        let signatures = seed.signatures.iter().map(|it| Some(it.as_str())).chain(none);
+        signatures.map(move |signature| (seed, signature))
+    });
+    for (&Seed { seed, outcome, ref replay, .. }, signature) in entries {
         let empty = || Group { outcome, signature, seeds: Vec::new(), replays: Vec::new() };
         let group = groups.entry((outcome, signature)).or_insert_with(empty);
         group.seeds.push(seed.to_string());

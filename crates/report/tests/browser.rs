@@ -113,8 +113,8 @@ fn output_can_be_searched_and_is_only_text() {
 fn a_sweep_of_100_000_seeds_makes_a_small_page() {
     let seed = |seed: u64| {
         let outcome = if seed % 2000 == 41 { SeedOutcome::Failed } else { SeedOutcome::Passed };
-        let signature = (outcome == SeedOutcome::Failed).then(|| HOSTILE.into());
-        Seed { seed, outcome, signature, replay: format!("replay seed {seed}!") }
+        let signatures = Vec::from_iter((outcome == SeedOutcome::Failed).then(|| HOSTILE.into()));
+        Seed { seed, outcome, signatures, replay: format!("replay seed {seed}!") }
     };
     let seeds: Vec<_> = (1..100_000).chain([u64::MAX]).map(seed).collect();
     let page = sweep_report(HOSTILE, "the totals", &seeds, &["a note".into()]);
@@ -134,7 +134,7 @@ fn a_rate_counts_only_seeds_that_have_run() {
             8 => SeedOutcome::Failed,
             _ => SeedOutcome::Unfinished,
         };
-        Seed { seed, outcome, signature: None, replay: String::new() }
+        Seed { seed, outcome, signatures: Vec::new(), replay: String::new() }
     };
     let page = sweep_report("cut short", "", &(1..=2000).map(seed).collect::<Vec<_>>(), &[]);
     assert_has(&shown(&page, &type_in("8")), &[">1 in 8<"]);

@@ -125,9 +125,9 @@ pub struct Finished {
 
 impl<'a> Attempt<'a> {
     pub fn new(scenario: &'a Scenario, seed: u64, source: Source) -> Result<Self> {
-        for check in scenario.checks() {
+        for check in scenario.checks().iter().filter(|_| scenario.are_checkers_allowed()) {
             if let Requirement::Checker(checker) = &check.requirement {
-                checks::checker::look_for(checker)?;
+                checks::checker::look_for(checker, scenario)?;
             }
         }
         let mut looked_at = Listing::default();
@@ -175,11 +175,12 @@ impl<'a> Attempt<'a> {
 
         let draft = writer.finish()?;
         let mut evidence = checks::Evidence {
+            scenario: self.scenario,
             resolved: &self.resolved,
             draft: &draft,
             watch: &mut || watch(summary.end),
         };
-        let verdict = verdict::judge(self.scenario, summary.stopped_by, &mut evidence)?;
+        let verdict = verdict::judge(summary.stopped_by, &mut evidence)?;
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
         let settings = recipe::attach(self.scenario, &draft)?;

@@ -4,7 +4,7 @@
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::{HostFault, HostPlan};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_scenario::{FinalState, Scenario, Signal};
+use tidelock_scenario::{FinalState, Requirement, Signal};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::{End, Process, Stop};
 use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
@@ -15,30 +15,39 @@ use crate::checks::{self, Evidence};
 /// A process that dies this soon after a fault was aimed at it has died of the fault.
 const FAULT_GRACE: Span = Span::from_millis(10);
 
-pub fn judge(
-    scenario: &Scenario,
-    stopped_by: Option<HostId>,
-    evidence: &mut Evidence<'_>,
-) -> Result<Verdict> {
+pub fn judge(stopped_by: Option<HostId>, evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
     let mut verdict = Verdict::default();
-    if let Some(host) = stopped_by {
-        let summary = &hosts[host.index()];
-        let stop = summary.stop.iter().map(|stop| named_error(world.name(host), summary, stop));
-        verdict.failures.extend(stop);
-        return Ok(conclude(Outcome::Stopped, verdict));
-    }
     for (host, (summary, expected)) in
         world.hosts().zip(hosts.iter().zip(&resolved.expected_final_states))
     {
         let plan = world.plan(host);
         verdict.failures.extend(final_states(&plan, summary, expected, world.stop_time()));
     }
+    let scenario = evidence.scenario;
+    // A checker expects the files of a whole run.
+    let runs_checkers = scenario.are_checkers_allowed() && stopped_by.is_none();
     for check in scenario.checks() {
-        checks::evaluate(check, evidence, &mut verdict)?;
+        match check.requirement {
+            Requirement::Checker(_) if !runs_checkers => verdict.skipped.push(check.name.clone()),
+            _ => checks::evaluate(check, evidence, &mut verdict)?,
+        }
     }
-    let outcome = if verdict.failures.is_empty() { Outcome::Passed } else { Outcome::Failed };
+    if let Some(host) = stopped_by {
+        let summary = &hosts[host.index()];
+        if let Some(stop) = &summary.stop {
+            // What was still to come, such as an exit or a line that must be printed, is unknown.
+            verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < stop.at));
+            verdict.failures.push(named_error(world.name(host), summary, stop));
+        }
+        return Ok(conclude(Outcome::Stopped, verdict));
+    }
+    let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
+        (false, _) => Outcome::Failed,
+        (true, false) => Outcome::Unchecked,
+        (true, true) => Outcome::Passed,
+    };
     Ok(conclude(outcome, verdict))
 }
 

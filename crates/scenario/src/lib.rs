@@ -21,7 +21,7 @@ use std::{fs, io};
 
 use tidelock_protocol::Instant;
 
-pub use crate::checks::{Check, Checker, Pattern, Requirement};
+pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
 use crate::document::Document;
 pub use crate::document::{Fault, FaultKind, FinalState, Signal, json_schema};
 pub use crate::error::Error;
@@ -46,17 +46,19 @@ pub struct Scenario {
     network: Network,
     places: Places,
     checks: Vec<Check>,
+    are_checkers_allowed: bool,
 }
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
-        Self::build(text, path, places::read_side_file)
+        Ok(Self { are_checkers_allowed: true, ..Self::build(text, path, places::read_side_file)? })
     }
 
     /// Makes the scenario again from its [`text`](Self::text) and its
     /// [`side_files`](Self::side_files), reading nothing. `path` is where the file was: it is shown
-    /// in errors, and the real side of each mount is relative to it.
+    /// in errors, and the real side of each mount is relative to it. The text may be a stranger's, so
+    /// its checkers are not [allowed](Self::allow_checkers) yet.
     pub fn parse(
         text: &str,
         path: &Path,
@@ -87,13 +89,23 @@ impl Scenario {
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             faults::validate(&document, &hosts)?;
-            let checks = checks::read(&document, &hosts, &places)?;
+            let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;
             Ok((document, hosts, network, places, checks))
         };
         let (document, hosts, network, places, checks) =
             check().map_err(|mistake| mistake.in_file(path, &text))?;
         let path = path.to_owned();
-        Ok(Self { path, text, side_files, document, hosts, network, places, checks })
+        Ok(Self {
+            path,
+            text,
+            side_files,
+            document,
+            hosts,
+            network,
+            places,
+            checks,
+            are_checkers_allowed: false,
+        })
     }
 
     /// Makes every draw for `seed`. `look` says what guests will find at a path.
@@ -110,7 +122,7 @@ impl Scenario {
         &self.text
     }
 
-    /// What else was read, such as a graph, by the name that the scenario gives it.
+    /// What else was read, such as a graph or a checker, by the name that the scenario gives it.
     pub fn side_files(&self) -> &BTreeMap<String, Vec<u8>> {
         &self.side_files
     }
@@ -175,18 +187,14 @@ impl Scenario {
         &self.checks
     }
 
-    /// The programs that checks run on the real machine, so that copies can stand in for them.
-    pub fn checkers_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        self.checks.iter_mut().filter_map(|check| match &mut check.requirement {
-            Requirement::Checker(checker) => Some(&mut checker.program),
-            _ => None,
-        })
+    /// Whether checkers may run on this machine. Those of a file that the user named may.
+    pub fn are_checkers_allowed(&self) -> bool {
+        self.are_checkers_allowed
     }
 
-    /// Removes the checks that run a program on the real machine, and returns their names.
-    pub fn drop_checkers(&mut self) -> Vec<String> {
-        let is_checker = |check: &mut Check| matches!(check.requirement, Requirement::Checker(_));
-        self.checks.extract_if(.., is_checker).map(|check| check.name).collect()
+    /// Call this only on the user's word.
+    pub fn allow_checkers(&mut self) {
+        self.are_checkers_allowed = true;
     }
 
     /// What the user should be told once, before the run.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use tidelock_protocol::world::SCENARIO_FOLDER;
+use walkdir::WalkDir;
 
 use crate::ReadSideFile;
 use crate::document::{Document, Located};
@@ -22,6 +23,9 @@ const RUN_FOLDER: &str = "/scenario/run";
 
 /// tornettools leaves its template here, and names it only on Shadow's command line.
 const CUSTOMARY_TEMPLATE: &str = "shadow.data.template";
+
+/// After a folder's name, this makes the name of a side file that lists all the files below it.
+pub const WHOLE_FOLDER: &str = "/**";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mount {
@@ -212,6 +216,25 @@ pub fn folder_of(scenario: &Path) -> PathBuf {
 }
 
 pub fn read_side_file(folder: &Path, name: &str) -> io::Result<Vec<u8>> {
+    if let Some(name) = name.strip_suffix(WHOLE_FOLDER) {
+        return list_files_below(&real_path(folder, name));
+    }
     let path = real_path(folder, name);
+    if !path.is_file() && !path.metadata()?.is_dir() {
+        return Err(io::Error::other("it is no regular file"));
+    }
     if name.ends_with('/') { fs::read_dir(path).map(|_| Vec::new()) } else { fs::read(path) }
+}
+
+/// A relative path on each line, in order.
+fn list_files_below(folder: &Path) -> io::Result<Vec<u8>> {
+    fs::read_dir(folder)?;
+    let mut listing = String::new();
+    for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
+        let entry = entry?;
+        if let (true, Ok(path)) = (entry.file_type().is_file(), entry.path().strip_prefix(folder)) {
+            listing += &format!("{}\n", path.display());
+        }
+    }
+    Ok(listing.into())
 }

@@ -2,8 +2,6 @@
 //! scenario, program or simulator can never mix in.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +10,6 @@ use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, VERSION, source_of};
 use tidelock_scenario::Scenario;
 
-use crate::error::cannot;
 use crate::layers::Origin;
 use crate::{Error, Result};
 
@@ -21,10 +18,9 @@ pub struct Definition {
     pub version: String,
     /// Where the scenario was. It is stored empty, so that it is no part of the hash.
     pub path: PathBuf,
-    pub(crate) text: String,
+    pub text: String,
+    /// Such as a graph, and the files of checkers.
     pub(crate) side_files: BTreeMap<String, Hash>,
-    /// For each check that runs a program. One without a slash in its name is the worker's own.
-    pub(crate) checkers: Vec<Option<Hash>>,
     pub(crate) keeps_payloads: bool,
     pub(crate) hosts: u64,
     /// The start of the bundle: the programs, and the folders that the scenario includes.
@@ -35,13 +31,13 @@ pub struct Definition {
 pub struct Proposal {
     pub(crate) definition: Definition,
     pub(crate) origin: Origin,
-    /// Side files and checkers.
+    /// The side files.
     pub(crate) files: Vec<Vec<u8>>,
 }
 
 impl Proposal {
     /// Finds whatever would keep `seed` from starting.
-    pub fn new(mut scenario: Scenario, seed: u64, keeps_payloads: bool) -> Result<Self> {
+    pub fn new(scenario: Scenario, seed: u64, keeps_payloads: bool) -> Result<Self> {
         let source = source_of(&scenario)?;
         let attempt = Attempt::new(&scenario, seed, source.clone())?;
         let hosts = attempt.resolved().world().host_count() as u64;
@@ -60,20 +56,12 @@ impl Proposal {
             files.push(bytes);
             hash
         };
-        let mut checkers = Vec::new();
-        for program in scenario.checkers_mut() {
-            let bytes = program.is_absolute().then(|| fs::read(&*program)).transpose();
-            let help = "correct the check's `run`";
-            let bytes = bytes.map_err(|error| Error::refused(cannot("read", program)(error), help));
-            checkers.push(bytes?.map(&mut keep));
-        }
         let side_files = scenario.side_files().iter();
         let definition = Definition {
             version: VERSION.into(),
             path: scenario.absolute_path(),
             text: scenario.text().into(),
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
-            checkers,
             keeps_payloads,
             hosts,
             inputs,
@@ -97,8 +85,7 @@ impl Definition {
     pub(crate) fn difference(&self, other: &Self) -> Option<&'static str> {
         let comparisons = [
             (self.text == other.text, "another scenario"),
-            (self.side_files == other.side_files, "a scenario with other side files"),
-            (self.checkers == other.checkers, "a scenario with another checker"),
+            (self.side_files == other.side_files, "another checker, or other side files"),
             (self.keeps_payloads == other.keeps_payloads, "the other choice of --payloads"),
         ];
         comparisons.into_iter().find_map(|(is_equal, what)| (!is_equal).then_some(what))
@@ -106,7 +93,7 @@ impl Definition {
 
     /// The contents that are needed beside those that guests read.
     pub(crate) fn files(&self) -> impl Iterator<Item = Hash> {
-        self.side_files.values().chain(self.checkers.iter().flatten()).copied()
+        self.side_files.values().copied()
     }
 
     pub(crate) fn scenario(&self, contents: &ContentFolder) -> Result<Scenario> {
@@ -115,21 +102,5 @@ impl Definition {
             side_files.insert(name.clone(), contents.read(hash)?);
         }
         Ok(Scenario::parse(&self.text, &self.path, &side_files)?)
-    }
-
-    /// For a machine that lacks the checkers, or has others in their place.
-    pub(crate) fn use_copies_of_checkers(
-        &self,
-        scenario: &mut Scenario,
-        contents: &ContentFolder,
-    ) -> Result<()> {
-        for (program, hash) in scenario.checkers_mut().zip(&self.checkers) {
-            if let &Some(hash) = hash {
-                *program = contents.path(hash);
-                let executable = PermissionsExt::from_mode(0o700);
-                fs::set_permissions(&*program, executable).map_err(cannot("prepare", program))?;
-            }
-        }
-        Ok(())
     }
 }

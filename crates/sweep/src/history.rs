@@ -53,7 +53,7 @@ pub enum State<'a> {
     /// It passed, and its trace was not kept.
     Screened(&'a Answer),
     Finished(&'a Answer),
-    /// An answer for each digest.
+    /// An answer for each digest, and for each verdict that a checker gave of one digest.
     Diverged(Vec<&'a Answer>),
 }
 
@@ -118,9 +118,10 @@ impl History {
     }
 
     pub fn state(&self) -> State<'_> {
-        let by_digest: BTreeMap<_, _> = self.answers().map(|it| (it.digest, it)).collect();
-        if by_digest.len() > 1 {
-            return State::Diverged(by_digest.into_values().collect());
+        let distinct: BTreeMap<_, _> =
+            self.answers().map(|it| ((it.digest, &it.failures), it)).collect();
+        if distinct.len() > 1 {
+            return State::Diverged(distinct.into_values().collect());
         }
         if let Some((_, first)) = self.copies().min_by_key(|(_, answer)| answer.finished_ms) {
             return State::Finished(first);

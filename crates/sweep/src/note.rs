@@ -38,7 +38,8 @@ pub(crate) enum Event {
 pub struct Answer {
     pub digest: Digest,
     pub outcome: Outcome,
-    pub signature: Option<String>,
+    /// Every distinct signature, the earliest first.
+    pub failures: Vec<String>,
     /// Assertions that some seed must meet, and whether this one did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sometimes: BTreeMap<String, bool>,

@@ -268,7 +268,7 @@ impl Runner {
         let answer = Answer {
             digest,
             outcome: verdict.outcome,
-            signature: verdict.signature,
+            failures: verdict.signatures(),
             sometimes: verdict.sometimes,
             worker: self.name.clone(),
             is_rerun,

@@ -1,5 +1,6 @@
 //! What `run` and `replay` share: the options, the progress bar, Ctrl-C, and the summary.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -12,7 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use tidelock_protocol::Instant;
 use tidelock_runner::{Attempt, Finished, Options};
 use tidelock_trace::show::call_name;
-use tidelock_trace::{Durability, Failure, Outcome};
+use tidelock_trace::{Durability, Failure, Outcome, Verdict};
 
 use crate::error::{Exit, Result};
 use crate::output::note;
@@ -128,16 +129,7 @@ pub fn summarise(finished: &Finished) -> Exit {
         }),
     );
     let outcome = manifest.verdict.outcome;
-    list(
-        "failures",
-        manifest.verdict.failures.iter().map(|Failure { host, at_ns, text, .. }| {
-            match (outcome, host, at_ns) {
-                (Outcome::Stopped, ..) => format!("error: {text}"),
-                (_, Some(host), Some(at)) => format!("failed: {host} at {at}: {text}"),
-                _ => format!("failed: {text}"),
-            }
-        }),
-    );
+    list_failures(&manifest.verdict);
 
     let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
     list(
@@ -154,9 +146,26 @@ pub fn summarise(finished: &Finished) -> Exit {
     ));
     match outcome {
         Outcome::Passed => Exit::Passed,
-        Outcome::Failed => Exit::Failed,
+        Outcome::Failed | Outcome::Unchecked => Exit::Failed,
         Outcome::Stopped => Exit::Stopped,
     }
+}
+
+/// The first failure of each signature comes first, so that many of one kind hide no other.
+fn list_failures(verdict: &Verdict) {
+    let mut failures = &verdict.failures[..];
+    let stop = (verdict.outcome == Outcome::Stopped).then(|| failures.split_off_last()).flatten();
+    let mut seen = BTreeSet::new();
+    let (firsts, repeats): (Vec<_>, Vec<_>) =
+        failures.iter().partition(|failure| seen.insert(&failure.signature));
+    let line = |Failure { host, at_ns, text, .. }: &Failure| match (host, at_ns) {
+        (Some(host), Some(at)) => format!("failed: {host} at {at}: {text}"),
+        _ => format!("failed: {text}"),
+    };
+    firsts.into_iter().map(line).for_each(note);
+    list("failures of those kinds", repeats.into_iter().map(line));
+    verdict.skipped.iter().for_each(|name| note(format_args!("skipped: check `{name}`")));
+    stop.into_iter().for_each(|stop| note(format_args!("error: {}", stop.text)));
 }
 
 fn list(what: &str, mut lines: impl Iterator<Item = String>) {

@@ -3,6 +3,7 @@
 
 mod arguments;
 mod attempt;
+mod checkers;
 mod commands;
 mod error;
 mod hints;
@@ -66,7 +67,7 @@ enum Command {
     Completions(commands::completions::Completions),
 
     #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
-    RunForWorker,
+    RunForWorker(checkers::Checkers),
 }
 
 impl Command {
@@ -83,7 +84,9 @@ impl Command {
             Self::Results(command) => command.execute(),
             Self::Fetch(command) => command.execute(),
             Self::Collect(command) => command.execute(),
-            Self::RunForWorker => Ok(tidelock_sweep::serve_parent().map(|()| Exit::Passed)?),
+            Self::RunForWorker(checkers) => {
+                Ok(tidelock_sweep::serve_parent(checkers.allow_checkers).map(|()| Exit::Passed)?)
+            }
             Self::Shrink(command) => command.execute(),
             Self::Verify(command) => command.execute(),
             Self::Diff(command) => command.execute(),

@@ -1,7 +1,7 @@
 //! `manifest.json`: what a run was, how it came out, and a checksum of everything in its folder.
 //! Its last field is the checksum of all the bytes before that field, so it vouches for itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -47,13 +47,25 @@ pub struct Manifest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     pub outcome: Outcome,
-    /// The same for runs that failed in the same way.
+    /// That of the earliest failure.
     pub signature: Option<String>,
     /// In order of time.
     pub failures: Vec<Failure>,
     /// Assertions that some run of a sweep must meet, and whether this one did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sometimes: BTreeMap<String, bool>,
+    /// The names of the checks that were not made. A run that has any has not passed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped: Vec<String>,
+}
+
+impl Verdict {
+    /// Every distinct signature, in the order of the first failure that has it.
+    pub fn signatures(&self) -> Vec<String> {
+        let mut seen = BTreeSet::new();
+        let all = self.failures.iter().map(|failure| &failure.signature);
+        all.filter(|signature| seen.insert(*signature)).cloned().collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,6 +76,8 @@ pub enum Outcome {
     Failed,
     /// By a named error.
     Stopped,
+    /// Nothing failed, but a check was skipped.
+    Unchecked,
 }
 
 impl fmt::Display for Outcome {
@@ -72,6 +86,7 @@ impl fmt::Display for Outcome {
             Self::Passed => "passed",
             Self::Failed => "failed",
             Self::Stopped => "stopped",
+            Self::Unchecked => "unchecked",
         })
     }
 }

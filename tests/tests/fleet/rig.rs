@@ -54,7 +54,10 @@ impl Rig {
         for worker in 0..WORKERS {
             if self.clients.get_mut(&worker).is_none_or(|process| process.check().is_err()) {
                 let cache = self.bench.path(format!("cache{worker}"));
-                self.start_client(worker, &format!("worker --jobs 2 --cache {}", cache.display()));
+                self.start_client(
+                    worker,
+                    &format!("worker --allow-checkers --jobs 2 --cache {}", cache.display()),
+                );
             }
         }
     }

@@ -71,7 +71,7 @@ fn credentials_and_tls_work_and_no_secret_is_logged_or_stored() {
     ];
     rig.bench.write("tiny/scenario.yaml", TINY.replace("./gate", "\"sh -c 'env; false'\""));
     let places = format!("--store {STORE} --queue tls://hunter:{PASSWORD}@{host}:14443");
-    let worker = format!("worker --jobs 1 --metrics {host}:19464 {places}");
+    let worker = format!("worker --allow-checkers --jobs 1 --metrics {host}:19464 {places}");
     let log = rig.bench.path("worker.log");
     let _worker =
         Process::start(binary("tidelock"), &log, |it| rig.prepare(it).args(worker.split(' ')));

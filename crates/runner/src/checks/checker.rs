@@ -1,21 +1,23 @@
 //! A real program of the user's that judges a run's outputs.
 //!
-//! It works on a copy of `hosts/`, so nothing it does there changes the run. Running out of real
-//! time says more about the machine than about the run, so that gives no result, not a failure.
+//! It runs from copies of its pinned files, and works on a copy of `hosts/`, so nothing it does
+//! there changes the run. Running out of real time, or being killed from outside, says more about
+//! the machine than about the run, so that gives no result, and not a failure.
 
 use std::io::{self, PipeReader, Read};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::path::{Component, Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use rustix::fs::{Access, access};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
+use rustix::process::{Pid, Signal, kill_process_group};
+use tempfile::TempDir;
 use tidelock_protocol::HostId;
-use tidelock_scenario::Checker;
+use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::layout;
 
 use super::{Evidence, excerpt};
@@ -26,16 +28,33 @@ const SHOWN_LINES: usize = 20;
 const POLL: Duration = Duration::from_millis(2);
 /// For the output's end, which a descendant that left the process group can put off for ever.
 const LAST_WORDS: Duration = Duration::from_secs(5);
+/// The signals that come from the machine or its operator, and not from a program's own fault.
+const OUTSIDE_SIGNALS: [Signal; 7] = [
+    Signal::HUP,
+    Signal::INT,
+    Signal::QUIT,
+    Signal::KILL,
+    Signal::TERM,
+    Signal::XCPU,
+    Signal::XFSZ,
+];
+const ELF_MAGIC: &[u8] = b"\x7fELF";
 
 /// So that a missing checker is found before the run, and not after it.
-pub fn look_for(checker: &Checker) -> Result<()> {
+pub fn look_for(checker: &Checker, scenario: &Scenario) -> Result<()> {
     let folders = env::var_os("PATH").unwrap_or_default();
     // An absolute path replaces the folder that it is joined to.
     let mut places = env::split_paths(&folders).map(|folder| folder.join(&checker.program));
-    match places.any(|path| path.is_file() && access(&path, Access::EXEC_OK).is_ok()) {
-        true => Ok(()),
-        false => Err(Error::NoChecker(checker.program.clone())),
-    }
+    let is_there = match pinned_program(checker, scenario) {
+        Some(bytes) => bytes.starts_with(b"#!") || bytes.starts_with(ELF_MAGIC),
+        None if !checker.is_installed() => false,
+        None => places.any(|path| path.is_file() && access(&path, Access::EXEC_OK).is_ok()),
+    };
+    if is_there { Ok(()) } else { Err(Error::NoChecker(checker.program.clone())) }
+}
+
+fn pinned_program<'a>(checker: &Checker, scenario: &'a Scenario) -> Option<&'a [u8]> {
+    checker.files.get(&checker.program).map(|name| &*scenario.side_files()[name])
 }
 
 /// What is wrong with the run, if the checker finds anything.
@@ -45,40 +64,81 @@ pub fn run(
     evidence: &mut Evidence<'_>,
 ) -> Result<Option<String>> {
     let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
-    let outputs = copy_outputs(hosts, evidence).map_err(failed)?;
-    let (mut child, said) = start(checker, outputs.path(), evidence).map_err(failed)?;
+    let copies = Copies::make(checker, hosts, evidence).map_err(failed)?;
+    let group = ProcessGroup::create().map_err(failed)?;
+    let (mut child, said) = start(checker, &copies, &group, evidence).map_err(failed)?;
     let said = listen(said);
-    let waited = wait(&child, checker, evidence);
-    // It has not been reaped, so its group's id is still its own.
-    kill_process_group(Pid::from_child(&child), Signal::KILL).ok();
-    let status = child.wait().map_err(failed)?;
+    let waited = wait(&mut child, checker, evidence);
+    drop(group);
+    // It may have left the group.
+    let status = child.kill().and_then(|()| child.wait()).map_err(failed)?;
     waited?;
-    if status.signal() == Some(Signal::KILL.as_raw()) {
-        return Err(failed(io::Error::other("it was killed, perhaps for want of memory")));
+    if was_killed_from_outside(status) {
+        return Err(failed(io::Error::other(format!("it was killed from outside ({status})"))));
     }
     Ok((!status.success()).then(|| {
         let said = said.recv_timeout(LAST_WORDS).unwrap_or_default();
         let said = String::from_utf8_lossy(&said);
+        let said = said.replace(&*copies.files().to_string_lossy(), "(pinned)");
         let lines = said.lines().take(SHOWN_LINES);
         lines.fold(status.to_string(), |text, line| text + "\n  " + &excerpt(line))
     }))
 }
 
+/// A shell whose command is killed exits with 128 plus the signal's number.
+fn was_killed_from_outside(status: ExitStatus) -> bool {
+    let number = status.signal().or(status.code().map(|code| code - 128));
+    OUTSIDE_SIGNALS.iter().any(|signal| Some(signal.as_raw()) == number)
+}
+
+/// A process group that is killed when this is dropped, and also if we are killed first: its leader
+/// is a shell that waits for the end of a pipe from us.
+struct ProcessGroup(Child);
+
+impl ProcessGroup {
+    fn create() -> io::Result<Self> {
+        let mut leader = Command::new("/bin/sh");
+        leader.args(["-c", "trap '' HUP INT TERM; read line; kill -s KILL 0"]).process_group(0);
+        leader.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
+    }
+
+    fn id(&self) -> Pid {
+        Pid::from_child(&self.0)
+    }
+}
+
+impl Drop for ProcessGroup {
+    fn drop(&mut self) {
+        // The leader has not been reaped, so the id is still this group's.
+        kill_process_group(self.id(), Signal::KILL).ok();
+        self.0.wait().ok();
+    }
+}
+
 fn start(
     checker: &Checker,
-    folder: &Path,
+    copies: &Copies,
+    group: &ProcessGroup,
     evidence: &Evidence<'_>,
 ) -> io::Result<(Child, PipeReader)> {
+    // A binary may find its libraries by its own path, so it runs in place while it is unchanged.
+    let is_unchanged_binary = |pinned: &[u8]| {
+        pinned.starts_with(ELF_MAGIC) && fs::read(&checker.program).is_ok_and(|now| now == pinned)
+    };
+    let program = match pinned_program(checker, evidence.scenario) {
+        Some(pinned) if !is_unchanged_binary(pinned) => copies.of(&checker.program),
+        _ => checker.program.clone(),
+    };
     let (reader, writer) = io::pipe()?;
-    let child = Command::new(&checker.program)
+    let child = Command::new(program)
         .args(&checker.arguments)
-        .current_dir(folder)
+        .current_dir(copies.outputs())
         .env("TIDELOCK_SEED", evidence.resolved.world().seed().to_string())
-        .env("TIDELOCK_SCENARIO_FOLDER", &checker.scenario_folder)
+        .env("TIDELOCK_SCENARIO_FOLDER", copies.of(&checker.scenario_folder))
         .stdin(Stdio::null())
         .stdout(writer.try_clone()?)
         .stderr(writer)
-        .process_group(0)
+        .process_group(group.id().as_raw_nonzero().get())
         .spawn()?;
     Ok((child, reader))
 }
@@ -95,10 +155,9 @@ fn listen(mut output: PipeReader) -> mpsc::Receiver<Vec<u8>> {
     receiver
 }
 
-fn wait(child: &Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Result<()> {
+fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Result<()> {
     let started = Instant::now();
-    let has_ended = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    while matches!(waitid(WaitId::Pid(Pid::from_child(child)), has_ended), Ok(None)) {
+    while matches!(child.try_wait(), Ok(None)) {
         if (evidence.watch)().is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }
@@ -115,15 +174,42 @@ fn wait(child: &Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Result
     Ok(())
 }
 
-/// Beside the run, where there was room for the original.
-fn copy_outputs(hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<tempfile::TempDir> {
-    let run = evidence.draft.path();
-    let copy = tempfile::TempDir::with_prefix_in(".tidelock-", run.parent().unwrap_or(run))?;
-    for &host in hosts {
-        let name = evidence.resolved.world().name(host);
-        copy_tree(&run.join(layout::HOSTS).join(name), &copy.path().join(name))?;
+/// A temporary folder with the hosts' outputs and the checker's pinned files.
+struct Copies(TempDir);
+
+impl Copies {
+    /// Beside the run, where there was room for the original.
+    fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
+        let run = std::path::absolute(evidence.draft.path())?;
+        let copies = Self(TempDir::with_prefix_in(".tidelock-", run.parent().unwrap_or(&run))?);
+        fs::create_dir(copies.outputs())?;
+        for &host in hosts {
+            let name = evidence.resolved.world().name(host);
+            copy_tree(&run.join(layout::HOSTS).join(name), &copies.outputs().join(name))?;
+        }
+        fs::create_dir_all(copies.of(&checker.scenario_folder))?;
+        for (original, name) in &checker.files {
+            let copy = copies.of(original);
+            copy.parent().map(fs::create_dir_all).transpose()?;
+            fs::write(&copy, &evidence.scenario.side_files()[name])?;
+            fs::set_permissions(&copy, PermissionsExt::from_mode(0o700))?;
+        }
+        Ok(copies)
     }
-    Ok(copy)
+
+    fn outputs(&self) -> PathBuf {
+        self.0.path().join(layout::HOSTS)
+    }
+
+    fn files(&self) -> PathBuf {
+        self.0.path().join("pinned")
+    }
+
+    /// The copies lie as the originals did, so that relative paths between them still hold.
+    fn of(&self, original: &Path) -> PathBuf {
+        let names = original.components().filter(|it| matches!(it, Component::Normal(_)));
+        names.fold(self.files(), |path, name| path.join(name))
+    }
 }
 
 /// Links are copied as they are: those of a run only lead downwards.

@@ -9,13 +9,14 @@ use std::ops::ControlFlow;
 
 use tidelock_protocol::record::Stream;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved};
+use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
 use tidelock_trace::{Cursor, Draft, Failure, Verdict};
 
 use crate::Result;
 
 /// A run that is being judged.
 pub struct Evidence<'a> {
+    pub scenario: &'a Scenario,
     pub resolved: &'a Resolved,
     pub draft: &'a Draft,
     /// Asked now and then whether to go on.

@@ -266,6 +266,9 @@ pub struct Check {
     pub deadline: Option<Time>,
     /// A command to run on the outputs, outside the simulation. It must exit with 0.
     pub run: Option<Located<Words>>,
+    /// With `run`: files and folders that the command reads, besides those that it names.
+    #[serde(default)]
+    pub files: Vec<Located<String>>,
     /// With `run`: how much real time the command may take. 2 min by default.
     pub timeout: Option<Located<Time>>,
     /// What the hosts' programs assert through this library must hold.

@@ -27,18 +27,23 @@ const MEASURED_GUESTS: usize = 32;
 /// A checker's output goes into the manifest, so it must not be able to print these.
 const SECRET_PREFIXES: [&str; 2] = ["AWS_", "NATS_"];
 
-pub struct ChildProcess;
+#[derive(Clone, Copy)]
+pub struct ChildProcess {
+    /// Whether the user lets the sweep's checkers run on this machine.
+    pub allows_checkers: bool,
+}
 
 #[async_trait]
 impl Simulator for ChildProcess {
     async fn run(&self, order: &Order, place: &Place) -> Ending {
-        let ending = supervise(order, place).await;
+        let ending = supervise(*self, order, place).await;
         ending.unwrap_or_else(|error| Ending::Failed(format!("can't start the run: {error}")))
     }
 }
 
-async fn supervise(order: &Order, place: &Place) -> io::Result<Ending> {
-    let mut child = command(order).spawn()?;
+async fn supervise(child: ChildProcess, order: &Order, place: &Place) -> io::Result<Ending> {
+    let mut child =
+        command(order).args(child.allows_checkers.then_some("--allow-checkers")).spawn()?;
     let (pid, mut stdin) = (child.id().unwrap_or_default(), child.stdin.take().expect("a pipe"));
     // If the child has died already, its status says more than this error would.
     stdin.write_all(&serde_json::to_vec(order)?).await.ok();
@@ -83,11 +88,11 @@ fn ending_of(output: &Output) -> Ending {
 }
 
 /// The child's side.
-pub fn serve_parent() -> io::Result<()> {
+pub fn serve_parent(allows_checkers: bool) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let mut order = Vec::new();
     io::stdin().read_to_end(&mut order)?;
-    let ending = match run(&serde_json::from_slice(&order)?) {
+    let ending = match run(&serde_json::from_slice(&order)?, allows_checkers) {
         Ok(()) => Ending::Ran,
         Err(Error::Runner(tidelock_runner::Error::Input(tidelock_inputs::Error::Unrecorded {
             question,
@@ -102,15 +107,17 @@ pub fn serve_parent() -> io::Result<()> {
     Ok(serde_json::to_writer(io::stdout(), &ending)?)
 }
 
-fn run(order: &Order) -> Result<()> {
+fn run(order: &Order, allows_checkers: bool) -> Result<()> {
     let contents = ContentFolder::create(&order.contents)?;
     let path = order.origin.as_ref().unwrap_or(&order.definition.path).clone();
     let definition = Definition { path, ..Definition::clone(&order.definition) };
     let mut scenario = definition.scenario(&contents)?;
     let mut source = Source::recorded((*order.listing).clone(), contents.clone());
-    match order.origin {
-        Some(_) => source = source.or(source_of(&scenario)?),
-        None => definition.use_copies_of_checkers(&mut scenario, &contents)?,
+    if order.origin.is_some() {
+        source = source.or(source_of(&scenario)?);
+    }
+    if allows_checkers {
+        scenario.allow_checkers();
     }
     let options = Options {
         workers: (!order.is_alone).then_some(1),

@@ -23,6 +23,7 @@ pub struct Diff {
 impl Diff {
     pub fn execute(self) -> Result<Exit> {
         let (first, second) = (Run::open(&self.run)?, Run::open(&self.run2)?);
+        first.require_undamaged().and(second.require_undamaged())?;
         match tidelock_trace::diff(&first, &second, signature)? {
             Some(difference) => output::conclude(Exit::Failed, difference),
             None => {

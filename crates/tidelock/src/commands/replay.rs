@@ -5,6 +5,7 @@ use tidelock_runner::{Attempt, Original};
 use tidelock_trace::{Durability, Run};
 
 use crate::attempt::{self, Computing};
+use crate::checkers::Checkers;
 use crate::error::{Exit, Result};
 use crate::original::{open, require_recorded, scratch_folder, single_out};
 use crate::output::{conclude, note, require_vacant};
@@ -28,6 +29,8 @@ pub struct Replay {
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
     #[command(flatten)]
+    checkers: Checkers,
+    #[command(flatten)]
     computing: Computing,
 }
 
@@ -35,14 +38,14 @@ impl Replay {
     pub fn execute(self) -> Result<Exit> {
         let mut original = open(&self.run)?;
         self.out.as_deref().map(require_vacant).transpose()?;
+        original.trace().map(Run::require_undamaged).transpose()?;
         if let Some(name) = &self.host {
             return self.replay_alone(&original, name);
         }
         require_recorded(original.manifest(), None)?;
-        if original.trace().is_none() {
-            for name in original.recipe.scenario.drop_checkers() {
-                note(format_args!("note: skipping check `{name}`: a bundle holds no checker"));
-            }
+        self.checkers.apply_to(&mut original.recipe.scenario);
+        if let Some(withheld) = self.checkers.withheld(original.recipe.scenario.text()) {
+            note(format_args!("note: {withheld}\nThey are skipped without --allow-checkers."));
         }
         self.replay(&original)
     }
@@ -79,6 +82,17 @@ impl Replay {
 
         let (first, second) = (original.manifest().digest, finished.manifest.digest);
         if first == second {
+            let [before, now] = [original.manifest(), &finished.manifest].map(|it| &it.verdict);
+            let is_comparable = before.skipped == now.skipped;
+            if is_comparable
+                && (before.outcome, before.signatures()) != (now.outcome, now.signatures())
+            {
+                let (first, second) = (before.signatures(), now.signatures());
+                let text = format_args!(
+                    "different: the same digest, but failures {first:?}, and now {second:?}"
+                );
+                return conclude(Exit::Failed, text);
+            }
             return conclude(Exit::Passed, format_args!("identical: digest {first}"));
         }
         if let Some(original) = original.trace() {

@@ -7,7 +7,7 @@ use crate::sweeping::{findings, with_sweep};
 /// Print a line for each seed of a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits with 1 if a seed gave two digests, and with 4 if one of the store's endpoints is silent: the
+Exits with 1 if a seed gave two results, and with 4 if one of the store's endpoints is silent: the
 list may then be too short.
 
 Example:
@@ -40,12 +40,13 @@ impl Results {
                     state => {
                         let digests =
                             findings::answers(&state).into_iter().map(|it| it.digest.to_string());
-                        let rest: Vec<String> = digests.chain(findings::cause(&state)).collect();
+                        let rest: Vec<String> = digests.collect();
+                        let causes = findings::causes(&state).join("; ");
                         writeln!(
                             out,
                             "{seed:<8} {:<9} {}",
                             findings::status(&state),
-                            rest.join("  ")
+                            format!("{}  {causes}", rest.join("  ")).trim()
                         )?;
                     }
                 }
@@ -57,7 +58,7 @@ impl Results {
         let mut exit = Exit::Passed;
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
             note(format_args!(
-                "error: NONDETERMINISM: seed {} gave different digests",
+                "error: NONDETERMINISM: seed {} gave different results",
                 history.seed
             ));
             exit = Exit::Failed;

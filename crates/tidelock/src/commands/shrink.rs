@@ -10,6 +10,7 @@ use tidelock_shrink::{Launcher, Search, Trial};
 use tidelock_trace::Run;
 
 use crate::attempt;
+use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::original::{require_recorded, scratch_folder, unchanged_source};
 use crate::output::{conclude, note, require_vacant};
@@ -40,6 +41,8 @@ pub struct Shrink {
     /// Stop after trying this many
     #[arg(long, value_name = "N", default_value = "1000")]
     tries: NonZeroUsize,
+    #[command(flatten)]
+    checkers: Checkers,
 }
 
 impl Shrink {
@@ -49,13 +52,15 @@ impl Shrink {
         let recipe = Recipe::of(&original)?;
         require_recorded(manifest, None)?;
         require_vacant(&self.out)?;
+        self.checkers.admit(recipe.scenario.text())?;
         Attempt::new(&recipe.scenario, recipe.seed, unchanged_source(&recipe)?)?;
         let whole = Variant::whole(&recipe.scenario, recipe.seed)?;
         let (best, tries) = self.search(whole.clone(), Trial::of(manifest.clone()))?;
 
         let text = best.text();
         let path = recipe.scenario.folder().join("shrunk.yaml");
-        let scenario = Scenario::parse(&text, &path, recipe.scenario.side_files())?;
+        let mut scenario = Scenario::parse(&text, &path, recipe.scenario.side_files())?;
+        self.checkers.apply_to(&mut scenario);
         let attempt = Attempt::new(&scenario, recipe.seed, source_of(&scenario)?)?;
         let finished = attempt::run(attempt, &self.out, Options::default())?;
         attempt::summarise(&finished);

@@ -14,6 +14,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use super::worker::default_cache;
+use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::{VARIABLES, Working, findings, until_signal};
@@ -36,6 +37,8 @@ pub struct Sweep {
     queue: Option<String>,
     #[command(flatten)]
     working: Working,
+    #[command(flatten)]
+    checkers: Checkers,
     /// Stop as soon as a seed fails
     #[arg(long)]
     stop_at_first_failure: bool,
@@ -105,13 +108,18 @@ impl Sweep {
             Some(it) => tidelock_sweep::Sweep::propose(&Store::create(&self.store)?, it).await?,
             None => tidelock_sweep::Sweep::open(&Store::open(&self.store)?).await?,
         };
+        // The store's checkers are the proposal's, which the user named.
+        let allows_checkers = proposal.is_some() || self.checkers.allow_checkers;
+        if !allows_checkers && address.is_none() {
+            self.checkers.admit(&sweep.definition.text)?;
+        }
         let queue: Arc<dyn Queue> = match &address {
             Some(address) => Arc::new(NatsQueue::connect(address, &sweep).await?),
             None => Arc::new(MemoryQueue::default()),
         };
         let cache = sweep.store.cache()?.unwrap_or_else(default_cache);
         let setup = || {
-            let (jobs, simulator) = (self.working.jobs(), Box::new(ChildProcess));
+            let (jobs, simulator) = (self.working.jobs(), Box::new(ChildProcess { allows_checkers }));
             Setup { jobs, cache: &cache, simulator, proposal, has_peers: false }
         };
         let runner = || Runner::new(&sweep, setup());
@@ -192,7 +200,9 @@ impl Progress {
     fn show(&mut self, history: &History) -> ControlFlow<()> {
         let (bar, state) = (&self.bar, history.state());
         bar.inc(1);
-        if let Some(cause) = findings::cause(&state).filter(|it| self.causes.insert(it.clone())) {
+        for cause in
+            findings::causes(&state).into_iter().filter(|it| self.causes.insert(it.clone()))
+        {
             let status = findings::status(&state);
             bar.suspend(|| note(format_args!("seed {} {status}: {cause}", history.seed)));
         }

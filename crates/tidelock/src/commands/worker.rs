@@ -10,6 +10,7 @@ use tracing::{info, warn};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::sweeping::{VARIABLES, Working, until_signal};
 
@@ -34,6 +35,8 @@ pub struct Worker {
     store: String,
     #[command(flatten)]
     working: Working,
+    #[command(flatten)]
+    checkers: Checkers,
     /// A folder for programs, and for runs until they are stored [default: ~/.cache/tidelock]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
@@ -72,7 +75,10 @@ impl Worker {
         info!(%store, version = tidelock_runner::VERSION, "waiting for a sweep");
         loop {
             match self.join(&store, address).await {
-                Ok(Some(worker)) => return Err(worker.serve().await.into()),
+                Ok(Some((sweep, worker))) => {
+                    self.checkers.admit(&sweep.definition.text)?;
+                    return Err(worker.serve().await.into());
+                }
                 Ok(None) => {}
                 Err(error) if error.may_pass() => warn!(%error, "can't join the sweep yet"),
                 Err(error) => return Err(error.into()),
@@ -85,16 +91,16 @@ impl Worker {
         &self,
         store: &Store,
         address: &QueueAddress,
-    ) -> tidelock_sweep::Result<Option<tidelock_sweep::Worker>> {
+    ) -> tidelock_sweep::Result<Option<(Sweep, tidelock_sweep::Worker)>> {
         let Some(sweep) = Sweep::find(store).await? else { return Ok(None) };
         let (jobs, cache) =
             (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
-        let simulator = Box::new(ChildProcess);
+        let simulator = Box::new(ChildProcess { allows_checkers: self.checkers.allow_checkers });
         let setup = Setup { jobs, cache, simulator, proposal: None, has_peers: true };
         let runner = Runner::new(&sweep, setup).await?;
         let queue = Arc::new(NatsQueue::connect(address, &sweep).await?);
         info!(sweep = %sweep.id, jobs, "joined");
-        Ok(Some(tidelock_sweep::Worker { runner, queue }))
+        Ok(Some((sweep, tidelock_sweep::Worker { runner, queue })))
     }
 }
 

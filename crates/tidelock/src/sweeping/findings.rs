@@ -23,24 +23,32 @@ pub fn status(state: &State) -> &'static str {
             Outcome::Passed => "passed",
             Outcome::Failed => "failed",
             Outcome::Stopped => "stopped",
+            Outcome::Unchecked => "unchecked",
         },
     }
 }
 
-/// Why it has not passed. It is the same for seeds that have the same trouble.
-pub fn cause(state: &State) -> Option<String> {
-    raw_cause(state).map(|cause| Escaped::field(cause).to_string())
+/// Every reason why it has not passed. Each is the same for seeds that have the same trouble.
+pub fn causes(state: &State) -> Vec<String> {
+    raw_causes(state).iter().map(|cause| Escaped::field(cause).to_string()).collect()
 }
 
-/// As a guest or a note had it, which only JSON and HTML can show safely.
-fn raw_cause(state: &State) -> Option<String> {
+/// As a guest or a note had them, which only JSON and HTML can show safely.
+fn raw_causes(state: &State) -> Vec<String> {
     match state {
-        State::Pending | State::Screened(_) => None,
-        State::Waiting(look) => Some(format!("{} is not in the sweep's bundle", look.path)),
-        State::SetAside(reason) => Some((*reason).into()),
-        State::Diverged(_) => Some("two runs gave different digests; both are kept".into()),
-        State::Finished(answer) => answer.signature.clone(),
+        State::Pending | State::Screened(_) => Vec::new(),
+        State::Waiting(look) => vec![format!("{} is not in the sweep's bundle", look.path)],
+        State::SetAside(reason) => vec![(*reason).into()],
+        State::Diverged(answers) if have_one_digest(answers) => {
+            vec!["two runs had the same digest, and a checker judged them differently".into()]
+        }
+        State::Diverged(_) => vec!["two runs gave different digests; both are kept".into()],
+        State::Finished(answer) => answer.failures.clone(),
     }
+}
+
+fn have_one_digest(answers: &[&Answer]) -> bool {
+    answers.iter().all(|answer| answer.digest == answers[0].digest)
 }
 
 pub fn answers<'a>(state: &State<'a>) -> Vec<&'a Answer> {
@@ -62,8 +70,9 @@ pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
         State::Finished(_) => {
             Some(format!("{fetch} --out {stem}-{seed}.run && tidelock replay {stem}-{seed}.run"))
         }
-        State::Diverged(answers) => {
-            let [a, b] = [0, 1].map(|place| format!("{:.12}", answers[place].digest));
+        State::Diverged(answers) if !have_one_digest(&answers) => {
+            let [a, b] =
+                [0, answers.len() - 1].map(|place| format!("{:.12}", answers[place].digest));
             let fetches = [&a, &b].map(|it| format!("{fetch} --digest {it} --out {it}.run"));
             Some(format!("{} && tidelock diff {a}.run {b}.run", fetches.join(" && ")))
         }
@@ -77,11 +86,12 @@ pub fn to_json(history: &History) -> serde_json::Value {
     let State::Finished(answer) = state else {
         let digests: Vec<_> = answers(&state).iter().map(|answer| answer.digest).collect();
         let name = status(&state).to_lowercase().replace(' ', "_");
-        return json!({ "seed": seed, "state": name, "cause": raw_cause(&state), "digests": digests });
+        return json!({ "seed": seed, "state": name, "cause": raw_causes(&state).first(), "digests": digests });
     };
     json!({
         "seed": seed, "state": "finished", "digest": answer.digest, "outcome": answer.outcome,
-        "cause": answer.signature, "confirmed": history.was_rerun(), "worker": answer.worker,
+        "cause": answer.failures.first(), "failures": answer.failures,
+        "confirmed": history.was_rerun(), "worker": answer.worker,
         "started_ms": answer.started_ms, "finished_ms": answer.finished_ms, "run_ms": answer.run_ms,
     })
 }
@@ -95,17 +105,17 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
         _ => SeedOutcome::Unfinished,
     };
     let replay = replay_command(sweep, history).unwrap_or_default();
-    tidelock_report::Seed { seed: history.seed, outcome, signature: raw_cause(&state), replay }
+    tidelock_report::Seed { seed: history.seed, outcome, signatures: raw_causes(&state), replay }
 }
 
-/// The seeds that have not passed, grouped by cause, and then the totals.
+/// The seeds that have not passed, under each of their causes, and then the totals.
 pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
     /// Of a cause's seeds, this many get their command spelled out.
     const COMMANDS: usize = 10;
     let mut groups = BTreeMap::<_, Vec<&History>>::new();
     for history in survey.values() {
         let state = history.state();
-        if let Some(cause) = cause(&state) {
+        for cause in causes(&state) {
             groups.entry((status(&state), cause)).or_default().push(history);
         }
     }

@@ -67,9 +67,21 @@ pub fn verify(folder: &Path) -> Result<Verification> {
     Ok(found)
 }
 
-/// What differs between a folder and its manifest.
-fn verify_files(folder: &Path, manifest: &Manifest) -> Result<Vec<Problem>> {
-    let mut present = manifest::survey(folder, &BTreeMap::new())?;
+impl Run {
+    /// Fails if a file that the manifest lists is missing or has changed. Nothing may be called
+    /// identical to a run before this.
+    pub fn require_undamaged(&self) -> Result<()> {
+        let mut present = manifest::survey(self.folder(), &BTreeMap::new())?;
+        present.retain(|path, _| self.manifest().files.contains_key(path));
+        match compare_files(present, self.manifest()).first() {
+            Some(problem) => Err(Error::damaged(self.folder().display().to_string(), problem)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// What differs between the files that are `present` and their manifest.
+fn compare_files(mut present: BTreeMap<String, Stored>, manifest: &Manifest) -> Vec<Problem> {
     let mut problems = Vec::new();
     for (path, stored) in &manifest.files {
         let problem = match (stored, present.remove(path)) {
@@ -85,14 +97,14 @@ fn verify_files(folder: &Path, manifest: &Manifest) -> Result<Vec<Problem>> {
         problems.push(format!("{path} {problem}"));
     }
     problems.extend(present.keys().map(|path| format!("{path} is no part of the run")));
-    Ok(problems.into_iter().map(Problem::Damage).collect())
+    problems.into_iter().map(Problem::Damage).collect()
 }
 
 fn check(folder: &Path, found: &mut Verification) -> Result<()> {
     let manifest = Manifest::read(folder)?;
     found.digest = Some(manifest.digest);
     found.files = manifest.files.len();
-    found.problems = verify_files(folder, &manifest)?;
+    found.problems = compare_files(manifest::survey(folder, &BTreeMap::new())?, &manifest);
     if !found.problems.is_empty() {
         return Ok(());
     }

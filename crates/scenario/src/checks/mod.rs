@@ -1,19 +1,18 @@
 //! What a run must show, beyond its processes' final states. Checks are only read here; they are
 //! judged after the run.
 
-use std::path::PathBuf;
-use std::time::Duration;
+mod checker;
+mod pattern;
 
-pub use regex::bytes::Regex as Pattern;
-use regex::bytes::RegexBuilder;
 use tidelock_protocol::{HostId, Instant};
 
-use crate::document::{self, Document, Located, Words};
+pub use self::checker::Checker;
+pub use self::pattern::Pattern;
+use crate::ReadSideFile;
+use crate::document::{self, Document, Located};
 use crate::error::Result;
 use crate::hosts::Hosts;
-use crate::places::{self, Places};
-
-const CHECKER_TIMEOUT: Duration = Duration::from_secs(120);
+use crate::places::Places;
 
 #[derive(Clone, Debug)]
 pub struct Check {
@@ -41,17 +40,6 @@ pub enum Requirement {
     Checker(Checker),
 }
 
-/// A real program that is run on the outputs, and must exit with 0.
-#[derive(Clone, Debug)]
-pub struct Checker {
-    /// Absolute, or a bare name.
-    pub program: PathBuf,
-    pub arguments: Vec<String>,
-    pub scenario_folder: PathBuf,
-    /// In real time.
-    pub timeout: Duration,
-}
-
 impl Check {
     /// That of its failures. Those of assertions are named after the assertion instead.
     pub fn signature(&self) -> String {
@@ -59,31 +47,62 @@ impl Check {
     }
 }
 
-pub fn read(document: &Document, hosts: &Hosts, places: &Places) -> Result<Vec<Check>> {
+pub fn read(
+    document: &Document,
+    hosts: &Hosts,
+    places: &Places,
+    read: &mut ReadSideFile<'_>,
+) -> Result<Vec<Check>> {
     let read_one = |check: &Located<document::Check>| {
-        let (described, requirement) = requirement(check, places)?;
-        let name = check.name.clone().unwrap_or(described);
-        Ok(Check { name, hosts: hosts.select(check.hosts.as_ref())?, requirement })
+        let (described, requirement) = requirement(check, places, read)?;
+        let hosts = hosts.select(check.hosts.as_ref())?;
+        if hosts.is_empty() {
+            let help = "name a group whose `count` isn't 0, or remove the check";
+            return Err(check.mistake("this check has no host, so it could never fail", help));
+        }
+        Ok(Check { name: check.name.clone().unwrap_or(described), hosts, requirement })
     };
     document.checks.iter().map(read_one).collect()
 }
 
+/// The commands that a scenario's text would run on the real machine. Each word is quoted and
+/// escaped where need be, so that what is shown is what would run.
+pub fn checker_commands(text: &str) -> Vec<String> {
+    let show = |word: &String| {
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "_./-=".contains(letter);
+        match !word.is_empty() && word.chars().all(is_plain) {
+            true => word.clone(),
+            false => format!("{word:?}"),
+        }
+    };
+    let checks = Document::parse(text).map(|document| document.checks).unwrap_or_default();
+    let commands = checks.iter().filter_map(|check| check.run.as_ref());
+    commands.map(|words| Vec::from_iter(words.0.iter().map(show)).join(" ")).collect()
+}
+
 /// Also gives a name for it.
-fn requirement(check: &Located<document::Check>, places: &Places) -> Result<(String, Requirement)> {
+fn requirement(
+    check: &Located<document::Check>,
+    places: &Places,
+    read: &mut ReadSideFile<'_>,
+) -> Result<(String, Requirement)> {
     if let (Some(by), None) = (&check.by, &check.must_print) {
         return Err(by.mistake("`by` goes with `must_print`", "remove it, or use `deadline`"));
     }
     if let (Some(timeout), None) = (&check.timeout, &check.run) {
         return Err(timeout.mistake("`timeout` goes with `run`", "remove it, or use `deadline`"));
     }
+    if let (Some(file), None) = (check.files.first(), &check.run) {
+        return Err(file.mistake("`files` goes with `run`", "remove it"));
+    }
     let mut required = Vec::new();
     if let Some(text) = &check.must_print {
         let by = check.by.as_ref().map(|by| by.instant());
-        let requirement = Requirement::MustPrint { pattern: pattern(text)?, by };
+        let requirement = Requirement::MustPrint { pattern: pattern::compile(text)?, by };
         required.push((format!("must print /{}/", text.value), requirement));
     }
     if let Some(text) = &check.must_not_print {
-        let requirement = Requirement::MustNotPrint { pattern: pattern(text)? };
+        let requirement = Requirement::MustNotPrint { pattern: pattern::compile(text)? };
         required.push((format!("must not print /{}/", text.value), requirement));
     }
     if let Some(time) = check.deadline {
@@ -93,31 +112,12 @@ fn requirement(check: &Located<document::Check>, places: &Places) -> Result<(Str
         required.push(("assertions".to_owned(), Requirement::Assertions));
     }
     if let Some(command) = &check.run {
-        let timeout = check.timeout.as_ref().map(|timeout| Duration::from_nanos(timeout.0));
-        let checker = checker(command, timeout.unwrap_or(CHECKER_TIMEOUT), places)?;
+        let checker = Checker::read(check, command, &places.folder, read)?;
         required.push((command.0.join(" "), Requirement::Checker(checker)));
     }
     required.pop().filter(|_| required.is_empty()).ok_or_else(|| {
         let help =
             "give it one of `must_print`, `must_not_print`, `deadline`, `assertions` and `run`";
         check.mistake("a check requires exactly one thing", help)
-    })
-}
-
-fn checker(command: &Located<Words>, timeout: Duration, places: &Places) -> Result<Checker> {
-    let empty = || command.mistake("the command is empty", "name a program");
-    let (name, arguments) = command.0.split_first().ok_or_else(empty)?;
-    let scenario_folder = places.folder.clone();
-    let program =
-        if name.contains('/') { places::real_path(&scenario_folder, name) } else { name.into() };
-    Ok(Checker { program, arguments: arguments.to_vec(), scenario_folder, timeout })
-}
-
-fn pattern(text: &Located<String>) -> Result<Pattern> {
-    // So that `$` also ends a line of a network protocol, before its carriage return.
-    RegexBuilder::new(text).multi_line(true).crlf(true).build().map_err(|error| {
-        let error = error.to_string();
-        let cause = error.rsplit("error: ").next().unwrap_or_default();
-        text.mistake(format!("bad regular expression: {cause}"), "put `\\` before a plain ( [ or {")
     })
 }

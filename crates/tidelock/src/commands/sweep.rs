@@ -110,7 +110,7 @@ impl Sweep {
         };
         // The store's checkers are the proposal's, which the user named.
         let allows_checkers = proposal.is_some() || self.checkers.allow_checkers;
-        if !allows_checkers && address.is_none() {
+        if !allows_checkers && (address.is_none() || self.verify) {
             self.checkers.admit(&sweep.definition.text)?;
         }
         let queue: Arc<dyn Queue> = match &address {
@@ -119,7 +119,8 @@ impl Sweep {
         };
         let cache = sweep.store.cache()?.unwrap_or_else(default_cache);
         let setup = || {
-            let (jobs, simulator) = (self.working.jobs(), Box::new(ChildProcess { allows_checkers }));
+            let (jobs, simulator) =
+                (self.working.jobs(), Box::new(ChildProcess { allows_checkers }));
             Setup { jobs, cache: &cache, simulator, proposal, has_peers: false }
         };
         let runner = || Runner::new(&sweep, setup());

@@ -4,6 +4,10 @@
 //! length. There are no bursts, and times are rounded against the packet: no span of time, however
 //! short, carries more than the rate allows.
 //!
+//! That holds across a change of rate too. A packet crosses at one even pace, the lowest rate that is
+//! in force at any moment of its crossing. If the rate is about to rise, and the packet would be
+//! across sooner by starting then, it waits for the rise.
+//!
 //! The queue is first in, first out, so a flow's share of the wire is its share of the queue. A
 //! flow may hold twice as much of it as is free (Choudhury and Hahne's dynamic threshold, as in
 //! switches). Drops then fall on the largest flows, and there is always room for a newcomer.
@@ -46,15 +50,17 @@ pub struct Wire {
 }
 
 impl Wire {
-    /// Queues a packet, unless the queue is full. `rate_at` gives bits a second, never zero.
-    pub fn carry(
+    /// Queues a packet, unless the queue is full. `rates_from` gives the bits a second that are in
+    /// force at a time, and then each later change. No rate is zero.
+    pub fn carry<Rates: Iterator<Item = (Instant, u64)> + Clone>(
         &mut self,
         now: Instant,
         load: Load,
-        rate_at: impl FnOnce(Instant) -> u64,
+        rates_from: impl FnOnce(Instant) -> Rates,
     ) -> Option<Crossing> {
-        let start = self.free_at.max(now);
-        self.set_rate(rate_at(start));
+        let (crossing, rate) = earliest_crossing(load.bytes, rates_from(self.free_at.max(now)));
+        let start = crossing.start;
+        self.set_rate(rate);
         while let Some((_, left)) = self.waiting.pop_front_if(|(start, _)| *start <= now) {
             self.remove(left);
         }
@@ -65,8 +71,8 @@ impl Wire {
         } else {
             return None;
         }
-        self.free_at = start + self.span_of(load.bytes);
-        Some(Crossing { start, end: self.free_at })
+        self.free_at = crossing.end;
+        Some(crossing)
     }
 
     pub fn prefetch(&self) {
@@ -86,7 +92,8 @@ impl Wire {
     fn set_rate(&mut self, bits_per_second: u64) {
         if bits_per_second != self.bits_per_second {
             self.bits_per_second = bits_per_second;
-            self.lead = self.span_of(LEAD_BYTES).max(LEAD.min(self.span_of(MOST_QUEUE_BYTES / 2)));
+            let span_of = |bytes| transmission_time(bytes, bits_per_second);
+            self.lead = span_of(LEAD_BYTES).max(LEAD.min(span_of(MOST_QUEUE_BYTES / 2)));
         }
     }
 
@@ -111,8 +118,40 @@ impl Wire {
             }
         }
     }
+}
 
-    fn span_of(&self, bytes: u64) -> Span {
-        Span::from_nanos((bytes * 8 * 1_000_000_000).div_ceil(self.bits_per_second))
+/// The crossing that ends first, and its rate. It starts with `rates`, or where they rise.
+fn earliest_crossing(
+    bytes: u64,
+    mut rates: impl Iterator<Item = (Instant, u64)> + Clone,
+) -> (Crossing, u64) {
+    let (start, mut rate) = rates.next().expect("a link always has a rate");
+    let mut best = crossing_from(start, rate, bytes, rates.clone());
+    while let Some((since, next_rate)) = rates.next().filter(|&(since, _)| since < best.0.end) {
+        if next_rate > core::mem::replace(&mut rate, next_rate) {
+            let later = crossing_from(since, rate, bytes, rates.clone());
+            best = core::cmp::min_by_key(best, later, |(crossing, _)| crossing.end);
+        }
     }
+    best
+}
+
+/// A crossing at `rate`, or at the lowest of the `changes` that come before it ends.
+fn crossing_from(
+    start: Instant,
+    mut rate: u64,
+    bytes: u64,
+    mut changes: impl Iterator<Item = (Instant, u64)>,
+) -> (Crossing, u64) {
+    loop {
+        let end = start + transmission_time(bytes, rate);
+        match changes.next() {
+            Some((since, next_rate)) if since < end => rate = rate.min(next_rate),
+            _ => return (Crossing { start, end }, rate),
+        }
+    }
+}
+
+fn transmission_time(bytes: u64, bits_per_second: u64) -> Span {
+    Span::from_nanos((bytes * 8 * 1_000_000_000).div_ceil(bits_per_second))
 }

@@ -98,13 +98,14 @@ impl<'a> Node<'a> {
     /// A packet reaches the downlink's queue. Calls must come in [`Envelope::order`].
     pub fn arrive(&mut self, envelope: Envelope, packet: &[u8], outside: &mut impl Outside) {
         let Envelope { arrival, sequence, source, .. } = envelope;
-        let rate_at = |start| self.world.link(self.host, start).down_bits_per_second;
+        let rates = |at| {
+            self.world.links_from(self.host, at).map(|(at, link)| (at, link.down_bits_per_second))
+        };
         let down = match self.is_down {
             true => Err(Dropped::HostDown),
-            false => self
-                .downlink
-                .carry(arrival, load(source, packet), rate_at)
-                .ok_or(Dropped::QueueFull),
+            false => {
+                self.downlink.carry(arrival, load(source, packet), rates).ok_or(Dropped::QueueFull)
+            }
         };
         if let Ok(crossing) = down {
             self.inbound.push(crossing.end, &[packet]);
@@ -183,8 +184,10 @@ impl<'a> Node<'a> {
         bytes: &[u8],
         outside: &mut impl Outside,
     ) -> bool {
-        let rate_at = |start| self.world.link(self.host, start).up_bits_per_second;
-        let Some(up) = self.uplink.carry(now, Load { flow: 0, bytes: bytes.len() as u64 }, rate_at)
+        let rates = |at| {
+            self.world.links_from(self.host, at).map(|(at, link)| (at, link.up_bits_per_second))
+        };
+        let Some(up) = self.uplink.carry(now, Load { flow: 0, bytes: bytes.len() as u64 }, rates)
         else {
             self.discard(destination, bytes, Dropped::QueueFull, outside);
             return false;

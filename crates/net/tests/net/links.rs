@@ -42,8 +42,9 @@ proptest! {
         for (host, carried) in [(HostId(0), &up), (HostId(1), &down)] {
             prop_assert!(carried.is_sorted_by(|first, second| first.crossing.end <= second.crossing.start));
             for packet in carried {
-                let link = world.link(host, packet.crossing.start);
-                let rate = if host.0 == 0 { link.up_bits_per_second } else { link.down_bits_per_second };
+                let links = [packet.crossing.start, packet.crossing.end - Span::from_nanos(1)].map(|at| world.link(host, at));
+                let [first, last] = links.map(|link| if host.0 == 0 { link.up_bits_per_second } else { link.down_bits_per_second });
+                let rate = first.min(last);
                 let (nanos, needed) = ((packet.crossing.end - packet.crossing.start).as_nanos(), packet.bytes as u64 * 8_000_000_000);
                 prop_assert!((nanos - 1) * rate < needed && needed <= nanos * rate);
             }
@@ -63,6 +64,18 @@ fn burst(network: &mut Network, count: usize) -> SocketId {
         stack.write_datagram(Instant::ZERO, sender, &[0; 1472], outgoing).unwrap();
     }
     receiver
+}
+
+#[test]
+fn a_link_recovers_as_soon_as_its_rate_does() {
+    let fast = link(10, 100);
+    let crawling = Conditions { link: Link { up_bits_per_second: 1, ..fast.link }, ..fast };
+    let timeline = [crawling, Conditions { since: at_millis(500), ..fast }];
+    let mut network = Network::with_timelines(1, &[&timeline, &[fast]]);
+    let receiver = burst(&mut network, 1);
+    network.run_for(Span::from_secs(1));
+    let (_, incoming) = network.stack(1).read_datagram(receiver).unwrap();
+    assert_eq!(incoming.arrival - at_millis(520), Span::from_micros(240));
 }
 
 #[test]

@@ -193,6 +193,19 @@ impl<'a> World<'a> {
         self.conditions(host, at).link
     }
 
+    /// `host`'s link as it is at `at`, and after each later change, with the time of that change.
+    pub fn links_from(
+        &self,
+        host: HostId,
+        at: Instant,
+    ) -> impl Iterator<Item = (Instant, Link)> + Clone + use<'a> {
+        let row = self.row(host);
+        let changes = row.changes.of(self.conditions);
+        let (past, later) = changes.split_at(changes.partition_point(|it| it.get().since <= at));
+        let present = (at, past.last().map_or(row.first, Unalign::get).link);
+        core::iter::once(present).chain(later.iter().map(|it| (it.get().since, it.get().link)))
+    }
+
     pub fn dns_fails(&self, host: HostId, at: Instant) -> bool {
         self.conditions(host, at).dns_faults > 0
     }

@@ -1,7 +1,7 @@
 //! The bandwidth promise for one direction of one link: no millisecond holds too many bits.
 //!
 //! A packet's bits are spread evenly over its crossing, and each bit uses the share of a second
-//! that the rate in force at the packet's start gives it. The load of a sliding window then
+//! that the lowest rate in force during that crossing gives it. The load of a sliding window then
 //! changes slope only where an edge of the window meets an edge of a packet, so the fullest window
 //! starts where a packet starts or ends where one ends. All of those are checked.
 //!

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidelock_protocol::record::{Crossing, Dropped, Received, Record, Sent};
-use tidelock_protocol::world::World;
+use tidelock_protocol::world::{Link, World};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use super::bandwidth::{Breach, Meter};
@@ -130,7 +130,7 @@ impl Links<'_> {
             let packet = self.describe(self.host, sequence);
             self.report(Problem::Latency(format!("{packet} left before it was sent, at {at}")));
         }
-        let rate = self.world.link(self.host, up.start).up_bits_per_second;
+        let rate = self.lowest_rate(up, |link| link.up_bits_per_second);
         let metered = self.uplink.add(up, packet.length(), rate);
         self.check_meter(metered, "uplink", up, rate);
         if travels {
@@ -147,13 +147,20 @@ impl Links<'_> {
 
     fn received(&mut self, received: Received) {
         if let Some(down) = received.down {
-            let rate = self.world.link(self.host, down.start).down_bits_per_second;
+            let rate = self.lowest_rate(down, |link| link.down_bits_per_second);
             let metered = self.downlink.add(down, received.length.into(), rate);
             self.check_meter(metered, "downlink", down, rate);
         }
         if self.run.manifest().only_host().is_none() {
             self.arrivals.push(received);
         }
+    }
+
+    /// The lowest rate that is in force at any moment of `crossing`.
+    fn lowest_rate(&self, crossing: Crossing, rate_of: fn(Link) -> u64) -> u64 {
+        let links = self.world.links_from(self.host, crossing.start);
+        let during = links.take_while(|&(since, _)| since < crossing.end);
+        during.map(|(_, link)| rate_of(link)).min().unwrap_or_default()
     }
 
     fn check_journey(&mut self, departure: &Departure, arrival: &Received) {

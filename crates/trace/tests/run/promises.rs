@@ -39,8 +39,9 @@ fn a_link_that_is_too_quick_is_caught() {
 }
 
 #[test]
-fn a_link_is_held_to_the_rate_in_force_when_a_packet_starts() {
+fn a_link_is_held_to_the_lowest_rate_while_a_packet_crosses() {
     assert_eq!(problems(SLOWDOWN, Mischief::default()).len(), 2);
-    let straddling = problems(SLOWDOWN - NANOSECOND, Mischief::default());
-    assert!(matches!(&straddling[..], [Problem::Bandwidth(text)] if text.contains("downlink")));
+    assert_eq!(problems(SLOWDOWN - NANOSECOND, Mischief::default()).len(), 2);
+    let uplink_in_time = problems(SLOWDOWN - Span::from_micros(1500), Mischief::default());
+    assert!(matches!(&uplink_in_time[..], [Problem::Bandwidth(text)] if text.contains("downlink")));
 }

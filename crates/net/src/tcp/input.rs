@@ -1,7 +1,9 @@
 //! A segment arrives: RFC 9293, 3.10.7, with RFC 5961's care over resets and SYNs.
 
+use tidelock_protocol::{Instant, Span};
+
 use super::receiver::Arrival;
-use super::{Connection, Context, echo_age, position, timestamp_precedes};
+use super::{Connection, Context, echo_age, position};
 use crate::wire::{Flags, Segment};
 use crate::{Error, Events, State};
 
@@ -62,7 +64,7 @@ impl Connection {
                 self.fail(context, Error::ConnectionRefused);
             }
         } else if segment.has(Flags::SYN) {
-            self.learn_from_syn(context.options, segment);
+            self.learn_from_syn(context.now, context.options, segment);
             if acknowledges {
                 self.establish(context, segment);
                 self.acknowledger.due = true;
@@ -112,17 +114,22 @@ impl Connection {
     ) -> Verdict {
         let has_content = !payload.is_empty() || segment.has(Flags::FIN);
         let acknowledged = position(self.sender.acknowledged, segment.acknowledgment);
+        let is_duplicate_ack = !has_content
+            && start == self.receiver.acknowledgment()
+            && acknowledged == self.sender.acknowledged;
+        if self.fails_paws(context.now, segment, is_duplicate_ack) {
+            self.receiver.note_duplicate(start..start + payload.len() as u64);
+            self.acknowledger.due |= has_content;
+            return if has_content { Verdict::AnswerNow } else { Verdict::Done };
+        }
         if start > self.receiver.edge() + 1 || acknowledged > self.sender.next {
             // Answering a bare acknowledgment could start an endless exchange.
             self.acknowledger.due |= has_content;
             return Verdict::Done;
         }
         self.timers.hear(context.now);
-        if let Some(timestamps) = segment.timestamps
-            && start <= self.acknowledger.acknowledged
-            && !timestamp_precedes(timestamps.value, self.echo)
-        {
-            self.echo = timestamps.value;
+        if start <= self.acknowledger.acknowledged {
+            self.ts_recent.update(context.now, segment);
         }
         self.handle_acknowledgment(context, segment, acknowledged);
         if self.state == State::Closed {
@@ -135,6 +142,14 @@ impl Connection {
         self.acknowledger.due |=
             start + 1 == self.receiver.acknowledgment() || segment.has(Flags::SYN);
         Verdict::Done
+    }
+
+    /// RFC 7323, 5.3, R1. As on Linux, one tick of the clock is forgiven, and so is a duplicate
+    /// acknowledgment that was merely overtaken: its SACK blocks may still be news.
+    fn fails_paws(&self, now: Instant, segment: &Segment, is_duplicate_ack: bool) -> bool {
+        let lag = self.ts_recent.lag(now, segment);
+        lag > Span::from_millis(1)
+            && !(is_duplicate_ack && lag <= self.recovery.round_trip.timeout(0))
     }
 
     fn handle_acknowledgment(&mut self, context: &mut Context, segment: &Segment, position: u64) {

@@ -11,6 +11,7 @@ mod acknowledger;
 mod cubic;
 mod input;
 mod output;
+mod paws;
 mod receiver;
 mod recovery;
 mod round_trip;
@@ -24,6 +25,7 @@ use tidelock_protocol::{Instant, Span};
 use self::acknowledger::Acknowledger;
 pub use self::input::Verdict;
 pub use self::output::Transmission;
+use self::paws::TsRecent;
 use self::receiver::Receiver;
 use self::recovery::Recovery;
 use self::sender::Sender;
@@ -97,8 +99,7 @@ pub struct Connection {
     counters: Counters,
     /// The most data in a segment that we told the peer to send.
     advertised_segment_bytes: u32,
-    /// The peer's timestamp that we echo.
-    echo: u32,
+    ts_recent: TsRecent,
     read_shut: bool,
     /// No descriptor refers to it any more.
     orphan: bool,
@@ -120,7 +121,7 @@ impl Connection {
             owed: Owed { syn: true, probe: false },
             counters: Counters::default(),
             advertised_segment_bytes: segment_bytes,
-            echo: 0,
+            ts_recent: TsRecent::default(),
             read_shut: false,
             orphan: false,
             passive: false,
@@ -132,7 +133,7 @@ impl Connection {
         connection.state = State::SynReceived;
         connection.passive = true;
         connection.counters.segments_in = 1;
-        connection.learn_from_syn(options, syn);
+        connection.learn_from_syn(now, options, syn);
         connection
     }
 
@@ -166,11 +167,11 @@ impl Connection {
         first_position(syn.sequence) == self.receiver.first()
     }
 
-    fn learn_from_syn(&mut self, options: &Options, syn: &Segment) {
+    fn learn_from_syn(&mut self, now: Instant, options: &Options, syn: &Segment) {
         self.receiver.start_at(first_position(syn.sequence), options);
         let segment_bytes = syn.max_segment_bytes.map_or(DEFAULT_SEGMENT_BYTES, u32::from);
         self.sender.learn_from_syn(payload_bytes(segment_bytes), syn.window, syn.window_scale);
-        self.echo = syn.timestamps.map_or(0, |timestamps| timestamps.value);
+        self.ts_recent.update(now, syn);
     }
 
     fn enter(&mut self, context: &mut Context, state: State) {
@@ -188,7 +189,7 @@ impl Connection {
     }
 
     fn timestamps(&self, now: Instant) -> Option<Timestamps> {
-        Some(Timestamps { value: timestamp(now), echo: self.echo })
+        Some(Timestamps { value: timestamp(now), echo: self.ts_recent.value() })
     }
 }
 

@@ -115,10 +115,7 @@ impl Receiver {
         let limit = self.fin.unwrap_or(self.edge);
         let kept = start.max(self.next)..end.min(limit);
         let is_regular = start == self.next && end <= limit && self.ahead.is_empty();
-        let is_held = self.ahead.containing(start).is_some_and(|range| end <= range.end);
-        if start < end.min(self.next) || (is_held && start < end) {
-            self.duplicate = Some(start..if is_held { end } else { end.min(self.next) });
-        }
+        self.note_duplicate(start..end);
         if !kept.is_empty() {
             let bytes = &payload[(kept.start - start) as usize..(kept.end - start) as usize];
             self.buffer.write(pool, kept.start, bytes);
@@ -128,6 +125,14 @@ impl Receiver {
             self.fin = Some(end);
         }
         if is_regular && !fin { Arrival::InOrder } else { Arrival::Irregular }
+    }
+
+    /// Has the next acknowledgment report the part of a segment that we hold already: RFC 2883.
+    pub fn note_duplicate(&mut self, Range { start, end }: Range<u64>) {
+        let is_held = self.ahead.containing(start).is_some_and(|range| end <= range.end);
+        if start < end.min(self.next) || (is_held && start < end) {
+            self.duplicate = Some(start..if is_held { end } else { end.min(self.next) });
+        }
     }
 
     fn hold(&mut self, range: Range<u64>) {

@@ -5,7 +5,7 @@ use tidelock_protocol::Span;
 const INITIAL_TIMEOUT: Span = Span::from_secs(1);
 /// As on Linux, this bounds the variance term, so a long path keeps a margin too.
 pub const LEAST_TIMEOUT: Span = Span::from_millis(200);
-const MOST_TIMEOUT: Span = Span::from_secs(120);
+pub const MOST_TIMEOUT: Span = Span::from_secs(120);
 
 #[derive(Default)]
 pub struct RoundTrip {

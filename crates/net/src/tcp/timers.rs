@@ -3,7 +3,7 @@
 use tidelock_protocol::{Instant, Span};
 
 use super::recovery::Phase;
-use super::round_trip::LEAST_TIMEOUT;
+use super::round_trip::{LEAST_TIMEOUT, MOST_TIMEOUT};
 use super::{Connection, Context};
 use crate::wire::Segment;
 use crate::{Error, Events, Options, State};
@@ -14,6 +14,9 @@ const SYN_ACK_RETRIES: u8 = 5;
 /// Linux's `tcp_retries2`, and the time that so many retries take from the least timeout.
 const RETRIES: u8 = 15;
 const PATIENCE: Span = Span::from_millis(924_600);
+/// The same for a socket that has been closed: `tcp_orphan_retries`.
+const ORPHAN_RETRIES: u8 = 8;
+const ORPHAN_PATIENCE: Span = Span::from_millis(102_200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Alarm {
@@ -77,8 +80,10 @@ impl Connection {
     pub fn handle_timeout(&mut self, context: &mut Context) -> Option<Segment> {
         let now = context.now;
         if self.timers.linger <= now {
+            // A negative `TCP_LINGER2` doesn't wait for the peer's FIN at all, and tells it so.
+            let reset = self.reset(now).filter(|_| context.options.fin_timeout == Span::ZERO);
             self.state = State::Closed;
-            return None;
+            return reset;
         }
         if self.give_up_at(context.options) <= now {
             self.fail(context, Error::TimedOut);
@@ -124,14 +129,30 @@ impl Connection {
                 (self.sender.tail_probe, self.timers.tail_probed) = (true, true);
                 return self.arm_timeout(context.now);
             }
+            Alarm::WindowProbe if !self.sender.is_shut_out() => return,
+            _ if self.orphan_gives_up(context, alarm) => {
+                return self.fail(context, Error::TimedOut);
+            }
             Alarm::Timeout if !self.is_opening() => self.recovery.on_timeout(self.sender.flight()),
             Alarm::Timeout if self.timers.backoff < retries || is_deferring => self.owed.syn = true,
-            Alarm::WindowProbe if !self.sender.is_shut_out() => return,
             Alarm::WindowProbe if self.timers.unanswered_probes < RETRIES => self.probe(),
             Alarm::Timeout | Alarm::WindowProbe => return self.fail(context, Error::TimedOut),
         }
         self.timers.backoff = self.timers.backoff.saturating_add(1);
         self.arm(context.now, alarm);
+    }
+
+    /// Linux keeps a closed socket only until its timeout has backed off to the maximum, even if the
+    /// peer answers every probe of its closed window, and less long if the peer is silent.
+    fn orphan_gives_up(&self, context: &Context, alarm: Alarm) -> bool {
+        let Timers { backoff, unanswered_probes, stalled_since, .. } = self.timers;
+        let is_backed_off = self.recovery.round_trip.timeout(backoff) >= MOST_TIMEOUT;
+        match alarm {
+            _ if !self.orphan => false,
+            Alarm::WindowProbe => is_backed_off || unanswered_probes >= ORPHAN_RETRIES,
+            _ if context.options.user_timeout.is_some() => false,
+            _ => is_backed_off || context.now - stalled_since >= ORPHAN_PATIENCE,
+        }
     }
 
     fn probe(&mut self) {

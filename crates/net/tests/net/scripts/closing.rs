@@ -139,3 +139,51 @@ fn unacknowledged_data_times_out() {
         assert_eq!(script.read(), Err(Error::TimedOut));
     }
 }
+
+#[test]
+fn an_orphan_stops_retransmitting_after_a_hundred_seconds() {
+    let mut script = Script::established();
+    script.write(10);
+    script.close();
+    script.expect(&["FP. 1:11 ack 1"]);
+    let sends = |_: &u32| {
+        script.wait(100);
+        !script.sent().is_empty()
+    };
+    let tenths: Vec<u32> = (1..1600).filter(sends).collect();
+    assert_eq!((tenths.last(), script.states()), (Some(&768), vec![]));
+}
+
+#[test]
+fn only_an_orphan_gives_up_on_a_window_that_stays_closed() {
+    for (closes, states) in [(false, vec![State::Established]), (true, vec![])] {
+        let mut script = Script::established();
+        script.configure(|options| options.send_buffer_bytes = Some(100_000));
+        script.write(60_010);
+        for acknowledged in (1..=60).map(|segments| segments * 1000 + 1) {
+            script.sent();
+            script.arrives(&format!(". 1 ack {acknowledged} win 0"));
+        }
+        if closes {
+            script.close();
+        }
+        for _ in 0..600 {
+            script.wait(1000);
+            if !script.sent().is_empty() {
+                script.arrives(". 1 ack 60001 win 0");
+            }
+        }
+        assert_eq!(script.states(), states);
+    }
+}
+
+#[test]
+fn an_orphan_that_may_not_wait_for_a_fin_resets() {
+    let mut script = Script::established();
+    script.configure(|options| options.fin_timeout = Span::ZERO);
+    script.close();
+    script.expect(&["F. 1 ack 1"]);
+    script.arrives(". 1 ack 2");
+    script.wait(0);
+    script.expect(&["R. 2 ack 1"]);
+}

@@ -114,3 +114,25 @@ fn a_read_stops_at_the_urgent_byte_and_then_skips_it() {
     assert_eq!(script.stack.receive_urgent(script.socket, false), Err(Error::Invalid));
     assert_eq!(script.read(), Ok(6));
 }
+
+#[test]
+fn a_segment_from_before_the_sequence_wrapped_is_refused() {
+    let mut script = Script::established();
+    script.wait(5000);
+    script.arrives("P. 1:11 ack 1");
+    script.write(10);
+    script.sent();
+    script.arrives("P. 11:21 ack 11 ts 200");
+    script.expect(&[". 11 ack 11"]);
+    assert_eq!((script.read(), script.info().unacknowledged), (Ok(10), 1));
+    script.arrives("P. 1:11 ack 1 ts 200");
+    script.expect(&[". 11 ack 11 sack 1:11"]);
+}
+
+#[test]
+fn a_connection_outlasts_the_wrapping_of_timestamps() {
+    let mut script = Script::established();
+    script.wait(30 * 24 * 3600 * 1000);
+    script.arrives("P. 1:11 ack 1");
+    assert_eq!(script.read(), Ok(10));
+}

@@ -213,6 +213,9 @@ impl Script {
                     .push_sack(self.our_syn.wrapping_add(first), self.our_syn.wrapping_add(second)),
                 "win" => segment.window = first as u16,
                 "urg" => segment.urgent = first as u16,
+                "ts" => {
+                    segment.timestamps = Some(Timestamps { value: first, echo: self.timestamp })
+                }
                 "echo" => segment.timestamps = Some(Timestamps { value, echo: first }),
                 other => panic!("what is {other}?"),
             }

@@ -26,9 +26,39 @@ static void list_addresses(void) {
         if (i->ifa_addr->sa_family != AF_PACKET) show_address(i->ifa_name, i->ifa_addr, 16);
 }
 
+// Joins a group on both interfaces, sends to `target` with a hop limit, and tries to receive that.
+static void cast(const char *target, int hops) {
+    int fd = bound(strchr(target, ':') ? "::" : "0.0.0.0", SOCK_DGRAM);
+    for (int interface = 1; interface <= 2; interface++) {
+        struct ip_mreqn request = {{inet_addr("239.1.1.1")}, {0}, interface};
+        MUST(setsockopt(fd, SOL_IP, IP_ADD_MEMBERSHIP, &request, sizeof request));
+    }
+    struct address to = ip(target, port_of(fd));
+    set(fd, SOL_SOCKET, SO_BROADCAST, 1), set(fd, SOL_IP, IP_MULTICAST_TTL, hops);
+    if (sendto(fd, "x", 1, 0, ADDRESS(to)) < 0) printf("sendto: %s\n", strerrorname_np(errno));
+    else printf("heard %zd\n", recv(fd, NULL, 0, MSG_DONTWAIT | MSG_TRUNC));
+}
+
+static void by_wrong_interface(void) {
+    int fd = socket(AF_INET, SOCK_DGRAM, 0);
+    struct address far = ip("11.1.1.1", 9);
+    set(fd, SOL_IP, IP_UNICAST_IF, htonl(1));
+    TRY(sendto(fd, "x", 1, 0, ADDRESS(far)));
+}
+
+static void stamps_on_a_stream(void) {
+    int client, server;
+    tcp_pair(&client, &server), set(server, SOL_SOCKET, SO_TIMESTAMP, 1);
+    TRY(recvmsg(server, &(struct msghdr){.msg_control = (long[8]){0}, .msg_controllen = 64}, 0));
+}
+
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "ping")) ping(arguments[2]), ping(arguments[3]);
     if (!strcmp(arguments[1], "addresses")) list_addresses();
+    if (!strcmp(arguments[1], "cast")) cast(arguments[2], atoi(arguments[3]));
+    if (!strcmp(arguments[1], "interface")) by_wrong_interface();
+    if (!strcmp(arguments[1], "stamps")) stamps_on_a_stream();
+    if (!strcmp(arguments[1], "labels")) TRY(set(socket(AF_INET6, SOCK_DGRAM, 0), SOL_IPV6, 33 /* IPV6_FLOWINFO_SEND */, 1));
     if (!strcmp(arguments[1], "family")) TRY(socket(AF_VSOCK, SOCK_STREAM, 0));
     if (!strcmp(arguments[1], "option")) TRY(set(socket(AF_INET, SOCK_STREAM, 0), SOL_TCP, TCP_MD5SIG, 0));
     if (!strcmp(arguments[1], "packets")) TRY(socket(AF_PACKET, SOCK_RAW, 0));

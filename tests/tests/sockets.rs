@@ -1,6 +1,6 @@
 //! What the conformance guests can't show of sockets: other hosts, and the stops at our gaps.
 
-use tidelock_tests::{Bench, Ended};
+use tidelock_tests::{Bench, Ended, alone};
 
 /// Runs `programs/sockets.c` on a host with `settings`, 40 ms there and back from 11.1.1.1.
 fn run(arguments: &str, settings: &str) -> (Ended, String) {
@@ -43,6 +43,13 @@ fn a_gap_stops_the_run_unless_it_is_listed_as_absent() {
     for (probe, feature, errno) in [
         ("family", "socket:AF_VSOCK", "EAFNOSUPPORT"),
         ("option", "setsockopt:TCP_MD5SIG", "ENOPROTOOPT"),
+        ("labels", "setsockopt:IPV6_FLOWINFO_SEND", "ENOPROTOOPT"),
+        ("stamps", "recvmsg:SOCK_STREAM+SO_TIMESTAMP", "EINVAL"),
+        ("interface", "sendmsg:other_interface", "ENETUNREACH"),
+        ("cast 239.1.1.1 1", "sendmsg:multicast", "ENETUNREACH"),
+        ("cast ff02::1 1", "sendmsg:multicast", "ENETUNREACH"),
+        ("cast 255.255.255.255 1", "sendmsg:broadcast", "ENETUNREACH"),
+        ("cast 11.2.2.255 1", "sendmsg:broadcast", "ENETUNREACH"),
     ] {
         run(probe, "").0.expect(3).says(feature);
         let (ended, output) = run(probe, &format!("absent: [{feature:?}]"));
@@ -57,4 +64,18 @@ fn packet_sockets_are_a_gap_only_for_root() {
     ended.expect(0);
     assert!(output.ends_with(": EPERM\n"), "{output}");
     run("packets", "user: root").0.expect(3).says("socket:AF_PACKET");
+}
+
+#[test]
+fn a_multicast_or_broadcast_that_no_other_host_could_hear_is_no_gap() {
+    for arguments in ["cast 239.1.1.1 0", "cast ff01::1 1", "cast 127.255.255.255 1"] {
+        let (ended, output) = run(arguments, "");
+        ended.expect(0);
+        assert_eq!(output, "heard 1\n", "{arguments}");
+    }
+    let bench = Bench::with_program("sockets");
+    for target in ["239.1.1.1", "255.255.255.255", "11.0.0.255"] {
+        bench.run(&alone("./sockets", &format!("cast {target} 1")), target, "").expect(0);
+        assert_eq!(bench.output(target, "host", "stdout"), "heard 1\n", "{target}");
+    }
 }

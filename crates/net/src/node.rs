@@ -6,6 +6,7 @@
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
+use core::net::Ipv4Addr;
 
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, Appetite};
@@ -52,8 +53,11 @@ pub struct Node<'a> {
 impl<'a> Node<'a> {
     pub fn new(world: World<'a>, host: HostId) -> Self {
         let random = |purpose| Random::new(world.seed(), world.name(host), purpose);
+        let broadcast = Some(world.ipv4(host) | Ipv4Addr::from_bits(0xff));
+        let broadcast = broadcast.filter(|&address| world.host_at(address.into()).is_none());
         Self {
-            stack: Stack::new(world.ipv4(host), world.ipv6(host), random("ports")),
+            stack: Stack::new(world.ipv4(host), world.ipv6(host), random("ports"))
+                .with_broadcast(broadcast),
             world,
             host,
             is_down: false,

@@ -21,6 +21,8 @@ pub struct Options {
     pub v6_only: bool,
     /// `IP_FREEBIND`: an address that isn't the host's may be bound.
     pub free_bind: bool,
+    /// `IP_TRANSPARENT`, which allows the same.
+    pub transparent: bool,
     /// `IP_BIND_ADDRESS_NO_PORT`: `bind` leaves the choice of a port to `connect`.
     pub defer_port: bool,
     /// `SO_BINDTODEVICE`: the index of the one interface that the socket uses, or zero.
@@ -47,6 +49,12 @@ pub struct Options {
     pub v6_mtu: Option<u32>,
     /// `IP_RECVERR` and `IPV6_RECVERR`: ICMP errors are queued, and reach unconnected sockets.
     pub queue_errors: PerFamily<bool>,
+    /// `SO_INCOMING_CPU` names the CPU that takes all packets, which is the first.
+    pub on_incoming_cpu: bool,
+    /// `IP_MULTICAST_IF` and `IPV6_MULTICAST_IF`: an interface's index, or zero.
+    pub multicast_interface: PerFamily<u8>,
+    /// `IP_MULTICAST_TTL` and `IPV6_MULTICAST_HOPS`.
+    pub multicast_hop_limit: PerFamily<u8>,
     /// `IP_MULTICAST_LOOP` and `IPV6_MULTICAST_LOOP`.
     pub multicast_loop: PerFamily<bool>,
     /// `IP_MULTICAST_ALL` and `IPV6_MULTICAST_ALL`: it hears groups that other sockets joined.
@@ -103,6 +111,7 @@ impl Default for Options {
             reuse_port: false,
             v6_only: false,
             free_bind: false,
+            transparent: false,
             defer_port: false,
             device: 0,
             broadcast: false,
@@ -116,6 +125,9 @@ impl Default for Options {
             dont_fragment: PerFamily::both(false),
             v6_mtu: None,
             queue_errors: PerFamily::both(false),
+            on_incoming_cpu: false,
+            multicast_interface: PerFamily::both(0),
+            multicast_hop_limit: PerFamily::both(1),
             multicast_loop: PerFamily::both(true),
             multicast_all: PerFamily::both(true),
             no_delay: false,

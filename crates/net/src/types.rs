@@ -70,12 +70,28 @@ pub struct Outgoing {
     pub destination: Option<SocketAddr>,
     /// From `IP_PKTINFO` or `IPV6_PKTINFO`.
     pub source: Option<IpAddr>,
+    /// Likewise: the index of the interface to send by, or zero.
+    pub interface: u32,
     pub traffic_class: Option<u8>,
     pub hop_limit: Option<u8>,
     /// `UDP_SEGMENT`: the payload is cut into datagrams of this size. Zero means not at all.
     pub segment_bytes: u16,
     /// `MSG_MORE` or `UDP_CORK`: the payload is held, and the next is appended to it.
     pub more: bool,
+    /// `MSG_PROBE`: the destination is checked, and nothing is sent.
+    pub probe: bool,
+}
+
+/// The way that a datagram would take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cast {
+    /// To one host, by the interface with this index. `None` if either interface will do.
+    Unicast(Option<u32>),
+    /// A multicast or broadcast that Linux would keep within the host too.
+    Local,
+    /// Linux would put these on the link. We deliver them only to the host's own sockets.
+    Multicast,
+    Broadcast,
 }
 
 /// What is known of a received datagram.
@@ -99,14 +115,20 @@ pub struct Incoming {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QueuedError {
     pub error: Error,
-    pub icmp_type: u8,
-    pub icmp_code: u8,
-    /// Who sent the ICMP message. Never mapped.
-    pub offender: IpAddr,
+    pub origin: Origin,
     /// Where the datagram was going, in the socket's family.
     pub destination: SocketAddr,
     /// As much of the datagram as the message quoted.
     pub payload: Vec<u8>,
+}
+
+/// Who found a [`QueuedError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The `offender` sent the ICMP message, and is never mapped.
+    Icmp { offender: IpAddr, icmp_type: u8, code: u8 },
+    /// The stack itself, because the datagram was too long for this MTU.
+    Local { mtu: u32 },
 }
 
 /// Numbered as in `TCP_INFO` and `/proc/net/tcp`.

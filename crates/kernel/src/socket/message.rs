@@ -9,12 +9,15 @@ use crate::prelude::*;
 pub type Address = smallvec::SmallVec<[u8; 32]>;
 
 bitflags::bitflags! {
-    /// Linux ignores the bits that it doesn't know, and those that don't apply.
+    /// Linux ignores the bits that it doesn't know, and those that don't apply. Three that it
+    /// knows change nothing here: `MSG_DONTROUTE`, because no route has a gateway, `MSG_CONFIRM`,
+    /// because there is no neighbour table, and `MSG_EOR`, which a stream's reader never sees.
     #[derive(Clone, Copy, Default, PartialEq, Eq)]
     pub struct MessageFlags: u32 {
         const OUT_OF_BAND = MSG_OOB;
         const PEEK = MSG_PEEK;
         const CONTROL_TRUNCATED = MSG_CTRUNC;
+        const PROBE = MSG_PROBE;
         const TRUNCATED = MSG_TRUNC;
         const DONT_WAIT = MSG_DONTWAIT;
         const WAIT_ALL = MSG_WAITALL;

@@ -2,19 +2,20 @@
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
-use core::net::{IpAddr, SocketAddr};
+use core::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use tidelock_protocol::Instant;
 
+use super::groups::Membership;
 use super::output::Charge;
 use super::ports::Claim;
-use super::routes::{Route, is_broadcast, is_group};
+use super::routes::Route;
 use super::socket::{Kind, Socket};
 use super::{Stack, icmp};
 use crate::collections::PacketQueue;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{
-    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Outgoing, Protocol,
+    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Origin, Outgoing, Protocol,
     QueuedError, Queues, SocketId,
 };
 
@@ -34,7 +35,7 @@ pub struct Mailbox {
     serial: u64,
     /// A payload that is still being added to.
     corked: Option<(Envelope, Vec<u8>)>,
-    pub groups: Vec<IpAddr>,
+    pub groups: Vec<Membership>,
     pub read_shut: bool,
     pub write_shut: bool,
 }
@@ -103,9 +104,12 @@ impl Stack {
         address: SocketAddr,
     ) -> Result<(), Error> {
         self.ensure_port(id)?;
-        let (source, remote) = self.datagram_ends(id, None, self.sockets[id].import(address)?)?;
+        let destination = self.sockets[id].import(address)?;
+        let (source, remote) = self.datagram_ends(id, &Outgoing::default(), destination)?;
         let socket = &mut self.sockets[id];
-        socket.local.set_ip(if is_group(socket.bound.ip()) { socket.bound.ip() } else { source });
+        if socket.local.ip().is_unspecified() {
+            socket.local.set_ip(source);
+        }
         socket.remote = Some(remote);
         Ok(())
     }
@@ -120,19 +124,31 @@ impl Stack {
     fn datagram_ends(
         &self,
         id: SocketId,
-        source: Option<IpAddr>,
+        outgoing: &Outgoing,
         destination: SocketAddr,
     ) -> Result<(IpAddr, SocketAddr), Error> {
         let socket = &self.sockets[id];
-        if is_broadcast(destination.ip()) && !socket.options.broadcast {
+        if self.addresses.is_broadcast(destination.ip()) && !socket.options.broadcast {
             return Err(Error::AccessDenied);
         }
-        let source =
-            source.map(|source| source.to_canonical()).filter(|source| !source.is_unspecified());
+        let source = outgoing
+            .source
+            .map(|source| source.to_canonical())
+            .filter(|source| !source.is_unspecified());
         if source.is_some_and(|source| source.is_ipv6() && !self.addresses.is_own(source)) {
             return Err(Error::Invalid);
         }
-        let ends = self.addresses.ends(source.unwrap_or(socket.local.ip()), destination)?;
+        let source = source.unwrap_or_else(|| socket.source_towards(destination.ip()));
+        let mut ends = self.addresses.ends(source, destination)?;
+        if self.addresses.is_group(destination.ip())
+            && socket.casts_by_loopback(destination.ip(), outgoing.interface)
+        {
+            // `lo` has no route for IPv6's multicasts.
+            ends.0 = destination
+                .is_ipv4()
+                .then_some(Ipv4Addr::LOCALHOST.into())
+                .ok_or(Error::NetworkUnreachable)?;
+        }
         if socket.may_use(ends.1.ip()) { Ok(ends) } else { Err(Error::NetworkUnreachable) }
     }
 
@@ -150,17 +166,28 @@ impl Stack {
             Some(corked) => corked,
             None => (self.address_datagram(id, outgoing)?, Vec::new()),
         };
-        let held = payload.len();
+        let (held, length) = (payload.len(), if outgoing.probe { 0 } else { length });
+        if outgoing.probe && held == 0 {
+            return Ok(());
+        }
         self.check_length(id, &envelope, held.saturating_add(length))?;
         payload.resize(held + length, 0);
         if length > 0 {
             fill(&mut payload[held..])?;
         }
+        self.sockets[id].mailbox()?.0.corked = Some((envelope, payload));
+        if outgoing.more { Ok(()) } else { self.uncork(now, id) }
+    }
+
+    /// Sends the datagram that `MSG_MORE` or `UDP_CORK` has held back, if there is one.
+    pub fn uncork(&mut self, now: Instant, id: SocketId) -> Result<(), Error> {
+        let Some((envelope, payload)) = self.sockets[id].mailbox()?.0.corked.take() else {
+            return Ok(());
+        };
         match self.sockets[id].protocol {
             Protocol::Ping => self.send_echo(id, envelope.header, &payload)?,
             Protocol::RawIcmp => self.send_raw(id, envelope.header, &payload)?,
-            _ if outgoing.more => self.sockets[id].mailbox()?.0.corked = Some((envelope, payload)),
-            _ if envelope.segment_bytes == 0 || length == 0 => {
+            _ if envelope.segment_bytes == 0 || payload.is_empty() => {
                 self.send_udp(id, &envelope, &payload)
             }
             _ => payload
@@ -171,7 +198,12 @@ impl Stack {
         Ok(())
     }
 
-    fn address_datagram(&mut self, id: SocketId, outgoing: Outgoing) -> Result<Envelope, Error> {
+    /// The IP header that a datagram would get, and its destination's port.
+    pub(super) fn route_datagram(
+        &self,
+        id: SocketId,
+        outgoing: &Outgoing,
+    ) -> Result<(IpHeader, u16), Error> {
         let socket = &self.sockets[id];
         let destination = match outgoing.destination {
             Some(address) if address.port() == 0 && socket.protocol == Protocol::Udp => {
@@ -180,7 +212,21 @@ impl Stack {
             Some(address) => socket.import(address),
             None => socket.remote.ok_or(Error::DestinationRequired),
         };
-        let (source, destination) = self.datagram_ends(id, outgoing.source, destination?)?;
+        let (source, destination) = self.datagram_ends(id, outgoing, destination?)?;
+        let protocol =
+            if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
+        let mut header = socket.header(protocol, source, destination.ip());
+        header.traffic_class = outgoing.traffic_class.unwrap_or(header.traffic_class);
+        header.hop_limit = outgoing.hop_limit.unwrap_or(header.hop_limit);
+        Ok((header, destination.port()))
+    }
+
+    fn address_datagram(&mut self, id: SocketId, outgoing: Outgoing) -> Result<Envelope, Error> {
+        let (header, port) = self.route_datagram(id, &outgoing)?;
+        let envelope = Envelope { header, port, segment_bytes: outgoing.segment_bytes.into() };
+        if outgoing.probe {
+            return Ok(envelope);
+        }
         let socket = &mut self.sockets[id];
         if let Some(error) = socket.notices.error.take() {
             return Err(error);
@@ -192,19 +238,15 @@ impl Stack {
         if mailbox.sending_bytes >= mailbox.queues(options).send_capacity {
             return Err(Error::WouldBlock);
         }
-        let protocol =
-            if socket.protocol == Protocol::Udp { wire::UDP } else { icmp::protocol(source) };
-        let mut header = socket.header(protocol, source, destination.ip());
-        header.traffic_class = outgoing.traffic_class.unwrap_or(header.traffic_class);
-        header.hop_limit = outgoing.hop_limit.unwrap_or(header.hop_limit);
-        Ok(Envelope {
-            header,
-            port: destination.port(),
-            segment_bytes: outgoing.segment_bytes.into(),
-        })
+        Ok(envelope)
     }
 
-    fn check_length(&self, id: SocketId, envelope: &Envelope, length: usize) -> Result<(), Error> {
+    fn check_length(
+        &mut self,
+        id: SocketId,
+        envelope: &Envelope,
+        length: usize,
+    ) -> Result<(), Error> {
         let (socket, header) = (&self.sockets[id], &envelope.header);
         let added = if socket.protocol == Protocol::Udp { DATAGRAM_HEADER_BYTES } else { 0 };
         // IPv6's length field leaves its header out.
@@ -214,11 +256,38 @@ impl Stack {
         let piece = if is_segmented { envelope.segment_bytes } else { length };
         let must_fit = is_segmented || socket.options.dont_fragment.towards(header.destination);
         if length > usize::from(u16::MAX) - counted - added || (must_fit && piece > unfragmented) {
+            if !is_segmented && length <= u16::MAX.into() {
+                self.queue_too_long(id, envelope);
+            }
             Err(Error::MessageTooLong)
         } else if length > piece * MOST_SEGMENTS {
             Err(Error::Invalid)
         } else {
             Ok(())
+        }
+    }
+
+    /// Tells a socket with `IP_RECVERR` the MTU, which is how programs find it.
+    fn queue_too_long(&mut self, id: SocketId, Envelope { header, port, .. }: &Envelope) {
+        let origin = Origin::Local { mtu: self.datagram_mtu(id, header.destination) as u32 };
+        let socket = &mut self.sockets[id];
+        // For IPv4, Linux names the port of the socket's peer, not that of the datagram.
+        let port = if header.destination.is_ipv4() {
+            socket.remote.map_or(0, |peer| peer.port())
+        } else {
+            *port
+        };
+        let destination = socket.export(SocketAddr::new(header.destination, port));
+        let Ok((mailbox, options)) = socket.mailbox() else { return };
+        if options.queue_errors.towards(header.destination) && mailbox.reserve(options, 0) {
+            let error = Error::MessageTooLong;
+            mailbox.errors.push_back(QueuedError {
+                error,
+                origin,
+                destination,
+                payload: Vec::new(),
+            });
+            self.announce(id, Events::ERROR);
         }
     }
 
@@ -231,8 +300,9 @@ impl Stack {
 
     pub(super) fn emit_datagram(&mut self, id: SocketId, header: IpHeader, parts: [&[u8]; 2]) {
         let Ok((mailbox, options)) = self.sockets[id].mailbox() else { return };
-        if header.destination.is_multicast() && !options.multicast_loop.towards(header.destination)
-        {
+        let is_looped =
+            options.multicast_loop.towards(header.destination) || header.source.is_loopback();
+        if header.destination.is_multicast() && !is_looped {
             return;
         }
         let charge = (self.addresses.route(header.destination) == Route::Link).then(|| {
@@ -293,15 +363,26 @@ impl Stack {
         let (mailbox, _) = self.sockets[id].mailbox().ok()?;
         let taken = mailbox.errors.pop_front()?;
         mailbox.received_bytes -= footprint(taken.payload.len());
-        self.sockets[id].notices.error = mailbox.errors.front().map(|next| next.error);
+        let is_icmp = |queued: &QueuedError| matches!(queued.origin, Origin::Icmp { .. });
+        let next = mailbox.errors.front().filter(|next| is_icmp(next)).map(|next| next.error);
+        if next.is_some() || is_icmp(&taken) {
+            self.sockets[id].notices.error = next;
+        }
         Some(taken)
+    }
+
+    /// What turning `IP_RECVERR` off does. The socket's pending error stays.
+    pub(super) fn discard_queued_errors(&mut self, id: SocketId) {
+        let pending = self.take_error(id);
+        while self.take_queued_error(id).is_some() {}
+        self.sockets[id].notices.error = pending;
     }
 
     pub(super) fn handle_udp(&mut self, now: Instant, header: &IpHeader, bytes: &[u8]) {
         let Some((fields, payload)) = bytes.split_at_checked(DATAGRAM_HEADER_BYTES) else { return };
         let remote = SocketAddr::new(header.source, u16_at(fields, 0));
         let local = SocketAddr::new(header.destination, u16_at(fields, 2));
-        if is_group(header.destination) {
+        if self.addresses.is_group(header.destination) {
             for id in self.members(local, remote) {
                 self.deliver(now, id, header, remote, payload);
             }
@@ -321,6 +402,7 @@ impl Stack {
         payload: &[u8],
     ) {
         let socket = &mut self.sockets[id];
+        let is_group = self.addresses.is_group(header.destination);
         let source = socket.export(source);
         let Ok((mailbox, options)) = socket.mailbox() else { return };
         if !mailbox.reserve(options, payload.len()) {
@@ -333,7 +415,7 @@ impl Stack {
             length: payload.len(),
             traffic_class: header.traffic_class,
             hop_limit: header.hop_limit,
-            loopback: header.destination.is_loopback(),
+            loopback: if is_group { header.source } else { header.destination }.is_loopback(),
             dropped_before: mailbox.dropped,
             arrival: now,
         };

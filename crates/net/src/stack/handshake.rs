@@ -8,7 +8,6 @@ use tidelock_protocol::Instant;
 
 use super::Stack;
 use super::ports::Claim;
-use super::routes::is_group;
 use super::socket::{Kind, Owner, Socket};
 use crate::tcp::{Connection, STATE_CHANGE, Setup};
 use crate::wire::{IpHeader, Segment, TCP_FIXED_BYTES};
@@ -90,7 +89,7 @@ impl Stack {
         let socket = &self.sockets[id];
         let (source, remote) = self.addresses.ends(socket.local.ip(), socket.import(address)?)?;
         let (claim, port) = (socket.claim, socket.local.port());
-        if is_group(remote.ip()) || !socket.may_use(remote.ip()) {
+        if self.addresses.is_group(remote.ip()) || !socket.may_use(remote.ip()) {
             return Err(Error::NetworkUnreachable);
         }
         if claim.is_some() && !self.vacate(SocketAddr::new(source, port), remote) {

@@ -8,9 +8,8 @@ use tidelock_protocol::Instant;
 use super::Stack;
 use super::input::reply_to;
 use super::ports::Claim;
-use super::routes::is_group;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
-use crate::{Error, Events, Protocol, QueuedError, SocketId};
+use crate::{Error, Events, Origin, Protocol, QueuedError, SocketId};
 
 /// The two versions differ only in their numbers. A message's first two bytes are type and code.
 struct Dialect {
@@ -119,7 +118,7 @@ impl Stack {
         };
         self.deliver_raw(now, header, message);
         let (dialect, kind) = (dialect(header.source), [fields[0], fields[1]]);
-        if kind == dialect.echo_request && !is_group(header.destination) {
+        if kind == dialect.echo_request && !self.addresses.is_group(header.destination) {
             let reply = IpHeader { traffic_class: header.traffic_class, ..reply_to(header) };
             self.emit(reply, [&dialect.echo_reply, &message[2..]], None);
         } else if kind == dialect.echo_reply {
@@ -143,20 +142,14 @@ impl Stack {
         let socket = &mut self.sockets[id];
         let (destination, is_connected) = (socket.export(remote), socket.remote.is_some());
         let (mailbox, options) = socket.mailbox().ok()?;
-        let (error, [icmp_type, icmp_code]) = (Error::ConnectionRefused, kind);
+        let (error, [icmp_type, code]) = (Error::ConnectionRefused, kind);
         if !options.queue_errors.towards(offender) {
             // Without the queue, the user couldn't tell which peer is meant.
             is_connected.then_some(())?;
         } else if mailbox.reserve(options, payload.len()) {
             let payload = payload.to_vec();
-            mailbox.errors.push_back(QueuedError {
-                error,
-                icmp_type,
-                icmp_code,
-                offender,
-                destination,
-                payload,
-            });
+            let origin = Origin::Icmp { offender, icmp_type, code };
+            mailbox.errors.push_back(QueuedError { error, origin, destination, payload });
         }
         socket.notices.error = Some(error);
         self.announce(id, Events::ERROR);

@@ -54,7 +54,7 @@ impl Stack {
     /// `random` chooses ports and initial sequence numbers.
     pub fn new(v4: Ipv4Addr, v6: Ipv6Addr, random: Random) -> Self {
         Self {
-            addresses: Addresses { v4, v6 },
+            addresses: Addresses { v4, v6, subnet_broadcast: None },
             random,
             sockets: Sockets::default(),
             tables: Tables::default(),
@@ -66,13 +66,20 @@ impl Stack {
         }
     }
 
+    /// Makes `address` the broadcast address of the link's subnet.
+    pub fn with_broadcast(mut self, address: Option<Ipv4Addr>) -> Self {
+        self.addresses.subnet_broadcast = address;
+        self
+    }
+
     pub fn addresses(&self) -> (Ipv4Addr, Ipv6Addr) {
         (self.addresses.v4, self.addresses.v6)
     }
 
     /// Forgets every socket and packet, without a word to any peer. All ids are void.
     pub fn crash(&mut self) {
-        *self = Self::new(self.addresses.v4, self.addresses.v6, self.random.clone());
+        let Addresses { v4, v6, subnet_broadcast } = self.addresses;
+        *self = Self::new(v4, v6, self.random.clone()).with_broadcast(subnet_broadcast);
     }
 
     pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
@@ -127,6 +134,10 @@ impl Stack {
         let before = socket.options;
         change(&mut socket.options);
         let after = socket.options;
+        let (was, is) = (before.queue_errors, after.queue_errors);
+        if (was.v4 && !is.v4) || (was.v6 && !is.v6) {
+            self.discard_queued_errors(id);
+        }
         self.drive(now, id, |connection, context| {
             if (before.cork && !after.cork) || (after.no_delay && !before.no_delay) {
                 connection.push();

@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 use tidelock_protocol::Instant;
 
 use super::Stack;
-use super::routes::{Route, is_group};
+use super::routes::Route;
 use super::socket::{Kind, Owner, Socket};
 use crate::tcp::Connection;
 use crate::{Error, Protocol, SocketId, State};
@@ -30,6 +30,8 @@ pub enum Claim {
 #[derive(Default)]
 pub struct Tables {
     claims: BTreeSet<(Protocol, u16, Claim, SocketId)>,
+    /// The last [`Socket::bind_order`] that was given out.
+    binds: u32,
     /// By both ends' addresses. Never iterated, so its order can't be seen.
     connections: HashTable<(u64, SocketId)>,
 }
@@ -55,9 +57,10 @@ impl Stack {
         })?;
         let ip = address.ip();
         if !(ip.is_unspecified()
-            || is_group(ip)
+            || self.addresses.is_group(ip)
             || self.addresses.is_own(ip)
-            || socket.options.free_bind)
+            || socket.options.free_bind
+            || socket.options.transparent)
         {
             return Err(Error::AddressNotAvailable);
         }
@@ -136,6 +139,10 @@ impl Stack {
             self.tables.claims.remove(&entry(old));
         }
         self.tables.claims.extend(claim.map(entry));
+        if claim == Some(Claim::Receiving) && socket.claim != claim {
+            self.tables.binds = self.tables.binds.wrapping_add(1);
+            socket.bind_order = self.tables.binds;
+        }
         socket.claim = claim;
     }
 
@@ -224,7 +231,8 @@ impl Stack {
         })
     }
 
-    /// The most specific of them. With `SO_REUSEPORT`, the ends choose among equals.
+    /// The most specific of them. Among equals the one that was bound last wins, as on Linux,
+    /// unless it has `SO_REUSEPORT`: then the ends choose among those that have it.
     pub(super) fn find_receiver(
         &self,
         protocol: Protocol,
@@ -238,14 +246,16 @@ impl Stack {
                 !socket.local.ip().is_unspecified(),
                 socket.options.device != 0,
                 socket.local.is_ipv4(),
+                socket.options.on_incoming_cpu,
             )
         };
         let receivers = self.receivers(protocol, local, remote);
-        let best = receivers.clone().max_by_key(rank)?;
+        let best = receivers.clone().max_by_key(|id| (rank(id), self.sockets[*id].bind_order))?;
         if !self.sockets[best].options.reuse_port {
             return Some(best);
         }
-        let mut equals = receivers.filter(|id| rank(id) == rank(&best));
+        let mut equals =
+            receivers.filter(|id| rank(id) == rank(&best) && self.sockets[*id].options.reuse_port);
         let count = equals.clone().count() as u64;
         equals.nth((hash(local, remote) % count) as usize)
     }

@@ -7,6 +7,7 @@ use tidelock_protocol::packet::MTU;
 use crate::{Error, RESOLVER};
 
 pub const LOOPBACK_MTU: usize = 65_536;
+const LOOPBACK_BROADCAST: Ipv4Addr = Ipv4Addr::new(127, 255, 255, 255);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -20,16 +21,29 @@ pub enum Route {
 pub struct Addresses {
     pub v4: Ipv4Addr,
     pub v6: Ipv6Addr,
+    /// Of the link's /24, unless a host has that address.
+    pub subnet_broadcast: Option<Ipv4Addr>,
 }
 
 impl Addresses {
+    pub fn is_broadcast(&self, address: IpAddr) -> bool {
+        let IpAddr::V4(address) = address else { return false };
+        address.is_broadcast()
+            || address == LOOPBACK_BROADCAST
+            || Some(address) == self.subnet_broadcast
+    }
+
+    pub fn is_group(&self, address: IpAddr) -> bool {
+        address.is_multicast() || self.is_broadcast(address)
+    }
+
     pub fn is_own(&self, address: IpAddr) -> bool {
         address == self.v4 || address == self.v6 || address.is_loopback()
     }
 
-    /// No other host shares our link, so broadcasts and multicasts reach only ourselves.
+    /// Broadcasts and multicasts reach only ourselves: see [`Cast`](crate::Cast).
     pub fn route(&self, destination: IpAddr) -> Route {
-        if self.is_own(destination) || is_group(destination) {
+        if self.is_own(destination) || self.is_group(destination) {
             Route::Loopback
         } else if destination == RESOLVER {
             Route::Resolver
@@ -56,7 +70,7 @@ impl Addresses {
             SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST.into(), self.v4.into()),
             SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST.into(), self.v6.into()),
         };
-        let chosen = Some(local).filter(|local| !local.is_unspecified() && !is_group(*local));
+        let chosen = Some(local).filter(|local| !local.is_unspecified() && !self.is_group(*local));
         if chosen
             .is_some_and(|local| local.is_ipv4() != destination.is_ipv4() || !self.is_own(local))
         {
@@ -71,12 +85,4 @@ impl Addresses {
         }
         Ok((source, destination))
     }
-}
-
-pub fn is_broadcast(address: IpAddr) -> bool {
-    address == Ipv4Addr::BROADCAST || address == Ipv4Addr::new(127, 255, 255, 255)
-}
-
-pub fn is_group(address: IpAddr) -> bool {
-    address.is_multicast() || is_broadcast(address)
 }

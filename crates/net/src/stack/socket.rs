@@ -44,6 +44,8 @@ pub struct Socket {
     /// What the user asked `bind` for. The rest of `local` is given up on disconnecting.
     pub bound: SocketAddr,
     pub claim: Option<Claim>,
+    /// Higher for a socket that began to receive on its port later.
+    pub bind_order: u32,
     pub options: Options,
     pub notices: Notices,
     /// `connect` has yet to report how the handshake went.
@@ -76,6 +78,7 @@ impl Socket {
             remote: None,
             bound: anywhere,
             claim: None,
+            bind_order: 0,
             options,
             notices: Notices::default(),
             connecting: false,
@@ -103,7 +106,18 @@ impl Socket {
     /// Whether `SO_BINDTODEVICE` lets it use the interface that `address` is on, or is behind.
     pub fn may_use(&self, address: IpAddr) -> bool {
         let interface = if address.is_loopback() { LOOPBACK_INDEX } else { ETHERNET_INDEX };
-        [0, interface].contains(&self.options.device) || address.is_multicast()
+        let is_on_both = address.is_multicast() || address == Ipv4Addr::BROADCAST;
+        [0, interface].contains(&self.options.device) || is_on_both
+    }
+
+    /// The address that it must send to `destination` from, or else an unspecified one. The IPv6
+    /// source that `connect` chose doesn't stop it from sending to an IPv4 address.
+    pub fn source_towards(&self, destination: IpAddr) -> IpAddr {
+        if self.local.is_ipv6() && destination.is_ipv4() {
+            self.bound.ip()
+        } else {
+            self.local.ip()
+        }
     }
 
     /// An address from the user, made plain.
@@ -127,12 +141,14 @@ impl Socket {
     }
 
     pub fn header(&self, protocol: u8, source: IpAddr, destination: IpAddr) -> IpHeader {
+        let Options { hop_limit, multicast_hop_limit, .. } = self.options;
+        let hop_limit = if destination.is_multicast() { multicast_hop_limit } else { hop_limit };
         IpHeader {
             source,
             destination,
             protocol,
             traffic_class: self.options.traffic_class.towards(destination),
-            hop_limit: self.options.hop_limit.towards(destination),
+            hop_limit: hop_limit.towards(destination),
             fragment: None,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use tidelock_net::{Error, Events, Family, Outgoing, Protocol, SocketId, wire};
+use tidelock_net::{Error, Events, Family, Origin, Outgoing, Protocol, SocketId, wire};
 use tidelock_protocol::world::{Chance, Conditions};
 use tidelock_protocol::{Instant, Span};
 
@@ -95,7 +95,10 @@ fn a_closed_port_is_reported_if_the_socket_is_connected_or_asks() {
         });
         assert_eq!(exchange(&mut network), Error::ConnectionRefused);
         let queued = network.stack(0).take_queued_error(sender).unwrap();
-        assert_eq!((queued.offender, &queued.payload[..]), (destination.ip(), &b"anyone?"[..]));
+        assert!(
+            matches!(queued.origin, Origin::Icmp { offender, .. } if offender == destination.ip())
+        );
+        assert_eq!(queued.payload, b"anyone?");
     }
 }
 
@@ -140,7 +143,7 @@ fn a_multicast_reaches_every_socket_of_a_host_that_joined() {
     let (mut network, [socket, _]) = pair(link(10, 10));
     let (stack, group) = (network.stack(0), address("239.1.1.1:7"));
     stack.write_datagram(START, socket, b"early", to(group)).unwrap();
-    stack.join_group(socket, group.ip()).unwrap();
+    stack.join_group(socket, group.ip(), 0).unwrap();
     stack.write_datagram(START, socket, b"late", to(group)).unwrap();
     assert_eq!(stack.read_datagram(socket).unwrap().0, b"late");
 }

@@ -4,10 +4,11 @@
 use core::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use linux_raw_sys::net::*;
-use tidelock_net::{self as net, Family};
+use tidelock_net::{self as net, Family, Origin};
 
 use super::{Inet, address};
 use crate::prelude::*;
+use crate::socket::Address;
 use crate::socket::control::{self, ControlMessage, ControlWriter};
 use crate::socket::interfaces::{self, ETHERNET_INDEX, LOOPBACK_INDEX};
 use crate::socket::options::{Settings, UDP_SEGMENT, timestamps};
@@ -30,14 +31,16 @@ struct PacketInfoV6 {
 }
 
 /// `sock_extended_err`.
-#[derive(IntoBytes, Immutable)]
+#[derive(Default, IntoBytes, Immutable)]
 #[repr(C)]
 struct ExtendedError {
     errno: u32,
     origin: u8,
     icmp_type: u8,
     icmp_code: u8,
-    unused: [u8; 9],
+    padding: u8,
+    info: u32,
+    data: u32,
 }
 
 /// As on Linux, messages for the other version of IP are ignored.
@@ -99,11 +102,11 @@ fn apply_v6(message: &ControlMessage, outgoing: &mut net::Outgoing) -> Result<()
     Ok(())
 }
 
-/// The destination decides the interface, so the one that is asked for need only exist.
 fn choose_source(outgoing: &mut net::Outgoing, source: IpAddr, interface: u32) -> Result<()> {
     if interface > ETHERNET_INDEX {
         return Err(Errno::ENODEV.into());
     }
+    outgoing.interface = interface;
     outgoing.source = Some(source).filter(|source| !source.is_unspecified());
     Ok(())
 }
@@ -147,8 +150,8 @@ pub(super) fn describe(
     let port = kernel.network.stack.local_address(inet.id).port();
     let original = address::encode(SocketAddr::new(datagram.destination, port));
     if let IpAddr::V4(destination) = datagram.destination {
-        let is_unicast = !destination.is_multicast() && !destination.is_broadcast();
-        let local = if is_unicast { destination } else { kernel.world.ipv4(kernel.host) };
+        let own = interfaces::with_index(kernel, interface).map_or(destination, |it| it.v4);
+        let local = if destination.is_loopback() { destination } else { own };
         let info =
             PacketInfoV4 { interface, local: local.octets(), destination: destination.octets() };
         put(SOL_IP, IP_PKTINFO, IP_PKTINFO, info.as_bytes());
@@ -188,20 +191,23 @@ pub fn describe_connection(
 }
 
 pub fn describe_error(family: Family, error: &net::QueuedError, control: &mut ControlWriter) {
+    const ORIGIN_LOCAL: u8 = 1;
     const ORIGIN_ICMP: u8 = 2;
     const ORIGIN_ICMPV6: u8 = 3;
-    let extended = ExtendedError {
-        errno: error.error as u32,
-        origin: if error.offender.is_ipv4() { ORIGIN_ICMP } else { ORIGIN_ICMPV6 },
-        icmp_type: error.icmp_type,
-        icmp_code: error.icmp_code,
-        unused: [0; 9],
+    let (level, kind, mut offender) = match family {
+        Family::V4 => (SOL_IP, IP_RECVERR, Address::from_elem(0, size_of::<sockaddr_in>())),
+        Family::V6 => (SOL_IPV6, IPV6_RECVERR, Address::from_elem(0, size_of::<sockaddr_in6>())),
     };
-    let (level, kind, offender) = match family {
-        Family::V4 => (SOL_IP, IP_RECVERR, error.offender),
-        Family::V6 => (SOL_IPV6, IPV6_RECVERR, mapped(error.offender).into()),
-    };
-    let offender = address::encode(SocketAddr::new(offender, 0));
+    let mut extended = ExtendedError { errno: error.error as u32, ..ExtendedError::default() };
+    match error.origin {
+        Origin::Local { mtu } => (extended.origin, extended.info) = (ORIGIN_LOCAL, mtu),
+        Origin::Icmp { offender: ip, icmp_type, code } => {
+            extended.origin = if ip.is_ipv4() { ORIGIN_ICMP } else { ORIGIN_ICMPV6 };
+            (extended.icmp_type, extended.icmp_code) = (icmp_type, code);
+            let ip = if family == Family::V6 { mapped(ip).into() } else { ip };
+            offender = address::encode(SocketAddr::new(ip, 0));
+        }
+    }
     control.put(level, kind, [extended.as_bytes(), &offender].concat().as_slice());
 }
 

@@ -1,12 +1,12 @@
 //! UDP's and ping's datagrams, and their error queue.
 
-use linux_raw_sys::net::{AF_UNSPEC, SOL_UDP};
-use tidelock_net::{self as net, Family, Fault, Protocol};
+use linux_raw_sys::net::*;
+use tidelock_net::{self as net, Cast, Family, Fault, Protocol};
 
 use super::{Inet, address, ancillary};
 use crate::prelude::*;
 use crate::socket::message::family_of;
-use crate::socket::options::{UDP_CORK, UDP_SEGMENT};
+use crate::socket::options::{Settings, UDP_CORK, UDP_SEGMENT};
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket};
 
 pub fn send(
@@ -24,9 +24,10 @@ pub fn send(
     };
     let peer =
         |kernel: &Kernel| destination.or_else(|| kernel.network.stack.peer_address(inet.id).ok());
-    // Linux's IPv6 doesn't look at the flag.
+    // Linux's UDP over IPv6 doesn't look at the flag.
     if message.flags.contains(MessageFlags::OUT_OF_BAND)
         && (inet.family == Family::V4
+            || inet.protocol != Protocol::Udp
             || peer(kernel).is_some_and(|it| it.ip().to_canonical().is_ipv4()))
     {
         return Err(Errno::EOPNOTSUPP.into());
@@ -36,7 +37,8 @@ pub fn send(
     let mut outgoing = net::Outgoing {
         destination,
         segment_bytes: settings.get(SOL_UDP, UDP_SEGMENT).unwrap_or(0) as u16,
-        more: more && inet.protocol == Protocol::Udp,
+        more: more && inet.protocol != Protocol::Ping,
+        probe: message.flags.contains(MessageFlags::PROBE),
         ..Default::default()
     };
     if !message.control.is_empty() {
@@ -44,9 +46,56 @@ pub fn send(
         ancillary::apply(message.control, is_v6, &mut outgoing)?;
     }
     let length = message.buffer.remaining();
+    check_cast(kernel, inet, &settings, &outgoing)?;
+    // Segmentation needs checksums.
+    if outgoing.segment_bytes != 0
+        && length > outgoing.segment_bytes.into()
+        && settings.is_on(SOL_SOCKET, SO_NO_CHECK)
+        && peer(kernel).is_some_and(|it| it.ip().to_canonical().is_ipv4())
+    {
+        return Err(Errno::EINVAL.into());
+    }
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
-    kernel.network.stack.send_datagram(kernel.now, inet.id, length, outgoing, fill)?;
-    Ok(length)
+    match kernel.network.stack.send_datagram(kernel.now, inet.id, length, outgoing, fill) {
+        Ok(()) => Ok(length),
+        // Linux would leave the MTU for `recvmsg` to find.
+        Err(net::Error::MessageTooLong)
+            if [IPV6_RECVPATHMTU, IPV6_DONTFRAG].iter().all(|&it| settings.is_on(SOL_IPV6, it)) =>
+        {
+            Err(Error::unsupported("sendmsg:IPV6_RECVPATHMTU", Errno::EMSGSIZE))
+        }
+        // Linux would send from an address that isn't the host's.
+        Err(net::Error::NetworkUnreachable | net::Error::Invalid)
+            if settings.is_on(SOL_IP, IP_TRANSPARENT)
+                || settings.is_on(SOL_IPV6, IPV6_TRANSPARENT) =>
+        {
+            Err(Error::unsupported("sendmsg:IP_TRANSPARENT", Errno::ENETUNREACH))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Stops at a datagram that would not go where Linux sends it.
+fn check_cast(
+    kernel: &Kernel,
+    inet: &Inet,
+    settings: &Settings,
+    outgoing: &net::Outgoing,
+) -> Result<()> {
+    let preferred = settings.get(SOL_IP, IP_UNICAST_IF).or(settings.get(SOL_IPV6, IPV6_UNICAST_IF));
+    let asked = match outgoing.interface {
+        0 => u32::from_be(preferred.unwrap_or(0) as u32),
+        index => index,
+    };
+    let has_neighbours = kernel.world.host_count() > 1 && !outgoing.probe;
+    let feature = match kernel.network.stack.cast(inet.id, outgoing) {
+        Ok(Cast::Multicast) if has_neighbours => "sendmsg:multicast",
+        Ok(Cast::Broadcast) if has_neighbours => "sendmsg:broadcast",
+        Ok(Cast::Unicast(Some(index))) if ![0, index].contains(&asked) => "sendmsg:other_interface",
+        // If there is no way at all, the sending itself reports that.
+        _ => return Ok(()),
+    };
+    Err(Error::unsupported(feature, Errno::ENETUNREACH))
 }
 
 pub fn receive(
@@ -57,6 +106,9 @@ pub fn receive(
 ) -> Result<usize> {
     if message.flags.contains(MessageFlags::ERROR_QUEUE) {
         return receive_error(kernel, inet, message);
+    }
+    if message.flags.contains(MessageFlags::OUT_OF_BAND) && inet.protocol != Protocol::Udp {
+        return Err(Errno::EOPNOTSUPP.into());
     }
     let (peek, mut reported) = (message.is_peek(), 0);
     let drain = |payload: &[u8]| {

@@ -7,6 +7,7 @@ use tidelock_net::{self as net, Fault, SendFlags, SocketId, State};
 use super::ancillary;
 use crate::prelude::*;
 use crate::signal;
+use crate::socket::options::timestamps;
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket, control};
 
 pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result<usize> {
@@ -54,6 +55,9 @@ pub fn receive(
         };
         message.result_flags |= MessageFlags::OUT_OF_BAND;
         return Ok(message.put_datagram(&kernel.user, &[byte])?);
+    }
+    if message.control.room > 0 && timestamps::are_wanted(&socket.settings.borrow()) {
+        return Err(Error::unsupported("recvmsg:SOCK_STREAM+SO_TIMESTAMP", Errno::EINVAL));
     }
     let capacity = message.buffer.remaining();
     let peek = message.is_peek().then(|| message.buffer.done());

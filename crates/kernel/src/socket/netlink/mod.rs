@@ -130,6 +130,9 @@ impl Endpoint for Netlink {
         socket: &Socket,
         message: &mut Incoming,
     ) -> Result<usize> {
+        if message.flags.contains(MessageFlags::OUT_OF_BAND) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
         let mut replies = self.replies.borrow_mut();
         let reported = message.put_datagram(&kernel.user, replies.front().ok_or(Errno::EAGAIN)?);
         message.source = Name::default().encode();

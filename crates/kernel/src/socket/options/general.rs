@@ -69,14 +69,17 @@ const SETTINGS: &[Setting] = &[
     number(SO_ZEROCOPY, 0, Rule::Custom(zero_copy)),
     number(SO_BINDTOIFINDEX, 0, Rule::Custom(device))
         .sets(|options, index| options.device = index as u32),
-    // These steer queues, routes, processors and checksums, of which a host has one or none.
-    flag(SO_DEBUG),
-    flag(SO_BSDCOMPAT),
-    flag(SO_DONTROUTE),
+    number(SO_INCOMING_CPU, -1, Rule::Between(i32::MIN, i32::MAX))
+        .sets(|options, cpu| options.on_incoming_cpu = cpu == 0),
     flag(SO_NO_CHECK),
+    // Linux itself ignores these two.
+    number(SO_DEBUG, 0, Rule::Custom(debug)),
+    number(SO_BSDCOMPAT, 0, Rule::Custom(|_, _, _| Ok(0))),
+    // Nor would it act on these, on a host like ours: no route has a gateway, no security module
+    // is loaded, the driver doesn't poll, and no rule or queue looks at a mark or a priority.
+    flag(SO_DONTROUTE),
     flag(SO_PASSSEC),
     number(SO_BUSY_POLL, 0, Rule::Between(0, i32::MAX)),
-    number(SO_INCOMING_CPU, -1, Rule::Between(i32::MIN, i32::MAX)),
     number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark))),
     number(SO_PRIORITY, 0, Rule::Custom(priority)),
 ];
@@ -209,6 +212,11 @@ fn zero_copy(_: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
         (AF_INET | AF_INET6, SOL_TCP | SOL_UDP, _) => Err(Errno::EINVAL.into()),
         _ => Err(Errno::EOPNOTSUPP.into()),
     }
+}
+
+fn debug(kernel: &mut Kernel, _: &Socket, on: i32) -> Result<i32> {
+    let is_allowed = on == 0 || kernel.credentials().can(CAP_NET_ADMIN);
+    if is_allowed { Ok((on != 0).into()) } else { Err(Errno::EACCES.into()) }
 }
 
 fn priority(kernel: &mut Kernel, _: &Socket, priority: i32) -> Result<i32> {

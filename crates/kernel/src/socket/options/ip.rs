@@ -26,22 +26,21 @@ pub static V4: Level = Level {
         flag(IP_RECVERR).sets(|options, on| options.queue_errors.v4 = on != 0),
         flag(IP_FREEBIND).sets(|options, on| options.free_bind = on != 0),
         number(IP_TRANSPARENT, 0, Rule::Custom(transparent))
-            .sets(|options, on| options.free_bind = on != 0),
+            .sets(|options, on| options.transparent = on != 0),
         flag(IP_PKTINFO),
         flag(IP_RECVTTL),
         flag(IP_RECVTOS),
         flag(IP_RECVORIGDSTADDR),
         number(IP_MULTICAST_LOOP, 1, Rule::Flag)
             .sets(|options, on| options.multicast_loop.v4 = on != 0),
-        // Multicast never leaves the host.
-        number(IP_MULTICAST_TTL, 1, Rule::BetweenOrDefault(0, 255)),
+        number(IP_MULTICAST_TTL, 1, Rule::BetweenOrDefault(0, 255))
+            .sets(|options, hops| options.multicast_hop_limit.v4 = hops as u8),
         number(IP_MULTICAST_ALL, 1, Rule::Between(0, 1))
             .sets(|options, on| options.multicast_all.v4 = on != 0),
         // No packet has options, or an extended ICMP error.
         flag(IP_RECVOPTS),
         flag(IP_RETOPTS),
         flag(IP_RECVERR_RFC4884),
-        // A host has one way out.
         number(IP_UNICAST_IF, 0, Rule::Custom(unicast_interface)),
         flag(IP_BIND_ADDRESS_NO_PORT).sets(|options, on| options.defer_port = on != 0),
     ],
@@ -85,29 +84,30 @@ pub static V6: Level = Level {
         flag(IPV6_RECVERR).sets(|options, on| options.queue_errors.v6 = on != 0),
         flag(IPV6_FREEBIND).sets(|options, on| options.free_bind = on != 0),
         number(IPV6_TRANSPARENT, 0, Rule::Custom(transparent))
-            .sets(|options, on| options.free_bind = on != 0),
+            .sets(|options, on| options.transparent = on != 0),
         flag(IPV6_RECVPKTINFO),
         flag(IPV6_RECVHOPLIMIT),
         flag(IPV6_RECVTCLASS),
         flag(IPV6_RECVORIGDSTADDR),
         number(IPV6_MULTICAST_LOOP, 1, Rule::Between(0, 1))
             .sets(|options, on| options.multicast_loop.v6 = on != 0),
-        // Multicast never leaves the host.
-        number(IPV6_MULTICAST_HOPS, 1, Rule::BetweenOrDefault(0, 255)),
-        number(IPV6_MULTICAST_IF, 0, Rule::Custom(interface_index)),
+        number(IPV6_MULTICAST_HOPS, 1, Rule::BetweenOrDefault(0, 255))
+            .sets(|options, hops| options.multicast_hop_limit.v6 = hops as u8),
+        number(IPV6_MULTICAST_IF, 0, Rule::Custom(interface_index))
+            .sets(|options, index| options.multicast_interface.v6 = index as u8),
         number(IPV6_MULTICAST_ALL, 1, Rule::Flag)
             .sets(|options, on| options.multicast_all.v6 = on != 0),
-        // No packet has extension headers or a flow label, and no path's MTU changes.
+        flag(IPV6_RECVPATHMTU),
+        // No packet has extension headers, and nobody can set or see a flow label.
         flag(IPV6_RECVHOPOPTS),
         flag(IPV6_RECVDSTOPTS),
         flag(IPV6_RECVRTHDR),
-        flag(IPV6_RECVPATHMTU),
         flag(IPV6_RECVERR_RFC4884),
-        flag(IPV6_FLOWINFO),
-        flag(IPV6_FLOWINFO_SEND),
+        number(IPV6_FLOWINFO, 0, Rule::OnlyOff("IPV6_FLOWINFO")),
+        number(IPV6_FLOWINFO_SEND, 0, Rule::OnlyOff("IPV6_FLOWINFO_SEND")),
         flag(IPV6_AUTOFLOWLABEL),
-        // A host has one way out, and one address to prefer.
         number(IPV6_UNICAST_IF, 0, Rule::Custom(unicast_interface)),
+        // A host has one address to prefer.
         number(IPV6_ADDR_PREFERENCES, 0, Rule::Between(0, i32::MAX)),
     ],
     get: get_v6,
@@ -185,21 +185,38 @@ fn set_v4(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Resu
         IP_MULTICAST_TTL | IP_MULTICAST_IF if is_stream(socket) => return Err(Errno::EINVAL.into()),
         IP_MULTICAST_IF => {
             // An `in_addr`, or an `ip_mreq` or `ip_mreqn`, which have it second.
-            let local: [u8; 4] = value_of(bytes.get(4..8).unwrap_or(bytes))?;
-            let address = IpAddr::from(local);
-            if !address.is_unspecified() && interfaces::owning(kernel, address).is_none() {
-                return Err(Errno::EADDRNOTAVAIL.into());
-            }
-            socket.settings.borrow_mut().set(SOL_IP, name, i32::from_ne_bytes(local));
+            let request = bytes.get(4..).filter(|rest| rest.len() >= 4).unwrap_or(bytes);
+            let local = value_of(request)?;
+            let index = requested_interface(kernel, request).ok_or(Errno::EADDRNOTAVAIL)?;
+            socket.settings.borrow_mut().set(SOL_IP, name, local);
+            configure(kernel, socket, |options| options.multicast_interface.v4 = index as u8);
         }
         IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP => {
             let [group, _local] = value_of::<[[u8; 4]; 2]>(bytes)?;
-            let group = Ipv4Addr::from(group).into();
-            change_membership(kernel, socket, group, name == IP_ADD_MEMBERSHIP)?;
+            let (group, index) =
+                (Ipv4Addr::from(group).into(), requested_interface(kernel, &bytes[4..]));
+            change_membership(
+                kernel,
+                socket,
+                group,
+                index.ok_or(Errno::ENODEV)?,
+                name == IP_ADD_MEMBERSHIP,
+            )?;
         }
         _ => return set_group(kernel, socket, Family::V4, name, bytes),
     }
     Ok(true)
+}
+
+/// The interface that the end of an `ip_mreqn` names by its index, or else by its address. Zero if
+/// it names none, and `None` if there is no such interface.
+fn requested_interface(kernel: &Kernel, request: &[u8]) -> Option<u32> {
+    let address = IpAddr::from(value_of::<[u8; 4]>(request).ok()?);
+    match value_of::<u32>(&request[4..]).unwrap_or(0) {
+        0 if address.is_unspecified() => Some(0),
+        0 => interfaces::owning(kernel, address).map(|interface| interface.index),
+        index => interfaces::with_index(kernel, index).map(|interface| interface.index),
+    }
 }
 
 fn set_v6(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<bool> {
@@ -209,8 +226,9 @@ fn set_v6(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Resu
         }
         IPV6_ADD_MEMBERSHIP | IPV6_DROP_MEMBERSHIP => {
             let group = Ipv6Addr::from(value_of::<[u8; 16]>(bytes)?).into();
-            interface_index(kernel, socket, value_of(&bytes[16..])?)?;
-            change_membership(kernel, socket, group, name == IPV6_ADD_MEMBERSHIP).map(|()| true)
+            let index = interface_index(kernel, socket, value_of(&bytes[16..])?)?;
+            change_membership(kernel, socket, group, index as u32, name == IPV6_ADD_MEMBERSHIP)
+                .map(|()| true)
         }
         _ => set_group(kernel, socket, Family::V6, name, bytes),
     }
@@ -228,21 +246,22 @@ fn set_group(
         return Ok(false);
     }
     let group = address::decode(family, bytes.get(8..).unwrap_or_default())?.ip();
-    interface_index(kernel, socket, value_of(bytes)?)?;
-    change_membership(kernel, socket, group, name == MCAST_JOIN_GROUP).map(|()| true)
+    let index = interface_index(kernel, socket, value_of(bytes)?)?;
+    change_membership(kernel, socket, group, index as u32, name == MCAST_JOIN_GROUP).map(|()| true)
 }
 
 fn change_membership(
     kernel: &mut Kernel,
     socket: &Socket,
     group: IpAddr,
+    interface: u32,
     joins: bool,
 ) -> Result<()> {
     let stack = &mut kernel.network.stack;
     match joins {
         _ if is_stream(socket) => Err(Errno::EPROTO.into()),
-        true => Ok(stack.join_group(id_of(socket), group)?),
-        false => Ok(stack.leave_group(id_of(socket), group)?),
+        true => Ok(stack.join_group(id_of(socket), group, interface)?),
+        false => Ok(stack.leave_group(id_of(socket), group, interface)?),
     }
 }
 

@@ -62,6 +62,8 @@ struct Setting {
 /// How a value becomes the one that is stored.
 enum Rule {
     Flag,
+    /// A flag that we can't obey. Turning it on stops the run with this name.
+    OnlyOff(&'static str),
     Between(i32, i32),
     /// And -1 restores the default.
     BetweenOrDefault(i32, i32),
@@ -84,6 +86,10 @@ impl Setting {
     fn accept(&self, kernel: &mut Kernel, socket: &Socket, value: i32) -> Result<i32> {
         match self.rule {
             Rule::Flag => Ok((value != 0).into()),
+            Rule::OnlyOff(_) if value == 0 => Ok(0),
+            Rule::OnlyOff(label) => {
+                Err(Error::unsupported(format!("setsockopt:{label}"), Errno::ENOPROTOOPT))
+            }
             Rule::BetweenOrDefault(..) if value == -1 => Ok(self.default),
             Rule::Between(least, most) | Rule::BetweenOrDefault(least, most) => {
                 if (least..=most).contains(&value) { Ok(value) } else { Err(Errno::EINVAL.into()) }
@@ -120,16 +126,23 @@ impl Level {
 
 static UDP: Level = Level::plain(
     &[
-        flag(UDP_CORK),
+        number(UDP_CORK, 0, Rule::Custom(udp_cork)),
         number(UDP_SEGMENT, 0, Rule::Between(0, u16::MAX as i32)),
         // It allows datagrams to be merged, and we never do.
         flag(UDP_GRO),
-        // No checksum is ever wrong.
-        flag(UDP_NO_CHECK6_TX),
+        // Nobody sends without a checksum, so it makes no difference who would take that.
+        number(UDP_NO_CHECK6_TX, 0, Rule::OnlyOff("UDP_NO_CHECK6_TX")),
         flag(UDP_NO_CHECK6_RX),
     ],
     named![UDP_ENCAP],
 );
+
+fn udp_cork(kernel: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
+    if on == 0 {
+        kernel.network.stack.uncork(kernel.now, ip::id_of(socket))?;
+    }
+    Ok((on != 0).into())
+}
 
 static RAW_ICMP: Level = Level::plain(&[], &[(1, "ICMP_FILTER")]);
 

@@ -33,6 +33,20 @@ pub fn check_flags(flags: i32) -> Result<i32> {
     Ok(flags)
 }
 
+/// Whether a receiver has asked for any kind of stamp.
+pub fn are_wanted(settings: &Settings) -> bool {
+    SIMPLE.into_iter().any(|name| settings.is_on(SOL_SOCKET, name))
+        || stampings(settings).next().is_some()
+}
+
+/// The forms of `SO_TIMESTAMPING` that ask for the time of arrival.
+fn stampings(settings: &Settings) -> impl Iterator<Item = u32> {
+    [SO_TIMESTAMPING_OLD, SO_TIMESTAMPING_NEW].into_iter().filter(|&name| {
+        let flags = settings.get(SOL_SOCKET, name).unwrap_or(0);
+        flags & RECEIVED != 0 && flags & REPORTED != 0
+    })
+}
+
 pub fn stamp(kernel: &Kernel, settings: &Settings, arrival: Instant, control: &mut ControlWriter) {
     let time = || kernel.calendar() - (kernel.now - arrival);
     match SIMPLE.into_iter().find(|&name| settings.is_on(SOL_SOCKET, name)) {
@@ -42,11 +56,8 @@ pub fn stamp(kernel: &Kernel, settings: &Settings, arrival: Instant, control: &m
         Some(name) => control.put(SOL_SOCKET, name, &Timespec::from(time())),
         None => {}
     }
-    for name in [SO_TIMESTAMPING_OLD, SO_TIMESTAMPING_NEW] {
-        let flags = settings.get(SOL_SOCKET, name).unwrap_or(0);
-        if flags & RECEIVED != 0 && flags & REPORTED != 0 {
-            // The other two are for stamps by hardware.
-            control.put(SOL_SOCKET, name, &[time(), Span::ZERO, Span::ZERO].map(Timespec::from));
-        }
+    for name in stampings(settings) {
+        // The other two are for stamps by hardware.
+        control.put(SOL_SOCKET, name, &[time(), Span::ZERO, Span::ZERO].map(Timespec::from));
     }
 }

@@ -52,9 +52,20 @@ static void stamps_on_a_stream(void) {
     TRY(recvmsg(server, &(struct msghdr){.msg_control = (long[8]){0}, .msg_controllen = 64}, 0));
 }
 
+// Prints the buffers of a datagram socket and of a new stream, and whether a stream's have grown by use.
+static void buffers(void) {
+    static char bytes[1 << 16];
+    int client, server, udp = socket(AF_INET, SOCK_DGRAM, 0), tcp = socket(AF_INET, SOCK_STREAM, 0);
+    tcp_pair(&client, &server);
+    for (int i = 0; i < 100; i++) send(client, bytes, sizeof bytes, MSG_DONTWAIT), recv(server, bytes, sizeof bytes, 0);
+    for (int fd = udp; fd <= tcp; fd++) printf("%d %d, ", get(fd, SOL_SOCKET, SO_SNDBUF), get(fd, SOL_SOCKET, SO_RCVBUF));
+    puts(get(client, SOL_SOCKET, SO_SNDBUF) > get(tcp, SOL_SOCKET, SO_SNDBUF) ? "grown" : "fixed");
+}
+
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "ping")) ping(arguments[2]), ping(arguments[3]);
     if (!strcmp(arguments[1], "addresses")) list_addresses();
+    if (!strcmp(arguments[1], "buffers")) buffers();
     if (!strcmp(arguments[1], "cast")) cast(arguments[2], atoi(arguments[3]));
     if (!strcmp(arguments[1], "interface")) by_wrong_interface();
     if (!strcmp(arguments[1], "stamps")) stamps_on_a_stream();

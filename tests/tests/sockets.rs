@@ -79,3 +79,23 @@ fn a_multicast_or_broadcast_that_no_other_host_could_hear_is_no_gap() {
         assert_eq!(bench.output(target, "host", "stdout"), "heard 1\n", "{target}");
     }
 }
+
+#[test]
+fn shadows_options_for_socket_buffers_are_obeyed() {
+    for (options, expected) in [
+        ("", "212992 212992, 16384 131072, grown\n"),
+        (
+            "socket_send_buffer: 64 KiB, socket_recv_buffer: 50000",
+            "65536 50000, 65536 50000, grown\n",
+        ),
+        (
+            "socket_send_autotune: false, socket_recv_autotune: false",
+            "131072 174760, 131072 174760, fixed\n",
+        ),
+    ] {
+        let bench = Bench::with_program("sockets");
+        let scenario = format!("{}experimental: {{ {options} }}", alone("./sockets", "buffers"));
+        assert!(!bench.run(&scenario, "run", "").expect(0).stderr.contains("ignored"));
+        assert_eq!(bench.output("run", "host", "stdout"), expected);
+    }
+}

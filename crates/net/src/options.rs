@@ -33,6 +33,9 @@ pub struct Options {
     pub send_buffer_bytes: Option<u32>,
     /// `SO_RCVBUF`, likewise.
     pub receive_buffer_bytes: Option<u32>,
+    /// Where TCP's autotuning starts: the middle values of Linux's `tcp_wmem` and `tcp_rmem`.
+    pub initial_send_buffer_bytes: u32,
+    pub initial_receive_buffer_bytes: u32,
     /// `SO_RCVLOWAT`, at least 1. It affects readiness only.
     pub receive_low_water_bytes: u32,
     /// `SO_LINGER`. With zero, `close` resets the connection.
@@ -117,6 +120,8 @@ impl Default for Options {
             broadcast: false,
             send_buffer_bytes: None,
             receive_buffer_bytes: None,
+            initial_send_buffer_bytes: 16_384,
+            initial_receive_buffer_bytes: 131_072,
             receive_low_water_bytes: 1,
             linger: None,
             urgent_inline: false,

@@ -11,7 +11,7 @@ use tidelock_protocol::world::{
 use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::document::units::{Bandwidth, Drawn, Quantity, Time};
-use crate::document::{Fault, FinalState, Process, Settings, Signal};
+use crate::document::{Fault, FinalState, Process, RECEIVE_BUFFER, SEND_BUFFER, Settings, Signal};
 use crate::error::Result;
 use crate::faults::{self, Timelines};
 use crate::hosts::Host;
@@ -159,6 +159,8 @@ impl<'a> Resolver<'a> {
             uid,
             accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
+            send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
+            receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,
             preemption_points: self
                 .all_of(host, |given| given.preemption_points)
                 .map(|it| it.0.clone())

@@ -3,6 +3,7 @@
 use core::ops::RangeInclusive;
 
 use linux_raw_sys::net::*;
+use tidelock_protocol::world::SocketBuffer;
 
 use super::{Socket, options};
 use crate::prelude::*;
@@ -48,6 +49,7 @@ impl Tuning {
 
 /// Gives a new socket the host's defaults.
 pub fn apply(kernel: &mut Kernel, socket: &Socket) -> Result<()> {
+    apply_buffers(kernel, socket);
     for (knob, value) in kernel.sockets.tuning.0.clone() {
         if let (Knob::Tcp(name), SOL_TCP, SOCK_STREAM) =
             (knob, socket.identity.protocol, socket.identity.kind)
@@ -56,4 +58,23 @@ pub fn apply(kernel: &mut Kernel, socket: &Socket) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The sizes that the scenario asks for. One that can't grow is as if the program had set it.
+fn apply_buffers(kernel: &mut Kernel, socket: &Socket) {
+    let (send, receive) = (kernel.plan.send_buffer, kernel.plan.receive_buffer);
+    let Some(id) = socket.endpoint.in_stack().filter(|_| send.or(receive).is_some()) else {
+        return;
+    };
+    let is_fixed = |buffer: &SocketBuffer| !buffer.autotunes || socket.identity.kind != SOCK_STREAM;
+    kernel.network.stack.configure(kernel.now, id, |options| {
+        if let Some(buffer) = send {
+            options.initial_send_buffer_bytes = buffer.bytes;
+            options.send_buffer_bytes = is_fixed(&buffer).then_some(buffer.bytes);
+        }
+        if let Some(buffer) = receive {
+            options.initial_receive_buffer_bytes = buffer.bytes;
+            options.receive_buffer_bytes = is_fixed(&buffer).then_some(buffer.bytes);
+        }
+    });
 }

@@ -6,9 +6,7 @@ use tidelock_protocol::{Instant, Span};
 
 use super::Stack;
 use super::socket::{Kind, Owner};
-use crate::tcp::{
-    Connection, DEFAULT_SEGMENT_BYTES, INITIAL_RECEIVE_BUFFER_BYTES, INITIAL_SEND_BUFFER_BYTES,
-};
+use crate::tcp::{Connection, DEFAULT_SEGMENT_BYTES};
 use crate::{Error, Events, Listing, Queues, SocketId, State, TcpInfo};
 
 impl Stack {
@@ -59,10 +57,12 @@ impl Stack {
             Kind::Stream(connection) => connection.queues(options),
             Kind::Datagram(mailbox) => mailbox.queues(options),
             Kind::Fresh | Kind::Listener(_) => Queues {
-                send_capacity: options.send_buffer_bytes.unwrap_or(INITIAL_SEND_BUFFER_BYTES),
+                send_capacity: options
+                    .send_buffer_bytes
+                    .unwrap_or(options.initial_send_buffer_bytes),
                 receive_capacity: options
                     .receive_buffer_bytes
-                    .unwrap_or(INITIAL_RECEIVE_BUFFER_BYTES),
+                    .unwrap_or(options.initial_receive_buffer_bytes),
                 ..Queues::default()
             },
         }

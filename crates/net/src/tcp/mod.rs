@@ -34,10 +34,6 @@ use crate::collections::Pool;
 use crate::wire::{Segment, TCP_FIXED_BYTES, TCP_HEADER_BYTES, Timestamps};
 use crate::{Error, Events, Options, State};
 
-/// The middle values of Linux's `tcp_wmem` and `tcp_rmem`.
-pub const INITIAL_SEND_BUFFER_BYTES: u32 = 16_384;
-pub const INITIAL_RECEIVE_BUFFER_BYTES: u32 = 131_072;
-
 /// The segment size assumed until a better one is known: RFC 9293, 3.7.1.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 536;
 
@@ -113,7 +109,7 @@ impl Connection {
         let segment_bytes = payload_bytes(setup.max_segment_bytes.min(limit));
         Self {
             state: State::SynSent,
-            sender: Sender::new(first_position(setup.initial_sequence), segment_bytes),
+            sender: Sender::new(first_position(setup.initial_sequence), segment_bytes, options),
             recovery: Recovery::default(),
             receiver: Receiver::new(first_position(0), options),
             acknowledger: Acknowledger::new(now),

@@ -4,7 +4,6 @@ use core::ops::Range;
 
 use tidelock_protocol::{Instant, Span};
 
-use super::INITIAL_RECEIVE_BUFFER_BYTES;
 use crate::collections::{Buffer, Pool, Ranges};
 use crate::wire::{MAX_SACK_BLOCKS, Segment};
 use crate::{Error, Fault, Options};
@@ -55,7 +54,9 @@ pub struct Receiver {
 
 impl Receiver {
     pub fn new(first: u64, options: &Options) -> Self {
-        let widest = options.receive_buffer_bytes.unwrap_or(MOST_BUFFER_BYTES);
+        let widest = options
+            .receive_buffer_bytes
+            .unwrap_or(MOST_BUFFER_BYTES.max(options.initial_receive_buffer_bytes));
         let mut receiver = Self {
             buffer: Buffer::starting_at(first),
             first,
@@ -69,7 +70,7 @@ impl Receiver {
             urgent: None,
             window_scale: widest.max(1).ilog2().saturating_sub(15).min(14) as u8,
             tuning: Tuning {
-                buffer_bytes: INITIAL_RECEIVE_BUFFER_BYTES,
+                buffer_bytes: options.initial_receive_buffer_bytes,
                 round_trip: None,
                 round: (Instant::ZERO, first),
                 most_read_bytes: 14_480,

@@ -4,7 +4,6 @@ use core::ops::Range;
 
 use tidelock_protocol::Instant;
 
-use super::INITIAL_SEND_BUFFER_BYTES;
 use crate::Options;
 use crate::collections::{Buffer, Pool};
 
@@ -46,7 +45,7 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(first: u64, segment_bytes: u32) -> Self {
+    pub fn new(first: u64, segment_bytes: u32, options: &Options) -> Self {
         Self {
             buffer: Buffer::starting_at(first),
             first,
@@ -65,7 +64,7 @@ impl Sender {
             writer_waits: false,
             tail_probe: false,
             last_sent: Instant::ZERO,
-            tuned_bytes: INITIAL_SEND_BUFFER_BYTES,
+            tuned_bytes: options.initial_send_buffer_bytes,
         }
     }
 

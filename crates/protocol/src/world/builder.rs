@@ -36,7 +36,7 @@ impl<'a> WorldBuilder<'a> {
         let lossless_until = Instant::ZERO;
         Self {
             header: Header { seed, stop_time, lossless_until, hosts: 0, nodes: 1, conditions: 0 },
-            routes: &[Route { latency: Span::ZERO, loss: Chance::NEVER }],
+            routes: &[Route { latency: Span::ZERO, loss: Chance::NEVER, jitter_us: 0 }],
             hosts: Vec::new(),
             conditions: Vec::new(),
             blobs: Vec::new(),

@@ -85,6 +85,7 @@ impl Conditions {
 pub struct Route {
     pub latency: Span,
     pub loss: Chance,
+    pub jitter_us: u32,
 }
 
 /// The way from one host to another, at one time.
@@ -106,7 +107,7 @@ impl Path {
     pub(super) fn through(source: &Conditions, route: &Route, destination: &Conditions) -> Self {
         Self {
             latency: source.latency + route.latency + destination.latency,
-            jitter: source.jitter + destination.jitter,
+            jitter: source.jitter + Span::from_micros(route.jitter_us.into()) + destination.jitter,
             loss: source.loss.or(route.loss).or(destination.loss),
             duplication: source.duplication.or(destination.duplication),
             reordering: source.reordering.or(destination.reordering),

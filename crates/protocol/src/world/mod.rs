@@ -17,7 +17,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Link, Path, Route};
-pub use self::plan::{CodePlace, HostFault, HostPlan, ProcessPlan, Shutdown, TimedFault};
+pub use self::plan::{
+    CodePlace, HostFault, HostPlan, ProcessPlan, Shutdown, SocketBuffer, TimedFault,
+};
 use crate::{HostId, Instant, Span, prefetch};
 
 /// Where guests see the folder that holds the scenario.

@@ -22,12 +22,23 @@ pub struct HostPlan {
     pub accounts: Vec<String>,
     /// Features to report as missing, such as `io_uring_setup` or `setsockopt:TCP_FASTOPEN`.
     pub absent: Vec<String>,
+    /// What the buffers of IP sockets start as, in place of Linux's defaults.
+    pub send_buffer: Option<SocketBuffer>,
+    pub receive_buffer: Option<SocketBuffer>,
     /// Places in loops that make no call, at which a thread gives way to others.
     pub preemption_points: Vec<CodePlace>,
     /// In the scenario's order, which is not always that of their start times.
     pub processes: Vec<ProcessPlan>,
     /// In order of time.
     pub faults: Vec<TimedFault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SocketBuffer {
+    /// As `getsockopt` reports it.
+    pub bytes: u32,
+    /// Whether TCP may let it grow.
+    pub autotunes: bool,
 }
 
 /// An instruction, as backtraces name it.

@@ -19,6 +19,7 @@ use tidelock_protocol::Instant;
 pub use self::fault::{Fault, FaultKind};
 use self::located::Entries;
 pub use self::located::Located;
+pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
 use self::units::{Bandwidth, Drawn, Fraction, Size, Time};
 use self::values::{Account, Address, Feature, Ignored, Instruction, Nodes, Paths, User};
 pub use self::values::{FinalState, Signal};
@@ -45,9 +46,9 @@ pub struct Document {
     pub faults: Vec<Located<Fault>>,
     #[schemars(with = "Option<Vec<Check>>")]
     pub checks: Vec<Located<Check>>,
-    /// Tunes Shadow. Accepted, and ignored.
+    /// Shadow's options. Those for socket buffers are obeyed, and the rest are ignored.
     #[schemars(with = "Option<BTreeMap<String, Ignored>>")]
-    pub experimental: Entries<Ignored>,
+    pub experimental: Entries<Option<shadow::Setting>>,
 }
 
 impl Document {

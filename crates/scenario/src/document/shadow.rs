@@ -2,8 +2,49 @@
 
 use std::collections::BTreeSet;
 
-use super::Document;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use tidelock_protocol::world::SocketBuffer;
+
+use super::units::Size;
+use super::{Document, Located};
 use crate::error::{Mistake, Result};
+
+/// The value of a key under `experimental`.
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum Setting {
+    Switch(bool),
+    Number(u64),
+    Text(String),
+    Other(IgnoredAny),
+}
+
+/// The two keys for one direction's socket buffer, and Shadow's default size.
+pub struct BufferKeys {
+    size: &'static str,
+    autotune: &'static str,
+    default_bytes: u32,
+}
+
+pub const SEND_BUFFER: BufferKeys = BufferKeys {
+    size: "socket_send_buffer",
+    autotune: "socket_send_autotune",
+    default_bytes: 131_072,
+};
+pub const RECEIVE_BUFFER: BufferKeys = BufferKeys {
+    size: "socket_recv_buffer",
+    autotune: "socket_recv_autotune",
+    default_bytes: 174_760,
+};
+
+/// The keys that change what programs see under Shadow, and what we do instead of obeying them.
+const DISOBEYED: &[(&str, &str)] = &[
+    ("interface_qdisc", "a host's sockets always take turns on its link, as with `round-robin`"),
+    ("runahead", "no latency is ever rounded up"),
+    ("use_dynamic_runahead", "no latency is ever rounded up"),
+    ("use_new_tcp", "there is one TCP, which follows Linux's"),
+];
 
 const EXPERIMENTAL_KEYS: &[&str] = &[
     "host_heartbeat_interval",
@@ -64,8 +105,37 @@ impl Document {
                 let known = EXPERIMENTAL_KEYS.iter().copied();
                 Err(Mistake::unknown(key.bytes.clone(), "key", key, known))
             }
-            None => Ok(()),
+            None => {
+                self.socket_buffer(&SEND_BUFFER).and(self.socket_buffer(&RECEIVE_BUFFER)).map(drop)
+            }
         }
+    }
+
+    fn experimental(&self, name: &str) -> Option<(&Located<String>, &Setting)> {
+        let (key, value) = self.experimental.0.iter().find(|(key, _)| key.as_str() == name)?;
+        Some((key, value.as_ref()?))
+    }
+
+    /// `None` leaves the buffer as it is on Linux.
+    pub fn socket_buffer(&self, keys: &BufferKeys) -> Result<Option<SocketBuffer>> {
+        let autotunes = match self.experimental(keys.autotune) {
+            None => true,
+            Some((_, Setting::Switch(on))) => *on,
+            Some((key, _)) => {
+                return Err(key.mistake("this is a switch", "write `true` or `false`"));
+            }
+        };
+        let bytes = match self.experimental(keys.size) {
+            None if autotunes => return Ok(None),
+            None => keys.default_bytes,
+            Some((key, size)) => buffer_bytes(size).ok_or_else(|| {
+                key.mistake(
+                    "this is not the size of a socket buffer",
+                    "write one of at most `1 GiB`, such as `128 KiB`",
+                )
+            })?,
+        };
+        Ok(Some(SocketBuffer { bytes, autotunes }))
     }
 
     pub fn notices(&self) -> Vec<String> {
@@ -74,6 +144,10 @@ impl Document {
             present!(general, data_directory, heartbeat_interval, log_level, parallelism).collect();
         ignored.extend(present!(general, model_unblocked_syscall_latency, progress));
         ignored.extend(self.experimental.0.iter().map(|(key, _)| key.as_str()));
+        for keys in [SEND_BUFFER, RECEIVE_BUFFER] {
+            ignored.retain(|key| ![keys.size, keys.autotune].contains(key));
+        }
+        let disobeyed: Vec<_> = DISOBEYED.iter().filter(|(key, _)| ignored.remove(key)).collect();
         let of_hosts = self.hosts.0.iter().map(|(_, host)| &host.host_options);
         for options in of_hosts.chain([&self.host_option_defaults]).flatten() {
             ignored.extend(present!(options, log_level, pcap_enabled, pcap_capture_size));
@@ -84,9 +158,25 @@ impl Document {
             let keys = Vec::from_iter(ignored).join(", ");
             notices.push(format!("these options tune Shadow, and are ignored: {keys}"));
         }
+        notices.extend(disobeyed.iter().map(|(key, instead)| {
+            format!("{key} is not obeyed, so results will differ from Shadow's: {instead}")
+        }));
         if general.bootstrap_end_time.0 > 0 {
             notices.push("bootstrap_end_time suspends loss, but not bandwidth limits".to_owned());
         }
         notices
     }
+}
+
+/// No smaller than Linux lets a buffer be.
+fn buffer_bytes(setting: &Setting) -> Option<u32> {
+    let bytes = match setting {
+        Setting::Number(bytes) => *bytes,
+        Setting::Text(text) => {
+            let text = text.replace("bytes", "B").replace("byte", "B");
+            text.parse().or_else(|_| text.parse().map(|Size(bytes)| bytes)).ok()?
+        }
+        Setting::Switch(_) | Setting::Other(_) => return None,
+    };
+    (1..=1 << 30).contains(&bytes).then_some(bytes.max(4608) as u32)
 }

@@ -119,11 +119,18 @@ impl<'a> Reader<'a> {
 
     fn edge(&mut self, heading: &Token<'_>) -> Result<Edge> {
         let (mut source, mut target, mut latency, mut loss) = (None, None, None, Chance::NEVER);
+        let mut jitter_us = 0;
         self.list(|reader, key| {
             match key.text {
                 "source" => source = Some(reader.number()?),
                 "target" => target = Some(reader.number()?),
                 "latency" => latency = Some(reader.quantity::<Time>()?),
+                "jitter" => {
+                    let micros = reader.quantity::<Time>()?.0.div_ceil(1000).try_into();
+                    jitter_us = micros.map_err(|_| {
+                        key.mistake("this jitter is too long", "use at most an hour")
+                    })?;
+                }
                 "packet_loss" => loss = reader.quantity::<Fraction>()?.chance(),
                 _ => reader.skip_value()?,
             }
@@ -135,7 +142,7 @@ impl<'a> Reader<'a> {
         }
         let source = source.ok_or_else(|| heading.missing("source"))?;
         let target = target.ok_or_else(|| heading.missing("target"))?;
-        let route = Route { latency: latency.span(), loss };
+        let route = Route { latency: latency.span(), loss, jitter_us };
         Ok(Edge { ends: [source, target], route, start: heading.bytes.start })
     }
 

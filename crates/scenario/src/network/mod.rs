@@ -19,7 +19,7 @@ use crate::hosts::{Host, Hosts};
 
 const SWITCH: &str = r#"graph [ node [ id 0 ] edge [ source 0 target 0 latency "1 ms" ] ]"#;
 
-/// The matrix of routes takes 12 bytes for each pair.
+/// The matrix of routes takes 16 bytes for each pair.
 const MOST_NODES_IN_USE: usize = 10_000;
 const LONGEST_GRAPH_BYTES: u64 = 4 << 30;
 

@@ -9,23 +9,26 @@ use tidelock_protocol::world::{Chance, Route};
 
 use super::gml::Graph;
 
-/// Ordered as ways are preferred.
-type Cost = (Span, Chance);
+/// Latency, loss and jitter in microseconds, ordered as ways are preferred.
+type Cost = (Span, Chance, u32);
 
 const VISITS_PER_BOUND: usize = 64;
 
-const NO_WAY: Cost = (Span::MAX, Chance::ALWAYS);
+const NO_WAY: Cost = (Span::MAX, Chance::ALWAYS, 0);
 
 /// The way from `source` to each node, if there is one.
 pub fn ways_from(graph: &Graph, source: u32, shortest: bool) -> Vec<Option<Route>> {
     let mut costs = vec![NO_WAY; graph.nodes.len()];
     for &(target, edge) in &graph.edges[source as usize] {
-        costs[target as usize] = costs[target as usize].min((edge.latency, edge.loss));
+        costs[target as usize] =
+            costs[target as usize].min((edge.latency, edge.loss, edge.jitter_us));
     }
     if shortest {
         extend_through_others(graph, source, &mut costs);
     }
-    let way = |cost: Cost| (cost != NO_WAY).then_some(Route { latency: cost.0, loss: cost.1 });
+    let way = |cost: Cost| {
+        (cost != NO_WAY).then_some(Route { latency: cost.0, loss: cost.1, jitter_us: cost.2 })
+    };
     costs.into_iter().map(way).collect()
 }
 
@@ -51,7 +54,7 @@ fn extend_through_others(graph: &Graph, source: u32, costs: &mut [Cost]) {
             if latency > best.0 || target == source {
                 continue;
             }
-            let further = (latency, cost.1.or(edge.loss));
+            let further = (latency, cost.1.or(edge.loss), cost.2.saturating_add(edge.jitter_us));
             if further < *best {
                 *best = further;
                 frontier.push(Reverse((further, target)));

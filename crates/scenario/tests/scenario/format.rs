@@ -138,7 +138,8 @@ fn a_scenario_for_shadow_works_as_it_is() {
     assert_eq!(expected[1..], [FinalState::Exited(3), FinalState::Signaled(Signal(2))]);
 
     let notices = parse(FOR_SHADOW).unwrap().notices();
-    assert!(notices[0].contains("pcap_enabled, runahead"), "{notices:?}");
+    assert!(notices[0].contains("pcap_enabled, use_preload_openssl_crypto"), "{notices:?}");
+    assert!(notices[1].contains("runahead is not obeyed, so results will differ"), "{notices:?}");
 }
 
 #[test]

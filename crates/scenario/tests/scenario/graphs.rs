@@ -54,6 +54,15 @@ fn packets_take_the_shortest_way_or_the_direct_edge() {
 }
 
 #[test]
+fn the_jitter_of_edges_adds_up_along_the_way() {
+    let jittery = |edge: String, jitter| edge.replace(']', &format!("jitter \"{jitter}\" ]"));
+    let edges = [edge(0, 0, 1), jittery(edge(0, 1, 5), "2 ms"), jittery(edge(1, 2, 5), "30 us")];
+    let resolved = resolve(&triangle(true, &edges), 1);
+    let jitter_us = |target| path(resolved.world(), "h0", target, 0).jitter.as_micros();
+    assert_eq!(["h1", "h2", "h3"].map(jitter_us), [2000, 2030, 0]);
+}
+
+#[test]
 fn mistakes_in_a_graph_are_shown_in_the_scenario() {
     let broken = |line: &str| triangle(true, &[edge(0, 0, 1), line.to_owned()]);
     assert_reported(&broken(&edge(0, 1, 0)), 10, &["can't be zero"]);

@@ -105,6 +105,8 @@ fn mistakes_in_the_whole() {
     assert_reported("general: { stop_time: 1 }\nhosts: {}", 1, &["no hosts"]);
     assert_reported(&hosts("# ééééééééééééééééé\n\tx: y"), 7, &["tab"]);
     assert_reported(&hosts("falts: []"), 6, &["did you mean `faults`?"]);
+    assert_reported(&hosts("experimental: { socket_send_buffer: big }"), 6, &["128 KiB"]);
+    assert_reported(&hosts("experimental: { socket_recv_autotune: 7 }"), 6, &["`false`"]);
     assert_reported(&hosts("experimental: { run_ahead: 1 }"), 6, &["did you mean `runahead`?"]);
     assert_reported(&hosts("  other: *nowhere"), 6, &["anchor"]);
     assert_reported(&hosts(&format!("  peer1: {idle}")), 6, &["`peer1` is used twice"]);

@@ -15,9 +15,7 @@ private, so the template is 700 and 600 where nobody else could need it.
 **`/tmp`.** Hiding it breaks programs that were built there. Letting look-ups through while listing nothing would let a real
 `/tmp/.s.PGSQL.5432.lock` decide a run. So an entry shows only if the scenario names it.
 
-**Crashes.** Writes through a shared mapping can't be seen, which rules out a log of undone writes. A file keeps a second
-image, and `fsync` copies the dirty ranges into it, or all of a mapped file. Only hosts that the scenario crashes pay for that.
-The PostgreSQL example recovers all 800 commits from its log after one.
+**Crashes** have [an entry of their own](power-cuts.md).
 
 **Testing against Linux.** Seven hand-written guests agreed with Linux on their first run, which proved less than it seemed.
 A guest that makes random calls on four names then found two faults in `rename`: no check of write permission on the second

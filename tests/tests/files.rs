@@ -1,6 +1,7 @@
 //! What only a simulated file system does: it keeps hosts apart, hides the machine, loses what a
 //! crash would lose, and writes the working directory out.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::{Duration, SystemTime};
@@ -134,7 +135,7 @@ hosts:
 }
 
 #[test]
-fn a_crash_loses_what_was_not_synced() {
+fn a_crash_may_lose_what_was_not_synced_and_nothing_else() {
     let bench = Bench::default();
     bench.write("lower", "as installed");
     let script = r#"
@@ -147,9 +148,32 @@ fn a_crash_loses_what_was_not_synced() {
         for file in unsynced appended /scenario/lower; do echo lost >> $file; done
         : > shortened
         sleep 100"#;
-    let printed = shell(&bench, script, "faults: [{ do: crash, at: 5s, for: 1s }]", "out");
-    let expected = "synced: safe\nunsynced: \nappended: safe\nshortened: safe\n/scenario/lower: as installed\n/dev/shm:\n\n/run:\nlock\n";
-    assert_eq!(printed, expected);
+    bench.write("script", script);
+    let scenario = "
+general: { stop_time: 1 min }
+hosts: { host: { count: 80, processes: [{ path: sh, args: -e /scenario/script }] } }
+faults: [{ do: crash, at: 10s, for: 1s }]";
+    bench.run(scenario, "out", "").expect(0);
+    let printed = (0..80).map(|host| bench.output("out", &format!("host{host}"), "stdout"));
+    let printed: Vec<_> = printed.map(|text| text.replace("safe\nlost", "safe, lost")).collect();
+    let lines: BTreeSet<_> = printed.iter().flat_map(|text| text.lines()).collect();
+    let always = "synced: safe\n|shortened: \n|/dev/shm:\n\n/run:\nlock\n";
+    assert!(always.split('|').all(|part| printed.iter().all(|text| text.contains(part))));
+    let sometimes = "unsynced: |unsynced: lost|appended: safe|appended: safe, lost|\
+        /scenario/lower: as installed|/scenario/lower: as installedlost";
+    assert_eq!(lines, sometimes.split('|').chain(always.split('|').flat_map(str::lines)).collect());
+}
+
+/// These are the answers of ext4 on a device with sectors of 512 bytes.
+#[test]
+fn direct_io_must_be_aligned() {
+    let bench = Bench::with_program("direct");
+    bench.run(&alone("./direct", ""), "out", "").expect(0);
+    let printed = bench.output("out", "host", "stdout");
+    let results: Vec<_> = printed.lines().filter_map(|line| line.rsplit(' ').next()).collect();
+    let expected =
+        "4096 512 EINVAL EINVAL EINVAL EINVAL 700 EINVAL 0 512 100 EINVAL EINVAL EINVAL EINVAL 3";
+    assert_eq!(results.join(" "), expected, "{printed}");
 }
 
 #[test]

@@ -44,9 +44,18 @@ fn a_kill_spares_the_children_until_the_restart() {
 }
 
 #[test]
-fn a_restart_keeps_unsynced_writes_and_a_crash_loses_them() {
+fn a_restart_keeps_unsynced_writes_and_a_crash_may_lose_them() {
     assert_eq!(printed(&suffer("ledger", "9s", "do: restart, at: 2s"), "found"), [0, 2]);
-    assert_eq!(printed(&suffer("ledger", "9s", "do: crash, at: 2s, for: 1s"), "found"), [0, 1]);
+    let bench = Bench::with_program("victim");
+    let scenario = "
+general: { stop_time: 9s }
+hosts: { host: { count: 40, processes: [{ path: ./victim, args: ledger, expected_final_state: running }] } }
+faults: [{ do: crash, at: 2s, for: 1s }]";
+    bench.run(scenario, "run", "--workers 1").expect(0);
+    bench.tidelock("replay run --workers 4 --strict-lockstep").expect(0);
+    let found = (0..40).map(|host| bench.output("run", &format!("host{host}"), "stdout"));
+    let found = Vec::from_iter(std::collections::BTreeSet::from_iter(found));
+    assert_eq!(found, ["found 0\nfound 1\n", "found 0\nfound 2\n"]);
 }
 
 #[test]

@@ -10,13 +10,16 @@ use crate::platform::{Backing, Platform};
 
 pub struct Store {
     platform: &'static dyn Platform,
+    /// How many extents have been taken from the start of the memory file, and from its end.
     extents: u64,
+    hidden_extents: u64,
 }
 
 /// Zeros until written. Files and mappings share it, and the last of them frees its memory.
 pub struct Extent {
     platform: &'static dyn Platform,
     start: u64,
+    bytes: u64,
 }
 
 impl Store {
@@ -24,21 +27,42 @@ impl Store {
     const EXTENTS: u64 = 1 << 26;
 
     pub fn new(platform: &'static dyn Platform) -> Self {
-        Self { platform, extents: 0 }
+        Self { platform, extents: 0, hidden_extents: 0 }
     }
 
     pub fn allocate(&mut self) -> Rc<Extent> {
-        self.extents += 1;
-        if self.extents == Self::EXTENTS {
+        self.allocate_at_least(Extent::BYTES)
+    }
+
+    pub fn allocate_at_least(&mut self, bytes: u64) -> Rc<Extent> {
+        let (first, count) = (self.extents + 1, bytes.div_ceil(Extent::BYTES));
+        self.extents += count;
+        self.extent(first, count)
+    }
+
+    /// Guests can see ids, in `/proc/PID/maps`. This takes one that shifts no other.
+    pub fn allocate_hidden(&mut self) -> Rc<Extent> {
+        self.hidden_extents += 1;
+        self.extent(Self::EXTENTS - self.hidden_extents, 1)
+    }
+
+    fn extent(&self, first: u64, count: u64) -> Rc<Extent> {
+        if self.extents + self.hidden_extents >= Self::EXTENTS {
             self.platform.give_up("the host has created too many files");
         }
-        Rc::new(Extent { platform: self.platform, start: self.extents * Extent::BYTES })
+        let (start, bytes) = (first * Extent::BYTES, count * Extent::BYTES);
+        Rc::new(Extent { platform: self.platform, start, bytes })
     }
 }
 
 impl Extent {
-    /// Callers keep their offsets below this.
+    /// The usual length, and so the most that a file can hold.
     pub const BYTES: u64 = 1 << 36;
+
+    /// Callers keep their offsets below this.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
 
     /// Tells extents apart, as for the key of a shared futex.
     pub fn id(&self) -> u64 {
@@ -74,6 +98,6 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.erase(0..Self::BYTES);
+        self.erase(0..self.bytes);
     }
 }

@@ -20,6 +20,8 @@ use crate::{Check, Found, Requirement, Scenario};
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
 const DEFAULT_LATENCY: Span = Span::from_micros(500);
 const DEFAULT_BANDWIDTH: Bandwidth = Bandwidth(1_000_000_000);
+/// Linux's `vm.dirty_expire_centisecs`.
+const DEFAULT_DIRTY_EXPIRE: Span = Span::from_secs(30);
 /// Not root, because many daemons refuse to run as root.
 const DEFAULT_UID: u32 = 1000;
 
@@ -158,6 +160,9 @@ impl<'a> Resolver<'a> {
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
             uid,
             accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),
+            dirty_expire: self
+                .setting(host, |given| given.dirty_expire)
+                .map_or(DEFAULT_DIRTY_EXPIRE, |age| Span::from_nanos(age.0)),
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,

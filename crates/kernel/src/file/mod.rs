@@ -158,6 +158,9 @@ impl Kernel {
     }
 
     pub(crate) fn release_file(&mut self, file: FileId) {
+        if self.files[file].references == 1 && filesystem::keep_open(self, file) {
+            return;
+        }
         self.files[file].references -= 1;
         if self.files[file].references == 0 {
             let object = self.files[file].object.clone();

@@ -1,13 +1,12 @@
-//! A regular file: its bytes, the rules for changing them, and what of them would outlast a crash.
+//! A regular file: its bytes, and the rules for changing them.
 
 use core::cell::RefCell;
 use core::ops::Range;
 
 use linux_raw_sys::general::*;
-use rangemap::RangeSet;
 use tidelock_protocol::lower;
-use tidelock_protocol::world::HostFault;
 
+use super::disk::{self, Blocks};
 use super::image::Image;
 use super::inode::{Body, Volume};
 use super::node::Node;
@@ -18,40 +17,41 @@ use crate::store::Extent;
 
 pub struct Content {
     pub(super) image: Image,
-    /// From the first change on, and only on a host that the scenario will crash.
-    durable: Option<Box<Durable>>,
+    /// From the first change on, and only on a host that may lose power.
+    pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
-}
-
-/// The file as it was last synced, and where it may have changed since.
-struct Durable {
-    image: Image,
-    dirty: RangeSet<u64>,
 }
 
 /// What a mapping of a file shows.
 pub enum Pages {
     Input(lower::Content),
     Store(Rc<Extent>),
-    Zero,
 }
 
 /// A node that is known to be a regular file.
 #[derive(Clone, Copy)]
 pub struct Regular<'a> {
     node: &'a Node,
-    content: &'a RefCell<Content>,
+    pub(super) content: &'a RefCell<Content>,
 }
 
 const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 impl Content {
     pub fn body(image: Image) -> Body {
-        Body::Regular(RefCell::new(Self { image, durable: None, seals: F_SEAL_SEAL }))
+        Body::Regular(RefCell::new(Self { image, blocks: None, seals: F_SEAL_SEAL }))
     }
 
     pub fn size(&self) -> u64 {
         self.image.size()
+    }
+
+    /// Nothing refers to the file any more, but for the journal, which may yet bring it back.
+    pub(super) fn evict(&mut self) {
+        if let Some(blocks) = &mut self.blocks {
+            blocks.forget_cache();
+            self.image = Image::default();
+        }
     }
 }
 
@@ -67,20 +67,21 @@ impl Node {
         Ok(file.content.borrow_mut().image.read(kernel, offset, into)?)
     }
 
+    pub fn is_zero_device(&self) -> bool {
+        matches!(self.body, Body::Special(device::ZERO))
+    }
+
     /// `may_write_shared` is for a shared mapping that is writable or could be made so.
     pub fn pages(&self, kernel: &mut Kernel, may_write_shared: bool) -> Result<Pages> {
-        if matches!(self.body, Body::Special(device::ZERO)) {
-            return Ok(Pages::Zero);
-        }
         let file = self.regular().ok_or(Errno::ENODEV)?;
         if may_write_shared {
-            file.prepare_change(kernel, WRITE_SEALS, 0..0)?;
+            file.prepare_change(kernel, WRITE_SEALS)?;
+            disk::mapped(kernel, self);
+        } else if let Some(content) = file.content.borrow_mut().image.fetch(kernel)? {
+            return Ok(Pages::Input(content));
         }
-        let image = &mut file.content.borrow_mut().image;
-        match image.fetch(kernel)? {
-            Some(content) if !may_write_shared => Ok(Pages::Input(content)),
-            _ => Ok(Pages::Store(image.extent(kernel, may_write_shared)?)),
-        }
+        disk::content_will_change(kernel, self)?;
+        Ok(Pages::Store(file.content.borrow_mut().image.extent(kernel, may_write_shared)?))
     }
 
     /// A shared mapping of it has become writable.
@@ -93,22 +94,6 @@ impl Node {
         let mut programs =
             kernel.spaces.in_use().filter_map(|(_, space)| space.executable.as_ref());
         self.mode() & 0o111 != 0 && programs.any(|program| program.is_same_file(self))
-    }
-
-    /// Makes the bytes outlast a crash.
-    pub fn sync(&self, kernel: &mut Kernel) -> Result<()> {
-        let Some(file) = self.regular() else { return Ok(()) };
-        let Content { image, durable: Some(durable), .. } = &mut *file.content.borrow_mut() else {
-            return Ok(());
-        };
-        if image.is_exposed() {
-            durable.dirty.insert(0..Extent::BYTES);
-        }
-        for range in core::mem::take(&mut durable.dirty) {
-            durable.image.erase(kernel, range.clone())?;
-            durable.image.copy(kernel, image, range)?;
-        }
-        Ok(durable.image.resize(kernel, image.size())?)
     }
 }
 
@@ -133,29 +118,30 @@ impl Regular<'_> {
     /// The caller keeps within [`Regular::limit`], and calls [`Regular::finish_change`].
     pub(super) fn write(self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         let range = offset..offset + bytes.len() as u64;
-        self.prepare_change(
-            kernel,
-            WRITE_SEALS | self.seal_against(range.end.max(self.node.size())),
-            range.clone(),
-        )?;
-        self.require_room(kernel, range)?;
-        self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))
+        let seals = WRITE_SEALS | self.seal_against(range.end.max(self.node.size()));
+        self.prepare_change(kernel, seals)?;
+        self.require_room(kernel, range.clone())?;
+        self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))?;
+        disk::written(kernel, self.node, range)
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
-        if size > self.node.size() {
+        let old_size = self.node.size();
+        if size > old_size {
             Self::limit(kernel, size)?;
         }
-        self.prepare_change(kernel, self.seal_against(size), size..self.node.size())?;
+        self.prepare_change(kernel, self.seal_against(size))?;
         self.edit(kernel, |kernel, image| image.resize(kernel, size))?;
+        disk::resized(kernel, self.node, old_size)?;
         self.finish_change(kernel);
         Ok(())
     }
 
     pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         self.require_room(kernel, range.clone())?;
-        self.prepare_change(kernel, self.seal_against(range.end.max(self.node.size())), 0..0)?;
-        self.content.borrow_mut().image.allocate(kernel, range)
+        self.prepare_change(kernel, self.seal_against(range.end.max(self.node.size())))?;
+        self.content.borrow_mut().image.allocate(kernel, range.clone())?;
+        disk::allocated(kernel, self.node, range)
     }
 
     fn require_room(self, kernel: &Kernel, range: Range<u64>) -> Result<(), Errno> {
@@ -167,8 +153,9 @@ impl Regular<'_> {
 
     pub fn punch(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         let range = range.start.min(Extent::BYTES)..range.end.min(Extent::BYTES);
-        self.prepare_change(kernel, WRITE_SEALS, range.clone())?;
-        self.content.borrow_mut().image.erase(kernel, range)?;
+        self.prepare_change(kernel, WRITE_SEALS)?;
+        self.content.borrow_mut().image.erase(kernel, range.clone())?;
+        disk::punched(kernel, self.node, range)?;
         self.finish_change(kernel);
         Ok(())
     }
@@ -186,7 +173,7 @@ impl Regular<'_> {
         self.content.borrow_mut().seals = seals;
     }
 
-    pub(super) fn seal(self, seals: u32) -> Result<(), Errno> {
+    pub(super) fn seal(self, kernel: &Kernel, seals: u32) -> Result<(), Errno> {
         if seals & !(WRITE_SEALS | F_SEAL_SEAL | F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_EXEC) != 0 {
             return Err(Errno::EINVAL);
         }
@@ -194,19 +181,14 @@ impl Regular<'_> {
             return Err(Errno::EPERM);
         }
         let content = &mut *self.content.borrow_mut();
-        if seals & !content.seals & F_SEAL_WRITE != 0 && content.image.has_writable_mapping() {
+        let is_writable = |extent: Rc<Extent>| crate::memory::may_write_through(kernel, &extent);
+        if seals & !content.seals & F_SEAL_WRITE != 0
+            && content.image.mapped_extent().is_some_and(is_writable)
+        {
             return Err(Errno::EBUSY);
         }
         content.seals |= seals;
         Ok(())
-    }
-
-    /// Goes back to what was last synced.
-    pub(super) fn lose_unsynced(self, kernel: &mut Kernel) {
-        if let Content { image, durable: Some(durable), .. } = &mut *self.content.borrow_mut() {
-            durable.dirty.clear();
-            *image = durable.image.duplicate(kernel).unwrap_or_default();
-        }
     }
 
     /// Makes a change that may move the end of the file, which mappings must follow.
@@ -230,38 +212,27 @@ impl Regular<'_> {
         }
     }
 
-    /// Fails if the file has any of `seals`, and otherwise notes that `range` is about to change.
-    fn prepare_change(
-        self,
-        kernel: &mut Kernel,
-        seals: u32,
-        range: Range<u64>,
-    ) -> Result<(), Errno> {
-        let content = &mut *self.content.borrow_mut();
-        if content.seals & seals != 0 {
+    /// Fails if the file has any of `seals`.
+    fn prepare_change(self, kernel: &mut Kernel, seals: u32) -> Result<(), Errno> {
+        if self.content.borrow().seals & seals != 0 {
             return Err(Errno::EPERM);
         }
-        if content.image.is_installed() {
+        if self.content.borrow().image.is_installed() {
             crate::memory::file_will_change(kernel, self.node);
         }
-        let may_crash = || kernel.plan.faults.iter().any(|timed| timed.fault == HostFault::Crash);
-        if content.durable.is_none() && self.node.volume == Volume::Disk && may_crash() {
-            let image = content.image.duplicate(kernel)?;
-            content.durable = Some(Box::new(Durable { image, dirty: RangeSet::new() }));
-        }
-        if let Some(durable) = content.durable.as_mut().filter(|_| !range.is_empty()) {
-            durable.dirty.insert(range);
-        }
-        Ok(())
+        disk::content_will_change(kernel, self.node)
     }
 
     pub(super) fn finish_change(self, kernel: &mut Kernel) {
+        let loses_privilege =
+            self.node.mode() & (S_ISUID | S_ISGID) != 0 && !kernel.credentials().can(CAP_FSETID);
         self.node.change(kernel, |attributes| {
             attributes.modified = attributes.changed;
-            if attributes.mode & (S_ISUID | S_ISGID) != 0 && !kernel.credentials().can(CAP_FSETID) {
+            if loses_privilege {
                 attributes.mode = attributes.unprivileged_mode();
             }
         });
+        disk::change_finished(kernel, self.node);
         inotify::happened(kernel, self.node, IN_MODIFY);
     }
 }

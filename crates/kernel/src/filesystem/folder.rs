@@ -5,7 +5,7 @@ use core::cell::RefCell;
 
 use linux_raw_sys::general::*;
 
-use super::inode::Body;
+use super::inode::{Body, Inode};
 use super::lower::Origin;
 use super::node::Node;
 use crate::prelude::*;
@@ -50,6 +50,26 @@ impl Folder {
     }
 }
 
+impl Inode {
+    pub(super) fn set_child(&self, name: &[u8], child: Option<Node>) {
+        let Body::Folder(folder) = &self.body else { return };
+        let folder = &mut *folder.borrow_mut();
+        folder.subfolders += u32::from(child.as_ref().is_some_and(|child| child.is_folder()));
+        let entry = folder.entries.entry(name.into()).or_default();
+        let old = core::mem::replace(&mut entry.node, child);
+        if entry.node.is_none() && !entry.covers_origin {
+            folder.entries.remove(name);
+        }
+        folder.subfolders -= u32::from(old.is_some_and(|old| old.is_folder()));
+    }
+
+    /// The entry of that name, if it has been looked up or created.
+    pub(super) fn loaded_child(&self, name: &[u8]) -> Option<Node> {
+        let Body::Folder(folder) = &self.body else { return None };
+        folder.borrow().entries.get(name)?.node.clone()
+    }
+}
+
 impl Node {
     /// Looks up a name other than `.` and `..`.
     pub(super) fn child(&self, kernel: &mut Kernel, name: &[u8]) -> Result<Option<Node>> {
@@ -82,19 +102,7 @@ impl Node {
             && folder.entries.get(name).is_none_or(|it| it.node.as_ref().is_some_and(is_untouched))
     }
 
-    pub(super) fn set_child(&self, name: &[u8], child: Option<Node>) {
-        let Body::Folder(folder) = &self.body else { return };
-        let folder = &mut *folder.borrow_mut();
-        folder.subfolders += u32::from(child.as_ref().is_some_and(|child| child.is_folder()));
-        let entry = folder.entries.entry(name.into()).or_default();
-        let old = core::mem::replace(&mut entry.node, child);
-        if entry.node.is_none() && !entry.covers_origin {
-            folder.entries.remove(name);
-        }
-        folder.subfolders -= u32::from(old.is_some_and(|old| old.is_folder()));
-    }
-
-    /// As [`Node::set_child`], for a name that the origin may have.
+    /// As [`Inode::set_child`], for a name that the origin may have.
     pub(super) fn cover_origin(&self, name: &[u8], child: Node) {
         self.set_child(name, Some(child));
         self.mark_covering(name, true);

@@ -1,6 +1,7 @@
 //! The objects behind descriptors for regular files, folders and mere paths.
 
-use core::cell::RefCell;
+use alloc::rc::Weak;
+use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIGETBSZ, FIONREAD, FS_IOC_FIEMAP};
@@ -8,16 +9,21 @@ use tidelock_protocol::record::{Event, Stream};
 use tidelock_protocol::world::ASSERTIONS_FILE;
 
 use super::content::Regular;
+use super::disk::{self, Integrity};
 use super::folder::Listed;
 use super::image::PIECE_BYTES;
+use super::inode::Volume;
 use super::inotify;
 use super::node::Node;
+use super::status::SECTOR_BYTES;
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
 
 pub struct RegularHandle {
     node: Node,
     holds_assertions: bool,
+    /// See [`super::MappedFile`].
+    pub(super) mappings: Cell<Weak<()>>,
 }
 
 /// For `O_PATH`.
@@ -69,7 +75,16 @@ impl RegularHandle {
     pub fn new(node: Node, flags: u32) -> Self {
         let holds_assertions =
             flags & O_ACCMODE != O_RDONLY && node.path().starts_with(ASSERTIONS_FILE.as_bytes());
-        Self { node, holds_assertions }
+        Self { node, holds_assertions, mappings: Cell::default() }
+    }
+
+    /// `O_DIRECT` moves whole sectors, straight between the caller's memory and the device.
+    fn check_alignment(&self, flags: u32, start: u64, buffer: &Buffer) -> Result<(), Errno> {
+        let is_direct = flags & O_DIRECT != 0 && self.node.volume == Volume::Disk;
+        match is_direct && !buffer.is_aligned(start, SECTOR_BYTES) {
+            true => Err(Errno::EINVAL),
+            false => Ok(()),
+        }
     }
 
     fn regular(&self) -> Regular<'_> {
@@ -85,6 +100,9 @@ impl Object for RegularHandle {
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
         let start = transfer.offset.unwrap_or(kernel.files[file].position);
         let length = self.node.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
+        if length > 0 {
+            self.check_alignment(kernel.files[file].flags, start, &transfer.buffer)?;
+        }
         let done = in_pieces(length, |at, piece| {
             self.node.read_at(kernel, start + at, piece)?;
             Ok(transfer.buffer.put(&kernel.user, piece)?)
@@ -106,6 +124,7 @@ impl Object for RegularHandle {
             _ => self.node.size(),
         };
         let room = Regular::limit(kernel, start.saturating_add(1))? - start;
+        self.check_alignment(flags, start, &transfer.buffer)?;
         let done = in_pieces(room.min(transfer.buffer.remaining() as u64), |at, piece| {
             transfer.buffer.take(&kernel.user, piece)?;
             self.regular().write(kernel, start + at, piece)?;
@@ -118,7 +137,11 @@ impl Object for RegularHandle {
         advance(kernel, file, transfer, start + done);
         self.regular().finish_change(kernel);
         if flags & O_DSYNC != 0 {
-            self.node.sync(kernel)?;
+            let integrity =
+                if flags & O_SYNC == O_SYNC { Integrity::File } else { Integrity::Data };
+            disk::sync(kernel, &self.node, start..start + done, integrity)?;
+        } else if flags & O_DIRECT != 0 {
+            disk::write_back(kernel, &self.node, start..start + done)?;
         }
         Ok(done)
     }

@@ -21,6 +21,16 @@ pub const PIECE_BYTES: u64 = 64 << 10;
 pub struct Image {
     source: Source,
     size: u64,
+    place: Place,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Place {
+    /// The file as guests see it.
+    #[default]
+    Cache,
+    /// A copy for a power cut to go back to. It counts towards no quota.
+    Device,
 }
 
 #[derive(Default)]
@@ -79,11 +89,15 @@ impl Drop for Stored {
 
 impl Image {
     pub fn lower(path: Box<[u8]>, size: u64) -> Self {
-        Self { source: Source::Unread(path), size }
+        Self { source: Source::Unread(path), size, place: Place::Cache }
     }
 
     pub fn made(bytes: &[u8]) -> Self {
-        Self { source: Source::Made(bytes.into()), size: bytes.len() as u64 }
+        Self { source: Source::Made(bytes.into()), size: bytes.len() as u64, place: Place::Cache }
+    }
+
+    pub fn empty(place: Place) -> Self {
+        Self { place, ..Self::default() }
     }
 
     pub fn size(&self) -> u64 {
@@ -113,8 +127,8 @@ impl Image {
         }
     }
 
-    /// Whether a mapping that could write to it may still exist.
-    pub fn has_writable_mapping(&self) -> bool {
+    /// A quick test that errs towards yes: the mappings that remain may all be read-only.
+    pub fn may_be_written_through_mapping(&self) -> bool {
         matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared)
             && self.mapped_extent().is_some()
     }
@@ -139,8 +153,7 @@ impl Image {
             let Answer::Content(content) = kernel.platform.ask(Question::Content, path) else {
                 return Err(Errno::EACCES);
             };
-            *self =
-                Self { size: content.original.length, source: Source::Input(Box::new(content)) };
+            (self.size, self.source) = (content.original.length, Source::Input(Box::new(content)));
         }
         Ok(if let Source::Input(content) = &self.source { Some(**content) } else { None })
     }
@@ -235,14 +248,14 @@ impl Image {
         })
     }
 
-    pub fn duplicate(&mut self, kernel: &mut Kernel) -> Result<Self, Errno> {
+    pub fn duplicate(&mut self, kernel: &mut Kernel, place: Place) -> Result<Self, Errno> {
         let source = match &self.source {
             Source::Zeros | Source::Stored(_) => Source::Zeros,
             Source::Unread(path) => Source::Unread(path.clone()),
             Source::Input(content) => Source::Input(content.clone()),
             Source::Made(bytes) => Source::Made(bytes.clone()),
         };
-        let mut copy = Self { source, size: self.size };
+        let mut copy = Self { source, size: self.size, place };
         if !self.is_installed() {
             copy.copy(kernel, self, 0..u64::MAX)?;
         }
@@ -284,11 +297,15 @@ impl Image {
 
     fn stored(&mut self, kernel: &mut Kernel) -> Result<&mut Stored, Errno> {
         if !matches!(self.source, Source::Stored(_)) {
+            let (extent, total_bytes) = match self.place {
+                Place::Cache => (kernel.store.allocate(), kernel.filesystem.used_bytes.clone()),
+                Place::Device => (kernel.store.allocate_hidden(), Rc::default()),
+            };
             let mut stored = Stored {
-                extent: kernel.store.allocate(),
+                extent,
                 pages: RangeSet::new(),
                 used_bytes: 0,
-                total_bytes: kernel.filesystem.used_bytes.clone(),
+                total_bytes,
                 is_mapped_shared: false,
                 is_exposed: false,
             };
@@ -305,6 +322,6 @@ impl Image {
     }
 }
 
-fn pages_around(range: Range<u64>) -> Range<u64> {
+pub fn pages_around(range: Range<u64>) -> Range<u64> {
     range.start / PAGE_BYTES * PAGE_BYTES..range.end.next_multiple_of(PAGE_BYTES)
 }

@@ -7,6 +7,7 @@ use tidelock_protocol::time::START_OF_RUN;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::content::Content;
+use super::disk::Transactions;
 use super::folder::Folder;
 use super::made::Made;
 use crate::file::{Object, Pipe};
@@ -19,6 +20,9 @@ pub struct Inode {
     pub body: Body,
     pub attributes: Cell<Attributes>,
     pub extended_attributes: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
+    pub(super) transactions: Cell<Transactions>,
+    /// How many nodes refer to it.
+    pub(super) nodes: Cell<u32>,
     /// How many open files refer to it.
     pub opens: Cell<u32>,
     /// `O_TMPFILE` made it, so it may be linked although it has no links.
@@ -135,6 +139,8 @@ impl Inode {
             body,
             attributes,
             extended_attributes,
+            transactions: Cell::default(),
+            nodes: Cell::new(0),
             opens,
             awaits_name,
             write_hint,
@@ -182,15 +188,13 @@ impl Inode {
         }
     }
 
-    /// Edits the attributes, and notes the time of the change.
-    pub fn change(&self, kernel: &Kernel, edit: impl FnOnce(&mut Attributes)) {
-        let mut attributes = Attributes { changed: Stamp::now(kernel), ..self.attributes.get() };
-        edit(&mut attributes);
-        self.attributes.set(attributes);
-    }
-
-    pub fn touch(&self, kernel: &Kernel) {
-        self.change(kernel, |attributes| attributes.modified = attributes.changed);
+    /// Sets or removes an extended attribute, and returns its old value.
+    pub(super) fn swap_extended(&self, name: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
+        let all = &mut *self.extended_attributes.borrow_mut();
+        match value {
+            Some(value) => all.insert(name, value),
+            None => all.remove(&name),
+        }
     }
 
     /// Whether the caller owns it, or may act as if.

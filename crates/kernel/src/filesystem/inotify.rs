@@ -21,6 +21,12 @@ pub struct Watches {
     renames: u32,
 }
 
+impl Watches {
+    pub(super) fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+}
+
 struct Watch {
     instance: Rc<Inotify>,
     descriptor: i32,
@@ -156,7 +162,7 @@ impl Object for Inotify {
 
 /// Tells those who watch the node, or its folder.
 pub fn happened(kernel: &mut Kernel, node: &Node, event: u32) {
-    if kernel.filesystem.watches.all.is_empty() && kernel.filesystem.notices.is_empty() {
+    if kernel.filesystem.watches.is_empty() && kernel.filesystem.notices.is_empty() {
         return;
     }
     let excluded = if node.is_removed() { IN_EXCL_UNLINK } else { 0 };

@@ -5,6 +5,7 @@ use linux_raw_sys::general::*;
 use tidelock_protocol::lower::{Answer, Question, SCRATCH_FOLDERS};
 
 use super::content::Content;
+use super::disk::Disk;
 use super::folder::Folder;
 use super::image::Image;
 use super::inode::{Attributes, Body, Inode, Volume};
@@ -125,6 +126,7 @@ impl Seed {
 
 /// Makes the root and the working directory.
 pub fn plant(kernel: &mut Kernel) -> (Node, Node) {
+    kernel.filesystem.disk = Disk::if_power_may_fail(kernel);
     let attributes = Attributes::installed(S_IFDIR | 0o755, kernel.plan.uid);
     let origin = Origin { path: [].into(), reach: Reach::All, withheld: 0 };
     let root =

@@ -17,6 +17,12 @@ pub struct Leases {
     channel: Option<Channel>,
 }
 
+impl Leases {
+    pub(super) fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+}
+
 struct Lease {
     file: FileId,
     inode: u64,

@@ -22,6 +22,12 @@ pub struct Locks {
     changes: Option<Channel>,
 }
 
+impl Locks {
+    pub(super) fn are_held_on(&self, node: &super::Node) -> bool {
+        self.held.contains_key(&node.number)
+    }
+}
+
 #[derive(Clone)]
 struct Lock {
     inode: u64,

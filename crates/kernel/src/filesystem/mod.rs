@@ -7,6 +7,7 @@
 
 mod content;
 mod device;
+pub mod disk;
 mod dnotify;
 mod etc;
 mod folder;
@@ -20,6 +21,7 @@ mod linker;
 pub mod locks;
 mod lower;
 mod made;
+mod mapped;
 pub mod names;
 mod node;
 mod open;
@@ -35,16 +37,18 @@ pub use content::Pages;
 pub use folder::Listed;
 pub use handle::FolderHandle;
 pub use inode::{Access, Attributes, Body, Stamp, Volume};
+pub use mapped::{MappedFile, keep_open, release_unmapped};
 pub use names::{bind_socket, find_socket};
 pub use node::Node;
 pub use open::{Opening, open_executable};
-pub use persistence::{crash, export, sync_all};
+pub use persistence::{crash, export};
 pub use walk::{Last, Walk};
 
 #[derive(Default)]
 pub struct Filesystem {
     /// The root, and the working directory of the scenario's processes, from their first use on.
     top: Option<(Node, Node)>,
+    disk: Option<Box<disk::Disk>>,
     inodes_created: u64,
     /// The names that guests have added less those that they have removed, against
     /// [`names::MOST_NAMES`].
@@ -58,6 +62,7 @@ pub struct Filesystem {
     /// The FIFO behind each file whose `open` waits for the other end.
     fifos_being_opened: BTreeMap<FileId, Node>,
     libraries: linker::Libraries,
+    kept_open: mapped::KeptOpen,
     locks: locks::Locks,
     leases: leases::Leases,
     notices: Vec<dnotify::Notice>,
@@ -104,7 +109,7 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outc
         F_GET_SEALS => Ok(node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seals()?.into()),
         F_ADD_SEALS if !kernel.files[file].is_writable() => Err(Errno::EPERM.into()),
         F_ADD_SEALS => {
-            node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seal(argument as u32)?;
+            node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seal(kernel, argument as u32)?;
             Ok(0)
         }
         F_GET_RW_HINT => {
@@ -132,6 +137,7 @@ pub fn on_release(kernel: &mut Kernel, file: FileId) {
     leases::on_release(kernel, file);
     dnotify::on_release(kernel, file);
     if let Some(node) = kernel.files[file].node.clone() {
+        disk::closed(kernel, &node);
         inotify::closed(kernel, &node, kernel.files[file].flags);
     }
 }

@@ -7,9 +7,9 @@ use super::content::Content;
 use super::folder::Folder;
 use super::image::Image;
 use super::inode::{Access, Attributes, Body, Inode, Stamp, Volume};
-use super::inotify;
 use super::node::Node;
 use super::walk::{Last, Walk};
+use super::{disk, inotify};
 use crate::file::Pipe;
 use crate::prelude::*;
 
@@ -117,7 +117,7 @@ pub fn remove(kernel: &mut Kernel, last: &Last, wants_folder: bool) -> Result<()
     }
     require_removable(kernel, &last.folder, &node, wants_folder)?;
     require_empty(kernel, &node)?;
-    last.folder.set_child(&last.name, None);
+    set_entry(kernel, last, None);
     last.folder.touch(kernel);
     drop_link(kernel, &node);
     inotify::happened_in(kernel, last, &node, IN_DELETE, 0);
@@ -144,8 +144,9 @@ pub fn rename(kernel: &mut Kernel, from: &Last, to: &Last, flags: u32) -> Result
     }
     if let Some(target) = target.as_ref().filter(|_| !exchanges) {
         require_empty(kernel, target)?;
+        disk::will_replace(kernel, &node)?;
     }
-    from.folder.set_child(&from.name, None);
+    set_entry(kernel, from, None);
     relocate(kernel, &node, from, to);
     match target {
         Some(target) if exchanges => relocate(kernel, &target, to, from),
@@ -193,11 +194,17 @@ fn find_both(
 
 fn relocate(kernel: &mut Kernel, node: &Node, from: &Last, to: &Last) {
     node.move_to(&to.folder, &to.name);
-    to.folder.set_child(&to.name, Some(node.clone()));
+    set_entry(kernel, to, Some(node.clone()));
     node.change(kernel, |_| {});
     from.folder.touch(kernel);
     to.folder.touch(kernel);
     inotify::moved(kernel, node, from, to);
+}
+
+/// Every change that a guest makes to a folder's entries comes this way.
+fn set_entry(kernel: &mut Kernel, last: &Last, child: Option<Node>) {
+    disk::name_will_change(kernel, &last.folder, &last.name);
+    last.folder.set_child(&last.name, child);
 }
 
 fn next_number(kernel: &mut Kernel) -> u64 {
@@ -220,10 +227,12 @@ fn new_inode(kernel: &mut Kernel, folder: &Node, shape: Shape, permissions: u32)
     let who = kernel.credentials();
     let group = if inherited != 0 { folder.owner().1 } else { who.gid.filesystem };
     let attributes = Attributes::new(mode, (who.uid.filesystem, group), Stamp::now(kernel));
-    Inode::new(next_number(kernel), folder.volume, attributes, body)
+    let inode = Inode::new(next_number(kernel), folder.volume, attributes, body);
+    disk::inode_created(kernel, &inode);
+    inode
 }
 
-fn orphan(kernel: &Kernel, parent: Option<&Node>, name: &[u8], inode: Rc<Inode>) -> Node {
+fn orphan(kernel: &mut Kernel, parent: Option<&Node>, name: &[u8], inode: Rc<Inode>) -> Node {
     let node = Node::new(parent, name, inode);
     node.mark_removed();
     node.change(kernel, |attributes| attributes.links = 0);
@@ -232,7 +241,7 @@ fn orphan(kernel: &Kernel, parent: Option<&Node>, name: &[u8], inode: Rc<Inode>)
 
 fn attach(kernel: &mut Kernel, last: &Last, inode: Rc<Inode>) -> Node {
     let node = Node::new(Some(&last.folder), &last.name, inode);
-    last.folder.set_child(&last.name, Some(node.clone()));
+    set_entry(kernel, last, Some(node.clone()));
     kernel.filesystem.names_added += 1;
     last.folder.touch(kernel);
     inotify::happened_in(kernel, last, &node, IN_CREATE, 0);

@@ -5,7 +5,8 @@ use core::ops::Deref;
 
 use linux_raw_sys::general::*;
 
-use super::inode::{Attributes, Body, Inode, Volume};
+use super::disk;
+use super::inode::{Attributes, Body, Inode, Stamp, Volume};
 use crate::file::Object;
 use crate::prelude::*;
 
@@ -20,9 +21,13 @@ struct Entry {
     is_removed: Cell<bool>,
 }
 
-/// A chain of removed folders may be too long to drop by recursion.
 impl Drop for Entry {
     fn drop(&mut self) {
+        self.inode.nodes.update(|nodes| nodes - 1);
+        if let (0, Body::Regular(content)) = (self.inode.nodes.get(), &self.inode.body) {
+            content.borrow_mut().evict();
+        }
+        // A chain of removed folders may be too long to drop by recursion.
         let mut above = self.parent.take();
         while let Some(entry) = above.and_then(|node| Rc::into_inner(node.0)) {
             above = entry.parent.take();
@@ -40,6 +45,7 @@ impl Deref for Node {
 
 impl Node {
     pub(super) fn new(parent: Option<&Node>, name: &[u8], inode: Rc<Inode>) -> Self {
+        inode.nodes.update(|nodes| nodes + 1);
         let (parent, name) = (RefCell::new(parent.cloned()), RefCell::new(name.into()));
         Self(Rc::new(Entry { inode, parent, name, is_removed: Cell::new(false) }))
     }
@@ -61,6 +67,25 @@ impl Node {
 
     pub fn is_same_file(&self, other: &Node) -> bool {
         (self.number, self.volume) == (other.number, other.volume)
+    }
+
+    /// Edits the attributes, and notes the time of the change.
+    pub fn change(&self, kernel: &mut Kernel, edit: impl FnOnce(&mut Attributes)) {
+        disk::attributes_will_change(kernel, self);
+        let mut attributes = Attributes { changed: Stamp::now(kernel), ..self.attributes.get() };
+        edit(&mut attributes);
+        self.attributes.set(attributes);
+    }
+
+    pub(super) fn touch(&self, kernel: &mut Kernel) {
+        self.change(kernel, |attributes| attributes.modified = attributes.changed);
+    }
+
+    /// Sets or removes an extended attribute.
+    pub fn set_extended(&self, kernel: &mut Kernel, name: Vec<u8>, value: Option<Vec<u8>>) {
+        let old = self.swap_extended(name.clone(), value);
+        disk::extended_attribute_changed(kernel, self, name, old);
+        self.change(kernel, |_| {});
     }
 
     pub(super) fn parent(&self) -> Option<Node> {

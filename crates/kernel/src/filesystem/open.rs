@@ -54,6 +54,10 @@ impl Opening {
             leases::await_break(kernel, &node, self.flags)?;
         }
         let file = self.open_node(kernel, &node)?;
+        if self.has(O_DIRECT) && !self.has(O_PATH) && node.regular().is_none() {
+            kernel.release_file(file);
+            return Err(Errno::EINVAL.into());
+        }
         if let Some(regular) = node.regular().filter(|_| self.has(O_TRUNC) && !is_new) {
             regular.resize(kernel, 0).inspect_err(|_| kernel.release_file(file))?;
         }

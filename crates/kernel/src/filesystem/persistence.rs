@@ -1,17 +1,15 @@
 //! What outlasts a crash of the host, and what outlasts the run.
-//!
-//! The disk behaves like one with a journal for metadata only: a change to a name or an attribute
-//! is safe at once, and a change to a file's bytes or size when it has been synced.
 
 use linux_raw_sys::general::*;
 use tidelock_protocol::record::{Event, FileKind};
 
 use super::inode::{Body, Volume};
 use super::node::Node;
+use super::{disk, mapped};
 use crate::prelude::*;
 
 /// The loaded nodes below `top`, by path, each folder before what it holds.
-fn descendants(top: &Node) -> impl Iterator<Item = Node> + use<> {
+pub(super) fn descendants(top: &Node) -> impl Iterator<Item = Node> + use<> {
     let mut pending: Vec<Node> = top.loaded_children().into_iter().rev().collect();
     core::iter::from_fn(move || {
         let node = pending.pop()?;
@@ -24,20 +22,18 @@ fn all_nodes(kernel: &Kernel) -> Vec<Node> {
     kernel.filesystem.top.iter().flat_map(|(root, _)| descendants(root)).collect()
 }
 
-pub fn sync_all(kernel: &mut Kernel) -> Result<()> {
-    all_nodes(kernel).iter().try_for_each(|node| node.sync(kernel))
-}
-
-/// Loses the writes that weren't synced, and the file systems that live in memory. The caller has
-/// ended every process.
+/// Leaves what a power cut would: what [`disk`] has kept, and nothing of the file systems that live
+/// in memory. The caller has ended every process.
 pub fn crash(kernel: &mut Kernel) {
-    for node in all_nodes(kernel) {
-        if let Some(file) = node.regular() {
-            file.lose_unsynced(kernel);
+    mapped::release_all(kernel);
+    if disk::cut_power(kernel).is_err() {
+        kernel.platform.give_up("a file that a guest had changed could no longer be read");
+    }
+    for node in all_nodes(kernel).iter().filter(|node| node.volume != Volume::Disk) {
+        if is_moved_or_new(node) {
+            kernel.filesystem.names_added = kernel.filesystem.names_added.saturating_sub(1);
         }
-        if node.volume != Volume::Disk {
-            node.parent().inspect(|parent| parent.forget_child(&node.name()));
-        }
+        node.parent().inspect(|parent| parent.forget_child(&node.name()));
     }
     kernel.filesystem.settings.clear();
 }
@@ -63,10 +59,12 @@ pub fn export(kernel: &mut Kernel) {
 
 /// Whether a guest made, moved or changed it. The rest of the template isn't worth storing.
 fn is_written(node: &Node) -> bool {
-    let is_moved_or_new =
-        node.parent().is_some_and(|parent| parent.number_of_child(&node.name()) != node.number);
-    is_moved_or_new
+    is_moved_or_new(node)
         || matches!(&node.body, Body::Regular(content) if !content.borrow().image.is_installed())
+}
+
+fn is_moved_or_new(node: &Node) -> bool {
+    node.parent().is_some_and(|parent| parent.number_of_child(&node.name()) != node.number)
 }
 
 fn export_node(kernel: &mut Kernel, node: &Node, path: &[u8]) {

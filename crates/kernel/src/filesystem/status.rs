@@ -3,12 +3,13 @@
 use linux_raw_sys::general::*;
 
 use super::image::QUOTA_BYTES;
-use super::inode::{Body, Stamp};
+use super::inode::{Body, Stamp, Volume};
 use super::names::MOST_NAMES;
 use super::node::Node;
 use crate::prelude::*;
 
 const BLOCK_BYTES: u64 = 4096;
+pub(super) const SECTOR_BYTES: u64 = 512;
 
 /// `struct stat`.
 #[derive(IntoBytes, Immutable)]
@@ -53,7 +54,9 @@ pub struct ExtendedStatus {
     represented_device: [u32; 2],
     device: [u32; 2],
     mount: u64,
-    unused: [u64; 13],
+    /// What `O_DIRECT` asks of addresses, and of offsets.
+    direct_alignment: [u32; 2],
+    unused: [u64; 12],
 }
 
 /// `struct statfs`.
@@ -99,7 +102,7 @@ impl Status {
             represented_device: represented_device.into(),
             size: node.size(),
             block_bytes: BLOCK_BYTES,
-            sectors: used_bytes / 512,
+            sectors: used_bytes / SECTOR_BYTES,
             accessed: attributes.accessed,
             modified: attributes.modified,
             changed: attributes.changed,
@@ -109,15 +112,20 @@ impl Status {
 }
 
 impl ExtendedStatus {
-    pub fn of(kernel: &mut Kernel, node: &Node) -> Self {
+    pub fn of(kernel: &mut Kernel, node: &Node, wanted: u32) -> Self {
         let basic = Status::of(kernel, node);
+        let tells_alignment =
+            wanted & STATX_DIOALIGN != 0 && node.kind() == S_IFREG && node.volume == Volume::Disk;
         let split = |device: u64| {
             [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32)
         };
         let is_top =
             node.is_folder() && node.parent().is_none_or(|parent| parent.volume != node.volume);
         Self {
-            mask: STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID,
+            mask: STATX_BASIC_STATS
+                | STATX_BTIME
+                | STATX_MNT_ID
+                | if tells_alignment { STATX_DIOALIGN } else { 0 },
             block_bytes: BLOCK_BYTES as u32,
             attributes: if is_top { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
             links: basic.links as u32,
@@ -135,7 +143,8 @@ impl ExtendedStatus {
             represented_device: split(basic.represented_device),
             device: split(basic.device),
             mount: node.volume.mount_id().into(),
-            unused: [0; 13],
+            direct_alignment: [if tells_alignment { SECTOR_BYTES as u32 } else { 0 }; 2],
+            unused: [0; 12],
         }
     }
 }

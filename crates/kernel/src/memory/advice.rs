@@ -5,6 +5,7 @@ use core::ops::Range;
 
 use super::map::{install, unmap};
 use super::mapping::{Mapping, Traits};
+use crate::filesystem::Node;
 use crate::platform::Protection;
 use crate::prelude::*;
 
@@ -41,8 +42,12 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             }
             Advice::Remove => {
                 let end = mapping.end_of_source(&part);
-                if let Some(extent) = mapping.extent().filter(|_| part.start < end) {
-                    extent.erase(mapping.offset_at(part.start)..mapping.offset_at(end));
+                let offsets = mapping.offset_at(part.start)..mapping.offset_at(end);
+                match (mapping.node().and_then(Node::regular), mapping.extent()) {
+                    _ if offsets.is_empty() => {}
+                    (Some(file), _) => file.punch(kernel, offsets)?,
+                    (None, Some(extent)) => extent.erase(offsets),
+                    (None, None) => {}
                 }
             }
             Advice::Set(traits, value) => set_traits(kernel, part, traits, value),
@@ -54,15 +59,13 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
 fn check(pages: &Range<u64>, mapping: &Mapping, advice: Advice) -> Result<(), Errno> {
     let is_locked = mapping.traits.contains(Traits::LOCKED);
     let is_anonymous = mapping.view.is_none();
-    let writes_through =
-        mapping.traits & (Traits::SHARED | Traits::NEVER_WRITABLE) == Traits::SHARED;
     match advice {
         Advice::Discard | Advice::Free | Advice::Remove if is_locked => Err(Errno::EINVAL),
         Advice::Free | Advice::Set(Traits::WIPED_ON_FORK, true) if !is_anonymous => {
             Err(Errno::EINVAL)
         }
         Advice::Remove if is_anonymous => Err(Errno::EINVAL),
-        Advice::Remove if !writes_through => Err(Errno::EACCES),
+        Advice::Remove if !mapping.writes_through() => Err(Errno::EACCES),
         Advice::Populate(access) if !mapping.protection.contains(access) => Err(Errno::EINVAL),
         Advice::Populate(_) if mapping.end_of_source(pages) < pages.end => Err(Errno::EFAULT),
         _ => Ok(()),

@@ -53,7 +53,7 @@ pub fn file_will_change(kernel: &mut Kernel, file: &Node) {
                 kernel.spaces.memory_here().at(pages.start) == Some((&pages, &old));
             let new = Mapping::of_file(kernel, node, old.offset_at(0), old.protection, old.traits);
             if let (true, Ok(new)) = (is_still_there, new) {
-                install(kernel, pages, new);
+                install(kernel, pages, new.through(old.view.and_then(|view| view.file)));
             }
         });
     }

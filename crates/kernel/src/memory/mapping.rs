@@ -7,7 +7,7 @@ use core::ops::Range;
 use tidelock_protocol::lower::{Content, Patched};
 
 use super::{page_down, page_up};
-use crate::filesystem::Node;
+use crate::filesystem::{MappedFile, Node};
 use crate::platform::{Backing, Platform, Protection};
 use crate::prelude::*;
 use crate::store::Extent;
@@ -45,6 +45,8 @@ pub struct Mapping {
 #[derive(Clone)]
 pub(super) struct View {
     pub source: Rc<Source>,
+    /// The open file that it was mapped through, if a guest did that.
+    pub file: Option<MappedFile>,
     pub edition: Edition,
     /// Added (wrapping) to an address, gives the offset in the source.
     pub shift: u64,
@@ -87,7 +89,15 @@ pub(super) enum Edition {
 
 impl PartialEq for View {
     fn eq(&self, other: &Self) -> bool {
-        Rc::ptr_eq(&self.source, &other.source)
+        // Linux merges neighbours that were mapped through the same open file. Patched code has
+        // trampolines for each time that it was mapped, so it stays apart.
+        let is_same_file = || {
+            self.file.is_some()
+                && self.file == other.file
+                && self.edition == Edition::Original
+                && self.source.extent().map(|it| it.id()) == other.source.extent().map(|it| it.id())
+        };
+        (Rc::ptr_eq(&self.source, &other.source) || is_same_file())
             && (self.edition, self.shift) == (other.edition, other.shift)
     }
 }
@@ -125,6 +135,7 @@ impl Mapping {
     pub(super) fn of(source: Source, offset: u64, protection: Protection, traits: Traits) -> Self {
         let view = View {
             source: Rc::new(source),
+            file: None,
             edition: Edition::Original,
             shift: offset,
             breakpoints: Vec::new(),
@@ -132,7 +143,7 @@ impl Mapping {
         Self { view: Some(view), ..Self::zeros(protection, traits) }.with_protection(protection)
     }
 
-    /// The same for a file, or a device that can be mapped.
+    /// The same for a regular file.
     pub fn of_file(
         kernel: &mut Kernel,
         node: Node,
@@ -147,16 +158,19 @@ impl Mapping {
         let source = match node.pages(kernel, writes_through)? {
             Pages::Input(content) => Source::Input { node, content },
             Pages::Store(extent) => Source::Written { node, extent, code: OnceCell::new() },
-            Pages::Zero if traits.contains(Traits::SHARED) => {
-                return Ok(super::share_zeros(kernel, Extent::BYTES, protection, traits));
-            }
-            Pages::Zero => return Ok(Self::zeros(protection, traits)),
         };
         let mut mapping = Self::of(source, offset, protection, traits);
         if let Some(view) = mapping.view.as_mut().filter(|_| !traits.contains(Traits::SHARED)) {
             view.breakpoints = breakpoints;
         }
         Ok(mapping)
+    }
+
+    pub fn through(mut self, file: Option<MappedFile>) -> Self {
+        if let Some(view) = &mut self.view {
+            view.file = file;
+        }
+        self
     }
 
     /// The same contents, `distance` (wrapping) higher up.
@@ -171,8 +185,9 @@ impl Mapping {
     pub(super) fn with_protection(mut self, protection: Protection) -> Self {
         self.protection = protection;
         if protection.contains(Protection::WRITE) && self.view.is_some() {
-            self.traits |= Traits::WAS_WRITABLE;
-            if let Some(node) = self.node().filter(|_| self.traits.contains(Traits::SHARED)) {
+            if !self.traits.contains(Traits::SHARED) {
+                self.traits |= Traits::WAS_WRITABLE;
+            } else if let Some(node) = self.node() {
                 node.expose();
             }
         }
@@ -191,7 +206,12 @@ impl Mapping {
         self.source()?.extent()
     }
 
-    pub(super) fn offset_at(&self, address: u64) -> u64 {
+    /// Whether it is shared and could be made writable: Linux's `VM_SHARED`.
+    pub fn writes_through(&self) -> bool {
+        self.traits & (Traits::SHARED | Traits::NEVER_WRITABLE) == Traits::SHARED
+    }
+
+    pub fn offset_at(&self, address: u64) -> u64 {
         self.view.as_ref().map_or(0, |view| address.wrapping_add(view.shift))
     }
 
@@ -226,7 +246,7 @@ impl Mapping {
             }
         }
         let room_to_grow =
-            if self.extent().is_some() { self.address_of(Extent::BYTES, &pages) } else { end };
+            self.extent().map_or(end, |extent| self.address_of(extent.bytes(), &pages));
         if end < room_to_grow {
             platform.map(end..room_to_grow, Protection::empty(), self.backing_at(end));
         }

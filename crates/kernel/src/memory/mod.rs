@@ -33,7 +33,7 @@ pub use map::{Placement, map, move_break, protect, unmap};
 pub use mapping::{Mapping, Traits};
 pub use program::{Program, StringRoom, needed_libraries, prepare};
 pub use remap::{Destination, remap};
-pub use shared::{attach, attachments, detach, share_zeros, shared_location};
+pub use shared::{attach, attachments, detach, may_write_through, share_zeros, shared_location};
 pub use space::AddressSpace;
 
 /// The memory that a host says it has.

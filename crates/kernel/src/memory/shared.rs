@@ -2,6 +2,8 @@
 
 use core::ops::Range;
 
+use tidelock_protocol::layout::USER_END;
+
 use super::map::{Placement, map, unmap};
 use super::mapping::{Mapping, Source, Traits};
 use super::{AddressSpace, page_up};
@@ -15,13 +17,9 @@ pub fn share_zeros(
     protection: Protection,
     traits: Traits,
 ) -> Mapping {
-    let (name, extent) = (b"/dev/zero".to_vec(), kernel.store.allocate());
-    Mapping::of(
-        Source::Shared { name, extent, bytes: bytes.min(Extent::BYTES) },
-        0,
-        protection,
-        traits,
-    )
+    let (name, extent) =
+        (b"/dev/zero".to_vec(), kernel.store.allocate_at_least(bytes.min(USER_END)));
+    Mapping::of(Source::Shared { name, extent, bytes }, 0, protection, traits)
 }
 
 /// Maps a System V segment.
@@ -44,7 +42,7 @@ pub fn attach(
     let mapping = Mapping::of(Source::Shared { name, extent, bytes }, 0, protection, traits);
     match map(kernel, placement, page_up(bytes), mapping) {
         Err(Error::Errno(Errno::EEXIST)) => Err(Errno::EINVAL.into()),
-        result => result,
+        result => result.inspect(|_| crate::filesystem::release_unmapped(kernel)),
     }
 }
 
@@ -61,6 +59,11 @@ pub fn detach(kernel: &mut Kernel, address: u64, bytes: u64) {
 /// How many mappings of `extent` the host's processes have.
 pub fn attachments(kernel: &Kernel, extent: &Extent) -> usize {
     kernel.spaces.in_use().map(|(_, space)| views_of(space, extent).count()).sum()
+}
+
+pub fn may_write_through(kernel: &Kernel, extent: &Extent) -> bool {
+    let mut views = kernel.spaces.in_use().flat_map(|(_, space)| views_of(space, extent));
+    views.any(|(_, mapping)| mapping.writes_through())
 }
 
 pub(super) fn views_of<'a>(

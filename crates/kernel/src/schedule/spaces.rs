@@ -8,6 +8,7 @@ use tidelock_protocol::prefetch;
 
 use super::Next;
 use super::context::Errand;
+use crate::filesystem;
 use crate::id_map::IdMap;
 use crate::memory::{self, AddressSpace};
 use crate::platform::CpuState;
@@ -153,6 +154,7 @@ impl Kernel {
         self.platform.unmap(0..SHIM.start);
         self.platform.unmap(SHIM.end..USER_END);
         *self.spaces.memory_here() = AddressSpace::default();
+        filesystem::release_unmapped(self);
     }
 
     pub(super) fn do_chores(&mut self) -> Option<Next> {
@@ -168,6 +170,7 @@ impl Kernel {
                 Chore::Release => match self.spaces.other_than(here) {
                     Some(successor) => {
                         self.spaces.all.remove(here);
+                        filesystem::release_unmapped(self);
                         return Some(Next::Exit { successor });
                     }
                     None => {

@@ -2,10 +2,12 @@
 
 use tidelock_protocol::layout::PAGE_BYTES;
 
+use super::content::sync_file;
 use super::timeout::Deadline;
 use super::transfer::Direction::{Read, Write};
 use super::transfer::{single, vectored};
 use crate::file::{Completion, Completions, EventCounter};
+use crate::filesystem::disk::Integrity;
 use crate::memory::{self, Mapping, Placement, Traits};
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -144,7 +146,8 @@ fn carry_out(kernel: &mut Kernel, request: &Request) -> Outcome {
         (WRITE_VECTOR, _) => {
             vectored(kernel, Write, fd, UserPtr::new(buffer), count, offset, transfer_flags)
         }
-        (SYNC | SYNC_DATA, Some(node)) => node.sync(kernel).map(|()| 0),
+        (SYNC, Some(_)) => sync_file(kernel, fd, Integrity::File),
+        (SYNC_DATA, Some(_)) => sync_file(kernel, fd, Integrity::Data),
         _ => Err(Errno::EINVAL.into()),
     }
 }

@@ -52,7 +52,7 @@ fn statx(
         return Err(Errno::EINVAL.into());
     }
     let node = find_for_status(kernel, fd, path, flags)?;
-    let status = ExtendedStatus::of(kernel, &node);
+    let status = ExtendedStatus::of(kernel, &node, mask);
     kernel.user.write(into, &status)?;
     Ok(0)
 }

@@ -1,10 +1,13 @@
 //! Calls on a file's bytes as a whole: their size, their room, their durability and their locks.
 
+use core::ops::Range;
+
 use linux_raw_sys::general::*;
 
 use super::allow_only;
 use crate::file::OpenFile;
-use crate::filesystem::{self, Access, Body, Opening, Walk, locks, names};
+use crate::filesystem::disk::{self, Integrity, WHOLE_FILE};
+use crate::filesystem::{self, Access, Body, Opening, Volume, Walk, locks, names};
 use crate::prelude::*;
 
 syscalls![
@@ -79,45 +82,68 @@ fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -
     Ok(0)
 }
 
-fn fsync(kernel: &mut Kernel, fd: Fd) -> Outcome {
+pub(super) fn sync_file(kernel: &mut Kernel, fd: Fd, integrity: Integrity) -> Outcome {
     let node = filesystem::usable_node(kernel, fd)?;
     if matches!(node.body, Body::Made(_)) || !matches!(node.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }
-    node.sync(kernel)?;
+    disk::sync(kernel, &node, WHOLE_FILE, integrity)?;
     Ok(0)
 }
 
+fn fsync(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    sync_file(kernel, fd, Integrity::File)
+}
+
 fn fdatasync(kernel: &mut Kernel, fd: Fd) -> Outcome {
-    fsync(kernel, fd)
+    sync_file(kernel, fd, Integrity::Data)
 }
 
 fn sync(kernel: &mut Kernel) -> Outcome {
-    filesystem::sync_all(kernel)?;
+    disk::sync_all(kernel);
     Ok(0)
 }
 
 fn syncfs(kernel: &mut Kernel, fd: Fd) -> Outcome {
-    kernel.usable_file(fd)?;
-    sync(kernel)
+    if filesystem::usable_node(kernel, fd)?.volume == Volume::Disk { sync(kernel) } else { Ok(0) }
 }
 
-/// On Linux too, this makes nothing durable.
+/// A length of zero means "to the end of the file".
+fn span(offset: i64, length: i64) -> Range<u64> {
+    let end = if length == 0 { i64::MAX } else { offset.saturating_add(length) };
+    let [start, end] = [offset, end].map(|at| at.clamp(0, WHOLE_FILE.end as i64) as u64);
+    start..end
+}
+
+/// As on Linux, this commits no metadata, so it makes only overwritten blocks durable.
 fn sync_file_range(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64, flags: u32) -> Outcome {
     let node = filesystem::usable_node(kernel, fd)?;
     allow_only(flags, SYNC_FILE_RANGE_WRITE_AND_WAIT)?;
     if offset < 0 || length < 0 || offset.checked_add(length).is_none() {
         return Err(Errno::EINVAL.into());
     }
-    if matches!(node.kind(), S_IFREG | S_IFDIR) { Ok(0) } else { Err(Errno::ESPIPE.into()) }
+    match flags {
+        _ if !matches!(node.kind(), S_IFREG | S_IFDIR) => return Err(Errno::ESPIPE.into()),
+        0 => {}
+        SYNC_FILE_RANGE_WRITE => disk::start_write_back(kernel, &node, span(offset, length)),
+        _ => disk::write_back(kernel, &node, span(offset, length))?,
+    }
+    Ok(0)
 }
 
-/// Every file is in memory, so there is no advice to take.
-fn fadvise64(kernel: &mut Kernel, fd: Fd, _offset: i64, length: i64, advice: u32) -> Outcome {
-    if filesystem::usable_node(kernel, fd)?.kind() == S_IFIFO {
+/// Every file is in memory, so the only effect is that dropping pages starts to write them back.
+fn fadvise64(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64, advice: u32) -> Outcome {
+    let node = filesystem::usable_node(kernel, fd)?;
+    if node.kind() == S_IFIFO {
         return Err(Errno::ESPIPE.into());
     }
-    if length < 0 || advice > POSIX_FADV_NOREUSE { Err(Errno::EINVAL.into()) } else { Ok(0) }
+    if length < 0 || advice > POSIX_FADV_NOREUSE {
+        return Err(Errno::EINVAL.into());
+    }
+    if advice == POSIX_FADV_DONTNEED {
+        disk::start_write_back(kernel, &node, span(offset, length));
+    }
+    Ok(0)
 }
 
 fn readahead(kernel: &mut Kernel, fd: Fd, _offset: i64, _length: usize) -> Outcome {

@@ -115,7 +115,8 @@ fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> Outcome {
 
 fn set_flags(kernel: &mut Kernel, fd: Fd, file: FileId, flags: u32) -> Outcome {
     let open = &mut kernel.files[file];
-    if flags & O_DIRECT != 0 && !open.object.is_seekable() && open.object_as::<Pipe>().is_none() {
+    let is_regular = open.node.as_ref().is_some_and(|node| node.regular().is_some());
+    if flags & O_DIRECT != 0 && !is_regular && open.object_as::<Pipe>().is_none() {
         return Err(Errno::EINVAL.into());
     }
     open.flags = (open.flags & !STATUS_FLAGS) | (flags & STATUS_FLAGS);

@@ -85,18 +85,17 @@ fn set(
         false if flags & XATTR_REPLACE != 0 => return Err(Errno::ENODATA.into()),
         _ => {}
     }
-    node.extended_attributes.borrow_mut().insert(name, value);
-    changed(kernel, node)
+    change(kernel, node, name, Some(value))
 }
 
 fn remove(kernel: &mut Kernel, node: &Node, name: Text) -> Outcome {
     let name = admitted_name(kernel, node, name, Access::WRITE)?;
-    node.extended_attributes.borrow_mut().remove(&name).ok_or(Errno::ENODATA)?;
-    changed(kernel, node)
+    node.extended_attributes.borrow().get(&name).ok_or(Errno::ENODATA)?;
+    change(kernel, node, name, None)
 }
 
-fn changed(kernel: &mut Kernel, node: &Node) -> Outcome {
-    node.change(kernel, |_| {});
+fn change(kernel: &mut Kernel, node: &Node, name: Vec<u8>, value: Option<Vec<u8>>) -> Outcome {
+    node.set_extended(kernel, name, value);
     inotify::happened(kernel, node, IN_ATTRIB);
     Ok(0)
 }

@@ -5,6 +5,8 @@ use core::ops::Range;
 use linux_raw_sys::general::*;
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
+use crate::filesystem::disk::{self, Integrity};
+use crate::filesystem::{self, MappedFile};
 use crate::memory::{
     self, Advice, Destination, HOST_BYTES, Mapping, Placement, Traits, page_down, page_up,
 };
@@ -72,11 +74,8 @@ fn mmap(
         Some(_) if offset.saturating_add(bytes) > i64::MAX as u64 => {
             return Err(Errno::EOVERFLOW.into());
         }
-        Some(file) => file_mapping(kernel, file, offset, protection, traits)?,
-        None if traits.contains(Traits::SHARED) => {
-            memory::share_zeros(kernel, bytes, protection, traits)
-        }
-        None => Mapping::zeros(protection, traits),
+        Some(file) => file_mapping(kernel, file, offset..offset + bytes, protection, traits)?,
+        None => anonymous_mapping(kernel, bytes, protection, traits),
     };
     let placement = match flags {
         _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Exactly(address),
@@ -84,7 +83,9 @@ fn mmap(
         _ if flags & MAP_32BIT != 0 => Placement::Low(address),
         _ => Placement::Near(address),
     };
-    memory::map(kernel, placement, bytes, mapping)
+    let address = memory::map(kernel, placement, bytes, mapping)?;
+    filesystem::release_unmapped(kernel);
+    Ok(address)
 }
 
 fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<Traits, Errno> {
@@ -114,27 +115,44 @@ fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<Traits, Errno> {
     Ok(traits)
 }
 
+fn anonymous_mapping(
+    kernel: &mut Kernel,
+    bytes: u64,
+    protection: Protection,
+    traits: Traits,
+) -> Mapping {
+    match traits.contains(Traits::SHARED) {
+        true => memory::share_zeros(kernel, bytes, protection, traits),
+        false => Mapping::zeros(protection, traits),
+    }
+}
+
 fn file_mapping(
     kernel: &mut Kernel,
     file: FileId,
-    offset: u64,
+    offsets: Range<u64>,
     protection: Protection,
     mut traits: Traits,
 ) -> Result<Mapping> {
-    let file = &kernel.files[file];
+    let (mapped, file) = (MappedFile::of(kernel, file), &kernel.files[file]);
     let is_read_only = traits.contains(Traits::SHARED) && !file.is_writable();
     if !file.is_readable() || (is_read_only && protection.contains(Protection::WRITE)) {
         return Err(Errno::EACCES.into());
     }
     traits.set(Traits::NEVER_WRITABLE, is_read_only);
     let node = file.node.clone().ok_or(Errno::ENODEV)?;
-    match Mapping::of_file(kernel, node.clone(), offset, protection, traits) {
+    if node.is_zero_device() {
+        return Ok(anonymous_mapping(kernel, offsets.end - offsets.start, protection, traits));
+    }
+    let offset = offsets.start;
+    let mapping = match Mapping::of_file(kernel, node.clone(), offset, protection, traits) {
         // A file that is sealed against writing can still be shared for reading.
         Err(Error::Errno(Errno::EPERM)) if !protection.contains(Protection::WRITE) => {
             Mapping::of_file(kernel, node, offset, protection, traits | Traits::NEVER_WRITABLE)
         }
         result => result,
-    }
+    };
+    Ok(mapping?.through(mapped))
 }
 
 /// The pages that a call names by an aligned address and a length.
@@ -150,6 +168,7 @@ fn munmap(kernel: &mut Kernel, address: u64, length: usize) -> Outcome {
         return Err(Errno::EINVAL.into());
     }
     memory::unmap(kernel, pages);
+    filesystem::release_unmapped(kernel);
     Ok(0)
 }
 
@@ -197,7 +216,9 @@ fn mremap(
         }
         _ => return Err(Errno::EINVAL.into()),
     };
-    memory::remap(kernel, old, new_bytes, destination)
+    let address = memory::remap(kernel, old, new_bytes, destination)?;
+    filesystem::release_unmapped(kernel);
+    Ok(address)
 }
 
 fn madvise(kernel: &mut Kernel, address: u64, length: usize, advice: i32) -> Outcome {
@@ -229,15 +250,15 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcom
     if !matches!(flags & !MS_INVALIDATE, 0 | MS_ASYNC | MS_SYNC) {
         return Err(Errno::EINVAL.into());
     }
-    for (_, mapping) in kernel.spaces.memory_here().pieces(pages.clone()) {
+    for (part, mapping) in kernel.spaces.memory_here().pieces(pages.clone()) {
         if flags & MS_INVALIDATE != 0 && mapping.traits.contains(Traits::LOCKED) {
             return Err(Errno::EBUSY.into());
         }
-        if let Some(node) = mapping
-            .node()
-            .filter(|_| flags & MS_SYNC != 0 && mapping.traits.contains(Traits::SHARED))
+        if let Some(node) =
+            mapping.node().filter(|_| flags & MS_SYNC != 0 && mapping.writes_through())
         {
-            node.sync(kernel)?;
+            let offsets = mapping.offset_at(part.start)..mapping.offset_at(part.end);
+            disk::sync(kernel, node, offsets, Integrity::Data)?;
         }
     }
     kernel.spaces.memory_here().require_mapped(pages)?;

@@ -79,6 +79,14 @@ impl Buffer {
         self.remaining().min(bytes as usize)
     }
 
+    /// Whether a transfer at `offset` in a file has all its addresses and lengths at multiples of
+    /// `unit`. The kernel's own transfers always do.
+    pub fn is_aligned(&self, offset: u64, unit: u64) -> bool {
+        let Place::User(range, later) = &self.place else { return true };
+        let ranges = later.iter().chain([range]).filter(|range| range.length > 0);
+        ranges.fold(offset, |all, range| all | range.base | range.length).is_multiple_of(unit)
+    }
+
     /// Fills `into`, which is no longer than what remains, from the buffer.
     pub fn take(&mut self, user: &UserMemory, into: &mut [u8]) -> Result<(), BadAddress> {
         if let Place::Kernel(bytes) = &self.place {

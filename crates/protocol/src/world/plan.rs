@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Instant;
+use crate::{Instant, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostPlan {
@@ -20,6 +20,8 @@ pub struct HostPlan {
     pub uid: u32,
     /// Further users, each with a group of its name.
     pub accounts: Vec<String>,
+    /// How long a file may stay dirty before it is written back.
+    pub dirty_expire: Span,
     /// Features to report as missing, such as `io_uring_setup` or `setsockopt:TCP_FASTOPEN`.
     pub absent: Vec<String>,
     /// What the buffers of IP sockets start as, in place of Linux's defaults.

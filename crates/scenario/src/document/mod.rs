@@ -201,6 +201,8 @@ with_settings! {
         user: User,
         /// Users to add, each with a group of its name, for daemons that drop their privileges.
         accounts: Vec<Account>,
+        /// How long a written file may stay in the page cache before it is written back to the disk.
+        dirty_expire: Time,
         /// Features to report as missing, as an older Linux would.
         absent: Vec<Feature>,
         /// Places in loops that make no call, at which a thread gives way to others.

@@ -60,6 +60,7 @@ hosts:
     count: 2
     user: nobody
     accounts: [sshd]
+    dirty_expire: 10s
     absent: [io_uring_setup, "ioctl:*", syscall_999]
     preemption_points: [app+0x1f2e]
     jitter: 1ms..2ms

@@ -1,0 +1,280 @@
+//! A regular file as the device holds it, and how that differs from the page cache.
+//!
+//! A page that already has a block is overwritten in place, whatever the journal does. Every other
+//! change (a new block, a freed one, a new size) is metadata. It is made here at once, and a
+//! [`Before`] goes to the journal, to take it back if its transaction never commits. Since a block
+//! is filled before its allocation is recorded, no file can show another's old bytes.
+
+use core::ops::Range;
+
+use rangemap::{RangeMap, RangeSet};
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use super::WHOLE_FILE;
+use super::journal::{self, Undo};
+use crate::filesystem::content::Content;
+use crate::filesystem::image::{Image, Place, pages_around};
+use crate::filesystem::inode::{Body, Inode};
+use crate::memory::{page_down, page_up};
+use crate::prelude::*;
+
+pub struct Blocks {
+    /// Its size is ext4's `i_disksize`, which lags behind the file's until pages are written back.
+    image: Image,
+    /// The pages that have a block.
+    extents: RangeMap<u64, State>,
+    /// The pages that may differ in the page cache, not counting those changed through a mapping.
+    dirty: RangeSet<u64>,
+    /// The file has been truncated to nothing, and not closed since.
+    pub(super) is_rewritten: bool,
+    /// The page cache is gone, or differs in more than its dirty pages.
+    is_cache_stale: bool,
+    /// What the present [`edit`] has to tell the journal.
+    changes: Vec<Before>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Set aside by `fallocate`. It reads as zeros until the journal says that it is written.
+    Unwritten,
+    Written,
+}
+
+/// A file's size and some of its pages, as they were before a change to its metadata.
+pub struct Before {
+    size: u64,
+    pages: Range<u64>,
+    extents: Vec<(Range<u64>, State)>,
+    /// Holds nothing outside `pages`.
+    image: Image,
+}
+
+impl Before {
+    pub(super) fn held_bytes(&self) -> u64 {
+        self.image.used_bytes()
+    }
+}
+
+/// Lends `change` a file's blocks and its page cache, and journals what it does to the metadata.
+/// Does nothing to a file that is as it was installed, or whose blocks aren't followed.
+pub(super) fn edit(
+    kernel: &mut Kernel,
+    inode: &Rc<Inode>,
+    change: impl FnOnce(&mut Kernel, &mut Blocks, &mut Image) -> Result<(), Errno>,
+) -> Result<(), Errno> {
+    let Body::Regular(content) = &inode.body else { return Ok(()) };
+    let (result, changes) = match &mut *content.borrow_mut() {
+        Content { image, blocks: Some(blocks), .. } => {
+            (change(kernel, blocks, image), core::mem::take(&mut blocks.changes))
+        }
+        _ => return Ok(()),
+    };
+    for before in changes {
+        journal::record(kernel, inode.clone(), Undo::Blocks(Box::new(before)));
+    }
+    result
+}
+
+impl Blocks {
+    pub(super) fn holding(kernel: &mut Kernel, clean: &mut Image) -> Result<Self, Errno> {
+        let pages = clean.data_in(WHOLE_FILE).map(pages_around);
+        Ok(Self {
+            image: clean.duplicate(kernel, Place::Device)?,
+            extents: pages.map(|pages| (pages, State::Written)).into_iter().collect(),
+            dirty: RangeSet::new(),
+            is_rewritten: false,
+            is_cache_stale: false,
+            changes: Vec::new(),
+        })
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.image.size()
+    }
+
+    pub(super) fn dirty_within(&self, bytes: Range<u64>) -> Vec<Range<u64>> {
+        let pages = page_down(bytes.start)..page_up(bytes.end);
+        self.dirty.overlapping(&pages).filter_map(|dirty| overlap(dirty, &pages)).collect()
+    }
+
+    pub(super) fn is_dirty(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
+    /// An append that ends in a block which the file already has moves the size on the device at
+    /// once (`ext4_da_should_update_i_disksize`). That is how logs come to end in zeros.
+    pub(super) fn make_dirty(
+        &mut self,
+        kernel: &mut Kernel,
+        bytes: Range<u64>,
+    ) -> Result<(), Errno> {
+        self.dirty.insert(pages_around(bytes.clone()));
+        match self.extents.get(&(bytes.end - 1)) {
+            Some(State::Written) => self.extend(kernel, bytes.end),
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes through a mapping can't be seen as they happen, so they are found by comparison.
+    pub(super) fn find_mapped_writes(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        bytes: Range<u64>,
+    ) -> Result<(), Errno> {
+        if cache.is_exposed() {
+            let pages = page_down(bytes.start)..page_up(bytes.end);
+            // Each pass skips the zeros of its first image.
+            note_differences(kernel, cache, &mut self.image, pages.clone(), &mut self.dirty)?;
+            note_differences(kernel, &mut self.image, cache, pages, &mut self.dirty)?;
+        }
+        Ok(())
+    }
+
+    /// The one way by which a file's bytes reach the device.
+    pub(super) fn write(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        pages: Range<u64>,
+    ) -> Result<(), Errno> {
+        let bytes = pages.start..pages.end.min(cache.size());
+        if !bytes.is_empty() {
+            let mut fresh = RangeSet::from_iter([pages.clone()]);
+            for (extent, _) in self.extents.overlapping(&pages).filter(|it| *it.1 == State::Written)
+            {
+                fresh.remove(extent.clone());
+            }
+            for pages in fresh {
+                self.remember(pages.clone(), Image::empty(Place::Device));
+                self.extents.insert(pages, State::Written);
+            }
+            self.extend(kernel, bytes.end)?;
+            self.image.erase(kernel, bytes.clone())?;
+            self.image.copy(kernel, cache, bytes)?;
+        }
+        self.dirty.remove(pages);
+        Ok(())
+    }
+
+    /// Raises the size to at least `size`.
+    pub(super) fn extend(&mut self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
+        if size <= self.size() {
+            return Ok(());
+        }
+        self.remember(0..0, Image::empty(Place::Device));
+        self.image.resize(kernel, size)
+    }
+
+    /// Follows the page cache, which has just been cut short.
+    pub(super) fn truncate(&mut self, kernel: &mut Kernel, cache: &mut Image) -> Result<(), Errno> {
+        self.punch(kernel, cache, cache.size()..WHOLE_FILE.end)?;
+        self.image.resize(kernel, cache.size())
+    }
+
+    pub(super) fn punch(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        bytes: Range<u64>,
+    ) -> Result<(), Errno> {
+        let pages = pages_around(bytes.clone());
+        let mut saved = Image::empty(Place::Device);
+        if bytes == WHOLE_FILE {
+            saved.resize(kernel, self.size())?;
+            core::mem::swap(&mut saved, &mut self.image);
+        } else {
+            saved.copy(kernel, &mut self.image, pages.clone())?;
+            self.image.erase(kernel, bytes.clone())?;
+        }
+        self.remember(pages, saved);
+        let freed = page_up(bytes.start)..page_down(bytes.end);
+        if !freed.is_empty() {
+            self.extents.remove(freed.clone());
+            self.dirty.remove(freed);
+        }
+        // A block that is zeroed in part is ordered data: it is written before the commit.
+        for edge in [bytes.start, bytes.end].into_iter().filter(|edge| edge % PAGE_BYTES != 0) {
+            if self.extents.get(&edge) == Some(&State::Written) {
+                self.write(kernel, cache, page_down(edge)..page_up(edge))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn preallocate(&mut self, bytes: Range<u64>) {
+        for hole in Vec::from_iter(self.extents.gaps(&pages_around(bytes))) {
+            self.remember(hole.clone(), Image::empty(Place::Device));
+            self.extents.insert(hole, State::Unwritten);
+        }
+    }
+
+    fn remember(&mut self, pages: Range<u64>, image: Image) {
+        let extents = (self.extents.overlapping(&pages))
+            .filter_map(|(extent, state)| Some((overlap(extent, &pages)?, *state)))
+            .collect();
+        self.changes.push(Before { size: self.size(), pages, extents, image });
+    }
+
+    pub(super) fn undo(&mut self, kernel: &mut Kernel, before: Before) -> Result<(), Errno> {
+        let Before { size, pages, extents, mut image } = before;
+        self.is_cache_stale = true;
+        if !pages.is_empty() {
+            self.extents.remove(pages.clone());
+            self.extents.extend(extents);
+            if pages == WHOLE_FILE && image.is_installed() {
+                self.image = image;
+            } else {
+                self.image.erase(kernel, pages.clone())?;
+                self.image.copy(kernel, &mut image, pages)?;
+            }
+        }
+        if size == self.size() { Ok(()) } else { self.image.resize(kernel, size) }
+    }
+
+    /// The file has no name and isn't open, so its dirty pages will never be written.
+    pub(in crate::filesystem) fn forget_cache(&mut self) {
+        self.dirty.clear();
+        self.is_cache_stale = true;
+    }
+
+    /// After a power cut, makes the page cache what the device holds.
+    pub(super) fn reload(&mut self, kernel: &mut Kernel, cache: &mut Image) -> Result<(), Errno> {
+        if self.is_cache_stale || self.is_dirty() || cache.is_exposed() {
+            *cache = self.image.duplicate(kernel, Place::Cache)?;
+            if !cache.is_installed() {
+                self.extents
+                    .iter()
+                    .try_for_each(|(pages, _)| cache.allocate(kernel, pages.clone()))?;
+            }
+        }
+        self.dirty.clear();
+        (self.is_cache_stale, self.is_rewritten) = (false, false);
+        Ok(())
+    }
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
+    Some(one.start.max(other.start)..one.end.min(other.end)).filter(|both| !both.is_empty())
+}
+
+/// Adds to `differences` the pages at which `one` has data and `other` has something else.
+fn note_differences(
+    kernel: &mut Kernel,
+    one: &mut Image,
+    other: &mut Image,
+    pages: Range<u64>,
+    differences: &mut RangeSet<u64>,
+) -> Result<(), Errno> {
+    one.for_each_piece(kernel, pages, |kernel, start, ours| {
+        let mut theirs = vec![0; ours.len()];
+        other.read(kernel, start, &mut theirs)?;
+        let pairs = ours.chunks(PAGE_BYTES as usize).zip(theirs.chunks(PAGE_BYTES as usize));
+        for (page, (ours, theirs)) in (start..).step_by(PAGE_BYTES as usize).zip(pairs) {
+            if ours != theirs {
+                differences.insert(page..page + PAGE_BYTES);
+            }
+        }
+        Ok(())
+    })
+}

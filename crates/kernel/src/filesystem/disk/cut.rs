@@ -1,0 +1,79 @@
+//! The power cut itself: the seed chooses how far writeback and the journal had got.
+//!
+//! Linux may write any dirty page, and commit the journal, at any moment. Losing everything and
+//! losing nothing are both common on real machines, so each is as likely as all that lies between.
+
+use super::writeback::{self, Flusher};
+use super::{Disk, WHOLE_FILE, blocks, journal};
+use crate::filesystem::persistence::descendants;
+use crate::prelude::*;
+
+enum Progress {
+    Nothing,
+    Part,
+    All,
+}
+
+impl Progress {
+    fn draw(kernel: &mut Kernel) -> Self {
+        match Disk::of(kernel).random.below(3) {
+            0 => Self::Nothing,
+            1 => Self::Part,
+            _ => Self::All,
+        }
+    }
+}
+
+/// Leaves the tree as the next boot finds it, once the journal has been replayed.
+pub fn cut_power(kernel: &mut Kernel) -> Result<(), Errno> {
+    if kernel.filesystem.disk.is_none() {
+        return Ok(());
+    }
+    finish_writeback(kernel)?;
+    let first_lost = first_lost_step(kernel);
+    journal::roll_back(kernel, first_lost)?;
+    let disk = Disk::of(kernel);
+    disk.flusher = Flusher::new(&mut disk.random);
+    remount(kernel)
+}
+
+fn finish_writeback(kernel: &mut Kernel) -> Result<(), Errno> {
+    for inode in writeback::take_dirty_files(kernel) {
+        blocks::edit(kernel, &inode, |kernel, blocks, cache| {
+            blocks.find_mapped_writes(kernel, cache, WHOLE_FILE)?;
+            match Progress::draw(kernel) {
+                Progress::Nothing => Ok(()),
+                Progress::Part => writeback::write_some(kernel, blocks, cache),
+                Progress::All => (blocks.dirty_within(WHOLE_FILE).into_iter())
+                    .try_for_each(|pages| blocks.write(kernel, cache, pages)),
+            }
+        })?;
+    }
+    Ok(())
+}
+
+fn first_lost_step(kernel: &mut Kernel) -> Instant {
+    let steps = Disk::of(kernel).journal.steps();
+    let kept = match Progress::draw(kernel) {
+        Progress::Nothing => 0,
+        Progress::Part => Disk::of(kernel).random.below(steps.len() as u64) as usize,
+        Progress::All => steps.len(),
+    };
+    steps.get(kept).copied().unwrap_or(Instant::NEVER)
+}
+
+/// Tells each node where it is now, and reads each changed file from the device again.
+fn remount(kernel: &mut Kernel) -> Result<(), Errno> {
+    let Some((root, mut directory)) = kernel.filesystem.top.clone() else {
+        return Ok(());
+    };
+    for node in [root.clone()].into_iter().chain(descendants(&root)) {
+        node.loaded_children().iter().for_each(|child| child.move_to(&node, &child.name()));
+        blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| blocks.reload(kernel, cache))?;
+        if node.is_same_file(&directory) {
+            directory = node;
+        }
+    }
+    kernel.filesystem.top = Some((root, directory));
+    Ok(())
+}

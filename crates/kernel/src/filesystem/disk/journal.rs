@@ -1,0 +1,134 @@
+//! The running transaction: every change to metadata since the last commit, in order, each with
+//! what undoes it. A commit only has to forget them.
+
+use super::blocks::{self, Before};
+use super::{Disk, Integrity};
+use crate::filesystem::inode::{Attributes, Body, Inode};
+use crate::filesystem::node::Node;
+use crate::prelude::*;
+use crate::schedule::TimerId;
+
+/// ext4's `commit=5`.
+const COMMIT_INTERVAL: Span = Span::from_secs(5);
+/// A transaction also commits when it is full. These bound the memory that its records hold.
+const MAX_RECORDS: usize = 1 << 14;
+const MAX_HELD_BYTES: u64 = 256 << 20;
+
+#[derive(Default)]
+pub struct Journal {
+    /// How many transactions have ended. The running one has the next number.
+    commits: u64,
+    records: Vec<Record>,
+    /// The bytes of freed blocks and removed files that `records` keep alive.
+    held_bytes: u64,
+    timer: Option<TimerId>,
+}
+
+/// The last transactions that changed an inode: ext4's `i_sync_tid` and `i_datasync_tid`.
+#[derive(Clone, Copy, Default)]
+pub struct Transactions {
+    sync: u64,
+    datasync: u64,
+}
+
+struct Record {
+    /// The records of one call have one time, and are kept or lost together.
+    at: Instant,
+    inode: Rc<Inode>,
+    undo: Undo,
+}
+
+/// A part of an inode as it was before a change.
+pub enum Undo {
+    Name { name: Box<[u8]>, child: Option<Rc<Inode>> },
+    Attributes(Attributes),
+    ExtendedAttribute { name: Vec<u8>, value: Option<Vec<u8>> },
+    Blocks(Box<Before>),
+}
+
+impl Journal {
+    /// Whether a sync of `inode` has to wait for a commit.
+    pub fn holds(&self, inode: &Inode, integrity: Integrity) -> bool {
+        let Transactions { sync, datasync } = inode.transactions.get();
+        self.commits < if integrity == Integrity::File { sync } else { datasync }
+    }
+
+    /// The times of the calls that have records, in order.
+    pub fn steps(&self) -> Vec<Instant> {
+        self.records.chunk_by(|one, next| one.at == next.at).map(|step| step[0].at).collect()
+    }
+
+    fn is_full_before(&self, now: Instant) -> bool {
+        (self.records.len() >= MAX_RECORDS || self.held_bytes >= MAX_HELD_BYTES)
+            && self.records.last().is_some_and(|last| last.at < now)
+    }
+}
+
+/// From now on, a sync of `inode` with at least this integrity commits the running transaction.
+pub fn join(kernel: &mut Kernel, inode: &Inode, integrity: Integrity) {
+    let now = kernel.now;
+    if Disk::of(kernel).journal.is_full_before(now) {
+        commit(kernel);
+    }
+    let running = Disk::of(kernel).journal.commits + 1;
+    let old = inode.transactions.get();
+    let datasync = if integrity == Integrity::Data { running } else { old.datasync };
+    inode.transactions.set(Transactions { sync: running, datasync });
+}
+
+pub fn record(kernel: &mut Kernel, inode: Rc<Inode>, undo: Undo) {
+    let (integrity, held_bytes) = match &undo {
+        Undo::Blocks(before) => (Integrity::Data, before.held_bytes()),
+        Undo::Name { child, .. } => (Integrity::File, child.as_deref().map_or(0, used_bytes)),
+        Undo::ExtendedAttribute { value, .. } => {
+            (Integrity::File, value.as_ref().map_or(0, |value| value.len() as u64))
+        }
+        Undo::Attributes(_) => (Integrity::File, 0),
+    };
+    join(kernel, &inode, integrity);
+    let at = kernel.now;
+    if Disk::of(kernel).journal.timer.is_none() {
+        let due = at + COMMIT_INTERVAL.min(kernel.plan.dirty_expire);
+        let timer = kernel.timers.arm(due, |kernel, _| commit(kernel), 0);
+        Disk::of(kernel).journal.timer = Some(timer);
+    }
+    let journal = &mut Disk::of(kernel).journal;
+    journal.held_bytes += held_bytes;
+    journal.records.push(Record { at, inode, undo });
+}
+
+fn used_bytes(inode: &Inode) -> u64 {
+    let Body::Regular(content) = &inode.body else { return 0 };
+    content.borrow().image.used_bytes()
+}
+
+pub fn commit(kernel: &mut Kernel) {
+    let journal = &mut Disk::of(kernel).journal;
+    let ended = core::mem::take(journal);
+    journal.commits = ended.commits + 1;
+    ended.timer.inspect(|&timer| kernel.timers.cancel(timer));
+}
+
+/// Ends the running transaction as if it had committed just before `first_lost`. The nodes of the
+/// names that come back have no parent yet.
+pub fn roll_back(kernel: &mut Kernel, first_lost: Instant) -> Result<(), Errno> {
+    let records = core::mem::take(&mut Disk::of(kernel).journal.records);
+    commit(kernel);
+    for Record { inode, undo, .. } in records.into_iter().rev().take_while(|it| it.at >= first_lost)
+    {
+        match undo {
+            Undo::Name { name, child } => {
+                let names = kernel.filesystem.names_added + u64::from(child.is_some());
+                let is_there = inode.loaded_child(&name).is_some();
+                kernel.filesystem.names_added = names.saturating_sub(is_there.into());
+                inode.set_child(&name, child.map(|child| Node::new(None, &name, child)));
+            }
+            Undo::Attributes(attributes) => inode.attributes.set(attributes),
+            Undo::ExtendedAttribute { name, value } => drop(inode.swap_extended(name, value)),
+            Undo::Blocks(before) => {
+                blocks::edit(kernel, &inode, |kernel, blocks, _| blocks.undo(kernel, *before))?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! What a power cut leaves of a host's files: a model of ext4 with its default options
+//! (`data=ordered`, `delalloc`, `auto_da_alloc`), on a device that has no volatile cache.
+//!
+//! Guests only ever see the page cache, which is the tree of [`Node`]s and their images. This
+//! module follows what the device holds meanwhile:
+//!
+//! - [`blocks`] has each changed file as the device has it, and which of its pages are dirty.
+//! - [`writeback`] decides when dirty pages go to the device.
+//! - [`journal`] has the changes to metadata that are not yet committed, as records that undo them.
+//! - [`cut`] chooses how far both had got when the power failed.
+//!
+//! Only a host that may lose power has a [`Disk`]; on any other, each function here returns at
+//! once. So that a later crash changes nothing before it, nothing here may be visible to a guest
+//! until the cut: it has a random stream of its own, and its copies count towards no quota.
+
+mod blocks;
+mod cut;
+mod journal;
+mod writeback;
+
+use core::ops::Range;
+
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::HostFault;
+
+use super::inode::{Inode, Volume};
+use super::node::Node;
+use crate::prelude::*;
+use crate::store::Extent;
+use journal::{Journal, Undo};
+use writeback::Flusher;
+
+pub(super) use blocks::Blocks;
+pub(super) use cut::cut_power;
+pub(super) use journal::Transactions;
+
+/// Every offset that a file can have.
+pub const WHOLE_FILE: Range<u64> = 0..Extent::BYTES;
+
+pub struct Disk {
+    journal: Journal,
+    flusher: Flusher,
+    random: Random,
+}
+
+/// How much a sync promises, in the terms of POSIX's "synchronized I/O completion".
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Integrity {
+    /// The bytes, and the metadata that is needed to read them: `fdatasync`, `O_DSYNC`, `msync`.
+    Data,
+    /// The inode's other metadata too: `fsync`, `O_SYNC`.
+    File,
+}
+
+impl Disk {
+    pub(super) fn if_power_may_fail(kernel: &Kernel) -> Option<Box<Self>> {
+        kernel.plan.faults.iter().any(|timed| timed.fault == HostFault::Crash).then(|| {
+            let mut random = Random::new(kernel.world.seed(), &kernel.plan.name, "disk");
+            let flusher = Flusher::new(&mut random);
+            Box::new(Self { journal: Journal::default(), flusher, random })
+        })
+    }
+
+    /// For the functions behind [`follows`].
+    fn of(kernel: &mut Kernel) -> &mut Self {
+        kernel.filesystem.disk.as_mut().expect("the host may lose power")
+    }
+}
+
+/// Whether it matters what the device holds of `inode`.
+fn follows(kernel: &Kernel, inode: &Inode) -> bool {
+    kernel.filesystem.disk.is_some() && inode.volume == Volume::Disk
+}
+
+pub(super) fn inode_created(kernel: &mut Kernel, inode: &Inode) {
+    if follows(kernel, inode) {
+        journal::join(kernel, inode, Integrity::Data);
+    }
+}
+
+pub(super) fn name_will_change(kernel: &mut Kernel, folder: &Node, name: &[u8]) {
+    if follows(kernel, folder) {
+        let child = folder.loaded_child(name).map(|child| child.inode());
+        journal::record(kernel, folder.inode(), Undo::Name { name: name.into(), child });
+    }
+}
+
+pub(super) fn attributes_will_change(kernel: &mut Kernel, node: &Node) {
+    if follows(kernel, node) {
+        journal::record(kernel, node.inode(), Undo::Attributes(node.attributes.get()));
+    }
+}
+
+pub(super) fn extended_attribute_changed(
+    kernel: &mut Kernel,
+    node: &Node,
+    name: Vec<u8>,
+    old: Option<Vec<u8>>,
+) {
+    if follows(kernel, node) {
+        journal::record(kernel, node.inode(), Undo::ExtendedAttribute { name, value: old });
+    }
+}
+
+/// Comes before any change to a regular file's image, while that still equals the device's.
+pub(super) fn content_will_change(kernel: &mut Kernel, node: &Node) -> Result<(), Errno> {
+    if let Some(file) = node.regular().filter(|_| follows(kernel, node)) {
+        let content = &mut *file.content.borrow_mut();
+        if content.blocks.is_none() {
+            content.blocks = Some(Box::new(Blocks::holding(kernel, &mut content.image)?));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn written(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
+    if follows(kernel, node) {
+        let inode = node.inode();
+        blocks::edit(kernel, &inode, |kernel, blocks, _| blocks.make_dirty(kernel, bytes))?;
+        writeback::schedule(kernel, &inode);
+    }
+    Ok(())
+}
+
+/// A call has changed the file, and is about to return.
+pub(super) fn change_finished(kernel: &mut Kernel, node: &Node) {
+    if follows(kernel, node) {
+        writeback::perhaps_write_early(kernel, &node.inode());
+    }
+}
+
+/// The file has got a shared mapping through which it may be written.
+pub(super) fn mapped(kernel: &mut Kernel, node: &Node) {
+    if follows(kernel, node) {
+        writeback::schedule(kernel, &node.inode());
+    }
+}
+
+pub(super) fn resized(kernel: &mut Kernel, node: &Node, old_size: u64) -> Result<(), Errno> {
+    blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| {
+        blocks.is_rewritten |= cache.size() == 0;
+        match cache.size() {
+            size if size < old_size => blocks.truncate(kernel, cache),
+            size if size > old_size => blocks.extend(kernel, size),
+            _ => Ok(()),
+        }
+    })
+}
+
+pub(super) fn punched(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
+    blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| blocks.punch(kernel, cache, bytes))
+}
+
+pub(super) fn allocated(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
+    blocks::edit(kernel, &node.inode(), |_, blocks, _| {
+        blocks.preallocate(bytes);
+        Ok(())
+    })
+}
+
+/// `auto_da_alloc`: a file that is about to be renamed over another is written back first.
+pub(super) fn will_replace(kernel: &mut Kernel, node: &Node) -> Result<(), Errno> {
+    write_back(kernel, node, WHOLE_FILE)
+}
+
+/// `auto_da_alloc`: closing a file that was truncated to nothing starts to write it back.
+pub(super) fn closed(kernel: &mut Kernel, node: &Node) {
+    let Some(file) = node.regular().filter(|_| follows(kernel, node)) else { return };
+    let take_flag = |blocks: &mut Box<Blocks>| core::mem::take(&mut blocks.is_rewritten);
+    if file.content.borrow_mut().blocks.as_mut().is_some_and(take_flag) {
+        start_write_back(kernel, node, WHOLE_FILE);
+    }
+}
+
+/// Submits the dirty pages within `bytes` to the device, and doesn't wait for them.
+pub fn start_write_back(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) {
+    if follows(kernel, node) {
+        writeback::start(kernel, node.inode(), bytes);
+    }
+}
+
+/// Writes the dirty pages within `bytes` to the device. Those that needed new blocks can't be
+/// found after a power cut until the journal has committed.
+pub fn write_back(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
+    if follows(kernel, node) { writeback::write(kernel, &node.inode(), bytes) } else { Ok(()) }
+}
+
+/// Makes `bytes` of a file durable, or all the names in a directory. As on ext4, that commits the
+/// whole journal if the inode has anything in it that matters, and otherwise none of it.
+pub fn sync(
+    kernel: &mut Kernel,
+    node: &Node,
+    bytes: Range<u64>,
+    integrity: Integrity,
+) -> Result<(), Errno> {
+    if follows(kernel, node) {
+        writeback::write(kernel, &node.inode(), bytes)?;
+        if node.is_folder() || Disk::of(kernel).journal.holds(node, integrity) {
+            journal::commit(kernel);
+        }
+    }
+    Ok(())
+}
+
+pub fn sync_all(kernel: &mut Kernel) {
+    if kernel.filesystem.disk.is_some() {
+        writeback::write_all(kernel);
+        journal::commit(kernel);
+    }
+}

@@ -1,0 +1,66 @@
+//! A mapping keeps its open file description alive after the last descriptor is closed, and with
+//! it the description's locks, its lease, and the `IN_CLOSE` event.
+
+use alloc::rc::Weak;
+
+use super::handle::RegularHandle;
+use crate::prelude::*;
+
+/// What the mappings that were made through one open file description have in common.
+#[derive(Clone)]
+pub struct MappedFile(Rc<()>);
+
+/// The open files that only mappings keep open.
+#[derive(Default)]
+pub struct KeptOpen(Vec<(FileId, Weak<()>)>);
+
+impl PartialEq for MappedFile {
+    fn eq(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl MappedFile {
+    pub fn of(kernel: &Kernel, file: FileId) -> Option<Self> {
+        let handle = kernel.files[file].object_as::<RegularHandle>()?;
+        let shared = handle.mappings.take().upgrade().unwrap_or_default();
+        handle.mappings.set(Rc::downgrade(&shared));
+        Some(Self(shared))
+    }
+}
+
+/// The last reference to `file` is going. Returns whether its mappings take that reference over.
+///
+/// They don't if it is read-only, and nothing locks, leases or watches anything of it. Otherwise
+/// every library of every process would stay in the table of open files.
+pub fn keep_open(kernel: &mut Kernel, file: FileId) -> bool {
+    let (open, filesystem) = (&kernel.files[file], &mut kernel.filesystem);
+    let Some(node) = &open.node else { return false };
+    let Some(handle) = open.object_as::<RegularHandle>() else { return false };
+    let mappings = handle.mappings.take();
+    let is_kept = mappings.strong_count() > 0
+        && (open.is_writable()
+            || filesystem.locks.are_held_on(node)
+            || !filesystem.leases.is_empty()
+            || !filesystem.watches.is_empty());
+    if is_kept {
+        filesystem.kept_open.0.push((file, mappings));
+    }
+    is_kept
+}
+
+/// Follows whatever may have removed the last mapping of a file.
+pub fn release_unmapped(kernel: &mut Kernel) {
+    release_if(kernel, |mappings| mappings.strong_count() == 0);
+}
+
+pub(super) fn release_all(kernel: &mut Kernel) {
+    release_if(kernel, |_| true);
+}
+
+fn release_if(kernel: &mut Kernel, is_done: impl Fn(&Weak<()>) -> bool) {
+    let done = kernel.filesystem.kept_open.0.extract_if(.., |(_, mappings)| is_done(mappings));
+    for (file, _) in Vec::from_iter(done) {
+        kernel.release_file(file);
+    }
+}

@@ -152,6 +152,8 @@ impl Kernel {
         } else if is_in_call {
             self.attempt_call();
         } else if !signal::deliver(self) {
+            // This step may itself have armed a timer, which the thread's next call must not pass.
+            self.scheduler.quiet_until = self.scheduler.quiet_until.min(self.timers.next());
             self.load_cpu(tid);
             *registers = self.context().registers;
             return Some(if self.is_watched(tid) { Next::Halt } else { Next::Run });

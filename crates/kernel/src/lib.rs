@@ -69,6 +69,8 @@ pub struct Kernel {
     now: Instant,
     /// The bytes behind `getrandom`, `/dev/urandom`, `AT_RANDOM` and `rdrand`.
     entropy: Random,
+    /// What varies the cost of reading the clock.
+    jitter: Random,
 
     user: user::UserMemory,
     store: store::Store,
@@ -102,6 +104,7 @@ impl Kernel {
             host,
             now: Instant::ZERO,
             entropy: stream("entropy"),
+            jitter: stream("clock jitter"),
             user: user::UserMemory::new(platform),
             store: store::Store::new(platform),
             recorder: recorder::Recorder::new(platform),

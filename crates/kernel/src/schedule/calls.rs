@@ -2,9 +2,10 @@
 //! recorded once, when it returns.
 
 use syscalls::Sysno;
+use tidelock_protocol::random::Random;
 use tidelock_protocol::record::{self, Arguments, Event, Record, Returned};
 
-use super::pace::{self, CALL_COST, CLOCK_READ_COST};
+use super::pace::{self, CALL_COST, CLOCK_READ_COST, Pace};
 use super::{Call, Watcher};
 use crate::error::Unsupported;
 use crate::network;
@@ -27,8 +28,10 @@ impl Kernel {
     pub(super) fn take_call(&mut self, registers: &mut Registers) -> bool {
         let call = Call::new(registers);
         let clock_read = syscall::find(call.number).filter(|syscall| is_clock_read(syscall));
-        let started = self
-            .charge(if clock_read.is_some() { CLOCK_READ_COST } else { CALL_COST }, Some(&call));
+        let started = match clock_read {
+            Some(_) => self.charge_clock_read(Some(&call)),
+            None => self.charge(CALL_COST, Some(&call)),
+        };
         let is_next = started < self.scheduler.quiet_until;
         if is_next {
             self.now = started;
@@ -57,8 +60,22 @@ impl Kernel {
     /// Keeps the host's processor busy. Returns until when.
     #[inline]
     pub(super) fn charge(&mut self, least: Span, call: Option<&Call>) -> Instant {
+        self.charge_by(call, |pace, subject, _| pace.charge(least, subject))
+    }
+
+    #[inline]
+    fn charge_clock_read(&mut self, call: Option<&Call>) -> Instant {
+        self.charge_by(call, Pace::charge_clock_read)
+    }
+
+    #[inline]
+    fn charge_by(
+        &mut self,
+        call: Option<&Call>,
+        price: impl FnOnce(&mut Pace, u64, &mut Random) -> Span,
+    ) -> Instant {
         let context = self.scheduler.context_of(self.scheduler.current.1);
-        let cost = context.pace.charge(least, call.map_or(0, Call::subject));
+        let cost = price(&mut context.pace, call.map_or(0, Call::subject), &mut self.jitter);
         if context.pace.take_report() {
             let number = call.map(Call::short_number);
             let (process, thread) = (self.pid().0, self.tid().0);
@@ -77,7 +94,8 @@ impl Kernel {
     /// For an instruction that reads the clock.
     pub(crate) fn read_clock(&mut self) -> Instant {
         self.recorder.count_clock_reads(self.tid(), 1, self.now);
-        self.charge_call();
+        self.charge_clock_read(None);
+        self.count_against_turn();
         self.now
     }
 

@@ -8,8 +8,15 @@
 //!
 //! A loop may also wait by reading one file again and again, or by sleeping for no time to speak
 //! of. A little of that is ordinary, so it counts as work until there has been a long run of it.
+//!
+//! On a real processor no two reads of the clock take quite the same time. Entropy sources such as
+//! jitterentropy measure that, and refuse to start without it, so a long run of reads gets some
+//! jitter from the seed. Ordinary reads get none, which keeps the times in the trace easy to compress.
+//! Such a source reads the clock tens of thousands of times, and would look like a spinner, so each
+//! thread also has a stock of reads that stay cheap.
 
 use syscalls::Sysno;
+use tidelock_protocol::random::Random;
 
 use super::recent::Recent;
 use super::round::Round;
@@ -17,6 +24,11 @@ use crate::prelude::*;
 
 pub const CALL_COST: Span = Span::from_nanos(1_000);
 pub const CLOCK_READ_COST: Span = Span::from_nanos(50);
+/// So many reads of the clock since a rest have no jitter. jitterentropy gives up after 30 equal ones.
+const STEADY_CLOCK_READS: u32 = 16;
+const MAX_JITTER_NS: u64 = 31;
+/// So many of a thread's reads with jitter are never taken for spinning. AWS-LC starts with 67,000.
+const CHEAP_JITTERED_READS: u32 = 1 << 17;
 /// A loop looks at its event at least this often, if we can tell how long the loop is.
 const LONGEST_ROUND: Span = Span::from_micros(960);
 /// If we can't, one of up to forty calls still looks once a millisecond.
@@ -37,6 +49,10 @@ pub struct Pace {
     spun: Span,
     searched: Span,
     stale_rests: u32,
+    /// Since the last rest.
+    clock_reads: u32,
+    /// How much of its stock the thread has used.
+    cheap_reads: u32,
     total: Span,
     is_reported: bool,
     round: Round,
@@ -65,6 +81,22 @@ impl Pace {
         cost
     }
 
+    pub fn charge_clock_read(&mut self, subject: u64, jitter: &mut Random) -> Span {
+        self.clock_reads = self.clock_reads.saturating_add(1);
+        if self.clock_reads <= STEADY_CLOCK_READS {
+            return self.charge(CLOCK_READ_COST, subject);
+        }
+        let jitter = Span::from_nanos(jitter.below(MAX_JITTER_NS + 1));
+        self.total += jitter;
+        if self.cheap_reads == CHEAP_JITTERED_READS {
+            return self.charge(CLOCK_READ_COST, subject) + jitter;
+        }
+        self.cheap_reads += 1;
+        self.round.count_call(true);
+        self.total += CLOCK_READ_COST;
+        CLOCK_READ_COST + jitter
+    }
+
     pub fn add_to_total(&mut self, time: Span) {
         self.total += time;
     }
@@ -89,7 +121,7 @@ impl Pace {
     fn rest(&mut self, is_fresh: bool) {
         self.stale_rests = if is_fresh { 0 } else { self.stale_rests.saturating_add(1) };
         if self.stale_rests <= MOST_STALE_RESTS {
-            (self.spun, self.searched, self.round) = Default::default();
+            (self.spun, self.searched, self.clock_reads, self.round) = Default::default();
         }
     }
 

@@ -35,7 +35,8 @@ impl Connection for Output {
 /// Replays the host as far as `wish` says, and then serves gdb until it leaves. With `back`, the
 /// time is that much before the one at which gdb last was.
 pub fn serve(alone: &Alone, mut wish: Wish, back: Option<Span>) -> Result<()> {
-    let (input, bookmark) = (listen(), Bookmark::open()?);
+    let input = listen().map_err(|cause| Error::System { what: "start a thread", cause })?;
+    let bookmark = Bookmark::open()?;
     if let Some((then, process)) = bookmark.read() {
         if let Some(back) = back {
             let nanos = then.as_nanos().saturating_sub(back.as_nanos());
@@ -85,15 +86,15 @@ fn converse(mut stub: Stub, input: &Receiver<u8>, bookmark: &Bookmark) -> Result
 }
 
 /// Once gdb has gone, so does this process, whatever the host is in the middle of.
-fn listen() -> Receiver<u8> {
+fn listen() -> io::Result<Receiver<u8>> {
     let (sender, receiver) = mpsc::channel();
     let bytes = BufReader::new(io::stdin()).bytes();
-    std::thread::spawn(move || {
+    std::thread::Builder::new().spawn(move || {
         if bytes.map_while(io::Result::ok).all(|byte| sender.send(byte).is_ok()) {
             std::process::exit(0);
         }
-    });
-    receiver
+    })?;
+    Ok(receiver)
 }
 
 fn failure(error: gdbstub::stub::GdbStubError<Error, io::Error>) -> Error {

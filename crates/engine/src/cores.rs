@@ -7,7 +7,7 @@
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use rustix::process::Pid;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::{Error, cannot};
@@ -65,9 +65,19 @@ impl Cores {
     }
 }
 
+/// A wild write can put any id in a mailbox, so this moves only a child of the engine.
+pub fn pin_guest(pid: u32, cpu: usize) {
+    let only_ask = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    if let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw)
+        && waitid(WaitId::Pid(pid), only_ask).is_ok()
+    {
+        pin(Some(pid), &[cpu]);
+    }
+}
+
 /// Confines a process, or the calling thread. Failing to costs only speed.
 pub fn pin(pid: Option<Pid>, cpus: &[usize]) {
     let mut set = CpuSet::new();
-    cpus.iter().for_each(|&cpu| set.set(cpu));
+    cpus.iter().for_each(|&cpu| set.set(cpu % CpuSet::MAX_CPU));
     let _only_speed = sched_setaffinity(pid, &set);
 }

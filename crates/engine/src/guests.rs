@@ -37,8 +37,8 @@ impl Guests {
     /// The calling thread must outlive the guests: they die with it.
     pub fn launch(shared: &Shared, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
         inputs.count_processes(shared.switchboard().setup.hosts.into());
-        let (group, messages) =
-            spawn(shared, inputs, cores.all().to_vec()).map_err(cannot("start the shim"))?;
+        let (group, messages) = spawn(shared, inputs, cores.all().to_vec())
+            .map_err(cannot("start the shim (see `ulimit -u`)"))?;
         Ok(Self { group, messages, is_ending: Mutex::new(false) })
     }
 
@@ -77,6 +77,9 @@ impl Guests {
             (None, Ok(1..)) => {
                 let first = message.split(|&byte| byte == 0).next().unwrap_or_default();
                 String::from_utf8_lossy(first).into_owned()
+            }
+            (Some(libc::SIGSYS), _) => {
+                "a guest jumped into the shim, and tried a real call that the filter forbids".into()
             }
             _ => {
                 format!("a guest process was killed from outside, or for lack of memory ({status})")

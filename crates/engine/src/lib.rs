@@ -25,6 +25,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidelock_inputs::Inputs;
+use tidelock_protocol::mailbox::Caveat;
 use tidelock_protocol::profile::Activity;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
@@ -35,6 +36,7 @@ use crate::guests::Guests;
 use crate::meter::Meter;
 use crate::shared::Shared;
 pub use crate::solo::{Listener, Rest, Solo};
+pub use crate::traps::can_trap_cpuid;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -44,6 +46,8 @@ pub struct Options {
     pub keeps_payloads: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
+    /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
+    pub is_disturbed: bool,
     /// The real CPU time that a thread may use with no call, before the attempt is given up.
     pub cpu_budget: Duration,
     /// The real memory that the run may take, if that is less than the machine has.
@@ -68,6 +72,7 @@ pub struct Summary {
     pub end: Instant,
     /// The host with the earliest named error.
     pub stopped_by: Option<HostId>,
+    pub caveats: Vec<Caveat>,
     pub wakeups: u64,
     pub guests_cpu: Duration,
     /// What the workers of a profiled run used on answering about files, in the sink, and idling.
@@ -103,6 +108,8 @@ fn world_in(table: &[u8]) -> Result<World<'_>, Error> {
     World::new(table).ok_or(Error::Machine("the world's table is damaged".into()))
 }
 
+const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max)";
+
 /// How often `watch` is called.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
@@ -126,9 +133,9 @@ pub fn run(
     let guests_cpu = thread::scope(|scope| {
         // Whatever ends this closure, the reaper must then find no guest left.
         let _kill = guests.kill_on_drop();
-        let reaper = scope.spawn(|| {
-            guests.reap(&shared, &|| inputs.count_processes(1), &|error| crew.abort(error))
-        });
+        let reap = || guests.reap(&shared, &|| inputs.count_processes(1), &|it| crew.abort(it));
+        let reaper = thread::Builder::new().name("reaper".into()).spawn_scoped(scope, reap);
+        let reaper = reaper.map_err(cannot(START_A_THREAD))?;
         let supervisor = thread::current();
         for worker in 0..options.workers {
             let (crew, supervisor) = (&crew, supervisor.clone());
@@ -139,7 +146,7 @@ pub fn run(
             if let Err(cause) =
                 thread::Builder::new().name("worker".into()).spawn_scoped(scope, work)
             {
-                crew.abort(cannot("start a worker")(cause));
+                crew.abort(cannot(START_A_THREAD)(cause));
             }
         }
         let mut guard = memory::Guard::new(options.memory_budget_bytes);
@@ -151,12 +158,23 @@ pub fn run(
             thread::park_timeout(WATCH_PERIOD);
         }
         drop(_kill);
-        reaper.join().expect("the reaper doesn't panic")
-    });
+        Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
+    })?;
     let wakeups = crew.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&crew.on_inputs, &crew.in_sink, &crew.idling].map(Meter::total);
     let (end, stopped_by) = crew.into_result()?;
     let ticks = if options.is_profiled { shared.ticks() } else { Vec::new() };
-    Ok(Summary { end, stopped_by, wakeups, guests_cpu, inputs_cpu, sink_cpu, idle_cpu, ticks })
+    let caveats = shared.switchboard().caveats().collect();
+    Ok(Summary {
+        end,
+        stopped_by,
+        caveats,
+        wakeups,
+        guests_cpu,
+        inputs_cpu,
+        sink_cpu,
+        idle_cpu,
+        ticks,
+    })
 }

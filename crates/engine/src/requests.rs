@@ -7,8 +7,8 @@ use tidelock_protocol::lower::{Catalog, Question};
 use tidelock_protocol::mailbox::{Mailbox, Report};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Error;
 use crate::shared::Shared;
+use crate::{Error, cores};
 
 /// False if the host, which is called `name`, asks for nothing. `program` gathers the parts of a
 /// program that it sends.
@@ -39,6 +39,9 @@ pub fn serve(
         Report::HAS_WARNING => {
             let text = String::from_utf8_lossy(mailbox.path.contents());
             eprintln!("warning: host {name}: {}", text.escape_debug());
+        }
+        Report::NEEDS_MOVE => {
+            cores::pin_guest(mailbox.report.question as u32, mailbox.order.cpu as usize);
         }
         _ => return Ok(false),
     }

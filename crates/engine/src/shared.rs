@@ -70,6 +70,7 @@ impl Shared {
             keeps_payloads: options.keeps_payloads,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             is_profiled: options.is_profiled,
+            is_disturbed: options.is_disturbed,
             cpu_budget: options
                 .cpu_budget
                 .as_nanos()

@@ -15,7 +15,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 use crate::cores::{self, Cores};
 use crate::guests::Guests;
 use crate::shared::{Key, Shared};
-use crate::{Error, Options, cannot, machine, requests};
+use crate::{Error, Options, START_A_THREAD, cannot, machine, requests};
 
 /// The guests die with the thread that started them, or when this is dropped.
 pub struct Solo {
@@ -104,7 +104,7 @@ impl Solo {
                 shared.ring(shared.bell_of_worker(0), shared.bell_of_worker(0));
             });
         };
-        thread::Builder::new().name("reaper".into()).spawn(reap).map_err(cannot("start a thread"))
+        thread::Builder::new().name("reaper".into()).spawn(reap).map_err(cannot(START_A_THREAD))
     }
 
     /// Has the host do all that is due before `horizon`.

@@ -4,7 +4,6 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
-use rustix::process::Pid;
 use rustix::thread::futex;
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, Report};
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
@@ -176,7 +175,7 @@ impl<'a> Worker<'a> {
         let Seat { key, cpu: host_cpu } = &mut *crew.hosts[host.index()].seat.lock();
         let mailbox = crew.shared.mailbox(key);
         if host_cpu.replace(cpu) != Some(cpu) {
-            cores::pin(Pid::from_raw(mailbox.report.pid as i32), &[cpu]);
+            cores::pin_guest(mailbox.report.pid, cpu);
         }
         let (is_last, worker, cpu) = (is_last.into(), self.bell, cpu as u32);
         mailbox.order = Order {

@@ -3,6 +3,7 @@
 //! Memory, mappings and processor state are those of the calling process. A real failure, such
 //! as running out of memory, never comes back: it ends the attempt, so no guest can see it.
 
+use alloc::boxed::Box;
 use core::ops::Range;
 
 use tidelock_protocol::lower::{Answer, Content, Question};
@@ -25,6 +26,9 @@ pub trait Platform {
     fn move_pages(&self, pages: Range<u64>, to: u64);
     /// Drops private changes, so that the pages read as their backing again.
     fn discard(&self, pages: Range<u64>);
+
+    /// The guest may now run code that the patcher has not seen.
+    fn note_unpatched_code(&self);
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;
@@ -134,6 +138,9 @@ pub struct CpuState {
     pub xsave: [u8; xsave::AREA_BYTES],
     pub fs_base: u64,
     pub gs_base: u64,
+    /// The real processor's registers beyond the model, such as AVX-512's, unless all are zero. Only
+    /// the platform knows their layout, and any bytes will do.
+    pub extra: Option<Box<[u8; xsave::EXTRA_BYTES]>>,
 }
 
 impl Default for CpuState {
@@ -144,7 +151,7 @@ impl Default for CpuState {
         xsave[xsave::MXCSR_AT..][..4].copy_from_slice(&0x1f80_u32.to_le_bytes());
         xsave[xsave::MXCSR_MASK_AT..][..4].copy_from_slice(&xsave::MXCSR_MASK.to_le_bytes());
         xsave[xsave::IN_USE_AT] = xsave::COMPONENTS;
-        Self { xsave, fs_base: 0, gs_base: 0 }
+        Self { xsave, fs_base: 0, gs_base: 0, extra: None }
     }
 }
 

@@ -65,6 +65,9 @@ pub const HEAP: Range<u64> = {
     start..start + (1 << 36)
 };
 
-/// The descriptors with which the shim starts. It writes why it fails to standard error.
+/// The descriptors with which the shim starts. It writes why it fails to the third.
 pub const RUN_FD: i32 = 0;
 pub const INPUTS_FD: i32 = 1;
+pub const MESSAGES_FD: i32 = 2;
+/// The shim closes all others, so this is the number that a host's store gets.
+pub const STORE_FD: i32 = 3;

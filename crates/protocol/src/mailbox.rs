@@ -6,6 +6,7 @@
 //! it rings another, and to the worker otherwise.
 
 use core::sync::atomic::AtomicU32;
+use core::sync::atomic::Ordering::Relaxed;
 
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -21,6 +22,8 @@ pub struct Switchboard {
     pub hosts_started: AtomicU32,
     /// How many more real processes the run may have. A fork takes one, and the engine gives it back.
     pub spare_processes: AtomicU32,
+    /// A bit for each [`Caveat`] that some host has met.
+    caveats: AtomicU32,
     /// Those of the hosts, then those of the workers. Silent at zero, else [`Bell::ring`].
     pub bells: [AtomicU32; Switchboard::BELLS],
 }
@@ -39,10 +42,46 @@ pub struct Setup {
     pub keeps_payloads: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
+    /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
+    pub is_disturbed: bool,
 }
 
 impl Switchboard {
     pub const BELLS: usize = 130_000;
+
+    pub fn note(&self, caveat: Caveat) {
+        self.caveats.fetch_or(1 << caveat as u32, Relaxed);
+    }
+
+    pub fn caveats(&self) -> impl Iterator<Item = Caveat> {
+        let bits = self.caveats.load(Relaxed);
+        Caveat::ALL.into_iter().filter(move |&caveat| bits & 1 << caveat as u32 != 0)
+    }
+}
+
+/// A reason why another machine may not repeat a run. It is a fact about this machine, so the kernel
+/// never learns of it, and it is no part of the digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caveat {
+    UncaughtCpuid,
+    BeyondModel,
+}
+
+impl Caveat {
+    const ALL: [Self; 2] = [Self::UncaughtCpuid, Self::BeyondModel];
+
+    pub const fn text(self) -> &'static str {
+        match self {
+            Self::UncaughtCpuid => {
+                "a guest generated code, and this machine can't catch `cpuid` there, \
+                 so another machine may give another digest"
+            }
+            Self::BeyondModel => {
+                "a guest used AVX-512 or APX, which the simulated processor lacks, \
+                 so another machine may give another digest; build it with -march=x86-64-v3"
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +107,8 @@ pub const PATH_BYTES: usize = 64 << 10;
 pub struct Mailbox {
     pub order: Order,
     pub report: Report,
+    /// A horizon that the host sets itself, in a disturbed run. The engine never looks at it.
+    pub cut: Instant,
     /// The packets that arrive before the horizon, in order.
     pub inbox: Queue<INBOX_BYTES>,
     pub outbox: Queue<{ 256 << 10 }>,
@@ -106,6 +147,7 @@ pub struct Report {
     /// The real process that listens for the host's bell.
     pub pid: u32,
     pub time: Instant,
+    /// What is asked of the worker: a question about `path`, or a real process's id.
     pub question: u64,
 }
 
@@ -127,6 +169,8 @@ impl Report {
     /// `path` holds the next part of a program that a guest has written. An empty part is the last:
     /// the worker is to patch the whole, and give it as the answer. It rings back after each part.
     pub const SENDS_PROGRAM: u32 = 8;
+    /// The worker is to move the process in `question` to the order's processor, and ring back.
+    pub const NEEDS_MOVE: u32 = 9;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

@@ -25,5 +25,9 @@ pub const YMM_HIGH: Range<usize> = AVX_AT..AREA_BYTES;
 pub const PARTS: [(u8, Range<usize>); 4] =
     [(X87, 0..MXCSR_AT), (X87, X87_REGISTERS), (SSE, XMM), (AVX, YMM_HIGH)];
 
+/// Room for the components beyond the model that a program can use without asking: AVX-512's three,
+/// and APX's.
+pub const EXTRA_BYTES: usize = 64 + 512 + 1024 + 128;
+
 /// The bits of MXCSR that exist. Real AMD processors have one more.
 pub const MXCSR_MASK: u32 = 0xffff;

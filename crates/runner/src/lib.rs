@@ -75,6 +75,7 @@ pub struct Options {
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
+    pub is_disturbed: bool,
     pub durability: Durability,
 }
 
@@ -87,6 +88,7 @@ impl Options {
             keeps_payloads: self.keeps_payloads,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
             is_profiled: self.is_profiled,
+            is_disturbed: self.is_disturbed,
             cpu_budget: scenario.cpu_budget(),
             memory_budget_bytes: scenario.memory_budget_bytes(),
         }
@@ -102,6 +104,7 @@ impl Default for Options {
             uses_fast_path: true,
             uses_cpuid_faulting: true,
             is_profiled: false,
+            is_disturbed: false,
             durability: Durability::Synced,
         }
     }
@@ -196,6 +199,7 @@ impl<'a> Attempt<'a> {
         let manifest = draft.publish(Publication {
             version: VERSION.into(),
             verdict,
+            caveats: summary.caveats.iter().map(|caveat| caveat.text().into()).collect(),
             ended: summary.end,
             payloads: options.keeps_payloads,
             settings,

@@ -17,6 +17,7 @@ use tidelock_protocol::layout::{FENCE_COUNT, PAGE_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
+use crate::gate;
 use crate::platform::Machine;
 use crate::stepper::{Step, Stepper};
 
@@ -36,8 +37,7 @@ pub fn go_round(
     most_steps: usize,
     mut visit: impl FnMut(&Registers),
 ) -> bool {
-    let (registers, vectors) = (stepper.registers(), stepper.context().vectors());
-    let fences = fence_count();
+    let (registers, others) = (stepper.registers(), other_state(stepper));
     let mut memory = Memory::guard(writable);
     for _ in 0..most_steps {
         visit(&stepper.registers());
@@ -49,12 +49,16 @@ pub fn go_round(
             }
         }
         if stepper.registers() == registers {
-            return stepper.context().vectors() == vectors
-                && fence_count() == fences
-                && memory.is_unchanged();
+            return other_state(stepper) == others && memory.is_unchanged();
         }
     }
     false
+}
+
+/// All that an instruction can change besides memory and the general registers. The stepper refuses
+/// those that load a segment selector.
+fn other_state(stepper: &mut Stepper) -> impl PartialEq + use<> {
+    (stepper.context().vectors(), gate::segment_bases(), fence_count())
 }
 
 /// A loop with a counted fence comes to the kernel by itself, so it must not be caught sooner.

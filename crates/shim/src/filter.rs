@@ -1,71 +1,115 @@
 //! The seccomp filter. Every syscall made outside the shim becomes a `SIGSYS`. The shim itself
-//! may make a short list, with no call on it that opens a file, or gives a socket, a time or a
-//! random number.
+//! may make a short list, with no call on it that opens a file, names another process, or gives a
+//! socket, a time or a random number.
+//!
+//! A guest can jump to the shim's `syscall` instructions, so the list also says which descriptors,
+//! flags and operations each call may have. Anything else kills the process.
 
-use linux_raw_sys::prctl::PR_SET_NO_NEW_PRIVS;
+use linux_raw_sys::general::*;
+use linux_raw_sys::prctl::{PR_SET_NO_NEW_PRIVS, PR_SET_PDEATHSIG};
 use linux_raw_sys::ptrace::*;
 use syscalls::Sysno;
-use tidelock_protocol::layout::SHIM;
+use tidelock_protocol::layout::{INPUTS_FD, MESSAGES_FD, RUN_FD, SHIM, STORE_FD};
 
 use crate::linux::real;
 
-/// The most frequent come first.
-const ALLOWED: [Sysno; 23] = {
+/// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
+type Condition = (u32, &'static [u32]);
+
+const STORE: Condition = (0, &[STORE_FD as u32]);
+const PLACED: u32 = MAP_FIXED | MAP_NORESERVE;
+const PRIVATE_FLAGS: [u32; 3] = [
+    PLACED | MAP_PRIVATE,
+    PLACED | MAP_PRIVATE | MAP_ANONYMOUS,
+    PLACED | MAP_PRIVATE | MAP_POPULATE,
+];
+
+/// A call is allowed if it meets all the conditions of some rule. The most frequent come first.
+const RULES: &[(Sysno, &[Condition])] = {
     use Sysno::*;
-    [
-        futex,
-        pread64,
-        pwrite64,
-        mmap,
-        munmap,
-        mprotect,
-        madvise,
-        mremap,
-        fallocate,
-        rt_sigreturn,
-        sched_setaffinity,
-        clone,
-        setitimer,
-        prctl,
-        getppid,
-        getpid,
-        exit_group,
-        write,
-        memfd_create,
-        ftruncate,
-        lseek,
-        timer_create,
-        timer_settime,
+    &[
+        (futex, &[(1, &[FUTEX_WAKE, FUTEX_WAIT])]),
+        (pread64, &[(0, &[STORE_FD as u32, INPUTS_FD as u32])]),
+        (pwrite64, &[STORE]),
+        (mmap, &[(3, &PRIVATE_FLAGS), (4, &[u32::MAX, INPUTS_FD as u32, STORE_FD as u32])]),
+        (mmap, &[(3, &[PLACED | MAP_SHARED]), (4, &[STORE_FD as u32, RUN_FD as u32])]),
+        (munmap, &[]),
+        (mprotect, &[]),
+        (madvise, &[(2, &[MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK])]),
+        (mremap, &[(3, &[MREMAP_MAYMOVE | MREMAP_FIXED])]),
+        (fallocate, &[STORE, (1, &[FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE])]),
+        (rt_sigreturn, &[]),
+        (clone, &[(0, &[CLONE_PARENT])]),
+        (setitimer, &[(0, &[ITIMER_VIRTUAL])]),
+        (prctl, &[(0, &[PR_SET_PDEATHSIG]), (1, &[SIGKILL])]),
+        (getppid, &[]),
+        (getpid, &[]),
+        (exit_group, &[]),
+        (write, &[(0, &[MESSAGES_FD as u32])]),
+        (memfd_create, &[(1, &[0])]),
+        (ftruncate, &[STORE]),
+        (lseek, &[STORE]),
+        (timer_create, &[(0, &[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC])]),
+        (timer_settime, &[]),
     ]
 };
 
-pub fn install() {
-    const ARCH: u32 = core::mem::offset_of!(seccomp_data, arch) as u32;
-    const NUMBER: u32 = core::mem::offset_of!(seccomp_data, nr) as u32;
-    const RIP_HIGH: u32 = core::mem::offset_of!(seccomp_data, instruction_pointer) as u32 + 4;
-    const LENGTH: usize = 5 + ALLOWED.len() + 3;
+const ARCH: u32 = core::mem::offset_of!(seccomp_data, arch) as u32;
+const NUMBER: u32 = core::mem::offset_of!(seccomp_data, nr) as u32;
+const RIP_HIGH: u32 = core::mem::offset_of!(seccomp_data, instruction_pointer) as u32 + 4;
+const ARGUMENTS: u32 = core::mem::offset_of!(seccomp_data, args) as u32;
 
-    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
-    let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
-    let if_equal = |value, skip, else_skip| step(BPF_JMP | BPF_JEQ | BPF_K, value, skip, else_skip);
-    let answer = |action| step(BPF_RET | BPF_K, action, 0, 0);
+/// Not on the heap, which doesn't exist yet.
+struct Program {
+    steps: [sock_filter; 192],
+    length: usize,
+}
 
-    let calls = ALLOWED.len() as u8;
-    let mut program = [answer(SECCOMP_RET_KILL_PROCESS); LENGTH];
-    program[..5].copy_from_slice(&[
-        load(ARCH),
-        if_equal(AUDIT_ARCH_X86_64, 0, calls + 5),
-        load(RIP_HIGH),
-        if_equal((SHIM.start >> 32) as u32, 0, calls + 3),
-        load(NUMBER),
-    ]);
-    for (index, call) in ALLOWED.into_iter().enumerate() {
-        program[5 + index] = if_equal(call as u32, calls - index as u8, 0);
+impl Program {
+    fn push(&mut self, code: u32, k: u32, skip: usize, else_skip: usize) {
+        self.steps[self.length] =
+            sock_filter { code: code as u16, jt: skip as u8, jf: else_skip as u8, k };
+        self.length += 1;
     }
-    program[LENGTH - 2] = answer(SECCOMP_RET_ALLOW);
-    program[LENGTH - 1] = answer(SECCOMP_RET_TRAP);
 
-    let program = sock_fprog { len: LENGTH as u16, filter: program.as_mut_ptr() };
+    /// Answers `action` if, for each field of `seccomp_data`, it has one of the values.
+    fn answer_if<'a>(
+        &mut self,
+        action: u32,
+        tests: impl Iterator<Item = (u32, &'a [u32])> + Clone,
+    ) {
+        let end = self.length + tests.clone().map(|(_, values)| 1 + values.len()).sum::<usize>();
+        for (field, values) in tests {
+            self.push(BPF_LD | BPF_W | BPF_ABS, field, 0, 0);
+            for (&value, others) in values.iter().zip((0..values.len()).rev()) {
+                let past_the_answer = if others == 0 { end - self.length } else { 0 };
+                self.push(BPF_JMP | BPF_JEQ | BPF_K, value, others, past_the_answer);
+            }
+        }
+        self.push(BPF_RET | BPF_K, action, 0, 0);
+    }
+
+    /// Answers `action` unless the field of `seccomp_data` has this value.
+    fn answer_unless(&mut self, action: u32, field: u32, value: u32) {
+        self.push(BPF_LD | BPF_W | BPF_ABS, field, 0, 0);
+        self.push(BPF_JMP | BPF_JEQ | BPF_K, value, 1, 0);
+        self.push(BPF_RET | BPF_K, action, 0, 0);
+    }
+}
+
+pub fn install() {
+    let mut program =
+        Program { steps: [sock_filter { code: 0, jt: 0, jf: 0, k: 0 }; _], length: 0 };
+    program.answer_unless(SECCOMP_RET_TRAP, ARCH, AUDIT_ARCH_X86_64);
+    program.answer_unless(SECCOMP_RET_TRAP, RIP_HIGH, (SHIM.start >> 32) as u32);
+    for &(call, conditions) in RULES {
+        let number = [call as u32];
+        let arguments = conditions.iter().map(|&(place, values)| (ARGUMENTS + 8 * place, values));
+        program.answer_if(SECCOMP_RET_ALLOW, [(NUMBER, &number[..])].into_iter().chain(arguments));
+    }
+    program.answer_if(SECCOMP_RET_KILL_PROCESS, [].into_iter());
+
+    let program = sock_fprog { len: program.length as u16, filter: program.steps.as_mut_ptr() };
     // SAFETY: they read only the program.
     unsafe {
         real!(prctl, PR_SET_NO_NEW_PRIVS, 1);

@@ -12,6 +12,8 @@ use tidelock_kernel::platform::{CpuState, Registers};
 use tidelock_protocol::layout::{INSTRUCTION_ENTRY, SYSCALL_ENTRY};
 use tidelock_protocol::xsave::{self, X87_REGISTERS, XMM, YMM_HIGH};
 
+use crate::extra;
+
 pub const STACK_BYTES: usize = 512 << 10;
 
 /// The flags that a program controls, but for the trap flag.
@@ -200,6 +202,7 @@ const X87_CONTROL: core::ops::Range<usize> = 0..5;
 const INITIAL_X87_CONTROL: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
 
 /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
+/// A real signal makes the unit count as used, so this may only ever choose between equal ways.
 static mut X87_IS_INITIAL: bool = false;
 
 pub fn save_cpu(state: &mut CpuState) {
@@ -208,10 +211,11 @@ pub fn save_cpu(state: &mut CpuState) {
     // bytes, of which only those written are used. The frame is ours.
     let area = unsafe {
         asm!("xsave64 [{}]", in(reg) area.as_mut_ptr(), in("eax") u32::from(xsave::COMPONENTS), in("edx") 0);
-        asm!("rdfsbase {}", "rdgsbase {}", out(reg) state.fs_base, out(reg) state.gs_base);
         state.xsave[XMM].copy_from_slice(&*xmm());
         &area.assume_init_ref().0
     };
+    [state.fs_base, state.gs_base] = segment_bases();
+    state.extra = extra::save();
     // Copy only what means something: not the pointers to the last x87 instruction, which some
     // processors leave out, and no component that is marked as being in its initial state.
     let in_use = area[xsave::IN_USE_AT];
@@ -258,6 +262,15 @@ pub fn load_cpu(state: &CpuState) {
         asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
         (*xmm()).copy_from_slice(&bytes[XMM]);
     }
+    extra::load(state.extra.as_deref());
+}
+
+/// The guest's `fs` and `gs` bases. Neither the shim nor a real signal changes them.
+pub fn segment_bases() -> [u64; 2] {
+    let (fs, gs);
+    // SAFETY: the engine has checked that the machine allows these instructions.
+    unsafe { asm!("rdfsbase {}", "rdgsbase {}", out(reg) fs, out(reg) gs, options(nostack)) };
+    [fs, gs]
 }
 
 fn is_zero(bytes: &[u8]) -> bool {

@@ -13,7 +13,7 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, prefetch};
 
 use crate::platform::Machine;
-use crate::{bell, debug, gate, linux, post, profiler, watchdog};
+use crate::{bell, debug, disturb, extra, gate, linux, post, profiler, watchdog};
 
 /// What all of a host's processes share.
 struct Host {
@@ -80,6 +80,7 @@ pub fn boot(world: World<'static>, id: HostId) {
 fn start_timers() {
     watchdog::start();
     profiler::start();
+    disturb::start();
 }
 
 pub extern "C" fn on_syscall() {
@@ -103,7 +104,7 @@ fn proceed() -> Next {
 fn run(mut next: Next) {
     loop {
         match next {
-            Next::Run => return,
+            Next::Run => return disturb::keep_ticking(),
             Next::Halt => return debug::halt(Cause::Watched),
             Next::Switch(space) => {
                 // If the engine has moved the host, it has moved this process.
@@ -116,9 +117,13 @@ fn run(mut next: Next) {
             }
             Next::Fork { child, is_empty } => fork(child, is_empty),
             Next::Exit { successor } => {
+                extra::note_use();
                 host().processes.remove(&here());
                 hand_over(successor);
                 linux::exit(0);
+            }
+            Next::Pause { next_event } if next_event < post::order().horizon => {
+                disturb::cut_again(next_event);
             }
             Next::Pause { next_event } => {
                 rest(Report::PAUSED, next_event);
@@ -166,6 +171,7 @@ pub fn visit(space: SpaceId, work: fn() -> Vec<u8>) -> Vec<u8> {
 fn take_order() {
     let order = post::order();
     if order.is_last != 0 {
+        extra::note_use();
         host().kernel.finish(order.horizon);
         rest(Report::PAUSED, order.horizon);
         unreachable!("an order after the last");
@@ -205,9 +211,9 @@ fn fork(child: SpaceId, is_empty: bool) {
 fn hand_over(space: SpaceId) {
     let (next, cpu) = (process(space), post::order().cpu);
     if core::mem::replace(&mut next.cpu, cpu) != cpu {
-        linux::pin(next.pid, cpu);
+        post::fetch_process(next.pid);
     }
-    bell::ring(&next.bell, 1);
+    bell::ring(&process(space).bell, 1);
 }
 
 /// Shows whose message follows.

@@ -14,9 +14,10 @@ use tidelock_protocol::world::World;
 
 use crate::bell::{self, switchboard};
 use crate::linux::{self, attempt, real};
-use crate::{filter, gate, heap, host, platform, post, trap};
+use crate::{extra, filter, gate, heap, host, platform, post, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
+const STORE_BYTES: u64 = 1 << 62;
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// Enough to repay the copy into huge pages.
 const MANY_HOSTS: u32 = 8;
@@ -48,6 +49,7 @@ pub extern "C" fn launch() {
             PROT_READ,
         );
     }
+    extra::detect();
     arm_traps();
 
     let host = fork_for_each(setup.first_host.0..setup.first_host.0 + setup.hosts);
@@ -66,7 +68,8 @@ pub extern "C" fn launch() {
     host::boot(World::new(world).expect("the engine has checked the world"), host);
 }
 
-/// Afterwards nothing is mapped but the shim: no stack, no environment, no vDSO.
+/// Afterwards nothing is mapped but the shim: no stack, no environment, no vDSO. Nor is any
+/// descriptor open that the engine has inherited.
 fn leave_the_machine_behind() {
     let no_core_files = rlimit64 { rlim_cur: 0, rlim_max: 0 };
     let priority = 0_i32;
@@ -74,6 +77,7 @@ fn leave_the_machine_behind() {
     unsafe {
         real!(munmap, 0, SHIM.start);
         real!(munmap, SHIM.end, USER_END - SHIM.end);
+        real!(close_range, MESSAGES_FD + 1, u32::MAX);
         real!(prlimit64, 0, RLIMIT_CORE, &raw const no_core_files);
         real!(prctl, PR_SET_NAME, c"tidelock-guest".as_ptr());
         // A process that is woken then waits for its waker, which is about to sleep.
@@ -104,10 +108,9 @@ fn arm_traps() {
         // Further huge pages would cost each of thousands of stacks two megabytes.
         real!(prctl, PR_SET_THP_DISABLE, 1);
         real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
-        if switchboard().setup.uses_cpuid_faulting {
-            // Where the processor can't, patching alone catches `cpuid`.
-            let _optional = attempt!(arch_prctl, ARCH_SET_CPUID, 0);
-        }
+        // Where the processor can't, patching alone catches `cpuid`.
+        platform::TRAPS_CPUID = switchboard().setup.uses_cpuid_faulting
+            && attempt!(arch_prctl, ARCH_SET_CPUID, 0).is_ok();
     }
     filter::install();
 }
@@ -132,10 +135,9 @@ fn fork_for_each(mut share: Range<u32>) -> HostId {
 fn create_store() {
     // SAFETY: the heap's range is free, and nothing has been allocated yet.
     unsafe {
-        let store = real!(memfd_create, c"tidelock-store".as_ptr(), 0) as i32;
-        real!(ftruncate, store, 1_u64 << 62);
-        linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_SHARED, store, 0);
+        assert_eq!(real!(memfd_create, c"tidelock-store".as_ptr(), 0), STORE_FD as usize);
+        real!(ftruncate, STORE_FD, STORE_BYTES);
+        linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_SHARED, STORE_FD, 0);
         heap::create();
-        platform::STORE_FD = store;
     }
 }

@@ -5,11 +5,12 @@ use core::ops::Range;
 use core::sync::atomic::Ordering::Relaxed;
 
 use linux_raw_sys::general::{
-    CLONE_PARENT, MADV_DOFORK, MADV_DONTFORK, MAP_FIXED, MAP_NORESERVE, SIGKILL,
+    CLONE_PARENT, MADV_DOFORK, MADV_DONTFORK, MAP_FIXED, MAP_NORESERVE, SIGEV_SIGNAL, SIGKILL,
+    itimerspec, sigevent, timespec,
 };
 use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
 use syscalls::{Errno, Sysno};
-use tidelock_protocol::layout::{SHIM, USER_END};
+use tidelock_protocol::layout::{MESSAGES_FD, SHIM, USER_END};
 
 /// Makes a real syscall, and gives up if it fails. Unsafe, as the call may be.
 macro_rules! real {
@@ -65,7 +66,7 @@ pub fn fail(message: fmt::Arguments<'_>) -> ! {
     let mut line = Line([0; _], 0);
     let _what_fits = write!(line, "{}{message}\0", crate::host::Label);
     // SAFETY: it reads only the line.
-    let _nobody_to_tell = unsafe { attempt!(write, 2, line.0.as_ptr(), line.1) };
+    let _nobody_to_tell = unsafe { attempt!(write, MESSAGES_FD, line.0.as_ptr(), line.1) };
     exit(1)
 }
 
@@ -134,10 +135,22 @@ pub fn own_pid() -> u32 {
     unsafe { real!(getpid) as u32 }
 }
 
-pub fn pin(pid: u32, cpu: u32) {
-    let mut mask = [0_u64; 16];
-    mask[cpu as usize / 64 % mask.len()] = 1 << (cpu % 64);
-    // SAFETY: it reads only the mask.
-    let _only_costs_speed =
-        unsafe { attempt!(sched_setaffinity, pid, size_of_val(&mask), &raw const mask) };
+/// A timer that sends `signal`, and is not yet set. Returns its id.
+pub fn create_timer(clock: u32, signal: u32) -> i32 {
+    // SAFETY: it is all integers.
+    let zeros: sigevent = unsafe { core::mem::zeroed() };
+    let event = sigevent { sigev_signo: signal as i32, sigev_notify: SIGEV_SIGNAL as i32, ..zeros };
+    let mut timer = 0_i32;
+    // SAFETY: it reads only the event, and writes only the id.
+    unsafe { real!(timer_create, clock, &raw const event, &raw mut timer) };
+    timer
+}
+
+/// Both times are less than a second. With no period, the timer fires once.
+pub fn set_timer(timer: i32, first_ns: i64, period_ns: i64) {
+    let [it_value, it_interval] =
+        [first_ns, period_ns].map(|tv_nsec| timespec { tv_sec: 0, tv_nsec });
+    let setting = itimerspec { it_interval, it_value };
+    // SAFETY: it reads only the setting.
+    unsafe { real!(timer_settime, timer, 0, &raw const setting) };
 }

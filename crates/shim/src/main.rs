@@ -16,6 +16,8 @@ mod bytes;
 mod cause;
 mod cycle;
 mod debug;
+mod disturb;
+mod extra;
 mod filter;
 mod gate;
 mod heap;

@@ -7,27 +7,22 @@ use linux_raw_sys::general::*;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_protocol::Envelope;
-use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM};
+use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, STORE_FD};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
-use tidelock_protocol::mailbox::PATH_BYTES;
+use tidelock_protocol::mailbox::{Caveat, PATH_BYTES};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::linux::{self, attempt, real};
 use crate::{bell, bytes, gate, post};
 
-/// Set once, when the host boots.
-pub static mut STORE_FD: i32 = -1;
+/// Set once, before the first fork.
+pub static mut TRAPS_CPUID: bool = false;
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
 const DATA_BYTES: u64 = 64 << 10;
 
 pub struct Machine;
-
-fn store() -> i32 {
-    // SAFETY: it doesn't change once the kernel runs.
-    unsafe { STORE_FD }
-}
 
 /// The length of a range that the shim has no use for, which makes it safe to change.
 fn guest_bytes(pages: &Range<u64>) -> u64 {
@@ -65,7 +60,7 @@ fn for_each_part(bytes: &Range<u64>, mut visit: impl FnMut(&[u8])) {
     let mut buffer = alloc::vec![0; PATH_BYTES];
     for start in bytes.clone().step_by(PATH_BYTES) {
         let part = &mut buffer[..PATH_BYTES.min((bytes.end - start) as usize)];
-        read_file(store(), start, part);
+        read_file(STORE_FD, start, part);
         visit(part);
     }
 }
@@ -88,8 +83,8 @@ impl Platform for Machine {
             Backing::Input { offset } if is_data => (MAP_PRIVATE | MAP_POPULATE, INPUTS_FD, offset),
             Backing::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
             Backing::Input { offset } => (MAP_PRIVATE, INPUTS_FD, offset),
-            Backing::Store { offset, shared: false } => (MAP_PRIVATE, store(), offset),
-            Backing::Store { offset, shared: true } => (MAP_SHARED, store(), offset),
+            Backing::Store { offset, shared: false } => (MAP_PRIVATE, STORE_FD, offset),
+            Backing::Store { offset, shared: true } => (MAP_SHARED, STORE_FD, offset),
         };
         if guest_bytes(&pages) > 0 {
             // SAFETY: the pages are the guest's.
@@ -130,6 +125,13 @@ impl Platform for Machine {
         unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
     }
 
+    fn note_unpatched_code(&self) {
+        // SAFETY: it doesn't change once the kernel runs.
+        if !unsafe { TRAPS_CPUID } {
+            bell::switchboard().note(Caveat::UncaughtCpuid);
+        }
+    }
+
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         catalog().get(question, path).unwrap_or_else(|| post::ask(question, path))
     }
@@ -139,7 +141,7 @@ impl Platform for Machine {
     }
 
     fn read_store(&self, offset: u64, into: &mut [u8]) {
-        read_file(store(), offset, into);
+        read_file(STORE_FD, offset, into);
     }
 
     fn write_store(&self, offset: u64, from: &[u8]) {
@@ -147,14 +149,14 @@ impl Platform for Machine {
         while let rest @ [_, ..] = &from[done..] {
             // SAFETY: it reads only the slice, and the kernel's extents lie beyond the heap.
             done += unsafe {
-                real!(pwrite64, store(), rest.as_ptr(), rest.len(), offset + done as u64)
+                real!(pwrite64, STORE_FD, rest.as_ptr(), rest.len(), offset + done as u64)
             };
         }
     }
 
     fn skip_store_hole(&self, offset: u64) -> u64 {
         // SAFETY: it touches no memory, and nothing uses the position that it moves.
-        match unsafe { attempt!(lseek, store(), offset, SEEK_DATA) } {
+        match unsafe { attempt!(lseek, STORE_FD, offset, SEEK_DATA) } {
             Ok(data) => data as u64,
             Err(syscalls::Errno::ENXIO) => u64::MAX,
             Err(_) => offset,
@@ -177,7 +179,7 @@ impl Platform for Machine {
         if !bytes.is_empty() {
             let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
             // SAFETY: the kernel's extents lie beyond the heap.
-            unsafe { real!(fallocate, store(), punch, bytes.start, bytes.end - bytes.start) };
+            unsafe { real!(fallocate, STORE_FD, punch, bytes.start, bytes.end - bytes.start) };
         }
     }
 
@@ -190,7 +192,7 @@ impl Platform for Machine {
     }
 
     fn outlook(&self) -> Outlook {
-        Outlook { horizon: post::order().horizon, next_arrival: post::next_arrival() }
+        Outlook { horizon: post::horizon(), next_arrival: post::next_arrival() }
     }
 
     fn take_arrival(&self, receive: &mut dyn FnMut(Envelope, &[u8])) {

@@ -8,7 +8,7 @@ use tidelock_protocol::lower::{Answer, Question};
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, PATH_BYTES, Report};
 use tidelock_protocol::{Envelope, HostId, Instant, prefetch};
 
-use crate::{bell, linux, warm};
+use crate::{bell, disturb, linux, warm};
 
 const MAIL: *mut Mailbox = MAILBOX.address() as *mut Mailbox;
 
@@ -34,6 +34,7 @@ pub fn introduce(host: HostId) {
     // SAFETY: the process has one thread.
     unsafe { OWN_BELL = Bell::of(host) };
     listen_as(linux::own_pid());
+    cut_horizon(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER });
 }
 
 /// Tells the engine which real process to move when it wants the host on another processor.
@@ -43,6 +44,15 @@ pub fn listen_as(pid: u32) {
 
 pub fn order() -> Order {
     *mail!(order)
+}
+
+/// The order's, unless the host has cut it short.
+pub fn horizon() -> Instant {
+    order().horizon.min(*mail!(cut))
+}
+
+pub fn cut_horizon(at: Instant) {
+    *mail!(cut) = at;
 }
 
 pub fn wait_for_turn() {
@@ -99,6 +109,14 @@ pub fn send_part_of_program(part: &[u8]) {
 pub fn end_program() -> Answer {
     send_part_of_program(&[]);
     Answer::from_words(*mail!(answer)).expect("the engine has answered")
+}
+
+/// Has another of the host's processes moved to this processor. The filter can't tell a guest's
+/// process id from any other, so only the engine may do that.
+#[cold]
+pub fn fetch_process(pid: u32) {
+    mail!(report).question = pid.into();
+    pass_turn(order().worker, Report::NEEDS_MOVE);
 }
 
 /// Has the user told of something that is no part of the run.

@@ -9,9 +9,8 @@ use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::{MAILBOX, SHIM};
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 
-use crate::linux::real;
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{bell, watchdog};
+use crate::{bell, linux, watchdog};
 
 const PERIOD_NS: i64 = 1_000;
 const SYSCALL_BYTES: u64 = 2;
@@ -19,19 +18,9 @@ const SYSCALL_BYTES: u64 = 2;
 /// Every new process calls this: timers are not inherited. `setitimer` won't do, because Linux adds
 /// a tick to its first period.
 pub fn start() {
-    if !bell::switchboard().setup.is_profiled {
-        return;
-    }
-    // SAFETY: it is all integers.
-    let zeros: sigevent = unsafe { core::mem::zeroed() };
-    let event =
-        sigevent { sigev_signo: SIGPROF as i32, sigev_notify: SIGEV_SIGNAL as i32, ..zeros };
-    let period = timespec { tv_sec: 0, tv_nsec: PERIOD_NS };
-    let (setting, mut timer) = (itimerspec { it_interval: period, it_value: period }, 0_i32);
-    // SAFETY: they read only the event and the setting, and write only the timer's number.
-    unsafe {
-        real!(timer_create, CLOCK_THREAD_CPUTIME_ID, &raw const event, &raw mut timer);
-        real!(timer_settime, timer, 0, &raw const setting);
+    if bell::switchboard().setup.is_profiled {
+        let timer = linux::create_timer(CLOCK_THREAD_CPUTIME_ID, SIGPROF);
+        linux::set_timer(timer, PERIOD_NS, PERIOD_NS);
     }
 }
 
@@ -46,7 +35,7 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {
     ticks[activity(registers) as usize].fetch_add(1, Relaxed);
 }
 
-fn activity(&Registers { rip, rcx, rdi, rsi, .. }: &Registers) -> Activity {
+pub fn activity(&Registers { rip, rcx, rdi, rsi, .. }: &Registers) -> Activity {
     // `syscall` leaves the address after it in `rcx`. A call that is to be restarted is backed up.
     let is_real_call = rcx == rip || rcx == rip.wrapping_add(SYSCALL_BYTES);
     let is_at_a_bell = SHIM.contains(&rdi) && rsi <= FUTEX_WAKE.into();

@@ -31,7 +31,7 @@ pub enum Step {
     Faulted {
         address: u64,
     },
-    /// The instruction would show the trap flag to the guest, or leave for the shim.
+    /// The instruction would show the trap flag to the guest, load a segment selector, or leave for the shim.
     Refused,
 }
 
@@ -99,10 +99,12 @@ fn is_prefix(byte: u8) -> bool {
 fn can_step(rip: u64) -> bool {
     !SHIM.contains(&rip)
         && match opcode_at(rip) {
-            // A move to `ss`, `pushf`, `popf`, the interrupts and `iret`.
+            // A move to a segment register, `pushf`, `popf`, the interrupts and `iret`.
             [None | Some(0x8e | 0x9c | 0x9d | 0xcc | 0xcd | 0xcf | 0xf1), _] => false,
             // `syscall` and `sysenter`.
             [Some(0x0f), Some(0x05 | 0x34)] => false,
+            // `pop fs`, `pop gs`, `lss`, `lfs` and `lgs`.
+            [Some(0x0f), Some(0xa1 | 0xa9 | 0xb2 | 0xb4 | 0xb5)] => false,
             _ => true,
         }
 }

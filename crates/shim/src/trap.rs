@@ -11,7 +11,7 @@ use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
-use crate::{bytes, cause, debug, gate, host, profiler, stepper, watchdog};
+use crate::{bytes, cause, debug, disturb, gate, host, profiler, stepper, watchdog};
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
 #[repr(C)]
@@ -66,6 +66,7 @@ pub fn install() {
     let action = [on_signal as *const () as u64, flags.into(), sigreturn as *const () as u64, 0];
     let tick_action = [watchdog::on_tick as *const () as u64, action[1], action[2], 0];
     let sample_action = [profiler::on_tick as *const () as u64, action[1], action[2], 0];
+    let disturb_action = [disturb::on_tick as *const () as u64, action[1], action[2], 0];
     let no_signals = 0_u64;
     // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
     // stack below the stack pointer, or at its top when the shim isn't using it.
@@ -76,6 +77,7 @@ pub fn install() {
         }
         real!(rt_sigaction, SIGVTALRM, &raw const tick_action, 0, size_of_val(&no_signals));
         real!(rt_sigaction, SIGPROF, &raw const sample_action, 0, size_of_val(&no_signals));
+        real!(rt_sigaction, SIGALRM, &raw const disturb_action, 0, size_of_val(&no_signals));
         real!(rt_sigprocmask, SIG_SETMASK, &raw const no_signals, 0, size_of_val(&no_signals));
     }
 }

@@ -45,6 +45,8 @@ struct Watchdog {
     penalty_ticks: usize,
     /// How often an inspection has run out of steps. Each time doubles their number.
     shortfalls: u32,
+    /// Carries the argument of [`inspect_now`] past the change of stack.
+    granted_steps: usize,
     /// Glimpses from quiet ticks, and from the cycles that were found.
     seen: [u32; 1024],
 }
@@ -57,6 +59,7 @@ static mut WATCHDOG: Watchdog = Watchdog {
     idle_ticks: 0,
     penalty_ticks: 0,
     shortfalls: 0,
+    granted_steps: 0,
     seen: [0; _],
 };
 
@@ -77,8 +80,7 @@ pub fn start() {
 
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
-    let is_being_stepped = context.registers.flags & stepper::TRAP_FLAG != 0;
-    if SHIM.contains(&context.registers.rip) || is_being_stepped || watchdog().is_inspecting {
+    if !is_running_freely(context) {
         return;
     }
     let (watchdog, progress) = (watchdog(), host::kernel().progress());
@@ -100,6 +102,20 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
         stepper::take_over(context, inspect);
     } else if is_quiet {
         watchdog.remember(seen);
+    }
+}
+
+/// Whether a tick has interrupted a guest, and not the shim or a guest that is being stepped.
+fn is_running_freely(context: &SignalContext) -> bool {
+    let is_being_stepped = context.registers.flags & stepper::TRAP_FLAG != 0;
+    !SHIM.contains(&context.registers.rip) && !is_being_stepped && !watchdog().is_inspecting
+}
+
+/// For a disturbed run: inspects with no suspicion, and at no cost to the ordinary inspections.
+pub fn inspect_now(context: &mut SignalContext, most_steps: usize) {
+    if is_running_freely(context) && context.is_64_bit() {
+        watchdog().granted_steps = most_steps;
+        stepper::take_over(context, |stepper| _ = park(stepper, watchdog().granted_steps));
     }
 }
 
@@ -143,31 +159,36 @@ impl Watchdog {
 }
 
 fn inspect(stepper: &mut Stepper) {
+    let steps = park(stepper, watchdog().most_steps());
+    watchdog().pay_for_failure(steps);
+}
+
+/// Returns only if the guest is in no cycle, with the number of steps that were spent on it.
+fn park(stepper: &mut Stepper, most_steps: usize) -> usize {
     watchdog().is_inspecting = true;
-    let identity = catch_cycle(stepper);
+    let caught = catch_cycle(stepper, most_steps);
     watchdog().is_inspecting = false;
-    if let Some(identity) = identity {
-        trap::enter(Trap::Cycle { identity }, stepper.context());
+    match caught {
+        Ok(identity) => trap::enter(Trap::Cycle { identity }, stepper.context()),
+        Err(steps) => steps,
     }
 }
 
-/// Returns the cycle's least glimpse, which doesn't depend on where we came in.
-fn catch_cycle(stepper: &mut Stepper) -> Option<u64> {
+/// Returns the cycle's least glimpse, which doesn't depend on where we came in, or else the steps spent.
+fn catch_cycle(stepper: &mut Stepper, most_steps: usize) -> Result<u64, usize> {
     let (salt, writable) = (host::kernel().times_parked(), host::kernel().writable_memory());
     let (mut glimpses, mut fingerprints) = (Vec::new(), Vec::new());
-    let is_cycle = cycle::go_round(stepper, writable, watchdog().most_steps(), |registers| {
+    let is_cycle = cycle::go_round(stepper, writable, most_steps, |registers| {
         glimpses.push(glimpse(registers));
         fingerprints.push(cycle::fingerprint(registers, salt));
     });
-    let Some(steps) = is_cycle.then(|| cycle::fixed_point(&fingerprints)).flatten() else {
-        watchdog().pay_for_failure(glimpses.len());
-        return None;
-    };
+    let spent = glimpses.len();
+    let steps = is_cycle.then(|| cycle::fixed_point(&fingerprints)).flatten().ok_or(spent)?;
     // The next time round, the first tick will know it.
     glimpses.iter().for_each(|&seen| watchdog().remember(seen));
     watchdog().penalty_ticks = 0;
     let is_there = (0..steps).all(|_| matches!(stepper.step(), Step::Done));
-    glimpses.into_iter().min().filter(|_| is_there)
+    glimpses.into_iter().min().filter(|_| is_there).ok_or(spent)
 }
 
 /// An instruction that faults is left to do so again, which brings the thread to the kernel too.

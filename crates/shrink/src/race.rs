@@ -25,9 +25,12 @@ pub fn first<T: Sync, Found: Send, Error: Send>(
         }
     };
     let first = thread::scope(|scope| {
-        let threads: Vec<_> = (0..jobs.min(items.len())).map(|_| scope.spawn(work)).collect();
+        // This thread is one of the jobs, so the search goes on if the machine can start no other.
+        let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
+        let threads: Vec<_> = (1..jobs.min(items.len())).map_while(start).collect();
+        let own = work();
         let answers = threads.into_iter().filter_map(|it| it.join().expect("a test panicked"));
-        answers.min_by_key(|(place, _)| *place)
+        answers.chain(own).min_by_key(|(place, _)| *place)
     });
     first.map(|(place, answer)| Ok((place, answer?))).transpose()
 }

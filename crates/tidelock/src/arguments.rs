@@ -1,6 +1,17 @@
 //! Kinds of argument that several commands take.
 
+use std::num::NonZeroUsize;
+
 use tidelock_protocol::Instant;
+
+/// As many processors as an affinity mask can name.
+const MAX_PARALLELISM: usize = 1024;
+
+/// A number of workers or jobs.
+pub fn parallelism(text: &str) -> Result<NonZeroUsize, String> {
+    let number = text.parse().ok().filter(|number: &NonZeroUsize| number.get() <= MAX_PARALLELISM);
+    number.ok_or_else(|| format!("write a number from 1 to {MAX_PARALLELISM}"))
+}
 
 /// A virtual time, such as `90s`, `1.5min` or `12.000340000s`. A bare number is in seconds.
 pub fn instant(text: &str) -> Result<Instant, String> {

@@ -25,7 +25,7 @@ const LISTED: usize = 10;
 #[command(next_help_heading = "How to compute it (never changes the digest)")]
 pub struct Computing {
     /// Threads that run hosts [default: one for each processor]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     workers: Option<NonZeroUsize>,
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
@@ -36,7 +36,10 @@ pub struct Computing {
     /// Patch no call site, so that every syscall traps
     #[arg(long)]
     no_fast_path: bool,
-    /// Act as on a processor that can't trap `cpuid`
+    /// Cut horizons short and send watchdog ticks at random, to test Tidelock itself
+    #[arg(long)]
+    disturb: bool,
+    /// Act as on a processor that can't trap `cpuid`; the summary says if generated code may notice
     #[arg(long)]
     no_cpuid_faulting: bool,
     /// Show where the wall time went, and which hosts took it
@@ -53,6 +56,7 @@ impl Computing {
             uses_fast_path: !self.no_fast_path,
             uses_cpuid_faulting: !self.no_cpuid_faulting,
             is_profiled: self.profile,
+            is_disturbed: self.disturb,
             durability,
         }
     }
@@ -136,6 +140,8 @@ pub fn summarise(finished: &Finished) -> Exit {
         "such assertions",
         unmet.map(|(name, _)| format!("note: assertion {name:?} was not met in this seed")),
     );
+
+    manifest.caveats.iter().for_each(|caveat| note(format_args!("warning: {caveat}")));
 
     let syscalls: u64 = hosts.iter().map(|host| host.counts.syscalls).sum();
     let packets: u64 = hosts.iter().map(|host| host.counts.packets).sum();

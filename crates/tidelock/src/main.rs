@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::error::{Exit, Result};
+use crate::error::{Error, Exit, Result};
 
 /// Packets in flight are small blocks that one worker allocates and another frees, much later.
 #[global_allocator]
@@ -99,8 +99,17 @@ impl Command {
     }
 }
 
+/// Rayon would otherwise start them when they are first needed, and panic if it can't.
+fn start_threads() -> Result<()> {
+    rayon::ThreadPoolBuilder::new().build_global().map_err(|cause| {
+        Error::new(Exit::NoResult, format_args!("can't start a thread: {cause}"))
+            .help("end some processes, or raise `ulimit -u` or kernel.pid_max")
+    })
+}
+
 fn main() -> ExitCode {
-    let exit = Arguments::parse().command.execute().unwrap_or_else(|error| error.report());
+    let command = Arguments::parse().command;
+    let exit = start_threads().and_then(|()| command.execute()).unwrap_or_else(Error::report);
     ExitCode::from(exit as u8)
 }
 

@@ -32,6 +32,9 @@ pub struct Manifest {
     pub seed: u64,
     #[serde(flatten)]
     pub verdict: Verdict,
+    /// Why another machine may give another digest, if there is any such reason.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caveats: Vec<String>,
     /// When the run ended, in virtual time.
     pub ended_ns: Instant,
     pub payloads: bool,

@@ -237,6 +237,7 @@ impl Mapping {
     /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
     /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
     pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
+        self.note_unpatched_code(platform);
         let end = self.end_of_source(&pages);
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));
@@ -257,6 +258,7 @@ impl Mapping {
     }
 
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
+        self.note_unpatched_code(platform);
         let end = self.end_of_source(&pages);
         if pages.start < end {
             platform.protect(pages.start..end, self.protection);
@@ -265,6 +267,18 @@ impl Mapping {
             platform.protect(end..pages.end, Protection::empty());
         }
         self.plant_breakpoints(platform, pages.start..end);
+    }
+
+    fn note_unpatched_code(&self, platform: &dyn Platform) {
+        let is_known = match self.source() {
+            _ if self.traits.contains(Traits::WAS_WRITABLE) => false,
+            Some(Source::Written { code, .. }) => code.get().is_some_and(Option::is_some),
+            Some(Source::Input { .. } | Source::Trampolines { .. }) => true,
+            _ => self.traits.contains(Traits::VDSO),
+        };
+        if self.protection.contains(Protection::EXECUTE) && !is_known {
+            platform.note_unpatched_code();
+        }
     }
 
     pub(super) fn backing_at(&self, address: u64) -> Backing {

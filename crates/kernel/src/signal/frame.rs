@@ -30,6 +30,8 @@ const DESCRIPTION: Range<usize> = 464..512;
 const FIRST_MAGIC: u32 = 0x4650_5853;
 const LAST_MAGIC: u32 = 0x4650_5845;
 const VECTORS_BYTES: usize = xsave::AREA_BYTES + size_of::<u32>();
+/// A byte of the description's padding. It is 1 if [`CpuState::extra`] follows the vector registers.
+const HAS_EXTRA_AT: usize = DESCRIPTION.end - 1;
 
 #[derive(IntoBytes, Immutable)]
 #[repr(C)]
@@ -66,7 +68,8 @@ pub(super) fn push(
     let registers = kernel.context().registers;
     let signals = &kernel.thread().signals;
     let (stack, exception) = (signals.alternate, signals.last_exception);
-    let (frame_at, vectors_at) = place(&stack, &action, registers.rsp)?;
+    let vectors = describe(kernel.cpu_state());
+    let (frame_at, vectors_at) = place(&stack, &action, registers.rsp, vectors.len())?;
     if !action.has(SA_RESTORER) || !is_guests(action.handler) {
         return Err(BadAddress);
     }
@@ -86,14 +89,13 @@ pub(super) fn push(
         mask,
     };
     let frame = Frame { return_address: action.restorer, context, info: info.padded() };
-    let vectors = describe(&kernel.cpu_state().xsave);
     kernel.user.write_bytes(vectors_at, &vectors)?;
     kernel.user.write(UserPtr::new(frame_at), &frame)?;
 
     if stack.disarms_itself() {
         kernel.thread().signals.alternate = AlternateStack::default();
     }
-    kernel.cpu_state().xsave = CpuState::default().xsave;
+    set_vectors(kernel, CpuState::default());
     kernel.context().registers = Registers {
         rdi: info.signal().number().into(),
         rsi: frame_at + core::mem::offset_of!(Frame, info) as u64,
@@ -108,24 +110,35 @@ pub(super) fn push(
 }
 
 /// The addresses of the frame and of the vector registers.
-fn place(stack: &AlternateStack, action: &Action, from: u64) -> Result<(u64, u64), BadAddress> {
+fn place(
+    stack: &AlternateStack,
+    action: &Action,
+    from: u64,
+    vectors_bytes: usize,
+) -> Result<(u64, u64), BadAddress> {
     let below_red_zone = from.wrapping_sub(RED_ZONE_BYTES);
     let entry = stack.entry(below_red_zone).filter(|_| action.has(SA_ONSTACK));
-    let vectors = entry.unwrap_or(below_red_zone).wrapping_sub(VECTORS_BYTES as u64) & !63;
+    let vectors = entry.unwrap_or(below_red_zone).wrapping_sub(vectors_bytes as u64) & !63;
     // As if by a call: the stack is aligned above the return address.
     let frame = (vectors.wrapping_sub(size_of::<Frame>() as u64) & !15).wrapping_sub(8);
     let overflows = (entry.is_some() || stack.is_in_use(from)) && !stack.holds(frame);
     if overflows { Err(BadAddress) } else { Ok((frame, vectors)) }
 }
 
-fn describe(xsave: &[u8; xsave::AREA_BYTES]) -> [u8; VECTORS_BYTES] {
+/// The segment bases are no part of a frame, and stay as they are.
+fn set_vectors(kernel: &mut Kernel, CpuState { xsave, extra, .. }: CpuState) {
+    let state = kernel.cpu_state();
+    (state.xsave, state.extra) = (xsave, extra);
+}
+
+fn describe(CpuState { xsave, extra, .. }: &CpuState) -> Vec<u8> {
     let (components, bytes) = (xsave::COMPONENTS.into(), xsave.len() as u32);
     let description =
         [FIRST_MAGIC, VECTORS_BYTES as u32, components, 0, bytes, 0, 0, 0, 0, 0, 0, 0];
-    let mut vectors = [0; VECTORS_BYTES];
-    vectors[..xsave.len()].copy_from_slice(xsave);
+    let extra_bytes = extra.as_deref().map_or(&[][..], |extra| extra);
+    let mut vectors = [xsave, LAST_MAGIC.as_bytes(), extra_bytes].concat();
     vectors[DESCRIPTION].copy_from_slice(description.as_bytes());
-    vectors[xsave.len()..].copy_from_slice(LAST_MAGIC.as_bytes());
+    vectors[HAS_EXTRA_AT] = extra.is_some().into();
     vectors
 }
 
@@ -154,7 +167,7 @@ fn restore(kernel: &mut Kernel) -> Result<()> {
     if !is_guests(context.registers.rip) {
         return Err(BadAddress.into());
     }
-    kernel.cpu_state().xsave = read_vectors(kernel, context.vectors)?;
+    set_vectors(kernel, read_vectors(kernel, context.vectors)?);
     let flags = now.flags & !RESTORED_FLAGS | context.registers.flags & RESTORED_FLAGS;
     kernel.context().registers = Registers { flags, ..context.registers };
     super::set_mask(kernel, context.mask);
@@ -163,8 +176,8 @@ fn restore(kernel: &mut Kernel) -> Result<()> {
 }
 
 /// Does what `xrstor` would, so that the processor is only ever given a state that it accepts.
-fn read_vectors(kernel: &Kernel, address: u64) -> Result<[u8; xsave::AREA_BYTES], BadAddress> {
-    let mut state = CpuState::default().xsave;
+fn read_vectors(kernel: &Kernel, address: u64) -> Result<CpuState, BadAddress> {
+    let mut state = CpuState::default();
     if address == 0 {
         return Ok(state);
     }
@@ -175,11 +188,15 @@ fn read_vectors(kernel: &Kernel, address: u64) -> Result<[u8; xsave::AREA_BYTES]
     if legacy[DESCRIPTION].starts_with(FIRST_MAGIC.as_bytes()) {
         kernel.user.read_bytes(address + legacy.len() as u64, extended)?;
         present = extended[0];
+        if legacy[HAS_EXTRA_AT] == 1 {
+            let extra = state.extra.insert(Box::new([0; _]));
+            kernel.user.read_bytes(address + VECTORS_BYTES as u64, &mut extra[..])?;
+        }
     }
     for (_, bytes) in xsave::PARTS.into_iter().filter(|(bit, _)| present & bit != 0) {
-        state[bytes.clone()].copy_from_slice(&saved[bytes]);
+        state.xsave[bytes.clone()].copy_from_slice(&saved[bytes]);
     }
-    state[xsave::MXCSR].copy_from_slice(&saved[xsave::MXCSR]);
+    state.xsave[xsave::MXCSR].copy_from_slice(&saved[xsave::MXCSR]);
     match u32::read_from_bytes(&saved[xsave::MXCSR]) {
         Ok(bits) if bits & !xsave::MXCSR_MASK == 0 => Ok(state),
         _ => Err(BadAddress),

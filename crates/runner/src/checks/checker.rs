@@ -67,7 +67,6 @@ pub fn run(
     let copies = Copies::make(checker, hosts, evidence).map_err(failed)?;
     let group = ProcessGroup::create().map_err(failed)?;
     let (mut child, said) = start(checker, &copies, &group, evidence).map_err(failed)?;
-    let said = listen(said);
     let waited = wait(&mut child, checker, evidence);
     drop(group);
     // It may have left the group.
@@ -120,7 +119,7 @@ fn start(
     copies: &Copies,
     group: &ProcessGroup,
     evidence: &Evidence<'_>,
-) -> io::Result<(Child, PipeReader)> {
+) -> io::Result<(Child, mpsc::Receiver<Vec<u8>>)> {
     // A binary may find its libraries by its own path, so it runs in place while it is unchanged.
     let is_unchanged_binary = |pinned: &[u8]| {
         pinned.starts_with(ELF_MAGIC) && fs::read(&checker.program).is_ok_and(|now| now == pinned)
@@ -130,6 +129,7 @@ fn start(
         _ => checker.program.clone(),
     };
     let (reader, writer) = io::pipe()?;
+    let said = listen(reader)?;
     let child = Command::new(program)
         .args(&checker.arguments)
         .current_dir(copies.outputs())
@@ -140,19 +140,19 @@ fn start(
         .stderr(writer)
         .process_group(group.id().as_raw_nonzero().get())
         .spawn()?;
-    Ok((child, reader))
+    Ok((child, said))
 }
 
 /// Keeps the beginning, and drains the rest so that the checker never waits for us.
-fn listen(mut output: PipeReader) -> mpsc::Receiver<Vec<u8>> {
+fn listen(mut output: PipeReader) -> io::Result<mpsc::Receiver<Vec<u8>>> {
     let (sender, receiver) = mpsc::channel();
-    thread::spawn(move || {
+    thread::Builder::new().spawn(move || {
         let mut kept = Vec::new();
         (&mut output).take(KEPT_BYTES).read_to_end(&mut kept)?;
         sender.send(kept).ok();
         io::copy(&mut output, &mut io::sink())
-    });
-    receiver
+    })?;
+    Ok(receiver)
 }
 
 fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Result<()> {

@@ -121,12 +121,9 @@ fn run(order: &Order, allows_checkers: bool) -> Result<()> {
     }
     let options = Options {
         workers: (!order.is_alone).then_some(1),
-        strict_lockstep: false,
         keeps_payloads: definition.keeps_payloads,
-        uses_fast_path: true,
-        uses_cpuid_faulting: true,
-        is_profiled: false,
         durability: Durability::Scratch,
+        ..Options::default()
     };
     let attempt = Attempt::new(&scenario, order.seed, source)?;
     attempt.run(&order.out, options, &mut |_| ControlFlow::Continue(()))?;

@@ -36,7 +36,7 @@ pub struct Shrink {
     #[arg(long, value_name = "RUN2")]
     out: PathBuf,
     /// Scenarios to try at once [default: one for each processor, or fewer if they are large]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
     /// Stop after trying this many
     #[arg(long, value_name = "N", default_value = "1000")]

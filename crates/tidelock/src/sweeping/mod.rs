@@ -23,7 +23,7 @@ const MEND: &str = "`tidelock sweep SCENARIO --verify` mends what can be compute
 pub struct Working {
     /// The most seeds to run at once on this machine; fewer if memory is short [default: one for
     /// each processor]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
     /// Use a queue that is not on loopback though it asks for no credentials
     #[arg(long)]

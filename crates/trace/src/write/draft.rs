@@ -28,6 +28,7 @@ pub struct Draft {
 pub struct Publication {
     pub version: String,
     pub verdict: Verdict,
+    pub caveats: Vec<String>,
     pub ended: Instant,
     pub payloads: bool,
     pub settings: serde_json::Value,
@@ -71,15 +72,16 @@ impl Draft {
     }
 
     pub fn publish(self, publication: Publication) -> Result<Manifest> {
-        let Publication { version, verdict, ended, payloads, settings, inputs, stats, durability } =
+        let Publication { version, verdict, caveats, ended, payloads, settings, inputs, .. } =
             publication;
-        self.write_stats(stats)?;
+        self.write_stats(publication.stats)?;
         let manifest = Manifest {
             format: manifest::FORMAT,
             version,
             digest: self.digest(),
             seed: self.seed,
             verdict,
+            caveats,
             ended_ns: ended,
             payloads,
             settings,
@@ -87,7 +89,7 @@ impl Draft {
             files: manifest::survey(self.folder.path(), &self.files)?,
             hosts: self.digests,
         };
-        commit(self.folder, &manifest, &self.destination, durability)?;
+        commit(self.folder, &manifest, &self.destination, publication.durability)?;
         Ok(manifest)
     }
 

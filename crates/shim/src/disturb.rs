@@ -1,0 +1,101 @@
+//! `--disturb`: makes common what real time otherwise does seldom, to show that none of it matters.
+//!
+//! The host stops at horizons of its own, which may be a nanosecond apart. And a second timer
+//! interrupts each process some thousands of times a second, wherever it is, and often has the
+//! [`watchdog`] inspect whatever the guest is doing.
+
+use linux_raw_sys::general::{CLOCK_MONOTONIC, SIGALRM};
+use tidelock_protocol::profile::Activity;
+use tidelock_protocol::{Instant, Span};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::trap::{SignalContext, SignalInfo};
+use crate::{bell, gate, linux, post, profiler, watchdog};
+
+/// Longer than a tick takes, or the guest would never get on.
+const MIN_GAP_NS: u64 = 30_000;
+/// A gap is that plus up to 2¹⁹ ns, and a cut comes up to 2²⁰ ns after the next event.
+const GAP_BITS: u64 = 19;
+const CUT_BITS: u64 = 20;
+/// An inspection gets this many steps, and twice as many half as often.
+const MIN_STEPS: usize = 4;
+const MAX_DOUBLINGS: u32 = 10;
+
+#[derive(Clone, Copy)]
+struct Timer {
+    id: i32,
+    is_set: bool,
+    /// A counter, whose hashes are the random numbers.
+    draws: u64,
+}
+
+/// `None` unless the run is disturbed.
+static mut TIMER: Option<Timer> = None;
+
+pub fn is_on() -> bool {
+    bell::switchboard().setup.is_disturbed
+}
+
+/// Every new process calls this: timers are not inherited.
+pub fn start() {
+    if is_on() {
+        let id = linux::create_timer(CLOCK_MONOTONIC, SIGALRM);
+        let draws = u64::from(linux::own_pid()) << 32;
+        // SAFETY: the process has one thread, and the timer is not yet set.
+        unsafe { TIMER = Some(Timer { id, is_set: false, draws }) };
+    }
+}
+
+fn timer() -> Option<Timer> {
+    // SAFETY: the process has one thread. A tick that changes it meanwhile costs at most one tick.
+    unsafe { (&raw const TIMER).read_volatile() }
+}
+
+fn store(timer: Timer) {
+    // SAFETY: the process has one thread, and no tick comes while the timer isn't set.
+    unsafe { (&raw mut TIMER).write_volatile(Some(timer)) };
+}
+
+/// The timer stops when it finds its process asleep. This starts it again.
+#[inline]
+pub fn keep_ticking() {
+    if let Some(timer) = timer().filter(|timer| !timer.is_set) {
+        set(timer);
+    }
+}
+
+fn set(timer: Timer) {
+    store(Timer { is_set: true, draws: timer.draws + 1, ..timer });
+    let gap_ns = MIN_GAP_NS + of_any_magnitude(GAP_BITS, timer.draws);
+    linux::set_timer(timer.id, gap_ns as i64, 0);
+}
+
+pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
+    gate::allow_unaligned_access();
+    let Some(timer) = timer() else { return };
+    if matches!(profiler::activity(&context.registers), Activity::Switching) {
+        return store(Timer { is_set: false, ..timer });
+    }
+    set(timer);
+    // Half of the ticks only come and go.
+    if let Some(doublings) = hash(!timer.draws).trailing_zeros().checked_sub(1) {
+        watchdog::inspect_now(context, MIN_STEPS << doublings.min(MAX_DOUBLINGS));
+    }
+}
+
+/// The host has stopped short of the engine's horizon. This lets it go on a little.
+#[cold]
+pub fn cut_again(next_event: Instant) {
+    let gap_ns = 1 + of_any_magnitude(CUT_BITS, next_event.as_nanos());
+    post::cut_horizon(next_event + Span::from_nanos(gap_ns));
+}
+
+/// A number of up to `max_bits` bits. Short ones are as likely as long ones.
+fn of_any_magnitude(max_bits: u64, key: u64) -> u64 {
+    let drawn = hash(key);
+    (drawn >> 32) % (1 << (drawn % (max_bits + 1)))
+}
+
+fn hash(key: u64) -> u64 {
+    xxh3_64(&key.to_le_bytes())
+}

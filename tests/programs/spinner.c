@@ -28,6 +28,14 @@ static void *dawdle(void *unused) {
     return 0;
 }
 
+// Makes no call but the clock's, which never leave the kernel's fast path.
+static void *watch_the_clock(void *unused) {
+    usleep(1000);
+    while (milliseconds() < 50) {}
+    *flag = 1;
+    return 0;
+}
+
 static void *hold_spinlock(void *unused) {
     for (int turn = 0; turn < 5; turn++) {
         pthread_spin_lock(&spinlock);
@@ -69,6 +77,21 @@ int main(int count, char **arguments) {
     flag = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (!strcmp(way, "thread")) pthread_create(&thread, 0, raise_flag, 0);
     if (!strcmp(way, "dawdler")) pthread_create(&thread, 0, dawdle, 0);
+    if (!strcmp(way, "clock")) pthread_create(&thread, 0, watch_the_clock, 0);
+    if (!strcmp(way, "generated")) {
+        // 1: cmpl $0, (%rdi); je 1b; ret
+        void *code = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        mprotect(memcpy(code, "\x83\x3f\x00\x74\xfb\xc3", 6), 4096, PROT_READ | PROT_EXEC);
+        pthread_create(&thread, 0, raise_flag, 0);
+        ((void (*)(atomic_int *))code)(flag);
+    }
+    // The same as "computation", with the count in a segment's base.
+    if (!strcmp(way, "segment")) {
+        pthread_create(&thread, 0, raise_flag, 0);
+        __asm__ volatile("1: rdgsbase %%rax; inc %%rax; wrgsbase %%rax; cmp $3000000, %%rax; mov $0, %%eax\n"
+                         "je 2f; xor %%eax, %%eax; pause; jmp 1b; 2:" ::: "rax");
+        printf("flag %d, ", *flag);
+    }
     if (!strcmp(way, "process") && fork() == 0) return raise_flag(0) != 0;
     if (!strcmp(way, "signal")) handle(SIGALRM, on_alarm, 0), ualarm(50000, 0);
     if (!strcmp(way, "profiler"))

@@ -2,6 +2,7 @@
 
 pub mod circumstances;
 pub mod fuzzers;
+pub mod ourselves;
 pub mod sweeps;
 
 use std::ffi::OsStr;

@@ -180,6 +180,62 @@ fn guests_die_with_the_simulator() {
 }
 
 #[test]
+fn a_guest_holds_no_descriptor_that_the_simulator_has_inherited() {
+    let bench = Bench::with_program("trouble");
+    bench.write("endless.yaml", ENDLESS);
+    let mut command = Command::new("bash");
+    command.args(["-c", r#"exec "$0" run endless.yaml --out run 3>low 200>high"#]);
+    let mut child = command.arg(binary("tidelock")).current_dir(bench.path("")).spawn().unwrap();
+    wait_until("the guests run", || children_of(child.id()).len() == 3);
+    let files = fs::read_dir(format!("/proc/{}/fd", children_of(child.id())[0])).unwrap();
+    let files: Vec<_> = files.map(|it| fs::read_link(it.unwrap().path()).unwrap()).collect();
+    child.kill().and_then(|()| child.wait()).expect("it is killed");
+    let is_ours = |file: &str| file.starts_with("/memfd:tidelock") || file.starts_with("pipe:");
+    assert!(files.len() >= 3 && files.iter().all(|it| is_ours(&it.to_string_lossy())), "{files:?}");
+}
+
+/// The limit counts only the processes of a new user namespace, and never those of the real root.
+#[test]
+fn a_machine_that_runs_out_of_process_ids_gives_no_result() {
+    let bench = Bench::default();
+    fs::copy(binary("tidelock"), bench.path("tidelock")).expect("the folder is writable");
+    bench.write("scenario.yaml", alone("/bin/true", "") + "checks: [{ run: /bin/true }]");
+    let other_user = match rustix::process::getuid().is_root() {
+        true => "setpriv --reuid 65534 --regid 65534 --clear-groups",
+        false => "",
+    };
+    // The sleepers take ids that the check of `ulimit -u` before a run doesn't know of.
+    let script = |spare: u32| {
+        format!(
+            "chmod 777 .; exec {other_user} unshare --map-root-user --pid --fork bash -c '
+             for sleeper in {{1..20}}; do sleep 600 >&- 2>&- & done; ulimit -u {}
+             HOME=. RAYON_NUM_THREADS=2 exec ./tidelock run scenario.yaml --workers 2 --out run{spare}'",
+            22 + spare
+        )
+    };
+    let ends = (0..12).map(|spare| {
+        execute(Command::new("bash").args(["-c", &script(spare)]).current_dir(bench.path("")))
+    });
+    let ends: Vec<_> = ends.collect();
+    let codes: Vec<_> = ends.iter().map(|ended| ended.code).collect();
+    assert!(codes.iter().all(|code| matches!(code, Some(0 | 4))), "{ends:#?}");
+    assert!(codes[..5] == [Some(4); 5] && codes[11] == Some(0), "{ends:#?}");
+}
+
+#[test]
+fn an_absurd_number_of_workers_or_jobs_is_bad_input() {
+    let bench = Bench::default();
+    bench.write("scenario.yaml", alone("/bin/true", ""));
+    for number in ["0", "100000", "18446744073709551615"] {
+        for command in
+            ["run scenario.yaml --workers", "sweep scenario.yaml --seeds 1 --store s --jobs"]
+        {
+            bench.tidelock(&format!("{command} {number}")).expect(2).says("from 1 to 1024");
+        }
+    }
+}
+
+#[test]
 fn a_full_disk_gives_no_result() {
     let bench = Bench::with_program("trouble");
     bench.write("noise.yaml", ENDLESS.replace("busy", "noise"));

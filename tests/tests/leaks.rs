@@ -139,6 +139,28 @@ fn damaged_programs_are_refused_or_crash_by_themselves() {
 }
 
 #[test]
+fn a_guest_that_jumps_into_the_shim_can_make_only_the_shims_own_calls() {
+    let bench = Bench::with_program("intruder");
+    let attempt = |call| bench.run(&alone("./intruder", call), "run", "").expect(4);
+    for call in [
+        "1 0 0 0",             // write, to the run's memory
+        "1 9 0 0",             // write, to a descriptor that is not the shim's
+        "18 1 0 0 0",          // pwrite64, to the inputs
+        "77 1 0",              // ftruncate of the inputs
+        "9 0 4096 3 0x4011 1", // mmap of the inputs, shared
+        "28 0 0 9",            // madvise, MADV_REMOVE
+        "56 0x4000",           // clone, CLONE_VFORK
+        "157 1 0",             // prctl, so as to outlive the engine
+        "202 0 3",             // futex, FUTEX_REQUEUE
+        "203 0 8 0",           // sched_setaffinity
+    ] {
+        attempt(call).says("the filter forbids");
+    }
+    // This shows that the jump does make the call: exit_group(7).
+    attempt("231 7").says("exit status: 7");
+}
+
+#[test]
 fn no_call_reaches_the_real_network_a_real_process_or_a_real_file() {
     let bench = Bench::with_program("escape");
     bench.write("victim", "untouched");

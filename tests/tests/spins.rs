@@ -50,6 +50,12 @@ fn a_flag_is_raised_on_a_busy_host() {
     assert_ends_in_time("dawdler");
 }
 
+/// The tries are timers, which the other thread's reads of the clock must not run past.
+#[test]
+fn a_flag_is_raised_by_a_thread_that_watches_the_clock() {
+    assert_ends_in_time("clock");
+}
+
 #[test]
 fn a_spinlock_changes_hands() {
     assert_ends_in_time("spinlock");
@@ -76,6 +82,7 @@ fn a_loop_with_a_fence_gives_way_whether_or_not_it_counts() {
 #[test]
 fn computation_is_not_disturbed() {
     assert_eq!(spin("computation"), "400000000 turns, flag 0, done at 50 ms\n");
+    assert_eq!(spin("segment"), "flag 0, done at 50 ms\n");
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Runs every fuzzer far longer than the tests do, with new seeds, in a build that checks for
 //! overflow. A target is cut into shares, which run side by side.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use rayon::prelude::*;
+use tidelock_tests::ourselves::Fuzzer;
 use tidelock_tests::{Bench, Ended, cargo, execute, fuzzers, root};
 
 use crate::setup::run_cargo;
@@ -32,6 +34,8 @@ const PROPERTIES: [&str; 18] = [
     "damage_causes_no_panic",
     "damage::no_working_directory_is_exported_outside_its_folder",
 ];
+/// The default number of cases thus gives 20,000 seeds.
+const CASES_A_PAIR_OF_RUNS: u64 = 50;
 const SHARES: u64 = 8;
 /// A share that takes longer has hung.
 const PATIENCE: &str = "30m";
@@ -52,7 +56,9 @@ impl Fuzz {
         let guests = fuzzers::conformance_guests();
         let is_wanted =
             |name: &&str| self.only.is_empty() || self.only.iter().any(|it| name.contains(it));
-        let targets = ["meddler", "random_calls", "random_programs"].into_iter().chain(PROPERTIES);
+        let targets = ["meddler", "random_calls", "random_programs", "ourselves"]
+            .into_iter()
+            .chain(PROPERTIES);
         let mut failures = 0;
         println!("| target | cases | failed shares | time |\n|---|---|---|---|");
         for target in targets.filter(is_wanted) {
@@ -66,6 +72,7 @@ impl Fuzz {
                 "random_calls" | "random_programs" => {
                     in_guest(fuzzers::random(target, fastrand::u32(..), cases))
                 }
+                "ourselves" => against_ourselves(cases.div_ceil(CASES_A_PAIR_OF_RUNS)),
                 _ => property(target, cases),
             };
             let shares = (0..shares).into_par_iter().map(share);
@@ -112,8 +119,18 @@ fn property(name: &str, cases: u64) -> Result<u64> {
     Ok(cases)
 }
 
+fn against_ourselves(seeds: u64) -> Result<u64> {
+    let fuzzer = Fuzzer::new(&checked_tidelock());
+    (0..seeds).try_for_each(|_| fuzzer.try_seed(fastrand::u32(..).into())).map_err(Error::msg)?;
+    Ok(seeds)
+}
+
+fn checked_tidelock() -> PathBuf {
+    root().join("target/fuzz/release/tidelock")
+}
+
 fn in_guest(bench: Bench) -> Result<u64> {
-    let mut run = Command::new(root().join("target/fuzz/release/tidelock"));
+    let mut run = Command::new(checked_tidelock());
     run.args(["run", "scenario.yaml", "--out", "run"]).current_dir(bench.path(""));
     let Ended { code, stderr, .. } = execute_patiently(&run);
     ensure!(code == Some(0), "{code:?}, with the scenario in {}\n{stderr}", bench.keep().display());

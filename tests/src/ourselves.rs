@@ -1,0 +1,130 @@
+//! Tidelock against itself. A seed gives a small scenario, with faults, in which every host runs
+//! `programs/random_threads.c`. It is run once in the plainest way, and once with horizons cut and
+//! watchdog ticks sent at random, in a mixture of modes. The digests must be equal.
+//!
+//! A new way to compute a run joins [`MODES`]. A new feature that changes what guests see joins
+//! [`FEATURES`], or else [`scenario`].
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use fastrand::Rng;
+use serde_json::{Value, json};
+
+use crate::{Bench, Ended, execute};
+
+const REFERENCE: &str = "--workers 1 --strict-lockstep";
+
+/// Options that must never change a digest. The second run takes one from each row.
+const MODES: &[&[&str]] = &[
+    &["--disturb"],
+    &["--workers 1", "--workers 1", "--workers 2", "--workers 3"],
+    &["", "", "", "--strict-lockstep"],
+    &["", "", "", "--no-fast-path"],
+    &["", "--no-cpuid-faulting"],
+    &["", "", "", "--profile"],
+];
+
+/// Options that do change it. Both runs take the same one from each row.
+const FEATURES: &[&[&str]] = &[];
+
+const FAULTS: &[&str] = &[
+    r#"{ "do": "link", "latency": "1us..1ms", "loss": "0%..20%" }"#,
+    r#"{ "do": "link", "reordering": "20%", "duplication": "10%", "jitter": "100us" }"#,
+    r#"{ "do": "partition" }"#,
+    r#"{ "do": "crash" }"#,
+    r#"{ "do": "kill" }"#,
+    r#"{ "do": "pause" }"#,
+    r#"{ "do": "clock_jump", "by": "-1s" }"#,
+    r#"{ "do": "clock_skew", "rate": "5%" }"#,
+];
+
+pub struct Fuzzer {
+    tidelock: PathBuf,
+    /// Holds the guest, which is built only once.
+    program: Bench,
+}
+
+impl Fuzzer {
+    pub fn new(tidelock: &Path) -> Self {
+        let program = Bench::default();
+        program.compile("programs/random_threads.c", &["-static"]);
+        Self { tidelock: tidelock.into(), program }
+    }
+
+    /// After a failure, both runs are kept, and the error says where.
+    pub fn try_seed(&self, seed: u64) -> Result<(), String> {
+        let bench = Bench::default();
+        self.compare(&bench, seed)
+            .map_err(|problem| format!("seed {seed}, in {}: {problem}", bench.keep().display()))
+    }
+
+    fn compare(&self, bench: &Bench, seed: u64) -> Result<(), String> {
+        let mut random = Rng::with_seed(seed);
+        fs::hard_link(self.program.path("random_threads"), bench.path("random_threads"))
+            .expect("both are temporary folders");
+        bench.write("scenario.yaml", scenario(seed, &mut random).to_string());
+        let (features, modes) =
+            (one_of_each(FEATURES, &mut random), one_of_each(MODES, &mut random));
+        for (out, options) in [("reference", REFERENCE), ("other", &modes)] {
+            let command = format!("run scenario.yaml --scratch --out {out} {features} {options}");
+            let Ended { code, stderr, .. } = self.tidelock(bench, &command);
+            if code != Some(0) {
+                return Err(format!("`{command}` ended with {code:?}\n{stderr}"));
+            }
+        }
+        if bench.digest("reference") == bench.digest("other") {
+            return Ok(());
+        }
+        let Ended { stdout, stderr, .. } = self.tidelock(bench, "diff reference other");
+        Err(format!("`{modes}` changes the digest\n{stdout}{stderr}"))
+    }
+
+    fn tidelock(&self, bench: &Bench, arguments: &str) -> Ended {
+        let mut command = Command::new(&self.tidelock);
+        command.args(arguments.split_whitespace()).current_dir(bench.path(""));
+        // Seeds run side by side, and each is too small to share out.
+        execute(
+            command.env("RAYON_NUM_THREADS", "1").env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
+        )
+    }
+}
+
+fn one_of<T: Copy>(choices: &[T], random: &mut Rng) -> T {
+    choices[random.usize(..choices.len())]
+}
+
+fn one_of_each(rows: &[&[&str]], random: &mut Rng) -> String {
+    rows.iter().map(|row| one_of(row, random)).collect::<Vec<_>>().join(" ")
+}
+
+fn scenario(seed: u64, random: &mut Rng) -> Value {
+    let (hosts, length_us) = (random.u64(2..=3), random.u64(1_000..4_000));
+    let has_avx512 = u8::from(is_x86_feature_detected!("avx512f") && random.bool());
+    let faults = Vec::from_iter((0..random.u8(..4)).map(|_| {
+        let mut fault: Value = one_of(FAULTS, random).parse().expect("JSON");
+        fault["pick"] = 1.into();
+        fault["at"] = format!("1us..{}us", length_us * 2 / 3).into();
+        if fault["do"] != "clock_jump" {
+            fault["for"] = format!("1us..{}us", length_us / 4).into();
+        }
+        fault
+    }));
+    json!({
+        "general": { "stop_time": format!("{length_us}us"), "seed": seed, "cpu_budget": "20s" },
+        "hosts": { "host": {
+            "count": hosts,
+            "cpus": random.u8(1..=4),
+            "latency": one_of(&["10us..50us", "20us..500us", "2ms"], random),
+            "processes": [{
+                "path": "./random_threads",
+                "args": format!("{hosts} {has_avx512} {}", random.u8(1..=3)),
+                "start_time": "0..100us",
+                "expected_final_state": "running",
+            }],
+        } },
+        "faults": faults,
+        "checks": [{ "must_not_print": "WRONG" }],
+    })
+}

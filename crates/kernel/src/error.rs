@@ -13,22 +13,28 @@ pub type Outcome = Result<u64>;
 #[derive(Debug)]
 pub enum Error {
     Errno(Errno),
-    /// Run the handler again from the top once something that it named with `wait_on` or
-    /// `wake_at` has happened, or someone has called `wake`. It may also be run for no reason.
+    /// Call the handler again once something that it named with `wait_on` or `wake_at` has
+    /// happened, or someone has called `wake`. It may also be called for no reason. What it must
+    /// remember until then, it keeps with `with_state`.
     Block(Interruption),
     /// The call has no result: its thread is gone, or it has replaced all of its registers.
     NoReturn,
     Unsupported(Box<Unsupported>),
 }
 
-/// What a signal handler does to a blocked call.
+/// What a signal handler, or a stop of the process, does to a blocked call. Linux says the same by
+/// the code with which the call returns inside the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interruption {
-    /// It starts anew under `SA_RESTART`, and else fails with `EINTR`.
+    /// `ERESTARTSYS`: a handler without `SA_RESTART` makes it fail with `EINTR`. Else it starts anew.
     Restartable,
-    /// It fails with `EINTR`.
+    /// `EINTR`: it fails, even for a stop.
     Fails,
-    /// It always starts anew.
+    /// `ERESTARTNOHAND`: any handler makes it fail with `EINTR`. After a stop it starts anew.
+    RestartsUnlessHandled,
+    /// `ERESTART_RESTARTBLOCK`: the same, but it keeps its deadline across a stop.
+    ResumesUnlessHandled,
+    /// `ERESTARTNOINTR`: it always starts anew.
     Restarts,
     /// Nothing: handlers wait until the call has returned. A fatal signal still kills.
     Killable,

@@ -1,5 +1,6 @@
 //! A process's table of descriptors. Each entry holds one reference to its open file.
 
+use alloc::rc::Weak;
 use core::cell::RefCell;
 
 use linux_raw_sys::general::{AT_FDCWD, O_CLOEXEC};
@@ -34,6 +35,20 @@ pub struct Table {
     slots: Vec<Option<Descriptor>>,
     /// No slot below this one is free.
     search_from: usize,
+    /// Empty slots that blocked calls will fill, for as long as their [`Reservation`] lasts.
+    reserved: Vec<(Fd, Weak<()>)>,
+}
+
+/// The descriptor that a call will return. Linux chooses it before the call blocks.
+struct Reservation {
+    fd: Fd,
+    claim: Option<Rc<()>>,
+}
+
+impl Table {
+    fn is_reserved(&self, index: usize) -> bool {
+        self.reserved.iter().any(|(fd, claim)| fd.0 as usize == index && claim.strong_count() > 0)
+    }
 }
 
 impl Default for Descriptors {
@@ -76,18 +91,32 @@ impl Descriptors {
     }
 
     pub fn lowest_free(&mut self, least: usize) -> usize {
-        self.change(|Table { slots, search_from }| {
-            let is_free = |index: &usize| slots.get(*index).is_none_or(Option::is_none);
-            let lowest = |from| (from..).find(is_free).expect("the table is finite");
-            *search_from = lowest(*search_from);
-            lowest(least.max(*search_from))
+        self.change(|table| {
+            let is_empty = |index: &usize| table.slots.get(*index).is_none_or(Option::is_none);
+            let lowest = (table.search_from..).find(is_empty).expect("the table is finite");
+            let free = (least.max(lowest)..).find(|it| is_empty(it) && !table.is_reserved(*it));
+            table.search_from = lowest;
+            free.expect("the table is finite")
         })
+    }
+
+    pub fn is_reserved(&self, fd: Fd) -> bool {
+        self.read(|table| table.is_reserved(fd.0 as usize))
+    }
+
+    fn reserve(&mut self, fd: Fd) -> Rc<()> {
+        let claim = Rc::new(());
+        self.change(|Table { reserved, .. }| {
+            reserved.retain(|(_, claim)| claim.strong_count() > 0);
+            reserved.push((fd, Rc::downgrade(&claim)));
+        });
+        claim
     }
 
     /// Returns what was there, whose reference is now the caller's.
     pub fn set(&mut self, fd: Fd, descriptor: Option<Descriptor>) -> Option<Descriptor> {
         let index = fd.0 as usize;
-        self.change(|Table { slots, search_from }| {
+        self.change(|Table { slots, search_from, .. }| {
             if index >= slots.len() {
                 slots.resize(index + 1, None);
             }
@@ -99,7 +128,7 @@ impl Descriptors {
     /// The table of a child process.
     pub fn inherit(&self, files: &mut super::OpenFiles) -> Self {
         self.iter().for_each(|(_, descriptor)| files.retain(descriptor.file));
-        Self::Own(self.read(Table::clone))
+        Self::Own(Table { reserved: Vec::new(), ..self.read(Table::clone) })
     }
 
     /// The same table, for another process.
@@ -140,6 +169,25 @@ impl Kernel {
         let fd = self.free_descriptor(0).inspect_err(|_| self.release_file(file))?;
         self.process().descriptors.set(fd, Some(Descriptor { file, close_on_exec }));
         Ok(fd)
+    }
+
+    /// For a call that may block before it has a file, whose reference `open` then gives.
+    pub(crate) fn install_when_opened(
+        &mut self,
+        close_on_exec: bool,
+        open: impl FnOnce(&mut Self) -> Result<FileId>,
+    ) -> Outcome {
+        let enter =
+            |kernel: &mut Self| Ok(Reservation { fd: kernel.free_descriptor(0)?, claim: None });
+        self.with_state(enter, |kernel, Reservation { fd, claim }| {
+            let opened = open(kernel);
+            let descriptors = &mut kernel.process().descriptors;
+            if let Err(Error::Block(_)) = opened {
+                claim.get_or_insert_with(|| descriptors.reserve(*fd));
+            }
+            descriptors.set(*fd, Some(Descriptor { file: opened?, close_on_exec }));
+            Ok(fd.0 as u64)
+        })
     }
 
     /// Opens and installs an object, as a handler's last step. `O_CLOEXEC` may be among `flags`.

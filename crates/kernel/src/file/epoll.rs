@@ -9,6 +9,7 @@ use core::cell::RefCell;
 use linux_raw_sys::general::{EPOLLET, EPOLLEXCLUSIVE, EPOLLONESHOT};
 use slab::Slab;
 use smallvec::SmallVec;
+use syscalls::Sysno;
 
 use super::Object;
 use crate::prelude::*;
@@ -47,6 +48,8 @@ struct Registration {
     interest: Events,
     request: EpollEvent,
     is_queued: bool,
+    /// Its place among the channel's exclusive watchers, if it is one.
+    place: u32,
 }
 
 impl Epoll {
@@ -77,6 +80,7 @@ impl Epoll {
             interest: Events::empty(),
             request,
             is_queued: false,
+            place: kernel.waits.next_exclusive_place(channel),
         };
         let id = self.state.borrow_mut().registrations.insert(registration);
         self.state.borrow_mut().ids.insert((fd, file), id);
@@ -97,7 +101,7 @@ impl Epoll {
         if old.request.events & EPOLLEXCLUSIVE != 0 {
             return Err(Errno::EINVAL);
         }
-        kernel.waits.unwatch(old.channel, Watcher::File(own, id as u64));
+        kernel.waits.unwatch(old.channel, old.watcher(own, id));
         self.arm(kernel, own, id, request);
         Ok(())
     }
@@ -127,7 +131,7 @@ impl Epoll {
         self.state.borrow_mut().registrations[id] = registration;
         kernel.waits.watch(
             registration.channel,
-            Watcher::File(own, id as u64),
+            registration.watcher(own, id),
             interest & kernel.files[registration.file].relevant_events(),
         );
         if !registration.is_queued && !registration.events(kernel).is_empty() {
@@ -142,7 +146,7 @@ impl Epoll {
         if registration.is_queued {
             state.queue.retain(|&queued| queued != id);
         }
-        kernel.waits.unwatch(registration.channel, Watcher::File(own, id as u64));
+        kernel.waits.unwatch(registration.channel, registration.watcher(own, id));
     }
 
     pub(super) fn mark_ready(&self, kernel: &mut Kernel, id: usize) {
@@ -216,6 +220,13 @@ impl State {
 }
 
 impl Registration {
+    fn watcher(&self, epoll: FileId, id: usize) -> Watcher {
+        match self.request.events & EPOLLEXCLUSIVE {
+            0 => Watcher::File(epoll, id as u64),
+            _ => Watcher::Exclusive { place: self.place, epoll, key: id as u32 },
+        }
+    }
+
     fn events(&self, kernel: &mut Kernel) -> Events {
         kernel.files[self.file].object.clone().readiness(kernel, self.file) & self.interest
     }
@@ -240,9 +251,18 @@ impl Object for Epoll {
 
     fn release(&self, kernel: &mut Kernel, own: FileId) {
         for (id, registration) in self.state.borrow().registrations.iter() {
-            kernel.waits.unwatch(registration.channel, Watcher::File(own, id as u64));
+            kernel.waits.unwatch(registration.channel, registration.watcher(own, id));
         }
     }
+}
+
+/// Whether a thread sleeps in `epoll_wait` on this instance. One that polls it doesn't count.
+pub fn has_sleeper(kernel: &Kernel, epoll: FileId) -> bool {
+    let waits = [Sysno::epoll_wait, Sysno::epoll_pwait, Sysno::epoll_pwait2].map(|it| it as u64);
+    let Some(channel) = kernel.files[epoll].object.channel() else { return false };
+    let mut calls =
+        kernel.waits.threads(channel).filter_map(|tid| kernel.scheduler.get(tid)?.blocked_in());
+    calls.any(|call| waits.contains(&call))
 }
 
 /// Ends every registration of `file`, which is being closed.

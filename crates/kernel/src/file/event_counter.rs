@@ -46,19 +46,25 @@ impl Object for EventCounter {
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
-        if transfer.buffer.remaining() < BYTES {
-            return Err(Errno::EINVAL.into());
-        }
-        let mut added = 0_u64;
-        transfer.buffer.take(&kernel.user, added.as_mut_bytes())?;
-        if added > LARGEST {
-            return Err(Errno::EINVAL.into());
-        }
-        if added > LARGEST - self.count.get() {
-            return Err(transfer.wait(kernel, self.channel, Events::OUT));
-        }
-        self.add(kernel, added);
-        Ok(BYTES as u64)
+        let Transfer { buffer, is_nonblocking, .. } = transfer;
+        let enter = |kernel: &mut Kernel| {
+            if buffer.remaining() < BYTES {
+                return Err(Errno::EINVAL.into());
+            }
+            let mut added = 0_u64;
+            buffer.take(&kernel.user, added.as_mut_bytes())?;
+            if added > LARGEST { Err(Errno::EINVAL.into()) } else { Ok(added) }
+        };
+        kernel.with_state(enter, |kernel, &mut added| {
+            if added <= LARGEST - self.count.get() {
+                self.add(kernel, added);
+                Ok(BYTES as u64)
+            } else if *is_nonblocking {
+                Err(Errno::EAGAIN.into())
+            } else {
+                Err(kernel.block_on(self.channel, Events::OUT))
+            }
+        })
     }
 
     fn seek(&self, _: &mut Kernel, _: FileId, _: i64, _: u32) -> Outcome {

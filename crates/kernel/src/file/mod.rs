@@ -25,12 +25,12 @@ use crate::prelude::*;
 
 pub use completions::{Completion, Completions};
 pub use descriptors::{Descriptor, Descriptors, Fd};
-pub use epoll::{Epoll, EpollEvent};
+pub use epoll::{Epoll, EpollEvent, has_sleeper as epoll_has_sleeper};
 pub use event_counter::EventCounter;
 pub use object::{Object, Transfer};
 pub use output::open_output;
 pub use pipe::{Pipe, open_fifo};
-pub use timer::{TimerFile, follow_clocks};
+pub use timer::{TimerFile, count_timer_expiries, follow_clocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId(u32);

@@ -5,6 +5,7 @@ use core::any::Any;
 
 use crate::prelude::*;
 
+/// One `read` or `write`. If it blocks, the next attempt gets the same, with the buffer as it was left.
 pub struct Transfer {
     pub buffer: Buffer,
     /// From `pread` and `pwrite`. Without it, a seekable object uses and moves the position.
@@ -18,14 +19,12 @@ impl Transfer {
         if self.is_nonblocking { Errno::EAGAIN.into() } else { kernel.block_on(channel, interest) }
     }
 
-    /// The same for a write that goes on until all is written. What it has done is kept as the
-    /// call's progress, which its next attempt must skip.
+    /// The same for a write that goes on until all is written.
     pub fn wait_for_room(&self, kernel: &mut Kernel, channel: Channel) -> Outcome {
         let done = self.buffer.done() as u64;
         if done > 0 && (self.is_nonblocking || crate::signal::is_interrupted(kernel)) {
             return Ok(done);
         }
-        kernel.call().progress = done;
         Err(self.wait(kernel, channel, Events::OUT))
     }
 

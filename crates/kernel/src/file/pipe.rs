@@ -33,7 +33,7 @@ struct State {
     early_readers: Vec<FileId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct End {
     open: u32,
     ever_opened: u64,
@@ -200,8 +200,7 @@ impl Object for Pipe {
         if transfer.buffer.remaining() == 0 {
             return Ok(0);
         }
-        let earlier = kernel.call().progress as usize;
-        transfer.buffer.skip(earlier);
+        let earlier = transfer.buffer.done();
         if let Err(errno) = self.require_readers(kernel) {
             return transfer.end_with(errno);
         }
@@ -211,6 +210,10 @@ impl Object for Pipe {
         match filled {
             Err(error) => transfer.end_with(error),
             Ok(()) if transfer.buffer.remaining() > 0 => {
+                // Unlike a socket, a pipe looks at the flag again each time that it has been filled.
+                if transfer.buffer.done() > earlier && kernel.call().has_blocked {
+                    transfer.is_nonblocking |= kernel.files[file].is_nonblocking();
+                }
                 transfer.wait_for_room(kernel, self.channel)
             }
             Ok(()) => Ok(transfer.buffer.done() as u64),
@@ -276,30 +279,39 @@ impl Object for Pipe {
     }
 }
 
-/// Opens a FIFO, which waits until its other end has been opened too. An opener counts while it
-/// waits, so the call holds its file from the first attempt on.
+/// An `open` of a FIFO. The opener counts as an end while it waits, so the call holds its file.
+struct FifoOpening {
+    file: FileId,
+    /// How often the other end had been opened. Whoever comes may leave before the opener runs.
+    others_before: u64,
+}
+
+/// Opens a FIFO, which waits until its other end has been opened too.
 pub fn open_fifo(kernel: &mut Kernel, pipe: &Rc<Pipe>, flags: u32) -> Result<FileId> {
-    let held = kernel.held_file();
-    let file = held.unwrap_or_else(|| {
+    let other_end = |kernel: &Kernel, file| {
+        let state = pipe.state.borrow();
+        if kernel.files[file].is_readable() { state.writers } else { state.readers }
+    };
+    let enter = |kernel: &mut Kernel| {
         let file = pipe.open(kernel, flags);
         if !pipe.has_writers() {
             pipe.state.borrow_mut().early_readers.push(file);
         }
         kernel.hold_file(file);
+        kernel.release_file(file);
         kernel.notify(pipe.channel, OPENED);
-        file
-    });
-    let (is_reader, is_nonblocking) =
-        (kernel.files[file].is_readable(), kernel.files[file].is_nonblocking());
-    let state = pipe.state.borrow();
-    let other = if is_reader { &state.writers } else { &state.readers };
-    // Whoever came may have left again by now.
-    let has_come =
-        other.open > 0 || (held.is_some() && other.ever_opened != kernel.call().progress);
-    if has_come || (is_reader && is_nonblocking) {
-        kernel.files.retain(file);
-        return Ok(file);
-    }
-    kernel.call().progress = other.ever_opened;
-    Err(if is_nonblocking { Errno::ENXIO.into() } else { kernel.block_on(pipe.channel, OPENED) })
+        Ok(FifoOpening { file, others_before: other_end(kernel, file).ever_opened })
+    };
+    kernel.with_state(enter, |kernel, &mut FifoOpening { file, others_before }| {
+        let (open, other) = (&kernel.files[file], other_end(kernel, file));
+        let has_come = other.open > 0 || other.ever_opened != others_before;
+        if has_come || (open.is_readable() && open.is_nonblocking()) {
+            kernel.files.retain(file);
+            Ok(file)
+        } else if open.is_nonblocking() {
+            Err(Errno::ENXIO.into())
+        } else {
+            Err(kernel.block_on(pipe.channel, OPENED))
+        }
+    })
 }

@@ -42,7 +42,7 @@ impl Side {
         if self.is_nonblocking { Errno::EAGAIN.into() } else { object.wait_for(kernel, interest) }
     }
 
-    /// Calls the object's `read` or `write`, neither of which may touch the call's progress.
+    /// Calls the object's `read` or `write`, and waits by the object's rules.
     fn transfer(
         &self,
         kernel: &mut Kernel,
@@ -52,12 +52,10 @@ impl Side {
     ) -> Result<(usize, Buffer)> {
         let object = kernel.files[self.file].object.clone();
         let mut transfer = Transfer { buffer, offset, is_nonblocking: true };
-        let progress = core::mem::take(&mut kernel.call().progress);
         let outcome = match direction {
             Events::IN => object.read(kernel, self.file, &mut transfer),
             _ => object.write(kernel, self.file, &mut transfer),
         };
-        kernel.call().progress = progress;
         match outcome {
             Err(Error::Errno(Errno::EAGAIN)) => Err(self.wait(kernel, direction)),
             outcome => Ok((outcome? as usize, transfer.buffer)),
@@ -126,14 +124,19 @@ pub fn duplicate(
 }
 
 /// Moves up to `bytes`. With a pipe on either side it waits only until it can move something;
-/// otherwise it waits for the sink to take all, and keeps its count as the call's progress.
-pub fn pump(kernel: &mut Kernel, source: &mut Side, sink: &mut Side, bytes: usize) -> Outcome {
+/// otherwise it waits for the sink to take all, and `done` counts what all attempts have moved.
+pub fn pump(
+    kernel: &mut Kernel,
+    source: &mut Side,
+    sink: &mut Side,
+    bytes: usize,
+    done: &mut usize,
+) -> Outcome {
     let is_patient = source.pipe(kernel).is_none() && sink.pipe(kernel).is_none();
-    let mut done = kernel.call().progress as usize;
-    let rest_from = done + STRIDE_BYTES;
-    while done < bytes {
-        let step = if done < rest_from {
-            duplicate(kernel, source, sink, bytes - done)
+    let rest_from = *done + STRIDE_BYTES;
+    while *done < bytes {
+        let step = if *done < rest_from {
+            duplicate(kernel, source, sink, bytes - *done)
         } else {
             kernel.wake_at(kernel.now + STRIDE_TIME);
             Err(Error::Block(Interruption::Restartable))
@@ -142,15 +145,16 @@ pub fn pump(kernel: &mut Kernel, source: &mut Side, sink: &mut Side, bytes: usiz
             Ok(0) => break,
             Ok(moved) => {
                 source.consume(kernel, moved)?;
-                done += moved;
+                *done += moved;
+                // A socket's timeout starts anew with each piece.
+                kernel.forget_inner_states();
             }
             Err(error @ Error::Block(_)) if is_patient && !signal::is_interrupted(kernel) => {
-                kernel.call().progress = done as u64;
                 return Err(error);
             }
-            Err(error) if done == 0 => return Err(error),
+            Err(error) if *done == 0 => return Err(error),
             Err(_) => break,
         }
     }
-    Ok(done as u64)
+    Ok(*done as u64)
 }

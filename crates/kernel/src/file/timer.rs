@@ -19,6 +19,8 @@ pub struct TimerFile {
     alarm: Cell<Option<TimerId>>,
     /// If it is to report a step of the calendar: how far that was ahead of the monotonic clock.
     calendar_lead_ns: Cell<Option<u64>>,
+    /// There has been such a step, and nobody has been told. Undoing the step doesn't clear it.
+    is_cancelled: Cell<bool>,
 }
 
 fn calendar_lead_ns(kernel: &Kernel) -> u64 {
@@ -35,6 +37,7 @@ impl TimerFile {
             expiries: Cell::default(),
             alarm: Cell::default(),
             calendar_lead_ns: Cell::default(),
+            is_cancelled: Cell::default(),
         }
     }
 
@@ -44,7 +47,7 @@ impl TimerFile {
         TimerSetting { interval: self.interval.get().into(), value: left.into() }
     }
 
-    /// A `value` of zero disarms it.
+    /// A `value` of zero disarms it. `ECANCELED` tells of a step, and the timer is set all the same.
     pub fn set(
         &self,
         kernel: &mut Kernel,
@@ -53,7 +56,7 @@ impl TimerFile {
         interval: Span,
         is_absolute: bool,
         reports_steps: bool,
-    ) {
+    ) -> Result<(), Errno> {
         let steady = self.clock.steady();
         let next =
             if is_absolute { (self.clock, value) } else { (steady, kernel.clock(steady) + value) };
@@ -63,6 +66,14 @@ impl TimerFile {
         let reports_steps = reports_steps && next.0 == Clock::Calendar;
         self.calendar_lead_ns.set(reports_steps.then(|| calendar_lead_ns(kernel)));
         self.arm(kernel, own);
+        match reports_steps {
+            true if value != Span::ZERO && self.is_cancelled.take() => {
+                return Err(Errno::ECANCELED);
+            }
+            true => {}
+            false => self.is_cancelled.set(false),
+        }
+        Ok(())
     }
 
     fn count_expiries(&self, kernel: &Kernel) {
@@ -88,13 +99,24 @@ impl TimerFile {
     }
 }
 
+fn all_timers(kernel: &Kernel) -> impl Iterator<Item = (FileId, Rc<TimerFile>)> {
+    kernel.files.iter().filter_map(|(own, file)| Some((own, file.object_as::<TimerFile>()?)))
+}
+
+/// The host's clocks are about to change. An expiry that has happened stays, even if they step back.
+pub fn count_timer_expiries(kernel: &Kernel) {
+    all_timers(kernel).for_each(|(_, timer)| timer.count_expiries(kernel));
+}
+
 /// The host's clocks have been stepped, or have changed their rate.
 pub fn follow_clocks(kernel: &mut Kernel) {
-    let timers =
-        kernel.files.iter().filter_map(|(own, file)| Some((own, file.object_as::<TimerFile>()?)));
-    for (own, timer) in timers.collect::<Vec<_>>() {
+    for (own, timer) in all_timers(kernel).collect::<Vec<_>>() {
         timer.arm(kernel, own);
         if timer.has_calendar_stepped(kernel) {
+            timer.calendar_lead_ns.set(Some(calendar_lead_ns(kernel)));
+            timer.is_cancelled.set(true);
+        }
+        if !timer.readiness(kernel, own).is_empty() {
             kernel.notify(timer.channel, Events::READABLE);
         }
     }
@@ -114,8 +136,7 @@ impl Object for TimerFile {
         }
         let expiries = self.expiries.take();
         self.arm(kernel, own);
-        if self.has_calendar_stepped(kernel) {
-            self.calendar_lead_ns.set(Some(calendar_lead_ns(kernel)));
+        if self.is_cancelled.take() {
             return Err(Errno::ECANCELED.into());
         }
         transfer.buffer.put(&kernel.user, expiries.as_bytes())?;
@@ -132,7 +153,7 @@ impl Object for TimerFile {
 
     fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
         self.count_expiries(kernel);
-        if self.expiries.get() > 0 || self.has_calendar_stepped(kernel) {
+        if self.expiries.get() > 0 || self.is_cancelled.get() {
             Events::IN
         } else {
             Events::empty()

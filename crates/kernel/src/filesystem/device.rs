@@ -71,6 +71,15 @@ impl Object for Device {
         Ok(length as u64)
     }
 
+    fn channel(&self) -> Option<Channel> {
+        (self.number == RANDOM).then_some(Channel::SILENT)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        // `/dev/random` is writable only while it lacks entropy.
+        if self.number == RANDOM { Events::READABLE } else { Events::READABLE | Events::WRITABLE }
+    }
+
     fn is_seekable(&self) -> bool {
         true
     }

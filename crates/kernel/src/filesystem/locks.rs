@@ -126,13 +126,31 @@ pub fn flock(kernel: &mut Kernel, file: FileId, kind: u32, waits: bool) -> Outco
     acquire(kernel, request, waits)
 }
 
-pub fn control(
-    kernel: &mut Kernel,
-    file: FileId,
-    command: u32,
-    pointer: UserPtr<Record>,
-) -> Outcome {
-    let record = kernel.user.peek(pointer)?;
+pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, pointer: UserPtr<Record>) -> Outcome {
+    let file = kernel.file(fd)?;
+    if matches!(command, F_GETLK | F_OFD_GETLK) {
+        let record = kernel.user.peek(pointer)?;
+        let request = decode(kernel, file, command, record)?;
+        kernel
+            .user
+            .write(pointer, &record.describing(kernel.filesystem.locks.obstacle(&request)))?;
+        return Ok(0);
+    }
+    let enter = |kernel: &mut Kernel| decode(kernel, file, command, kernel.user.peek(pointer)?);
+    kernel.with_state(enter, |kernel, request| {
+        acquire(kernel, request.clone(), matches!(command, F_SETLKW | F_OFD_SETLKW))?;
+        // If another thread has closed the descriptor meanwhile, nothing would ever drop the lock.
+        if command == F_SETLKW
+            && !kernel.process().descriptors.get(fd).is_ok_and(|it| it.file == file)
+        {
+            on_close(kernel, file, kernel.pid());
+            return Err(Errno::EBADF.into());
+        }
+        Ok(0)
+    })
+}
+
+fn decode(kernel: &mut Kernel, file: FileId, command: u32, record: Record) -> Result<Lock> {
     let node = node_of(kernel, file);
     let base = match record.whence.into() {
         SEEK_SET => 0,
@@ -148,12 +166,7 @@ pub fn control(
     let request =
         Lock { inode: node.number, owner, bytes: record.bytes(base)?, kind: record.kind.into() };
     let needed = match (request.kind, command) {
-        (F_RDLCK | F_WRLCK, F_GETLK | F_OFD_GETLK) => {
-            kernel
-                .user
-                .write(pointer, &record.describing(kernel.filesystem.locks.obstacle(&request)))?;
-            return Ok(0);
-        }
+        (F_RDLCK | F_WRLCK, F_GETLK | F_OFD_GETLK) => Access::empty(),
         (F_RDLCK, _) => Access::READ,
         (F_WRLCK, _) => Access::WRITE,
         (F_UNLCK, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW) => Access::empty(),
@@ -162,7 +175,7 @@ pub fn control(
     if !Access::of_flags(kernel.files[file].flags).contains(needed) {
         return Err(Errno::EBADF.into());
     }
-    acquire(kernel, request, matches!(command, F_SETLKW | F_OFD_SETLKW))
+    Ok(request)
 }
 
 impl Record {

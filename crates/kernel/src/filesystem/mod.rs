@@ -59,8 +59,6 @@ pub struct Filesystem {
     scratch_targets: BTreeSet<Vec<u8>>,
     /// What was written to the made-up files that only remember it, by inode number.
     settings: BTreeMap<u64, Vec<u8>>,
-    /// The FIFO behind each file whose `open` waits for the other end.
-    fifos_being_opened: BTreeMap<FileId, Node>,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
     locks: locks::Locks,
@@ -104,7 +102,7 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outc
     let file = kernel.usable_file(fd)?;
     match command {
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
-            locks::control(kernel, file, command, UserPtr::new(argument))
+            locks::control(kernel, fd, command, UserPtr::new(argument))
         }
         F_GET_SEALS => Ok(node_of(kernel, file).regular().ok_or(Errno::EINVAL)?.seals()?.into()),
         F_ADD_SEALS if !kernel.files[file].is_writable() => Err(Errno::EPERM.into()),
@@ -132,7 +130,6 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Outc
 
 /// The last reference to an open file is gone.
 pub fn on_release(kernel: &mut Kernel, file: FileId) {
-    kernel.filesystem.fifos_being_opened.remove(&file);
     locks::on_release(kernel, file);
     leases::on_release(kernel, file);
     dnotify::on_release(kernel, file);

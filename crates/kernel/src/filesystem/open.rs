@@ -28,15 +28,31 @@ impl Opening {
 
     /// The caller gets the one reference to the file.
     pub fn open(self, kernel: &mut Kernel, fd: Fd, path: &[u8]) -> Result<FileId> {
-        // The path may be gone by now: scripts remove a FIFO as soon as their own end is open.
-        if let Some(file) = kernel.held_file()
-            && let Some(fifo) = kernel.filesystem.fifos_being_opened.remove(&file)
-        {
-            return self.open_node(kernel, &fifo);
-        }
+        // The path is followed once: scripts remove a FIFO as soon as their own end is open.
+        kernel.with_state(
+            |kernel| self.find(kernel, fd, path),
+            |kernel, (node, is_new)| {
+                if !*is_new && !self.has(O_PATH | __O_TMPFILE) {
+                    leases::await_break(kernel, node, self.flags)?;
+                }
+                let file = self.open_node(kernel, node)?;
+                if self.has(O_DIRECT) && !self.has(O_PATH) && node.regular().is_none() {
+                    kernel.release_file(file);
+                    return Err(Errno::EINVAL.into());
+                }
+                if let Some(regular) = node.regular().filter(|_| self.has(O_TRUNC) && !*is_new) {
+                    regular.resize(kernel, 0).inspect_err(|_| kernel.release_file(file))?;
+                }
+                Ok(file)
+            },
+        )
+    }
+
+    /// The node that the caller may open, and whether `O_CREAT` has made it.
+    fn find(self, kernel: &mut Kernel, fd: Fd, path: &[u8]) -> Result<(Node, bool)> {
         if let Some(node) = linker::substitute(kernel, path, self.flags) {
             self.admit(kernel, &node)?;
-            return self.open_node(kernel, &node);
+            return Ok((node, false));
         }
         let (mut walk, start) = Walk::begin(kernel, fd, path, self.restrictions)?;
         let (mut node, is_new) = match self.has(O_CREAT) {
@@ -51,17 +67,8 @@ impl Opening {
             node.awaits_name.set(!self.has(O_EXCL));
         } else if !is_new && !self.has(O_PATH) {
             self.admit(kernel, &node)?;
-            leases::await_break(kernel, &node, self.flags)?;
         }
-        let file = self.open_node(kernel, &node)?;
-        if self.has(O_DIRECT) && !self.has(O_PATH) && node.regular().is_none() {
-            kernel.release_file(file);
-            return Err(Errno::EINVAL.into());
-        }
-        if let Some(regular) = node.regular().filter(|_| self.has(O_TRUNC) && !is_new) {
-            regular.resize(kernel, 0).inspect_err(|_| kernel.release_file(file))?;
-        }
-        Ok(file)
+        Ok((node, is_new))
     }
 
     /// Opens without asking for permission.
@@ -77,10 +84,7 @@ impl Opening {
             (_, S_IFDIR) => open(Rc::new(FolderHandle::new(node.clone()))),
             (Body::Regular(_), _) => open(Rc::new(RegularHandle::new(node.clone(), flags))),
             (Body::Made(made), _) => open(Rc::new(MadeHandle::new(node.clone(), *made))),
-            (Body::Fifo(pipe), _) => open_fifo(kernel, pipe, flags).inspect_err(|_| {
-                let waiting = kernel.held_file().map(|file| (file, node.clone()));
-                kernel.filesystem.fifos_being_opened.extend(waiting);
-            })?,
+            (Body::Fifo(pipe), _) => open_fifo(kernel, pipe, flags)?,
             (&Body::Special(number), S_IFCHR) => {
                 device::open(kernel, node, number, flags, !self.has(O_NOCTTY))?
             }

@@ -2,17 +2,52 @@
 
 use linux_raw_sys::general::CAP_SYS_RESOURCE;
 
+use super::handoff::{WaitQueue, Waiter};
 use super::{Kind, NO_WAIT, Permissions, READ, Table, WRITE, seconds};
 use crate::prelude::*;
 
 const MOST_MESSAGE_BYTES: usize = 8_192;
 const DEFAULT_CAPACITY_BYTES: u64 = 16_384;
 
+const TRUNCATE: u32 = 0o10000;
+const EXCEPT: u32 = 0o20000;
+const COPY: u32 = 0o40000;
+
+/// Its type, and its text.
+type Message = (i64, Vec<u8>);
+
+type Reply = Result<Message, Errno>;
+
+/// What one `msgrcv` asks for.
+struct Request {
+    pid: Pid,
+    room: usize,
+    /// Zero takes any type, and a negative number the lowest type up to its magnitude.
+    wanted: i64,
+    flags: u32,
+}
+
+impl Request {
+    fn matches(&self, kind: i64) -> bool {
+        match self.wanted {
+            0 => true,
+            1.. => (kind == self.wanted) != (self.flags & EXCEPT != 0),
+            _ => kind <= self.wanted.saturating_neg(),
+        }
+    }
+
+    fn has_room_for(&self, (_, text): &Message) -> bool {
+        text.len() <= self.room || self.flags & TRUNCATE != 0
+    }
+}
+
 pub struct Queue {
-    messages: VecDeque<(i64, Vec<u8>)>,
+    messages: VecDeque<Message>,
+    receivers: WaitQueue<Request, Reply>,
     capacity_bytes: u64,
     /// The process that last sent, and when; then the same for receiving.
     last: [(u32, u64); 2],
+    /// Announces room to senders, and to all that the queue has been reconfigured or removed.
     channel: Channel,
 }
 
@@ -40,14 +75,11 @@ impl Queue {
         self.messages.iter().map(|(_, text)| text.len() as u64).sum()
     }
 
-    /// A negative `wanted` takes the lowest type up to its magnitude.
-    fn find(&self, wanted: i64, is_excluded: bool) -> Option<usize> {
-        let mut types = self.messages.iter().map(|(kind, _)| *kind).enumerate();
-        let found = match wanted {
-            0 => types.next(),
-            1.. => types.find(|&(_, kind)| (kind == wanted) != is_excluded),
-            _ => types.filter(|&(_, kind)| kind <= wanted.saturating_neg()).min_by_key(|it| it.1),
-        };
+    fn find(&self, request: &Request) -> Option<usize> {
+        let types = self.messages.iter().map(|(kind, _)| *kind).enumerate();
+        let mut matching = types.filter(|&(_, kind)| request.matches(kind));
+        let found =
+            if request.wanted < 0 { matching.min_by_key(|it| it.1) } else { matching.next() };
         found.map(|(place, _)| place)
     }
 }
@@ -55,7 +87,13 @@ impl Queue {
 pub fn get(kernel: &mut Kernel, key: i32, flags: u32) -> Outcome {
     let make = |kernel: &mut Kernel| {
         let (messages, channel) = (VecDeque::new(), kernel.waits.channel());
-        Ok(Queue { messages, capacity_bytes: DEFAULT_CAPACITY_BYTES, last: [(0, 0); 2], channel })
+        Ok(Queue {
+            messages,
+            receivers: WaitQueue::default(),
+            capacity_bytes: DEFAULT_CAPACITY_BYTES,
+            last: [(0, 0); 2],
+            channel,
+        })
     };
     Queue::get(kernel, key, flags, |_| true, make)
 }
@@ -66,9 +104,13 @@ fn wait(
     events: Events,
     flags: u32,
     refusal: Errno,
-) -> Outcome {
+) -> Error {
     kernel.wait_on(channel, events);
-    Err(if flags & NO_WAIT != 0 { refusal.into() } else { Error::Block(Interruption::Fails) })
+    if flags & NO_WAIT != 0 {
+        refusal.into()
+    } else {
+        Error::Block(Interruption::RestartsUnlessHandled)
+    }
 }
 
 /// `message` is its type, and then its text.
@@ -79,19 +121,44 @@ pub fn send(
     bytes: usize,
     flags: u32,
 ) -> Outcome {
-    let (kind, stamp) = (kernel.user.read(message)?, (kernel.pid().0, seconds(kernel)));
-    if kind < 1 || bytes > MOST_MESSAGE_BYTES {
-        return Err(Errno::EINVAL.into());
+    let enter = |kernel: &mut Kernel| {
+        let kind = kernel.user.read(message)?;
+        if kind < 1 || bytes > MOST_MESSAGE_BYTES {
+            return Err(Errno::EINVAL.into());
+        }
+        Ok((kind, kernel.user.read_array(message.at(1).cast(), bytes)?))
+    };
+    kernel.with_state(enter, |kernel, message: &mut Message| {
+        let stamp = (kernel.pid().0, seconds(kernel));
+        let queue = &mut Queue::open(kernel, id, WRITE)?.body;
+        let channel = queue.channel;
+        if (queue.bytes() + bytes as u64).max(queue.messages.len() as u64 + 1)
+            > queue.capacity_bytes
+        {
+            return Err(wait(kernel, channel, Events::OUT, flags, Errno::EAGAIN));
+        }
+        queue.last[0] = stamp;
+        deliver(kernel, id, core::mem::take(message))
+    })
+}
+
+/// Hands a message to the oldest receiver that waits for its type, or else queues it. Those that
+/// have no room for it fail on the way.
+fn deliver(kernel: &mut Kernel, id: i32, message: Message) -> Outcome {
+    let now_s = seconds(kernel);
+    for receiver in Queue::open(kernel, id, 0)?.body.receivers.waiters() {
+        if receiver.is_listening(kernel) && receiver.request.matches(message.0) {
+            let queue = &mut Queue::open(kernel, id, 0)?.body;
+            queue.receivers.remove(&receiver);
+            if receiver.request.has_room_for(&message) {
+                queue.last[1] = (receiver.request.pid.0, now_s);
+                receiver.finish(kernel, Ok(message));
+                return Ok(0);
+            }
+            receiver.finish(kernel, Err(Errno::E2BIG));
+        }
     }
-    let text = kernel.user.read_array(message.at(1).cast(), bytes)?;
-    let queue = &mut Queue::open(kernel, id, WRITE)?.body;
-    let channel = queue.channel;
-    if (queue.bytes() + bytes as u64).max(queue.messages.len() as u64 + 1) > queue.capacity_bytes {
-        return wait(kernel, channel, Events::OUT, flags, Errno::EAGAIN);
-    }
-    queue.messages.push_back((kind, text));
-    queue.last[0] = stamp;
-    kernel.notify(channel, Events::IN);
+    Queue::open(kernel, id, 0)?.body.messages.push_back(message);
     Ok(0)
 }
 
@@ -103,25 +170,32 @@ pub fn receive(
     wanted: i64,
     flags: u32,
 ) -> Outcome {
-    const TRUNCATE: u32 = 0o10000;
-    const EXCEPT: u32 = 0o20000;
-    const COPY: u32 = 0o40000;
     if flags & COPY != 0 {
         return Err(Error::unsupported("msgrcv:MSG_COPY", Errno::ENOSYS));
     }
     isize::try_from(room).map_err(|_| Errno::EINVAL)?;
-    let stamp = (kernel.pid().0, seconds(kernel));
-    let queue = &mut Queue::open(kernel, id, READ)?.body;
-    let channel = queue.channel;
-    let Some(place) = queue.find(wanted, flags & EXCEPT != 0) else {
-        return wait(kernel, channel, Events::IN, flags, Errno::ENOMSG);
+    let enter = |kernel: &mut Kernel| {
+        Ok(Waiter::<_, Reply>::new(kernel, Request { pid: kernel.pid(), room, wanted, flags }))
     };
-    if queue.messages[place].1.len() > room && flags & TRUNCATE == 0 {
-        return Err(Errno::E2BIG.into());
-    }
-    let (kind, mut text) = queue.messages.remove(place).expect("it was just found");
-    queue.last[1] = stamp;
-    kernel.notify(channel, Events::OUT);
+    let (kind, mut text) = kernel.with_state(enter, |kernel, waiter| {
+        if let Some(reply) = waiter.take_reply() {
+            return Ok(reply?);
+        }
+        let stamp = (kernel.pid().0, seconds(kernel));
+        let queue = &mut Queue::open(kernel, id, READ)?.body;
+        let channel = queue.channel;
+        let Some(place) = queue.find(&waiter.request) else {
+            queue.receivers.join(waiter);
+            return Err(wait(kernel, channel, Events::IN, flags, Errno::ENOMSG));
+        };
+        if !waiter.request.has_room_for(&queue.messages[place]) {
+            return Err(Errno::E2BIG.into());
+        }
+        let message = queue.messages.remove(place).expect("it was just found");
+        queue.last[1] = stamp;
+        kernel.notify(channel, Events::OUT);
+        Ok(message)
+    })?;
     text.truncate(room);
     kernel.user.write(into, &kind)?;
     kernel.user.write_bytes(into.at(1).address(), &text)?;
@@ -143,7 +217,7 @@ pub fn configure(kernel: &mut Kernel, id: i32, from: u64) -> Outcome {
     let queue = &mut Queue::own(kernel, id)?.body;
     queue.capacity_bytes = given.capacity_bytes;
     let channel = queue.channel;
-    kernel.notify(channel, Events::OUT);
+    kernel.notify(channel, Events::IN | Events::OUT);
     Queue::set_permissions(kernel, id, from)
 }
 

@@ -1,6 +1,7 @@
 //! System V shared memory, semaphores and message queues, and POSIX message queues. They belong to
 //! the host, outlive the processes that use them, and are lost in a crash.
 
+mod handoff;
 pub mod messages;
 pub mod named;
 pub mod semaphores;

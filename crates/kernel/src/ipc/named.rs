@@ -7,12 +7,17 @@ use linux_raw_sys::general::{
     O_WRONLY, S_IFREG, SI_MESGQ,
 };
 
+use super::handoff::{WaitQueue, Waiter};
 use super::{Permissions, READ, WRITE};
 use crate::file::Object;
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
+use crate::time::Deadline;
 
 const MOST_QUEUES: usize = 256;
+
+/// Its priority, and its text.
+type Message = (u32, Vec<u8>);
 
 pub struct Queue {
     name: Vec<u8>,
@@ -20,11 +25,11 @@ pub struct Queue {
     most_messages: u64,
     message_bytes: u64,
     /// The most urgent first.
-    messages: RefCell<VecDeque<(u32, Vec<u8>)>>,
+    messages: RefCell<VecDeque<Message>>,
     subscriber: Cell<Option<Subscriber>>,
     channel: Channel,
-    /// Only threads that are blocked in receiving watch this.
-    receivers: Channel,
+    senders: RefCell<WaitQueue<Message, ()>>,
+    receivers: RefCell<WaitQueue<(), Message>>,
 }
 
 /// Who is told, once, when the empty queue gets a message that nobody waits for.
@@ -103,7 +108,8 @@ fn create(
         messages: RefCell::default(),
         subscriber: Cell::new(None),
         channel: kernel.waits.channel(),
-        receivers: kernel.waits.channel(),
+        senders: RefCell::default(),
+        receivers: RefCell::default(),
     });
     kernel.ipc.named.insert(name, queue.clone());
     Ok(queue)
@@ -116,60 +122,101 @@ pub fn unlink(kernel: &mut Kernel, name: &[u8]) -> Outcome {
     Ok(0)
 }
 
+/// `deadline` is `None` for a call that began on a non-blocking file.
+fn wait(kernel: &mut Kernel, deadline: Option<Deadline>) -> Error {
+    match deadline {
+        None => Errno::EAGAIN.into(),
+        Some(deadline) if deadline.has_passed(kernel) => Errno::ETIMEDOUT.into(),
+        Some(deadline) => deadline.block(kernel, Interruption::Restartable),
+    }
+}
+
 impl Queue {
-    /// `None` if the queue is full; the caller is then set to wait for room.
     pub fn send(
         &self,
         kernel: &mut Kernel,
         from: UserPtr<u8>,
         bytes: usize,
         priority: u32,
-    ) -> Result<Option<u64>> {
+        deadline: Option<Deadline>,
+    ) -> Outcome {
         if bytes as u64 > self.message_bytes {
             return Err(Errno::EMSGSIZE.into());
         }
-        let count = self.messages.borrow().len();
-        if count as u64 == self.most_messages {
-            kernel.wait_on(self.channel, Events::OUT);
-            return Ok(None);
+        let enter = |kernel: &mut Kernel| {
+            Ok(Waiter::new(kernel, (priority, kernel.user.read_array(from, bytes)?)))
+        };
+        kernel.with_state(enter, |kernel, waiter| {
+            if waiter.take_reply().is_some() {
+                return Ok(0);
+            }
+            if self.messages.borrow().len() as u64 == self.most_messages {
+                self.senders.borrow_mut().join(waiter);
+                return Err(wait(kernel, deadline));
+            }
+            self.deliver(kernel, waiter.request.clone());
+            Ok(0)
+        })
+    }
+
+    /// Hands a message to the oldest receiver, or else queues it.
+    fn deliver(&self, kernel: &mut Kernel, message: Message) {
+        if let Some(receiver) = self.receivers.borrow_mut().pop(kernel) {
+            return receiver.finish(kernel, message);
         }
-        let place = self.messages.borrow().partition_point(|(other, _)| *other >= priority);
-        self.messages.borrow_mut().insert(place, (priority, kernel.user.read_array(from, bytes)?));
-        if count == 0
-            && !kernel.waits.is_watched(self.receivers)
+        if self.messages.borrow().is_empty()
             && let Some(Subscriber { pid, signal: Some(signal), value }) = self.subscriber.take()
         {
             let (sender, uid) = (kernel.pid(), kernel.credentials().uid.real);
-            signal::send_to_process(
-                kernel,
-                pid,
-                Info::from_process(signal, SI_MESGQ, sender, uid, value),
-            );
+            let info = Info::from_process(signal, SI_MESGQ, sender, uid, value);
+            signal::send_to_process(kernel, pid, info);
         }
-        kernel.notify(self.receivers, Events::IN);
+        self.insert(message);
         kernel.notify(self.channel, Events::READABLE);
-        Ok(Some(0))
     }
 
-    /// `None` if the queue is empty; the caller is then set to wait for a message.
+    fn insert(&self, message: Message) {
+        let messages = &mut *self.messages.borrow_mut();
+        messages.insert(messages.partition_point(|other| other.0 >= message.0), message);
+    }
+
     pub fn receive(
         &self,
         kernel: &mut Kernel,
         into: u64,
         room: usize,
         priority: UserPtr<u32>,
-    ) -> Result<Option<u64>> {
+        deadline: Option<Deadline>,
+    ) -> Outcome {
         if (room as u64) < self.message_bytes {
             return Err(Errno::EMSGSIZE.into());
         }
-        let Some((urgency, text)) = self.messages.borrow_mut().pop_front() else {
-            kernel.wait_on(self.receivers, Events::IN);
-            return Ok(None);
-        };
-        kernel.notify(self.channel, Events::WRITABLE);
+        let (urgency, text) = kernel.with_state(
+            |kernel| Ok(Waiter::new(kernel, ())),
+            |kernel, waiter| {
+                waiter.take_reply().or_else(|| self.take(kernel)).ok_or_else(|| {
+                    self.receivers.borrow_mut().join(waiter);
+                    wait(kernel, deadline)
+                })
+            },
+        )?;
         kernel.user.write_optional(priority, &urgency)?;
         kernel.user.write_bytes(into, &text)?;
-        Ok(Some(text.len() as u64))
+        Ok(text.len() as u64)
+    }
+
+    /// The most urgent message. Its place goes to that of the oldest sender that waits.
+    fn take(&self, kernel: &mut Kernel) -> Option<Message> {
+        let message = self.messages.borrow_mut().pop_front()?;
+        let sender = self.senders.borrow_mut().pop(kernel);
+        match sender {
+            Some(sender) => {
+                self.insert(sender.request.clone());
+                sender.finish(kernel, ());
+            }
+            None => kernel.notify(self.channel, Events::WRITABLE),
+        }
+        Some(message)
     }
 
     pub fn subscribe(&self, subscriber: Subscriber) -> Result<(), Errno> {

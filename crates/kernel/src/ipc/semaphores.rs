@@ -1,11 +1,14 @@
 //! System V semaphores. As on Linux, whoever changes a set carries out the operations of those who
 //! wait for it, oldest first, so that nobody misses a value that lasted only a moment.
 
+use core::cell::Cell;
 use core::ops::Range;
 
+use super::handoff::{WaitQueue, Waiter};
+use super::table::Entry;
 use super::{Kind, NO_WAIT, Permissions, READ, Table, WRITE, seconds};
 use crate::prelude::*;
-use crate::signal;
+use crate::time::Deadline;
 
 const MOST_IN_SET: i32 = 32_000;
 const HIGHEST_VALUE: i32 = 32_767;
@@ -33,20 +36,17 @@ pub struct Set {
     operated_s: u64,
     /// What is added to a semaphore when a process ends.
     undo: BTreeMap<(Pid, u16), i32>,
-    waiters: Vec<Waiter>,
+    waiters: WaitQueue<Request, Reply>,
 }
 
-struct Waiter {
-    tid: Tid,
+type Reply = Result<(), Errno>;
+
+/// What one `semop` asks for.
+struct Request {
     pid: Pid,
     operations: Vec<Operation>,
-    progress: Progress,
-}
-
-#[derive(Clone, Copy)]
-enum Progress {
-    Stuck(Operation),
-    Done(Result<(), Errno>),
+    /// The operation that couldn't be done when they were last tried.
+    obstacle: Cell<Operation>,
 }
 
 /// `struct semid64_ds`.
@@ -66,8 +66,9 @@ impl Kind for Set {
 }
 
 impl Set {
-    /// Does all of `operations`, or none.
-    fn attempt(&mut self, pid: Pid, operations: &[Operation], now_s: u64) -> Progress {
+    /// Does all of the operations, or none. `None` if they must wait.
+    fn attempt(&mut self, request: &Request, now_s: u64) -> Option<Reply> {
+        let (pid, operations) = (request.pid, &request.operations);
         for (place, &operation) in operations.iter().enumerate() {
             let earlier = operations[..place].iter().filter(|it| it.index == operation.index);
             let value = i32::from(self.semaphores[usize::from(operation.index)].value)
@@ -79,11 +80,14 @@ impl Set {
             };
             match is_stuck {
                 true if u32::from(operation.flags) & NO_WAIT != 0 => {
-                    return Progress::Done(Err(Errno::EAGAIN));
+                    return Some(Err(Errno::EAGAIN));
                 }
-                true => return Progress::Stuck(operation),
+                true => {
+                    request.obstacle.set(operation);
+                    return None;
+                }
                 false if value + i32::from(operation.change) > HIGHEST_VALUE => {
-                    return Progress::Done(Err(Errno::ERANGE));
+                    return Some(Err(Errno::ERANGE));
                 }
                 false => {}
             }
@@ -98,34 +102,15 @@ impl Set {
             }
         }
         self.operated_s = now_s;
-        Progress::Done(Ok(()))
-    }
-
-    /// Returns the threads whose operations have ended.
-    fn serve_waiters(&mut self, now_s: u64) -> Vec<Tid> {
-        let (mut waiters, mut served, mut place) =
-            (core::mem::take(&mut self.waiters), Vec::new(), 0);
-        while let Some(waiter) = waiters.get_mut(place) {
-            place += 1;
-            if let Progress::Stuck(_) = waiter.progress {
-                waiter.progress = self.attempt(waiter.pid, &waiter.operations, now_s);
-                if let Progress::Done(_) = waiter.progress {
-                    served.push(waiter.tid);
-                    place = 0;
-                }
-            }
-        }
-        self.waiters = waiters;
-        served
+        Some(Ok(()))
     }
 
     /// `GETZCNT` and `GETNCNT`.
     pub fn count_waiters(&self, index: usize, for_zero: bool) -> usize {
-        let counts = |waiter: &&Waiter| match waiter.progress {
-            Progress::Stuck(it) => usize::from(it.index) == index && (it.change == 0) == for_zero,
-            Progress::Done(_) => false,
-        };
-        self.waiters.iter().filter(counts).count()
+        let obstacles = self.waiters.waiters().into_iter().map(|it| it.request.obstacle.get());
+        obstacles
+            .filter(|it| usize::from(it.index) == index && (it.change == 0) == for_zero)
+            .count()
     }
 }
 
@@ -140,44 +125,55 @@ pub fn get(kernel: &mut Kernel, key: i32, count: i32, flags: u32) -> Outcome {
     Set::get(kernel, key, flags, |set| count as usize <= set.semaphores.len(), make)
 }
 
+/// `read` gives the operations, of which there is at least one, and the timeout.
 pub fn operate(
     kernel: &mut Kernel,
     id: i32,
-    operations: Vec<Operation>,
-    deadline: Instant,
+    read: impl FnOnce(&mut Kernel) -> Result<(Vec<Operation>, Deadline)>,
 ) -> Outcome {
-    let (pid, tid, now_s) = (kernel.pid(), kernel.tid(), seconds(kernel));
-    let alters = operations.iter().any(|operation| operation.change != 0);
-    let set = &mut Set::open(kernel, id, if alters { WRITE } else { READ })?.body;
-    if operations.iter().any(|operation| usize::from(operation.index) >= set.semaphores.len()) {
-        return Err(Errno::EFBIG.into());
-    }
-    let progress = match set.waiters.iter().find(|waiter| waiter.tid == tid) {
-        Some(waiter) => waiter.progress,
-        None => {
-            let progress = set.attempt(pid, &operations, now_s);
-            set.waiters.push(Waiter { tid, pid, operations, progress });
-            progress
+    let enter = |kernel: &mut Kernel| {
+        let (operations, deadline) = read(kernel)?;
+        let alters = operations.iter().any(|operation| operation.change != 0);
+        let set = &Set::open(kernel, id, if alters { WRITE } else { READ })?.body;
+        if operations.iter().any(|operation| usize::from(operation.index) >= set.semaphores.len()) {
+            return Err(Errno::EFBIG.into());
         }
+        let request = Request { pid: kernel.pid(), obstacle: Cell::new(operations[0]), operations };
+        Ok((Waiter::<_, Reply>::new(kernel, request), deadline))
     };
-    let result = match progress {
-        Progress::Done(result) => result,
-        Progress::Stuck(_) if deadline <= kernel.now => Err(Errno::EAGAIN),
-        Progress::Stuck(_) if signal::is_interrupted(kernel) => Err(Errno::EINTR),
-        Progress::Stuck(_) => {
-            kernel.wake_at(deadline);
-            return Err(Error::Block(Interruption::Fails));
+    kernel.with_state(enter, |kernel, (waiter, deadline)| {
+        if let Some(result) = waiter.take_reply() {
+            return Ok(result.map(|()| 0)?);
         }
-    };
-    change(kernel, id, |set| set.waiters.retain(|waiter| waiter.tid != tid));
-    Ok(result.map(|()| 0)?)
+        let now_s = seconds(kernel);
+        let set = &mut Set::open(kernel, id, 0)?.body;
+        if let Some(result) = set.attempt(&waiter.request, now_s) {
+            change(kernel, id, |set| set.waiters.remove(waiter));
+            return Ok(result.map(|()| 0)?);
+        }
+        set.waiters.join(waiter);
+        match deadline.has_passed(kernel) {
+            true => Err(Errno::EAGAIN.into()),
+            false => Err(deadline.block_with_slack(kernel, Interruption::Fails)),
+        }
+    })
 }
 
+/// Changes a set, and then carries out the waiters' operations that have become possible.
 fn change(kernel: &mut Kernel, id: i32, change: impl FnOnce(&mut Set)) {
     let now_s = seconds(kernel);
     let Some(entry) = kernel.ipc.semaphores.entries.get_mut(&id) else { return };
     change(&mut entry.body);
-    entry.body.serve_waiters(now_s).into_iter().for_each(|tid| kernel.wake(tid));
+    let mut waiters = entry.body.waiters.waiters();
+    waiters.retain(|waiter| waiter.is_listening(kernel));
+    while let Some(Entry { body: set, .. }) = kernel.ipc.semaphores.entries.get_mut(&id)
+        && let Some((place, result)) = (waiters.iter().enumerate())
+            .find_map(|(place, waiter)| Some((place, set.attempt(&waiter.request, now_s)?)))
+    {
+        let waiter = waiters.remove(place);
+        set.waiters.remove(&waiter);
+        waiter.finish(kernel, result);
+    }
 }
 
 /// `SETVAL` and `SETALL`: `values` go to the semaphores from `first` on.
@@ -202,9 +198,9 @@ pub fn assign(kernel: &mut Kernel, id: i32, first: usize, values: &[i32]) -> Out
 }
 
 pub fn remove(kernel: &mut Kernel, id: i32) -> Outcome {
-    let waiters = core::mem::take(&mut Set::own(kernel, id)?.body.waiters);
+    let waiters = Set::own(kernel, id)?.body.waiters.waiters();
     kernel.ipc.semaphores.entries.remove(&id);
-    waiters.into_iter().for_each(|waiter| kernel.wake(waiter.tid));
+    waiters.into_iter().for_each(|waiter| waiter.finish(kernel, Err(Errno::EIDRM)));
     Ok(0)
 }
 
@@ -217,13 +213,6 @@ pub fn status(kernel: &mut Kernel, id: i32) -> Result<Status> {
 
 pub fn read(kernel: &mut Kernel, id: i32) -> Result<&Set> {
     Ok(&Set::open(kernel, id, READ)?.body)
-}
-
-/// A thread that is ending waits no longer.
-pub fn forget_waiter(kernel: &mut Kernel, tid: Tid) {
-    for entry in kernel.ipc.semaphores.entries.values_mut() {
-        entry.body.waiters.retain(|waiter| waiter.tid != tid);
-    }
 }
 
 /// Takes back what a process that has ended did with `SEM_UNDO`.

@@ -14,11 +14,10 @@ use crate::prelude::*;
 use crate::signal::{self, Verdict};
 use crate::socket::Socket;
 use crate::syscall::{self, Syscall};
-use crate::task::seccomp;
+use crate::task::{job, seccomp};
 
 /// The length of the `syscall` instruction.
 const INSTRUCTION_BYTES: u64 = 2;
-const NO_DESCRIPTOR: Fd = Fd(i32::MIN);
 
 impl Kernel {
     /// Starts the running thread's call. When nothing else is due before its cost is paid, the main
@@ -106,73 +105,61 @@ impl Kernel {
         }
     }
 
-    /// The open file that `fd` names for the present call. A call that blocks keeps the first
-    /// file that it asked for, so it must not have closed that one itself.
-    pub(crate) fn file(&mut self, fd: Fd) -> Result<FileId, Errno> {
-        if let Some((_, file)) = self.scheduler.first_file.filter(|first| first.0 == fd) {
-            return Ok(file);
-        }
-        let file = self.process().descriptors.get(fd)?.file;
-        self.scheduler.first_file.get_or_insert((fd, file));
-        Ok(file)
-    }
-
-    /// For a call that may block while it holds a file that no descriptor names yet. The reference
-    /// is given up when the attempt ends; if it blocks, [`Kernel::held_file`] finds the file again.
-    pub(crate) fn hold_file(&mut self, file: FileId) {
-        self.scheduler.first_file = Some((NO_DESCRIPTOR, file));
-        if let Some((_, earlier)) = self.scheduler.held.replace((NO_DESCRIPTOR, file)) {
-            self.release_file(earlier);
-        }
-    }
-
-    pub(crate) fn held_file(&self) -> Option<FileId> {
-        self.scheduler.held.filter(|held| held.0 == NO_DESCRIPTOR).map(|held| held.1)
-    }
-
     pub(super) fn attempt_call(&mut self) {
         let tid = self.tid();
-        let call = self.call();
-        let pinned = call.pinned.take();
-        let call = *call;
-        if call.has_blocked {
+        let call = *self.call();
+        if call.has_waited() {
             self.stop_waiting(tid);
+            self.scheduler.held = core::mem::take(&mut self.context().held);
         }
         self.user.begin_call(call.hash);
         self.scheduler.wanted.clear();
+        self.scheduler.named.clear();
         self.scheduler.deadline = Instant::NEVER;
-        self.scheduler.first_file = pinned;
-        self.scheduler.held = pinned;
 
-        let outcome = seccomp::admit(self, &call).and_then(|()| match syscall::find(call.number) {
+        match self.run_handler(&call) {
+            Ok(value) => self.end_call(&call, Returned::Value(value)),
+            Err(Error::Errno(errno)) => self.fail_call(&call, errno),
+            Err(Error::NoReturn) => self.end_call(&call, Returned::Never),
+            Err(Error::Unsupported(unsupported)) => self.refuse_call(&call, &unsupported),
+            Err(Error::Block(interruption)) => match signal::interrupt(self, interruption) {
+                Verdict::Wait => self.block(call.number, interruption),
+                Verdict::Stop => self.set_call_aside(interruption),
+                Verdict::Fail => {
+                    self.leave_queues(tid);
+                    self.fail_call(&call, Errno::EINTR);
+                }
+                Verdict::Restart => {
+                    self.leave_queues(tid);
+                    self.context().registers.rip -= INSTRUCTION_BYTES;
+                    self.end_call(&call, Returned::Never);
+                }
+            },
+        }
+        if !self.scheduler.held.is_empty() {
+            let held = core::mem::take(&mut self.scheduler.held);
+            self.release_held(held);
+        }
+    }
+
+    #[inline]
+    fn run_handler(&mut self, call: &Call) -> Outcome {
+        // A signal that came while the process was stopped interrupts the call that the stop did.
+        if call.was_stopped && !call.has_blocked && signal::is_interrupted(self) {
+            return Err(Error::Block(call.interruption));
+        }
+        seccomp::admit(self, call)?;
+        match syscall::find(call.number) {
             Some(syscall)
                 if self.plan.absent.is_empty() || !self.is_absent(syscall.number.name()) =>
             {
                 (syscall.run)(self, &call.arguments)
             }
             _ => Err(Error::unsupported(name_of(call.number), Errno::ENOSYS)),
-        });
-        match outcome {
-            Ok(value) => self.end_call(&call, Returned::Value(value)),
-            Err(Error::Errno(errno)) => self.fail_call(&call, errno),
-            Err(Error::NoReturn) => self.end_call(&call, Returned::Never),
-            Err(Error::Unsupported(unsupported)) => self.refuse_call(&call, &unsupported),
-            Err(Error::Block(interruption)) => match signal::interrupt(self, interruption) {
-                Verdict::Wait => self.block(call.number),
-                Verdict::Fail => self.fail_call(&call, Errno::EINTR),
-                Verdict::Restart => {
-                    self.context().registers.rip -= INSTRUCTION_BYTES;
-                    self.end_call(&call, Returned::Never);
-                }
-            },
-        }
-        self.scheduler.first_file = None;
-        if let Some((_, file)) = self.scheduler.held.take() {
-            self.release_file(file);
         }
     }
 
-    fn block(&mut self, number: u64) {
+    fn block(&mut self, number: u64, interruption: Interruption) {
         let tid = self.tid();
         if self.scheduler.get(tid).is_none() {
             return;
@@ -184,20 +171,29 @@ impl Kernel {
         let wake = |kernel: &mut Kernel, tid| kernel.wake(Tid(tid as u32));
         let timer =
             (deadline != Instant::NEVER).then(|| self.timers.arm(deadline, wake, tid.0.into()));
-        let pinned = self.scheduler.first_file;
-        if let Some((_, file)) = pinned {
-            self.files.retain(file);
-        }
+        let held = self.take_held();
         let (mut channels, hash) = (core::mem::take(&mut self.scheduler.wanted), self.user.hash());
         self.scheduler.change(tid, |context| {
             core::mem::swap(&mut context.wait.channels, &mut channels);
-            context.wait.timer = timer;
+            (context.wait.timer, context.held) = (timer, held);
             context.is_blocked = true;
             context.pace.note_wait(number, now, deadline);
             context.call =
-                context.call.map(|call| Call { has_blocked: true, hash, pinned, ..call });
+                context.call.map(|call| Call { has_blocked: true, hash, interruption, ..call });
         });
         self.scheduler.wanted = channels;
+    }
+
+    /// The caller's process is stopping. As on Linux, the call gives up all that it holds, and
+    /// starts anew when the process is continued.
+    #[cold]
+    fn set_call_aside(&mut self, interruption: Interruption) {
+        let keeps_deadline = interruption == Interruption::ResumesUnlessHandled;
+        self.context().held = self.scheduler.held.deadline.filter(|_| keeps_deadline).into();
+        let hash = self.user.hash();
+        let call = self.call();
+        *call = Call { has_blocked: false, was_stopped: true, hash, interruption, ..*call };
+        job::update_threads(self, self.pid());
     }
 
     fn fail_call(&mut self, call: &Call, errno: Errno) {
@@ -210,6 +206,9 @@ impl Kernel {
         if syscall.is_some_and(is_clock_read) && matches!(result, Returned::Value(_)) {
             self.recorder.count_clock_reads(tid, 1, self.now);
         } else {
+            if call.has_blocked {
+                self.recall_strings();
+            }
             let hash = self.user.hash();
             let record = record::Call {
                 process: pid.0,
@@ -217,7 +216,7 @@ impl Kernel {
                 number: call.short_number(),
                 arguments: call.declared_arguments(),
                 started: call.started,
-                blocked: call.has_blocked,
+                blocked: call.has_waited(),
                 result,
                 data_hash: (hash != 0).then_some((hash ^ hash >> 32) as u32),
                 text: self.user.text(),
@@ -225,7 +224,7 @@ impl Kernel {
             self.recorder.record(self.now, &Record::Call(record));
         }
 
-        let file = self.scheduler.first_file;
+        let file = self.first_file();
         let Some(context) = self.scheduler.get_mut(tid) else { return };
         context.call = None;
         match result {
@@ -234,9 +233,7 @@ impl Kernel {
                 if syscall.is_some_and(|syscall| pace::is_work(syscall.number, value)) {
                     let fingerprint = call.subject() ^ value.rotate_left(40) ^ self.user.hash();
                     context.pace.note_work(fingerprint, || {
-                        file.is_some_and(|(_, file)| {
-                            self.files[file].object_as::<Socket>().is_some()
-                        })
+                        file.is_some_and(|file| self.files[file].object_as::<Socket>().is_some())
                     });
                 }
             }
@@ -298,7 +295,7 @@ impl Kernel {
     pub(super) fn record_waiting_threads(&mut self) {
         for tid in self.scheduler.tids() {
             let context = self.scheduler.context_of(tid);
-            if let Some(call) = context.call.filter(|call| call.has_blocked) {
+            if let Some(call) = context.call.filter(Call::has_waited) {
                 let process = context.pid.0;
                 self.record_event(Event::Waiting {
                     process,

@@ -1,6 +1,7 @@
 //! A thread as the scheduler sees it: registers, an address space, and the call it is in.
 //! What Linux attaches to a thread besides is in `task`.
 
+use super::held::Held;
 use super::pace::Pace;
 use super::park::Parking;
 use super::{SpaceId, TimerId};
@@ -20,6 +21,7 @@ pub struct Context {
     pub(super) call: Option<Call>,
     pub(super) errand: Option<Errand>,
     pub(super) wait: Wait,
+    pub(super) held: Held,
     pub(super) is_blocked: bool,
     pub(super) is_suspended: bool,
     pub(super) pace: Pace,
@@ -33,15 +35,13 @@ pub struct Context {
 pub struct Call {
     pub number: u64,
     pub arguments: [u64; 6],
-    /// A relative timeout counts from here, so that every attempt finds the same deadline.
     pub started: Instant,
-    /// False in the first attempt.
+    /// False in the first attempt, and in the first after a stop, from which the call starts anew.
     pub has_blocked: bool,
-    /// Zero at first, and the handler's to keep: bytes already written, say.
-    pub progress: u64,
+    pub(super) was_stopped: bool,
+    /// How the last attempt blocked.
+    pub(super) interruption: Interruption,
     pub(super) hash: u64,
-    /// As on Linux, a blocked call keeps its file even if the descriptor is closed.
-    pub(super) pinned: Option<(Fd, FileId)>,
 }
 
 /// What a blocked thread has registered for.
@@ -61,6 +61,7 @@ impl Context {
             call: None,
             errand: None,
             wait: Wait::default(),
+            held: Held::default(),
             is_blocked: false,
             is_suspended: false,
             pace: Pace::default(),
@@ -79,6 +80,20 @@ impl Context {
 
     pub fn is_blocked(&self) -> bool {
         self.is_blocked
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended
+    }
+
+    /// The number of the call that the thread is blocked in, unless it has been woken.
+    pub fn blocked_in(&self) -> Option<u64> {
+        self.call.filter(|_| self.is_blocked).map(|call| call.number)
+    }
+
+    /// Whether it has blocked in a call that a signal would cut short, and has not yet left it.
+    pub fn is_interruptible(&self) -> bool {
+        self.call.is_some_and(|it| it.has_blocked && it.interruption != Interruption::Killable)
     }
 
     /// The virtual time that the thread's calls have cost, which stands in for its CPU time.
@@ -100,9 +115,13 @@ impl Call {
             arguments: [rdi, rsi, rdx, r10, r8, r9],
             started: Instant::NEVER,
             has_blocked: false,
-            progress: 0,
+            was_stopped: false,
+            interruption: Interruption::Restarts,
             hash: 0,
-            pinned: None,
         }
+    }
+
+    pub(super) fn has_waited(&self) -> bool {
+        self.has_blocked || self.was_stopped
     }
 }

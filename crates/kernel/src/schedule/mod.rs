@@ -6,6 +6,7 @@
 mod calls;
 mod context;
 mod debug;
+mod held;
 mod pace;
 mod park;
 mod prefetch;

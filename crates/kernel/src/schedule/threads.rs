@@ -7,10 +7,13 @@ use tidelock_protocol::debug::Watched;
 use tidelock_protocol::prefetch;
 use tidelock_protocol::random::Random;
 
+use super::held::{Held, NamedFiles};
 use super::{Call, Context, Watcher};
 use crate::id_map::IdMap;
 use crate::platform::CpuState;
 use crate::prelude::*;
+use crate::signal::SignalSet;
+use crate::task::futex;
 
 /// A turn lasts 1, 2, 4, … calls, each of this many lengths being as likely as the others.
 const TURN_LENGTHS: u64 = 8;
@@ -36,9 +39,9 @@ pub struct Scheduler {
     // What the present attempt at a call has asked for.
     pub(super) wanted: Vec<(Channel, Events)>,
     pub(super) deadline: Instant,
-    pub(super) first_file: Option<(Fd, FileId)>,
-    /// A reference that the attempt gives up when it ends.
-    pub(super) held: Option<(Fd, FileId)>,
+    /// The descriptors that it has looked up, which it will hold if it blocks.
+    pub(super) named: NamedFiles,
+    pub(super) held: Held,
 }
 
 impl Scheduler {
@@ -57,8 +60,8 @@ impl Scheduler {
             watched: Watched::Nobody,
             wanted: Vec::new(),
             deadline: Instant::NEVER,
-            first_file: None,
-            held: None,
+            named: NamedFiles::new(),
+            held: Held::default(),
         }
     }
 
@@ -179,9 +182,7 @@ impl Kernel {
             self.scheduler.withdraw(tid);
         }
         self.spaces.leave(context.space, tid);
-        if let Some((_, file)) = context.call.and_then(|call| call.pinned) {
-            self.release_file(file);
-        }
+        self.release_held(context.held);
     }
 
     /// For `execve`: the caller becomes `tid`, with a fresh processor, in an address space with
@@ -215,8 +216,13 @@ impl Kernel {
         self.scheduler.change(tid, |context| context.is_blocked = false);
     }
 
-    /// A suspended thread doesn't run, even if it is woken. It keeps its place in its call.
+    /// A suspended thread doesn't run, even if it is woken. It stays in its call, but takes no
+    /// wake-up that another thread could use, so it must be woken when it is let go.
     pub(crate) fn set_suspended(&mut self, tid: Tid, is_suspended: bool) {
+        if is_suspended {
+            self.stop_waiting(tid);
+            self.leave_queues(tid);
+        }
         self.scheduler.change(tid, |context| context.is_suspended = is_suspended);
     }
 
@@ -224,6 +230,14 @@ impl Kernel {
         let context = self.scheduler.contexts.recent();
         if let Some(&(channel, _)) = context.and_then(|context| context.wait.channels.first()) {
             self.waits.prefetch(channel);
+        }
+    }
+
+    /// Takes a thread out of the queues in which it stays from one attempt at a call to the next.
+    pub(super) fn leave_queues(&mut self, tid: Tid) {
+        if let Some(thread) = self.tasks.thread_mut(tid) {
+            thread.signals.awaited = SignalSet::EMPTY;
+            futex::dequeue(self, tid);
         }
     }
 

@@ -14,6 +14,8 @@ pub struct Channel(u64);
 impl Channel {
     /// Announces every signal that becomes pending on the host.
     pub const SIGNALS: Self = Self(0);
+    /// For a file that can be polled, but whose readiness never changes.
+    pub const SILENT: Self = Self(u64::MAX);
 
     /// Unique on the host, so it can serve as an inode number.
     pub fn number(self) -> u64 {
@@ -52,6 +54,8 @@ pub enum Watcher {
     Thread(Tid),
     /// An open file that follows another, as `epoll` does, and its own key for the other.
     File(FileId, u64),
+    /// The same for `EPOLLEXCLUSIVE`. Those with the lower `place` are told first.
+    Exclusive { place: u32, epoll: FileId, key: u32 },
 }
 
 #[derive(Default)]
@@ -105,12 +109,24 @@ impl Waits {
     pub fn followers(&self, channel: Channel) -> impl Iterator<Item = (FileId, u64)> {
         self.watchers(channel).iter().filter_map(|&(watcher, _)| match watcher {
             Watcher::File(file, key) => Some((file, key)),
+            Watcher::Exclusive { epoll, key, .. } => Some((epoll, key.into())),
             Watcher::Thread(_) => None,
         })
     }
 
-    pub fn is_watched(&self, channel: Channel) -> bool {
-        !self.watchers(channel).is_empty()
+    pub fn threads(&self, channel: Channel) -> impl Iterator<Item = Tid> {
+        self.watchers(channel).iter().map_while(|&(watcher, _)| match watcher {
+            Watcher::Thread(tid) => Some(tid),
+            _ => None,
+        })
+    }
+
+    /// The place behind all of `channel`'s exclusive watchers.
+    pub fn next_exclusive_place(&self, channel: Channel) -> u32 {
+        match self.watchers(channel).last() {
+            Some((Watcher::Exclusive { place, .. }, _)) => place.saturating_add(1),
+            _ => 0,
+        }
     }
 
     pub fn prefetch(&self, channel: Channel) {
@@ -129,10 +145,30 @@ impl Kernel {
             .filter(|(_, interest)| interest.intersects(events))
             .map(|&(watcher, _)| watcher)
             .collect();
-        for watcher in interested {
+        for &watcher in &interested {
             match watcher {
                 Watcher::Thread(tid) => self.wake(tid),
                 Watcher::File(file, key) => file::on_event(self, file, key, events),
+                Watcher::Exclusive { .. } => {}
+            }
+        }
+        if let Some(Watcher::Exclusive { .. }) = interested.first() {
+            self.notify_exclusive(&interested, events);
+        }
+    }
+
+    /// Tells exclusive watchers, the oldest first, until one has a thread to wake. The end of a
+    /// stream is for all to see.
+    #[cold]
+    fn notify_exclusive(&mut self, newest_first: &[Watcher], events: Events) {
+        let is_for_all = events.intersects(Events::HUP | Events::RDHUP | Events::ERR);
+        for &watcher in newest_first.iter().rev() {
+            if let Watcher::Exclusive { epoll, key, .. } = watcher {
+                let has_sleeper = file::epoll_has_sleeper(self, epoll);
+                file::on_event(self, epoll, key.into(), events);
+                if has_sleeper && !is_for_all {
+                    break;
+                }
             }
         }
     }

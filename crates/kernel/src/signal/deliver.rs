@@ -15,6 +15,8 @@ pub enum Verdict {
     Fail,
     /// The thread goes back to before its `syscall` instruction.
     Restart,
+    /// The process is stopping. What becomes of the call is decided when it is continued.
+    Stop,
 }
 
 /// Asked whenever the current thread's call would block.
@@ -29,17 +31,19 @@ pub fn interrupt(kernel: &mut Kernel, interruption: Interruption) -> Verdict {
         return Verdict::Wait;
     }
     match (claim(kernel), interruption) {
-        (None, _) => Verdict::Wait,
+        (None, _) if !kernel.process().is_stopped => Verdict::Wait,
+        (None, Interruption::Fails) => Verdict::Fail,
+        (None, _) => Verdict::Stop,
         (Some(_), Interruption::Restarts) => Verdict::Restart,
         (Some(action), Interruption::Restartable) if action.has(SA_RESTART) => Verdict::Restart,
         (Some(_), _) => Verdict::Fail,
     }
 }
 
-/// For a call that has something to do when it is interrupted, such as leaving a queue. If this
-/// is true, returning [`Error::Block`] doesn't block.
+/// For a call that has something to do when it is interrupted, such as returning a short
+/// count. If this is true, returning [`Error::Block`] doesn't block.
 pub fn is_interrupted(kernel: &mut Kernel) -> bool {
-    is_alerted(kernel) && claim(kernel).is_some()
+    is_alerted(kernel) && (claim(kernel).is_some() || kernel.process().is_stopped)
 }
 
 /// Called before every return to the guest. If it acts it returns true, and is asked again.
@@ -63,6 +67,7 @@ fn deliver_one(kernel: &mut Kernel) -> bool {
     claim(kernel);
     let Some((info, action)) = kernel.thread().signals.claimed.take() else {
         if !kernel.process().can_run() {
+            task::job::update_threads(kernel, kernel.pid());
             return true;
         }
         kernel.signals.forget(kernel.tid());
@@ -79,7 +84,7 @@ fn deliver_one(kernel: &mut Kernel) -> bool {
 }
 
 /// Sets aside the next signal that runs a handler or kills. On the way it drops those that are
-/// ignored and carries out a stop, neither of which disturbs a blocked call.
+/// ignored, and begins a stop.
 fn claim(kernel: &mut Kernel) -> Option<Action> {
     while kernel.thread().signals.claimed.is_none() && kernel.process().can_run() {
         let wanted = !kernel.thread().signals.mask;

@@ -18,16 +18,17 @@ pub mod tuning;
 mod unix;
 
 use core::cell::{Cell, RefCell};
+use core::convert::Infallible;
 
 use linux_raw_sys::general::S_IFSOCK;
-use linux_raw_sys::net::{SO_SELECT_ERR_QUEUE, SOL_SOCKET};
+use linux_raw_sys::net::{AF_UNIX, SO_SELECT_ERR_QUEUE, SOL_SOCKET};
 use tidelock_net::{Queues, SocketId};
 use tidelock_protocol::prefetch::Appetite;
 
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
 
-pub use inet::stream::linger;
+pub use inet::stream::Lingering;
 pub use inet::{announce, inode_of, prefetch_watchers};
 pub use message::{Address, Incoming, MessageFlags, Outgoing};
 pub use open::{open, open_pair};
@@ -86,8 +87,13 @@ pub trait Endpoint {
         Err(Errno::EOPNOTSUPP.into())
     }
 
-    /// A blocking socket tries again after `EINPROGRESS`, `EALREADY` and `EAGAIN`.
+    /// A blocking socket waits after `EINPROGRESS`, `EALREADY` and `EAGAIN`.
     fn connect(&self, _: &mut Kernel, _: &Socket, address: &[u8]) -> Result<()>;
+
+    /// The later attempts at a `connect` that has blocked.
+    fn continue_connect(&self, kernel: &mut Kernel, socket: &Socket, address: &[u8]) -> Result<()> {
+        self.connect(kernel, socket, address)
+    }
 
     fn shutdown(&self, _: &mut Kernel, _: Shutdown) -> Result<()> {
         Err(Errno::EOPNOTSUPP.into())
@@ -129,31 +135,38 @@ impl Socket {
         Self { endpoint, identity, channel, waiting, settings }
     }
 
-    /// The next connection, which inherits this socket's options, and its peer's address.
+    /// The next connection, and its peer's address. It inherits this socket's options, but a Unix
+    /// socket's timeouts and low-water mark are its own.
     pub fn accept(&self, kernel: &mut Kernel, flags: MessageFlags) -> Result<(Self, Address)> {
-        match self.endpoint.accept(kernel, !flags.contains(MessageFlags::DONT_WAIT)) {
-            Ok((endpoint, channel, peer)) => {
-                let socket = Self::new(self.identity, channel, endpoint);
-                let (waiting, settings) = (self.waiting.clone(), self.settings.clone());
-                Ok((Self { waiting, settings, ..socket }, peer))
-            }
-            Err(Error::Errno(Errno::EAGAIN)) => Err(self.wait(kernel, Events::IN, flags)),
-            Err(error) => Err(error),
+        let (endpoint, channel, peer) =
+            self.with_wait(kernel, Events::IN, flags, |kernel, wait| {
+                let accepted = self.endpoint.accept(kernel, wait.may_block);
+                wait.if_refused(kernel, accepted)
+            })?;
+        let socket =
+            Self { settings: self.settings.clone(), ..Self::new(self.identity, channel, endpoint) };
+        if self.identity.family != AF_UNIX {
+            socket.waiting.set(self.waiting.get());
         }
+        Ok((socket, peer))
     }
 
     pub fn connect(&self, kernel: &mut Kernel, address: &[u8], flags: MessageFlags) -> Result<()> {
-        let pending = match self.endpoint.connect(kernel, self, address) {
-            Err(Error::Errno(Errno::EALREADY)) if kernel.call().has_blocked => Errno::EINPROGRESS,
-            Err(Error::Errno(errno @ (Errno::EINPROGRESS | Errno::EALREADY | Errno::EAGAIN))) => {
-                errno
+        self.with_wait(kernel, Events::OUT, flags, |kernel, wait| {
+            let connected = match kernel.call().has_blocked {
+                false => self.endpoint.connect(kernel, self, address),
+                true => self.endpoint.continue_connect(kernel, self, address),
+            };
+            match connected {
+                Err(Error::Errno(
+                    pending @ (Errno::EINPROGRESS | Errno::EALREADY | Errno::EAGAIN),
+                )) => match wait.block(kernel) {
+                    Error::Errno(_) => Err(pending.into()),
+                    block => Err(block),
+                },
+                finished => finished,
             }
-            finished => return finished,
-        };
-        match self.wait(kernel, Events::OUT, flags) {
-            Error::Errno(_) => Err(pending.into()),
-            block => Err(block),
-        }
+        })
     }
 }
 
@@ -184,7 +197,14 @@ impl Object for Socket {
     }
 
     fn wait_for(&self, kernel: &mut Kernel, interest: Events) -> Error {
-        self.wait(kernel, interest, MessageFlags::empty())
+        /// A type of its own, so that the transfers that `splice` tries meanwhile don't take it.
+        struct SpliceWait(transfer::Wait);
+        let enter = |kernel: &mut Kernel| {
+            Ok(SpliceWait(self.begin_wait(kernel, interest, MessageFlags::empty())))
+        };
+        let Err(error) =
+            kernel.with_state(enter, |kernel, wait| Err::<Infallible, _>(wait.0.block(kernel)));
+        error
     }
 
     fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {

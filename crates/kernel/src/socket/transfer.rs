@@ -1,13 +1,14 @@
 //! Sending and receiving as a caller sees them: blocking, timeouts, `MSG_WAITALL` and `SIGPIPE`.
 //!
-//! A stream may move part of a message and then block. The bytes moved so far are then the
-//! call's `progress`, and are its result if anything cuts the wait short.
+//! A stream may move part of a message and then block. The caller keeps the message's buffer, and
+//! what has been moved of it is the call's result if anything cuts the wait short.
 
-use linux_raw_sys::net::{SOCK_SEQPACKET, SOCK_STREAM};
+use linux_raw_sys::net::{AF_UNIX, SOCK_SEQPACKET, SOCK_STREAM};
 
 use super::{Incoming, MessageFlags, Outgoing, Socket};
 use crate::prelude::*;
 use crate::signal::{self, Signal};
+use crate::time::Deadline;
 
 /// The options that say how long a call waits.
 #[derive(Clone, Copy, Default)]
@@ -18,17 +19,87 @@ pub struct Waiting {
     pub low_water_bytes: u32,
 }
 
+/// How one call waits: the socket's options as they were when it began.
+pub(super) struct Wait {
+    channel: Channel,
+    interest: Events,
+    pub may_block: bool,
+    deadline: Option<Deadline>,
+    low_water_bytes: u32,
+}
+
+impl Wait {
+    /// Blocks, or gives `EAGAIN` if the call may not wait, or no longer.
+    pub(super) fn block(&self, kernel: &mut Kernel) -> Error {
+        match self.deadline {
+            _ if !self.may_block => Errno::EAGAIN.into(),
+            None => kernel.block_on(self.channel, self.interest),
+            Some(deadline) if deadline.has_passed(kernel) => Errno::EAGAIN.into(),
+            Some(deadline) => {
+                kernel.wait_on(self.channel, self.interest);
+                deadline.block(kernel, Interruption::Fails)
+            }
+        }
+    }
+
+    /// Turns an endpoint's `EAGAIN` into a wait.
+    pub(super) fn if_refused<T>(&self, kernel: &mut Kernel, result: Result<T>) -> Result<T> {
+        match result {
+            Err(Error::Errno(Errno::EAGAIN)) => Err(self.block(kernel)),
+            result => result,
+        }
+    }
+
+    /// What becomes of a transfer on a stream that has moved `done` bytes and can move no more.
+    fn stall(&self, kernel: &mut Kernel, error: Error, done: usize) -> Result<usize> {
+        match self.if_refused(kernel, Err(error)) {
+            result if done == 0 => result,
+            block @ Err(Error::Block(_)) if !signal::is_interrupted(kernel) => block,
+            _ => Ok(done),
+        }
+    }
+}
+
 impl Socket {
+    /// `interest` is `IN` or `OUT`.
+    #[inline]
+    pub(super) fn begin_wait(
+        &self,
+        kernel: &Kernel,
+        interest: Events,
+        flags: MessageFlags,
+    ) -> Wait {
+        let Waiting { send_timeout, receive_timeout, low_water_bytes } = self.waiting.get();
+        let timeout = if interest == Events::IN { receive_timeout } else { send_timeout };
+        Wait {
+            channel: self.channel,
+            interest,
+            may_block: !flags.contains(MessageFlags::DONT_WAIT),
+            deadline: timeout.map(|timeout| Deadline::after(kernel, timeout)),
+            low_water_bytes,
+        }
+    }
+
+    /// Runs an operation that may block, with the same [`Wait`] in each attempt.
+    #[inline]
+    pub(super) fn with_wait<T>(
+        &self,
+        kernel: &mut Kernel,
+        interest: Events,
+        flags: MessageFlags,
+        attempt: impl FnOnce(&mut Kernel, &mut Wait) -> Result<T>,
+    ) -> Result<T> {
+        kernel.with_state(|kernel| Ok(self.begin_wait(kernel, interest, flags)), attempt)
+    }
+
     pub fn send(&self, kernel: &mut Kernel, message: &mut Outgoing) -> Result<usize> {
-        let result = match self.identity.kind {
-            SOCK_STREAM => self.send_stream(kernel, message),
-            _ => match self.endpoint.send(kernel, self, message) {
-                Err(Error::Errno(Errno::EAGAIN)) => {
-                    Err(self.wait(kernel, Events::OUT, message.flags))
-                }
-                result => result,
-            },
-        };
+        let result = self.with_wait(kernel, Events::OUT, message.flags, |kernel, wait| {
+            if self.identity.kind == SOCK_STREAM {
+                return self.send_stream(kernel, message, wait);
+            }
+            let sent = self.endpoint.send(kernel, self, message);
+            wait.if_refused(kernel, sent)
+        });
         if matches!(result, Err(Error::Errno(Errno::EPIPE)))
             && matches!(self.identity.kind, SOCK_STREAM | SOCK_SEQPACKET)
             && !message.flags.contains(MessageFlags::NO_SIGNAL)
@@ -39,48 +110,64 @@ impl Socket {
     }
 
     pub fn receive(&self, kernel: &mut Kernel, message: &mut Incoming) -> Result<usize> {
-        let is_aside = MessageFlags::OUT_OF_BAND | MessageFlags::ERROR_QUEUE;
-        if self.identity.kind == SOCK_STREAM && !message.flags.intersects(is_aside) {
-            return self.receive_stream(kernel, message);
+        let is_stream = self.identity.kind == SOCK_STREAM;
+        if message.flags.contains(MessageFlags::ERROR_QUEUE)
+            || (is_stream && message.flags.contains(MessageFlags::OUT_OF_BAND))
+        {
+            return self.endpoint.receive(kernel, self, message);
         }
-        let may_wait =
-            self.identity.kind != SOCK_STREAM && !message.flags.contains(MessageFlags::ERROR_QUEUE);
-        match self.endpoint.receive(kernel, self, message) {
-            Err(Error::Errno(Errno::EAGAIN)) if may_wait => {
-                Err(self.wait(kernel, Events::IN, message.flags))
+        self.with_wait(kernel, Events::IN, message.flags, |kernel, wait| {
+            if is_stream {
+                return self.receive_stream(kernel, message, wait);
             }
-            result => result,
-        }
+            let received = self.endpoint.receive(kernel, self, message);
+            wait.if_refused(kernel, received)
+        })
     }
 
-    fn send_stream(&self, kernel: &mut Kernel, message: &mut Outgoing) -> Result<usize> {
-        let mut done = resume(kernel, message.buffer);
+    fn send_stream(
+        &self,
+        kernel: &mut Kernel,
+        message: &mut Outgoing,
+        wait: &mut Wait,
+    ) -> Result<usize> {
+        let mut done = message.buffer.done();
         while done == 0 || !self.has_error(kernel) {
             if done > 0 {
                 message.control = &[];
             }
             match self.endpoint.send(kernel, self, message) {
                 Ok(bytes) => done += bytes,
-                Err(error) => return self.stall(kernel, error, done, Events::OUT, message.flags),
+                Err(error) => return wait.stall(kernel, error, done),
             }
             if message.buffer.remaining() == 0 {
                 break;
+            }
+            // TCP's timeout is for the whole call, and a Unix stream's for each piece.
+            if self.identity.family == AF_UNIX {
+                *wait = self.begin_wait(kernel, Events::OUT, message.flags);
             }
         }
         Ok(done)
     }
 
-    fn receive_stream(&self, kernel: &mut Kernel, message: &mut Incoming) -> Result<usize> {
+    fn receive_stream(
+        &self,
+        kernel: &mut Kernel,
+        message: &mut Incoming,
+        wait: &Wait,
+    ) -> Result<usize> {
+        let mut done = message.buffer.done();
+        let length = done + message.buffer.remaining();
         let enough = match message.flags.contains(MessageFlags::WAIT_ALL) {
-            true => message.buffer.remaining(),
-            false => message.buffer.remaining().min(self.waiting.get().low_water_bytes as usize),
+            true => length,
+            false => length.min(wait.low_water_bytes as usize),
         };
-        let mut done = resume(kernel, message.buffer);
         while done == 0 || !self.has_error(kernel) {
             match self.endpoint.receive(kernel, self, message) {
                 Ok(0) => break,
                 Ok(bytes) => done += bytes,
-                Err(error) => return self.stall(kernel, error, done, Events::IN, message.flags),
+                Err(error) => return wait.stall(kernel, error, done),
             }
             if done >= enough || message.is_complete {
                 break;
@@ -93,51 +180,4 @@ impl Socket {
     fn has_error(&self, kernel: &mut Kernel) -> bool {
         self.endpoint.readiness(kernel).contains(Events::ERR)
     }
-
-    /// What becomes of a transfer on a stream that has moved `done` bytes and can move no more.
-    fn stall(
-        &self,
-        kernel: &mut Kernel,
-        error: Error,
-        done: usize,
-        interest: Events,
-        flags: MessageFlags,
-    ) -> Result<usize> {
-        let error = match error {
-            Error::Errno(Errno::EAGAIN) => self.wait(kernel, interest, flags),
-            error => error,
-        };
-        match error {
-            _ if done == 0 => Err(error),
-            Error::Block(_) if !signal::is_interrupted(kernel) => {
-                kernel.call().progress = done as u64;
-                Err(error)
-            }
-            _ => Ok(done),
-        }
-    }
-
-    /// Blocks until `interest`, or gives `EAGAIN` if the call may not wait, or no longer.
-    pub(super) fn wait(&self, kernel: &mut Kernel, interest: Events, flags: MessageFlags) -> Error {
-        if flags.contains(MessageFlags::DONT_WAIT) {
-            return Errno::EAGAIN.into();
-        }
-        let Waiting { send_timeout, receive_timeout, .. } = self.waiting.get();
-        let timeout = if interest == Events::IN { receive_timeout } else { send_timeout };
-        let Some(timeout) = timeout else { return kernel.block_on(self.channel, interest) };
-        let deadline = kernel.deadline_after(timeout);
-        if kernel.now >= deadline {
-            return Errno::EAGAIN.into();
-        }
-        kernel.wait_on(self.channel, interest);
-        kernel.wake_at(deadline);
-        Error::Block(Interruption::Fails)
-    }
-}
-
-/// Skips what earlier attempts at the call have moved, and returns how much that is.
-fn resume(kernel: &mut Kernel, buffer: &mut Buffer) -> usize {
-    let done = core::mem::take(&mut kernel.call().progress) as usize;
-    buffer.skip(done);
-    done
 }

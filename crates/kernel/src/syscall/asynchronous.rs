@@ -3,7 +3,7 @@
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::content::sync_file;
-use super::timeout::Deadline;
+use super::timeout;
 use super::transfer::Direction::{Read, Write};
 use super::transfer::{single, vectored};
 use crate::file::{Completion, Completions, EventCounter};
@@ -165,7 +165,7 @@ fn io_getevents(
     into: UserPtr<Completion>,
     timeout: UserPtr<Timespec>,
 ) -> Outcome {
-    let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
+    let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     let completions = context_at(kernel, context)
         .and_then(|it| if (0..=most).contains(&least) { Ok(it) } else { Err(Errno::EINVAL) })?;
     let (channel, count) = (completions.channel, completions.queue.len().min(most as usize));
@@ -174,7 +174,7 @@ fn io_getevents(
         && (count == 0 || !signal::is_interrupted(kernel))
     {
         kernel.wait_on(channel, Events::IN);
-        return Err(deadline.block(kernel));
+        return Err(deadline.block_with_slack(kernel, Interruption::Fails));
     }
     let taken: Vec<_> = context_at(kernel, context)?.queue.range(..count).copied().collect();
     kernel.user.write_bytes(into.address(), taken.as_bytes())?;
@@ -192,5 +192,8 @@ fn io_pgetevents(
     mask: UserPtr<[u64; 2]>,
 ) -> Outcome {
     super::poll::mask_from_pair(kernel, mask)?;
-    io_getevents(kernel, context, least, most, into, timeout)
+    match io_getevents(kernel, context, least, most, into, timeout) {
+        Err(Error::Block(_)) => Err(Error::Block(Interruption::RestartsUnlessHandled)),
+        outcome => outcome,
+    }
 }

@@ -4,7 +4,7 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_TIME, TIMER_ABSTIME};
 
 use crate::prelude::*;
 use crate::signal;
-use crate::time::{Clock, Timespec, Timeval, Timex, set_calendar, set_discipline};
+use crate::time::{Clock, Deadline, Timespec, Timeval, Timex, set_calendar, set_discipline};
 
 syscalls![
     clock_gettime,
@@ -123,22 +123,23 @@ fn clock_nanosleep(
     left: UserPtr<Timespec>,
 ) -> Outcome {
     let is_absolute = flags & TIMER_ABSTIME != 0;
-    let clock = match Clock::for_waiting(kernel, id)? {
-        Clock::ThreadCpu(tid) if tid == kernel.tid() => return Err(Errno::EINVAL.into()),
-        clock if is_absolute => clock,
-        clock => clock.steady(),
-    };
-    if !kernel.call().has_blocked {
+    let deadline = kernel.call_deadline(|kernel| {
+        let clock = match Clock::for_waiting(kernel, id)? {
+            Clock::ThreadCpu(tid) if tid == kernel.tid() => return Err(Errno::EINVAL.into()),
+            clock if is_absolute => clock,
+            clock => clock.steady(),
+        };
         let start = if is_absolute { Span::ZERO } else { kernel.clock(clock) };
-        kernel.call().progress = (start + kernel.user.read(time)?.span()?).as_nanos();
-    }
-    let (end, now) = (Span::from_nanos(kernel.call().progress), kernel.clock(clock));
-    if end <= now {
+        Ok(Deadline::at(clock, start + kernel.user.read(time)?.span()?))
+    })?;
+    if deadline.has_passed(kernel) {
         return Ok(0);
     }
-    if !is_absolute && signal::is_interrupted(kernel) {
-        kernel.user.write_optional(left, &(end - now).into())?;
+    if is_absolute {
+        return Err(deadline.block_with_slack(kernel, Interruption::RestartsUnlessHandled));
     }
-    kernel.wake_at(kernel.instant_of(clock, end));
-    Err(Error::Block(Interruption::Fails))
+    if signal::is_interrupted(kernel) {
+        kernel.user.write_optional(left, &deadline.left(kernel).into())?;
+    }
+    Err(deadline.block_with_slack(kernel, Interruption::ResumesUnlessHandled))
 }

@@ -27,16 +27,18 @@ syscalls![
 
 fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> Outcome {
     let size = u64::try_from(size).map_err(|_| Errno::EINVAL)?;
-    let node = Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
-    let file =
-        node.regular().ok_or(if node.is_folder() { Errno::EISDIR } else { Errno::EINVAL })?;
-    node.require(kernel, Access::WRITE)?;
-    if node.is_running(kernel) {
-        return Err(Errno::ETXTBSY.into());
-    }
-    filesystem::leases::await_break(kernel, &node, O_WRONLY)?;
-    file.resize(kernel, size)?;
-    Ok(0)
+    let enter = |kernel: &mut Kernel| Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, 0);
+    kernel.with_state(enter, |kernel, node| {
+        let file =
+            node.regular().ok_or(if node.is_folder() { Errno::EISDIR } else { Errno::EINVAL })?;
+        node.require(kernel, Access::WRITE)?;
+        if node.is_running(kernel) {
+            return Err(Errno::ETXTBSY.into());
+        }
+        filesystem::leases::await_break(kernel, node, O_WRONLY)?;
+        file.resize(kernel, size)?;
+        Ok(0)
+    })
 }
 
 fn ftruncate(kernel: &mut Kernel, fd: Fd, size: i64) -> Outcome {

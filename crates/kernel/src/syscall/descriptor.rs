@@ -10,7 +10,7 @@ use crate::file::{Descriptor, Pipe};
 use crate::filesystem;
 use crate::prelude::*;
 use crate::signal::Signal;
-use crate::socket;
+use crate::socket::Lingering;
 
 syscalls![close, close_range, dup, dup2, dup3, fcntl, ioctl];
 
@@ -20,10 +20,30 @@ const CLOSE_RANGE_CLOEXEC: u32 = 4;
 /// What `F_SETFL` changes, besides `O_ASYNC`.
 const STATUS_FLAGS: u32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
-fn close(kernel: &mut Kernel, fd: Fd) -> Outcome {
-    socket::linger(kernel, fd)?;
+/// Runs `close`, which closes descriptors with [`close_lingering`], once. Then waits for the sockets
+/// that it has left lingering, and returns its result.
+#[inline]
+fn closing(
+    kernel: &mut Kernel,
+    close: impl FnOnce(&mut Kernel, &mut Vec<Lingering>) -> Outcome,
+) -> Outcome {
+    let enter = |kernel: &mut Kernel| {
+        let mut lingering = Vec::new();
+        Ok((close(kernel, &mut lingering)?, lingering))
+    };
+    kernel.with_state(enter, |kernel, (result, lingering)| {
+        lingering.iter().try_for_each(|socket| socket.wait(kernel)).map(|()| *result)
+    })
+}
+
+fn close_lingering(kernel: &mut Kernel, fd: Fd, lingering: &mut Vec<Lingering>) -> Outcome {
+    lingering.extend(Lingering::begin(kernel, fd));
     kernel.close(fd)?;
     Ok(0)
+}
+
+fn close(kernel: &mut Kernel, fd: Fd) -> Outcome {
+    closing(kernel, |kernel, lingering| close_lingering(kernel, fd, lingering))
 }
 
 fn close_range(kernel: &mut Kernel, first: Fd, last: Fd, flags: u32) -> Outcome {
@@ -37,15 +57,17 @@ fn close_range(kernel: &mut Kernel, first: Fd, last: Fd, flags: u32) -> Outcome 
         }
         kernel.unshare_descriptors(kernel.pid());
     }
-    let open = kernel.process().descriptors.iter().map(|(fd, _)| fd);
-    for fd in open.filter(|fd| range.contains(&(fd.0 as u32))).collect::<Vec<_>>() {
-        if flags & CLOSE_RANGE_CLOEXEC != 0 {
-            set_close_on_exec(kernel, fd, true)?
-        } else {
-            close(kernel, fd)?
-        };
-    }
-    Ok(0)
+    closing(kernel, |kernel, lingering| {
+        let open = kernel.process().descriptors.iter().map(|(fd, _)| fd);
+        for fd in open.filter(|fd| range.contains(&(fd.0 as u32))).collect::<Vec<_>>() {
+            if flags & CLOSE_RANGE_CLOEXEC != 0 {
+                set_close_on_exec(kernel, fd, true)?
+            } else {
+                close_lingering(kernel, fd, lingering)?
+            };
+        }
+        Ok(0)
+    })
 }
 
 fn set_close_on_exec(kernel: &mut Kernel, fd: Fd, close_on_exec: bool) -> Outcome {
@@ -79,7 +101,13 @@ fn dup3(kernel: &mut Kernel, old: Fd, new: Fd, flags: u32) -> Outcome {
         return Err(Errno::EBADF.into());
     }
     let file = kernel.file(old)?;
-    duplicate(kernel, file, new, flags != 0)
+    closing(kernel, |kernel, lingering| {
+        if kernel.process().descriptors.is_reserved(new) {
+            return Err(Errno::EBUSY.into());
+        }
+        lingering.extend(Lingering::begin(kernel, new));
+        duplicate(kernel, file, new, flags != 0)
+    })
 }
 
 /// Commands that take no argument leave rubbish in its register, which the trace shows. It is the

@@ -2,11 +2,11 @@
 
 use linux_raw_sys::general::*;
 
-use super::timeout::Deadline;
+use super::timeout;
 use crate::file::{Epoll, EpollEvent};
 use crate::prelude::*;
 use crate::signal::{self, SignalSet};
-use crate::time::Timespec;
+use crate::time::{Deadline, Timespec};
 
 syscalls![epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait, epoll_pwait2];
 
@@ -69,7 +69,9 @@ fn wait(
     }
     let (_, epoll) = kernel.object_at::<Epoll>(fd)?;
     match epoll.collect(kernel, events, most as usize)? {
-        0 if !deadline.has_passed(kernel) => Err(deadline.block(kernel)),
+        0 if !deadline.has_passed(kernel) => {
+            Err(deadline.block_with_slack(kernel, Interruption::Fails))
+        }
         count => Ok(count as u64),
     }
 }
@@ -81,7 +83,7 @@ fn epoll_wait(
     most: i32,
     timeout_ms: i32,
 ) -> Outcome {
-    let deadline = Deadline::after_millis(kernel, timeout_ms);
+    let deadline = timeout::after_millis(kernel, timeout_ms)?;
     wait(kernel, fd, events, most, deadline)
 }
 
@@ -107,7 +109,7 @@ fn epoll_pwait2(
     mask: UserPtr<SignalSet>,
     mask_bytes: usize,
 ) -> Outcome {
-    let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
+    let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     signal::mask_during_call(kernel, mask, mask_bytes)?;
     wait(kernel, fd, events, most, deadline)
 }

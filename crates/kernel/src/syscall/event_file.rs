@@ -70,7 +70,7 @@ fn timerfd_settime(
         interval,
         flags & TFD_TIMER_ABSTIME != 0,
         flags & TFD_TIMER_CANCEL_ON_SET != 0,
-    );
+    )?;
     kernel.user.write_optional(old, &previous)?;
     Ok(0)
 }

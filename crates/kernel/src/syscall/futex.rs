@@ -2,10 +2,11 @@
 
 use linux_raw_sys::general as linux;
 
+use super::timeout;
 use crate::prelude::*;
 use crate::task::futex::robust::Head;
-use crate::task::futex::{self as queue, ANY_BITS, Timeout, Word, inherit};
-use crate::time::{Clock, Timespec};
+use crate::task::futex::{self as queue, ANY_BITS, Word, inherit};
+use crate::time::{Clock, Deadline, Timespec};
 
 syscalls![futex, futex_waitv, set_robust_list, get_robust_list];
 
@@ -35,10 +36,7 @@ fn futex(
 }
 
 fn attempt(kernel: &mut Kernel, call: impl FnOnce(&mut Kernel) -> Outcome) -> Outcome {
-    if let Some(result) = queue::take_result(kernel) {
-        return Ok(result);
-    }
-    let outcome = call(kernel);
+    let outcome = queue::resume(kernel).unwrap_or_else(|| call(kernel));
     if let Err(Error::Errno(_)) = outcome {
         queue::cancel(kernel);
     }
@@ -56,8 +54,8 @@ fn operate(kernel: &mut Kernel, request: &Request) -> Outcome {
         linux::FUTEX_WAIT_BITSET | linux::FUTEX_WAKE_BITSET if last == 0 => {
             Err(Errno::EINVAL.into())
         }
-        linux::FUTEX_WAIT => wait(kernel, word, value, ANY_BITS, timeout),
-        linux::FUTEX_WAIT_BITSET => wait(kernel, word, value, last, timeout),
+        linux::FUTEX_WAIT => wait(kernel, word, ANY_BITS, timeout, request),
+        linux::FUTEX_WAIT_BITSET => wait(kernel, word, last, timeout, request),
         linux::FUTEX_WAKE => queue::wake(kernel, word, ANY_BITS, value),
         linux::FUTEX_WAKE_BITSET => queue::wake(kernel, word, last, value),
         linux::FUTEX_WAKE_OP => {
@@ -78,7 +76,7 @@ fn operate(kernel: &mut Kernel, request: &Request) -> Outcome {
     }
 }
 
-fn read_timeout(kernel: &mut Kernel, command: u32, request: &Request) -> Result<Timeout> {
+fn read_timeout(kernel: &mut Kernel, command: u32, request: &Request) -> Result<Deadline> {
     let wants_calendar = request.operation & linux::FUTEX_CLOCK_REALTIME != 0;
     let clock = match command {
         linux::FUTEX_WAIT_BITSET | linux::FUTEX_WAIT_REQUEUE_PI | linux::FUTEX_LOCK_PI2 => {
@@ -87,21 +85,26 @@ fn read_timeout(kernel: &mut Kernel, command: u32, request: &Request) -> Result<
         _ if wants_calendar => return Err(Errno::ENOSYS.into()),
         linux::FUTEX_LOCK_PI => Some(Clock::Calendar),
         linux::FUTEX_WAIT => None,
-        _ => return Ok(Timeout::None),
+        _ => return Ok(Deadline::NEVER),
     };
-    Ok(match (super::timeout::read(kernel, UserPtr::new(request.timeout))?, clock) {
-        (None, _) => Timeout::None,
-        (Some(span), None) => Timeout::After(span),
-        (Some(reading), Some(clock)) => Timeout::At(clock, reading),
-    })
+    match clock {
+        None => timeout::after(kernel, UserPtr::new(request.timeout), Timespec::span),
+        Some(clock) => timeout::at(kernel, clock, UserPtr::new(request.timeout)),
+    }
 }
 
-fn wait(kernel: &mut Kernel, word: Word, value: i32, bits: u32, timeout: Timeout) -> Outcome {
-    let interruption = match timeout {
-        Timeout::None => Interruption::Restartable,
-        _ => Interruption::Fails,
+fn wait(
+    kernel: &mut Kernel,
+    word: Word,
+    bits: u32,
+    deadline: Deadline,
+    request: &Request,
+) -> Outcome {
+    let interruption = match request.timeout {
+        0 => Interruption::Restartable,
+        _ => Interruption::ResumesUnlessHandled,
     };
-    queue::wait(kernel, &[(word, value as u32)], bits, timeout, interruption)
+    queue::wait(kernel, &[(word, request.value as u32)], bits, deadline, interruption)
 }
 
 fn requeue(kernel: &mut Kernel, command: u32, from: Word, to: Word, request: &Request) -> Outcome {
@@ -177,10 +180,10 @@ fn futex_waitv(
         {
             return Err(Errno::EINVAL.into());
         }
-        let timeout = match (super::timeout::read(kernel, timeout)?, clock as u32) {
-            (None, _) => Timeout::None,
-            (Some(time), linux::CLOCK_REALTIME) => Timeout::At(Clock::Calendar, time),
-            (Some(time), linux::CLOCK_MONOTONIC) => Timeout::At(Clock::Monotonic, time),
+        let timeout = match clock as u32 {
+            _ if timeout.is_null() => Deadline::NEVER,
+            linux::CLOCK_REALTIME => timeout::at(kernel, Clock::Calendar, timeout)?,
+            linux::CLOCK_MONOTONIC => timeout::at(kernel, Clock::Monotonic, timeout)?,
             _ => return Err(Errno::EINVAL.into()),
         };
         let waiters = kernel.user.read_array(waiters, count as usize)?;

@@ -4,13 +4,13 @@ use linux_raw_sys::general::{
     O_ACCMODE, O_CREAT, O_NONBLOCK, O_RDONLY, O_WRONLY, SIGEV_NONE, SIGEV_SIGNAL, SIGEV_THREAD,
 };
 
-use super::timeout::{self, Deadline};
+use super::timeout;
 use crate::ipc::named::{self, Attributes, Subscriber};
 use crate::ipc::semaphores::{self, Operation};
 use crate::ipc::{Kind, messages, shared};
 use crate::prelude::*;
 use crate::signal::{Signal, SignalEvent};
-use crate::time::{Clock, Timespec};
+use crate::time::{Clock, Deadline, Timespec};
 
 syscalls![
     shmget,
@@ -89,13 +89,14 @@ fn semtimedop(
     count: i32,
     timeout: UserPtr<Timespec>,
 ) -> Outcome {
-    let operations = match count {
-        0 => return Err(Errno::EINVAL.into()),
-        1..=500 => kernel.user.read_array(operations, count as usize)?,
-        _ => return Err(Errno::E2BIG.into()),
-    };
-    let Deadline(deadline) = Deadline::read(kernel, timeout, Timespec::span)?;
-    semaphores::operate(kernel, id, operations, deadline)
+    semaphores::operate(kernel, id, |kernel| {
+        let operations = match count {
+            0 => return Err(Errno::EINVAL.into()),
+            1..=500 => kernel.user.read_array(operations, count as usize)?,
+            _ => return Err(Errno::E2BIG.into()),
+        };
+        Ok((operations, timeout::after(kernel, timeout, Timespec::span)?))
+    })
 }
 
 fn semctl(kernel: &mut Kernel, id: i32, index: i32, command: i32, argument: u64) -> Outcome {
@@ -199,28 +200,20 @@ fn named_queue(kernel: &mut Kernel, fd: Fd) -> Result<(FileId, Rc<named::Queue>)
     Ok((file, kernel.files[file].object_as().ok_or(Errno::EBADF)?))
 }
 
-/// Tries `transfer` on a queue that was not opened as `wrong_mode`, waiting until `deadline`.
-fn exchange(
+/// The queue, unless it was opened as `wrong_mode`, and until when the call may wait for it.
+fn queue_and_deadline(
     kernel: &mut Kernel,
     fd: Fd,
     wrong_mode: u32,
     deadline: UserPtr<Timespec>,
-    transfer: impl FnOnce(&mut Kernel, &named::Queue) -> Result<Option<u64>>,
-) -> Outcome {
-    let deadline = timeout::read(kernel, deadline)?.unwrap_or(Span::MAX);
+) -> Result<(Rc<named::Queue>, Option<Deadline>)> {
+    let deadline = timeout::at(kernel, Clock::Calendar, deadline)?;
     let (file, queue) = named_queue(kernel, fd)?;
     if kernel.files[file].flags & O_ACCMODE == wrong_mode {
         return Err(Errno::EBADF.into());
     }
-    match transfer(kernel, &queue)? {
-        Some(result) => Ok(result),
-        None if kernel.files[file].is_nonblocking() => Err(Errno::EAGAIN.into()),
-        None if deadline <= kernel.calendar() => Err(Errno::ETIMEDOUT.into()),
-        None => {
-            kernel.wake_at(kernel.instant_of(Clock::Calendar, deadline));
-            Err(Error::Block(Interruption::Restartable))
-        }
-    }
+    let may_wait = kernel.call().has_blocked || !kernel.files[file].is_nonblocking();
+    Ok((queue, may_wait.then_some(deadline)))
 }
 
 fn mq_timedsend(
@@ -234,9 +227,8 @@ fn mq_timedsend(
     if !(0..32_768).contains(&priority) {
         return Err(Errno::EINVAL.into());
     }
-    exchange(kernel, fd, O_RDONLY, deadline, |kernel, queue| {
-        queue.send(kernel, from, bytes, priority as u32)
-    })
+    let (queue, deadline) = queue_and_deadline(kernel, fd, O_RDONLY, deadline)?;
+    queue.send(kernel, from, bytes, priority as u32, deadline)
 }
 
 fn mq_timedreceive(
@@ -247,9 +239,8 @@ fn mq_timedreceive(
     priority: UserPtr<u32>,
     deadline: UserPtr<Timespec>,
 ) -> Outcome {
-    exchange(kernel, fd, O_WRONLY, deadline, |kernel, queue| {
-        queue.receive(kernel, into, room, priority)
-    })
+    let (queue, deadline) = queue_and_deadline(kernel, fd, O_WRONLY, deadline)?;
+    queue.receive(kernel, into, room, priority, deadline)
 }
 
 fn mq_notify(kernel: &mut Kernel, fd: Fd, event: UserPtr<SignalEvent>) -> Outcome {

@@ -3,10 +3,11 @@
 use core::mem::offset_of;
 
 use super::socket::{MOST_ADDRESS_BYTES, count_of, read_address, socket_of, write_address};
+use super::timeout;
 use crate::prelude::*;
 use crate::signal;
-use crate::socket::{Incoming, MessageFlags, Outgoing, Socket};
-use crate::time::Timespec;
+use crate::socket::{Address, Incoming, MessageFlags, Outgoing, Socket};
+use crate::time::{Deadline, Timespec};
 use crate::user::IoVec;
 
 syscalls![sendto, recvfrom, sendmsg, recvmsg, sendmmsg, recvmmsg];
@@ -15,6 +16,8 @@ syscalls![sendto, recvfrom, sendmsg, recvmsg, sendmmsg, recvmmsg];
 const MOST_PARTS: usize = 1024;
 /// Linux's `net.core.optmem_max`.
 const MOST_CONTROL_BYTES: usize = 128 << 10;
+/// What it takes Linux to receive a message, after which it looks at the timeout of `recvmmsg`.
+const RECEIVING_TIME: Span = Span::from_micros(1);
 
 /// `struct msghdr`.
 #[derive(FromBytes, IntoBytes)]
@@ -72,13 +75,14 @@ fn sendto(
     address_length: i32,
 ) -> Outcome {
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
-    let destination = match address.is_null() {
-        true => Default::default(),
-        false => read_address(kernel, address, address_length)?,
+    let enter = |kernel: &mut Kernel| {
+        let destination = match address.is_null() {
+            true => Address::new(),
+            false => read_address(kernel, address, address_length)?,
+        };
+        Ok(Sending { buffer: Buffer::new(data, length), flags, destination, control: Vec::new() })
     };
-    let buffer = &mut Buffer::new(data, length);
-    let mut message = Outgoing { destination: &destination, ..Outgoing::new(buffer, flags) };
-    Ok(socket.send(kernel, &mut message)? as u64)
+    kernel.with_state(enter, |kernel, sending| Ok(sending.attempt(kernel, &socket)?.bytes as u64))
 }
 
 fn recvfrom(
@@ -91,13 +95,17 @@ fn recvfrom(
     address_length: UserPtr<i32>,
 ) -> Outcome {
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
-    let buffer = &mut Buffer::new(data, length);
-    let mut message = Incoming::new(buffer, flags);
-    let received = socket.receive(kernel, &mut message)?;
-    if !address.is_null() {
-        write_address(kernel, &message.source, address, address_length)?;
-    }
-    Ok(received as u64)
+    kernel.with_state(
+        |_| Ok((Buffer::new(data, length), flags)),
+        |kernel, (buffer, flags)| {
+            let mut message = Incoming::new(buffer, *flags);
+            let received = socket.receive(kernel, &mut message)?;
+            if !address.is_null() {
+                write_address(kernel, &message.source, address, address_length)?;
+            }
+            Ok(received as u64)
+        },
+    )
 }
 
 fn sendmsg(kernel: &mut Kernel, fd: Fd, header: UserPtr<Header>, flags: u32) -> Outcome {
@@ -132,10 +140,7 @@ fn recvmmsg(
     flags: u32,
     timeout: UserPtr<Timespec>,
 ) -> Outcome {
-    let deadline = match kernel.user.read_optional(timeout)? {
-        Some(timeout) => kernel.deadline_after(timeout.span()?),
-        None => Instant::NEVER,
-    };
+    let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     let received = run_batch(kernel, entries, count, |kernel, header, index| {
         let has_enough = index > 0 && flags.contains(MessageFlags::WAIT_FOR_ONE);
@@ -143,9 +148,10 @@ fn recvmmsg(
         let moved = receive_message(kernel, &socket, header, flags)?;
         // An error that is waiting is left for the next call, which has nothing else to report.
         let has_error = socket.endpoint.readiness(kernel).contains(Events::ERR);
-        Ok(Moved { ends_batch: has_error || kernel.now >= deadline, ..moved })
+        let is_late = deadline != Deadline::NEVER && deadline.left(kernel) <= RECEIVING_TIME;
+        Ok(Moved { ends_batch: has_error || is_late, ..moved })
     })?;
-    kernel.user.write_optional(timeout, &(deadline - kernel.now).into())?;
+    kernel.user.write_optional(timeout, &(deadline.left(kernel) - RECEIVING_TIME).into())?;
     Ok(received)
 }
 
@@ -155,37 +161,52 @@ struct Moved {
 }
 
 /// Moves messages in order. An error is reported only if it comes first.
-///
-/// While the call is blocked, the high half of its progress counts the messages that are done.
-/// The low half is the present message's.
 fn run_batch(
     kernel: &mut Kernel,
     entries: UserPtr<BatchEntry>,
     count: i32,
     mut transfer: impl FnMut(&mut Kernel, UserPtr<Header>, usize) -> Result<Moved>,
 ) -> Outcome {
-    let mut done = (kernel.call().progress >> 32) as usize;
-    kernel.call().progress &= u64::from(u32::MAX);
-    while done < (count as u32 as usize).min(MOST_PARTS) {
-        let entry = entries.at(done);
-        let moved = match transfer(kernel, entry.cast(), done) {
-            Ok(moved) => moved,
-            Err(Error::Errno(_)) if done > 0 => break,
-            Err(Error::Block(_)) if done > 0 && signal::is_interrupted(kernel) => {
-                break;
+    kernel.with_state(
+        |_| Ok(0),
+        |kernel, done: &mut usize| {
+            while *done < (count as u32 as usize).min(MOST_PARTS) {
+                let entry = entries.at(*done);
+                let moved = match transfer(kernel, entry.cast(), *done) {
+                    Ok(moved) => moved,
+                    Err(Error::Errno(_)) if *done > 0 => break,
+                    Err(Error::Block(_)) if *done > 0 && signal::is_interrupted(kernel) => break,
+                    Err(error) => return Err(error),
+                };
+                kernel
+                    .user
+                    .write(field(entry, offset_of!(BatchEntry, length)), &(moved.bytes as u32))?;
+                *done += 1;
+                if moved.ends_batch {
+                    break;
+                }
             }
-            Err(error) => {
-                kernel.call().progress |= (done as u64) << 32;
-                return Err(error);
-            }
-        };
-        kernel.user.write(field(entry, offset_of!(BatchEntry, length)), &(moved.bytes as u32))?;
-        done += 1;
-        if moved.ends_batch {
-            break;
-        }
+            Ok(*done as u64)
+        },
+    )
+}
+
+/// A message to be sent, as the call first read it.
+struct Sending {
+    buffer: Buffer,
+    flags: MessageFlags,
+    destination: Address,
+    control: Vec<u8>,
+}
+
+impl Sending {
+    #[inline]
+    fn attempt(&mut self, kernel: &mut Kernel, socket: &Socket) -> Result<Moved> {
+        let Self { buffer, flags, destination, control } = self;
+        let bytes =
+            socket.send(kernel, &mut Outgoing { buffer, flags: *flags, destination, control })?;
+        Ok(Moved { bytes, ends_batch: buffer.remaining() > 0 })
     }
-    Ok(done as u64)
 }
 
 fn send_message(
@@ -194,16 +215,16 @@ fn send_message(
     pointer: UserPtr<Header>,
     flags: MessageFlags,
 ) -> Result<Moved> {
-    let (header, mut buffer) = Header::read(kernel, pointer)?;
-    let destination = read_address(kernel, header.name, header.name_length)?;
-    if header.control_length > MOST_CONTROL_BYTES {
-        return Err(Errno::ENOBUFS.into());
-    }
-    let control = kernel.user.read_array(header.control, header.control_length)?;
-    let mut message =
-        Outgoing { buffer: &mut buffer, flags, destination: &destination, control: &control };
-    let bytes = socket.send(kernel, &mut message)?;
-    Ok(Moved { bytes, ends_batch: buffer.remaining() > 0 })
+    let enter = |kernel: &mut Kernel| {
+        let (header, buffer) = Header::read(kernel, pointer)?;
+        let destination = read_address(kernel, header.name, header.name_length)?;
+        if header.control_length > MOST_CONTROL_BYTES {
+            return Err(Errno::ENOBUFS.into());
+        }
+        let control = kernel.user.read_array(header.control, header.control_length)?;
+        Ok(Sending { buffer, flags, destination, control })
+    };
+    kernel.with_state(enter, |kernel, sending| sending.attempt(kernel, socket))
 }
 
 fn receive_message(
@@ -212,20 +233,24 @@ fn receive_message(
     pointer: UserPtr<Header>,
     flags: MessageFlags,
 ) -> Result<Moved> {
-    let (header, mut buffer) = Header::read(kernel, pointer)?;
-    let mut message = Incoming::new(&mut buffer, flags);
-    if !header.control.is_null() {
-        message.control.room = header.control_length;
-    }
-    let bytes = socket.receive(kernel, &mut message)?;
-    if !header.name.is_null() {
-        let length = field(pointer, offset_of!(Header, name_length));
-        write_address(kernel, &message.source, header.name, length)?;
-    }
-    let Incoming { control, mut result_flags, .. } = message;
-    result_flags.set(MessageFlags::CONTROL_TRUNCATED, control.is_truncated);
-    kernel.user.write_bytes(header.control.address(), &control.bytes)?;
-    kernel.user.write(field(pointer, offset_of!(Header, control_length)), &control.bytes.len())?;
-    kernel.user.write(field(pointer, offset_of!(Header, flags)), &result_flags.bits())?;
-    Ok(Moved { bytes, ends_batch: false })
+    let enter = |kernel: &mut Kernel| Ok((Header::read(kernel, pointer)?, flags));
+    kernel.with_state(enter, |kernel, ((header, buffer), flags)| {
+        let mut message = Incoming::new(buffer, *flags);
+        if !header.control.is_null() {
+            message.control.room = header.control_length;
+        }
+        let bytes = socket.receive(kernel, &mut message)?;
+        if !header.name.is_null() {
+            let length = field(pointer, offset_of!(Header, name_length));
+            write_address(kernel, &message.source, header.name, length)?;
+        }
+        let Incoming { control, mut result_flags, .. } = message;
+        result_flags.set(MessageFlags::CONTROL_TRUNCATED, control.is_truncated);
+        kernel.user.write_bytes(header.control.address(), &control.bytes)?;
+        kernel
+            .user
+            .write(field(pointer, offset_of!(Header, control_length)), &control.bytes.len())?;
+        kernel.user.write(field(pointer, offset_of!(Header, flags)), &result_flags.bits())?;
+        Ok(Moved { bytes, ends_batch: false })
+    })
 }

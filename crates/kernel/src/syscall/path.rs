@@ -89,10 +89,14 @@ fn open_as(kernel: &mut Kernel, fd: Fd, path: Text, opening: Opening) -> Outcome
     if is_bad_tmpfile || flags & O_CREAT != 0 && flags & O_DIRECTORY != 0 {
         return Err(Errno::EINVAL.into());
     }
-    let path = kernel.user.read_path(path)?;
-    kernel.free_descriptor(0)?;
-    let file = opening.open(kernel, fd, &path)?;
-    Ok(kernel.install(file, flags & O_CLOEXEC != 0)?.0 as u64)
+    kernel.with_state(
+        |kernel| kernel.user.read_path(path),
+        |kernel, path| {
+            kernel.install_when_opened(flags & O_CLOEXEC != 0, |kernel| {
+                opening.open(kernel, fd, path)
+            })
+        },
+    )
 }
 
 fn access(kernel: &mut Kernel, path: Text, mode: u32) -> Outcome {

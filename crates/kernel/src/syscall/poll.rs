@@ -1,12 +1,15 @@
-//! `poll` and `select`. Each attempt asks every file, and if it blocks, watches them all.
+//! `poll` and `select`.
+//!
+//! As on Linux, each attempt asks the files that the descriptors name by then, but only those that
+//! they named at first can wake the call, and it keeps those open until it ends.
 
 use linux_raw_sys::general::O_PATH;
 
-use super::timeout::Deadline;
+use super::timeout;
 use crate::file::Descriptor;
 use crate::prelude::*;
 use crate::signal::{self, SignalSet};
-use crate::time::{Timespec, Timeval};
+use crate::time::{Deadline, Timespec, Timeval};
 
 syscalls![poll, ppoll, select, pselect6];
 
@@ -17,43 +20,60 @@ const SET_EVENTS: [Events; 3] = [
     Events::PRI,
 ];
 
-impl Deadline {
-    /// What an attempt comes to that found `ready` descriptors. `None` if it is to wait.
-    fn conclude(self, kernel: &mut Kernel, ready: usize) -> Option<Outcome> {
-        match ready {
-            0 if signal::is_interrupted(kernel) => Some(Err(Errno::EINTR.into())),
-            0 if !self.has_passed(kernel) => None,
-            _ => Some(Ok(ready as u64)),
-        }
-    }
+/// Whether a call that has found nothing ready returns 0. A signal goes before the timeout.
+fn has_timed_out(kernel: &mut Kernel, deadline: Deadline) -> bool {
+    deadline.has_passed(kernel) && !signal::is_interrupted(kernel)
+}
 
-    /// Tells the caller how much time is left, once the call has ended.
-    fn report<T: From<Span> + IntoBytes + Immutable>(
-        self,
-        kernel: &mut Kernel,
-        timeout: UserPtr<T>,
-        outcome: Outcome,
-    ) -> Outcome {
-        if !matches!(outcome, Err(Error::Block(_))) {
-            let _it_may_be_read_only =
-                kernel.user.write_optional(timeout, &(self.0 - kernel.now).into());
-        }
-        outcome
+/// Tells the caller how much time is left, unless the call goes on waiting. A call that starts anew
+/// after a stop reads that as its timeout.
+fn report_time_left<T: From<Span> + IntoBytes + Immutable>(
+    kernel: &mut Kernel,
+    deadline: Deadline,
+    timeout: UserPtr<T>,
+    outcome: Outcome,
+) -> Outcome {
+    if !matches!(outcome, Err(Error::Block(_))) || signal::is_interrupted(kernel) {
+        let _it_may_be_read_only =
+            kernel.user.write_optional(timeout, &deadline.left(kernel).into());
     }
+    outcome
+}
+
+/// Not [`Kernel::usable_file`], which would give the file that `fd` named in the first attempt.
+fn present_file(kernel: &mut Kernel, fd: Fd) -> Option<FileId> {
+    let Descriptor { file, .. } = kernel.process().descriptors.get(fd).ok()?;
+    (kernel.files[file].flags & O_PATH == 0).then_some(file)
 }
 
 /// Which of `interest` hold for `fd`, or `NVAL`.
 fn examine(kernel: &mut Kernel, fd: Fd, interest: Events) -> Events {
-    // Not `usable_file`, which would keep the first file open for as long as the call waits.
-    let file = match kernel.process().descriptors.get(fd) {
-        Ok(Descriptor { file, .. }) if kernel.files[file].flags & O_PATH == 0 => file,
-        _ => return Events::NVAL,
+    let Some(file) = present_file(kernel, fd) else { return Events::NVAL };
+    kernel.files[file].object.clone().readiness(kernel, file) & interest
+}
+
+/// What can wake the call.
+struct Watched(Vec<(Channel, Events)>);
+
+fn sleep(
+    kernel: &mut Kernel,
+    interests: impl Iterator<Item = (Fd, Events)>,
+    deadline: Deadline,
+    interruption: Interruption,
+) -> Outcome {
+    let watch = |kernel: &mut Kernel, (fd, interest)| {
+        let file = present_file(kernel, fd)?;
+        let channel = kernel.files[file].object.channel()?;
+        kernel.hold_file(file);
+        Some((channel, interest))
     };
-    let object = kernel.files[file].object.clone();
-    if let Some(channel) = object.channel() {
-        kernel.wait_on(channel, interest);
-    }
-    object.readiness(kernel, file) & interest
+    kernel.with_state(
+        |kernel| Ok(Watched(interests.filter_map(|wanted| watch(kernel, wanted)).collect())),
+        |kernel, Watched(watched)| {
+            watched.iter().for_each(|&(channel, interest)| kernel.wait_on(channel, interest));
+            Err(deadline.block_with_slack(kernel, interruption))
+        },
+    )
 }
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -64,30 +84,57 @@ struct PollEntry {
     found: u16,
 }
 
+impl PollEntry {
+    fn interest(&self) -> Events {
+        Events::from_bits_truncate(self.wanted.into()) | Events::ERR | Events::HUP
+    }
+}
+
 fn poll_until(
     kernel: &mut Kernel,
     at: UserPtr<PollEntry>,
     count: i32,
     deadline: Deadline,
+    interruption: Interruption,
 ) -> Outcome {
-    if count as u32 as usize > kernel.process().descriptor_limit() {
-        return Err(Errno::EINVAL.into());
+    let enter = |kernel: &mut Kernel| {
+        if count as u32 as usize > kernel.process().descriptor_limit() {
+            return Err(Errno::EINVAL.into());
+        }
+        Ok(kernel.user.read_array(at, count as usize)?)
+    };
+    kernel.with_state(enter, |kernel, entries| {
+        for entry in entries.iter_mut() {
+            entry.found = match entry.fd.0 {
+                ..0 => 0,
+                _ => examine(kernel, entry.fd, entry.interest()).bits() as u16,
+            };
+        }
+        let ready = entries.iter().filter(|entry| entry.found != 0).count();
+        let has_ended = ready > 0 || has_timed_out(kernel, deadline);
+        if has_ended || signal::is_interrupted(kernel) {
+            write_findings(kernel, at, entries)?;
+        }
+        if has_ended {
+            return Ok(ready as u64);
+        }
+        sleep(kernel, entries.iter().map(|it| (it.fd, it.interest())), deadline, interruption)
+    })
+}
+
+/// Only `revents` is the kernel's to write: another thread may have changed the rest meanwhile.
+fn write_findings(kernel: &mut Kernel, at: UserPtr<PollEntry>, found: &[PollEntry]) -> Result<()> {
+    if !kernel.call().has_blocked {
+        return Ok(kernel.user.write_bytes(at.address(), found.as_bytes())?);
     }
-    let mut entries = kernel.user.read_array(at, count as usize)?;
-    for entry in &mut entries {
-        let interest = Events::from_bits_truncate(entry.wanted.into()) | Events::ERR | Events::HUP;
-        entry.found =
-            if entry.fd.0 < 0 { 0 } else { examine(kernel, entry.fd, interest).bits() as u16 };
-    }
-    let ready = entries.iter().filter(|entry| entry.found != 0).count();
-    let outcome = deadline.conclude(kernel, ready).ok_or_else(|| deadline.block(kernel))?;
-    kernel.user.write_bytes(at.address(), entries.as_bytes())?;
-    outcome
+    let mut entries = kernel.user.read_array(at, found.len())?;
+    entries.iter_mut().zip(found).for_each(|(entry, found)| entry.found = found.found);
+    Ok(kernel.user.write_bytes(at.address(), entries.as_bytes())?)
 }
 
 fn poll(kernel: &mut Kernel, entries: UserPtr<PollEntry>, count: i32, timeout_ms: i32) -> Outcome {
-    let deadline = Deadline::after_millis(kernel, timeout_ms);
-    poll_until(kernel, entries, count, deadline)
+    let deadline = timeout::after_millis(kernel, timeout_ms)?;
+    poll_until(kernel, entries, count, deadline, Interruption::ResumesUnlessHandled)
 }
 
 fn ppoll(
@@ -98,10 +145,46 @@ fn ppoll(
     mask: UserPtr<SignalSet>,
     mask_bytes: usize,
 ) -> Outcome {
-    let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
+    let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     signal::mask_during_call(kernel, mask, mask_bytes)?;
-    let outcome = poll_until(kernel, entries, count, deadline);
-    deadline.report(kernel, timeout, outcome)
+    let outcome = poll_until(kernel, entries, count, deadline, Interruption::RestartsUnlessHandled);
+    report_time_left(kernel, deadline, timeout, outcome)
+}
+
+/// One of the three sets of `select`: a bit for each descriptor. It is empty if it wasn't given.
+struct FdSet(Vec<u64>);
+
+impl FdSet {
+    fn read(kernel: &Kernel, at: UserPtr<u64>, limit: usize) -> Result<Self> {
+        if at.is_null() {
+            return Ok(Self(Vec::new()));
+        }
+        let mut words = kernel.user.read_array(at, limit.div_ceil(64))?;
+        if let Some(last) = words.get_mut(limit / 64) {
+            *last &= (1 << (limit % 64)) - 1;
+        }
+        Ok(Self(words))
+    }
+
+    fn members(&self) -> impl Iterator<Item = Fd> {
+        let words = (0..).step_by(64).zip(&self.0).filter(|(_, word)| **word != 0);
+        words.flat_map(|(first, &word)| {
+            (0..64).filter(move |bit| word >> bit & 1 != 0).map(move |bit| Fd(first + bit))
+        })
+    }
+
+    /// The members for which any of `interest` holds.
+    fn ready(&self, kernel: &mut Kernel, interest: Events) -> Result<Self> {
+        let mut ready = vec![0; self.0.len()];
+        for fd in self.members() {
+            match examine(kernel, fd, interest) {
+                // One that was closed during the wait counts as ready.
+                Events::NVAL if !kernel.call().has_blocked => return Err(Errno::EBADF.into()),
+                events => ready[fd.0 as usize / 64] |= u64::from(!events.is_empty()) << (fd.0 % 64),
+            }
+        }
+        Ok(Self(ready))
+    }
 }
 
 fn select_until(
@@ -110,43 +193,27 @@ fn select_until(
     at: [UserPtr<u64>; 3],
     deadline: Deadline,
 ) -> Outcome {
-    // Like Linux, look no further than the table reaches: some pass a limit beyond their sets.
-    let limit = usize::try_from(limit).map_err(|_| Errno::EINVAL)?;
-    let limit = limit.min(kernel.process().descriptors.capacity());
-    let mut sets = [const { Vec::new() }; 3];
-    for (set, pointer) in sets.iter_mut().zip(at).filter(|(_, pointer)| !pointer.is_null()) {
-        *set = kernel.user.read_array(pointer, limit.div_ceil(64))?;
-    }
-    let mut ready = 0;
-    for (set, interest) in sets.iter_mut().zip(SET_EVENTS) {
-        for (index, word) in set.iter_mut().enumerate() {
-            *word = select_word(kernel, index * 64..limit, *word, interest)?;
-            ready += word.count_ones() as usize;
+    let enter = |kernel: &mut Kernel| {
+        // Like Linux, look no further than the table reaches: some pass a limit beyond their sets.
+        let limit = usize::try_from(limit).map_err(|_| Errno::EINVAL)?;
+        let limit = limit.min(kernel.process().descriptors.capacity());
+        let read = |index: usize| FdSet::read(kernel, at[index], limit);
+        Ok([read(0)?, read(1)?, read(2)?])
+    };
+    kernel.with_state(enter, |kernel, sets| {
+        let mut ready = |index: usize| sets[index].ready(kernel, SET_EVENTS[index]);
+        let found = [ready(0)?, ready(1)?, ready(2)?];
+        let count: u32 = found.iter().flat_map(|set| &set.0).map(|word| word.count_ones()).sum();
+        if count == 0 && !has_timed_out(kernel, deadline) {
+            let interests = (sets.iter().zip(SET_EVENTS))
+                .flat_map(|(set, interest)| set.members().map(move |fd| (fd, interest)));
+            return sleep(kernel, interests, deadline, Interruption::RestartsUnlessHandled);
         }
-    }
-    let ready = deadline.conclude(kernel, ready).ok_or_else(|| deadline.block(kernel))??;
-    for (set, pointer) in sets.iter().zip(at).filter(|(set, _)| !set.is_empty()) {
-        kernel.user.write_bytes(pointer.address(), set.as_bytes())?;
-    }
-    Ok(ready)
-}
-
-/// The ready ones among the bits of `wanted`, which stand for the first of `descriptors`.
-fn select_word(
-    kernel: &mut Kernel,
-    descriptors: core::ops::Range<usize>,
-    wanted: u64,
-    interest: Events,
-) -> Result<u64, Errno> {
-    let mut ready = 0;
-    for (bit, fd) in (0..64).zip(descriptors).filter(|(bit, _)| wanted >> bit & 1 != 0) {
-        match examine(kernel, Fd(fd as i32), interest) {
-            // One that was closed during the wait counts as ready.
-            Events::NVAL if !kernel.call().has_blocked => return Err(Errno::EBADF),
-            events => ready |= u64::from(!events.is_empty()) << bit,
+        for (set, pointer) in found.iter().zip(at).filter(|(set, _)| !set.0.is_empty()) {
+            kernel.user.write_bytes(pointer.address(), set.0.as_bytes())?;
         }
-    }
-    Ok(ready)
+        Ok(count.into())
+    })
 }
 
 fn select(
@@ -165,9 +232,9 @@ fn select(
         }
         .span()
     };
-    let deadline = Deadline::read(kernel, timeout, span)?;
+    let deadline = timeout::after(kernel, timeout, span)?;
     let outcome = select_until(kernel, limit, [read, write, exceptional], deadline);
-    deadline.report(kernel, timeout, outcome)
+    report_time_left(kernel, deadline, timeout, outcome)
 }
 
 fn pselect6(
@@ -179,15 +246,17 @@ fn pselect6(
     timeout: UserPtr<Timespec>,
     mask: UserPtr<[u64; 2]>,
 ) -> Outcome {
-    let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
+    let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     mask_from_pair(kernel, mask)?;
     let outcome = select_until(kernel, limit, [read, write, exceptional], deadline);
-    deadline.report(kernel, timeout, outcome)
+    report_time_left(kernel, deadline, timeout, outcome)
 }
 
 /// Calls with no register left for the size of a signal mask take a pointer to both.
 pub(super) fn mask_from_pair(kernel: &mut Kernel, mask: UserPtr<[u64; 2]>) -> Result<()> {
-    if let Some([mask, mask_bytes]) = kernel.user.read_optional(mask)? {
+    if !kernel.call().has_blocked
+        && let Some([mask, mask_bytes]) = kernel.user.read_optional(mask)?
+    {
         signal::mask_during_call(kernel, UserPtr::new(mask), mask_bytes as usize)?;
     }
     Ok(())

@@ -37,7 +37,7 @@ fn clone(
         pidfd: tid_in_parent,
         tls,
     };
-    start(kernel, &request)
+    create(kernel, |_| checked(request))
 }
 
 fn fork(kernel: &mut Kernel) -> Outcome {
@@ -66,10 +66,14 @@ struct CloneArguments {
 }
 
 fn clone3(kernel: &mut Kernel, arguments: UserPtr<CloneArguments>, bytes: usize) -> Outcome {
-    // A `vfork` child may have overwritten the arguments.
-    if kernel.call().has_blocked {
-        return task::create::wait_for_vfork(kernel);
-    }
+    create(kernel, |kernel| read_request(kernel, arguments, bytes))
+}
+
+fn read_request(
+    kernel: &Kernel,
+    arguments: UserPtr<CloneArguments>,
+    bytes: usize,
+) -> Result<Request> {
     let given =
         kernel.user.read_extensible(arguments, bytes, linux::CLONE_ARGS_SIZE_VER0 as usize)?;
     let known = u64::from(!(linux::CSIGNAL | linux::CLONE_DETACHED) | linux::CLONE_NEWTIME)
@@ -95,10 +99,10 @@ fn clone3(kernel: &mut Kernel, arguments: UserPtr<CloneArguments>, bytes: usize)
         pidfd: given.pidfd,
         tls: given.tls,
     };
-    start(kernel, &request)
+    checked(request)
 }
 
-fn start(kernel: &mut Kernel, request: &Request) -> Outcome {
+fn checked(request: Request) -> Result<Request> {
     let has = |flag: u32| request.has(flag);
     let is_thread = has(linux::CLONE_THREAD);
     if (is_thread && !has(linux::CLONE_SIGHAND))
@@ -123,7 +127,7 @@ fn start(kernel: &mut Kernel, request: &Request) -> Outcome {
     if !is_thread && has(linux::CLONE_SIGHAND) {
         return Err(Error::unsupported("clone:CLONE_SIGHAND", Errno::EINVAL));
     }
-    create(kernel, request)
+    Ok(request)
 }
 
 fn unshare(kernel: &mut Kernel, flags: u32) -> Outcome {

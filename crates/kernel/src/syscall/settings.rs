@@ -8,7 +8,7 @@ use tidelock_protocol::xsave;
 use super::seccomp::{ADD_FILTER, SET_STRICT, seccomp};
 use crate::prelude::*;
 use crate::signal::Signal;
-use crate::task::{self, Credentials, Limit, Limits, Name, Scheduling};
+use crate::task::{self, Credentials, Limit, Limits, Name};
 
 syscalls![prctl, arch_prctl, personality, getrlimit, setrlimit, prlimit64];
 
@@ -43,7 +43,8 @@ fn prctl(kernel: &mut Kernel, which: i32, first: u64, second: u64) -> Outcome {
         option::PR_SET_DUMPABLE if first <= 1 => kernel.process().is_dumpable = first == 1,
         option::PR_SET_THP_DISABLE => kernel.process().are_huge_pages_off = first != 0,
         option::PR_SET_TIMERSLACK => {
-            let default = Scheduling::default().timer_slack_ns;
+            kernel.clocks.has_timer_slack = true;
+            let default = kernel.thread().scheduling.default_timer_slack_ns;
             kernel.thread().scheduling.timer_slack_ns = if first == 0 { default } else { first };
         }
         option::PR_SET_SECCOMP if first == 1 => return seccomp(kernel, SET_STRICT, 0, 0),

@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general::{self as linux, O_CLOEXEC, O_NONBLOCK, O_RDWR, SI_TKILL, SI_USER};
 
-use super::timeout::Deadline;
+use super::timeout;
 use crate::prelude::*;
 use crate::signal::file::SignalFile;
 use crate::signal::{self, Action, AlternateStack, Info, Signal, SignalSet, Target};
@@ -234,7 +234,7 @@ fn process_folder(kernel: &mut Kernel, fd: Fd) -> Option<Pid> {
 }
 
 fn pause(_: &mut Kernel) -> Outcome {
-    Err(Error::Block(Interruption::Fails))
+    Err(Error::Block(Interruption::RestartsUnlessHandled))
 }
 
 fn rt_sigsuspend(kernel: &mut Kernel, mask: UserPtr<SignalSet>, set_bytes: usize) -> Outcome {
@@ -253,20 +253,22 @@ fn rt_sigtimedwait(
     set_bytes: usize,
 ) -> Outcome {
     kernel.thread().signals.awaited = SignalSet::EMPTY;
-    let wanted = signal::read_set(kernel, set, set_bytes)? - SignalSet::UNCATCHABLE;
-    let deadline = Deadline::read(kernel, timeout, Timespec::span)?;
-    if let Some(info) = signal::take(kernel, wanted) {
-        kernel.user.write_optional(UserPtr::new(into), &info.padded())?;
-        return Ok(info.number() as u64);
-    }
-    if deadline.has_passed(kernel) {
-        return Err(Errno::EAGAIN.into());
-    }
-    if !signal::is_interrupted(kernel) {
+    let enter = |kernel: &mut Kernel| {
+        Ok(signal::read_set(kernel, set, set_bytes)? - SignalSet::UNCATCHABLE)
+    };
+    kernel.with_state(enter, |kernel, &mut wanted| {
+        let deadline = timeout::after(kernel, timeout, Timespec::span)?;
+        if let Some(info) = signal::take(kernel, wanted) {
+            kernel.user.write_optional(UserPtr::new(into), &info.padded())?;
+            return Ok(info.number() as u64);
+        }
+        if deadline.has_passed(kernel) {
+            return Err(Errno::EAGAIN.into());
+        }
         kernel.thread().signals.awaited = wanted;
-    }
-    kernel.wait_on(Channel::SIGNALS, Events::IN);
-    Err(deadline.block(kernel))
+        kernel.wait_on(Channel::SIGNALS, Events::IN);
+        Err(deadline.block_with_slack(kernel, Interruption::Fails))
+    })
 }
 
 /// Only Linux itself has a use for this. Called by a program, it has nothing to restart.

@@ -74,19 +74,22 @@ fn accept4(
 ) -> Outcome {
     let (listener, waiting) = socket_of(kernel, fd)?;
     let flags = file_flags(flags)?;
-    kernel.free_descriptor(0)?;
-    let (socket, peer) = listener.accept(kernel, waiting)?;
-    if !address.is_null() {
-        write_address(kernel, &peer, address, length)
-            .inspect_err(|_| socket.endpoint.close(kernel))?;
-    }
-    kernel.open_object(Rc::new(socket), flags)
+    kernel.install_when_opened(flags & O_CLOEXEC != 0, |kernel| {
+        let (socket, peer) = listener.accept(kernel, waiting)?;
+        if !address.is_null() {
+            write_address(kernel, &peer, address, length)
+                .inspect_err(|_| socket.endpoint.close(kernel))?;
+        }
+        Ok(kernel.files.open(Rc::new(socket), flags & !O_CLOEXEC))
+    })
 }
 
 fn connect(kernel: &mut Kernel, fd: Fd, address: UserPtr<u8>, length: i32) -> Outcome {
     let (socket, waiting) = socket_of(kernel, fd)?;
-    let address = read_address(kernel, address, length)?;
-    socket.connect(kernel, &address, waiting).map(|()| 0)
+    kernel.with_state(
+        |kernel| read_address(kernel, address, length),
+        |kernel, address| socket.connect(kernel, address, waiting).map(|()| 0),
+    )
 }
 
 fn shutdown(kernel: &mut Kernel, fd: Fd, how: i32) -> Outcome {

@@ -11,15 +11,22 @@ use crate::user::IoVec;
 
 syscalls![sendfile, splice, tee, vmsplice, copy_file_range];
 
-/// The two files of a call, and where the caller keeps their offsets.
+/// The two files of a call, where the caller keeps their offsets, and how much is to be moved.
 struct Sides {
     source: Side,
     sink: Side,
     offsets: [UserPtr<u64>; 2],
+    bytes: usize,
+    done: usize,
 }
 
 impl Sides {
-    fn new(kernel: &mut Kernel, from: (Fd, UserPtr<u64>), to: (Fd, UserPtr<u64>)) -> Result<Self> {
+    fn new(
+        kernel: &mut Kernel,
+        from: (Fd, UserPtr<u64>),
+        to: (Fd, UserPtr<u64>),
+        bytes: usize,
+    ) -> Result<Self> {
         let (source, sink) = (kernel.file(from.0)?, kernel.file(to.0)?);
         if !kernel.files[source].is_readable() || !kernel.files[sink].is_writable() {
             return Err(Errno::EBADF.into());
@@ -28,6 +35,8 @@ impl Sides {
             source: side(kernel, source, from.1)?,
             sink: side(kernel, sink, to.1)?,
             offsets: [from.1, to.1],
+            bytes,
+            done: 0,
         })
     }
 
@@ -51,17 +60,25 @@ impl Sides {
     fn appends(&self, kernel: &Kernel) -> bool {
         kernel.files[self.sink.file].flags & O_APPEND != 0 && self.sink.pipe(kernel).is_none()
     }
+}
 
-    fn pump(mut self, kernel: &mut Kernel, bytes: usize) -> Outcome {
-        if self.appends(kernel) || isize::try_from(bytes).is_err() {
-            return Err(Errno::EINVAL.into());
+/// Moves bytes between the sides that `enter` gives.
+fn move_between(kernel: &mut Kernel, enter: impl FnOnce(&mut Kernel) -> Result<Sides>) -> Outcome {
+    let enter = |kernel: &mut Kernel| match enter(kernel)? {
+        sides if sides.appends(kernel) || isize::try_from(sides.bytes).is_err() => {
+            Err(Errno::EINVAL.into())
         }
-        let outcome = pump(kernel, &mut self.source, &mut self.sink, bytes.min(Buffer::MOST_BYTES));
-        for (pointer, side) in self.offsets.into_iter().zip([self.source, self.sink]) {
-            kernel.user.write_optional(pointer, &side.offset.unwrap_or(0))?;
+        sides => Ok(sides),
+    };
+    kernel.with_state(enter, |kernel, Sides { source, sink, offsets, bytes, done }| {
+        let outcome = pump(kernel, source, sink, Buffer::MOST_BYTES.min(*bytes), done);
+        if !matches!(outcome, Err(Error::Block(_))) {
+            for (pointer, side) in offsets.iter().zip([source, sink]) {
+                kernel.user.write_optional(*pointer, &side.offset.unwrap_or(0))?;
+            }
         }
         outcome
-    }
+    })
 }
 
 fn side(kernel: &mut Kernel, file: FileId, offset: UserPtr<u64>) -> Result<Side> {
@@ -83,12 +100,14 @@ fn is_nonblocking(flags: u32) -> Result<bool, Errno> {
 }
 
 fn sendfile(kernel: &mut Kernel, to: Fd, from: Fd, offset: UserPtr<u64>, bytes: usize) -> Outcome {
-    let sides = Sides::new(kernel, (from, offset), (to, UserPtr::NULL))?;
-    let feeds_a_pipe = sides.sink.pipe(kernel).is_some() && sides.source.pipe(kernel).is_none();
-    if !sides.source.is_seekable(kernel) && !feeds_a_pipe {
-        return Err(Errno::EINVAL.into());
-    }
-    sides.pump(kernel, bytes)
+    move_between(kernel, |kernel| {
+        let sides = Sides::new(kernel, (from, offset), (to, UserPtr::NULL), bytes)?;
+        let feeds_a_pipe = sides.sink.pipe(kernel).is_some() && sides.source.pipe(kernel).is_none();
+        if !sides.source.is_seekable(kernel) && !feeds_a_pipe {
+            return Err(Errno::EINVAL.into());
+        }
+        Ok(sides)
+    })
 }
 
 fn splice(
@@ -103,21 +122,25 @@ fn splice(
     if bytes == 0 {
         return Ok(0);
     }
-    Sides::new(kernel, (from, from_offset), (to, to_offset))?
-        .with_flags(kernel, flags)?
-        .pump(kernel, bytes)
+    move_between(kernel, |kernel| {
+        Sides::new(kernel, (from, from_offset), (to, to_offset), bytes)?.with_flags(kernel, flags)
+    })
 }
 
 fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> Outcome {
     if bytes == 0 {
         return is_nonblocking(flags).map_err(Error::from).and(Ok(0));
     }
-    let mut sides = Sides::new(kernel, (from, UserPtr::NULL), (to, UserPtr::NULL))?
-        .with_flags(kernel, flags)?;
-    match (sides.source.pipe(kernel), sides.sink.pipe(kernel)) {
-        (Some(_), Some(_)) => Ok(duplicate(kernel, &sides.source, &mut sides.sink, bytes)? as u64),
-        _ => Err(Errno::EINVAL.into()),
-    }
+    let enter = |kernel: &mut Kernel| {
+        Sides::new(kernel, (from, UserPtr::NULL), (to, UserPtr::NULL), bytes)?
+            .with_flags(kernel, flags)
+    };
+    kernel.with_state(enter, |kernel, Sides { source, sink, .. }| {
+        match (source.pipe(kernel), sink.pipe(kernel)) {
+            (Some(_), Some(_)) => Ok(duplicate(kernel, source, sink, bytes)? as u64),
+            _ => Err(Errno::EINVAL.into()),
+        }
+    })
 }
 
 /// The bytes are copied, so unlike on Linux a later change to them doesn't reach the reader.
@@ -130,18 +153,19 @@ fn vmsplice(
 ) -> Outcome {
     let is_nonblocking = is_nonblocking(flags)?;
     let (file, pipe) = kernel.object_at::<Pipe>(fd).map_err(|_| Errno::EBADF)?;
-    let mut transfer = Transfer {
-        buffer: Buffer::gather(&kernel.user, ranges, count)?,
-        offset: None,
-        is_nonblocking,
+    let enter = |kernel: &mut Kernel| {
+        let buffer = Buffer::gather(&kernel.user, ranges, count)?;
+        Ok(Transfer { buffer, offset: None, is_nonblocking })
     };
-    if !kernel.files[file].is_writable() {
-        return pipe.read(kernel, file, &mut transfer);
-    }
-    match pipe.write(kernel, file, &mut transfer) {
-        Err(error @ Error::Block(_)) => transfer.end_with(error),
-        outcome => outcome,
-    }
+    kernel.with_state(enter, |kernel, transfer| {
+        if !kernel.files[file].is_writable() {
+            return pipe.read(kernel, file, transfer);
+        }
+        match pipe.write(kernel, file, transfer) {
+            Err(error @ Error::Block(_)) => transfer.end_with(error),
+            outcome => outcome,
+        }
+    })
 }
 
 fn copy_file_range(
@@ -153,28 +177,29 @@ fn copy_file_range(
     bytes: usize,
     flags: u32,
 ) -> Outcome {
-    let mut regular_file = |fd| {
-        let file = kernel.usable_file(fd)?;
-        let node = kernel.files[file].node.clone().ok_or(Errno::EINVAL)?;
-        match node.kind() {
-            S_IFREG if flags == 0 => Ok(node),
-            S_IFDIR => Err(Errno::EISDIR),
-            _ => Err(Errno::EINVAL),
+    move_between(kernel, |kernel| {
+        let mut regular_file = |fd| {
+            let file = kernel.usable_file(fd)?;
+            let node = kernel.files[file].node.clone().ok_or(Errno::EINVAL)?;
+            match node.kind() {
+                S_IFREG if flags == 0 => Ok(node),
+                S_IFDIR => Err(Errno::EISDIR),
+                _ => Err(Errno::EINVAL),
+            }
+        };
+        let (source, sink) = (regular_file(from)?, regular_file(to)?);
+        let sides = Sides::new(kernel, (from, from_offset), (to, to_offset), bytes)?;
+        if sides.appends(kernel) {
+            return Err(Errno::EBADF.into());
         }
-    };
-    let (source, sink) = (regular_file(from)?, regular_file(to)?);
-    let sides = Sides::new(kernel, (from, from_offset), (to, to_offset))?;
-    if sides.appends(kernel) {
-        return Err(Errno::EBADF.into());
-    }
-    if source.volume != sink.volume {
-        return Err(Errno::EXDEV.into());
-    }
-    let (read_at, write_at) = (sides.source.position(kernel)?, sides.sink.position(kernel)?);
-    // Earlier attempts have moved both places on.
-    let bytes = (source.size().saturating_sub(read_at) + kernel.call().progress).min(bytes as u64);
-    if source.is_same_file(&sink) && read_at.abs_diff(write_at) < bytes {
-        return Err(Errno::EINVAL.into());
-    }
-    sides.pump(kernel, bytes as usize)
+        if source.volume != sink.volume {
+            return Err(Errno::EXDEV.into());
+        }
+        let (read_at, write_at) = (sides.source.position(kernel)?, sides.sink.position(kernel)?);
+        let bytes = source.size().saturating_sub(read_at).min(bytes as u64);
+        if source.is_same_file(&sink) && read_at.abs_diff(write_at) < bytes {
+            return Err(Errno::EINVAL.into());
+        }
+        Ok(Sides { bytes: bytes as usize, ..sides })
+    })
 }

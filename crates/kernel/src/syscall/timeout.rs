@@ -1,58 +1,31 @@
-//! The timeouts of calls that wait. A handler runs again whenever it is woken, but Linux reads a
-//! timeout once, and another thread may since have changed or freed it. So what was read is kept
-//! as the call's progress.
+//! The forms in which calls are given a timeout. Each is read in the call's first attempt only.
 
 use crate::prelude::*;
-use crate::time::Timespec;
+use crate::time::{Clock, Deadline, Timespec};
 
-/// `None` for a null pointer.
-pub fn read(kernel: &mut Kernel, timeout: UserPtr<Timespec>) -> Result<Option<Span>> {
-    read_as(kernel, timeout, Timespec::span)
+/// A negative timeout never ends.
+#[inline]
+pub fn after_millis(kernel: &mut Kernel, timeout_ms: i32) -> Result<Deadline> {
+    let Ok(timeout_ms) = u64::try_from(timeout_ms) else { return Ok(Deadline::NEVER) };
+    kernel.call_deadline(|kernel| Ok(Deadline::after(kernel, Span::from_millis(timeout_ms))))
 }
 
-fn read_as<T: FromBytes + IntoBytes>(
+/// A relative timeout. A null one never ends.
+pub fn after<T: FromBytes + IntoBytes>(
     kernel: &mut Kernel,
     timeout: UserPtr<T>,
     span: fn(T) -> Result<Span, Errno>,
-) -> Result<Option<Span>> {
+) -> Result<Deadline> {
     if timeout.is_null() {
-        return Ok(None);
+        return Ok(Deadline::NEVER);
     }
-    if !kernel.call().has_blocked {
-        kernel.call().progress = span(kernel.user.read(timeout)?)?.as_nanos();
-    }
-    Ok(Some(Span::from_nanos(kernel.call().progress)))
+    kernel.call_deadline(|kernel| Ok(Deadline::after(kernel, span(kernel.user.read(timeout)?)?)))
 }
 
-/// The end of a wait that a signal's handler never restarts.
-#[derive(Clone, Copy)]
-pub struct Deadline(pub Instant);
-
-impl Deadline {
-    /// A negative timeout never ends.
-    pub fn after_millis(kernel: &mut Kernel, timeout_ms: i32) -> Self {
-        Self::after(kernel, u64::try_from(timeout_ms).ok().map(Span::from_millis))
+/// An absolute timeout. A null one never ends.
+pub fn at(kernel: &mut Kernel, clock: Clock, timeout: UserPtr<Timespec>) -> Result<Deadline> {
+    if timeout.is_null() {
+        return Ok(Deadline::NEVER);
     }
-
-    /// Nor does a null one.
-    pub fn read<T: FromBytes + IntoBytes>(
-        kernel: &mut Kernel,
-        timeout: UserPtr<T>,
-        span: fn(T) -> Result<Span, Errno>,
-    ) -> Result<Self> {
-        read_as(kernel, timeout, span).map(|timeout| Self::after(kernel, timeout))
-    }
-
-    fn after(kernel: &mut Kernel, timeout: Option<Span>) -> Self {
-        Self(timeout.map_or(Instant::NEVER, |timeout| kernel.deadline_after(timeout)))
-    }
-
-    pub fn has_passed(self, kernel: &Kernel) -> bool {
-        kernel.now >= self.0
-    }
-
-    pub fn block(self, kernel: &mut Kernel) -> Error {
-        kernel.wake_at(self.0);
-        Error::Block(Interruption::Fails)
-    }
+    kernel.call_deadline(|kernel| Ok(Deadline::at(clock, kernel.user.read(timeout)?.span()?)))
 }

@@ -44,23 +44,31 @@ fn file_for(
 }
 
 #[inline]
-fn transfer(
-    kernel: &mut Kernel,
-    direction: Direction,
+fn begin(
+    kernel: &Kernel,
     file: FileId,
     buffer: Buffer,
     offset: Option<i64>,
     flags: u32,
+) -> Transfer {
+    let is_nonblocking = flags & RWF_NOWAIT != 0 || kernel.files[file].is_nonblocking();
+    Transfer { buffer, offset: offset.map(|offset| offset as u64), is_nonblocking }
+}
+
+#[inline]
+fn attempt(
+    kernel: &mut Kernel,
+    direction: Direction,
+    file: FileId,
+    transfer: &mut Transfer,
+    flags: u32,
 ) -> Outcome {
     let open = &mut kernel.files[file];
     let (object, usual_flags) = (open.object.clone(), open.flags);
-    let is_nonblocking = flags & RWF_NOWAIT != 0 || open.is_nonblocking();
-    let mut transfer =
-        Transfer { buffer, offset: offset.map(|offset| offset as u64), is_nonblocking };
     open.flags |= file_flags(flags)?;
     let outcome = match direction {
-        Read => object.read(kernel, file, &mut transfer),
-        Write => object.write(kernel, file, &mut transfer),
+        Read => object.read(kernel, file, transfer),
+        Write => object.write(kernel, file, transfer),
     };
     kernel.files[file].flags = usual_flags;
     outcome
@@ -90,7 +98,10 @@ pub(super) fn single(
     if isize::try_from(bytes).is_err() {
         return Err(Errno::EFAULT.into());
     }
-    transfer(kernel, direction, file, Buffer::new(start, bytes), offset, flags)
+    kernel.with_state(
+        |kernel| Ok(begin(kernel, file, Buffer::new(start, bytes), offset, flags)),
+        |kernel, transfer| attempt(kernel, direction, file, transfer, flags),
+    )
 }
 
 pub(super) fn vectored(
@@ -103,12 +114,15 @@ pub(super) fn vectored(
     flags: u32,
 ) -> Outcome {
     let file = file_for(kernel, direction, fd, offset)?;
-    let buffer = Buffer::gather(&kernel.user, ranges, count)?;
-    if buffer.remaining() == 0 {
-        Ok(0)
-    } else {
-        transfer(kernel, direction, file, buffer, offset, flags)
-    }
+    kernel.with_state(
+        |kernel| {
+            Ok(begin(kernel, file, Buffer::gather(&kernel.user, ranges, count)?, offset, flags))
+        },
+        |kernel, transfer| match transfer.buffer.done() + transfer.buffer.remaining() {
+            0 => Ok(0),
+            _ => attempt(kernel, direction, file, transfer, flags),
+        },
+    )
 }
 
 fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Outcome {

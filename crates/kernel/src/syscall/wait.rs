@@ -19,6 +19,7 @@ enum Which {
     Any,
     Process(Pid),
     Group(Pid),
+    OwnGroup,
 }
 
 /// `struct rusage`. All CPU time counts as the program's, and nothing else is counted.
@@ -54,7 +55,7 @@ fn wait4(
         _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL.into()),
         _ if id == i32::MIN => return Err(Errno::ESRCH.into()),
         -1 => Which::Any,
-        0 => Which::Group(kernel.process().group),
+        0 => Which::OwnGroup,
         ..=-2 => Which::Group(Pid(id.unsigned_abs())),
         1.. => Which::Process(Pid(id as u32)),
     };
@@ -85,11 +86,11 @@ fn waitid(
     let which = match (kind as u32, id) {
         (linux::P_ALL, _) => Which::Any,
         (linux::P_PID, 1..) => Which::Process(Pid(id as u32)),
-        (linux::P_PGID, 0) => Which::Group(kernel.process().group),
+        (linux::P_PGID, 0) => Which::OwnGroup,
         (linux::P_PGID, 1..) => Which::Group(Pid(id as u32)),
         (linux::P_PIDFD, 0..) => {
             let file = kernel.file(Fd(id))?;
-            is_nonblocking = kernel.files[file].is_nonblocking();
+            is_nonblocking = kernel.files[file].is_nonblocking() && !kernel.call().has_blocked;
             Which::Process(PidFile::target(kernel, Fd(id))?.ok_or(Errno::ECHILD)?)
         }
         _ => return Err(Errno::EINVAL.into()),
@@ -111,11 +112,24 @@ fn waitid(
 
 /// `None` only with `WNOHANG`.
 fn wait(kernel: &mut Kernel, which: Which, options: u32) -> Result<Option<Report>> {
+    kernel.with_state(
+        |kernel| Ok(kernel.process().group),
+        |kernel, &mut own_group| look_at_children(kernel, which, own_group, options),
+    )
+}
+
+fn look_at_children(
+    kernel: &mut Kernel,
+    which: Which,
+    own_group: Pid,
+    options: u32,
+) -> Result<Option<Report>> {
     let mut children = kernel.tasks.select(|child| is_eligible(kernel, child, options));
     children.retain(|&pid| match which {
         Which::Any => true,
         Which::Process(wanted) => pid == wanted,
         Which::Group(group) => kernel.process_of(pid).group == group,
+        Which::OwnGroup => kernel.process_of(pid).group == own_group,
     });
     for &pid in &children {
         if let Some(change) = news(kernel.process_of(pid), options) {

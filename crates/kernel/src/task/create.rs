@@ -31,21 +31,19 @@ impl Request {
     }
 }
 
-/// Returns the new id; with `CLONE_VFORK`, only once the child has execed or ended.
-pub fn create(kernel: &mut Kernel, request: &Request) -> Outcome {
-    if !kernel.call().has_blocked {
-        kernel.call().progress = add_task(kernel, request)?.0.into();
-    }
-    wait_for_vfork(kernel)
-}
-
-/// The later attempts at a call that has created its task.
-pub fn wait_for_vfork(kernel: &mut Kernel) -> Outcome {
-    let child = Tid(kernel.call().progress as u32);
-    match kernel.tasks.thread(child).and_then(|thread| thread.vfork_parent) {
-        Some(_) => Err(Error::Block(Interruption::Killable)),
-        None => Ok(child.0.into()),
-    }
+/// Returns the new id; with `CLONE_VFORK`, only once the child has execed or ended. The request is
+/// read once, because such a child may overwrite the arguments.
+pub fn create(
+    kernel: &mut Kernel,
+    request: impl FnOnce(&mut Kernel) -> Result<Request>,
+) -> Outcome {
+    kernel.with_state(
+        |kernel| request(kernel).and_then(|request| add_task(kernel, &request)),
+        |kernel, &mut child| match kernel.tasks.thread(child).and_then(|it| it.vfork_parent) {
+            Some(_) => Err(Error::Block(Interruption::Killable)),
+            None => Ok(child.0.into()),
+        },
+    )
 }
 
 fn add_task(kernel: &mut Kernel, request: &Request) -> Result<Tid> {

@@ -90,7 +90,6 @@ pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
         kernel.process().ended_main_thread = thread;
     }
     kernel.signals.forget(tid);
-    semaphores::forget_waiter(kernel, tid);
     kernel.remove_context(tid);
 
     for child in kernel.tasks.select(|child| child.parent == pid && child.parent_thread == tid) {

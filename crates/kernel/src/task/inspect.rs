@@ -41,9 +41,7 @@ fn set(kernel: &mut Kernel, tid: Tid, inspection: Option<Inspection>) {
     let thread = kernel.thread_of(tid);
     thread.inspection = inspection;
     let pid = thread.pid;
-    if kernel.process_of(pid).is_alive() {
-        job::update_threads(kernel, pid);
-    }
+    job::update_threads(kernel, pid);
 }
 
 /// True once, when the caller first waits for a thread that it has stopped.

@@ -4,29 +4,35 @@ use linux_raw_sys::general::SA_NOCLDSTOP;
 
 use super::{Change, Process};
 use crate::prelude::*;
+use crate::schedule::Context;
 use crate::signal::{self, Info, Signal};
 
+/// Begins a stop. As on Linux, each blocked thread first leaves its call, and the parent hears of
+/// the stop only when all have.
 pub fn stop(kernel: &mut Kernel, pid: Pid, signal: Signal) {
     let group = kernel.process_of(pid).group;
     // Nobody would continue an orphaned group, so the terminal's stops don't apply to it.
     if signal == Signal::SIGSTOP || !is_orphaned(kernel, group) {
-        change(kernel, pid, Change::Stopped(signal));
+        let process = kernel.process_of(pid);
+        (process.is_stopped, process.stopping) = (true, Some(signal));
+        update_threads(kernel, pid);
     }
 }
 
 /// What `SIGCONT` does as it is sent, whether or not it is blocked or ignored.
 pub fn resume(kernel: &mut Kernel, pid: Pid) {
-    if kernel.process_of(pid).is_stopped {
-        change(kernel, pid, Change::Continued);
+    let process = kernel.process_of(pid);
+    if process.is_stopped {
+        (process.is_stopped, process.stopping) = (false, None);
+        update_threads(kernel, pid);
+        report(kernel, pid, Change::Continued);
     }
 }
 
-fn change(kernel: &mut Kernel, pid: Pid, change: Change) {
+fn report(kernel: &mut Kernel, pid: Pid, change: Change) {
     let process = kernel.process_of(pid);
-    process.is_stopped = change != Change::Continued;
     process.unreported = Some(change);
     let parent_pid = process.parent;
-    update_threads(kernel, pid);
     let Some(parent) = kernel.tasks.process(parent_pid) else { return };
     let wants_signal = !parent.signals.action(Signal::SIGCHLD).has(SA_NOCLDSTOP);
     kernel.notify(parent.channel, Events::PRI);
@@ -36,16 +42,26 @@ fn change(kernel: &mut Kernel, pid: Pid, change: Change) {
     }
 }
 
-/// Makes a living process's threads follow [`Process::is_suspended`].
-pub(super) fn update_threads(kernel: &mut Kernel, pid: Pid) {
+/// Makes a living process's threads follow [`Process::is_suspended`]. A pause is not a signal, so
+/// unlike a stop it interrupts no call.
+pub fn update_threads(kernel: &mut Kernel, pid: Pid) {
     let process = kernel.process_of(pid);
-    let is_suspended = process.is_suspended();
+    if !process.is_alive() {
+        return;
+    }
+    let (is_stopped, is_paused, mut have_all_stopped) =
+        (process.is_stopped, process.is_paused, true);
     for tid in process.threads.clone() {
         let is_inspected = kernel.thread_of(tid).inspection.is_some();
-        kernel.set_suspended(tid, is_suspended || is_inspected);
-        if !is_suspended {
+        let is_in_call = kernel.scheduler.get(tid).is_some_and(Context::is_interruptible);
+        have_all_stopped &= !is_in_call || is_inspected;
+        kernel.set_suspended(tid, is_paused || is_inspected || (is_stopped && !is_in_call));
+        if !is_paused && (!is_stopped || is_in_call) {
             signal::alert(kernel, tid);
         }
+    }
+    if let Some(signal) = kernel.process_of(pid).stopping.take_if(|_| have_all_stopped) {
+        report(kernel, pid, Change::Stopped(signal));
     }
 }
 

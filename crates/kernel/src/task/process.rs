@@ -41,6 +41,8 @@ pub struct Process {
     pub life: Life,
     /// By a signal.
     pub is_stopped: bool,
+    /// The signal of a stop that some thread has yet to leave its call for.
+    pub stopping: Option<Signal>,
     /// By a fault, which no program can see or undo.
     pub is_paused: bool,
     /// A stop or a continuation that the parent has not yet waited for.
@@ -107,6 +109,7 @@ impl Process {
             channel: kernel.waits.channel(),
             life: Life::Alive,
             is_stopped: false,
+            stopping: None,
             is_paused: false,
             unreported: None,
             program: Rc::default(),

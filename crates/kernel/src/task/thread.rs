@@ -73,6 +73,8 @@ pub struct Scheduling {
     pub resets_on_fork: bool,
     pub io_priority: u32,
     pub timer_slack_ns: u64,
+    /// What it was born with, and goes back to when it asks for a slack of zero.
+    pub default_timer_slack_ns: u64,
     /// A bit for each processor that it may use; `None` for all.
     pub affinity: Option<Rc<[u8]>>,
 }
@@ -85,13 +87,21 @@ impl Default for Scheduling {
             nice: 0,
             resets_on_fork: false,
             io_priority: 0,
-            timer_slack_ns: 50_000,
+            timer_slack_ns: Self::USUAL_TIMER_SLACK.as_nanos(),
+            default_timer_slack_ns: Self::USUAL_TIMER_SLACK.as_nanos(),
             affinity: None,
         }
     }
 }
 
 impl Scheduling {
+    pub const USUAL_TIMER_SLACK: Span = Span::from_micros(50);
+
+    /// A real-time thread has none.
+    pub fn timer_slack(&self) -> Span {
+        if self.priority == 0 { Span::from_nanos(self.timer_slack_ns) } else { Span::ZERO }
+    }
+
     /// The processor that the thread is told it is on: the first that it may use.
     pub fn cpu(&self) -> u32 {
         let mut bytes = (0..).zip(self.affinity.as_deref().unwrap_or_default());
@@ -100,6 +110,7 @@ impl Scheduling {
 
     pub(super) fn inherit(&self) -> Self {
         let mut child = Self { resets_on_fork: false, ..self.clone() };
+        child.default_timer_slack_ns = self.timer_slack_ns;
         if self.resets_on_fork {
             child.nice = child.nice.max(0);
             if child.priority != 0 {

@@ -34,6 +34,8 @@ pub struct Clocks {
     /// What `adjtime` has asked the clocks to gain, and they hadn't at `since`.
     slew_ns: i64,
     pub discipline: Discipline,
+    /// Whether any thread has ever set its timer slack. If not, waits skip looking it up.
+    pub has_timer_slack: bool,
 }
 
 impl Clocks {
@@ -105,6 +107,7 @@ impl Default for Clocks {
             crystal_rate: BILLION as u64,
             slew_ns: 0,
             discipline: Discipline::default(),
+            has_timer_slack: false,
         }
     }
 }
@@ -199,15 +202,6 @@ impl Kernel {
             Clock::ProcessCpu(_) | Clock::ThreadCpu(_) => self.now + left.max(TICK),
         }
     }
-
-    /// When a timeout that the present call was given ends.
-    pub(crate) fn deadline_after(&mut self, timeout: Span) -> Instant {
-        let (started, clocks) = (self.call().started, &self.clocks);
-        if clocks.slew_ns != 0 && started > clocks.since {
-            return clocks.since + clocks.true_span(clocks.elapsed(started) + timeout);
-        }
-        started + clocks.true_span(timeout)
-    }
 }
 
 pub fn set_calendar(kernel: &mut Kernel, calendar: Span) {
@@ -229,6 +223,7 @@ pub fn set_discipline(kernel: &mut Kernel, discipline: Discipline, slew_ns: Opti
 
 /// Has all who wait for a time work out again when it comes.
 fn change(kernel: &mut Kernel, clocks: Clocks) {
+    crate::file::count_timer_expiries(kernel);
     kernel.clocks = clocks;
     super::timer::rearm_all(kernel);
     crate::file::follow_clocks(kernel);

@@ -4,10 +4,12 @@
 //! [`Clock`]s, which faults may skew and step, and every wait is converted back to virtual time.
 
 mod clock;
+mod deadline;
 mod discipline;
 pub mod timer;
 mod values;
 
 pub use clock::{Clock, Clocks, set_calendar, set_discipline, set_skew};
+pub use deadline::Deadline;
 pub use discipline::{Discipline, Timex};
 pub use values::{TimerSetting, Timespec, Timeval, ticks};

@@ -209,6 +209,13 @@ impl UserMemory {
     pub fn text(&mut self) -> &[u8] {
         self.text.get_mut()
     }
+
+    /// An earlier attempt read `strings`. They stand unless this attempt has read its own.
+    pub fn recall_text(&mut self, strings: Vec<u8>) {
+        if self.text().is_empty() {
+            *self.text.get_mut() = strings;
+        }
+    }
 }
 
 /// A string in a field of fixed size, which it may fill.

@@ -166,8 +166,6 @@ impl Terminal {
         has_room: fn(&Discipline) -> bool,
         take: fn(&mut Discipline, u8) -> Option<Signal>,
     ) -> Outcome {
-        let earlier = kernel.call().progress as usize;
-        transfer.buffer.skip(earlier);
         while transfer.buffer.remaining() > 0 {
             if !has_room(&self.discipline.borrow()) {
                 return transfer.wait_for_room(kernel, channel);

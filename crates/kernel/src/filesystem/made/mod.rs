@@ -187,6 +187,11 @@ impl MadeHandle {
         Self { node, made, text: RefCell::new(None) }
     }
 
+    fn lists_mounts(&self) -> bool {
+        let path = self.node.path();
+        path.ends_with(b"/mounts") || path.ends_with(b"/mountinfo")
+    }
+
     fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
         if let Some(written) = kernel.filesystem.settings.get(&self.node.number) {
             return Ok(written.clone());
@@ -242,6 +247,19 @@ impl Object for MadeHandle {
             }
         }
         Ok(bytes.len() as u64)
+    }
+
+    /// Linux can poll all of `/proc` and `/sys`, but of a process's files only its mounts and its
+    /// network's tables.
+    fn channel(&self) -> Option<Channel> {
+        let path = self.node.path();
+        let is_of_process = matches!(path.strip_prefix(b"/proc/"), Some([b'0'..=b'9', ..]));
+        let is_of_network = path.rsplit(|&byte| byte == b'/').nth(1) == Some(b"net");
+        (!is_of_process || is_of_network || self.lists_mounts()).then_some(Channel::SILENT)
+    }
+
+    fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {
+        if self.lists_mounts() { Events::READABLE } else { Events::READABLE | Events::WRITABLE }
     }
 
     fn is_seekable(&self) -> bool {

@@ -23,7 +23,9 @@ impl Subject {
     fn state(self, kernel: &Kernel) -> Result<&'static str, Errno> {
         Ok(match kernel.scheduler.get(self.tid) {
             None => "Z (zombie)",
-            Some(_) if self.process(kernel)?.is_stopped => "T (stopped)",
+            Some(context) if context.is_suspended() && self.process(kernel)?.is_stopped => {
+                "T (stopped)"
+            }
             Some(context) if context.is_blocked() => "S (sleeping)",
             Some(_) => "R (running)",
         })

@@ -125,6 +125,21 @@ impl Endpoint for Inet {
         Ok(kernel.network.stack.connect(kernel.now, self.id, peer)?)
     }
 
+    fn continue_connect(&self, kernel: &mut Kernel, socket: &Socket, address: &[u8]) -> Result<()> {
+        let stack = &mut kernel.network.stack;
+        // Another thread may have ended the handshake, with `shutdown`. It mustn't begin again.
+        if stack.state(self.id) == State::Closed {
+            let error = stack.take_error(self.id).unwrap_or(net::Error::ConnectionAborted);
+            stack.disconnect(kernel.now, self.id);
+            return Err(error.into());
+        }
+        match self.connect(kernel, socket, address) {
+            Err(Error::Errno(Errno::EALREADY)) => Err(Errno::EINPROGRESS.into()),
+            Err(Error::Errno(Errno::EISCONN)) => Ok(()),
+            result => result,
+        }
+    }
+
     fn shutdown(&self, kernel: &mut Kernel, how: Shutdown) -> Result<()> {
         let how = match how {
             Shutdown { write: false, .. } => net::Shutdown::Read,

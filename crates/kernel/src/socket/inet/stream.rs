@@ -9,6 +9,7 @@ use crate::prelude::*;
 use crate::signal;
 use crate::socket::options::timestamps;
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket, control};
+use crate::time::Deadline;
 
 pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result<usize> {
     kernel.network.stack.prefetch_socket(id);
@@ -28,14 +29,16 @@ pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result
 /// `MSG_FASTOPEN`. With no cookie the SYN carries no data, so this is a `connect` before the send.
 pub fn open_fast(kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<()> {
     message.flags.remove(MessageFlags::FAST_OPEN);
-    let has_waited = kernel.call().has_blocked;
-    match socket.endpoint.connect(kernel, socket, message.destination) {
+    let connected = match kernel.call().has_blocked {
+        false => socket.endpoint.connect(kernel, socket, message.destination),
+        true => socket.endpoint.continue_connect(kernel, socket, message.destination),
+    };
+    match connected {
         Err(Error::Errno(Errno::EINPROGRESS | Errno::EALREADY))
             if !message.flags.contains(MessageFlags::DONT_WAIT) =>
         {
             Err(Errno::EAGAIN.into())
         }
-        Err(Error::Errno(Errno::EISCONN)) if has_waited => Ok(()),
         result => result,
     }
 }
@@ -89,29 +92,36 @@ fn tell_what_is_left(kernel: &mut Kernel, id: SocketId, message: &mut Incoming) 
 
 /// With `SO_LINGER`, a socket's last `close` waits until the peer has acknowledged everything. A
 /// signal or the timeout ends the wait, and the connection then goes on by itself as any other.
-pub fn linger(kernel: &mut Kernel, fd: Fd) -> Result<()> {
-    let file = kernel.process().descriptors.get(fd)?.file;
-    let Some(socket) = kernel.files[file].object_as::<Socket>() else { return Ok(()) };
-    let is_stream = socket.identity.kind == SOCK_STREAM;
-    let Some(id) = socket.endpoint.in_stack().filter(|_| is_stream) else { return Ok(()) };
-    let timeout = kernel.network.stack.options(id).linger.unwrap_or_default();
-    if timeout == Span::ZERO {
-        return Ok(());
-    }
-    if !kernel.call().has_blocked {
-        // Closing with unread data resets the connection, which leaves nothing to wait for.
+pub struct Lingering {
+    id: SocketId,
+    channel: Channel,
+    deadline: Deadline,
+}
+
+impl Lingering {
+    /// `fd` is about to be closed. If that must wait, the call holds the file from now on.
+    pub fn begin(kernel: &mut Kernel, fd: Fd) -> Option<Self> {
+        let file = kernel.process().descriptors.get(fd).ok()?.file;
+        let socket = kernel.files[file].object_as::<Socket>()?;
+        let id = socket.endpoint.in_stack().filter(|_| socket.identity.kind == SOCK_STREAM)?;
         let stack = &mut kernel.network.stack;
-        let must_wait = !kernel.files[file].is_shared() && stack.queues(id).readable == 0;
-        if !must_wait || stack.shutdown(kernel.now, id, net::Shutdown::Both).is_err() {
+        let timeout = stack.options(id).linger.filter(|&timeout| timeout != Span::ZERO)?;
+        // Closing with unread data resets the connection, which leaves nothing to wait for.
+        if kernel.files[file].is_shared() || stack.queues(id).readable > 0 {
+            return None;
+        }
+        stack.shutdown(kernel.now, id, net::Shutdown::Both).ok()?;
+        kernel.hold_file(file);
+        Some(Self { id, channel: socket.channel, deadline: Deadline::after(kernel, timeout) })
+    }
+
+    pub fn wait(&self, kernel: &mut Kernel) -> Result<()> {
+        let state = kernel.network.stack.state(self.id);
+        let is_waiting = matches!(state, State::FinWait1 | State::Closing | State::LastAck);
+        if !is_waiting || self.deadline.has_passed(kernel) || signal::is_interrupted(kernel) {
             return Ok(());
         }
+        kernel.wait_on(self.channel, Events::all());
+        Err(self.deadline.block(kernel, Interruption::Fails))
     }
-    let deadline = kernel.deadline_after(timeout);
-    let state = kernel.network.stack.state(id);
-    let is_waiting = matches!(state, State::FinWait1 | State::Closing | State::LastAck);
-    if !is_waiting || kernel.now >= deadline || signal::is_interrupted(kernel) {
-        return Ok(());
-    }
-    kernel.wake_at(deadline);
-    Err(kernel.block_on(socket.channel, Events::all()))
 }

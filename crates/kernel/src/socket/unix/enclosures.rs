@@ -71,7 +71,7 @@ impl Enclosures {
                 SCM_CREDENTIALS => credentials = message.value::<Credentials>()?.check(kernel)?,
                 SCM_RIGHTS if files.len() + fds.len() <= MOST_FILES => {
                     for fd in fds.iter().map(|&fd| Fd(i32::from_ne_bytes(fd))) {
-                        files.push(kernel.process().descriptors.get(fd)?.file);
+                        files.push(kernel.file(fd)?);
                     }
                 }
                 _ => return Err(Errno::EINVAL.into()),

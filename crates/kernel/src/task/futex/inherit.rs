@@ -3,11 +3,12 @@
 
 use linux_raw_sys::general::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS};
 
-use super::{Timeout, Wish, Word, dequeue, enqueue, first_waiter, grant, sleep, waiters};
+use super::{Wish, Word, dequeue, enqueue, first_waiter, grant, is_queued, sleep, waiters};
 use crate::prelude::*;
+use crate::time::Deadline;
 
-/// With no `timeout`, not even [`Timeout::None`], it only tries.
-pub fn lock(kernel: &mut Kernel, word: Word, timeout: Option<Timeout>) -> Outcome {
+/// With no `deadline`, not even [`Deadline::NEVER`], it only tries.
+pub fn lock(kernel: &mut Kernel, word: Word, deadline: Option<Deadline>) -> Outcome {
     let (tid, has_blocked) = (kernel.tid(), kernel.call().has_blocked);
     let value = kernel.user.read(word.pointer)?;
     let owner = Tid(value & FUTEX_TID_MASK);
@@ -22,11 +23,11 @@ pub fn lock(kernel: &mut Kernel, word: Word, timeout: Option<Timeout>) -> Outcom
         return give(kernel, word, tid, died).map(|()| 0);
     }
     kernel.user.write(word.pointer, &(value | FUTEX_WAITERS))?;
-    let timeout = timeout.ok_or(Errno::EAGAIN)?;
-    if !has_blocked {
+    let deadline = deadline.ok_or(Errno::EAGAIN)?;
+    if !is_queued(kernel) {
         enqueue(kernel, tid, word.key, Wish::Lock);
     }
-    sleep(kernel, timeout, Interruption::Restarts)
+    sleep(kernel, deadline, Interruption::Restarts)
 }
 
 pub fn unlock(kernel: &mut Kernel, word: Word) -> Outcome {
@@ -47,19 +48,19 @@ pub fn wait_for_requeue(
     word: Word,
     value: u32,
     lock: Word,
-    timeout: Timeout,
+    deadline: Deadline,
 ) -> Outcome {
     let tid = kernel.tid();
     if word.key == lock.key {
         return Err(Errno::EINVAL.into());
     }
-    if !kernel.call().has_blocked {
+    if !is_queued(kernel) {
         word.expect(kernel, value)?;
         enqueue(kernel, tid, word.key, Wish::Requeue(lock.key));
     } else if waiters(kernel, lock.key).any(|(_, waiter, _)| waiter == tid) {
-        return self::lock(kernel, lock, Some(timeout));
+        return self::lock(kernel, lock, Some(deadline));
     }
-    sleep(kernel, timeout, Interruption::Restarts)
+    sleep(kernel, deadline, Interruption::Restarts)
 }
 
 /// Moves the first waiter, and up to `most_more` others, to `lock`. Returns how many.

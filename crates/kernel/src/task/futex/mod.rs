@@ -1,17 +1,18 @@
 //! Futexes: one ordered map of all the host's waiters, by word and then by age.
 //!
 //! A waiter stays in the map across the attempts at its call. Whoever takes it out leaves it the
-//! call's result, so a wake-up is never lost and never invented.
+//! call's result, so a wake-up is never lost and never invented. A waiter that is stopped or
+//! paused is taken out with no result, and looks at its word again when it goes on.
 
 pub mod inherit;
 pub mod robust;
 
 use smallvec::SmallVec;
 
+use crate::memory;
 use crate::prelude::*;
 use crate::schedule::SpaceId;
-use crate::time::Clock;
-use crate::{memory, signal};
+use crate::time::Deadline;
 
 pub const ANY_BITS: u32 = u32::MAX;
 
@@ -83,13 +84,8 @@ pub struct Futexes {
 pub struct Waiting {
     tickets: SmallVec<[Ticket; 1]>,
     result: Option<u8>,
-}
-
-#[derive(Clone, Copy)]
-pub enum Timeout {
-    None,
-    After(Span),
-    At(Clock, Span),
+    /// Until when it sleeps, unless it waits for a lock and so has an owner to look at.
+    sleep: Option<(Deadline, Interruption)>,
 }
 
 /// Waits on all of `words`, if each has its value. Returns the index of the one that was woken.
@@ -97,16 +93,15 @@ pub fn wait(
     kernel: &mut Kernel,
     words: &[(Word, u32)],
     bits: u32,
-    timeout: Timeout,
+    deadline: Deadline,
     interruption: Interruption,
 ) -> Outcome {
-    if !kernel.call().has_blocked {
-        words.iter().try_for_each(|(word, value)| word.expect(kernel, *value))?;
-        for (index, (word, _)) in (0..).zip(words) {
-            enqueue(kernel, kernel.tid(), word.key, Wish::Wake { bits, index });
-        }
+    words.iter().try_for_each(|(word, value)| word.expect(kernel, *value))?;
+    for (index, (word, _)) in (0..).zip(words) {
+        enqueue(kernel, kernel.tid(), word.key, Wish::Wake { bits, index });
     }
-    sleep(kernel, timeout, interruption)
+    kernel.thread().futex.sleep = Some((deadline, interruption));
+    sleep(kernel, deadline, interruption)
 }
 
 /// Wakes up to `most` waiters, and at least one if there is any. Returns how many.
@@ -185,9 +180,10 @@ fn enqueue(kernel: &mut Kernel, tid: Tid, key: Key, wish: Wish) {
     kernel.thread_of(tid).futex.tickets.push(ticket);
 }
 
-fn dequeue(kernel: &mut Kernel, tid: Tid) -> &mut Waiting {
+pub fn dequeue(kernel: &mut Kernel, tid: Tid) -> &mut Waiting {
     let tasks = &mut kernel.tasks;
     let waiting = &mut tasks.threads.get_mut(tid).expect("the thread is live").futex;
+    waiting.sleep = None;
     while let Some(ticket) = waiting.tickets.pop() {
         if let Some((_, Wish::Lock)) = tasks.futexes.waiters.remove(&ticket) {
             tasks.futexes.lockers -= 1;
@@ -201,25 +197,24 @@ fn grant(kernel: &mut Kernel, tid: Tid, result: u8) {
     kernel.wake(tid);
 }
 
-/// The result that a waker has left for the caller. Once woken, a call must not look at its
-/// arguments again: the waker may have freed them.
-pub fn take_result(kernel: &mut Kernel) -> Option<u64> {
-    kernel.thread().futex.result.take().map(u64::from)
+/// A later attempt at a plain wait, or at any wait that has been given its result. Such a call must
+/// not look at its arguments again: they may have been freed.
+pub fn resume(kernel: &mut Kernel) -> Option<Outcome> {
+    let waiting = &mut kernel.thread().futex;
+    if let Some(result) = waiting.result.take() {
+        return Some(Ok(result.into()));
+    }
+    waiting.sleep.map(|(deadline, interruption)| sleep(kernel, deadline, interruption))
+}
+
+fn is_queued(kernel: &mut Kernel) -> bool {
+    !kernel.thread().futex.tickets.is_empty()
 }
 
 /// The caller is in the map, and has not been woken.
-fn sleep(kernel: &mut Kernel, timeout: Timeout, interruption: Interruption) -> Outcome {
-    let deadline = match timeout {
-        Timeout::None => Instant::NEVER,
-        Timeout::After(span) => kernel.deadline_after(span),
-        Timeout::At(clock, reading) => kernel.instant_of(clock, reading),
-    };
-    if deadline <= kernel.now {
-        return Err(Errno::ETIMEDOUT.into());
+fn sleep(kernel: &mut Kernel, deadline: Deadline, interruption: Interruption) -> Outcome {
+    match deadline.has_passed(kernel) {
+        true => Err(Errno::ETIMEDOUT.into()),
+        false => Err(deadline.block_with_slack(kernel, interruption)),
     }
-    if signal::is_interrupted(kernel) {
-        cancel(kernel);
-    }
-    kernel.wake_at(deadline);
-    Err(Error::Block(interruption))
 }

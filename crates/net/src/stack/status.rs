@@ -6,7 +6,7 @@ use tidelock_protocol::{Instant, Span};
 
 use super::Stack;
 use super::socket::{Kind, Owner};
-use crate::tcp::{Connection, DEFAULT_SEGMENT_BYTES};
+use crate::tcp::{Connection, DEFAULT_MSS};
 use crate::{Error, Events, Listing, Queues, SocketId, State, TcpInfo};
 
 impl Stack {
@@ -72,8 +72,8 @@ impl Stack {
         let socket = &self.sockets[id];
         let unconnected = TcpInfo {
             state: self.state(id),
-            retransmit_timeout: Span::from_secs(1),
-            send_segment_bytes: DEFAULT_SEGMENT_BYTES,
+            rto: Span::from_secs(1),
+            snd_mss: DEFAULT_MSS,
             quick_ack: true,
             ..TcpInfo::default()
         };

@@ -28,14 +28,14 @@ impl Connection {
         if self.state == State::SynSent {
             return self.handle_first_reply(context, segment);
         }
-        let mut start = position(self.receiver.next(), segment.sequence);
+        let mut start = position(self.receiver.rcv_nxt(), segment.sequence);
         if segment.has(Flags::RST) {
             self.handle_reset(context, start);
             return Verdict::Done;
         }
         if segment.has(Flags::SYN) {
             if self.state != State::SynReceived || !self.was_opened_by(segment) {
-                self.acknowledger.due = true;
+                self.delayed_ack.due = true;
                 return Verdict::Done;
             }
             // Either our SYN-ACK was lost, or this is the peer's in a simultaneous open.
@@ -54,6 +54,7 @@ impl Connection {
         self.handle_synchronized(context, segment, start, payload)
     }
 
+    /// In SYN-SENT: RFC 9293, 3.10.7.3.
     fn handle_first_reply(&mut self, context: &mut Context, segment: &Segment) -> Verdict {
         let acknowledges = segment.has(Flags::ACK);
         if acknowledges && segment.acknowledgment != self.sender.first as u32 {
@@ -67,7 +68,7 @@ impl Connection {
             self.learn_from_syn(context.now, context.options, segment);
             if acknowledges {
                 self.establish(context, segment);
-                self.acknowledger.due = true;
+                self.delayed_ack.due = true;
             } else {
                 (self.state, self.owed.syn) = (State::SynReceived, true);
             }
@@ -81,20 +82,21 @@ impl Connection {
             _ => echo_age(context.now, segment),
         };
         if let Some(sample) = sample {
-            self.recovery.round_trip.sample(sample);
+            self.recovery.rtt.sample(sample);
         }
         self.owed.syn = false;
-        self.sender.tune(self.recovery.cubic.window);
+        self.sender.tune(self.recovery.cubic.cwnd);
         self.timers.hear(context.now);
         self.on_progress(context.now);
         self.enter(context, State::Established);
     }
 
+    /// RFC 5961, 3.2.
     fn handle_reset(&mut self, context: &mut Context, start: u64) {
-        if start != self.receiver.next() && start != self.receiver.acknowledgment() {
+        if start != self.receiver.rcv_nxt() && start != self.receiver.acknowledgment() {
             // If the peer means it, it will answer our acknowledgment with an exact one.
-            self.acknowledger.due |=
-                (self.receiver.next()..=self.receiver.edge() + 1).contains(&start);
+            self.delayed_ack.due |=
+                (self.receiver.rcv_nxt()..=self.receiver.wnd_end() + 1).contains(&start);
             return;
         }
         match self.state {
@@ -105,6 +107,7 @@ impl Connection {
         }
     }
 
+    /// RFC 9293, 3.10.7.4. `start` is the position of the segment's first byte.
     fn handle_synchronized(
         &mut self,
         context: &mut Context,
@@ -113,22 +116,22 @@ impl Connection {
         payload: &[u8],
     ) -> Verdict {
         let has_content = !payload.is_empty() || segment.has(Flags::FIN);
-        let acknowledged = position(self.sender.acknowledged, segment.acknowledgment);
+        let acknowledged = position(self.sender.snd_una, segment.acknowledgment);
         let is_duplicate_ack = !has_content
             && start == self.receiver.acknowledgment()
-            && acknowledged == self.sender.acknowledged;
+            && acknowledged == self.sender.snd_una;
         if self.fails_paws(context.now, segment, is_duplicate_ack) {
             self.receiver.note_duplicate(start..start + payload.len() as u64);
-            self.acknowledger.due |= has_content;
+            self.delayed_ack.due |= has_content;
             return if has_content { Verdict::AnswerNow } else { Verdict::Done };
         }
-        if start > self.receiver.edge() + 1 || acknowledged > self.sender.next {
+        if start > self.receiver.wnd_end() + 1 || acknowledged > self.sender.snd_nxt {
             // Answering a bare acknowledgment could start an endless exchange.
-            self.acknowledger.due |= has_content;
+            self.delayed_ack.due |= has_content;
             return Verdict::Done;
         }
         self.timers.hear(context.now);
-        if start <= self.acknowledger.acknowledged {
+        if start <= self.delayed_ack.last_ack_sent {
             self.ts_recent.update(context.now, segment);
         }
         self.handle_acknowledgment(context, segment, acknowledged);
@@ -139,7 +142,7 @@ impl Connection {
             return self.handle_content(context, segment, start, payload);
         }
         // A keepalive or a window probe lies one position back.
-        self.acknowledger.due |=
+        self.delayed_ack.due |=
             start + 1 == self.receiver.acknowledgment() || segment.has(Flags::SYN);
         Verdict::Done
     }
@@ -148,15 +151,14 @@ impl Connection {
     /// acknowledgment that was merely overtaken: its SACK blocks may still be news.
     fn fails_paws(&self, now: Instant, segment: &Segment, is_duplicate_ack: bool) -> bool {
         let lag = self.ts_recent.lag(now, segment);
-        lag > Span::from_millis(1)
-            && !(is_duplicate_ack && lag <= self.recovery.round_trip.timeout(0))
+        lag > Span::from_millis(1) && !(is_duplicate_ack && lag <= self.recovery.rtt.rto(0))
     }
 
     fn handle_acknowledgment(&mut self, context: &mut Context, segment: &Segment, position: u64) {
         if !segment.has(Flags::SYN) {
             self.sender.open_window(position, segment.window);
         }
-        let advanced = position > self.sender.acknowledged;
+        let advanced = position > self.sender.snd_una;
         if advanced {
             self.sender.acknowledge(context.pool, position);
         }
@@ -165,7 +167,7 @@ impl Connection {
             return;
         }
         self.on_progress(context.now);
-        self.sender.tune(self.recovery.cubic.window);
+        self.sender.tune(self.recovery.cubic.cwnd);
         match self.state {
             _ if !self.sender.fin_is_acknowledged() => {}
             State::FinWait1 => self.enter(context, State::FinWait2),
@@ -183,13 +185,13 @@ impl Connection {
         payload: &[u8],
     ) -> Verdict {
         if self.receiver.is_finished() {
-            self.acknowledger.due = true;
+            self.delayed_ack.due = true;
             if self.state == State::TimeWait {
                 self.restart_linger(context);
             }
             return Verdict::Done;
         }
-        let before = self.receiver.next();
+        let before = self.receiver.rcv_nxt();
         let is_new = !payload.is_empty() && start + payload.len() as u64 > before;
         if is_new && self.read_shut && self.sender.finished {
             // Nobody will read it, and the peer should know: RFC 1122, 4.2.2.13.
@@ -204,7 +206,7 @@ impl Connection {
         }
         let had_urgent_byte = self.receiver.has_urgent_byte();
         let arrival = self.receiver.accept(context.pool, start, payload, segment.has(Flags::FIN));
-        if self.receiver.next() > before {
+        if self.receiver.rcv_nxt() > before {
             self.on_new_data(context, segment, payload.len() as u32);
             if self.receiver.has_urgent_byte() && !had_urgent_byte {
                 context.notices.events |= Events::URGENT;
@@ -216,19 +218,19 @@ impl Connection {
         if arrival == Arrival::InOrder {
             return Verdict::Done;
         }
-        self.acknowledger.hurry();
+        self.delayed_ack.hurry();
         Verdict::AnswerNow
     }
 
     fn on_new_data(&mut self, context: &mut Context, segment: &Segment, bytes: u32) {
         self.counters.data_segments_in = self.counters.data_segments_in.wrapping_add(1);
-        if bytes >= self.acknowledger.segment_bytes
+        if bytes >= self.delayed_ack.rcv_mss
             && let Some(age) = echo_age(context.now, segment)
         {
-            self.receiver.sample_round_trip(age);
+            self.receiver.sample_rtt(age);
         }
-        let timeout = self.recovery.round_trip.timeout(0);
-        self.acknowledger.on_data(context.now, bytes, self.receiver.next(), timeout);
+        let rto = self.recovery.rtt.rto(0);
+        self.delayed_ack.on_data(context.now, bytes, self.receiver.rcv_nxt(), rto);
         if self.is_readable(context.options) {
             context.notices.events |= Events::READABLE;
         }

@@ -6,15 +6,18 @@
 //!
 //! Sequence numbers are 64-bit *positions* here, which never wrap; the wire has their low halves.
 //! Every peer is this same code, so SACK, timestamps and window scaling are always on.
+//!
+//! Names are those of the RFCs, or else of Linux. `cwnd` and `ssthresh` count segments, as on Linux.
+//! [`recovery`] explains what happens after a loss.
 
-mod acknowledger;
 mod cubic;
+mod delayed_ack;
 mod input;
 mod output;
 mod paws;
 mod receiver;
 mod recovery;
-mod round_trip;
+mod rtt;
 mod scoreboard;
 mod sender;
 mod timers;
@@ -22,7 +25,7 @@ mod user;
 
 use tidelock_protocol::{Instant, Span};
 
-use self::acknowledger::Acknowledger;
+use self::delayed_ack::DelayedAck;
 pub use self::input::Verdict;
 pub use self::output::Transmission;
 use self::paws::TsRecent;
@@ -35,9 +38,9 @@ use crate::wire::{Segment, TCP_FIXED_BYTES, TCP_HEADER_BYTES, Timestamps};
 use crate::{Error, Events, Options, State};
 
 /// The segment size assumed until a better one is known: RFC 9293, 3.7.1.
-pub const DEFAULT_SEGMENT_BYTES: u32 = 536;
+pub const DEFAULT_MSS: u32 = 536;
 
-const LEAST_SEGMENT_BYTES: u32 = 48;
+const MIN_MSS: u32 = 48;
 const TIMESTAMP_BYTES: u32 = (TCP_HEADER_BYTES - TCP_FIXED_BYTES) as u32;
 
 /// A change of state wakes every waiter.
@@ -89,12 +92,12 @@ pub struct Connection {
     sender: Sender,
     recovery: Recovery,
     receiver: Receiver,
-    acknowledger: Acknowledger,
+    delayed_ack: DelayedAck,
     timers: Timers,
     owed: Owed,
     counters: Counters,
     /// The most data in a segment that we told the peer to send.
-    advertised_segment_bytes: u32,
+    advmss: u32,
     ts_recent: TsRecent,
     read_shut: bool,
     /// No descriptor refers to it any more.
@@ -106,17 +109,17 @@ pub struct Connection {
 impl Connection {
     pub fn connect(now: Instant, options: &Options, setup: Setup) -> Self {
         let limit = options.max_segment_bytes.map_or(u32::MAX, u32::from);
-        let segment_bytes = payload_bytes(setup.max_segment_bytes.min(limit));
+        let mss = payload_bytes(setup.max_segment_bytes.min(limit));
         Self {
             state: State::SynSent,
-            sender: Sender::new(first_position(setup.initial_sequence), segment_bytes, options),
+            sender: Sender::new(first_position(setup.initial_sequence), mss, options),
             recovery: Recovery::default(),
             receiver: Receiver::new(first_position(0), options),
-            acknowledger: Acknowledger::new(now),
+            delayed_ack: DelayedAck::new(now),
             timers: Timers::new(now),
             owed: Owed { syn: true, probe: false },
             counters: Counters::default(),
-            advertised_segment_bytes: segment_bytes,
+            advmss: mss,
             ts_recent: TsRecent::default(),
             read_shut: false,
             orphan: false,
@@ -165,8 +168,8 @@ impl Connection {
 
     fn learn_from_syn(&mut self, now: Instant, options: &Options, syn: &Segment) {
         self.receiver.start_at(first_position(syn.sequence), options);
-        let segment_bytes = syn.max_segment_bytes.map_or(DEFAULT_SEGMENT_BYTES, u32::from);
-        self.sender.learn_from_syn(payload_bytes(segment_bytes), syn.window, syn.window_scale);
+        let mss = syn.max_segment_bytes.map_or(DEFAULT_MSS, u32::from);
+        self.sender.learn_from_syn(payload_bytes(mss), syn.window, syn.window_scale);
         self.ts_recent.update(now, syn);
     }
 
@@ -191,7 +194,7 @@ impl Connection {
 
 /// The data in a segment, once timestamps have taken their share of `max_segment_bytes`.
 fn payload_bytes(max_segment_bytes: u32) -> u32 {
-    max_segment_bytes.saturating_sub(TIMESTAMP_BYTES).max(LEAST_SEGMENT_BYTES)
+    max_segment_bytes.saturating_sub(TIMESTAMP_BYTES).max(MIN_MSS)
 }
 
 /// The position of the first byte after a SYN, high enough that no position near it is negative.

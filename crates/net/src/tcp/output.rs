@@ -4,7 +4,7 @@ use core::ops::Range;
 
 use tidelock_protocol::Instant;
 
-use super::{Connection, Context, TIMESTAMP_BYTES, acknowledger};
+use super::{Connection, Context, TIMESTAMP_BYTES, delayed_ack};
 use crate::wire::{Flags, MAX_SACK_BLOCKS, Segment};
 use crate::{Options, State};
 
@@ -18,7 +18,7 @@ pub struct Transmission {
 
 impl Connection {
     pub fn has_control(&self) -> bool {
-        self.state != State::Closed && (self.owed.syn || self.owed.probe || self.acknowledger.due)
+        self.state != State::Closed && (self.owed.syn || self.owed.probe || self.delayed_ack.due)
     }
 
     pub fn has_data(&self, options: &Options) -> bool {
@@ -37,51 +37,50 @@ impl Connection {
             self.syn(context)
         } else {
             let back = u64::from(core::mem::take(&mut self.owed.probe));
-            self.header(context, self.sender.next - back, SACK_OPTION_BYTES)
+            self.header(context, self.sender.snd_nxt - back, SACK_OPTION_BYTES)
         };
         Some(Transmission { segment, payload: 0..0 })
     }
 
     pub fn poll_data(&mut self, context: &mut Context) -> Option<Transmission> {
         let range = self.choose(context.options)?;
-        let payload = range.start..range.end.min(self.sender.written);
+        let payload = range.start..range.end.min(self.sender.write_seq);
         let bytes = payload.end - payload.start;
-        let room_bytes = u64::from(self.sender.segment_bytes()).saturating_sub(bytes);
+        let room_bytes = u64::from(self.sender.mss()).saturating_sub(bytes);
         let mut segment = self.header(context, range.start, room_bytes);
         segment.flags.set(Flags::FIN, range.end > payload.end);
-        segment.flags.set(Flags::PSH, bytes > 0 && payload.end == self.sender.written);
-        if let Ok(offset @ 1..) = u16::try_from(self.sender.urgent_end.saturating_sub(range.start))
-        {
+        segment.flags.set(Flags::PSH, bytes > 0 && payload.end == self.sender.write_seq);
+        if let Ok(offset @ 1..) = u16::try_from(self.sender.snd_up.saturating_sub(range.start)) {
             segment.flags |= Flags::URG;
             segment.urgent = offset;
         }
         self.count_data(context.now, bytes);
-        if range.start < self.sender.next {
+        if range.start < self.sender.snd_nxt {
             self.counters.retransmits = self.counters.retransmits.wrapping_add(1);
             self.counters.bytes_retransmitted += bytes;
             self.recovery.on_resend(context.now, range.end, self.sender.flight());
-            if range.start == self.sender.acknowledged {
-                self.arm_timeout(context.now);
+            if range.start == self.sender.snd_una {
+                self.arm_rto(context.now);
             }
         } else {
             self.send_new(context.now, range, room_bytes > SACK_OPTION_BYTES);
         }
-        self.sender.tail_probe = false;
+        self.sender.loss_probe = false;
         self.sender.last_sent = context.now;
         Some(Transmission { segment, payload })
     }
 
     /// The positions to send next: a lost segment, new data, or a probe of the tail.
     fn choose(&self, options: &Options) -> Option<Range<u64>> {
-        let (scoreboard, probing) = (&self.recovery.scoreboard, self.sender.tail_probe);
-        if self.is_opening() || self.is_over() || !(probing || self.recovery.window_is_open()) {
+        let (scoreboard, probing) = (&self.recovery.scoreboard, self.sender.loss_probe);
+        if self.is_opening() || self.is_over() || !(probing || self.recovery.cwnd_is_open()) {
             return None;
         }
         let option_bytes = if self.receiver.has_blocks() { SACK_OPTION_BYTES } else { 0 };
-        let most_bytes = u64::from(self.sender.segment_bytes()).saturating_sub(option_bytes).max(1);
+        let max_bytes = u64::from(self.sender.mss()).saturating_sub(option_bytes).max(1);
         scoreboard
             .first_lost()
-            .or_else(|| self.sender.next_segment(options, most_bytes))
+            .or_else(|| self.sender.next_segment(options, max_bytes))
             .or_else(|| scoreboard.last().filter(|_| probing))
     }
 
@@ -89,21 +88,21 @@ impl Connection {
         self.counters.data_segments_out = self.counters.data_segments_out.wrapping_add(1);
         self.counters.bytes_sent += bytes;
         if self.counters.data_segments_in > 0
-            && now - self.acknowledger.last_data < acknowledger::DELAY
+            && now - self.delayed_ack.last_data < delayed_ack::DELAY
         {
-            self.acknowledger.interactive = true;
+            self.delayed_ack.pingpong = true;
         }
     }
 
     fn send_new(&mut self, now: Instant, range: Range<u64>, is_short: bool) {
         let was_idle = self.sender.flight().is_empty();
         if was_idle {
-            let timeout = self.recovery.round_trip.timeout(0);
-            self.recovery.cubic.resume(now - self.sender.last_sent, timeout);
+            let rto = self.recovery.rtt.rto(0);
+            self.recovery.cubic.resume(now - self.sender.last_sent, rto);
         }
-        self.sender.next = range.end;
+        self.sender.snd_nxt = range.end;
         if is_short {
-            self.sender.short_end = range.end;
+            self.sender.snd_sml = range.end;
         }
         self.recovery.on_send(now, range, self.sender.flight());
         self.on_new_segment(now, was_idle);
@@ -116,7 +115,7 @@ impl Connection {
         let mut segment = self.header(context, self.sender.first - 1, 0);
         segment.flags |= Flags::SYN;
         segment.window = self.receiver.syn_window(context.options);
-        segment.max_segment_bytes = Some((self.advertised_segment_bytes + TIMESTAMP_BYTES) as u16);
+        segment.max_segment_bytes = Some((self.advmss + TIMESTAMP_BYTES) as u16);
         segment.window_scale = Some(self.receiver.window_scale);
         if self.state == State::SynSent {
             (segment.flags, segment.acknowledgment) = (Flags::SYN, 0);
@@ -131,13 +130,13 @@ impl Connection {
             sequence: position as u32,
             acknowledgment: acknowledgment as u32,
             flags: Flags::ACK,
-            window: self.receiver.offer_window(context.options, self.acknowledger.segment_bytes),
+            window: self.receiver.offer_window(context.options, self.delayed_ack.rcv_mss),
             timestamps: self.timestamps(context.now),
             ..Segment::default()
         };
         self.receiver.report_blocks(&mut segment, room_bytes);
         if self.state != State::SynSent {
-            self.acknowledger.on_sent(acknowledgment);
+            self.delayed_ack.on_sent(acknowledgment);
         }
         self.counters.segments_out = self.counters.segments_out.wrapping_add(1);
         segment
@@ -146,7 +145,7 @@ impl Connection {
     /// The segment that tells the peer of an abort, unless it has nothing to forget.
     pub(super) fn reset(&self, now: Instant) -> Option<Segment> {
         (self.state != State::SynSent && !self.is_over()).then(|| Segment {
-            sequence: self.sender.next as u32,
+            sequence: self.sender.snd_nxt as u32,
             acknowledgment: self.receiver.acknowledgment() as u32,
             flags: Flags::RST | Flags::ACK,
             timestamps: self.timestamps(now),

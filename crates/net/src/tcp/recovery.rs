@@ -1,27 +1,55 @@
-//! How much may be in flight: joins the scoreboard to CUBIC. A loss begins an episode, during
-//! which the window comes down in proportion to deliveries (RFC 6937). If timestamps (RFC 3522) or
-//! D-SACKs (RFC 3708) show that nothing was lost after all, the episode is undone.
+//! Loss recovery: which segments to send again, and how much may be in flight meanwhile.
+//!
+//! The [`Scoreboard`] knows whether each outstanding segment is in flight, SACKed or lost. The sender
+//! may transmit while fewer than `cwnd` segments are in flight, and sends lost ones before new ones.
+//! So all that recovery ever does is to mark segments as lost, and to set `cwnd`.
+//!
+//! A loss is found in one of three ways, from the quickest to the slowest:
+//!
+//! 1. RACK (RFC 8985, section 6). A segment that was sent later has been acknowledged, and this one is
+//!    overdue by more than `reo_wnd`, the allowance for reordering. Duplicate ACKs aren't counted.
+//! 2. A tail loss probe (section 7). If the last segments of a burst are lost, nothing later can be
+//!    acknowledged. After two round trips of silence we send one segment, and RACK judges by its ACK.
+//! 3. The retransmission timeout (RFC 6298). All that isn't SACKed then counts as lost.
+//!
+//! ```text
+//!            RACK marks a loss              RTO
+//!     Open ─────────────────────► Recovery ─────► Loss ◄── RTO, from Open too
+//!      ▲                             │             │
+//!      └─────────────────────────────┴─────────────┘
+//!        all that was outstanding has been acknowledged, or the episode is undone
+//! ```
+//!
+//! Leaving `Open` begins an [`Episode`]. CUBIC lowers `ssthresh` once for it, however many segments of
+//! that flight are lost. In `Recovery`, proportional rate reduction (RFC 6937) brings `cwnd` down to
+//! `ssthresh` over one round trip, so that the sender neither pauses nor bursts. In `Loss`, `cwnd` slow
+//! starts from one segment.
+//!
+//! A segment that was only late looks like a lost one. Two things can show that afterwards: the ACK for
+//! it echoes a timestamp from before its retransmission (Eifel, RFC 3522), or the peer reports every
+//! retransmission as a duplicate (D-SACK, RFC 3708). The episode is then undone: `cwnd` and `ssthresh`
+//! are restored, and RACK is more patient from then on.
 
 use core::ops::Range;
 
 use tidelock_protocol::{Instant, Span};
 
 use super::cubic::Cubic;
-use super::round_trip::RoundTrip;
+use super::rtt::RttEstimator;
 use super::scoreboard::{News, Scoreboard};
 use super::{echo_age, position, timestamp, timestamp_precedes};
 use crate::wire::Segment;
 
 /// This many SACKed segments prove a loss at once, on a path that has never reordered.
-const DUPLICATE_THRESHOLD: u32 = 3;
+const DUP_THRESH: u32 = 3;
 
 /// Numbered as `tcpi_ca_state`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Phase {
+pub enum CaState {
     #[default]
     Open = 0,
-    FastRecovery = 3,
-    Timeout = 4,
+    Recovery = 3,
+    Loss = 4,
 }
 
 /// The latest answer to a loss.
@@ -29,44 +57,45 @@ pub enum Phase {
 struct Episode {
     /// What was outstanding when it began. It ends when that has been acknowledged.
     flight: Range<u64>,
-    window_before: u32,
-    threshold_before: u32,
-    delivered: u32,
-    sent: u32,
+    prior_cwnd: u32,
+    prior_ssthresh: u32,
+    /// Segments that have been delivered, and sent, since it began: RFC 6937.
+    prr_delivered: u32,
+    prr_out: u32,
     /// The timestamp of the first retransmission, until an acknowledgment has covered that.
-    first_retransmission: Option<u32>,
+    retrans_stamp: Option<u32>,
     has_retransmitted: bool,
     /// Retransmissions that no D-SACK has shown to be needless.
-    unexplained: u32,
+    undo_retrans: u32,
 }
 
 /// How much of the window the last round used. A window that isn't used doesn't grow: RFC 7661.
 #[derive(Default)]
 struct Usage {
     until: u64,
-    most_in_flight: u32,
+    max_in_flight: u32,
     filled: bool,
 }
 
 #[derive(Default)]
 pub struct Recovery {
     pub scoreboard: Scoreboard,
-    pub round_trip: RoundTrip,
+    pub rtt: RttEstimator,
     pub cubic: Cubic,
-    pub phase: Phase,
+    pub ca_state: CaState,
     /// When a segment that may only be late will count as lost.
     reorder_deadline: Option<Instant>,
     episode: Episode,
     usage: Usage,
-    /// Quarters of a round trip that D-SACKs have added to the allowance for reordering.
-    extra_allowance: u8,
-    /// The allowance grows once in a round, which ends here.
-    allowance_round_end: u64,
+    /// Quarters of a round trip that D-SACKs have added to `reo_wnd`.
+    reo_wnd_steps: u8,
+    /// `reo_wnd` grows once in a round, which ends here.
+    dsack_round_end: u64,
 }
 
 impl Recovery {
-    pub fn window_is_open(&self) -> bool {
-        self.scoreboard.in_flight() < self.cubic.window
+    pub fn cwnd_is_open(&self) -> bool {
+        self.scoreboard.in_flight() < self.cubic.cwnd
     }
 
     pub fn deadline(&self) -> Instant {
@@ -82,20 +111,20 @@ impl Recovery {
     pub fn on_resend(&mut self, now: Instant, end: u64, flight: Range<u64>) {
         self.scoreboard.resend(now, end);
         self.count_transmission(flight);
-        if self.phase != Phase::Open {
-            self.episode.unexplained += 1;
+        if self.ca_state != CaState::Open {
+            self.episode.undo_retrans += 1;
             if !core::mem::replace(&mut self.episode.has_retransmitted, true) {
-                self.episode.first_retransmission = Some(timestamp(now));
+                self.episode.retrans_stamp = Some(timestamp(now));
             }
         }
     }
 
     fn count_transmission(&mut self, flight: Range<u64>) {
-        self.episode.sent = self.episode.sent.saturating_add(1);
-        let (in_flight, filled) = (self.scoreboard.in_flight(), !self.window_is_open());
-        let is_higher = !self.usage.filled && in_flight > self.usage.most_in_flight;
+        self.episode.prr_out = self.episode.prr_out.saturating_add(1);
+        let (in_flight, filled) = (self.scoreboard.in_flight(), !self.cwnd_is_open());
+        let is_higher = !self.usage.filled && in_flight > self.usage.max_in_flight;
         if filled || is_higher || flight.start >= self.usage.until {
-            self.usage = Usage { until: flight.end, most_in_flight: in_flight, filled };
+            self.usage = Usage { until: flight.end, max_in_flight: in_flight, filled };
         }
     }
 
@@ -110,37 +139,39 @@ impl Recovery {
         if !advanced && segment.sack_count == 0 {
             return;
         }
-        let mut news = News::new(now, self.round_trip.least());
+        let mut news = News::new(now, self.rtt.min_rtt());
         self.scoreboard.acknowledge(flight.start, &mut news);
         self.read_blocks(segment, &flight, &mut news);
-        if let Some(sample) = news.round_trip {
-            self.round_trip.sample(sample);
-            self.cubic.observe_delay(sample, self.round_trip.least(), flight.clone());
+        if let Some(sample) = news.rtt {
+            self.rtt.sample(sample);
+            self.cubic.hystart(sample, self.rtt.min_rtt(), flight.clone());
         } else if let Some(age) = echo_age(now, segment).filter(|_| news.covers_retransmission) {
-            // The clock's tick makes this too coarse to lower the least round trip.
-            self.round_trip.sample(age.max(self.round_trip.least()));
+            // The clock's tick makes this too coarse to lower `min_rtt`.
+            self.rtt.sample(age.max(self.rtt.min_rtt()));
         }
         if news.covers_retransmission {
             self.check_echo(segment);
         }
-        if self.phase != Phase::Open && flight.start >= self.episode.flight.end {
-            if self.phase == Phase::FastRecovery {
-                self.cubic.window = self.cubic.threshold;
+        if self.ca_state != CaState::Open && flight.start >= self.episode.flight.end {
+            if self.ca_state == CaState::Recovery {
+                self.cubic.cwnd = self.cubic.ssthresh;
             }
-            self.phase = Phase::Open;
+            self.ca_state = CaState::Open;
         }
         let lost_before = self.scoreboard.lost();
         self.detect_losses(now, flight);
-        if self.phase == Phase::FastRecovery {
-            self.meter(news.delivered, advanced && self.scoreboard.lost() == lost_before);
-        } else if self.window_was_used() && (advanced || self.scoreboard.reordering_seen()) {
-            self.cubic.grow(now, news.delivered, self.round_trip.least());
+        if self.ca_state == CaState::Recovery {
+            self.reduce_proportionally(
+                news.delivered,
+                advanced && self.scoreboard.lost() == lost_before,
+            );
+        } else if self.is_cwnd_limited() && (advanced || self.scoreboard.reordering_seen()) {
+            self.cubic.grow(now, news.delivered, self.rtt.min_rtt());
         }
     }
 
-    fn window_was_used(&self) -> bool {
-        let doubling =
-            self.cubic.in_slow_start() && self.cubic.window < 2 * self.usage.most_in_flight;
+    fn is_cwnd_limited(&self) -> bool {
+        let doubling = self.cubic.in_slow_start() && self.cubic.cwnd < 2 * self.usage.max_in_flight;
         self.usage.filled || doubling
     }
 
@@ -155,7 +186,7 @@ impl Recovery {
             if first.end <= position(flight.start, segment.acknowledgment)
                 || blocks.next().is_some_and(encloses)
             {
-                self.on_duplicate(first, flight);
+                self.on_dsack(first, flight);
             }
         }
         for block in segment.sack_blocks().iter().map(range_of) {
@@ -165,24 +196,25 @@ impl Recovery {
         }
     }
 
-    fn on_duplicate(&mut self, block: Range<u64>, flight: &Range<u64>) {
-        if self.episode.unexplained == 0 || block.end <= self.episode.flight.start {
+    /// The peer got `block` twice: RFC 3708, section 3.
+    fn on_dsack(&mut self, block: Range<u64>, flight: &Range<u64>) {
+        if self.episode.undo_retrans == 0 || block.end <= self.episode.flight.start {
             return;
         }
         self.scoreboard.note_reordering();
-        if flight.start >= self.allowance_round_end {
-            self.allowance_round_end = flight.end;
-            self.extra_allowance = self.extra_allowance.saturating_add(1);
+        if flight.start >= self.dsack_round_end {
+            self.dsack_round_end = flight.end;
+            self.reo_wnd_steps = self.reo_wnd_steps.saturating_add(1);
         }
-        self.episode.unexplained -= 1;
-        if self.episode.unexplained == 0 {
+        self.episode.undo_retrans -= 1;
+        if self.episode.undo_retrans == 0 {
             self.undo();
         }
     }
 
-    /// An echo from before the retransmission shows that the first transmission arrived.
+    /// An echo from before the retransmission shows that the first transmission arrived: RFC 3522.
     fn check_echo(&mut self, segment: &Segment) {
-        if let Some(retransmitted) = self.episode.first_retransmission.take()
+        if let Some(retransmitted) = self.episode.retrans_stamp.take()
             && segment
                 .timestamps
                 .is_some_and(|stamps| timestamp_precedes(stamps.echo, retransmitted))
@@ -192,74 +224,74 @@ impl Recovery {
     }
 
     fn undo(&mut self) {
-        self.cubic.window = self.cubic.window.max(self.episode.window_before);
-        self.cubic.threshold = self.cubic.threshold.max(self.episode.threshold_before);
-        (self.episode.window_before, self.episode.threshold_before) = (0, 0);
+        self.cubic.cwnd = self.cubic.cwnd.max(self.episode.prior_cwnd);
+        self.cubic.ssthresh = self.cubic.ssthresh.max(self.episode.prior_ssthresh);
+        (self.episode.prior_cwnd, self.episode.prior_ssthresh) = (0, 0);
         self.scoreboard.note_reordering();
         self.scoreboard.unmark_lost();
-        self.phase = Phase::Open;
+        self.ca_state = CaState::Open;
     }
 
     fn detect_losses(&mut self, now: Instant, flight: Range<u64>) {
-        let deadline = self.scoreboard.detect_losses(now, self.reordering_allowance());
+        let deadline = self.scoreboard.detect_losses(now, self.reo_wnd());
         self.reorder_deadline = Some(deadline);
-        if self.phase == Phase::Open && self.scoreboard.lost() > 0 {
+        if self.ca_state == CaState::Open && self.scoreboard.lost() > 0 {
             self.begin_episode(flight);
-            self.phase = Phase::FastRecovery;
+            self.ca_state = CaState::Recovery;
         }
     }
 
     /// RFC 8985, 6.2, step 4.
-    fn reordering_allowance(&self) -> Span {
-        let is_certain =
-            self.phase != Phase::Open || self.scoreboard.sacked() >= DUPLICATE_THRESHOLD;
+    fn reo_wnd(&self) -> Span {
+        let is_certain = self.ca_state != CaState::Open || self.scoreboard.sacked() >= DUP_THRESH;
         if is_certain && !self.scoreboard.reordering_seen() {
             return Span::ZERO;
         }
-        let quarters = 1 + u64::from(self.extra_allowance);
-        (self.round_trip.least() / 4 * quarters).min(self.round_trip.smoothed)
+        let quarters = 1 + u64::from(self.reo_wnd_steps);
+        (self.rtt.min_rtt() / 4 * quarters).min(self.rtt.srtt)
     }
 
     fn begin_episode(&mut self, flight: Range<u64>) {
         self.episode = Episode {
             flight,
-            window_before: self.cubic.window,
-            threshold_before: self.cubic.threshold,
+            prior_cwnd: self.cubic.cwnd,
+            prior_ssthresh: self.cubic.ssthresh,
             ..Episode::default()
         };
         self.cubic.reduce();
     }
 
-    /// Proportional rate reduction: sets the window to let out this acknowledgment's share.
-    fn meter(&mut self, delivered: u32, going_well: bool) {
-        let (episode, threshold) = (&mut self.episode, self.cubic.threshold);
+    /// Sets `cwnd` to let out this acknowledgment's share of segments: RFC 6937, section 3. A safe ACK
+    /// advances `snd_una` and shows no new loss, and earns one segment more.
+    fn reduce_proportionally(&mut self, delivered: u32, is_safe_ack: bool) {
+        let (episode, ssthresh) = (&mut self.episode, self.cubic.ssthresh);
         let in_flight = self.scoreboard.in_flight();
-        episode.delivered = episode.delivered.saturating_add(delivered);
-        let allowed = if in_flight > threshold {
-            let share = u64::from(episode.delivered) * u64::from(threshold);
-            (share.div_ceil(episode.window_before.max(1).into()) as u32)
-                .saturating_sub(episode.sent)
+        episode.prr_delivered = episode.prr_delivered.saturating_add(delivered);
+        let sndcnt = if in_flight > ssthresh {
+            let share = u64::from(episode.prr_delivered) * u64::from(ssthresh);
+            (share.div_ceil(episode.prior_cwnd.max(1).into()) as u32)
+                .saturating_sub(episode.prr_out)
         } else {
-            let owed = episode.delivered.saturating_sub(episode.sent).max(delivered);
-            (owed + u32::from(going_well)).min(threshold - in_flight)
+            let owed = episode.prr_delivered.saturating_sub(episode.prr_out).max(delivered);
+            (owed + u32::from(is_safe_ack)).min(ssthresh - in_flight)
         };
-        self.cubic.window = (in_flight + allowed.max(u32::from(episode.sent == 0))).max(1);
+        self.cubic.cwnd = (in_flight + sndcnt.max(u32::from(episode.prr_out == 0))).max(1);
     }
 
     pub fn on_reorder_deadline(&mut self, now: Instant, flight: Range<u64>) {
         self.detect_losses(now, flight);
-        if self.phase == Phase::FastRecovery {
-            self.meter(1, false);
+        if self.ca_state == CaState::Recovery {
+            self.reduce_proportionally(1, false);
         }
     }
 
-    pub fn on_timeout(&mut self, flight: Range<u64>) {
-        if self.phase == Phase::Open {
+    pub fn on_rto(&mut self, flight: Range<u64>) {
+        if self.ca_state == CaState::Open {
             self.begin_episode(flight);
         } else {
             self.episode.flight.end = flight.end;
         }
-        self.phase = Phase::Timeout;
+        self.ca_state = CaState::Loss;
         self.reorder_deadline = None;
         self.cubic.collapse();
         self.scoreboard.mark_all_lost();

@@ -33,48 +33,52 @@ struct Sent {
 /// What one acknowledgment tells us.
 pub struct News {
     now: Instant,
-    least_round_trip: Span,
+    min_rtt: Span,
     /// Segments that weren't known to have arrived.
     pub delivered: u32,
     /// Of the latest of them that was sent only once.
-    pub round_trip: Option<Span>,
+    pub rtt: Option<Span>,
     pub covers_retransmission: bool,
 }
 
 impl News {
-    pub fn new(now: Instant, least_round_trip: Span) -> Self {
-        Self { now, least_round_trip, delivered: 0, round_trip: None, covers_retransmission: false }
+    pub fn new(now: Instant, min_rtt: Span) -> Self {
+        Self { now, min_rtt, delivered: 0, rtt: None, covers_retransmission: false }
     }
 }
 
+/// RFC 8985, 5.3.
 #[derive(Default)]
 struct Rack {
-    /// When the most recently sent of the delivered segments was sent, and its end.
+    /// When the most recently sent of the delivered segments was sent, and its end: `RACK.xmit_ts`
+    /// and `RACK.end_seq`.
     latest: (Instant, u64),
-    round_trip: Span,
-    highest_delivered: u64,
+    rtt: Span,
+    /// The highest position that has been delivered.
+    fack: u64,
     reordering_seen: bool,
 }
 
 impl Rack {
+    /// RFC 8985, 6.2, steps 2 and 3.
     fn deliver(&mut self, segment: &Sent, news: &mut News) {
-        let round_trip = news.now - segment.at;
+        let rtt = news.now - segment.at;
         news.delivered += 1;
         if !segment.retransmitted {
-            news.round_trip = Some(round_trip);
-            self.reordering_seen |= segment.end < self.highest_delivered;
+            news.rtt = Some(rtt);
+            self.reordering_seen |= segment.end < self.fack;
         }
-        self.highest_delivered = self.highest_delivered.max(segment.end);
+        self.fack = self.fack.max(segment.end);
         // An answer that comes too soon is to an earlier transmission.
-        if !segment.retransmitted || round_trip >= news.least_round_trip {
-            self.round_trip = round_trip;
+        if !segment.retransmitted || rtt >= news.min_rtt {
+            self.rtt = rtt;
             self.latest = self.latest.max((segment.at, segment.end));
         }
     }
 
-    /// When `segment` counts as lost, if a later one has been delivered.
-    fn deadline(&self, segment: &Sent, allowance: Span) -> Option<Instant> {
-        ((segment.at, segment.end) < self.latest).then(|| segment.at + self.round_trip + allowance)
+    /// When `segment` counts as lost, if a later one has been delivered: 6.2, step 5.
+    fn deadline(&self, segment: &Sent, reo_wnd: Span) -> Option<Instant> {
+        ((segment.at, segment.end) < self.latest).then(|| segment.at + self.rtt + reo_wnd)
     }
 }
 
@@ -112,6 +116,7 @@ impl Scoreboard {
         self.retransmissions.len() as u32
     }
 
+    /// RFC 6675's `pipe`: the segments that are thought to be in the network.
     pub fn in_flight(&self) -> u32 {
         self.outstanding() - self.sacked() - self.lost()
     }
@@ -194,20 +199,19 @@ impl Scoreboard {
         });
     }
 
-    /// Marks what is lost, given an `allowance` for reordering. Returns when to look again.
-    pub fn detect_losses(&mut self, now: Instant, allowance: Span) -> Instant {
+    /// Marks what is lost, given the reordering window `reo_wnd`. Returns when to look again.
+    pub fn detect_losses(&mut self, now: Instant, reo_wnd: Span) -> Instant {
         if self.sacked_count == 0 && self.retransmissions.is_empty() {
             return Instant::NEVER;
         }
-        self.judge_first_transmissions(now, allowance)
-            .min(self.judge_retransmissions(now, allowance))
+        self.judge_first_transmissions(now, reo_wnd).min(self.judge_retransmissions(now, reo_wnd))
     }
 
-    fn judge_first_transmissions(&mut self, now: Instant, allowance: Span) -> Instant {
+    fn judge_first_transmissions(&mut self, now: Instant, reo_wnd: Span) -> Instant {
         for index in self.index_of(self.judged + 1)..self.segments.len() {
             let segment = self.segments[index];
             if segment.fate == Fate::InFlight && !segment.retransmitted {
-                match self.rack.deadline(&segment, allowance).unwrap_or(Instant::NEVER) {
+                match self.rack.deadline(&segment, reo_wnd).unwrap_or(Instant::NEVER) {
                     deadline if deadline > now => return deadline,
                     _ => self.mark_lost(index),
                 }
@@ -217,13 +221,13 @@ impl Scoreboard {
         Instant::NEVER
     }
 
-    fn judge_retransmissions(&mut self, now: Instant, allowance: Span) -> Instant {
+    fn judge_retransmissions(&mut self, now: Instant, reo_wnd: Span) -> Instant {
         while let Some(&(at, end)) = self.retransmissions.front() {
             let index = self.index_of(end);
             let is_current =
                 |sent: &&Sent| (sent.at, sent.end, sent.fate) == (at, end, Fate::InFlight);
             if let Some(segment) = self.segments.get(index).filter(is_current) {
-                match self.rack.deadline(segment, allowance).unwrap_or(Instant::NEVER) {
+                match self.rack.deadline(segment, reo_wnd).unwrap_or(Instant::NEVER) {
                     deadline if deadline > now => return deadline,
                     _ => self.mark_lost(index),
                 }

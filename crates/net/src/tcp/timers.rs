@@ -2,8 +2,8 @@
 
 use tidelock_protocol::{Instant, Span};
 
-use super::recovery::Phase;
-use super::round_trip::{LEAST_TIMEOUT, MOST_TIMEOUT};
+use super::recovery::CaState;
+use super::rtt::{MAX_RTO, MIN_RTO};
 use super::{Connection, Context};
 use crate::wire::Segment;
 use crate::{Error, Events, Options, State};
@@ -11,7 +11,7 @@ use crate::{Error, Events, Options, State};
 const TIME_WAIT: Span = Span::from_secs(60);
 const CORK_LIMIT: Span = Span::from_millis(200);
 const SYN_ACK_RETRIES: u8 = 5;
-/// Linux's `tcp_retries2`, and the time that so many retries take from the least timeout.
+/// Linux's `tcp_retries2`, and the time that so many retries take from the minimum RTO.
 const RETRIES: u8 = 15;
 const PATIENCE: Span = Span::from_millis(924_600);
 /// The same for a socket that has been closed: `tcp_orphan_retries`.
@@ -20,10 +20,12 @@ const ORPHAN_PATIENCE: Span = Span::from_millis(102_200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Alarm {
-    Timeout,
+    /// RFC 6298, section 5.
+    Rto,
     /// RFC 8985, 7: draws an acknowledgment, so that a loss at the tail needs no timeout.
-    TailProbe,
-    WindowProbe,
+    LossProbe,
+    /// RFC 9293, 3.8.6.1.
+    ZeroWindowProbe,
 }
 
 pub struct Timers {
@@ -38,7 +40,7 @@ pub struct Timers {
     /// Alarms since the last progress.
     pub backoff: u8,
     pub unanswered_probes: u8,
-    tail_probed: bool,
+    loss_probed: bool,
 }
 
 impl Timers {
@@ -52,7 +54,7 @@ impl Timers {
             last_keepalive: now,
             backoff: 0,
             unanswered_probes: 0,
-            tail_probed: false,
+            loss_probed: false,
         }
     }
 
@@ -70,7 +72,7 @@ impl Connection {
                 .min(self.give_up_at(options))
                 .min(self.keepalive_at(options))
                 .min(self.recovery.deadline())
-                .min(self.acknowledger.deadline)
+                .min(self.delayed_ack.deadline)
                 .min(self.timers.cork)
                 .min(self.timers.linger),
         }
@@ -89,11 +91,11 @@ impl Connection {
             self.fail(context, Error::TimedOut);
             return None;
         }
-        if self.acknowledger.deadline <= now {
-            self.acknowledger.on_deadline();
+        if self.delayed_ack.deadline <= now {
+            self.delayed_ack.on_deadline();
         }
         if self.timers.cork <= now {
-            (self.sender.pushed, self.timers.cork) = (self.sender.written, Instant::NEVER);
+            (self.sender.pushed_seq, self.timers.cork) = (self.sender.write_seq, Instant::NEVER);
         }
         if self.recovery.deadline() <= now {
             self.recovery.on_reorder_deadline(now, self.sender.flight());
@@ -106,9 +108,9 @@ impl Connection {
 
     /// Draws the consequences of whatever has just happened. The stack calls it after each call.
     pub fn settle(&mut self, context: &mut Context) {
-        if self.timers.alarm.is_none() && self.sender.is_shut_out() {
+        if self.timers.alarm.is_none() && self.sender.has_zero_window() {
             (self.timers.stalled_since, self.timers.backoff) = (context.now, 0);
-            self.arm(context.now, Alarm::WindowProbe);
+            self.arm(context.now, Alarm::ZeroWindowProbe);
         }
         self.timers.cork = match self.sender.is_corked(context.options) {
             true => self.timers.cork.min(context.now + CORK_LIMIT),
@@ -125,18 +127,18 @@ impl Connection {
         let is_deferring =
             context.now < self.timers.stalled_since + context.options.defer_accept * 2;
         match alarm {
-            Alarm::TailProbe => {
-                (self.sender.tail_probe, self.timers.tail_probed) = (true, true);
-                return self.arm_timeout(context.now);
+            Alarm::LossProbe => {
+                (self.sender.loss_probe, self.timers.loss_probed) = (true, true);
+                return self.arm_rto(context.now);
             }
-            Alarm::WindowProbe if !self.sender.is_shut_out() => return,
+            Alarm::ZeroWindowProbe if !self.sender.has_zero_window() => return,
             _ if self.orphan_gives_up(context, alarm) => {
                 return self.fail(context, Error::TimedOut);
             }
-            Alarm::Timeout if !self.is_opening() => self.recovery.on_timeout(self.sender.flight()),
-            Alarm::Timeout if self.timers.backoff < retries || is_deferring => self.owed.syn = true,
-            Alarm::WindowProbe if self.timers.unanswered_probes < RETRIES => self.probe(),
-            Alarm::Timeout | Alarm::WindowProbe => return self.fail(context, Error::TimedOut),
+            Alarm::Rto if !self.is_opening() => self.recovery.on_rto(self.sender.flight()),
+            Alarm::Rto if self.timers.backoff < retries || is_deferring => self.owed.syn = true,
+            Alarm::ZeroWindowProbe if self.timers.unanswered_probes < RETRIES => self.probe(),
+            Alarm::Rto | Alarm::ZeroWindowProbe => return self.fail(context, Error::TimedOut),
         }
         self.timers.backoff = self.timers.backoff.saturating_add(1);
         self.arm(context.now, alarm);
@@ -146,10 +148,10 @@ impl Connection {
     /// peer answers every probe of its closed window, and less long if the peer is silent.
     fn orphan_gives_up(&self, context: &Context, alarm: Alarm) -> bool {
         let Timers { backoff, unanswered_probes, stalled_since, .. } = self.timers;
-        let is_backed_off = self.recovery.round_trip.timeout(backoff) >= MOST_TIMEOUT;
+        let is_backed_off = self.recovery.rtt.rto(backoff) >= MAX_RTO;
         match alarm {
             _ if !self.orphan => false,
-            Alarm::WindowProbe => is_backed_off || unanswered_probes >= ORPHAN_RETRIES,
+            Alarm::ZeroWindowProbe => is_backed_off || unanswered_probes >= ORPHAN_RETRIES,
             _ if context.options.user_timeout.is_some() => false,
             _ => is_backed_off || context.now - stalled_since >= ORPHAN_PATIENCE,
         }
@@ -180,6 +182,7 @@ impl Connection {
         }
     }
 
+    /// RFC 9293, 3.8.4.
     fn on_keepalive(&mut self, context: &mut Context) -> Option<Segment> {
         let (probes, silence) =
             (self.timers.unanswered_probes, context.now - self.timers.last_heard);
@@ -201,48 +204,47 @@ impl Connection {
     pub(super) fn on_progress(&mut self, now: Instant) {
         self.timers.stalled_since = now;
         self.timers.backoff = 0;
-        self.timers.tail_probed = false;
-        self.sender.tail_probe = false;
+        self.timers.loss_probed = false;
+        self.sender.loss_probe = false;
         self.arm_for_flight(now);
     }
 
     pub(super) fn on_syn_sent(&mut self, now: Instant) {
         if self.timers.alarm.is_none() {
-            self.arm_timeout(now);
+            self.arm_rto(now);
         }
     }
 
     pub(super) fn on_new_segment(&mut self, now: Instant, was_idle: bool) {
         if was_idle {
             self.on_progress(now);
-        } else if let Some((_, Alarm::TailProbe)) = self.timers.alarm {
+        } else if let Some((_, Alarm::LossProbe)) = self.timers.alarm {
             self.arm_for_flight(now);
         }
     }
 
+    /// Arms a loss probe (RFC 8985, 7.2) if one is allowed, and otherwise the RTO.
     fn arm_for_flight(&mut self, now: Instant) {
-        let (round_trip, scoreboard) = (&self.recovery.round_trip, &self.recovery.scoreboard);
-        let is_quiet = self.recovery.phase == Phase::Open && scoreboard.sacked() == 0;
+        let (rtt, scoreboard) = (&self.recovery.rtt, &self.recovery.scoreboard);
+        let is_quiet = self.recovery.ca_state == CaState::Open && scoreboard.sacked() == 0;
         // The acknowledgment of a lone segment may be delayed.
-        let margin =
-            if scoreboard.outstanding() == 1 { LEAST_TIMEOUT } else { Span::from_millis(2) };
-        let timeout_at = self.timers.stalled_since + round_trip.timeout(self.timers.backoff);
+        let margin = if scoreboard.outstanding() == 1 { MIN_RTO } else { Span::from_millis(2) };
+        let rto_at = self.timers.stalled_since + rtt.rto(self.timers.backoff);
         self.timers.alarm = if scoreboard.outstanding() == 0 {
             None
-        } else if is_quiet && !self.timers.tail_probed {
-            Some(((now + round_trip.smoothed * 2 + margin).min(timeout_at), Alarm::TailProbe))
+        } else if is_quiet && !self.timers.loss_probed {
+            Some(((now + rtt.srtt * 2 + margin).min(rto_at), Alarm::LossProbe))
         } else {
-            Some((timeout_at, Alarm::Timeout))
+            Some((rto_at, Alarm::Rto))
         };
     }
 
-    pub(super) fn arm_timeout(&mut self, now: Instant) {
-        self.arm(now, Alarm::Timeout);
+    pub(super) fn arm_rto(&mut self, now: Instant) {
+        self.arm(now, Alarm::Rto);
     }
 
     fn arm(&mut self, now: Instant, alarm: Alarm) {
-        self.timers.alarm =
-            Some((now + self.recovery.round_trip.timeout(self.timers.backoff), alarm));
+        self.timers.alarm = Some((now + self.recovery.rtt.rto(self.timers.backoff), alarm));
     }
 
     pub(super) fn restart_linger(&mut self, context: &Context) {

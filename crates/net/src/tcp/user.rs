@@ -2,8 +2,8 @@
 
 use tidelock_protocol::{Instant, Span};
 
-use super::recovery::Phase;
-use super::{Connection, Context, STATE_CHANGE, acknowledger};
+use super::recovery::CaState;
+use super::{Connection, Context, STATE_CHANGE, delayed_ack};
 use crate::wire::Segment;
 use crate::{Error, Events, Fault, Options, Queues, SendFlags, Shutdown, State, TcpInfo};
 
@@ -24,18 +24,18 @@ impl Connection {
             _ => return Err(Error::BrokenPipe),
         }
         let sender = &mut self.sender;
-        let start = sender.written;
+        let start = sender.write_seq;
         let wanted = sender.room_bytes(context.options).min(length as u64);
         sender.writer_waits |= wanted < length as u64;
-        sender.written = sender.buffer.fill(context.pool, start..start + wanted, fill);
-        if sender.written == start && length > 0 {
+        sender.write_seq = sender.buffer.fill(context.pool, start..start + wanted, fill);
+        if sender.write_seq == start && length > 0 {
             return Err(if wanted == 0 { Error::WouldBlock } else { Error::Fault });
         }
         sender.more = flags.more;
         if flags.urgent && length > 0 {
-            (sender.urgent_end, sender.pushed) = (sender.written, sender.written);
+            (sender.snd_up, sender.pushed_seq) = (sender.write_seq, sender.write_seq);
         }
-        Ok((sender.written - start) as usize)
+        Ok((sender.write_seq - start) as usize)
     }
 
     pub fn receive(
@@ -71,13 +71,13 @@ impl Connection {
     }
 
     fn consume(&mut self, context: &mut Context, position: u64) {
-        let segment_bytes = self.acknowledger.segment_bytes;
+        let mss = self.delayed_ack.rcv_mss;
         self.receiver.consume(context.pool, position);
-        self.receiver.tune(context.now, segment_bytes);
+        self.receiver.tune(context.now, mss);
         let may_receive =
             matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
-        if may_receive && self.receiver.window_has_doubled(context.options, segment_bytes) {
-            self.acknowledger.due = true;
+        if may_receive && self.receiver.window_has_doubled(context.options, mss) {
+            self.delayed_ack.due = true;
         }
     }
 
@@ -99,12 +99,12 @@ impl Connection {
 
     /// Sends what Nagle's rule or a cork has been holding.
     pub fn push(&mut self) {
-        self.sender.pushed = self.sender.written;
+        self.sender.pushed_seq = self.sender.write_seq;
     }
 
     pub fn set_quick_ack(&mut self, on: bool) {
-        self.acknowledger.interactive = !on;
-        self.acknowledger.due |= on && self.acknowledger.deadline != Instant::NEVER;
+        self.delayed_ack.pingpong = !on;
+        self.delayed_ack.due |= on && self.delayed_ack.deadline != Instant::NEVER;
     }
 
     /// Not for a connection that is still opening.
@@ -129,7 +129,7 @@ impl Connection {
         if !self.is_over() && (loses_data || self.is_opening()) {
             return self.abort(context);
         }
-        self.receiver.consume(context.pool, self.receiver.next());
+        self.receiver.consume(context.pool, self.receiver.rcv_nxt());
         self.shutdown(context, Shutdown::Both);
         if self.state == State::FinWait2 {
             self.restart_linger(context);
@@ -173,7 +173,7 @@ impl Connection {
     }
 
     pub fn queues(&self, options: &Options) -> Queues {
-        let end = self.sender.written + u64::from(self.sender.finished);
+        let end = self.sender.write_seq + u64::from(self.sender.finished);
         let before_mark = self.receiver.readable(options, 0);
         let readable = match (options.urgent_inline, self.receiver.is_at_mark()) {
             (true, _) => self.receiver.unread_bytes(),
@@ -182,8 +182,8 @@ impl Connection {
         };
         Queues {
             readable: readable as usize,
-            unacknowledged: (end - self.sender.acknowledged) as usize,
-            unsent: (end - self.sender.next) as usize,
+            unacknowledged: (end - self.sender.snd_una) as usize,
+            unsent: (end - self.sender.snd_nxt) as usize,
             send_capacity: self.sender.capacity_bytes(options),
             receive_capacity: self.receiver.capacity_bytes(options),
         }
@@ -191,37 +191,37 @@ impl Connection {
 
     pub fn info(&self, now: Instant, path_mtu: u32) -> TcpInfo {
         let Self { sender, receiver, recovery, timers, counters, .. } = self;
-        let is_disordered = recovery.phase == Phase::Open && recovery.scoreboard.sacked() > 0;
+        let is_disordered = recovery.ca_state == CaState::Open && recovery.scoreboard.sacked() > 0;
         let acknowledged_syn = u64::from(!self.passive && !self.is_opening());
         TcpInfo {
             state: if self.is_over() { State::Closed } else { self.state },
-            congestion_state: recovery.phase as u8 + u8::from(is_disordered),
-            retransmits: if sender.is_shut_out() { 0 } else { timers.backoff },
+            ca_state: recovery.ca_state as u8 + u8::from(is_disordered),
+            retransmits: if sender.has_zero_window() { 0 } else { timers.backoff },
             probes: timers.unanswered_probes,
             backoff: timers.backoff,
             send_window_scale: sender.window_scale,
             receive_window_scale: receiver.window_scale,
-            retransmit_timeout: recovery.round_trip.timeout(timers.backoff),
-            ack_timeout: acknowledger::DELAY,
-            send_segment_bytes: sender.segment_bytes(),
-            receive_segment_bytes: self.acknowledger.segment_bytes,
-            advertised_segment_bytes: self.advertised_segment_bytes,
+            rto: recovery.rtt.rto(timers.backoff),
+            ato: delayed_ack::DELAY,
+            snd_mss: sender.mss(),
+            rcv_mss: self.delayed_ack.rcv_mss,
+            advmss: self.advmss,
             path_mtu,
             unacknowledged: recovery.scoreboard.outstanding(),
             sacked: recovery.scoreboard.sacked(),
             lost: recovery.scoreboard.lost(),
             retransmitted: recovery.scoreboard.retransmissions(),
             since_data_sent: now - sender.last_sent,
-            since_data_received: now - self.acknowledger.last_data,
+            since_data_received: now - self.delayed_ack.last_data,
             since_ack_received: now - timers.last_heard,
-            round_trip: recovery.round_trip.smoothed,
-            round_trip_variance: recovery.round_trip.variance,
-            least_round_trip: recovery.round_trip.least(),
-            slow_start_threshold: recovery.cubic.threshold,
-            congestion_window: recovery.cubic.window,
-            receive_space_bytes: receiver.most_read_bytes(),
-            send_window_bytes: sender.edge.saturating_sub(sender.acknowledged) as u32,
-            receive_window_bytes: receiver.window_bytes() as u32,
+            rtt: recovery.rtt.srtt,
+            rttvar: recovery.rtt.rttvar,
+            min_rtt: recovery.rtt.min_rtt(),
+            ssthresh: recovery.cubic.ssthresh,
+            cwnd: recovery.cubic.cwnd,
+            receive_space_bytes: receiver.max_read_bytes(),
+            snd_wnd: sender.wnd_end.saturating_sub(sender.snd_una) as u32,
+            rcv_wnd: receiver.window_bytes() as u32,
             unsent_bytes: sender.unsent_bytes() as u32,
             total_retransmits: counters.retransmits,
             segments_out: counters.segments_out,
@@ -230,9 +230,9 @@ impl Connection {
             data_segments_in: counters.data_segments_in,
             bytes_sent: counters.bytes_sent,
             bytes_retransmitted: counters.bytes_retransmitted,
-            bytes_acknowledged: sender.acknowledged - sender.first + acknowledged_syn,
+            bytes_acknowledged: sender.snd_una - sender.first + acknowledged_syn,
             bytes_received: receiver.acknowledgment() - receiver.first(),
-            quick_ack: !self.acknowledger.interactive,
+            quick_ack: !self.delayed_ack.pingpong,
         }
     }
 }

@@ -91,7 +91,7 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
             let asked = kernel.network.stack.options(id_of(socket)).max_segment_bytes;
             bytes_of(asked.map_or(TCP_MSS_DEFAULT, u32::from))
         }
-        TCP_MAXSEG => bytes_of(info().send_segment_bytes),
+        TCP_MAXSEG => bytes_of(info().snd_mss),
         TCP_CONGESTION => CONGESTION_CONTROL.to_vec(),
         TCP_CC_INFO | TCP_ULP => Vec::new(),
         TCP_IS_MPTCP => bytes_of(0_u32),

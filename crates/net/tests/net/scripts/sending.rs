@@ -52,10 +52,10 @@ fn three_later_segments_prove_a_loss() {
     script.expect(&[". 10001:11001 ack 1", ". 11001:12001 ack 1"]);
     script.arrives(". 1 ack 1 sack 1001:4001");
     script.expect(&[". 1:1001 ack 1"]);
-    assert_eq!(script.info().congestion_state, 3);
+    assert_eq!(script.info().ca_state, 3);
     script.wait(100);
     script.arrives(". 1 ack 12001");
-    assert_eq!((script.info().congestion_state, script.info().slow_start_threshold), (0, 7));
+    assert_eq!((script.info().ca_state, script.info().ssthresh), (0, 7));
 }
 
 #[test]
@@ -97,10 +97,10 @@ fn a_needless_timeout_is_undone() {
     let mut script = with_a_full_window();
     script.expect_after(102, &[". 10001:11001 ack 1"]);
     script.expect_after(300, &[". 1:1001 ack 1"]);
-    assert_eq!(script.info().congestion_window, 1);
+    assert_eq!(script.info().cwnd, 1);
     script.arrives(". 1 ack 1001 echo 100");
     assert_eq!(script.sent()[0], ". 11001:12001 ack 1");
-    assert!(script.info().congestion_window >= 10);
+    assert!(script.info().cwnd >= 10);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn an_idle_connection_starts_slowly_again() {
     script.sent();
     script.wait(100);
     script.arrives(". 1 ack 20001");
-    assert!(script.info().congestion_window >= 20);
+    assert!(script.info().cwnd >= 20);
     script.wait(5000);
     script.write(20_000);
     assert_eq!(script.sent().len(), 10);

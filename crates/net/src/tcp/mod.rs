@@ -13,6 +13,7 @@
 mod cubic;
 mod delayed_ack;
 mod input;
+mod invariants;
 mod output;
 mod paws;
 mod receiver;

@@ -113,6 +113,10 @@ impl Receiver {
         self.rcv_nxt + u64::from(self.is_finished())
     }
 
+    pub fn is_in_order(&self) -> bool {
+        [self.first, self.copied_seq, self.rcv_nxt, self.wnd_end].is_sorted()
+    }
+
     pub fn unread_bytes(&self) -> u64 {
         self.rcv_nxt - self.copied_seq
     }

@@ -58,6 +58,10 @@ impl Timers {
         }
     }
 
+    pub fn is_armed(&self) -> bool {
+        self.alarm.is_some()
+    }
+
     pub fn hear(&mut self, now: Instant) {
         (self.last_heard, self.unanswered_probes) = (now, 0);
     }
@@ -120,6 +124,7 @@ impl Connection {
             self.sender.writer_waits = false;
             context.notices.events |= Events::WRITABLE;
         }
+        self.assert_invariants();
     }
 
     fn on_alarm(&mut self, context: &mut Context, alarm: Alarm) {

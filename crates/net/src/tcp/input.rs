@@ -162,7 +162,10 @@ impl Connection {
         if advanced {
             self.sender.acknowledge(context.pool, position);
         }
-        self.recovery.on_acknowledgment(context.now, segment, self.sender.flight(), advanced);
+        if self.recovery.on_acknowledgment(context.now, segment, self.sender.flight(), advanced) {
+            // A new measurement replaces the backed-off RTO, even one from a SACK: RFC 6298, section 5.
+            self.timers.backoff = 0;
+        }
         if !advanced {
             return;
         }

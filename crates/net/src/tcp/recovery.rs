@@ -128,16 +128,17 @@ impl Recovery {
         }
     }
 
-    /// `flight` is what is outstanding now that `segment` has been counted.
+    /// `flight` is what is outstanding now that `segment` has been counted. Returns whether the round
+    /// trip was measured on a segment that was sent only once.
     pub fn on_acknowledgment(
         &mut self,
         now: Instant,
         segment: &Segment,
         flight: Range<u64>,
         advanced: bool,
-    ) {
+    ) -> bool {
         if !advanced && segment.sack_count == 0 {
-            return;
+            return false;
         }
         let mut news = News::new(now, self.rtt.min_rtt());
         self.scoreboard.acknowledge(flight.start, &mut news);
@@ -168,6 +169,7 @@ impl Recovery {
         } else if self.is_cwnd_limited() && (advanced || self.scoreboard.reordering_seen()) {
             self.cubic.grow(now, news.delivered, self.rtt.min_rtt());
         }
+        news.rtt.is_some()
     }
 
     fn is_cwnd_limited(&self) -> bool {

@@ -37,7 +37,7 @@ pub struct Timers {
     pub stalled_since: Instant,
     pub last_heard: Instant,
     last_keepalive: Instant,
-    /// Alarms since the last progress.
+    /// How often the RTO has doubled since the last progress or measurement.
     pub backoff: u8,
     pub unanswered_probes: u8,
     loss_probed: bool,

@@ -132,3 +132,16 @@ fn an_idle_connection_starts_slowly_again() {
     script.write(20_000);
     assert_eq!(script.sent().len(), 10);
 }
+
+#[test]
+fn a_sack_that_measures_the_round_trip_ends_the_backoff() {
+    let mut script = Script::established();
+    script.write(3000);
+    for _ in 0..50 {
+        script.sent();
+        script.wait(100);
+    }
+    assert!(script.info().backoff >= 3);
+    script.arrives(". 1 ack 1 sack 1001:2001");
+    assert_eq!(script.info().backoff, 0);
+}

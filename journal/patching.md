@@ -74,3 +74,6 @@ for each mapping and not remembered by inode, because a write through a shared m
 **Code that was writable first** can't be swapped for the patched copy, since the program may have changed it. Its traps are written
 in place instead, wherever the three bytes that name the instruction are still the file's. It gets no trampolines, so its calls
 are slower.
+
+The comparison with `objdump` is a test now. On all 2,583 programs and libraries of a Debian 12 machine, with 2,168 traps, it disputed
+two places. In both, zeros between functions had put `objdump` out of step, so the test asks again from the function's start.

@@ -13,7 +13,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use rayon::prelude::*;
-use tidelock_patch::{Calls, patch};
+use tidelock_patch::{Calls, Edit, Patch, patch};
 use walkdir::WalkDir;
 
 use crate::output;
@@ -29,27 +29,28 @@ const SIGNS_OF_DATA: &str = "(bad) .byte in out ins outs cli sti int1 iret iretd
 
 struct Instruction {
     addresses: Range<u64>,
-    /// The mnemonic, with any prefixes and operands.
-    words: Vec<String>,
+    is_revealing: bool,
+    is_sign_of_data: bool,
 }
 
-impl Instruction {
-    fn is_one_of(&self, mnemonics: &str) -> bool {
-        mnemonics.split(' ').any(|mnemonic| self.words.iter().any(|word| word == mnemonic))
-    }
-}
-
-fn disassemble(path: &Path) -> Vec<Instruction> {
+fn disassemble(path: &Path, addresses: &Range<u64>) -> Vec<Instruction> {
     let options = ["--disassemble", "--insn-width=16", "--disassemble-zeroes", "-Mintel"];
-    let text = output(Command::new("objdump").args(options).arg(path));
+    let Range { start, end } = addresses;
+    let bounds = [format!("--start-address={start}"), format!("--stop-address={end}")];
+    let text = output(Command::new("objdump").args(options).args(bounds).arg(path));
+    let [revealing, signs] =
+        [REVEALING, SIGNS_OF_DATA].map(|it| BTreeSet::from_iter(it.split(' ')));
     let parse = |line: &str| {
         let (address, rest) = line.trim().split_once(":\t")?;
         let (bytes, text) = rest.split_once('\t')?;
         let start = u64::from_str_radix(address, 16).ok()?;
-        let end = start + bytes.split_whitespace().count() as u64;
-        let text = if bytes.trim() == "00 00" { "(bad)" } else { text };
-        let words = text.split_whitespace().take(3).map(String::from).collect();
-        Some(Instruction { addresses: start..end, words })
+        // The mnemonic may follow prefixes.
+        let is_in = |set: &BTreeSet<_>| text.split(' ').take(3).any(|word| set.contains(word));
+        Some(Instruction {
+            addresses: start..start + bytes.split_whitespace().count() as u64,
+            is_revealing: is_in(&revealing),
+            is_sign_of_data: is_in(&signs) || bytes.trim() == "00 00",
+        })
     };
     let mut instructions: Vec<_> = text.lines().filter_map(parse).collect();
     instructions.sort_by_key(|it| it.addresses.start);
@@ -65,39 +66,51 @@ fn functions(path: &Path) -> Vec<Range<u64>> {
     String::from_utf8_lossy(&frames.stdout).lines().filter_map(parse).collect()
 }
 
-/// How many traps the file gets, and what the tools dispute.
-fn compare(path: &Path) -> (usize, Vec<String>) {
-    let patch = patch(&fs::read(path).unwrap(), Calls::Direct).unwrap_or_default();
-    let (instructions, functions) = (disassemble(path), functions(path));
+/// The addresses at which the patch and the disassembly disagree, and how.
+fn disputes(
+    patch: &Patch,
+    instructions: &[Instruction],
+    functions: &[Range<u64>],
+) -> BTreeSet<(u64, &'static str)> {
     let index_of = |address| instructions.partition_point(|it| it.addresses.end <= address);
-    let mut disputes = Vec::new();
-    let mut dispute = |what, at: u64| disputes.push(format!("{}: {what} {at:x}", path.display()));
-
-    let trapped: BTreeSet<usize> = patch.traps.iter().map(|trap| index_of(trap.address)).collect();
-    for trap in &patch.traps {
-        if !instructions.get(index_of(trap.address)).is_some_and(|it| it.is_one_of(REVEALING)) {
-            dispute("a trap in something else at", trap.address);
+    let mut disputes = BTreeSet::new();
+    for &Edit { address, .. } in &patch.traps {
+        if !instructions.get(index_of(address)).is_some_and(|it| it.is_revealing) {
+            disputes.insert((address, "a trap in something else"));
         }
     }
-    for jump in &patch.detours {
-        if instructions
-            .get(index_of(jump.address))
-            .is_none_or(|it| it.addresses.start != jump.address)
-        {
-            dispute("a jump inside an instruction at", jump.address);
+    for &Edit { address, .. } in &patch.detours {
+        if instructions.get(index_of(address)).is_none_or(|it| it.addresses.start != address) {
+            disputes.insert((address, "a jump inside an instruction"));
         }
     }
-    for (index, site) in instructions.iter().enumerate().filter(|it| it.1.is_one_of(REVEALING)) {
+    for (index, site) in instructions.iter().enumerate().filter(|it| it.1.is_revealing) {
         let around = match functions.iter().find(|it| it.contains(&site.addresses.start)) {
             Some(function) => index_of(function.start)..index_of(function.end),
             None => index.saturating_sub(NEARBY_INSTRUCTIONS)..index + NEARBY_INSTRUCTIONS,
         };
         let mut around = instructions.iter().take(around.end).skip(around.start);
-        if !trapped.contains(&index) && !around.any(|it| it.is_one_of(SIGNS_OF_DATA)) {
-            dispute("a missed instruction at", site.addresses.start);
+        let is_trapped = patch.traps.iter().any(|trap| site.addresses.contains(&trap.address));
+        if !is_trapped && !around.any(|it| it.is_sign_of_data) {
+            disputes.insert((site.addresses.start, "a missed instruction"));
         }
     }
-    (patch.traps.len(), disputes)
+    disputes
+}
+
+/// How many traps the file gets, and what the tools dispute.
+fn compare(path: &Path) -> (usize, Vec<String>) {
+    let patch = patch(&fs::read(path).unwrap(), Calls::Direct).unwrap_or_default();
+    let functions = functions(path);
+    let disputes_in = |addresses| disputes(&patch, &disassemble(path, addresses), &functions);
+    // Zeros between functions can put `objdump` out of step, so it tries again from the function.
+    let stands = |dispute: &(u64, &str)| {
+        let function = functions.iter().find(|function| function.contains(&dispute.0));
+        function.is_none_or(|function| disputes_in(function).contains(dispute))
+    };
+    let standing = disputes_in(&(0..1 << 47)).into_iter().filter(stands);
+    let described = standing.map(|(at, what)| format!("{}: {what} at {at:x}", path.display()));
+    (patch.traps.len(), described.collect())
 }
 
 fn is_linked_for_x86_64(path: &Path) -> bool {

@@ -7,7 +7,8 @@ use std::{env, fs};
 use walkdir::WalkDir;
 
 /// This crate, and all of ours that it rests on.
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
+    "consistency",
     "engine",
     "inputs",
     "kernel",

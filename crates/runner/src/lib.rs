@@ -22,6 +22,7 @@ use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
 
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
+pub use crate::checks::history::read as read_history;
 pub use crate::files::source_of;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};

@@ -23,7 +23,7 @@ use tidelock_protocol::Instant;
 
 pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
 use crate::document::Document;
-pub use crate::document::{Fault, FaultKind, FinalState, Signal, json_schema};
+pub use crate::document::{Consistency, Fault, FaultKind, FinalState, Signal, json_schema};
 pub use crate::error::Error;
 use crate::error::Result;
 use crate::hosts::Hosts;

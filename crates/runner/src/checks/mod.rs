@@ -2,11 +2,13 @@
 
 mod assertions;
 pub mod checker;
+pub mod history;
 mod lines;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use tidelock_consistency::{Anomaly, AnomalyKind};
 use tidelock_protocol::record::Stream;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
@@ -38,6 +40,18 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         return Ok(());
     }
     let streams = evidence.draft.streams()?;
+    if let Requirement::History(consistency) = check.requirement {
+        let hosts = check.hosts.iter().map(|&host| (host, streams.records(host, world.name(host))));
+        for Anomaly { kind, place, text } in history::judge(hosts, consistency)? {
+            let (host, at) = place.unzip();
+            let mut failure = failure(host, at, excerpt(&text));
+            if kind == AnomalyKind::Undecided {
+                failure.signature += " could not be decided";
+            }
+            verdict.failures.push(failure);
+        }
+        return Ok(());
+    }
     for &host in &check.hosts {
         let records = streams.records(host, world.name(host));
         let problem = match &check.requirement {
@@ -55,7 +69,7 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
                 assertions::judge(world.name(host), records, verdict)?;
                 None
             }
-            Requirement::Checker(_) => None,
+            Requirement::History(_) | Requirement::Checker(_) => None,
         };
         verdict.failures.extend(problem.map(|(at, text)| failure(Some(host), Some(at), text)));
     }

@@ -9,7 +9,7 @@ use tidelock_protocol::{HostId, Instant};
 pub use self::checker::Checker;
 pub use self::pattern::Pattern;
 use crate::ReadSideFile;
-use crate::document::{self, Document, Located};
+use crate::document::{self, Consistency, Document, Located};
 use crate::error::Result;
 use crate::hosts::Hosts;
 use crate::places::Places;
@@ -37,6 +37,8 @@ pub enum Requirement {
     Deadline(Instant),
     /// What their programs assert through an Antithesis SDK holds.
     Assertions,
+    /// The history that they print together has this property.
+    History(Consistency),
     Checker(Checker),
 }
 
@@ -111,13 +113,20 @@ fn requirement(
     if check.assertions.is_some() {
         required.push(("assertions".to_owned(), Requirement::Assertions));
     }
+    if let Some(consistency) = check.history {
+        let name = match consistency {
+            Consistency::Linearizable => "linearizable",
+            Consistency::NoLostWrites => "no lost writes",
+        };
+        required.push((name.to_owned(), Requirement::History(consistency)));
+    }
     if let Some(command) = &check.run {
         let checker = Checker::read(check, command, &places.folder, read)?;
         required.push((command.0.join(" "), Requirement::Checker(checker)));
     }
     required.pop().filter(|_| required.is_empty()).ok_or_else(|| {
         let help =
-            "give it one of `must_print`, `must_not_print`, `deadline`, `assertions` and `run`";
+            "give it one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history` and `run`";
         check.mistake("a check requires exactly one thing", help)
     })
 }

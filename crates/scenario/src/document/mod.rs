@@ -251,7 +251,7 @@ pub struct Process {
     pub user: Option<User>,
 }
 
-/// Has one of `must_print`, `must_not_print`, `deadline`, `assertions` and `run`.
+/// Has one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history` and `run`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Check {
@@ -276,6 +276,17 @@ pub struct Check {
     pub timeout: Option<Located<Time>>,
     /// What the hosts' programs assert through this library must hold.
     pub assertions: Option<AssertionLibrary>,
+    /// The operations that the hosts print, on lines that start with `history:`, must have this property.
+    pub history: Option<Consistency>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Consistency {
+    /// Each key behaves as one register, on which operations take effect at single instants.
+    Linearizable,
+    /// The final read of each key shows every write that was acknowledged before it.
+    NoLostWrites,
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]

@@ -1,6 +1,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use tidelock_consistency::{write_edn, write_json};
 use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
 use tidelock_trace::show::{self, Style};
@@ -64,6 +65,17 @@ enum View {
     Faults {
         #[command(flatten)]
         part: Part,
+        /// Print a JSON object on each line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Export the operations that clients printed, as EDN for Jepsen's checkers
+    History {
+        /// A run's folder
+        run: PathBuf,
+        /// Only these hosts; NAME* stands for all that start so
+        #[arg(long = "host", value_name = "NAME", value_delimiter = ',')]
+        hosts: Vec<String>,
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -134,6 +146,13 @@ impl Trace {
             View::Faults { part, json } => {
                 let (run, filter) = part.open()?;
                 write_to(None, |out| show::faults(&run, &filter, style(json), out))
+            }
+            View::History { run, hosts, json } => {
+                let (run, filter) = Part { run, hosts, from: None, to: None }.open()?;
+                let history = tidelock_runner::read_history(run.cursors(&filter))?
+                    .map_err(|malformed| Error::new(Exit::BadInput, malformed.text))?;
+                let write = if json { write_json } else { write_edn };
+                write_to(None, |out| Ok(write(&history, out)?))
             }
             View::Perfetto { part, calls, out } => {
                 let (run, filter) = part.open()?;

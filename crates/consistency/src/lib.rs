@@ -1,0 +1,34 @@
+//! Histories of clients' operations, and whether a correct store could have given them.
+//!
+//! Guests print a line when they invoke an operation and another when it completes, in Jepsen's
+//! terms (`docs/checks.md` has the format). The caller stamps each line with its virtual time,
+//! which all hosts share exactly, whatever their own clocks say.
+
+mod export;
+mod history;
+mod linearizable;
+mod lost_writes;
+
+pub use export::{write_edn, write_json};
+pub use history::{History, Printed};
+pub use linearizable::check_linearizable;
+pub use lost_writes::check_no_lost_writes;
+
+use tidelock_protocol::{HostId, Instant};
+
+/// What is wrong with a history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Anomaly {
+    pub kind: AnomalyKind,
+    /// The line that shows it, if one does.
+    pub place: Option<(HostId, Instant)>,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnomalyKind {
+    /// The store is at fault.
+    Violation,
+    /// The history is malformed or empty, or too hard to search. That is never a pass.
+    Undecided,
+}

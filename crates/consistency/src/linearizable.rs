@@ -1,0 +1,258 @@
+//! Linearizability of registers (Herlihy and Wing, 1990). It is a local property, so each key of a
+//! map is checked alone.
+//!
+//! The search is Lowe's just-in-time linearization ("Testing for linearizability", 2017). It walks
+//! the history in order of time with the set of configurations that the register could be in. An
+//! operation is applied only when it completes, after any sequence of others that are in progress.
+//! A completion that leaves no configuration shows that the history is wrong by then.
+//!
+//! Operations with no known outcome stay in progress for ever, and are what makes such searches
+//! explode. Three rules keep them few: one whose value nobody observes is dropped, equal ones are
+//! only counted, and a configuration is dropped if an equal one has used up fewer of them.
+//!
+//! That isn't enough when the same few values are written again and again, so the ways to reach one
+//! position are bounded too. A search that drops the excess can only be too strict, so its success
+//! is a proof. One that merges the excess can only be too lenient, so its failure is a proof. The
+//! bound is raised until one of the two has decided.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::history::{Function, History, Operation, Type};
+use crate::{Anomaly, AnomalyKind};
+
+/// Of the search at one completion. Steps are counted and not timed, so that the verdict is the
+/// same on every machine.
+const MAX_STEPS: usize = 5_000_000;
+
+const BOUNDS_ON_WAYS: [usize; 4] = [1, 4, 32, 256];
+
+/// The number of a distinct value. Every register starts as null.
+type State = usize;
+const NULL: State = 0;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Effect {
+    expected: Option<State>,
+    result: State,
+}
+
+/// How many of each effect.
+type Multiset = BTreeMap<Effect, usize>;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    state: State,
+    /// The operations in progress that have already taken effect, of those that will succeed.
+    applied: BTreeSet<usize>,
+}
+
+/// For each position, the ways to reach it: which operations of unknown outcome they have used up.
+#[derive(Default)]
+struct Configurations(BTreeMap<Position, Vec<Multiset>>);
+
+/// What to do with more than this many ways to reach a position.
+#[derive(Clone, Copy)]
+enum Bound {
+    /// Keep those that have used up the least.
+    Drop(usize),
+    /// Count as used up only what they all have used.
+    Merge(usize),
+}
+
+/// An operation that fits nowhere, and the states that it could have met. There are none if the
+/// search gave up.
+struct DeadEnd {
+    operation: usize,
+    states: BTreeSet<State>,
+}
+
+struct Search {
+    bound: Bound,
+    configurations: Configurations,
+    in_progress: BTreeMap<usize, Effect>,
+    unknown: Multiset,
+}
+
+/// The earliest anomaly of each key.
+pub fn check_linearizable(history: &History) -> Vec<Anomaly> {
+    match history.by_key() {
+        Ok(keys) => keys.iter().filter_map(|key| check_register(key).err()).collect(),
+        Err(anomaly) => vec![anomaly],
+    }
+}
+
+fn check_register(operations: &[&Operation]) -> Result<(), Anomaly> {
+    if let Some(add) = operations.iter().find(|operation| operation.function == Function::Add) {
+        let text = format!("{add} is for a set, and only `no_lost_writes` checks sets");
+        return Err(add.anomaly(AnomalyKind::Undecided, text));
+    }
+    let (effects, values) = number_values(operations);
+    let mut hardest = 0;
+    for ways in BOUNDS_ON_WAYS {
+        let Err(strict) = search(operations, &effects, Bound::Drop(ways)) else { return Ok(()) };
+        hardest = strict.operation;
+        match search(operations, &effects, Bound::Merge(ways)) {
+            Err(DeadEnd { states, .. }) if states.is_empty() => break,
+            Err(DeadEnd { operation, states }) => {
+                return Err(violation(operations[operation], &states, &values));
+            }
+            Ok(()) => {}
+        }
+    }
+    let hardest = operations[hardest];
+    let text = format!("too many operations overlap {hardest}; spread them over more keys");
+    Err(hardest.anomaly(AnomalyKind::Undecided, text))
+}
+
+fn search(operations: &[&Operation], effects: &[Effect], bound: Bound) -> Result<(), DeadEnd> {
+    let observed: BTreeSet<State> = effects.iter().filter_map(|effect| effect.expected).collect();
+    // At one instant, invocations come first: the operations then overlap, which allows more.
+    let mut events = Vec::new();
+    for (index, operation) in operations.iter().enumerate() {
+        events.push((operation.invoked, false, index));
+        events.extend((operation.outcome == Type::Ok).then_some((
+            operation.completed,
+            true,
+            index,
+        )));
+    }
+    events.sort_unstable();
+
+    let mut search = Search::new(bound);
+    for (_, is_completion, index) in events {
+        let (operation, effect) = (operations[index], effects[index]);
+        if is_completion {
+            search.complete(index)?;
+        } else if operation.outcome == Type::Ok {
+            search.in_progress.insert(index, effect);
+        } else if observed.contains(&effect.result) {
+            *search.unknown.entry(effect).or_default() += 1;
+        }
+    }
+    Ok(())
+}
+
+/// Each operation's effect, and the text of each state.
+fn number_values(operations: &[&Operation]) -> (Vec<Effect>, BTreeMap<String, State>) {
+    let mut values = BTreeMap::from([("null".to_owned(), NULL)]);
+    let mut number = |value: &serde_json::Value| {
+        let next = values.len();
+        *values.entry(value.to_string()).or_insert(next)
+    };
+    let effects = operations.iter().map(|operation| Effect {
+        expected: operation.expected().map(&mut number),
+        result: number(operation.result()),
+    });
+    (effects.collect(), values)
+}
+
+fn violation(
+    operation: &Operation,
+    states: &BTreeSet<State>,
+    values: &BTreeMap<String, State>,
+) -> Anomaly {
+    let possible = values.iter().filter(|(_, state)| states.contains(state));
+    let possible = Vec::from_iter(possible.map(|(text, _)| text.as_str())).join(" or ");
+    let text = format!("{operation} succeeded, but the value could only be {possible}");
+    operation.anomaly(AnomalyKind::Violation, text)
+}
+
+impl Search {
+    fn new(bound: Bound) -> Self {
+        let start = Position { state: NULL, applied: BTreeSet::new() };
+        let configurations = Configurations([(start, vec![Multiset::new()])].into());
+        Self { bound, configurations, in_progress: BTreeMap::new(), unknown: Multiset::new() }
+    }
+
+    fn complete(&mut self, operation: usize) -> Result<(), DeadEnd> {
+        let (mut seen, mut next) = (Configurations::default(), Configurations::default());
+        let mut queue = VecDeque::new();
+        for (position, ways) in std::mem::take(&mut self.configurations.0) {
+            queue.extend(ways.into_iter().map(|used| (position.clone(), used)));
+        }
+        let mut steps = 0;
+        while let Some((mut position, used)) = queue.pop_front() {
+            self.apply_reads(&mut position);
+            steps += 1 + seen.0.get(&position).map_or(0, Vec::len);
+            if steps + queue.len() > MAX_STEPS {
+                return Err(DeadEnd { operation, states: BTreeSet::new() });
+            }
+            if position.applied.remove(&operation) {
+                next.insert(&position, used, self.bound);
+            } else if let Some(used) = seen.insert(&position, used, self.bound) {
+                queue.extend(self.successors(&position, &used));
+            }
+        }
+        self.in_progress.remove(&operation);
+        self.configurations = next;
+        if self.configurations.0.is_empty() {
+            let states = seen.0.keys().map(|position| position.state).collect();
+            return Err(DeadEnd { operation, states });
+        }
+        Ok(())
+    }
+
+    /// A read changes nothing, so no order is lost by applying it as soon as it fits.
+    fn apply_reads(&self, position: &mut Position) {
+        let read = Effect { expected: Some(position.state), result: position.state };
+        let reads = self.in_progress.iter().filter(|&(_, &effect)| effect == read);
+        position.applied.extend(reads.map(|(&operation, _)| operation));
+    }
+
+    fn successors(&self, position: &Position, used: &Multiset) -> Vec<(Position, Multiset)> {
+        let fits = |effect: &Effect| effect.expected.is_none_or(|state| state == position.state);
+        let after = |effect: &Effect| Position { state: effect.result, ..position.clone() };
+        let mut successors = Vec::new();
+        for (&operation, effect) in &self.in_progress {
+            if fits(effect) && !position.applied.contains(&operation) {
+                let mut next = after(effect);
+                next.applied.insert(operation);
+                successors.push((next, used.clone()));
+            }
+        }
+        for (effect, count) in &self.unknown {
+            if fits(effect) && effect.result != position.state && used.get(effect) < Some(count) {
+                let mut used = used.clone();
+                *used.entry(*effect).or_default() += 1;
+                successors.push((after(effect), used));
+            }
+        }
+        successors
+    }
+}
+
+impl Configurations {
+    /// Returns the way that was added, if any.
+    fn insert(
+        &mut self,
+        position: &Position,
+        mut used: Multiset,
+        bound: Bound,
+    ) -> Option<Multiset> {
+        let is_within = |part: &Multiset, whole: &Multiset| {
+            part.iter().all(|(effect, count)| Some(count) <= whole.get(effect))
+        };
+        let size = |way: &Multiset| way.values().sum::<usize>();
+        let ways = self.0.entry(position.clone()).or_default();
+        if ways.iter().any(|known| is_within(known, &used)) {
+            return None;
+        }
+        ways.retain(|known| !is_within(&used, known));
+        match bound {
+            Bound::Drop(max) if ways.len() == max => {
+                ways.sort_by_key(size);
+                ways.pop_if(|largest| size(largest) > size(&used))?;
+            }
+            Bound::Merge(max) if ways.len() == max => {
+                let other = ways.pop()?;
+                used.retain(|effect, count| {
+                    *count = other.get(effect).map_or(0, |theirs| *theirs.min(count));
+                    *count > 0
+                });
+            }
+            _ => {}
+        }
+        ways.push(used.clone());
+        Some(used)
+    }
+}

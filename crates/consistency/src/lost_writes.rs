@@ -1,0 +1,69 @@
+//! Whether acknowledged writes last. Only the final read of each key is judged, so a store that is
+//! merely eventually consistent passes, provided that it has settled by then.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::history::{Function, History, Operation, Type};
+use crate::{Anomaly, AnomalyKind};
+
+/// At most one anomaly for each key.
+pub fn check_no_lost_writes(history: &History) -> Vec<Anomaly> {
+    match history.by_key() {
+        Ok(keys) => keys.iter().filter_map(|key| check_key(key).err()).collect(),
+        Err(anomaly) => vec![anomaly],
+    }
+}
+
+fn check_key(operations: &[&Operation]) -> Result<(), Anomaly> {
+    let read = operations.iter().rfind(|operation| operation.is_successful_read());
+    let writes = operations.iter().copied().filter(|it| it.function != Function::Read);
+    let mut acknowledged = writes.clone().filter(|write| write.outcome == Type::Ok);
+    if let Some(first) = acknowledged.clone().min_by_key(|write| write.completed)
+        && read.is_none_or(|read| read.invoked <= first.completed)
+    {
+        let text = format!("no successful read follows {first}; end with a read of every key");
+        return Err(first.anomaly(AnomalyKind::Undecided, text));
+    }
+    let Some(read) = read else { return Ok(()) };
+    let owed = Vec::from_iter(acknowledged.by_ref().filter(|write| write.completed < read.invoked));
+    let possible = Vec::from_iter(writes.filter(|write| write.invoked <= read.completed));
+    let problem = if possible.iter().any(|write| write.function == Function::Add) {
+        missing_from_set(read, &owed)
+    } else if possible.is_empty() && read.value == Value::Array(Vec::new()) {
+        None
+    } else {
+        overwritten_in_register(read, &owed, &possible)
+    };
+    problem.map_or(Ok(()), |text| Err(read.anomaly(AnomalyKind::Violation, text)))
+}
+
+fn missing_from_set(read: &Operation, owed: &[&Operation]) -> Option<String> {
+    let members = read.value.as_array().into_iter().flatten();
+    let members: BTreeSet<String> = members.map(Value::to_string).collect();
+    let mut lost = owed.iter().filter(|add| !members.contains(&add.value.to_string()));
+    let first = lost.next()?;
+    let count = 1 + lost.count();
+    Some(format!("the final read lacks {count} of {} acknowledged adds, first {first}", owed.len()))
+}
+
+/// The value must come from a write that no acknowledged one began after.
+fn overwritten_in_register(
+    read: &Operation,
+    owed: &[&Operation],
+    possible: &[&Operation],
+) -> Option<String> {
+    let latest = owed.iter().max_by_key(|write| write.invoked);
+    let may_be_last = |write: &Operation| {
+        write.outcome != Type::Ok || latest.is_none_or(|latest| latest.invoked <= write.completed)
+    };
+    if possible.iter().any(|write| *write.result() == read.value && may_be_last(write)) {
+        return None;
+    }
+    match latest {
+        Some(latest) => Some(format!("the final read gave {}, and not {latest}", read.value)),
+        None if read.value.is_null() => None,
+        None => Some(format!("the final read gave {}, which nobody wrote", read.value)),
+    }
+}

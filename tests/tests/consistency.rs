@@ -1,0 +1,25 @@
+//! The history check on a real store, which is linearizable unless it is asked not to be.
+
+use std::fs;
+
+use tidelock_tests::{Bench, edited};
+
+#[test]
+fn stale_reads_fail_the_check_and_quorum_reads_pass() {
+    let bench = Bench::with_example("lost-writes");
+    let scenario = fs::read_to_string(bench.path("register.yaml")).unwrap();
+    bench.run(&scenario, "quorum", "").expect(0);
+    let exported = bench.tidelock("trace history quorum").expect(0);
+    exported.says(":type :ok, :f :read, :value [").says(":type :info, :f :write");
+
+    let stale = edited(&scenario, &[("/register.py", "/register.py serializable")]);
+    let failed = bench.run(&stale, "stale", "").expect(1);
+    failed.says("check `linearizable`: a read of").says("but the value could only be");
+}
+
+#[test]
+fn a_history_that_nobody_prints_is_no_pass() {
+    let scenario = tidelock_tests::alone("/bin/true", "") + "checks: [{ history: no_lost_writes }]";
+    let bench = Bench::default();
+    bench.run(&scenario, "run", "").expect(1).says("no line such as");
+}

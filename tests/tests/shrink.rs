@@ -55,7 +55,7 @@ faults:
     );
     assert!(small.contains("ip_addr: 11.0.0.6") && small.contains("count.sh, 5]"), "{small}");
     let ended_s = bench.json("small/manifest.json")["ended_ns"].as_u64().unwrap() / 1_000_000_000;
-    assert!(ended_s < 3 * 60 + 5, "{small}");
+    assert!((22 * 60..=23 * 60 + 1).contains(&ended_s), "the faults keep their windows: {small}");
 }
 
 const WAITING: &str = "general: { stop_time: 1h }
@@ -104,6 +104,135 @@ fn a_run_that_passed_or_a_folder_that_exists_is_refused() {
     bench.run(&tidelock_tests::alone("false", ""), "failed", "").expect(1);
     bench.tidelock("shrink failed --out passed").expect(2).says("never overwrites");
     assert_eq!(std::fs::read_dir(bench.path("")).unwrap().count(), 3);
+}
+
+/// Shrinks the first seed that fails. The result must pass once `# the bug` is gone from `program`.
+fn shrink_and_fix(program: &str, scenario: &str) -> String {
+    let bench = Bench::default();
+    bench.write("app.py", program);
+    let fails = |seed: &u64| {
+        bench.run(scenario, &format!("run{seed}"), &format!("--seed {seed}")).code == Some(1)
+    };
+    let seed = (1..30).find(fails).expect("a seed fails");
+    let small = bench.tidelock(&format!("shrink run{seed} --out small --jobs 2")).expect(0).stdout;
+    let fixed = program.lines().filter(|line| !line.ends_with("# the bug"));
+    bench.write("app.py", Vec::from_iter(fixed).join("\n"));
+    bench.run(&small, "fixed", "").expect(0);
+    small
+}
+
+const RUNNING: &str = "path: python3, expected_final_state: running, args: /scenario/app.py";
+
+#[test]
+fn the_quiet_period_is_kept_after_the_faults() {
+    let program = "import socket, sys, time
+link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM); link.bind(('', 80))
+def store(value): open('value', 'wb', 0).write(value)
+while sys.argv[1] == 'replica': store(link.recv(9))
+for value in [b'1'] + [b'2'] * 999:
+    time.sleep(1); store(value); link.sendto(value, ('replica', 80))
+    if value == b'2': time.sleep(999)  # the bug";
+    let scenario = format!(
+        "general: {{ stop_time: 5 min, quiet_period: 30s }}
+hosts:
+  replica: {{ processes: [{{ {RUNNING} replica }}] }}
+  primary: {{ processes: [{{ {RUNNING} primary }}] }}
+faults: [{{ do: partition, at: 1500ms, for: 20s, hosts: primary }}]
+checks: [{{ run: cmp primary/value replica/value }}]"
+    );
+    let small = shrink_and_fix(program, &scenario);
+    assert!(small.contains("quiet_period: 30s") && small.contains("stop_time: 33s"), "{small}");
+}
+
+#[test]
+fn a_fault_stays_in_its_window_and_a_client_gets_the_time_to_finish() {
+    let program = "import socket, sys, time
+listener = socket.create_server(('', 80))
+while sys.argv[1] == 'server': listener.accept()[0].close()
+for second in range(40):
+    try: time.sleep(1); socket.create_connection(('server', 80), 1)
+    except OSError:
+        sys.exit(1)  # the bug
+        if second < 10: sys.exit(1)";
+    let scenario = format!(
+        "general: {{ stop_time: 1h }}
+hosts:
+  server: {{ processes: [{{ {RUNNING} server }}] }}
+  client: {{ processes: [{{ path: python3, args: /scenario/app.py client }}] }}
+faults: [{{ do: partition, at: 20s..30s, for: 5s, hosts: server }}]"
+    );
+    let small = shrink_and_fix(program, &scenario);
+    assert!(small.contains("at: 20s") && small.contains("stop_time: 112s"), "{small}");
+}
+
+#[test]
+fn a_replica_that_is_needed_only_during_a_fault_is_kept() {
+    let program = "import socket, sys
+listener = socket.create_server(('', 80))
+while sys.argv[1] == 'replica': listener.accept()[0].close()
+answers = 0
+for index in range(3):
+    try: socket.create_connection((f'db{index}', 80), 1); answers += 1
+    except OSError:
+        if index == 0: break  # the bug
+        continue
+sys.exit(answers < 2)";
+    let replica = format!("processes: [{{ {RUNNING} replica }}]");
+    let group = format!("db: {{ count: 3, {replica} }}");
+    let apart = [0, 1, 2].map(|index| format!("db{index}: {{ {replica} }}")).join("\n  ");
+    for replicas in [group, apart] {
+        let scenario = format!(
+            "general: {{ stop_time: 20s }}
+hosts:
+  {replicas}
+  idle: {{ processes: [{{ path: python3, args: -c pass }}] }}
+  client: {{ processes: [{{ path: python3, args: /scenario/app.py client, start_time: 2s }}] }}
+faults: [{{ do: crash, at: 1s, hosts: db0 }}]"
+        );
+        assert!(!shrink_and_fix(program, &scenario).contains("idle"));
+    }
+}
+
+#[test]
+fn any_failure_can_be_kept_and_what_was_removed_is_said() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 1h }
+hosts:
+  early: { processes: [{ path: sh, args: -c 'exit 3' }] }
+  late: { processes: [{ path: sh, args: -c 'sleep 5; exit 4' }] }";
+    bench.run(scenario, "large", "").expect(1);
+    let shrink = |part| bench.tidelock(&format!("shrink large --out small --failure {part}"));
+    shrink("exited").expect(2).says("sh: exited with 3\n  sh: exited with 4");
+    shrink("4").expect(0).says("removed the hosts early").says("removed the time from 6.0");
+    assert_eq!(bench.json("small/manifest.json")["signature"], "sh: exited with 4");
+}
+
+#[test]
+fn a_fetched_run_whose_inputs_have_changed_takes_them_from_its_store() {
+    let bench = Bench::default();
+    bench.write("s/app.sh", "exit 3");
+    bench.write("s/s.yaml", tidelock_tests::alone("sh", "/scenario/app.sh"));
+    bench.tidelock("sweep s/s.yaml --seeds 1 --store store").expect(1);
+    bench.write("s/app.sh", "exit 0");
+    bench.tidelock("fetch store --seed 1 --out large").expect(0);
+    bench.tidelock("shrink large --out small").expect(0).says("stop_time: 1s");
+    assert_eq!(bench.json("small/manifest.json")["signature"], "sh: exited with 3");
+    bench.tidelock("replay small").expect(0);
+}
+
+/// The run reads no secret, and would if its fault were left out.
+#[test]
+fn the_result_holds_no_file_that_the_original_did_not_read() {
+    let bench = Bench::default();
+    bench.write("secret", "canary");
+    bench.write(
+        "app.sh",
+        "test -e seen && exit 3; touch seen; sleep 5; cat /scenario/secret; exit 3",
+    );
+    let scenario = tidelock_tests::alone("sh", "/scenario/app.sh");
+    bench.run(&(scenario + "faults: [{ do: restart, at: 1s }]"), "large", "").expect(1);
+    bench.tidelock("shrink large --out small").expect(0).says("restart");
+    assert_eq!(bench.output("small", "host", "stdout"), "");
 }
 
 /// More than half of all seeds lose writes, so a change that reshuffles them all is harmless.

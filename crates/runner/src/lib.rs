@@ -4,6 +4,7 @@
 mod alone;
 mod arrivals;
 mod bundle;
+mod cause;
 mod checks;
 mod files;
 mod profile;

@@ -10,6 +10,7 @@ use tidelock_trace::summary::{End, Process, Stop};
 use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::Result;
+use crate::cause::Causes;
 use crate::checks::{self, Evidence};
 
 /// A process that dies this soon after a fault was aimed at it has died of the fault.
@@ -18,12 +19,17 @@ const FAULT_GRACE: Span = Span::from_millis(10);
 pub fn judge(stopped_by: Option<HostId>, evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
-    let mut verdict = Verdict::default();
+    let (mut verdict, streams) = (Verdict::default(), evidence.draft.streams()?);
     for (host, (summary, expected)) in
         world.hosts().zip(hosts.iter().zip(&resolved.expected_final_states))
     {
         let plan = world.plan(host);
-        verdict.failures.extend(final_states(&plan, summary, expected, world.stop_time()));
+        let judge = |causes| final_states(&plan, summary, expected, world.stop_time(), causes);
+        // Finding causes takes a pass over the host's trace, which one that passed is spared.
+        if !judge(Causes::default()).is_empty() {
+            let records = streams.records(host, world.name(host));
+            verdict.failures.extend(judge(Causes::read(records)?));
+        }
     }
     let scenario = evidence.scenario;
     // A checker expects the files of a whole run.
@@ -82,6 +88,7 @@ fn final_states(
     summary: &HostSummary,
     expected: &[FinalState],
     end: Instant,
+    causes: Causes,
 ) -> Vec<Failure> {
     let failure = |at, text, signature| Failure {
         host: Some(plan.name.clone()),
@@ -111,9 +118,7 @@ fn final_states(
                 );
                 let mut signature = format!("{}: {state}", process.program);
                 text.extend(ending.backtrace.lines().map(|frame| format!("\n  {frame}")));
-                signature.extend(
-                    ending.backtrace.lines().take(1).map(|frame| format!(" at {}", frame.trim())),
-                );
+                signature += &causes.of(process.id, ending);
                 failures.push(failure(ending.at, text, signature));
             }
         }

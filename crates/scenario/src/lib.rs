@@ -31,7 +31,7 @@ use crate::network::Network;
 use crate::places::Places;
 pub use crate::places::{Found, Mount};
 pub use crate::resolve::Resolved;
-pub use crate::variant::Variant;
+pub use crate::variant::{DrawnFault, Variant};
 
 /// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
 /// that folder exists, and its contents are empty.

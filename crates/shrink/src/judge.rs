@@ -1,13 +1,14 @@
-//! Whether a variant still fails *in the same way*.
+//! Whether a variant still fails *in the same way*, and would pass once the bug is fixed.
 //!
 //! The signature is not always enough. Take the server away, or stop the run after a millisecond,
 //! and any client fails to finish. So such a step also needs a **control**: the same hosts with no
-//! faults, on a seed for which the whole scenario is free of the failure, must still be free of it.
+//! faults, on a seed for which the whole scenario is free of the failure, must fail in no new way.
 //! If there is no such seed, the failing host must not notice the step at all.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidelock_protocol::Instant;
+use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_scenario::Variant;
 
 use crate::trials::{Trial, Trials};
@@ -16,32 +17,46 @@ use crate::{Result, race};
 /// The run's own seed is tried for a control, and then this many after it.
 const OTHER_SEEDS: u64 = 3;
 
+type IsNeedless<'a> = &'a dyn Fn() -> bool;
+
 /// What a variant must show, beyond the signature.
 #[derive(Clone, Copy)]
 pub enum Proof {
     Signature,
     /// That the failure comes sooner.
     Sooner,
-    /// That taking hosts away is not itself the cause.
+    /// That taking hosts away causes no failure.
     EnoughHosts,
-    /// That the earlier end is not itself the cause: the control gets by with half the time.
+    /// That the earlier end causes no failure: the control gets by with half the time.
     EnoughTime,
 }
 
 pub struct Judge<'a> {
     pub trials: Trials<'a>,
-    pub signature: String,
-    pub control_seed: Option<u64>,
+    pub original: Arc<Trial>,
+    /// The seed, and how the whole scenario came out with it.
+    control: Option<(u64, Arc<Trial>)>,
+    /// The hosts that used the network, in the original or in the control.
+    talkers: BTreeSet<HostId>,
 }
 
-impl Judge<'_> {
+impl<'a> Judge<'a> {
+    pub fn new(trials: Trials<'a>, original: Arc<Trial>) -> Self {
+        Self { trials, talkers: original.talkers.clone(), original, control: None }
+    }
+
+    pub fn has_control(&self) -> bool {
+        self.control.is_some()
+    }
+
     pub fn find_control(&mut self, whole: &Variant<'_>) -> Result<()> {
         let seeds: Vec<u64> = (0..=OTHER_SEEDS).map(|it| whole.seed.wrapping_add(it)).collect();
         let found = race::first(&seeds, self.trials.launcher.jobs, |&seed, is_needless| {
-            let is_free = self.is_control_free(whole, seed, whole.stop_time, is_needless);
-            is_free.map(|is_free| is_free.then_some(seed))
+            let trial = self.run_control(whole, seed, whole.stop_time, is_needless);
+            trial.map(|trial| trial.map(|trial| (seed, trial)))
         })?;
-        self.control_seed = found.map(|(_, seed)| seed);
+        self.control = found.map(|(_, control)| control);
+        self.talkers.extend(self.control.iter().flat_map(|(_, trial)| &trial.talkers));
         Ok(())
     }
 
@@ -54,46 +69,67 @@ impl Judge<'_> {
     ) -> Result<Option<(usize, Arc<Trial>)>> {
         race::first(variants, self.trials.launcher.jobs, |variant, is_needless| {
             let trial = self.trials.run(variant, is_needless)?;
-            let Some(trial) =
-                trial.filter(|it| it.verdict.signature.as_ref() == Some(&self.signature))
-            else {
-                return Ok(None);
-            };
-            let is_proven = match (proof, self.control_seed) {
-                (Proof::Signature, _) => true,
-                (Proof::Sooner, _) => failed_at(&trial) < failed_at(best),
-                (_, None) => is_unchanged(&trial, best),
-                (Proof::EnoughHosts, Some(seed)) => {
-                    self.is_control_free(variant, seed, variant.stop_time, is_needless)?
+            let Some(trial) = trial.filter(|trial| self.reproduces(trial)) else { return Ok(None) };
+            let is_proven = match proof {
+                Proof::Signature => true,
+                Proof::Sooner => trial.failed_at() < best.failed_at(),
+                Proof::EnoughHosts => {
+                    let is_known =
+                        |it| self.original.signatures.contains(it) || best.signatures.contains(it);
+                    let all_time = variant.scenario().stop_time();
+                    trial.signatures.iter().all(is_known)
+                        && self.control_holds(variant, all_time, is_needless)?
+                        && (self.has_control() || is_unchanged(&trial, best))
                 }
-                (Proof::EnoughTime, Some(seed)) => {
+                Proof::EnoughTime => {
                     let half = Instant::from_nanos(variant.stop_time.as_nanos() / 2);
-                    self.is_control_free(variant, seed, half, is_needless)?
+                    trial.signatures.is_subset(&self.original.signatures)
+                        && self.control_holds(variant, half, is_needless)?
                 }
             };
             Ok(is_proven.then_some(trial))
         })
     }
 
-    fn is_control_free(
+    /// The control has no faults, so it can't miss a host that is needed only during one.
+    pub fn may_have_enough_hosts(&self, variant: &Variant<'_>) -> bool {
+        !variant.lacks_a_stand_in(&self.talkers)
+    }
+
+    /// A new failure before the target may be its cause.
+    fn reproduces(&self, trial: &Trial) -> bool {
+        trial.is_confined
+            && trial.target.is_some()
+            && trial.earlier.is_subset(&self.original.earlier)
+    }
+
+    /// Also true if there is no control.
+    fn control_holds(
+        &self,
+        variant: &Variant<'_>,
+        stop_time: Instant,
+        is_needless: IsNeedless,
+    ) -> Result<bool> {
+        let Some((seed, whole)) = &self.control else { return Ok(true) };
+        let trial = self.run_control(variant, *seed, stop_time, is_needless)?;
+        Ok(trial.is_some_and(|trial| trial.signatures.is_subset(&whole.signatures)))
+    }
+
+    /// `None` unless it is free of the target.
+    fn run_control(
         &self,
         variant: &Variant<'_>,
         seed: u64,
         stop_time: Instant,
-        is_needless: &dyn Fn() -> bool,
-    ) -> Result<bool> {
+        is_needless: IsNeedless,
+    ) -> Result<Option<Arc<Trial>>> {
         let mut control = variant.clone();
-        (control.seed, control.stop_time, control.faults) = (seed, stop_time, Vec::new());
-        let trial = self.trials.run(&control, is_needless)?;
-        Ok(trial.is_some_and(|trial| trial.is_free_of(&self.signature)))
+        (control.seed, control.stop_time) = (seed, stop_time);
+        (control.faults, control.quiet_period) = (Vec::new(), Span::default());
+        Ok(self.trials.run(&control, is_needless)?.filter(|trial| trial.is_free_of_target()))
     }
 }
 
-/// A checker's failure has no time.
-pub fn failed_at(trial: &Trial) -> Instant {
-    trial.first_failure().and_then(|failure| failure.at_ns).unwrap_or(Instant::NEVER)
-}
-
 fn is_unchanged(trial: &Trial, best: &Trial) -> bool {
-    trial.first_failure() == best.first_failure() && trial.outputs == best.outputs
+    trial.target == best.target && trial.outputs.is_subset(&best.outputs)
 }

@@ -12,7 +12,7 @@ mod trials;
 use std::io;
 
 pub use crate::search::{Progress, Search};
-pub use crate::trials::{Launcher, Trial};
+pub use crate::trials::Launcher;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

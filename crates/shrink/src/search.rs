@@ -1,12 +1,13 @@
-//! What to try, and in which order. Time is cut first and after every other gain, because that
-//! makes each later trial cheaper.
+//! What to try, and in which order. Trials end just after the failure, which makes them cheap. A
+//! correct program would fail in so little time, so the result gets an end of its own, last of all.
 
 use std::sync::Arc;
 
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::Variant;
+use tidelock_trace::Run;
 
-use crate::judge::{Judge, Proof, failed_at};
+use crate::judge::{Judge, Proof};
 use crate::trials::{Launcher, Trial, Trials};
 use crate::{Error, Result};
 
@@ -18,44 +19,51 @@ pub type Progress<'a> = &'a dyn Fn(&Variant<'_>, usize);
 
 pub struct Search<'a, 'b> {
     judge: Judge<'b>,
-    original: Arc<Trial>,
+    whole: Variant<'a>,
     best: Variant<'a>,
     best_trial: Arc<Trial>,
     /// Counted as if they ran one by one, so that a limit means the same for any number of jobs.
     tries: usize,
     most_tries: usize,
     gains: usize,
+    /// Whether the end of `best` has been chosen for a correct program, and not for a cheap trial.
+    is_finished: bool,
     progress: Progress<'b>,
 }
 
 impl<'a, 'b> Search<'a, 'b> {
-    /// `None` if `original`, the trial of `whole`, did not fail.
+    /// `original` is the run of `whole`, and has a failure with `signature`.
     pub fn new(
         whole: Variant<'a>,
-        original: Trial,
+        original: &Run,
+        signature: &str,
         launcher: Launcher<'b>,
         most_tries: usize,
         progress: Progress<'b>,
-    ) -> Option<Self> {
-        let signature = original.verdict.signature.clone()?;
-        let judge = Judge { trials: Trials::new(launcher), signature, control_seed: None };
-        let original = Arc::new(original);
-        let best_trial = original.clone();
-        Some(Self {
-            judge,
-            original,
-            best: whole,
-            best_trial,
+    ) -> Result<Self> {
+        let trials = Trials::new(launcher, signature.into());
+        let original = Arc::new(trials.read(original)?);
+        Ok(Self {
+            judge: Judge::new(trials, original.clone()),
+            best: whole.clone(),
+            whole,
+            best_trial: original,
             tries: 0,
             most_tries,
             gains: 0,
+            is_finished: false,
             progress,
         })
     }
 
     /// The smallest so far, whether or not the search came to its end.
-    pub fn best(&self) -> &Variant<'a> {
-        &self.best
+    pub fn best(&self) -> Variant<'a> {
+        if self.is_finished { self.best.clone() } else { self.best.with_all_time() }
+    }
+
+    /// Whether a run with no faults has shown that the hosts and the time that are left can do.
+    pub fn has_control(&self) -> bool {
+        self.judge.has_control()
     }
 
     pub fn tries(&self) -> usize {
@@ -66,9 +74,9 @@ impl<'a, 'b> Search<'a, 'b> {
         self.cut_time()?;
         let is_in_doubt = self.gains == 0 && self.tries < self.most_tries;
         if is_in_doubt && self.adopt_first(vec![self.best.clone()], Proof::Signature)?.is_none() {
-            return Err(Error::NotReproduced(self.judge.signature.clone()));
+            return Err(Error::NotReproduced(self.judge.trials.signature.clone()));
         }
-        self.judge.find_control(&self.best)?;
+        self.judge.find_control(&self.whole)?;
         loop {
             let gains = self.gains;
             self.leave_out(|variant| &mut variant.faults, Proof::Signature)?;
@@ -79,10 +87,7 @@ impl<'a, 'b> Search<'a, 'b> {
                 break;
             }
         }
-        // Last, because in a short run even a harmless fault may keep a program from finishing.
-        self.cut_waiting()?;
-        self.leave_out_broken_checks();
-        Ok(())
+        self.choose_end()
     }
 
     /// Moves to the first variant that gives the proof, and returns its place.
@@ -103,33 +108,52 @@ impl<'a, 'b> Search<'a, 'b> {
         Ok(place)
     }
 
-    fn ending_at(&self, stop_time: Instant) -> Variant<'a> {
+    fn cut_at(&self, stop_time: Instant) -> Variant<'a> {
         let mut variant = self.best.clone();
-        variant.stop_time = stop_time;
-        variant.faults.retain(|fault| fault.start() < stop_time);
+        (variant.stop_time, variant.quiet_period) = (stop_time, Span::default());
+        variant.faults.retain(|drawn| drawn.fault.start() < stop_time);
         variant
     }
 
     /// Nothing after the failure can have caused it. A process that is due to start in a range of
     /// times can rule out the earliest end, so later ones are tried too.
     fn cut_time(&mut self) -> Result<()> {
-        let failed_s = (failed_at(&self.best_trial) - Instant::ZERO).as_secs();
+        let failed_s = (self.best_trial.failed_at() - Instant::ZERO).as_secs();
         let stop_s = (self.best.stop_time - Instant::ZERO).as_secs();
         let ends_s = (0..32).map(|power| failed_s + (1 << power)).take_while(|&end| end < stop_s);
-        let variants = ends_s.map(|end_s| self.ending_at(Instant::ZERO + Span::from_secs(end_s)));
+        let variants = ends_s.map(|end_s| self.cut_at(Instant::ZERO + Span::from_secs(end_s)));
         self.adopt_first(variants.collect(), Proof::Signature).map(drop)
     }
 
-    /// For a failure that shows only at the end, such as a process that still runs.
-    fn cut_waiting(&mut self) -> Result<()> {
-        if failed_at(&self.best_trial) >= self.best.stop_time {
-            let stop_s = (self.best.stop_time - Instant::ZERO).as_secs();
-            let ends_s = (1..32).rev().map(|power| stop_s >> power).filter(|&end_s| end_s > 0);
-            let variants =
-                ends_s.map(|end_s| self.ending_at(Instant::ZERO + Span::from_secs(end_s)));
-            self.adopt_first(variants.collect(), Proof::EnoughTime)?;
+    /// The earliest end that keeps the whole quiet period, and that a correct program can meet, as
+    /// far as the control shows. These few trials are needed however many tries are left.
+    fn choose_end(&mut self) -> Result<()> {
+        let (longest, failed_at) = (self.best.with_all_time(), self.best_trial.failed_at());
+        let is_at_end = failed_at >= longest.stop_time;
+        let failed_s = if is_at_end { 0 } else { (failed_at - Instant::ZERO).as_secs() };
+        let quiet_s =
+            longest.end_of_quiet_period().as_nanos().div_ceil(Span::from_secs(1).as_nanos());
+        let least_s = quiet_s.max(failed_s + 1);
+        let halves_s =
+            (1..32).rev().map(|power| (longest.stop_time - Instant::ZERO).as_secs() >> power);
+        let ends_s = [least_s].into_iter().chain(halves_s.filter(|&end_s| end_s > least_s));
+        let ending_at = |end_s| {
+            let mut variant = longest.clone();
+            variant.stop_time = Instant::ZERO + Span::from_secs(end_s);
+            variant
+        };
+        let mut shorter: Vec<_> = ends_s.map(ending_at).collect();
+        // Only a control can tell a failure at the end from one that is caused by the end.
+        shorter.retain(|it| it.stop_time < longest.stop_time && (self.has_control() || !is_at_end));
+        for (mut variants, proof) in
+            [(shorter, Proof::EnoughTime), (vec![longest], Proof::Signature)]
+        {
+            if let Some((place, _)) = self.judge.first(&variants, proof, &self.best_trial)? {
+                (self.best, self.is_finished) = (variants.swap_remove(place), true);
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(Error::NotReproduced(self.judge.trials.signature.clone()))
     }
 
     /// Tries leaving out all of a list, then each half, each quarter and so on. It works from the
@@ -148,9 +172,13 @@ impl<'a, 'b> Search<'a, 'b> {
                     list(&mut variant).drain(end.saturating_sub(chunk)..end);
                     variant
                 };
-                let variants = (1..=end).rev().step_by(chunk).take(BATCH).map(without).collect();
+                let candidates = (1..=end).rev().step_by(chunk).take(BATCH).map(without);
+                let (places, variants): (Vec<_>, Vec<_>) = candidates
+                    .enumerate()
+                    .filter(|(_, it)| self.judge.may_have_enough_hosts(it))
+                    .unzip();
                 let chunks_done =
-                    self.adopt_first(variants, proof)?.map_or(BATCH, |place| place + 1);
+                    self.adopt_first(variants, proof)?.map_or(BATCH, |place| places[place] + 1);
                 end = end.saturating_sub(chunks_done * chunk);
             }
             let left = list(&mut self.best).len();
@@ -160,13 +188,13 @@ impl<'a, 'b> Search<'a, 'b> {
     }
 
     fn bring_faults_forward(&mut self) -> Result<()> {
-        let Some(first) = self.best.faults.iter().map(|fault| fault.start()).min() else {
-            return Ok(());
-        };
-        let first_s = (first - Instant::ZERO).as_secs();
-        let starts_s = (1..32).rev().map(|power| first_s >> power).filter(|&start_s| start_s > 0);
-        let earlier = |start_s| self.best.with_faults_earlier(Span::from_secs(first_s - start_s));
-        self.adopt_first(starts_s.map(earlier).collect(), Proof::Sooner)?;
+        let room_s = self.best.room_before_faults().as_secs();
+        let mut shifts_s: Vec<u64> =
+            (1..32).rev().map(|power| room_s - (room_s >> power)).collect();
+        shifts_s.dedup();
+        let earlier = |&shift_s: &u64| self.best.with_faults_earlier(Span::from_secs(shift_s));
+        let variants = shifts_s.iter().filter(|&&shift_s| shift_s > 0).map(earlier);
+        self.adopt_first(variants.collect(), Proof::Sooner)?;
         self.cut_time()
     }
 
@@ -177,14 +205,5 @@ impl<'a, 'b> Search<'a, 'b> {
             }
         }
         self.cut_time()
-    }
-
-    /// Those that held in the original, and now fail only for want of time or hosts.
-    fn leave_out_broken_checks(&mut self) {
-        let checks = self.best.scenario().checks();
-        self.best.checks.retain(|&place| {
-            let signature = checks[place].signature();
-            self.original.has(&signature) || !self.best_trial.has(&signature)
-        });
     }
 }

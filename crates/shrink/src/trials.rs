@@ -1,7 +1,8 @@
 //! Runs variants, each in a child process, and keeps only the little that is needed to judge them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,8 +10,9 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::Variant;
-use tidelock_trace::{Digest, Failure, Manifest, Outcome, Stored, Verdict, layout};
+use tidelock_trace::{Digest, Failure, Manifest, Outcome, Run, layout};
 
 use crate::{Error, Result};
 
@@ -22,51 +24,82 @@ const BAD_INPUT: i32 = 2;
 pub struct Launcher<'a> {
     /// The command that runs the scenario file at the first path into a folder at the second.
     pub command: &'a (dyn Fn(&Path, &Path) -> Command + Sync),
+    /// Whether a run has read no file that it shouldn't. No other can be the result.
+    pub is_confined: &'a (dyn Fn(&Manifest) -> bool + Sync),
     pub scratch: &'a Path,
     /// How many at once.
     pub jobs: usize,
     pub is_interrupted: &'a AtomicBool,
 }
 
-/// How a run came out.
-pub struct Trial {
-    pub verdict: Verdict,
-    /// The files that the host of the first failure left.
-    pub(crate) outputs: Vec<Stored>,
+/// How a run came out, with regard to the one signature that the search is to keep.
+pub(crate) struct Trial {
+    outcome: Outcome,
+    pub is_confined: bool,
+    /// The first failure with that signature.
+    pub target: Option<Failure>,
+    pub signatures: BTreeSet<String>,
+    /// Those of the failures before the target.
+    pub earlier: BTreeSet<String>,
+    /// A hash of the files that the target's host left. A checker's failure has one for each host.
+    pub outputs: BTreeSet<u64>,
+    /// The hosts that sent or were sent a packet.
+    pub talkers: BTreeSet<HostId>,
 }
 
 impl Trial {
-    pub fn of(manifest: Manifest) -> Self {
-        let host = manifest.verdict.failures.first().and_then(|first| first.host.as_ref());
-        let folder = host.map(|host| format!("{}/{host}/", layout::HOSTS));
-        let is_its = |path: &str| folder.as_ref().is_some_and(|folder| path.starts_with(folder));
-        let files = manifest.files.into_iter().filter(|(path, _)| is_its(path));
-        Self { verdict: manifest.verdict, outputs: files.map(|(_, stored)| stored).collect() }
+    /// A checker's failure has no time.
+    pub fn failed_at(&self) -> Instant {
+        self.target.as_ref().and_then(|failure| failure.at_ns).unwrap_or(Instant::NEVER)
     }
 
-    pub(crate) fn first_failure(&self) -> Option<&Failure> {
-        self.verdict.failures.first()
+    /// A run that was stopped, or that skipped a check, shows nothing.
+    pub fn is_free_of_target(&self) -> bool {
+        matches!(self.outcome, Outcome::Passed | Outcome::Failed) && self.target.is_none()
     }
+}
 
-    pub(crate) fn has(&self, signature: &str) -> bool {
-        self.verdict.failures.iter().any(|failure| failure.signature == signature)
+fn hash_outputs(manifest: &Manifest, only: Option<&str>) -> BTreeSet<u64> {
+    let mut by_host = BTreeMap::<&str, String>::new();
+    for (path, stored) in &manifest.files {
+        let mut names = path.split('/');
+        if let (Some(layout::HOSTS), Some(host)) = (names.next(), names.next())
+            && only.is_none_or(|only| only == host)
+        {
+            *by_host.entry(host).or_default() += &format!("{path:?}{stored:?}");
+        }
     }
-
-    /// A run that was stopped was never checked, so it shows nothing.
-    pub(crate) fn is_free_of(&self, signature: &str) -> bool {
-        self.verdict.outcome != Outcome::Stopped && !self.has(signature)
-    }
+    by_host.values().map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it)).collect()
 }
 
 pub(crate) struct Trials<'a> {
     pub launcher: Launcher<'a>,
+    pub signature: String,
     /// By the hash of the scenario's text.
     known: Mutex<HashMap<Digest, Option<Arc<Trial>>>>,
 }
 
 impl<'a> Trials<'a> {
-    pub fn new(launcher: Launcher<'a>) -> Self {
-        Self { launcher, known: Mutex::default() }
+    pub fn new(launcher: Launcher<'a>, signature: String) -> Self {
+        Self { launcher, signature, known: Mutex::default() }
+    }
+
+    pub fn read(&self, run: &Run) -> Result<Trial> {
+        let manifest = run.manifest();
+        let failures = &manifest.verdict.failures;
+        let place = failures.iter().position(|failure| failure.signature == self.signature);
+        let signatures = |all: &[Failure]| all.iter().map(|it| it.signature.clone()).collect();
+        let target = place.map(|place| failures[place].clone());
+        let outputs = target.as_ref().map(|it| hash_outputs(manifest, it.host.as_deref()));
+        Ok(Trial {
+            outcome: manifest.verdict.outcome,
+            is_confined: (self.launcher.is_confined)(manifest),
+            signatures: signatures(failures),
+            earlier: signatures(&failures[..place.unwrap_or(0)]),
+            outputs: outputs.unwrap_or_default(),
+            talkers: run.talks()?.into_iter().flatten().collect(),
+            target,
+        })
     }
 
     /// `None` if the variant is no valid scenario, or its trial has become needless.
@@ -90,7 +123,7 @@ impl<'a> Trials<'a> {
         let Some(status) = self.wait(command.spawn()?, is_needless)? else { return Ok(None) };
         let trial = match status.code() {
             Some(BAD_INPUT) => None,
-            _ if out.exists() => Some(Arc::new(Trial::of(Manifest::read(&out)?))),
+            _ if out.exists() => Some(Arc::new(self.read(&Run::open(&out)?)?)),
             _ => return Err(Error::NoResult { status, said: fs::read_to_string(said)? }),
         };
         known().insert(key, trial.clone());

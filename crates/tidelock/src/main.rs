@@ -10,6 +10,7 @@ mod hints;
 mod original;
 mod output;
 mod profile;
+mod provenance;
 mod sweeping;
 
 use std::process::ExitCode;
@@ -68,6 +69,8 @@ enum Command {
 
     #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
     RunForWorker(checkers::Checkers),
+    #[command(name = commands::shrink::CHILD_COMMAND, hide = true)]
+    RunForShrink(commands::shrink::Child),
 }
 
 impl Command {
@@ -87,6 +90,7 @@ impl Command {
             Self::RunForWorker(checkers) => {
                 Ok(tidelock_sweep::serve_parent(checkers.allow_checkers).map(|()| Exit::Passed)?)
             }
+            Self::RunForShrink(command) => command.execute(),
             Self::Shrink(command) => command.execute(),
             Self::Verify(command) => command.execute(),
             Self::Diff(command) => command.execute(),

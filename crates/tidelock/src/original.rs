@@ -9,6 +9,7 @@ use tidelock_trace::{Durability, Manifest, Run};
 use crate::attempt::{self, Computing};
 use crate::error::{Error, Exit, Result};
 use crate::output::{folder_of, note};
+use crate::provenance;
 
 /// A run's folder or a bundle, if it can be run again here.
 pub fn open(path: &Path) -> Result<Original> {
@@ -18,7 +19,11 @@ pub fn open(path: &Path) -> Result<Original> {
     } else {
         let run = Run::open(path)?;
         let recipe = Recipe::of(&run)?;
-        Original { source: unchanged_source(&recipe)?, recipe, kept: Kept::Folder(run) }
+        Original {
+            source: provenance::source(run.manifest(), &recipe)?,
+            recipe,
+            kept: Kept::Folder(run),
+        }
     };
     let version = &original.manifest().version;
     if version != VERSION {

@@ -16,7 +16,7 @@ mod write;
 pub use diff::{Difference, Parting, diff};
 pub use digest::{Digest, HostHasher};
 pub use error::{Error, Result};
-pub use lines::Lines;
+pub use lines::{Lines, MAX_LINE_BYTES};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
 pub use read::{Connection, Cursor, Endpoint, Entry, Filter, Journey, Run, Streams};
 pub use summary::{Counts, HostSummary};

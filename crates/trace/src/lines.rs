@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use tidelock_protocol::Instant;
 
-/// A longer line is given in parts, so that output with no newline can't fill the memory.
-const LONGEST_LINE_BYTES: usize = 1 << 20;
+/// A line that reaches this length is given in parts, so that output with no newline can't fill the
+/// memory.
+pub const MAX_LINE_BYTES: usize = 64 << 20;
 
 /// For each writer, the line that it has begun and when it last added to that.
 pub struct Lines<Writer>(BTreeMap<Writer, (Instant, Vec<u8>)>);
@@ -29,7 +30,7 @@ impl<Writer: Ord> Lines<Writer> {
         bytes.split_inclusive(|&byte| byte == b'\n').filter_map(|piece| {
             line.extend_from_slice(piece);
             let is_over = line.pop_if(|last| *last == b'\n').is_some();
-            (is_over || line.len() >= LONGEST_LINE_BYTES).then(|| std::mem::take(line))
+            (is_over || line.len() >= MAX_LINE_BYTES).then(|| std::mem::take(line))
         })
     }
 

@@ -44,7 +44,9 @@ pub fn export(kernel: &mut Kernel) {
     let Some((_, top)) = kernel.filesystem.top.clone() else { return };
     let mut exported_folders = BTreeSet::from([top.number]);
     let has_path = |node: &Node| node.path_below(Some(&top)).len() <= PATH_MAX as usize;
-    for node in descendants(&top).filter(is_written).filter(has_path) {
+    let moved = load_moved_folders(kernel, &top);
+    let has_moved = |node: &Node| node.parent().is_some_and(|it| moved.contains(&it.number));
+    for node in descendants(&top).filter(|it| is_written(it) || has_moved(it)).filter(has_path) {
         let missing: Vec<Node> = node
             .ancestry()
             .skip(1)
@@ -55,6 +57,23 @@ pub fn export(kernel: &mut Kernel) {
         }
         exported_folders.insert(node.number);
     }
+}
+
+/// A folder of the template that was renamed takes along entries that no guest has looked up. This
+/// looks them up, and returns the numbers of all folders that are not where the template has them.
+fn load_moved_folders(kernel: &mut Kernel, top: &Node) -> BTreeSet<u64> {
+    let mut pending: Vec<Node> =
+        descendants(top).filter(|node| node.is_folder() && is_written(node)).collect();
+    let mut moved = BTreeSet::new();
+    while let Some(folder) = pending.pop() {
+        if moved.insert(folder.number) {
+            // What nobody may read is left out.
+            let entries = folder.list(kernel).unwrap_or_default();
+            let children = entries.iter().filter_map(|it| folder.child(kernel, &it.name).ok()?);
+            pending.extend(children.filter(|child| child.is_folder()));
+        }
+    }
+    moved
 }
 
 /// Whether a guest made, moved or changed it. The rest of the template isn't worth storing.

@@ -117,7 +117,7 @@ pub struct ThreadSignals {
     /// takes it and leaves the `EINTR` without a cause.
     claimed: Option<(Info, Action)>,
     /// Every later signal frame shows it, as on Linux.
-    last_exception: Option<Exception>,
+    pub last_exception: Option<Exception>,
 }
 
 impl ThreadSignals {

@@ -11,6 +11,7 @@ use gimli::{
     BaseAddresses, CfaRule, EhFrame, EhFrameHdr, EhFrameOffset, LittleEndian, RegisterRule,
     UnwindContext, UnwindSection, X86_64,
 };
+use tidelock_protocol::record::FAULTED_HERE;
 
 use crate::platform::Registers;
 use crate::prelude::*;
@@ -28,11 +29,18 @@ struct Frame {
     place: u64,
     stack: u64,
     base: u64,
+    /// Whether the frame inside it is that of a signal handler.
+    is_interrupted: bool,
 }
 
 impl From<Registers> for Frame {
     fn from(registers: Registers) -> Self {
-        Self { place: registers.rip, stack: registers.rsp, base: registers.rbp }
+        Self {
+            place: registers.rip,
+            stack: registers.rsp,
+            base: registers.rbp,
+            is_interrupted: false,
+        }
     }
 }
 
@@ -42,19 +50,21 @@ pub fn capture(kernel: &mut Kernel) -> String {
     for depth in 0..MOST_FRAMES {
         let module = memory::module_at(kernel, frame.place);
         let _never_fails = match &module {
-            Some(it) => writeln!(
+            Some(it) => write!(
                 text,
                 "{}+{:#x}",
                 String::from_utf8_lossy(&it.path),
                 frame.place.wrapping_sub(it.bias)
             ),
-            None => writeln!(text, "{:#x}", frame.place),
+            None => write!(text, "{:#x}", frame.place),
         };
+        let has_faulted = frame.is_interrupted && kernel.thread().signals.last_exception.is_some();
+        text.extend(has_faulted.then_some(FAULTED_HERE).into_iter().chain(["\n"]));
         let entry = module.and_then(|it| find_entry(kernel, it.unwinding_index?, frame.place));
         let caller = match entry {
             Some(entry) => step_by_table(kernel, entry, frame),
             // A call through a bad pointer has pushed nothing but its return address.
-            None if depth == 0 && word(kernel, frame.place).is_none() => {
+            None if (depth == 0 || frame.is_interrupted) && word(kernel, frame.place).is_none() => {
                 caller_at(kernel, frame.stack, frame.base)
             }
             None => {
@@ -79,7 +89,12 @@ fn bytes(kernel: &Kernel, range: Range<u64>) -> Option<Vec<u8>> {
 
 /// The frame whose return address is stored at `slot`.
 fn caller_at(kernel: &Kernel, slot: u64, base: u64) -> Option<Frame> {
-    Some(Frame { place: word(kernel, slot)?.checked_sub(1)?, stack: slot + 8, base })
+    Some(Frame {
+        place: word(kernel, slot)?.checked_sub(1)?,
+        stack: slot + 8,
+        base,
+        is_interrupted: false,
+    })
 }
 
 /// An entry of `.eh_frame`, in a copy of the section from its common entry on.
@@ -125,7 +140,8 @@ fn find_entry(kernel: &Kernel, index: Range<u64>, place: u64) -> Option<Entry> {
 fn step_by_table(kernel: &Kernel, entry: Entry, frame: Frame) -> Option<Frame> {
     let (section, function) = entry.parse()?;
     if function.is_signal_trampoline() {
-        return signal::interrupted_registers(kernel, frame.stack).map(Frame::from);
+        let registers = signal::interrupted_registers(kernel, frame.stack)?;
+        return Some(Frame { is_interrupted: true, ..registers.into() });
     }
     let mut context = Box::new(UnwindContext::new());
     let row =

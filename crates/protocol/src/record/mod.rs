@@ -21,6 +21,9 @@ pub use self::packet::{Crossing, Dropped, Packet, Received, Sent};
 pub use self::wire::Malformed;
 use crate::Instant;
 
+/// Ends the line of a backtrace at which a fault happened, if the lines above are its handler's.
+pub const FAULTED_HERE: &str = " (faulted here)";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
     /// Timed by the call's return.

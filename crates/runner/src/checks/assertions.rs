@@ -3,10 +3,14 @@
 //!
 //! One run can show that something that must always hold did not. That something must happen
 //! sometimes is a claim about a whole sweep, so a run only notes whether it happened there.
+//! A line that can't be read may hold a false assertion, so it is a failure.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
+use regex::{Captures, Regex};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::Stream;
 use tidelock_trace::{Cursor, Failure, Verdict};
@@ -14,10 +18,10 @@ use tidelock_trace::{Cursor, Failure, Verdict};
 use super::{excerpt, lines};
 use crate::Result;
 
-/// Lines of other kinds, such as events and guidance, don't have this form.
 #[derive(Deserialize)]
-struct Line {
-    antithesis_assert: Assertion,
+struct Entry {
+    /// Entries of other kinds, such as events and guidance, lack this.
+    antithesis_assert: Option<Assertion>,
 }
 
 #[derive(Deserialize)]
@@ -30,8 +34,8 @@ struct Assertion {
     condition: bool,
     #[serde(default)]
     location: serde_json::Value,
-    #[serde(default)]
-    details: serde_json::Value,
+    /// It is only shown, so it may nest to any depth and hold numbers of any size.
+    details: Option<Box<RawValue>>,
 }
 
 #[derive(Deserialize)]
@@ -46,20 +50,51 @@ enum Kind {
 pub fn judge(host: &str, records: Cursor<'_>, verdict: &mut Verdict) -> Result<()> {
     let mut failed = BTreeSet::new();
     lines::find(records, &[Stream::Assertions], |at, line| {
-        let assertion = serde_json::from_slice::<Line>(line).ok()?.antithesis_assert;
-        if assertion.must_hit {
-            *verdict.sometimes.entry(excerpt(&assertion.message)).or_default() |=
-                assertion.is_met();
-        }
-        if assertion.is_broken() && failed.insert(assertion.message.clone()) {
-            verdict.failures.push(assertion.failure(host, at));
+        let line = repair(&String::from_utf8_lossy(line));
+        // Two threads may each write an entry before either writes its newline.
+        for entry in serde_json::Deserializer::from_str(&line).into_iter::<Entry>() {
+            let failure = match entry.map(|entry| entry.antithesis_assert) {
+                Ok(assertion) => assertion.and_then(|it| it.judge(host, at, verdict)),
+                Err(error) => Some(unreadable(&line, &error, host, at)),
+            };
+            verdict.failures.extend(failure.filter(|it| failed.insert(it.signature.clone())));
         }
         None::<()>
     })?;
     Ok(())
 }
 
+/// Python writes numbers and escapes that JSON doesn't have. `NaN` and `Infinity` become strings,
+/// and half of a surrogate pair becomes the replacement character.
+fn repair(line: &str) -> String {
+    static TOKEN: LazyLock<[Regex; 2]> = LazyLock::new(|| {
+        let number = r#""(?:[^"\\]|\\.)*"|(NaN|-?Infinity)"#;
+        let escape = r"(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.";
+        [number, escape].map(|pattern| Regex::new(pattern).expect("it is valid"))
+    });
+    let [number, escape] = &*TOKEN;
+    let line = number.replace_all(line, |token: &Captures| match token.get(1) {
+        Some(number) => format!("{:?}", number.as_str()),
+        None => token[0].to_owned(),
+    });
+    let mend = |token: &Captures| token.get(1).map_or(&token[0], |_| r"\ufffd").to_owned();
+    escape.replace_all(&line, mend).into_owned()
+}
+
+fn unreadable(line: &str, error: &serde_json::Error, host: &str, at: Instant) -> Failure {
+    let signature = "an assertion can't be read".to_owned();
+    let text = format!("{signature} ({error}): {:?}", excerpt(line));
+    Failure { host: Some(host.into()), at_ns: Some(at), text, signature }
+}
+
 impl Assertion {
+    fn judge(&self, host: &str, at: Instant, verdict: &mut Verdict) -> Option<Failure> {
+        if self.must_hit {
+            *verdict.sometimes.entry(excerpt(&self.message)).or_default() |= self.is_met();
+        }
+        self.is_broken().then(|| self.failure(host, at))
+    }
+
     fn is_met(&self) -> bool {
         self.hit && (self.condition || !matches!(self.assert_type, Kind::Sometimes))
     }
@@ -81,8 +116,8 @@ impl Assertion {
         if let Some(file) = self.location["file"].as_str() {
             text += &excerpt(&format!(" at {file}:{}", self.location["begin_line"]));
         }
-        if self.details.as_object().is_some_and(|details| !details.is_empty()) {
-            text += &excerpt(&format!(": {}", self.details));
+        if let Some(details) = self.details.as_ref().filter(|details| details.get() != "{}") {
+            text += &excerpt(&format!(": {details}"));
         }
         Failure { host: Some(host.into()), at_ns: Some(at), text, signature }
     }

@@ -2,9 +2,14 @@
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Event, Record, Stream};
-use tidelock_trace::{Cursor, Lines};
+use tidelock_trace::{Cursor, Lines, MAX_LINE_BYTES};
 
 use crate::Result;
+
+/// A part of a line that was too long to be kept whole. No check can be sure of it.
+pub fn is_cut(line: &[u8]) -> bool {
+    line.len() >= MAX_LINE_BYTES
+}
 
 /// Shows `look` each line of `streams` and when it was complete, until that finds something.
 pub fn find<T>(

@@ -12,9 +12,11 @@ use tidelock_consistency::{Anomaly, AnomalyKind};
 use tidelock_protocol::record::Stream;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
-use tidelock_trace::{Cursor, Draft, Failure, Verdict};
+use tidelock_trace::{Draft, Failure, Verdict};
 
 use crate::Result;
+
+const OUTPUT: &[Stream] = &[Stream::Stdout, Stream::Stderr];
 
 /// A run that is being judged.
 pub struct Evidence<'a> {
@@ -57,11 +59,13 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         let problem = match &check.requirement {
             Requirement::MustPrint { pattern, by } => {
                 let by = by.unwrap_or(Instant::NEVER).min(world.stop_time());
-                let is_missing = first_match(records, pattern)?.is_none_or(|(at, _)| at > by);
-                is_missing.then(|| (by, format!("no line matched `{pattern}`")))
+                let found = lines::find(records, OUTPUT, |at, line| {
+                    (!lines::is_cut(line) && pattern.is_match(line)).then_some(at)
+                })?;
+                found.is_none_or(|at| at > by).then(|| (by, format!("no line matched `{pattern}`")))
             }
             Requirement::MustNotPrint { pattern } => {
-                first_match(records, pattern)?.map(|(at, line)| (at, format!("printed {line:?}")))
+                lines::find(records, OUTPUT, |at, line| Some((at, offence(line, pattern)?)))?
             }
             &Requirement::Deadline(deadline) => late_process(evidence, host, deadline)
                 .map(|label| (deadline, format!("{label} had not ended"))),
@@ -76,14 +80,18 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
     Ok(())
 }
 
-fn first_match(records: Cursor<'_>, pattern: &Pattern) -> Result<Option<(Instant, String)>> {
-    lines::find(records, &[Stream::Stdout, Stream::Stderr], |at, line| {
-        pattern.is_match(line).then(|| (at, excerpt(&String::from_utf8_lossy(line))))
-    })
+/// What `must_not_print` has against a line.
+fn offence(line: &[u8], pattern: &Pattern) -> Option<String> {
+    const CONTEXT_BYTES: usize = 150;
+    let Some(found) = pattern.find(line) else {
+        return lines::is_cut(line).then(|| "printed a line that is too long to be checked".into());
+    };
+    let shown = &line[found.start().saturating_sub(CONTEXT_BYTES)..];
+    Some(format!("printed {:?}", excerpt(&String::from_utf8_lossy(shown))))
 }
 
 /// As much of a guest's text as belongs in a message.
-fn excerpt(text: &str) -> String {
+pub fn excerpt(text: &str) -> String {
     text.chars().take(300).collect()
 }
 

@@ -6,6 +6,7 @@ mod draw;
 mod events;
 mod timelines;
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use tidelock_protocol::Instant;
@@ -114,6 +115,13 @@ fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> 
 
 fn quiet_start(document: &Document) -> Time {
     Time(document.general.stop_time.0.saturating_sub(document.general.quiet_period.0))
+}
+
+/// The times at which a fault, as it is written, may begin.
+pub fn window(document: &Document, fault: &Fault) -> RangeInclusive<Instant> {
+    let last = Time(quiet_start(document).0.saturating_sub(1));
+    let (low, high) = fault.at.or(fault.between).map_or((Time(0), last), |it| (it.low, it.high));
+    low.instant()..=high.min(last).instant()
 }
 
 /// The places of the processes that a fault's `process` names.

@@ -5,10 +5,13 @@
 //! original's folder, so it finds the same programs wherever it is put.
 
 mod simplify;
+mod stand_ins;
 mod write;
 
+use std::ops::RangeInclusive;
+
 use serde_json::{Map, Value, json};
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::document::units::Time;
 use crate::document::{Fault, Located, Words};
@@ -21,12 +24,18 @@ pub struct Variant<'a> {
     scenario: &'a Scenario,
     pub seed: u64,
     pub stop_time: Instant,
+    pub quiet_period: Span,
     /// In order of id.
     pub hosts: Vec<HostId>,
     /// As drawn. Those that come too late, or whose hosts are all left out, are not written.
-    pub faults: Vec<Fault>,
-    /// Places in [`Scenario::checks`].
-    pub checks: Vec<usize>,
+    pub faults: Vec<DrawnFault>,
+}
+
+#[derive(Clone)]
+pub struct DrawnFault {
+    pub fault: Fault,
+    /// When the scenario lets it begin. A correct program need not survive it at another time.
+    window: RangeInclusive<Instant>,
 }
 
 impl<'a> Variant<'a> {
@@ -34,18 +43,51 @@ impl<'a> Variant<'a> {
     pub fn whole(scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
         let drawn = faults::draw(&scenario.document, &scenario.hosts, seed)
             .map_err(|mistake| mistake.in_file(&scenario.path, &scenario.text))?;
+        let document = &scenario.document;
+        let with_window = |drawn: Located<Fault>| {
+            let written = document.faults.iter().find(|written| written.bytes == drawn.bytes);
+            let window = written.map(|written| faults::window(document, written));
+            DrawnFault {
+                window: window.unwrap_or(drawn.start()..=drawn.start()),
+                fault: drawn.value,
+            }
+        };
         Ok(Self {
             scenario,
             seed,
             stop_time: scenario.stop_time(),
+            quiet_period: document.general.quiet_period.span(),
             hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
-            faults: drawn.into_iter().map(|fault| fault.value).collect(),
-            checks: (0..scenario.checks.len()).collect(),
+            faults: drawn.into_iter().map(with_window).collect(),
         })
     }
 
     pub fn scenario(&self) -> &'a Scenario {
         self.scenario
+    }
+
+    /// With the scenario's own stop time and quiet period.
+    pub fn with_all_time(&self) -> Self {
+        let quiet_period = self.scenario.document.general.quiet_period.span();
+        Self { stop_time: self.scenario.stop_time(), quiet_period, ..self.clone() }
+    }
+
+    /// The earliest stop time that leaves the whole quiet period after the faults.
+    pub fn end_of_quiet_period(&self) -> Instant {
+        let written = self.faults.iter().map(|it| &it.fault).filter(|it| self.fault(it).is_some());
+        let ends =
+            written.map(|it| it.end().unwrap_or(it.start()).max(it.start() + Span::from_nanos(1)));
+        ends.max().unwrap_or(Instant::ZERO) + self.quiet_period
+    }
+
+    /// The names of the scenario's hosts that are left out.
+    pub fn hosts_left_out(&self) -> impl Iterator<Item = &'a str> {
+        self.left_out().map(|id| self.host(id).name.as_str())
+    }
+
+    fn left_out(&self) -> impl Iterator<Item = HostId> + Clone {
+        let all = (0..self.scenario.hosts.all.len() as u32).map(HostId);
+        all.filter(|id| self.hosts.binary_search(id).is_err())
     }
 
     /// The scenario file. It need not be valid: a process may be due to start after the end.
@@ -55,16 +97,14 @@ impl<'a> Variant<'a> {
         general["seed"] = json!(self.seed);
         general["stop_time"] = json!(Time(self.stop_time.as_nanos()));
         general["folder"] = json!(self.scenario.folder().to_string_lossy());
-        // The faults were drawn with it in mind.
-        general["quiet_period"] = Value::Null;
+        let quiet_ns = Some(self.quiet_period.as_nanos()).filter(|&nanos| nanos > 0);
+        general["quiet_period"] = json!(quiet_ns.map(Time));
         if document.general.bootstrap_end_time.0 == 0 {
             general["bootstrap_end_time"] = Value::Null;
         }
-        let faults = self.faults.iter().filter_map(|fault| self.fault(fault));
-        let checks = self.checks.iter().filter_map(|&place| {
-            let check = &document.checks[place];
-            self.with_hosts(json!(check), "hosts", check.hosts.as_ref())
-        });
+        let faults = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
+        let checks = (document.checks.iter())
+            .filter_map(|check| self.with_hosts(json!(check), "hosts", check.hosts.as_ref()));
         write::yaml(&json!({
             "general": general,
             "network": document.network,

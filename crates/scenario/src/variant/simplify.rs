@@ -3,7 +3,7 @@
 
 use tidelock_protocol::Span;
 
-use super::Variant;
+use super::{DrawnFault, Variant};
 use crate::document::units::{Drawn, Time};
 use crate::document::{Fault, Located, Words};
 
@@ -24,23 +24,34 @@ const LINK_CHANGES: [fn(&mut Fault) -> bool; 8] = [
 impl Variant<'_> {
     /// Each differs in one way, and only in the fault at `place`. The boldest come first.
     pub fn with_simpler_fault(&self, place: usize) -> Vec<Self> {
-        let fault = &self.faults[place];
+        let DrawnFault { fault, window } = &self.faults[place];
         let simpler = [self.with_fewer_hosts(fault), with_fewer_changes(fault), retimed(fault)];
         let variant = |fault| {
             let mut variant = self.clone();
-            variant.faults[place] = fault;
+            variant.faults[place].fault = fault;
             variant
         };
-        simpler.into_iter().flatten().map(variant).collect()
+        simpler
+            .into_iter()
+            .flatten()
+            .filter(|it| window.contains(&it.start()))
+            .map(variant)
+            .collect()
     }
 
-    /// `by` is at most the time of the first fault.
+    /// How much earlier all the faults can be, with none outside its window.
+    pub fn room_before_faults(&self) -> Span {
+        let room = self.faults.iter().map(|it| it.fault.start() - *it.window.start());
+        room.min().unwrap_or_default()
+    }
+
+    /// `by` is at most [`Self::room_before_faults`].
     pub fn with_faults_earlier(&self, by: Span) -> Self {
-        let earlier = |fault: &Fault| Fault {
-            at: exactly(fault.start().as_nanos() - by.as_nanos()),
-            ..fault.clone()
-        };
-        Self { faults: self.faults.iter().map(earlier).collect(), ..self.clone() }
+        let mut variant = self.clone();
+        for DrawnFault { fault, .. } in &mut variant.faults {
+            fault.at = exactly(fault.start().as_nanos() - by.as_nanos());
+        }
+        variant
     }
 
     fn with_fewer_hosts(&self, fault: &Fault) -> Vec<Fault> {

@@ -1,11 +1,12 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Bundled, Recipe};
-use tidelock_trace::Run;
+use tidelock_trace::{Manifest, Run};
 
 use super::worker::default_cache;
 use crate::error::{Exit, Result};
 use crate::output::conclude;
+use crate::provenance;
 use crate::sweeping::with_sweep;
 
 /// Copy one seed's run out of a sweep's store
@@ -34,6 +35,7 @@ impl Fetch {
     pub fn execute(self) -> Result<Exit> {
         let digest = with_sweep(&self.store, async |sweep| {
             let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
+            provenance::note_fetched(&Manifest::read(&self.out)?, &self.store);
             if let Some(bundle) = &self.bundle {
                 let run = Run::open(&self.out)?;
                 let recipe = Recipe::of(&run)?;

@@ -1,13 +1,14 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Attempt, source_of};
-use tidelock_scenario::Scenario;
+use tidelock_scenario::{Scenario, checker_commands};
 use tidelock_trace::Durability;
 
 use crate::attempt::{self, Computing};
 use crate::error::{Exit, Result};
 use crate::hints;
 use crate::output::{conclude, note, require_vacant};
+use crate::provenance;
 
 /// Run a scenario with one seed, store its trace, and print its digest
 #[derive(clap::Args)]
@@ -23,9 +24,6 @@ pub struct Run {
     /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
     #[arg(long, value_name = "RUN")]
     out: Option<PathBuf>,
-    /// For `shrink`, which throws the run away: nothing is synced
-    #[arg(long, hide = true)]
-    scratch: bool,
     #[command(flatten)]
     computing: Computing,
 }
@@ -40,9 +38,11 @@ impl Run {
 
         let attempt = Attempt::new(&scenario, seed, source_of(&scenario)?)?;
         require_vacant(&out)?;
-        let durability = if self.scratch { Durability::Scratch } else { Durability::Synced };
-        let finished = attempt::run(attempt, &out, self.computing.options(durability))?;
+        let finished = attempt::run(attempt, &out, self.computing.options(Durability::Synced))?;
         let exit = attempt::summarise(&finished);
+        if exit != Exit::Passed && !checker_commands(scenario.text()).is_empty() {
+            provenance::note_made(&finished.manifest, &scenario.absolute_path());
+        }
         if exit == Exit::Failed {
             let hints = hints::after_failure(&out, &finished.hosts, scenario.folder());
             hints.into_iter().flatten().for_each(note);

@@ -95,7 +95,8 @@ impl Run {
         Cursor::new(&self.streams.blocks, self.name(host), &blocks[range])
     }
 
-    fn talks(&self) -> Result<Vec<[HostId; 2]>> {
+    /// Every pair of hosts, source and destination, between which a packet was sent.
+    pub fn talks(&self) -> Result<Vec<[HostId; 2]>> {
         let bytes = read_packed(&self.folder, &self.manifest, layout::TALKS)?;
         let pairs = bytes.chunks(size_of::<[HostId; 2]>());
         Ok(pairs.filter_map(|pair| FromBytes::read_from_bytes(pair).ok()).collect())

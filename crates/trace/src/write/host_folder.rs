@@ -47,7 +47,7 @@ impl HostFolder {
             Event::File { path, kind, mode, offset, bytes } => {
                 // Output has the first claim on a name.
                 self.flush()?;
-                let name = String::from_utf8_lossy(path);
+                let name = as_text(path);
                 if name.len() <= MAX_PATH_BYTES && stays_below(&name) && !is_output(&name, summary)
                 {
                     let path = self.create()?.join(&*name);
@@ -104,10 +104,9 @@ impl HostFolder {
         match kind {
             FileKind::Directory => fs::create_dir(path),
             FileKind::Link => {
-                match std::str::from_utf8(bytes).map(|it| it.trim_start_matches("./")) {
-                    Ok(target) if stays_below(target) => symlink(target, path),
-                    _ => Ok(()),
-                }
+                let target = as_text(bytes);
+                let target = target.trim_start_matches("./");
+                if stays_below(target) { symlink(target, path) } else { Ok(()) }
             }
             FileKind::Regular => self.export_piece(path, mode, offset, bytes),
         }
@@ -136,6 +135,18 @@ impl HostFolder {
         self.exporting = Some((path.into(), length.max(offset + bytes.len() as u64)));
         file.write_all_at(bytes, offset)
     }
+}
+
+/// A manifest's paths are UTF-8, and two names must not become one. So a byte that is not UTF-8 is
+/// written as U+FFFD and two hexadecimal digits, as are the bytes of U+FFFD itself.
+fn as_text(name: &[u8]) -> String {
+    const ESCAPE: &str = "\u{fffd}";
+    let escaped =
+        |bytes: &[u8]| bytes.iter().map(|byte| format!("{ESCAPE}{byte:02x}")).collect::<String>();
+    let chunks = name.utf8_chunks().map(|chunk| {
+        chunk.valid().replace(ESCAPE, &escaped(ESCAPE.as_bytes())) + &escaped(chunk.invalid())
+    });
+    chunks.collect()
 }
 
 fn is_output(path: &str, summary: &HostSummary) -> bool {

@@ -1,0 +1,187 @@
+//! Why a process died, as far as that is the same in every run that has the same bug: the text of
+//! its failed assertion, panic or uncaught exception, and its own innermost frame.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use regex::{Regex, RegexSet};
+use tidelock_protocol::Instant;
+use tidelock_protocol::record::{Event, FAULTED_HERE, Record, Status, Stream};
+use tidelock_trace::summary::End;
+use tidelock_trace::{Cursor, Lines};
+
+use crate::Result;
+use crate::checks::excerpt;
+
+const ABORTED: Status = Status::Signalled(6);
+/// Of a process's stderr, at least this much of the end is searched. Go's stack dumps are long.
+const TAIL_BYTES: usize = 256 << 10;
+const MAX_LINE_BYTES: usize = 1024;
+
+/// How a language's runtime reports a fatal error on stderr.
+struct Report {
+    /// `place` is where it happened. What happened is `fixed`, or `text` if its numbers may vary.
+    pattern: &'static str,
+    /// It exits with this status afterwards, unless it aborts.
+    exit: Option<u8>,
+}
+
+const REPORTS: [Report; 9] = [
+    // assert() in glibc, and in musl.
+    Report { pattern: r"^.*?: (?<place>\S+:\d+): .*?(?<fixed>Assertion .* failed)\.$", exit: None },
+    Report { pattern: r"^(?<fixed>Assertion failed: .*)$", exit: None },
+    // glibc's checks of the heap and the stack.
+    Report {
+        pattern: r"^(?<text>\w+\(\): .*|double free .*|corrupted .*|\*\*\* .* \*\*\*.*)\n\z",
+        exit: None,
+    },
+    Report {
+        pattern: r"^terminate called after throwing an instance of (?<text>.*(?:\n +what.*)?)",
+        exit: None,
+    },
+    Report { pattern: r"^SUMMARY: (?<fixed>\w+Sanitizer: .*)$", exit: Some(1) },
+    // Rust. A panic that can't unwind is followed by a second, which says no more than that.
+    Report {
+        pattern: r"^thread '.* panicked at (?<place>.*):\n(?<text>.*)(?:(?s:.*)\npanic in a .*)?",
+        exit: Some(101),
+    },
+    // Go lists the innermost frames first, and those of its runtime are not the program's own.
+    Report {
+        pattern: r"^(?<text>(?:panic|fatal error): .*)(?:(?s:.*?)^goroutine .*\n(?:(?:panic\(|runtime\.).*\n.*\n)*.*\n\t(?<place>\S+))?",
+        exit: Some(2),
+    },
+    // Python, and Java.
+    Report {
+        pattern: r#"^  File (?<place>".*", line \d+).*\n(?:    .*\n)*(?<text>\w.*)\n\z"#,
+        exit: Some(1),
+    },
+    Report {
+        pattern: r#"^Exception in thread "main" (?<text>.*)\n(?:\tat (?:java|jdk)\..*\n)*(?:\tat (?<place>.*))?"#,
+        exit: Some(1),
+    },
+];
+
+/// The reports that a host's processes made before they ended.
+#[derive(Default)]
+pub struct Causes(BTreeMap<(u32, Instant), String>);
+
+impl Causes {
+    pub fn read(mut records: Cursor<'_>) -> Result<Self> {
+        let mut lines = BTreeMap::<u32, (Lines<()>, String)>::new();
+        let mut reports = BTreeMap::new();
+        while let Some(entry) = records.read()? {
+            match entry.record {
+                Record::Event(Event::Output { process, stream: Stream::Stderr, bytes }) => {
+                    let (lines, tail) = lines.entry(process).or_default();
+                    lines.add((), entry.at, bytes).for_each(|line| append(tail, &line));
+                }
+                Record::Event(Event::ProcessEnded { process, status, .. }) => {
+                    let report = lines.remove(&process).and_then(|it| last_report(&it.1, status));
+                    reports.extend(report.map(|report| ((process, entry.at), report)));
+                }
+                _ => {}
+            }
+        }
+        Ok(Self(reports))
+    }
+
+    /// What to add to the signature of the end of a process. It is empty if nothing is known.
+    pub fn of(&self, process: u32, end: &End) -> String {
+        let frame = own_frame(&end.backtrace).map(|frame| format!(" at {frame}"));
+        let report = self.0.get(&(process, end.at)).map(|report| format!(": {report}"));
+        frame.into_iter().chain(report).collect()
+    }
+}
+
+fn append(tail: &mut String, line: &[u8]) {
+    if tail.len() > 2 * TAIL_BYTES {
+        tail.drain(..tail.floor_char_boundary(TAIL_BYTES));
+    }
+    tail.push_str(&String::from_utf8_lossy(&line[..line.len().min(MAX_LINE_BYTES)]));
+    tail.push('\n');
+}
+
+/// The last report in `stderr` that would end a process with `status`.
+fn last_report(stderr: &str, status: Status) -> Option<String> {
+    static PATTERNS: LazyLock<[Regex; REPORTS.len()]> = LazyLock::new(|| {
+        REPORTS.map(|it| Regex::new(&format!("(?m){}", it.pattern)).expect("valid"))
+    });
+    static VARYING: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
+    let fitting = REPORTS
+        .iter()
+        .zip(&*PATTERNS)
+        .filter(|(report, _)| status == ABORTED || report.exit.map(Status::Exited) == Some(status));
+    let found = fitting.filter_map(|(_, pattern)| pattern.captures_iter(stderr).last());
+    let found = found.max_by_key(|found| found.get_match().start())?;
+    let text = found.name("text").map(|text| VARYING.replace_all(text.as_str(), "N"));
+    let text = text.as_deref().or(found.name("fixed").map(|it| it.as_str()))?;
+    let place = found.name("place").map(|place| format!(" ({})", excerpt(place.as_str())));
+    let report = excerpt(text) + &place.unwrap_or_default();
+    Some(Vec::from_iter(report.split_whitespace()).join(" "))
+}
+
+/// The innermost frame that is in a file, and not in a runtime library. A handler that raises a
+/// fault's signal again is the same for all faults, so its frames don't count.
+fn own_frame(backtrace: &str) -> Option<&str> {
+    static FOREIGN: LazyLock<RegexSet> = LazyLock::new(|| {
+        let libraries =
+            r"/(ld|lib(c|m|pthread|gcc_s|(std)?c\+\+(abi)?|unwind|[atlm]san|ubsan))[-.][^/]*$";
+        RegexSet::new([r"^0x", libraries]).expect("valid")
+    });
+    let frames: Vec<&str> = backtrace.lines().collect();
+    let fault = frames.iter().rposition(|frame| frame.ends_with(FAULTED_HERE)).unwrap_or(0);
+    let mut frames = frames[fault..].iter().map(|frame| frame.trim_end_matches(FAULTED_HERE));
+    let in_a_file = frames.clone().find(|frame| !frame.starts_with("0x"));
+    frames.find(|frame| !FOREIGN.is_match(frame)).or(in_a_file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_runtimes_report_is_found_and_loses_its_numbers() {
+        let cases = [
+            (
+                "a: a.c:7: main: Assertion `n > 2' failed.\n",
+                ABORTED,
+                "Assertion `n > 2' failed (a.c:7)",
+            ),
+            ("free(): invalid pointer\n", ABORTED, "free(): invalid pointer"),
+            (
+                "terminate called after throwing an instance of 'E'\n  what():  term 12\n",
+                ABORTED,
+                "'E' what(): term N",
+            ),
+            (
+                "\nthread 'main' (9) panicked at src/a.rs:3:5:\nslot 17 is at 0x7f0a\nnote: run\n",
+                Status::Exited(101),
+                "slot N is at N (src/a.rs:3:5)",
+            ),
+            (
+                "panic: index 5\n\ngoroutine 1 [running]:\npanic({0x1})\n\t/go/panic.go:8 +0x2\n\
+                 main.f()\n\t/app/f.go:12 +0x1d\nmain.main()\n\t/app/main.go:3 +0x1\n",
+                Status::Exited(2),
+                "panic: index N (/app/f.go:12)",
+            ),
+            (
+                "Traceback (most recent call last):\n  File \"/a.py\", line 9, in <module>\n    f()\n  \
+                 File \"/a.py\", line 4, in f\n    assert x\n           ^\nAssertionError: 3 lost\n",
+                Status::Exited(1),
+                "AssertionError: N lost (\"/a.py\", line 4)",
+            ),
+            (
+                "Exception in thread \"main\" java.lang.Error: x\n\tat java.base/a.B.c(B.java:1)\n\
+                 \tat App.main(App.java:5)\n",
+                Status::Exited(1),
+                "java.lang.Error: x (App.main(App.java:5))",
+            ),
+        ];
+        for (stderr, status, expected) in cases {
+            let stderr = format!("starting\n{stderr}");
+            assert_eq!(last_report(&stderr, status).as_deref(), Some(expected));
+            assert_eq!(last_report(&stderr, Status::Exited(7)), None, "it did not die of that");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! A correct program may need a host only while another is down: the third of three replicas, or a
+//! backup. A run with no faults can't show that, so such hosts are told by what they run.
+
+use std::collections::BTreeSet;
+
+use tidelock_protocol::HostId;
+
+use super::Variant;
+
+impl Variant<'_> {
+    /// Whether a host is left out that might stand in for one that a fault strikes. That is one of
+    /// its group, or one that runs the same programs and uses the network. `talkers` are the hosts
+    /// that do. Nobody can miss a host that doesn't.
+    pub fn lacks_a_stand_in(&self, talkers: &BTreeSet<HostId>) -> bool {
+        let (hosts, document) = (&self.scenario.hosts, &self.scenario.document);
+        let faults = self.faults.iter().map(|it| &it.fault).filter(|it| self.fault(it).is_some());
+        let sides = faults.flat_map(|it| [Some(it.hosts.as_ref()), it.peers.as_ref().map(Some)]);
+        let mut struck: BTreeSet<HostId> =
+            sides.flatten().flat_map(|names| hosts.select(names).unwrap_or_default()).collect();
+        struck.retain(|id| talkers.contains(id) && self.hosts.binary_search(id).is_ok());
+
+        let entry = |id: HostId| self.host(id).written(document);
+        let programs = |id| Vec::from_iter(entry(id).processes.iter().map(|it| it.path.as_str()));
+        let groups: BTreeSet<_> = struck.iter().map(|&id| std::ptr::from_ref(entry(id))).collect();
+        let roles: BTreeSet<_> = struck.iter().map(|&id| programs(id)).collect();
+        self.left_out().any(|id| {
+            groups.contains(&std::ptr::from_ref(entry(id)))
+                || talkers.contains(&id) && roles.contains(&programs(id))
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! Where a run came from. A run's own word for that can't be trusted, so the commands that make and
+//! fetch runs note it in the user's cache. Without the cache, every run is a stranger's.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tidelock_inputs::Source;
+use tidelock_runner::Recipe;
+use tidelock_trace::{Digest, Manifest};
+
+use crate::commands::worker::default_cache;
+use crate::error::Result;
+use crate::original::unchanged_source;
+use crate::output::note;
+use crate::sweeping::with_sweep;
+
+/// Holds the path of the scenario file that the user named to make the run.
+const MADE: &str = "made";
+/// Holds the location of the store that has the run's inputs.
+const FETCHED: &str = "fetched";
+
+/// The manifest has the checksums of the scenario and its checkers, so its hash covers those.
+fn record(kind: &str, manifest: &Manifest) -> PathBuf {
+    default_cache().join(kind).join(Digest::of(&manifest.to_bytes()).to_string())
+}
+
+fn write(kind: &str, manifest: &Manifest, text: &str) {
+    let path = record(kind, manifest);
+    path.parent().map(fs::create_dir_all);
+    fs::write(path, text).ok();
+}
+
+pub fn note_made(manifest: &Manifest, scenario: &Path) {
+    write(MADE, manifest, &scenario.to_string_lossy());
+}
+
+/// Whether the user made this very run here, from a scenario file that still says the same.
+pub fn is_users_own(manifest: &Manifest, recipe: &Recipe) -> bool {
+    let text = fs::read_to_string(record(MADE, manifest)).and_then(fs::read_to_string);
+    text.is_ok_and(|text| text == recipe.scenario.text())
+}
+
+pub fn note_fetched(manifest: &Manifest, store: &str) {
+    let folder = fs::canonicalize(store).ok();
+    write(FETCHED, manifest, folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store));
+}
+
+pub fn store_of(manifest: &Manifest) -> Option<String> {
+    fs::read_to_string(record(FETCHED, manifest)).ok()
+}
+
+/// The files that a run saw: this machine's, or else those in the store that it was fetched from.
+pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
+    unchanged_source(recipe).or_else(|changed| {
+        let Some(store) = store_of(manifest) else { return Err(changed) };
+        note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
+        let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()).await?))?;
+        match recipe.inputs.changes(&source) {
+            Ok(changes) if changes.is_empty() => Ok(source),
+            _ => Err(changed),
+        }
+    })
+}

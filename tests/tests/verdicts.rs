@@ -1,0 +1,151 @@
+//! Verdicts fail closed: what couldn't be checked is no pass, and no failure hides another.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::json;
+use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::{Bench, alone};
+
+/// A scenario in which one host runs a Python program.
+fn python(bench: &Bench, program: &str, check: &str) -> String {
+    bench.write("app.py", program);
+    alone("python3", "/scenario/app.py") + &format!("checks: [{check}]")
+}
+
+fn signatures(bench: &Bench, run: &str) -> Vec<String> {
+    let failures = bench.json(&format!("{run}/manifest.json"))["failures"].clone();
+    let failures = failures.as_array().unwrap().iter();
+    failures.map(|failure| failure["signature"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_check_that_can_never_fail_is_refused() {
+    let bench = Bench::default();
+    let scenario = "general: { stop_time: 1s }
+hosts: { a: { processes: [{ path: echo, args: cost $5 }] }, b: { count: 0, processes: [] } }";
+    let with = |check: &str, out| bench.run(&format!("{scenario}\nchecks:\n- {check}\n"), out, "");
+    for pattern in [">\n    cost", "|\n    none|cost", "'cost $5'", "'2^32'"] {
+        with(&format!("must_not_print: {pattern}"), "run").expect(2).says("can never match");
+    }
+    with("{ must_print: synced, hosts: b }", "run").expect(2).says("has no host");
+    with("must_not_print: |\n    (?x) cost\n    \\s \\$5 \\n? $", "run").expect(1);
+}
+
+#[test]
+fn a_long_line_is_matched_whole_or_fails_the_check() {
+    let bench = Bench::default();
+    let program = "import os; os.write(1, b'.' * (2**20 - 3) + b'panicked\\n')";
+    let scenario = python(&bench, program, "{ must_not_print: panicked }");
+    bench.run(&scenario, "long", "").expect(1).says("..panicked");
+    let scenario = python(&bench, program, "{ must_print: ^icked }");
+    bench.run(&scenario, "part", "").expect(1);
+    let program = "import os\nfor _ in range(65): os.write(1, b'.' * 2**20)";
+    let scenario = python(&bench, program, "{ must_not_print: panicked }");
+    bench.run(&scenario, "endless", "").expect(1).says("too long to be checked");
+}
+
+#[test]
+fn an_assertion_is_judged_whatever_its_details_and_one_that_cannot_be_read_fails() {
+    let program = r#"
+import json, os
+out = open(os.environ["ANTITHESIS_SDK_LOCAL_OUTPUT"], "a")
+deep = {}
+for _ in range(200): deep = {"next": deep}
+cases = dict(long="x" * 1200000, deep=deep, odd="\udcff", huge=10**400, nan=float("nan"))
+for condition in True, False:
+    for name, details in cases.items():
+        fact = dict(assert_type="always", message=f"{name} {condition} \udcff", hit=True,
+                    must_hit=True, condition=condition, details={"it": details})
+        print(json.dumps({"antithesis_assert": fact}), end="" if name == "odd" else "\n", file=out)
+print('{"antithesis_setup": {}}\n{"antithesis_assert": {"assert_ty', file=out, flush=True)
+"#;
+    let bench = Bench::default();
+    bench.run(&python(&bench, program, "{ assertions: antithesis }"), "run", "").expect(1);
+    let broken = ["long", "deep", "odd", "huge", "nan"];
+    let broken = broken.map(|name| format!("assertion `{name} False \u{fffd}`"));
+    assert_eq!(
+        signatures(&bench, "run"),
+        [&broken[..], &["an assertion can't be read".into()]].concat()
+    );
+}
+
+#[test]
+fn a_named_error_keeps_the_failures_before_it_and_invents_none() {
+    let bench = Bench::default();
+    let unsupported = "import ctypes; ctypes.CDLL(None).syscall(425, 1, bytes(200))";
+    let scenario = json!({
+        "general": { "stop_time": "5s" },
+        "hosts": {
+            "a": { "processes": [{ "path": "sh", "args": ["-c", "echo panicked; exit 3"] }] },
+            "b": { "processes": [{ "path": "python3", "args": ["-c", unsupported], "start_time": "2s" }] },
+            "c": { "processes": [{ "path": "sleep", "args": "3" }] },
+        },
+        "checks": [
+            { "must_not_print": "panicked", "name": "calm" },
+            { "must_print": "done" },
+            { "run": "false" },
+        ],
+    });
+    let ended = bench.run(&scenario.to_string(), "run", "").expect(3);
+    ended.says("error: UnsupportedSyscall").says("failed: a at").says("skipped: check `false`");
+    let expected = ["check `calm`", "sh: exited with 3", "UnsupportedSyscall: io_uring_setup"];
+    assert_eq!(signatures(&bench, "run"), expected);
+}
+
+#[test]
+fn a_hosts_folder_keeps_odd_names_apart_and_a_renamed_folder_whole() {
+    let bench = Bench::default();
+    bench.write("template/hosts/host/old/deep/file", "ledger");
+    let program = "import os
+for number, name in enumerate([b'k\\xfe', b'k\\xff', 'k\\ufffdff']): open(name, 'w').write(str(number))
+os.rename('old', 'new')";
+    let scenario =
+        python(&bench, program, "").replace("10 min", "1s, template_directory: template");
+    bench.run(&scenario, "run", "").expect(0);
+    let read = |name: &str| fs::read_to_string(bench.path("run/hosts/host").join(name)).unwrap();
+    let names =
+        ["k\u{fffd}fe", "k\u{fffd}ff", "k\u{fffd}ef\u{fffd}bf\u{fffd}bdff", "new/deep/file"];
+    assert_eq!(names.map(read), ["0", "1", "2", "ledger"]);
+    bench.tidelock("replay run").expect(0);
+}
+
+#[test]
+fn a_damaged_run_is_identical_to_nothing() {
+    let bench = Bench::default();
+    for (run, file) in [("a", "trace/blocks"), ("b", "hosts/host/echo.1000.stdout")] {
+        bench.run(&alone("echo", "hello"), run, "").expect(0);
+        bench.write(&format!("{run}/notes.txt"), "no damage");
+        bench.tidelock(&format!("diff {run} {run}")).expect(0);
+        bench.write(&format!("{run}/{file}"), "");
+        bench.tidelock(&format!("diff {run} {run}")).expect(1).says(file);
+        bench.tidelock(&format!("replay {run}")).expect(1).says(file);
+    }
+}
+
+#[test]
+fn different_deaths_have_different_signatures_in_the_programs_own_code() {
+    let bench = Bench::with_program("deaths");
+    let signature = |way: &str| {
+        bench.run(&alone("./deaths", way), way, "").expect(1);
+        signatures(&bench, way).remove(0)
+    };
+    let all = ["first", "second", "store", "load", "call", "library"].map(signature);
+    assert!(all.iter().all(|it| it.contains(" at /scenario/deaths+0x")), "{all:#?}");
+    assert!(all[1].contains("Assertion `strcmp(way, \"second\") != 0' failed"), "{all:#?}");
+    assert_eq!(BTreeSet::from_iter(&all).len(), all.len(), "{all:#?}");
+}
+
+#[test]
+fn a_sweep_lists_every_failure_of_each_seed() {
+    let bench = Bench::default();
+    let checks =
+        "checks: [{ must_not_print: harmless, name: calm }, { must_not_print: lost, name: kept }]";
+    bench.write("s.yaml", alone("sh", "-c 'echo harmless; sleep 1; echo lost'") + checks);
+    let swept = bench.tidelock("sweep s.yaml --seeds 1..2 --store store").expect(1);
+    swept.says("failed: check `calm`\n  2 seeds").says("failed: check `kept`\n  2 seeds");
+    let results = by_seed(&bench.tidelock("results store --json"));
+    assert_eq!(results[&2]["failures"], json!(["check `calm`", "check `kept`"]));
+    bench.tidelock("results store").says("check `calm`; check `kept`");
+    bench.tidelock("report store --out -").expect(0).says("check `calm`").says("check `kept`");
+}

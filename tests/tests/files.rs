@@ -164,16 +164,11 @@ faults: [{ do: crash, at: 10s, for: 1s }]";
     assert_eq!(lines, sometimes.split('|').chain(always.split('|').flat_map(str::lines)).collect());
 }
 
-/// These are the answers of ext4 on a device with sectors of 512 bytes.
 #[test]
-fn direct_io_must_be_aligned() {
-    let bench = Bench::with_program("direct");
-    bench.run(&alone("./direct", ""), "out", "").expect(0);
-    let printed = bench.output("out", "host", "stdout");
-    let results: Vec<_> = printed.lines().filter_map(|line| line.rsplit(' ').next()).collect();
-    let expected =
-        "4096 512 EINVAL EINVAL EINVAL EINVAL 700 EINVAL 0 512 100 EINVAL EINVAL EINVAL EINVAL 3";
-    assert_eq!(results.join(" "), expected, "{printed}");
+fn where_file_systems_differ_the_answers_are_those_of_ext4() {
+    let bench = Bench::with_program("ext4");
+    bench.run(&alone("./ext4", ""), "out", "").expect(0);
+    assert_eq!(bench.output("out", "host", "stdout"), include_str!("../programs/ext4.expected"));
 }
 
 #[test]

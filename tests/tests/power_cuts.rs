@@ -64,6 +64,7 @@ fn new_blocks_show_only_once_they_are_written() {
 fn metadata_commits_in_order() {
     assert_outcomes(&[
         ("truncate", &["", "pages=a"]),
+        ("collapse", &["pages=ab", "pages=b"]),
         ("unlink-both", &["", "-text", "-other -text"]),
         ("attributes", &["", "text=old,private", "text=old,private,marked"]),
     ]);

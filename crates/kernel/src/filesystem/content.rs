@@ -7,7 +7,7 @@ use linux_raw_sys::general::*;
 use tidelock_protocol::lower;
 
 use super::disk::{self, Blocks};
-use super::image::Image;
+use super::image::{Image, Place};
 use super::inode::{Body, Volume};
 use super::node::Node;
 use super::{device, inotify};
@@ -126,22 +126,60 @@ impl Regular<'_> {
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
-        let old_size = self.node.size();
-        if size > old_size {
+        if size > self.node.size() {
             Self::limit(kernel, size)?;
         }
         self.prepare_change(kernel, self.seal_against(size))?;
-        self.edit(kernel, |kernel, image| image.resize(kernel, size))?;
-        disk::resized(kernel, self.node, old_size)?;
+        self.set_size(kernel, size)?;
         self.finish_change(kernel);
         Ok(())
     }
 
-    pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+    fn set_size(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
+        let old_size = self.node.size();
+        self.edit(kernel, |kernel, image| image.resize(kernel, size))?;
+        disk::resized(kernel, self.node, old_size)
+    }
+
+    /// `fallocate`, which may first zero the range, and afterwards move the end of the file over it.
+    pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>, mode: u32) -> Result<(), Errno> {
+        let grows = mode & FALLOC_FL_KEEP_SIZE == 0 && range.end > self.node.size();
+        if grows {
+            Self::limit(kernel, range.end)?;
+        }
         self.require_room(kernel, range.clone())?;
         self.prepare_change(kernel, self.seal_against(range.end.max(self.node.size())))?;
+        if mode & FALLOC_FL_ZERO_RANGE != 0 {
+            self.erase(kernel, range.clone())?;
+        }
         self.content.borrow_mut().image.allocate(kernel, range.clone())?;
-        disk::allocated(kernel, self.node, range)
+        disk::allocated(kernel, self.node, range.clone())?;
+        if grows {
+            self.set_size(kernel, range.end)?;
+        }
+        self.finish_change(kernel);
+        Ok(())
+    }
+
+    /// Moves all that follows `from` to `to`, which collapses or inserts the range between them.
+    pub fn shift(self, kernel: &mut Kernel, from: u64, to: u64) -> Result<(), Errno> {
+        let (old_size, size) = (self.node.size(), self.node.size() - from + to);
+        if size > Extent::BYTES {
+            return Err(Errno::EFBIG);
+        }
+        self.prepare_change(kernel, WRITE_SEALS)?;
+        let mut tail = Image::empty(Place::Device);
+        tail.copy(kernel, &mut self.content.borrow_mut().image, from..old_size)?;
+        self.erase(kernel, from.min(to)..Extent::BYTES)?;
+        self.set_size(kernel, size)?;
+        tail.for_each_piece(kernel, from..old_size, |kernel, offset, bytes| {
+            let start = offset - from + to;
+            self.content.borrow_mut().image.write(kernel, start, bytes)?;
+            disk::written(kernel, self.node, start..start + bytes.len() as u64)
+        })?;
+        self.finish_change(kernel);
+        // ext4 only renumbers blocks, so no power cut may find the move half done.
+        disk::write_back(kernel, self.node, disk::WHOLE_FILE)
     }
 
     fn require_room(self, kernel: &Kernel, range: Range<u64>) -> Result<(), Errno> {
@@ -154,10 +192,19 @@ impl Regular<'_> {
     pub fn punch(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         let range = range.start.min(Extent::BYTES)..range.end.min(Extent::BYTES);
         self.prepare_change(kernel, WRITE_SEALS)?;
-        self.content.borrow_mut().image.erase(kernel, range.clone())?;
-        disk::punched(kernel, self.node, range)?;
+        self.erase(kernel, range)?;
         self.finish_change(kernel);
         Ok(())
+    }
+
+    fn erase(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+        self.content.borrow_mut().image.erase(kernel, range.clone())?;
+        disk::punched(kernel, self.node, range)
+    }
+
+    /// Whether `F_SEAL_EXEC` forbids the file this mode.
+    pub fn is_sealed_against_mode(self, mode: u32) -> bool {
+        self.content.borrow().seals & F_SEAL_EXEC != 0 && (mode ^ self.node.mode()) & 0o111 != 0
     }
 
     pub(super) fn seals(self) -> Result<u32, Errno> {
@@ -173,12 +220,16 @@ impl Regular<'_> {
         self.content.borrow_mut().seals = seals;
     }
 
-    pub(super) fn seal(self, kernel: &Kernel, seals: u32) -> Result<(), Errno> {
+    pub(super) fn seal(self, kernel: &Kernel, mut seals: u32) -> Result<(), Errno> {
         if seals & !(WRITE_SEALS | F_SEAL_SEAL | F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_EXEC) != 0 {
             return Err(Errno::EINVAL);
         }
         if self.seals()? & F_SEAL_SEAL != 0 {
             return Err(Errno::EPERM);
+        }
+        // A program that stays executable must also stay as it is.
+        if seals & F_SEAL_EXEC != 0 && self.node.mode() & 0o111 != 0 {
+            seals |= WRITE_SEALS | F_SEAL_GROW | F_SEAL_SHRINK;
         }
         let content = &mut *self.content.borrow_mut();
         let is_writable = |extent: Rc<Extent>| crate::memory::may_write_through(kernel, &extent);

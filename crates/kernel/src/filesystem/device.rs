@@ -58,7 +58,9 @@ impl Object for Device {
             if self.is_random() {
                 kernel.entropy.fill(piece);
             }
-            Ok(transfer.buffer.put(&kernel.user, piece)?)
+            Ok(transfer
+                .buffer
+                .until_fault(piece.len(), |to, part| to.put(&kernel.user, &piece[part]))?)
         })
     }
 

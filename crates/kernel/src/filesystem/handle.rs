@@ -36,18 +36,26 @@ pub struct FolderHandle {
     listing: RefCell<Vec<Listed>>,
 }
 
-/// Moves up to `length` bytes a piece at a time, giving `step` each piece's offset in the transfer
-/// and a buffer of its size. An error after the first piece only cuts the transfer short.
-pub fn in_pieces(length: u64, mut step: impl FnMut(u64, &mut [u8]) -> Result<()>) -> Outcome {
-    let mut piece = vec![0; length.min(PIECE_BYTES) as usize];
+/// Moves up to `length` bytes a piece at a time. `step` gets each piece's offset in the transfer and
+/// a buffer of its size, and returns how much it has moved. An error after the first piece only cuts
+/// the transfer short.
+pub fn in_pieces(length: u64, mut step: impl FnMut(u64, &mut [u8]) -> Result<usize>) -> Outcome {
+    let mut buffer = vec![0; length.min(PIECE_BYTES) as usize];
     for done in (0..length).step_by(PIECE_BYTES as usize) {
-        match step(done, &mut piece[..(length - done).min(PIECE_BYTES) as usize]) {
+        let piece = &mut buffer[..(length - done).min(PIECE_BYTES) as usize];
+        match step(done, piece) {
             Err(error) if done == 0 => return Err(error),
             Err(_) => return Ok(done),
-            Ok(()) => {}
+            Ok(moved) if moved < piece.len() => return Ok(done + moved as u64),
+            Ok(_) => {}
         }
     }
     Ok(length)
+}
+
+/// Linux refuses a transfer whose end would overflow `off_t`, however short the file is.
+fn check_end(start: u64, buffer: &Buffer) -> Result<(), Errno> {
+    (start as i64).checked_add(buffer.remaining() as i64).map(drop).ok_or(Errno::EINVAL)
 }
 
 /// `lseek` from the start, the position, or `end`.
@@ -99,13 +107,16 @@ impl Object for RegularHandle {
 
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
         let start = transfer.offset.unwrap_or(kernel.files[file].position);
+        check_end(start, &transfer.buffer)?;
         let length = self.node.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
         if length > 0 {
             self.check_alignment(kernel.files[file].flags, start, &transfer.buffer)?;
         }
         let done = in_pieces(length, |at, piece| {
             self.node.read_at(kernel, start + at, piece)?;
-            Ok(transfer.buffer.put(&kernel.user, piece)?)
+            Ok(transfer
+                .buffer
+                .until_fault(piece.len(), |to, part| to.put(&kernel.user, &piece[part]))?)
         })?;
         advance(kernel, file, transfer, start + done);
         if done > 0 {
@@ -123,16 +134,20 @@ impl Object for RegularHandle {
             0 => transfer.offset.unwrap_or(kernel.files[file].position),
             _ => self.node.size(),
         };
+        check_end(start, &transfer.buffer)?;
         let room = Regular::limit(kernel, start.saturating_add(1))? - start;
         self.check_alignment(flags, start, &transfer.buffer)?;
         let done = in_pieces(room.min(transfer.buffer.remaining() as u64), |at, piece| {
-            transfer.buffer.take(&kernel.user, piece)?;
+            let taken = transfer
+                .buffer
+                .until_fault(piece.len(), |from, part| from.take(&kernel.user, &mut piece[part]))?;
+            let piece = &piece[..taken];
             self.regular().write(kernel, start + at, piece)?;
             if self.holds_assertions {
                 let (process, stream) = (kernel.pid().0, Stream::Assertions);
                 kernel.record_event(Event::Output { process, stream, bytes: piece });
             }
-            Ok(())
+            Ok(taken)
         })?;
         advance(kernel, file, transfer, start + done);
         self.regular().finish_change(kernel);

@@ -29,7 +29,7 @@ pub enum Place {
     /// The file as guests see it.
     #[default]
     Cache,
-    /// A copy for a power cut to go back to. It counts towards no quota.
+    /// A copy that no guest sees, such as the one that a power cut goes back to. It counts towards no quota.
     Device,
 }
 
@@ -185,6 +185,9 @@ impl Image {
     }
 
     pub fn write(&mut self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        if offset > self.size {
+            self.clear_tail();
+        }
         self.stored(kernel)?.write(offset, bytes);
         self.size = self.size.max(offset + bytes.len() as u64);
         Ok(())
@@ -198,11 +201,20 @@ impl Image {
     pub fn resize(&mut self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
         if size == 0 && self.is_installed() {
             self.source = Source::Zeros;
-        } else if size < self.size || self.is_installed() {
+        } else if size <= self.size || self.is_installed() {
             self.erase(kernel, size..Extent::BYTES)?;
+        } else {
+            self.clear_tail();
         }
         self.size = size;
         Ok(())
+    }
+
+    /// What a mapping has written past the end, in the last page, is no part of the file.
+    fn clear_tail(&self) {
+        if let Source::Stored(Stored { extent, is_exposed: true, .. }) = &self.source {
+            extent.erase(self.size..self.size.next_multiple_of(PAGE_BYTES));
+        }
     }
 
     pub fn erase(&mut self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {

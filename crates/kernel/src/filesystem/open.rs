@@ -3,13 +3,13 @@
 use linux_raw_sys::general::*;
 
 use super::handle::{FolderHandle, PathHandle, RegularHandle};
-use super::inode::{Access, Body};
+use super::inode::{Access, Body, Volume};
 use super::made::MadeHandle;
 use super::names::{self, Shape};
 use super::node::Node;
 use super::walk::Walk;
 use super::{device, inotify, leases, linker};
-use crate::file::{Object, open_fifo};
+use crate::file::{Object, OpenFile, open_fifo};
 use crate::prelude::*;
 
 /// The arguments of `openat2`.
@@ -162,6 +162,16 @@ pub fn open_executable(kernel: &mut Kernel, fd: Fd, path: &[u8], flags: u32) -> 
     }
     let regular = node.regular().ok_or(Errno::EACCES)?;
     node.require(kernel, Access::EXECUTE)?;
+    // The descriptor that `memfd_create` returns doesn't count as a writer.
+    let writes_it = |open: &OpenFile| {
+        open.is_writable() && open.node.as_ref().is_some_and(|it| it.is_same_file(&node))
+    };
+    if node.volume != Volume::Memory
+        && node.opens.get() > 0
+        && kernel.files.iter().any(|(_, open)| writes_it(open))
+    {
+        return Err(Errno::ETXTBSY.into());
+    }
     regular.fetch(kernel)?;
     Ok(node)
 }

@@ -118,7 +118,8 @@ fn set_mode(kernel: &mut Kernel, node: &Node, mode: u32) -> Outcome {
     if node.kind() == S_IFLNK {
         return Err(Errno::EOPNOTSUPP.into());
     }
-    if !node.is_callers(kernel) {
+    if !node.is_callers(kernel) || node.regular().is_some_and(|it| it.is_sealed_against_mode(mode))
+    {
         return Err(Errno::EPERM.into());
     }
     let who = kernel.credentials();

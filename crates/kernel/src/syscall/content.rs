@@ -3,6 +3,7 @@
 use core::ops::Range;
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::allow_only;
 use crate::file::OpenFile;
@@ -59,11 +60,15 @@ fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -
     if offset < 0 || length <= 0 {
         return Err(Errno::EINVAL.into());
     }
-    let keeps_size = mode & FALLOC_FL_KEEP_SIZE != 0;
-    let action = mode & !FALLOC_FL_KEEP_SIZE;
-    // Like tmpfs, the file system can't shift a file's bytes.
-    if !matches!((action, keeps_size), (0 | FALLOC_FL_ZERO_RANGE, _) | (FALLOC_FL_PUNCH_HOLE, true))
-    {
+    let is_ext4 = node.volume == Volume::Disk;
+    let is_supported = match (mode & !FALLOC_FL_KEEP_SIZE, mode & FALLOC_FL_KEEP_SIZE != 0) {
+        (0, _) | (FALLOC_FL_PUNCH_HOLE, true) => true,
+        (FALLOC_FL_ZERO_RANGE, _) | (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE, false) => {
+            is_ext4
+        }
+        _ => false,
+    };
+    if !is_supported {
         return Err(Errno::EOPNOTSUPP.into());
     }
     if !open_file(kernel, fd)?.is_writable() {
@@ -72,14 +77,17 @@ fn fallocate(kernel: &mut Kernel, fd: Fd, mode: u32, offset: i64, length: i64) -
     let file =
         node.regular().ok_or(if node.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
     let bytes = offset as u64..offset.checked_add(length).ok_or(Errno::EFBIG)? as u64;
-    if action != 0 {
-        file.punch(kernel, bytes.clone())?;
-    }
-    if action != FALLOC_FL_PUNCH_HOLE {
-        file.allocate(kernel, bytes.clone())?;
-    }
-    if !keeps_size && bytes.end > node.size() {
-        file.resize(kernel, bytes.end)?;
+    let is_in_blocks = ((offset | length) as u64).is_multiple_of(PAGE_BYTES);
+    match mode & !FALLOC_FL_KEEP_SIZE {
+        FALLOC_FL_PUNCH_HOLE => file.punch(kernel, bytes)?,
+        FALLOC_FL_COLLAPSE_RANGE if is_in_blocks && bytes.end < node.size() => {
+            file.shift(kernel, bytes.end, bytes.start)?
+        }
+        FALLOC_FL_INSERT_RANGE if is_in_blocks && bytes.start < node.size() => {
+            file.shift(kernel, bytes.start, bytes.end)?
+        }
+        FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE => return Err(Errno::EINVAL.into()),
+        _ => file.allocate(kernel, bytes, mode)?,
     }
     Ok(0)
 }
@@ -164,6 +172,9 @@ fn flock(kernel: &mut Kernel, fd: Fd, operation: u32) -> Outcome {
         _ => return Err(Errno::EINVAL.into()),
     };
     let file = kernel.usable_file(fd)?;
+    if kind != F_UNLCK && kernel.files[file].flags & O_ACCMODE == O_ACCMODE {
+        return Err(Errno::EBADF.into());
+    }
     locks::flock(kernel, file, kind, operation & LOCK_NB == 0)
 }
 

@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general::*;
 
-use crate::filesystem::{self, Access, Node, Walk, inotify};
+use crate::filesystem::{self, Access, Node, Volume, Walk, inotify};
 use crate::prelude::*;
 
 /// Declares a call in its three forms: by path, by the path of a link itself, and by descriptor.
@@ -71,10 +71,10 @@ fn set(
     flags: u32,
 ) -> Outcome {
     super::allow_only(flags, XATTR_CREATE | XATTR_REPLACE)?;
-    let name = admitted_name(kernel, node, name, Access::WRITE)?;
     if size > XATTR_SIZE_MAX as usize {
         return Err(Errno::E2BIG.into());
     }
+    let name = admitted_name(kernel, node, name, Access::WRITE)?;
     if name.starts_with(b"system.") {
         // As on a file system mounted without access control lists.
         return Err(Errno::EOPNOTSUPP.into());
@@ -85,7 +85,28 @@ fn set(
         false if flags & XATTR_REPLACE != 0 => return Err(Errno::ENODATA.into()),
         _ => {}
     }
+    if node.volume == Volume::Disk && !fits_on_ext4(node, &name, &value) {
+        return Err(Errno::ENOSPC.into());
+    }
     change(kernel, node, name, Some(value))
+}
+
+/// ext4 keeps small attributes in the spare end of the inode, and all the others in one block.
+fn fits_on_ext4(node: &Node, name: &[u8], value: &[u8]) -> bool {
+    const ROOM_IN_INODE: usize = 88;
+    const ROOM_IN_BLOCK: usize = 4060;
+    const ENTRY_BYTES: usize = 16;
+    let stored_bytes = |(name, value): (&[u8], &[u8])| {
+        let without_namespace = name.splitn(2, |&byte| byte == b'.').last().unwrap_or_default();
+        ENTRY_BYTES + without_namespace.len().next_multiple_of(4) + value.len().next_multiple_of(4)
+    };
+    let all = node.extended_attributes.borrow();
+    let others = all.iter().map(|(name, value)| (&name[..], &value[..])).filter(|it| it.0 != name);
+    let (mut in_inode, mut in_block) = (0, 0);
+    for bytes in others.chain([(name, value)]).map(stored_bytes) {
+        *(if in_inode + bytes <= ROOM_IN_INODE { &mut in_inode } else { &mut in_block }) += bytes;
+    }
+    in_block <= ROOM_IN_BLOCK
 }
 
 fn remove(kernel: &mut Kernel, node: &Node, name: Text) -> Outcome {
@@ -117,13 +138,20 @@ fn admitted_name(kernel: &Kernel, node: &Node, name: Text, access: Access) -> Re
     let is_administrator = kernel.credentials().can(CAP_SYS_ADMIN);
     let is_allowed = match name.split_inclusive(|&byte| byte == b'.').next().unwrap_or_default() {
         _ if !node.volume.stores_files() => return Err(Errno::EOPNOTSUPP.into()),
+        namespace @ (b"user." | b"trusted." | b"security.") if namespace == name => {
+            return Err(Errno::EINVAL.into());
+        }
         b"user." if matches!(node.kind(), S_IFREG | S_IFDIR) => {
             node.require(kernel, access).map(|()| true)?
         }
         b"user." => false,
         b"trusted." => is_administrator,
         b"security." => is_administrator || access == Access::READ,
-        b"system." if name.starts_with(b"system.posix_acl_") => true,
+        b"system."
+            if matches!(&name[..], b"system.posix_acl_access" | b"system.posix_acl_default") =>
+        {
+            true
+        }
         _ => return Err(Errno::EOPNOTSUPP.into()),
     };
     match is_allowed {

@@ -162,7 +162,7 @@ fn read_folder(
     const HEAD_BYTES: usize = 18;
     let file = kernel.usable_file(fd)?;
     let folder = kernel.files[file].object_as::<FolderHandle>().ok_or(Errno::ENOTDIR)?;
-    let mut records = Vec::new();
+    let (mut records, position) = (Vec::new(), kernel.files[file].position);
     let has_more = folder.read_entries(kernel, file, |entry: &Listed, next| {
         let (start, length) =
             (records.len(), (HEAD_BYTES + entry.name.len() + 2).next_multiple_of(8));
@@ -178,7 +178,8 @@ fn read_folder(
     if has_more && records.is_empty() {
         return Err(Errno::EINVAL.into());
     }
-    kernel.user.write_bytes(into.address(), &records)?;
+    (kernel.user.write_bytes(into.address(), &records))
+        .inspect_err(|_| kernel.files[file].position = position)?;
     Ok(records.len() as u64)
 }
 

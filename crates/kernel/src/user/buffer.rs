@@ -73,10 +73,34 @@ impl Buffer {
 
     /// How much of what remains is sure to be accessible if its first byte is.
     pub fn left_in_page(&self) -> usize {
+        self.left_in(|range| range.length.min(PAGE_BYTES - range.base % PAGE_BYTES))
+    }
+
+    fn left_in(&self, part_of: fn(&IoVec) -> u64) -> usize {
         let Place::User(range, later) = &self.place else { return self.remaining() };
         let next = [range].into_iter().chain(later.iter().rev()).find(|range| range.length > 0);
-        let bytes = next.map_or(0, |range| range.length.min(PAGE_BYTES - range.base % PAGE_BYTES));
-        self.remaining().min(bytes as usize)
+        self.remaining().min(next.map_or(0, part_of) as usize)
+    }
+
+    /// Takes or puts `bytes` by calling `copy` on parts of them, but stops at the first bad page, as
+    /// Linux does for a regular file. Returns how many came before that, unless none did.
+    pub fn until_fault(
+        &mut self,
+        bytes: usize,
+        mut copy: impl FnMut(&mut Self, core::ops::Range<usize>) -> Result<(), BadAddress>,
+    ) -> Result<usize, BadAddress> {
+        let (mut done, mut has_faulted) = (0, false);
+        while done < bytes {
+            let step = if has_faulted { self.left_in_page() } else { self.left_in(|it| it.length) };
+            let end = bytes.min(done + step);
+            match copy(self, done..end) {
+                Ok(()) => done = end,
+                Err(_) if !has_faulted => has_faulted = true,
+                Err(error) if done == 0 => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Ok(done)
     }
 
     /// Whether a transfer at `offset` in a file has all its addresses and lengths at multiples of

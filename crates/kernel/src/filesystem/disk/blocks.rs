@@ -97,6 +97,10 @@ impl Blocks {
         self.dirty.overlapping(&pages).filter_map(|dirty| overlap(dirty, &pages)).collect()
     }
 
+    pub(super) fn reaches_beyond(&self, size: u64) -> bool {
+        self.extents.last_range_value().is_some_and(|(pages, _)| pages.end > page_up(size))
+    }
+
     pub(super) fn is_dirty(&self) -> bool {
         !self.dirty.is_empty()
     }

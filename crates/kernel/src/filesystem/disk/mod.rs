@@ -140,7 +140,9 @@ pub(super) fn resized(kernel: &mut Kernel, node: &Node, old_size: u64) -> Result
     blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| {
         blocks.is_rewritten |= cache.size() == 0;
         match cache.size() {
-            size if size < old_size => blocks.truncate(kernel, cache),
+            size if size < old_size || blocks.reaches_beyond(size) && size == old_size => {
+                blocks.truncate(kernel, cache)
+            }
             size if size > old_size => blocks.extend(kernel, size),
             _ => Ok(()),
         }

@@ -4,11 +4,13 @@ The judge makes the same calls again in /dev/shm, and notes every state that the
 names and attributes that were left must be exactly one of those states, no earlier than the last
 sync of a directory. Each page and size must be one that its file had since it was last synced.
 """
-import contextlib, ctypes, mmap, os, random, shutil, signal, socket, stat
+import contextlib, ctypes, mmap, os, random, shutil, signal, socket, stat, sys
 
 PAGE, PAGES = 4096, 6
 NAMES = ["a", "b", "c", "d", "d/a", "d/b", "e", "e/a"]
 libc = ctypes.CDLL(None)
+for skipped in sys.argv[1:]:  # To show that the judge notices.
+    setattr(os, skipped, lambda fd: None)
 
 
 def change_content(draw, path, synced):

@@ -31,6 +31,7 @@ static void act(const char *how) {
     CASE("extend", ftruncate(pages, 4 * PAGE), fill(pages, 2, 'b'), fill(pages, 3, 'c'), commit())
     CASE("truncate", ftruncate(pages, PAGE))
     CASE("collapse", fill(pages, 1, 'b'), fsync(pages), fallocate(pages, FALLOC_FL_COLLAPSE_RANGE, 0, PAGE))
+    CASE("punch-end", fill(pages, 2, 'b'), fallocate(pages, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 2 * PAGE, PAGE), fsync(pages))
     CASE("rewrite", put("text", "new"))
     CASE("rewrite-open", MUST(write(open("text", O_WRONLY | O_TRUNC), "new", 3)), commit())
     CASE("replace", put("/tmp/new", "new"), rename("/tmp/new", "text"))

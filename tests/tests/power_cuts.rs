@@ -86,6 +86,7 @@ fn a_sync_covers_what_it_promises_and_what_ext4_adds() {
         ("unlink-fdatasync", &["pages=ba", "pages=ba -text"]),
         ("unlink-fsync", &["pages=ba -text"]),
         ("unlink-syncfs-elsewhere", &["", "-text"]),
+        ("punch-end", &["pages=aa."]),
         ("unnamed", &["new=new"]),
     ]);
 }
@@ -144,38 +145,44 @@ fn a_later_crash_changes_nothing_before_it() {
     assert!(before_the_crash(&calm.1) == before_the_crash(&crashed.1));
 }
 
+/// What `random_writes.py` prints on two hosts that each lose power 40 times.
+fn judge_random_calls(seed: u32, skipped_calls: &str) -> String {
+    let bench = Bench::default();
+    bench.write("random_writes.py", include_str!("../programs/random_writes.py"));
+    let crash = |round| format!("{{ do: crash, at: {}s, for: 1s }}", 3 * round);
+    let crashes = (1..=40).map(crash).collect::<Vec<_>>().join(", ");
+    let scenario = format!(
+        "general: {{ stop_time: 123s, seed: {seed}, keep_times: [/usr/lib/python3*] }}
+faults: [{crashes}]
+hosts:
+  seed{seed}host:
+    count: 2
+    processes:
+    - {{ path: python3, args: -S /scenario/random_writes.py {skipped_calls}, expected_final_state: running }}"
+    );
+    let ended = bench.run(&scenario, "run", "--workers 2");
+    assert!(ended.code == Some(0) || !skipped_calls.is_empty(), "seed {seed}: {ended:?}");
+    if ended.code == Some(0) {
+        bench.tidelock("replay run --strict-lockstep").expect(0);
+    }
+    let hosts = [0, 1].map(|index| format!("seed{seed}host{index}"));
+    let output =
+        |host: String| ["stdout", "stderr"].map(|it| bench.output("run", &host, it)).concat();
+    hosts.map(output).concat()
+}
+
 /// `SEEDS=100 cargo test -p tidelock-tests --test power_cuts random` is a longer round.
 #[test]
 fn random_calls_leave_only_what_ext4_could() {
-    let bench = Bench::default();
-    bench.write("random_writes.py", include_str!("../programs/random_writes.py"));
-    let crashes: Vec<_> =
-        (1..=40).map(|at| format!("{{ do: crash, at: {}s, for: 1s }}", 3 * at)).collect();
-    let scenario = format!(
-        "general: {{ stop_time: 123s, keep_times: [/usr/lib/python3*] }}
-hosts: {{ HOST: {{ count: 2, processes: [{{ path: python3, args: -S /scenario/random_writes.py, expected_final_state: running }}] }} }}
-faults: [{}]",
-        crashes.join(", ")
-    );
     for seed in 1..=std::env::var("SEEDS").map_or(1, |it| it.parse().expect("a number")) {
-        let (group, run) = (format!("seed{seed}host"), format!("run{seed}"));
-        let ended = bench.run(
-            &scenario.replace("HOST", &group),
-            &run,
-            &format!("--seed {seed} --workers 2"),
-        );
-        let output =
-            |stream| [0, 1].map(|it| bench.output(&run, &format!("{group}{it}"), stream)).concat();
-        let verdicts = output("stdout");
-        assert_eq!(
-            verdicts.lines().count(),
-            80,
-            "seed {seed}: {}{}",
-            output("stderr"),
-            ended.stderr
-        );
-        assert!(verdicts.contains("whole") && verdicts.contains("damaged"), "{verdicts}");
-        bench.tidelock(&format!("replay {run} --strict-lockstep")).expect(0);
-        std::fs::remove_dir_all(bench.path(&run)).unwrap();
+        let verdicts = judge_random_calls(seed, "");
+        assert_eq!(verdicts.lines().count(), 80, "seed {seed}: {verdicts}");
+        assert_eq!(BTreeSet::from_iter(verdicts.lines()), ["damaged", "whole"].into());
     }
+}
+
+#[test]
+fn the_judge_notices_when_syncs_are_skipped() {
+    let verdicts = judge_random_calls(1, "fsync fdatasync");
+    assert!(verdicts.contains("AssertionError: boot"), "{verdicts}");
 }

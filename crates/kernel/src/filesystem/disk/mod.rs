@@ -150,7 +150,13 @@ pub(super) fn resized(kernel: &mut Kernel, node: &Node, old_size: u64) -> Result
 }
 
 pub(super) fn punched(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
-    blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| blocks.punch(kernel, cache, bytes))
+    blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| {
+        // If the last page goes, no writeback will ever move the size to where it is.
+        if bytes.start < cache.size() && cache.size() <= bytes.end {
+            blocks.extend(kernel, cache.size())?;
+        }
+        blocks.punch(kernel, cache, bytes)
+    })
 }
 
 pub(super) fn allocated(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
@@ -197,7 +203,10 @@ pub fn sync(
 ) -> Result<(), Errno> {
     if follows(kernel, node) {
         writeback::write(kernel, &node.inode(), bytes)?;
-        if node.is_folder() || Disk::of(kernel).journal.holds(node, integrity) {
+        // A write through a mapping changes `mtime` on Linux, which puts the inode in the journal.
+        let is_touched = integrity == Integrity::File
+            && node.regular().is_some_and(|file| file.content.borrow().image.is_exposed());
+        if node.is_folder() || is_touched || Disk::of(kernel).journal.holds(node, integrity) {
             journal::commit(kernel);
         }
     }

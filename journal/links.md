@@ -30,6 +30,18 @@ may now hold twice what is free (the dynamic threshold of shared-memory switches
 
 Flows with round trips of 20, 60 and 210 ms got 6.5, 6.4 and 6.4 of 20 Mbit/s. That is fairer than much of the Internet.
 
+## A change of rate
+
+A packet used to keep the rate at which it started. When 100 Mbit/s fell to 1, the next millisecond could carry twelve times
+too much, and `verify` passed it, because it had been given the same rule. We weighed three others:
+
+1. *Each bit at the rate of its moment.* Exact, but the trace has only a packet's start and end, so anyone who spreads its
+   bits evenly between them would still find too many after the fall. Not built.
+2. *The lowest rate that the packet meets.* Right however it is read. But a packet that starts at 1 bit/s would hold the link
+   for hours after the fault had ended, as it already did.
+3. *The same, but a packet may wait for a rise if it is then across sooner.* Chosen. The whole timeline is known before the
+   run, so the times are still fixed when the packet is queued, and where no change is near it costs one look at the next.
+
 ## What one flow gets
 
 From 1 Mbit/s to 1 Gbit/s and 5 to 300 ms a host, wherever Linux's buffers allow: 95.5 to 96.5% once started, of a possible

@@ -1,11 +1,12 @@
 // Short series of random calls on a few sockets of one kind: socket_random [SEED ROUNDS].
 // None may block, and none sends enough to fill a buffer, whose size depends on the machine.
+#include <netinet/udp.h>
 #include <sys/epoll.h>
 
 #include "../programs/random.h"
 #include "sockets.h"
 
-enum { FIRST = 40, SLOTS = 5, EPOLL = FIRST + SLOTS, STEPS = 70, FIRST_PORT = 61000 };
+enum { FIRST = 40, SLOTS = 5, EPOLL = FIRST + SLOTS, STEPS = 70, FIRST_PORT = 61000, PROBE = 0x10 };
 static const struct kind { int family, type; } KINDS[] = {
     {AF_UNIX, SOCK_STREAM}, {AF_UNIX, SOCK_DGRAM}, {AF_UNIX, SOCK_SEQPACKET}, {AF_INET, SOCK_STREAM},
     {AF_INET, SOCK_DGRAM}, {AF_INET6, SOCK_STREAM}, {AF_INET6, SOCK_DGRAM}};
@@ -27,6 +28,8 @@ static long fresh(int slot) { return place(socket(kind.family, kind.type | SOCK_
 
 // A TCP socket is used once: docs/limits.md has how a second use differs.
 static int is_tcp(void) { return kind.family != AF_UNIX && kind.type == SOCK_STREAM; }
+
+static int is_udp(void) { return kind.family != AF_UNIX && kind.type == SOCK_DGRAM; }
 
 static int has_peer(int fd) { return getpeername(fd, &(struct sockaddr){0}, &(socklen_t){0}) == 0; }
 
@@ -78,6 +81,7 @@ static long transmit(int fd, int other, int is_addressed, int encloses) {
     if (kind.family == AF_UNIX && kind.type == SOCK_DGRAM && !message.msg_name && !has_peer(fd)) return 0;
     if (encloses) message.msg_control = &control, message.msg_controllen = sizeof control;
     flags = kind.family != AF_UNIX && !draw(10) && (!is_tcp() || is_established(fd)) ? MSG_OOB : 0;
+    if (is_udp() && !flags && !draw(4)) flags = draw(3) ? MSG_MORE : PROBE;
     return sendmsg(fd, &message, flags | MSG_NOSIGNAL);
 }
 
@@ -130,6 +134,7 @@ static long step(int fd, int other, const char **text) {
     case 37 ... 43: STEP(transmit(fd, other, 0, 0));
     case 44 ... 45: STEP(transmit(fd, other, 1, 0));
     case 46: STEP(transmit(fd, other, 0, 1));
+    case 47: STEP(is_udp() ? set(fd, SOL_UDP, UDP_CORK, flags = draw(2)) : 0);
     default: STEP(receive(fd));
     }
 }

@@ -164,12 +164,10 @@ impl Stack {
         self.ensure_port(id)?;
         let (envelope, mut payload) = match self.sockets[id].mailbox()?.0.corked.take() {
             Some(corked) => corked,
+            None if outgoing.probe => return self.route_datagram(id, &outgoing).map(drop),
             None => (self.address_datagram(id, outgoing)?, Vec::new()),
         };
         let (held, length) = (payload.len(), if outgoing.probe { 0 } else { length });
-        if outgoing.probe && held == 0 {
-            return Ok(());
-        }
         self.check_length(id, &envelope, held.saturating_add(length))?;
         payload.resize(held + length, 0);
         if length > 0 {
@@ -177,6 +175,12 @@ impl Stack {
         }
         self.sockets[id].mailbox()?.0.corked = Some((envelope, payload));
         if outgoing.more { Ok(()) } else { self.uncork(now, id) }
+    }
+
+    /// Where the datagram that is being held back will go, whatever a later call says.
+    pub fn corked_destination(&self, id: SocketId) -> Option<SocketAddr> {
+        let Kind::Datagram(mailbox) = &self.sockets[id].kind else { return None };
+        mailbox.corked.as_ref().map(|(it, _)| SocketAddr::new(it.header.destination, it.port))
     }
 
     /// Sends the datagram that `MSG_MORE` or `UDP_CORK` has held back, if there is one.
@@ -223,10 +227,6 @@ impl Stack {
 
     fn address_datagram(&mut self, id: SocketId, outgoing: Outgoing) -> Result<Envelope, Error> {
         let (header, port) = self.route_datagram(id, &outgoing)?;
-        let envelope = Envelope { header, port, segment_bytes: outgoing.segment_bytes.into() };
-        if outgoing.probe {
-            return Ok(envelope);
-        }
         let socket = &mut self.sockets[id];
         if let Some(error) = socket.notices.error.take() {
             return Err(error);
@@ -238,7 +238,7 @@ impl Stack {
         if mailbox.sending_bytes >= mailbox.queues(options).send_capacity {
             return Err(Error::WouldBlock);
         }
-        Ok(envelope)
+        Ok(Envelope { header, port, segment_bytes: outgoing.segment_bytes.into() })
     }
 
     fn check_length(

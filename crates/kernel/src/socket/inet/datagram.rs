@@ -17,7 +17,9 @@ pub fn send(
 ) -> Result<usize> {
     // Even a call that is refused leaves the socket bound.
     kernel.network.stack.ensure_port(inet.id)?;
+    let corked = kernel.network.stack.corked_destination(inet.id);
     let destination = match message.destination {
+        _ if corked.is_some() => corked,
         [] => None,
         bytes if inet.family == Family::V6 && family_of(bytes)? == AF_UNSPEC => None,
         bytes => Some(address::decode_destination(inet.family, bytes)?),

@@ -240,6 +240,9 @@ impl Bench {
     }
 }
 
+/// A line for the scenario of a program that has its children crash on purpose.
+pub const MAY_CRASH: &str = "host_option_defaults: { may_crash: ['*'] }\n";
+
 /// A scenario with one host, called `host`, that runs one program.
 pub fn alone(program: &str, arguments: &str) -> String {
     format!(

@@ -4,7 +4,7 @@
 use std::process::Command;
 
 use libtest_mimic::{Arguments, Failed, Trial};
-use tidelock_tests::{Bench, alone, execute, fuzzers};
+use tidelock_tests::{Bench, MAY_CRASH, alone, execute, fuzzers};
 
 fn main() {
     let names = fuzzers::conformance_guests();
@@ -19,7 +19,7 @@ fn agrees(name: &str) -> Result<(), Failed> {
     let native = execute(Command::new(bench.path(name)).env_clear().current_dir(empty.path("")));
     let native = native.expect(0).stdout;
 
-    let scenario = alone(&format!("./{name}"), "");
+    let scenario = alone(&format!("./{name}"), "") + MAY_CRASH;
     let ended = bench.run(&scenario, "patched", "");
     let simulated = bench.output("patched", "host", "stdout");
     if simulated != native || ended.code != Some(0) {

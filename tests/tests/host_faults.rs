@@ -99,3 +99,12 @@ hosts: { host: { user: root, processes: [{ path: ./steer }] } }";
         told 37, ahead by 37, slept 5\nadjtimex(&step): EPERM\n";
     assert_eq!(bench.output("run", "host", "stdout"), expected);
 }
+
+#[test]
+fn the_end_of_a_skew_leaves_an_earlier_one_in_force() {
+    let faults = "do: clock_skew, at: 10s, for: 30s, rate: 7ppb },
+        { do: clock_skew, at: 20s, for: 5s, rate: 9ppb";
+    let listed = suffer("idle", "50s", faults).tidelock("trace faults run").expect(0).stdout;
+    let rates = listed.lines().filter_map(|line| line.split(' ').nth_back(1));
+    assert_eq!(Vec::from_iter(rates), ["7", "9", "7", "0"]);
+}

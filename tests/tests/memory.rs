@@ -1,6 +1,6 @@
 //! What the conformance guests can't show of memory and output: limits, the shim's range, abuse.
 
-use tidelock_tests::{Bench, Ended, alone};
+use tidelock_tests::{Bench, Ended, MAY_CRASH, alone};
 
 fn greedy(kind: &str) -> (Bench, Ended) {
     let bench = Bench::with_program("greedy");
@@ -88,7 +88,7 @@ fn a_shared_view_of_a_given_file_follows_it_into_the_writable_layer() {
 fn extreme_arguments_and_damaged_programs_break_nothing() {
     for arguments in ["calls 300000", "programs 2000"] {
         let bench = Bench::with_program("hostile");
-        bench.run(&alone("./hostile", arguments), "run", "").expect(0);
+        bench.run(&(alone("./hostile", arguments) + MAY_CRASH), "run", "").expect(0);
         assert_eq!(bench.output("run", "host", "stdout"), "survived\n");
     }
 }

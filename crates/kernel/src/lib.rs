@@ -5,7 +5,8 @@
 //! concurrent: one thread of a host runs at a time.
 //!
 //! [`Kernel`] is the state, divided among subsystems that refer to each other by id. `syscall`
-//! declares the calls, and `schedule` decides who runs and what time it is.
+//! declares the calls, `schedule` decides who runs and what time it is, and `supervisor` starts the
+//! scenario's processes and carries out its faults.
 
 #![no_std]
 #![forbid(unsafe_code)]
@@ -13,6 +14,7 @@
 
 extern crate alloc;
 
+mod boot;
 mod cpu;
 mod error;
 mod file;
@@ -27,10 +29,13 @@ mod schedule;
 mod signal;
 mod socket;
 mod store;
+mod supervisor;
 pub mod syscall;
 mod task;
 mod time;
 mod user;
+
+use alloc::boxed::Box;
 
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{HostPlan, World};
@@ -65,6 +70,7 @@ pub struct Kernel {
     world: World<'static>,
     host: HostId,
     plan: HostPlan,
+    boot: boot::BootNumber,
     /// Virtual time. Only the scheduler moves it.
     now: Instant,
     /// The bytes behind `getrandom`, `/dev/urandom`, `AT_RANDOM` and `rdrand`.
@@ -80,6 +86,7 @@ pub struct Kernel {
     waits: schedule::Waits,
     spaces: schedule::Spaces,
     breakpoints: schedule::Breakpoints,
+    supervisor: Box<supervisor::Supervisor>,
 
     tasks: task::Tasks,
     signals: signal::Signals,
@@ -91,42 +98,4 @@ pub struct Kernel {
     filesystem: filesystem::Filesystem,
     network: network::Network,
     sockets: socket::Sockets,
-}
-
-impl Kernel {
-    /// Boots a host in the calling process, which becomes its first, empty address space.
-    pub fn boot(platform: &'static dyn Platform, world: World<'static>, host: HostId) -> Self {
-        let plan = world.plan(host);
-        let stream = |purpose| Random::new(world.seed(), &plan.name, purpose);
-        let mut kernel = Self {
-            platform,
-            world,
-            host,
-            now: Instant::ZERO,
-            entropy: stream("entropy"),
-            jitter: stream("clock jitter"),
-            user: user::UserMemory::new(platform),
-            store: store::Store::new(platform),
-            recorder: recorder::Recorder::new(platform),
-            scheduler: schedule::Scheduler::new(stream("threads")),
-            timers: schedule::Timers::default(),
-            waits: schedule::Waits::default(),
-            spaces: schedule::Spaces::default(),
-            breakpoints: schedule::Breakpoints::default(),
-
-            tasks: task::Tasks::new(&plan.name),
-            signals: signal::Signals::default(),
-            clocks: time::Clocks::default(),
-            ipc: ipc::Ipc::default(),
-
-            files: file::OpenFiles::default(),
-            terminals: file::terminal::Terminals::new(),
-            filesystem: filesystem::Filesystem::default(),
-            network: network::Network::new(world, host),
-            sockets: socket::Sockets::default(),
-            plan,
-        };
-        task::boot(&mut kernel);
-        kernel
-    }
 }

@@ -89,10 +89,13 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Loses every socket, and hears nothing until `boot`. What is on the uplink still goes out.
-    pub fn crash(&mut self) {
+    /// Loses every socket, and hears nothing until `boot`. The queues are the link's, as a modem's
+    /// are: what waits on the uplink still goes out, and the downlink stays busy with packets that
+    /// nobody takes. Returns how many of those there are.
+    pub fn crash(&mut self, now: Instant) -> u32 {
         self.stack.crash();
-        (self.is_down, self.inbound, self.resolver) = (true, PacketQueue::default(), None);
+        (self.is_down, self.resolver, self.moderated_until) = (true, None, Instant::ZERO);
+        core::iter::from_fn(|| self.inbound.pop()).filter(|&crossed| crossed > now).count() as u32
     }
 
     pub fn boot(&mut self) {

@@ -6,6 +6,7 @@ mod arrivals;
 mod bundle;
 mod cause;
 mod checks;
+mod endings;
 mod files;
 mod profile;
 mod recipe;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::iter::successors;
 use std::net::Ipv4Addr;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use tidelock_protocol::HostId;
 
@@ -16,6 +16,8 @@ use crate::error::{Mistake, Result};
 
 const MOST_HOSTS: u64 = 1_000_000;
 const MOST_CPUS: u32 = 1024;
+/// Lower ids are those of process groups.
+const PIDS: RangeInclusive<u64> = 1000..=4_000_000;
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(11, 0, 0, 1);
 
 pub struct Host {
@@ -168,6 +170,13 @@ fn check_entry(document: &Document, key: &Located<String>, host: &document::Host
     let cpus = document.setting(host, |settings| settings.cpus);
     if let Some(cpus) = cpus.filter(|cpus| cpus.get() > MOST_CPUS) {
         return Err(cpus.mistake("too many CPUs", format!("use at most {MOST_CPUS}")));
+    }
+    let first_pid = document.setting(host, |settings| settings.first_pid);
+    if let Some(pid) =
+        first_pid.filter(|it| !PIDS.contains(&it.low.0) || !PIDS.contains(&it.high.0))
+    {
+        let help = format!("choose from {} to {}", PIDS.start(), PIDS.end());
+        return Err(pid.mistake("this can't be the first process id", help));
     }
     host.processes.iter().try_for_each(|process| check_process(document, process))
 }

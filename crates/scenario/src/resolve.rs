@@ -24,6 +24,8 @@ const DEFAULT_BANDWIDTH: Bandwidth = Bandwidth(1_000_000_000);
 const DEFAULT_DIRTY_EXPIRE: Span = Span::from_secs(30);
 /// Not root, because many daemons refuse to run as root.
 const DEFAULT_UID: u32 = 1000;
+/// As in Shadow, where users' scripts expect it in the names of output files.
+const DEFAULT_FIRST_PID: u32 = 1000;
 
 /// A scenario with every draw made.
 pub struct Resolved {
@@ -68,9 +70,8 @@ pub fn resolve(
         });
     }
 
-    let expected =
-        |process: &Process| process.expected_final_state.unwrap_or(FinalState::Exited(0));
-    let of_host = |host: &Host| host.written(document).processes.iter().map(expected).collect();
+    let of_host =
+        |host: &Host| host.written(document).processes.iter().map(Process::expected).collect();
     Ok(Resolved {
         table: builder.build(),
         expected_final_states: hosts.all.iter().map(of_host).collect(),
@@ -170,6 +171,10 @@ impl<'a> Resolver<'a> {
                 .all_of(host, |given| given.preemption_points)
                 .map(|it| it.0.clone())
                 .collect(),
+            may_crash: self.all_of(host, |given| given.may_crash).cloned().collect(),
+            first_pid: self
+                .setting(host, |given| given.first_pid)
+                .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),
             faults: Vec::new(),
         })
     }
@@ -212,6 +217,7 @@ impl<'a> Resolver<'a> {
             environment,
             uid: process.user.map_or(host_uid, |user| user.0),
             start,
+            expected: process.expected().into(),
             shutdown: process
                 .shutdown_time
                 .as_ref()

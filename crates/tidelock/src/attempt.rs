@@ -125,7 +125,8 @@ pub fn summarise(finished: &Finished) -> Exit {
     list(
         "crashes",
         named().flat_map(|(name, host)| {
-            host.crashes.iter().map(move |(process, end)| {
+            let excused = host.crashes.iter().filter(|(_, end)| end.excuse.is_some());
+            excused.map(move |(process, end)| {
                 let frames: String =
                     end.backtrace.lines().map(|frame| format!("\n  {frame}")).collect();
                 format!("note: {name}: process {process} was {} at {}{frames}", end.status, end.at)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::record::{Arguments, Dropped, Event, Record, Returned, Status};
+use tidelock_protocol::record::{Action, Arguments, Dropped, Event, Record, Returned, Status};
 use tidelock_protocol::{HostId, Instant};
 
 const EAGAIN: u16 = 11;
@@ -17,8 +17,12 @@ pub struct HostSummary {
     pub counts: Counts,
     /// Those that the scenario started, in the order in which they started.
     pub processes: Vec<Process>,
-    /// Their descendants that ended with a backtrace.
+    /// Their descendants that died of a fault signal or aborted.
     pub crashes: Vec<(u32, End)>,
+    /// The places in the host's plan that a fault keeps from starting.
+    pub held_down: BTreeSet<u32>,
+    /// The supervisor's word on the process whose end comes next.
+    excuse: Option<(u32, Excuse)>,
     /// The program of each of their descendants that lives, or that a note here is about.
     programs: BTreeMap<u32, String>,
     pub spinners: Vec<Spinner>,
@@ -48,6 +52,9 @@ pub struct Process {
     /// The file name of the program that it started as.
     pub program: String,
     pub started: Instant,
+    /// A fault made it start later than it was due.
+    pub was_held_down: bool,
+    pub is_paused: bool,
     pub end: Option<End>,
 }
 
@@ -56,6 +63,15 @@ pub struct End {
     pub at: Instant,
     pub status: Status,
     pub backtrace: String,
+    pub excuse: Option<Excuse>,
+}
+
+/// Why a process is not blamed for its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excuse {
+    Fault,
+    /// The scenario allows the program to crash.
+    Allowed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +134,9 @@ impl HostSummary {
             Record::Received(received) => {
                 counts.packets_dropped += u64::from(received.dropped.is_some());
             }
+            &Record::Event(Event::PowerCut { lost_packets }) => {
+                counts.packets_dropped += u64::from(lost_packets);
+            }
             Record::Event(event) => self.observe_event(at, event),
         }
     }
@@ -129,12 +148,28 @@ impl HostSummary {
 
     /// `PROGRAM.PID`, or `process.PID` for a descendant that has been forgotten.
     pub fn label(&self, id: u32) -> String {
-        let program = self.programs.get(&id).map_or("process", String::as_str);
+        let program = self.program_of(id);
         self.process(id).map_or_else(|| format!("{program}.{id}"), Process::label)
+    }
+
+    /// The file name of the program that a descendant ran when it crashed.
+    pub fn program_of(&self, id: u32) -> &str {
+        self.programs.get(&id).map_or("process", String::as_str)
     }
 
     fn living(&mut self, id: u32) -> Option<&mut Process> {
         self.processes.iter_mut().rfind(|process| process.id == id && process.end.is_none())
+    }
+
+    fn follow(&mut self, planned: u32, id: u32, action: Action) {
+        match action {
+            Action::HeldDown => _ = self.held_down.insert(planned),
+            Action::Paused | Action::Resumed => {
+                self.living(id).into_iter().for_each(|it| it.is_paused = action == Action::Paused);
+            }
+            Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
+            Action::CrashAllowed => self.excuse = Some((id, Excuse::Allowed)),
+        }
     }
 
     fn observe_event(&mut self, at: Instant, event: &Event<'_>) {
@@ -142,22 +177,33 @@ impl HostSummary {
             Event::ProcessStarted { process: id, planned: Some(planned), program, .. }
                 if self.living(id).is_none() =>
             {
-                let program = file_name(program);
-                self.processes.push(Process { id, planned, program, started: at, end: None });
+                self.processes.push(Process {
+                    id,
+                    planned,
+                    program: file_name(program),
+                    started: at,
+                    was_held_down: self.held_down.remove(&planned),
+                    is_paused: false,
+                    end: None,
+                });
             }
             Event::ProcessStarted { process: id, program, .. } => {
                 self.programs.insert(id, file_name(program));
             }
             Event::ProcessEnded { process: id, status, backtrace } => {
-                let end = End { at, status, backtrace: backtrace.into() };
+                let excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
+                let end = End { at, status, backtrace: backtrace.into(), excuse };
+                // Crashes that are excused must not crowd out one that isn't.
+                let alike = self.crashes.iter().filter(|(_, other)| other.excuse == excuse).count();
                 if let Some(process) = self.living(id) {
                     process.end = Some(end);
-                } else if !backtrace.is_empty() && self.crashes.len() < MAX_NOTES {
+                } else if status.is_crash() && alike < MAX_NOTES {
                     self.crashes.push((id, end));
                 } else if self.stop.is_none() && self.spinners.iter().all(|it| it.process != id) {
                     self.programs.remove(&id);
                 }
             }
+            Event::Supervised { planned, process, action } => self.follow(planned, process, action),
             Event::Spinning { process, thread, number } => {
                 let is_new = self.spinners.iter().all(|known| known.thread != thread);
                 if is_new && self.spinners.len() < MAX_NOTES {

@@ -121,7 +121,7 @@ fn simulate(suite: &dyn Suite, cases: &[String]) -> Ended {
     let scenario = json!({
         "general": { "stop_time": "1 h" },
         "faults": [{ "do": "clock_jump", "at": 0, "by": YEARS_AHEAD }],
-        "hosts": { "host": { "cpus": 4, "absent": suite.absent(), "processes": [process] } },
+        "hosts": { "host": { "cpus": 4, "may_crash": ["*"], "absent": suite.absent(), "processes": [process] } },
     });
     let bench = bench_for(suite);
     let ended = bench.run(&scenario.to_string(), "run", "--workers 1");

@@ -1,7 +1,7 @@
 //! Pipes and FIFOs. As on Linux a pipe holds a number of pages, not of bytes, and a write shares
 //! the last page only if its odd bytes fit there. That decides when a writer blocks.
 
-use core::cell::RefCell;
+use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::general::{O_DIRECT, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
@@ -19,7 +19,7 @@ const OPENED: Events = Events::WRBAND;
 
 /// One object behind every open file of the pipe; their flags tell the ends apart.
 pub struct Pipe {
-    channel: Channel,
+    channel: Cell<Channel>,
     state: RefCell<State>,
 }
 
@@ -55,7 +55,14 @@ impl Page {
 impl Pipe {
     pub fn new(kernel: &mut Kernel) -> Rc<Self> {
         let state = State { most_pages: USUAL_PAGES, ..State::default() };
-        Rc::new(Self { channel: kernel.waits.channel(), state: RefCell::new(state) })
+        Rc::new(Self { channel: Cell::new(kernel.waits.channel()), state: RefCell::new(state) })
+    }
+
+    /// For a FIFO on the disk, after a reboot: it is empty, and nobody has it open.
+    pub fn renew(&self, kernel: &mut Kernel) {
+        let new = Self::new(kernel);
+        self.channel.swap(&new.channel);
+        self.state.swap(&new.state);
     }
 
     /// Opens the end or ends that `flags` name.
@@ -90,7 +97,7 @@ impl Pipe {
         // Linux wakes every writer, so one that has no reader hears of its error again.
         let mut events = Events::WRITABLE;
         events.set(Events::ERR, self.state.borrow().readers.open == 0);
-        kernel.notify(self.channel, events);
+        kernel.notify(self.channel.get(), events);
         Ok(())
     }
 
@@ -121,7 +128,7 @@ impl Pipe {
         let has_new_room = was_full && !state.is_full();
         drop(state);
         if has_new_room {
-            kernel.notify(self.channel, Events::WRITABLE);
+            kernel.notify(self.channel.get(), Events::WRITABLE);
         }
     }
 
@@ -180,7 +187,7 @@ impl State {
 
 impl Object for Pipe {
     fn describe(&self, _: &Kernel) -> Vec<u8> {
-        format!("pipe:[{}]", self.channel.number()).into_bytes()
+        format!("pipe:[{}]", self.channel.get().number()).into_bytes()
     }
 
     fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
@@ -188,7 +195,7 @@ impl Object for Pipe {
             return Ok(0);
         }
         if self.state.borrow().pages.is_empty() && self.has_writers() {
-            return Err(transfer.wait(kernel, self.channel, Events::IN));
+            return Err(transfer.wait(kernel, self.channel.get(), Events::IN));
         }
         let mut taken = 0;
         let copied = self.state.borrow().copy_out(kernel, &mut transfer.buffer, &mut taken);
@@ -206,7 +213,7 @@ impl Object for Pipe {
         }
         let is_packet = kernel.files[file].flags & O_DIRECT != 0;
         let filled = self.state.borrow_mut().fill(kernel, &mut transfer.buffer, is_packet);
-        kernel.notify(self.channel, Events::READABLE);
+        kernel.notify(self.channel.get(), Events::READABLE);
         match filled {
             Err(error) => transfer.end_with(error),
             Ok(()) if transfer.buffer.remaining() > 0 => {
@@ -214,7 +221,7 @@ impl Object for Pipe {
                 if transfer.buffer.done() > earlier && kernel.call().has_blocked {
                     transfer.is_nonblocking |= kernel.files[file].is_nonblocking();
                 }
-                transfer.wait_for_room(kernel, self.channel)
+                transfer.wait_for_room(kernel, self.channel.get())
             }
             Ok(()) => Ok(transfer.buffer.done() as u64),
         }
@@ -225,7 +232,7 @@ impl Object for Pipe {
     }
 
     fn channel(&self) -> Option<Channel> {
-        Some(self.channel)
+        Some(self.channel.get())
     }
 
     fn readiness(&self, kernel: &mut Kernel, file: FileId) -> Events {
@@ -253,7 +260,7 @@ impl Object for Pipe {
     }
 
     fn mode_and_inode(&self) -> (u32, u64) {
-        (S_IFIFO | 0o600, self.channel.number())
+        (S_IFIFO | 0o600, self.channel.get().number())
     }
 
     fn reopen(self: Rc<Self>, kernel: &mut Kernel, flags: u32) -> Result<FileId> {
@@ -275,7 +282,7 @@ impl Object for Pipe {
             _ => return,
         };
         drop(state);
-        kernel.notify(self.channel, events);
+        kernel.notify(self.channel.get(), events);
     }
 }
 
@@ -299,7 +306,7 @@ pub fn open_fifo(kernel: &mut Kernel, pipe: &Rc<Pipe>, flags: u32) -> Result<Fil
         }
         kernel.hold_file(file);
         kernel.release_file(file);
-        kernel.notify(pipe.channel, OPENED);
+        kernel.notify(pipe.channel.get(), OPENED);
         Ok(FifoOpening { file, others_before: other_end(kernel, file).ever_opened })
     };
     kernel.with_state(enter, |kernel, &mut FifoOpening { file, others_before }| {
@@ -311,7 +318,7 @@ pub fn open_fifo(kernel: &mut Kernel, pipe: &Rc<Pipe>, flags: u32) -> Result<Fil
         } else if open.is_nonblocking() {
             Err(Errno::ENXIO.into())
         } else {
-            Err(kernel.block_on(pipe.channel, OPENED))
+            Err(kernel.block_on(pipe.channel.get(), OPENED))
         }
     })
 }

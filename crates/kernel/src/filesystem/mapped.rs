@@ -51,15 +51,7 @@ pub fn keep_open(kernel: &mut Kernel, file: FileId) -> bool {
 
 /// Follows whatever may have removed the last mapping of a file.
 pub fn release_unmapped(kernel: &mut Kernel) {
-    release_if(kernel, |mappings| mappings.strong_count() == 0);
-}
-
-pub(super) fn release_all(kernel: &mut Kernel) {
-    release_if(kernel, |_| true);
-}
-
-fn release_if(kernel: &mut Kernel, is_done: impl Fn(&Weak<()>) -> bool) {
-    let done = kernel.filesystem.kept_open.0.extract_if(.., |(_, mappings)| is_done(mappings));
+    let done = kernel.filesystem.kept_open.0.extract_if(.., |(_, it)| it.strong_count() == 0);
     for (file, _) in Vec::from_iter(done) {
         kernel.release_file(file);
     }

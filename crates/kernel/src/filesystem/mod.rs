@@ -41,7 +41,7 @@ pub use mapped::{MappedFile, keep_open, release_unmapped};
 pub use names::{bind_socket, find_socket};
 pub use node::Node;
 pub use open::{Opening, open_executable};
-pub use persistence::{crash, export};
+pub use persistence::{crash, export, mount};
 pub use walk::{Last, Walk};
 
 #[derive(Default)]

@@ -3,9 +3,10 @@
 use linux_raw_sys::general::*;
 use tidelock_protocol::record::{Event, FileKind};
 
+use super::Filesystem;
+use super::disk;
 use super::inode::{Body, Volume};
 use super::node::Node;
-use super::{disk, mapped};
 use crate::prelude::*;
 
 /// The loaded nodes below `top`, by path, each folder before what it holds.
@@ -23,9 +24,8 @@ fn all_nodes(kernel: &Kernel) -> Vec<Node> {
 }
 
 /// Leaves what a power cut would: what [`disk`] has kept, and nothing of the file systems that live
-/// in memory. The caller has ended every process.
+/// in memory. No process runs again in this kernel.
 pub fn crash(kernel: &mut Kernel) {
-    mapped::release_all(kernel);
     if disk::cut_power(kernel).is_err() {
         kernel.platform.give_up("a file that a guest had changed could no longer be read");
     }
@@ -35,7 +35,22 @@ pub fn crash(kernel: &mut Kernel) {
         }
         node.parent().inspect(|parent| parent.forget_child(&node.name()));
     }
-    kernel.filesystem.settings.clear();
+}
+
+/// Gives a new kernel the disk of the one that has crashed. Locks, watches and all else that was
+/// only in memory stay behind.
+pub fn mount(kernel: &mut Kernel, old: Filesystem) {
+    let Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, .. } =
+        old;
+    let fresh = Filesystem::default();
+    kernel.filesystem =
+        Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, ..fresh };
+    for node in all_nodes(kernel) {
+        node.opens.set(0);
+        if let Body::Fifo(pipe) = &node.body {
+            pipe.renew(kernel);
+        }
+    }
 }
 
 /// Records what the host wrote in its working directory, at the end of the run, but for what lies

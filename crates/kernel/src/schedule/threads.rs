@@ -8,7 +8,7 @@ use tidelock_protocol::prefetch;
 use tidelock_protocol::random::Random;
 
 use super::held::{Held, NamedFiles};
-use super::{Call, Context, Watcher};
+use super::{Call, Context, Spaces, Watcher};
 use crate::id_map::IdMap;
 use crate::platform::CpuState;
 use crate::prelude::*;
@@ -63,6 +63,17 @@ impl Scheduler {
             named: NamedFiles::new(),
             held: Held::default(),
         }
+    }
+
+    /// After a power cut: keeps what is the simulator's, and ends the old threads' real processes.
+    pub fn take_over_from(&mut self, old: &Self, spaces: &mut Spaces) {
+        old.contexts.iter().for_each(|(tid, context)| spaces.leave(context.space, tid));
+        (self.busy_until, self.watched) = (old.busy_until, old.watched);
+    }
+
+    /// No thread runs before `end`.
+    pub fn stay_busy_until(&mut self, end: Instant) {
+        self.busy_until = self.busy_until.max(end);
     }
 
     /// The thread that ran last is likely to run next.

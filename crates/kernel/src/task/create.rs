@@ -101,7 +101,7 @@ fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
     }
     let child = inherit_process(kernel, request);
     kernel.tasks.processes.insert(pid, child);
-    super::exec::record_start(kernel, pid);
+    super::exec::record_start(kernel, pid, None);
     super::watch_cpu_time(kernel, pid);
     if request.has(linux::CLONE_PIDFD) {
         PidFile::open(kernel, pid, 0)?;

@@ -31,7 +31,8 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);
     (process.has_execed, process.is_dumpable, process.barriers) = (true, true, 0);
-    record_start(kernel, pid);
+    let planned = kernel.supervisor.place_of(pid);
+    record_start(kernel, pid, planned);
 
     let leader = take_process_id(kernel);
     kernel.replace_context(leader, |kernel| memory::load(kernel, program));
@@ -52,10 +53,9 @@ fn take_process_id(kernel: &mut Kernel) -> Tid {
     leader
 }
 
-pub(super) fn record_start(kernel: &mut Kernel, pid: Pid) {
+pub(super) fn record_start(kernel: &mut Kernel, pid: Pid, planned: Option<u32>) {
     let process = kernel.process_of(pid);
-    let (program, parent, origin) = (process.program.clone(), process.parent.0, process.origin);
-    let planned = (kernel.tasks.planned[origin as usize] == Some(pid)).then_some(origin);
+    let (program, parent) = (process.program.clone(), process.parent.0);
     kernel.record_event(Event::ProcessStarted {
         process: pid.0,
         parent,

@@ -9,6 +9,7 @@ use super::{Change, Life, backtrace, futex, inspect, job};
 use crate::ipc::semaphores;
 use crate::prelude::*;
 use crate::signal::{self, DefaultAction, Info, Signal};
+use crate::supervisor;
 use crate::time::{Clock, timer};
 
 /// Has a living process end before any more of its code runs.
@@ -63,6 +64,7 @@ fn record_ending(kernel: &mut Kernel, ending: Change) {
         }
         _ => (Status::Exited((ending.status_word() >> 8) as u8), None),
     };
+    supervisor::on_exit(kernel, kernel.pid(), status);
     let backtrace = backtrace.as_deref().unwrap_or_default();
     kernel.record_event(Event::ProcessEnded { process: kernel.pid().0, status, backtrace });
 }

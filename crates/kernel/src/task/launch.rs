@@ -1,32 +1,20 @@
-//! The host's `init`: it starts the plan's processes, and sends them their shutdown signals.
+//! Turns a process of the scenario into a real one, as `init` would. The supervisor says when.
 
 use linux_raw_sys::general::O_RDONLY;
 use tidelock_protocol::record::{Event, Status, Stream};
 
-use super::{Change, Credentials, Life, Name, Process, Thread, exec, faults};
+use super::{Change, Credentials, Name, Process, Thread, exec};
 use crate::filesystem::{Opening, Place};
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
 use crate::schedule::Context;
-use crate::signal::{self, Info, Signal};
 use crate::{file, memory};
 
-/// How often `init` looks whether a process that it has killed is gone.
-const PATIENCE: Span = Span::from_micros(100);
+/// Starting a program takes up to this long, so that hosts that start together read different
+/// times, as real ones do.
+const MAX_START_DELAY: Span = Span::from_micros(100);
 /// What a shell gives for a program that can't be run.
 const CANNOT_RUN: u8 = 127;
-
-/// Arms the timers for all that the plan says will happen.
-pub fn boot(kernel: &mut Kernel) {
-    kernel.tasks.planned = vec![None; kernel.plan.processes.len()];
-    for (place, process) in (0..).zip(&kernel.plan.processes) {
-        kernel.timers.arm(process.start, start, place);
-        if let Some(shutdown) = process.shutdown {
-            kernel.timers.arm(shutdown.at, shut_down, place);
-        }
-    }
-    faults::arm(kernel, 0);
-}
 
 /// Records the processes that are still running at the end of the run.
 pub fn finish(kernel: &mut Kernel) {
@@ -36,38 +24,11 @@ pub fn finish(kernel: &mut Kernel) {
     }
 }
 
-/// The living process that was started for `place` in the plan.
-pub(super) fn running(kernel: &Kernel, place: u32) -> Option<Pid> {
-    let pid = (*kernel.tasks.planned.get(place as usize)?)?;
-    kernel.tasks.process(pid).is_some_and(Process::is_alive).then_some(pid)
-}
-
-pub(super) fn send(kernel: &mut Kernel, place: u32, number: u8) {
-    if let (Some(pid), Ok(signal)) = (running(kernel, place), Signal::new(number.into())) {
-        signal::send_to_process(kernel, pid, Info::from_process(signal, 0, Pid::INIT, 0, 0));
-    }
-}
-
-fn shut_down(kernel: &mut Kernel, place: u64) {
-    if let Some(shutdown) = kernel.plan.processes[place as usize].shutdown {
-        send(kernel, place as u32, shutdown.signal);
-    }
-}
-
-/// Starts the process for `place` in the plan, once what is left of the last one is gone.
-pub(super) fn start(kernel: &mut Kernel, place: u64) {
-    let origin = place as u32;
-    if kernel.tasks.is_down || running(kernel, origin).is_some() {
-        return;
-    }
-    let is_dying = |process: &Process| matches!(process.life, Life::Dying(_));
-    if kernel.tasks.processes().any(|(_, it)| it.origin == origin && is_dying(it)) {
-        kernel.timers.arm(kernel.now + PATIENCE, start, place);
-        return;
-    }
+/// Starts the process at `origin` in the plan.
+pub fn launch(kernel: &mut Kernel, origin: u32) -> Pid {
     let id = kernel.tasks.unused_id();
     let (pid, tid) = (Pid(id), Tid(id));
-    let plan = &kernel.plan.processes[place as usize];
+    let plan = &kernel.plan.processes[origin as usize];
     let credentials = Rc::new(Credentials::of_user(plan.uid));
     let thread = Thread::new(pid, Name::of_program(plan.path.as_bytes()), credentials.clone());
     let (program, working_place) = (plan.path.as_str().into(), Place::new(kernel));
@@ -75,12 +36,14 @@ pub(super) fn start(kernel: &mut Kernel, place: u64) {
     let process = Process { threads: vec![tid], program, has_execed: true, ..fresh };
     kernel.tasks.processes.insert(pid, process);
     kernel.tasks.threads.insert(tid, thread);
-    kernel.tasks.planned[place as usize] = Some(pid);
-    exec::record_start(kernel, pid);
+    exec::record_start(kernel, pid, Some(origin));
 
     let space = kernel.spaces.empty();
     let context = Context::new(pid, space, Registers::default(), CpuState::default());
     kernel.add_context(tid, context.with_errand(run_program));
+    let delay_ns = kernel.stream(&format!("start of {id}")).below(MAX_START_DELAY.as_nanos());
+    kernel.scheduler.stay_busy_until(kernel.now + Span::from_nanos(delay_ns));
+    pid
 }
 
 fn run_program(kernel: &mut Kernel) {

@@ -9,7 +9,6 @@ pub mod create;
 mod credentials;
 pub mod exec;
 mod exit;
-mod faults;
 pub mod futex;
 pub mod inspect;
 pub mod job;
@@ -28,7 +27,7 @@ use crate::prelude::*;
 
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use exit::{end_process, end_thread, kill, reap};
-pub use launch::{boot, finish};
+pub use launch::{finish, launch};
 pub use limits::{Limit, Limits, watch_cpu_time};
 pub use process::{Change, Life, Process};
 pub use thread::{Name, Scheduling, Thread};
@@ -45,7 +44,7 @@ pub struct Tid(pub u32);
 
 impl Pid {
     pub const INIT: Self = Self(1);
-    /// As in Shadow, where users' scripts expect it in the names of output files.
+    /// Ids wrap around to this.
     const FIRST: u32 = 1000;
     pub const END: u32 = 1 << 22;
 
@@ -60,10 +59,6 @@ pub struct Tasks {
     processes: IdMap<Pid, Process>,
     threads: IdMap<Tid, Thread>,
     last_id: u32,
-    /// The latest process for each of the plan's.
-    planned: Vec<Option<Pid>>,
-    /// Between a crash and the reboot.
-    is_down: bool,
     /// Whether any thread has ever used `seccomp`. If not, calls skip the check.
     has_sandboxes: bool,
     futexes: futex::Futexes,
@@ -73,19 +68,22 @@ pub struct Tasks {
 }
 
 impl Tasks {
-    pub fn new(host_name: &str) -> Self {
+    pub fn new(host_name: &str, first_id: u32) -> Self {
         Self {
             processes: IdMap::default(),
             threads: IdMap::default(),
-            last_id: Pid::FIRST - 1,
-            planned: Vec::new(),
-            is_down: false,
+            last_id: first_id - 1,
             has_sandboxes: false,
             futexes: futex::Futexes::default(),
             keyrings: keyrings::Keyrings::default(),
             host_name: host_name.into(),
             domain_name: b"(none)".into(),
         }
+    }
+
+    /// Has new ids follow those of an earlier boot, after a gap.
+    pub fn count_on_from(&mut self, earlier: &Self, skipped: u32) {
+        self.last_id = earlier.last_id + skipped;
     }
 
     /// Zombies too.

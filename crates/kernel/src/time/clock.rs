@@ -91,8 +91,9 @@ impl Clocks {
     }
 
     /// The calendar keeps its error, as a battery-backed clock would.
-    pub fn reboot(&mut self, now: Instant) {
-        let booted = Self { monotonic: Self::UPTIME_AT_START, slew_ns: 0, ..self.anchored_at(now) };
+    pub fn boot(&mut self, now: Instant, extra_uptime: Span) {
+        let monotonic = Self::UPTIME_AT_START + extra_uptime;
+        let booted = Self { monotonic, slew_ns: 0, ..self.anchored_at(now) };
         *self = booted.with_rate(self.crystal_rate, Discipline::default());
     }
 }

@@ -16,7 +16,7 @@ use crate::wire::{Fragment, IpHeader};
 const PATIENCE: Span = Span::from_secs(30);
 const MOST_BYTES: usize = 4 << 20;
 
-/// A packet is given up once this many later ones have begun. No checksum would catch its being
+/// A packet is given up once this many later ones have begun. A checksum may miss its being
 /// completed by another's fragments, so it must be gone long before its identification recurs.
 const MOST_PACKETS: usize = 4096;
 

@@ -22,7 +22,9 @@ impl Stack {
         match header.fragment {
             None => self.dispatch(now, &header, payload),
             Some(fragment) => {
-                if let Some(whole) = self.reassembly.add(now, &header, fragment, payload) {
+                if let Some(whole) = self.reassembly.add(now, &header, fragment, payload)
+                    && wire::has_valid_checksum(&header, &whole)
+                {
                     self.dispatch(now, &IpHeader { fragment: None, ..header }, &whole);
                 }
             }

@@ -209,7 +209,9 @@ impl Stack {
             return self.output.queue_built(route, charge);
         }
         let payload = built.split_off(header.bytes());
-        let count = self.output.fragmented.entry(header.destination).or_default();
+        // A random start, as in Linux, keeps a rebooted host from repeating its last numbers.
+        let count = self.output.fragmented.entry(header.destination);
+        let count = count.or_insert_with(|| self.random.draw() as u32);
         *count = count.wrapping_add(1);
         let first = Fragment { identification: *count, offset_bytes: 0, more: true };
         let piece_bytes = (mtu - IpHeader { fragment: Some(first), ..header }.bytes()) & !7;

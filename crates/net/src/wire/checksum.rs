@@ -1,27 +1,17 @@
-//! The Internet checksum (RFC 1071), which nothing here checks.
+//! The Internet checksum (RFC 1071). No link corrupts a bit, so it is checked only where packets
+//! can be mixed up: after reassembly.
 
 use core::net::IpAddr;
 
-use super::{ICMP, ICMPV6, IpHeader, TCP, UDP, put};
+use super::{ICMP, ICMPV6, IpHeader, TCP, UDP, put, u16_at};
 
 /// Fills in the checksums of a packet. A fragment's transport checksum covers bytes that aren't
 /// here, so it stays as it is.
 pub fn fill_checksums(packet: &mut [u8]) {
     let Some((header, payload)) = IpHeader::parse(packet) else { return };
     let start = header.bytes();
-    let pseudo_header = address_sum(header.source)
-        + address_sum(header.destination)
-        + u64::from(header.protocol)
-        + payload.len() as u64;
-    let field = match header.protocol {
-        _ if header.fragment.is_some() => None,
-        TCP => Some((16, pseudo_header)),
-        UDP => Some((6, pseudo_header)),
-        ICMP => Some((2, 0)),
-        ICMPV6 => Some((2, pseudo_header)),
-        _ => None,
-    };
-    if let Some((offset, prefix)) = field.filter(|(offset, _)| offset + 2 <= payload.len()) {
+    let field = checksum_field(&header, payload).filter(|_| header.fragment.is_none());
+    if let Some((offset, prefix)) = field {
         let (before, after) = (&payload[..offset], &payload[offset + 2..]);
         let checksum = match finish(prefix + sum(before) + sum(after)) {
             // To UDP, zero means that there is no checksum.
@@ -33,6 +23,30 @@ pub fn fill_checksums(packet: &mut [u8]) {
     if header.source.is_ipv4() {
         put(packet, 10, finish(sum(&packet[..10]) + sum(&packet[12..start])).to_be_bytes());
     }
+}
+
+/// Whether the whole `payload` of a packet has the checksum that it claims.
+pub fn has_valid_checksum(header: &IpHeader, payload: &[u8]) -> bool {
+    checksum_field(header, payload).is_none_or(|(offset, prefix)| {
+        let is_absent = header.protocol == UDP && u16_at(payload, offset) == 0;
+        is_absent || finish(prefix + sum(payload)) == 0
+    })
+}
+
+/// Where the payload has its checksum, and the sum of the pseudo-header that it covers.
+fn checksum_field(header: &IpHeader, payload: &[u8]) -> Option<(usize, u64)> {
+    let pseudo_header = address_sum(header.source)
+        + address_sum(header.destination)
+        + u64::from(header.protocol)
+        + payload.len() as u64;
+    let field = match header.protocol {
+        TCP => (16, pseudo_header),
+        UDP => (6, pseudo_header),
+        ICMP => (2, 0),
+        ICMPV6 => (2, pseudo_header),
+        _ => return None,
+    };
+    (field.0 + 2 <= payload.len()).then_some(field)
 }
 
 fn address_sum(address: IpAddr) -> u64 {

@@ -6,7 +6,7 @@ mod tcp;
 
 pub use tidelock_protocol::packet::{ICMP, ICMPV6, TCP, UDP};
 
-pub use self::checksum::fill_checksums;
+pub use self::checksum::{fill_checksums, has_valid_checksum};
 pub use self::ip::{Fragment, IpHeader};
 pub use self::tcp::{
     Flags, MAX_SACK_BLOCKS, Segment, TCP_FIXED_BYTES, TCP_HEADER_BYTES, Timestamps,

@@ -166,3 +166,24 @@ fn checksums_are_filled_in() {
         assert!(destination.is_ipv6() || sum(&packet[..addresses.end]).is_multiple_of(0xffff));
     }
 }
+
+#[test]
+fn fragments_of_two_datagrams_are_not_spliced() {
+    // Twins send with the same identification.
+    let fragments = |byte| {
+        let (mut network, [sender, _]) = pair(link(10, 10));
+        let stack = network.stack(0);
+        stack.write_datagram(START, sender, &[byte; 2000], to(both_families()[0])).unwrap();
+        [(); 2].map(|()| {
+            let mut packet = Vec::new();
+            assert!(stack.poll_transmit(START, true, &mut packet));
+            packet
+        })
+    };
+    for (second_byte, arrives) in [(1, true), (2, false)] {
+        let (mut network, [_, receiver]) = pair(link(10, 10));
+        network.stack(1).handle_packet(START, &fragments(1)[0]);
+        network.stack(1).handle_packet(START, &fragments(second_byte)[1]);
+        assert_eq!(network.stack(1).read_datagram(receiver).is_ok(), arrives);
+    }
+}

@@ -108,7 +108,7 @@ fn a_rebooted_host_resets_its_old_peers() {
     let mut network = Network::new(1, &[link(10, 10); 2]);
     let mut flows = [Flow::bulk(&mut network, 0, 1, 80)];
     run_flows(&mut network, &mut flows, at_millis(1000));
-    network.nodes[1].crash();
+    network.nodes[1].crash(at_millis(1000));
     network.run_for(Span::from_secs(1));
     let client = flows[0].client.socket.unwrap();
     assert!(network.wires.dropped.contains(&Dropped::HostDown));

@@ -154,6 +154,42 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
     },
+    /// What the supervisor of the process at `planned` in the host's list did. `process` is the
+    /// one concerned, which may be a descendant, or 0 if there is none.
+    Supervised {
+        planned: u32,
+        process: u32,
+        action: Action,
+    },
+    /// The host lost its power, and with it the packets that had not yet crossed its downlink.
+    PowerCut {
+        lost_packets: u32,
+    },
+}
+
+/// What a supervisor tells the trace, so that a verdict needn't guess it from the scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// The process is due, but a fault keeps it from starting.
+    HeldDown,
+    Paused,
+    Resumed,
+    /// The process, whose end is recorded next, ends because of a fault.
+    EndedByFault,
+    /// The process, whose end is recorded next, crashes as the scenario allows it to.
+    CrashAllowed,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::HeldDown => "is held down by a fault",
+            Self::Paused => "is paused",
+            Self::Resumed => "is resumed",
+            Self::EndedByFault => "ends because of a fault",
+            Self::CrashAllowed => "is allowed to crash",
+        })
+    }
 }
 
 fn in_bulk<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -167,6 +203,14 @@ pub enum Status {
     Signalled(u8),
     /// It was still running when the run ended.
     Running,
+}
+
+impl Status {
+    /// Whether this is a death by a fault signal or an abort: `SIGILL`, `SIGTRAP`, `SIGABRT`,
+    /// `SIGBUS`, `SIGFPE`, `SIGSEGV` or `SIGSYS`.
+    pub const fn is_crash(self) -> bool {
+        matches!(self, Self::Signalled(4..=8 | 11 | 31))
+    }
 }
 
 impl fmt::Display for Status {

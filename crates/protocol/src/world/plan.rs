@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::Status;
 use crate::{Instant, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,10 @@ pub struct HostPlan {
     pub receive_buffer: Option<SocketBuffer>,
     /// Places in loops that make no call, at which a thread gives way to others.
     pub preemption_points: Vec<CodePlace>,
+    /// The file names of programs that may die of a fault signal or abort. `*` stands for all.
+    pub may_crash: Vec<String>,
+    /// The first process id of the first boot.
+    pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.
     pub processes: Vec<ProcessPlan>,
     /// In order of time.
@@ -43,6 +48,13 @@ pub struct SocketBuffer {
     pub autotunes: bool,
 }
 
+impl HostPlan {
+    /// Whether a fault may cut the host's power. If none may, it needn't track unsynced writes.
+    pub fn may_lose_power(&self) -> bool {
+        self.faults.iter().any(|timed| timed.fault == HostFault::Crash)
+    }
+}
+
 /// An instruction, as backtraces name it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CodePlace {
@@ -52,7 +64,7 @@ pub struct CodePlace {
     pub address: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessPlan {
     /// Absolute.
     pub path: String,
@@ -64,6 +76,8 @@ pub struct ProcessPlan {
     pub uid: u32,
     pub start: Instant,
     pub shutdown: Option<Shutdown>,
+    /// The state in which the scenario expects the process to be at the end of the run.
+    pub expected: Status,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,37 +89,25 @@ pub struct Shutdown {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimedFault {
     pub at: Instant,
+    /// The fault is undone after this long. With `None` it lasts.
+    pub lasts: Option<Span>,
     pub fault: HostFault,
 }
 
-/// `process` is a place in [`HostPlan::processes`]. A fault that finds nothing to act on, such as
-/// the killing of a process that has ended, does nothing.
+/// `process` is a place in [`HostPlan::processes`]. The host's supervisor decides what faults that
+/// overlap amount to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostFault {
-    Kill {
-        process: u32,
-        signal: u8,
-    },
-    Pause {
-        process: u32,
-    },
-    Resume {
-        process: u32,
-    },
-    /// Starts the process again, killing it first if it still runs.
-    Restart {
-        process: u32,
-    },
-    /// All processes and connections vanish, unsynced writes are lost, and the host falls silent.
+    /// Signals the process. If it ends in answer, within `grace`, it is down while the fault lasts.
+    Kill { process: u32, signal: u8, grace: Span },
+    /// Freezes the process and its descendants.
+    Pause { process: u32 },
+    /// Kills the process and its descendants, and starts it again.
+    Restart { process: u32 },
+    /// Cuts the power: processes and connections vanish, and unsynced writes are lost.
     Crash,
-    /// A crashed host comes back, and starts the processes whose start time has passed.
-    Reboot,
     /// Steps the calendar clock.
-    ClockJump {
-        by_ns: i64,
-    },
-    /// From now on the host's clocks run this much fast, or slow.
-    ClockSkew {
-        parts_per_billion: i64,
-    },
+    ClockJump { by_ns: i64 },
+    /// The host's clocks run this much fast, or slow.
+    ClockSkew { parts_per_billion: i64 },
 }

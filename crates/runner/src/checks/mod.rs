@@ -99,8 +99,9 @@ fn late_process(evidence: &Evidence<'_>, host: HostId, deadline: Instant) -> Opt
     let expected = &evidence.resolved.expected_final_states[host.index()];
     let mut has_started = BTreeSet::new();
     let late = evidence.draft.hosts[host.index()].processes.iter().find(|process| {
-        // What a fault starts anew after the deadline can't have met it.
-        let is_held_to_it = has_started.insert(process.planned) || process.started <= deadline;
+        // What a fault makes start after the deadline can't have met it.
+        let is_on_schedule = has_started.insert(process.planned) && !process.was_held_down;
+        let is_held_to_it = is_on_schedule || process.started <= deadline;
         let is_to_end = expected.get(process.planned as usize) != Some(&FinalState::Running);
         is_held_to_it && is_to_end && process.end.as_ref().is_none_or(|end| end.at > deadline)
     });

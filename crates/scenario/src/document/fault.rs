@@ -6,7 +6,7 @@ use std::fmt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::units::{Bandwidth, Drawn, Fraction, Signed, Time};
+use super::units::{Bandwidth, Count, Drawn, Fraction, Signed, Time};
 use super::values::Signal;
 use super::{Located, Words};
 
@@ -19,7 +19,7 @@ pub enum FaultKind {
     Link,
     /// Makes the hosts' name look-ups fail.
     DnsFailure,
-    /// Signals processes. Undone by starting them again.
+    /// Signals processes. Those that end of it start again when it is undone.
     Kill,
     /// Freezes processes.
     Pause,
@@ -59,7 +59,7 @@ fault! {
     /// Hosts or groups. All by default.
     hosts: Located<Words>,
     /// Only this many of the hosts, chosen anew each time.
-    pick: u32,
+    pick: Drawn<Count>,
     /// The other side of a partition. All other hosts by default.
     peers: Located<Words>,
     /// A partition drops only what `hosts` send.
@@ -76,6 +76,8 @@ fault! {
     process: Located<String>,
     /// SIGKILL by default.
     signal: Signal,
+    /// How long a process may take to end in answer to the signal. A later end is its own doing.
+    grace: Time,
     /// How far the clock jumps: `-30s`.
     by: Drawn<Signed<Time>>,
     /// How much too fast the clock runs: `-200ppm`.

@@ -20,7 +20,7 @@ pub use self::fault::{Fault, FaultKind};
 use self::located::Entries;
 pub use self::located::Located;
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
-use self::units::{Bandwidth, Drawn, Fraction, Size, Time};
+use self::units::{Bandwidth, Count, Drawn, Fraction, Size, Time};
 use self::values::{Account, Address, Feature, Ignored, Instruction, Nodes, Paths, User};
 pub use self::values::{FinalState, Signal};
 pub use self::words::Words;
@@ -207,6 +207,10 @@ with_settings! {
         absent: Vec<Feature>,
         /// Places in loops that make no call, at which a thread gives way to others.
         preemption_points: Vec<Instruction>,
+        /// Programs, by file name, that may die of a fault signal or abort. `*` stands for all.
+        may_crash: Vec<String>,
+        /// The first process id. A value, or a range to draw from.
+        first_pid: Located<Drawn<Count>>,
     }
 
     struct Host {
@@ -249,6 +253,12 @@ pub struct Process {
     pub expected_final_state: Option<FinalState>,
     /// `root`, `nobody` or a number.
     pub user: Option<User>,
+}
+
+impl Process {
+    pub fn expected(&self) -> FinalState {
+        self.expected_final_state.unwrap_or(FinalState::Exited(0))
+    }
 }
 
 /// Has one of `must_print`, `must_not_print`, `deadline`, `assertions`, `history` and `run`.

@@ -56,8 +56,14 @@ pub struct Size(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fraction(pub u64);
 
+/// A whole number of things.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Count(pub u64);
+
 pub trait Quantity: Copy + fmt::Display + FromStr<Err = String> {
     const EXAMPLE: &str;
+    /// Whether the base unit is so small that draws may be rounded to thousands of it.
+    const IS_FINE: bool = true;
     fn number(self) -> i128;
     fn from_number(number: i128) -> Self;
 }
@@ -79,6 +85,19 @@ macro_rules! quantity {
 }
 
 quantity!(Time: "250 ms", Bandwidth: "100 Mbit", Fraction: "0.5%");
+
+impl Quantity for Count {
+    const EXAMPLE: &str = "3";
+    const IS_FINE: bool = false;
+
+    fn number(self) -> i128 {
+        self.0.into()
+    }
+
+    fn from_number(number: i128) -> Self {
+        Self(number as u64)
+    }
+}
 
 impl Time {
     pub fn span(self) -> Span {
@@ -147,6 +166,21 @@ impl FromStr for Fraction {
                 "`{text}` is not a fraction; write a number from 0 to 1, or `0.5%`, or `20 ppm`"
             )
         })
+    }
+}
+
+impl FromStr for Count {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let count = text.parse::<u32>().map(|count| Self(count.into()));
+        count.map_err(|_| format!("`{text}` is not a count; write a whole number, such as `3`"))
+    }
+}
+
+impl fmt::Display for Count {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
     }
 }
 
@@ -256,7 +290,7 @@ impl<T: Quantity> Drawn<T> {
     /// Uniform, in steps of a thousand base units where the ends allow, which reads better.
     pub fn draw(self, random: &mut Random) -> T {
         let (low, high) = (self.low.number(), self.high.number());
-        let step = if low % 1000 == 0 && high % 1000 == 0 { 1000 } else { 1 };
+        let step = if T::IS_FINE && low % 1000 == 0 && high % 1000 == 0 { 1000 } else { 1 };
         let choices = u64::try_from((high - low) / step + 1).unwrap_or(u64::MAX);
         T::from_number(low + step * i128::from(random.below(choices)))
     }

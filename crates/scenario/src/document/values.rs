@@ -11,6 +11,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use syscalls::Sysno;
+use tidelock_protocol::record::Status;
 use tidelock_protocol::world::CodePlace;
 
 use super::units::{Size, Time};
@@ -82,6 +83,11 @@ const SIGNAL_NAMES: [&str; 31] = [
 impl Signal {
     pub const KILL: Self = Self(9);
     pub const TERMINATE: Self = Self(15);
+
+    /// Whether it is `SIGINT`, `SIGQUIT` or `SIGTERM`, which ask a program to shut down.
+    pub fn asks_to_end(self) -> bool {
+        matches!(self.0, 2 | 3 | 15)
+    }
 }
 
 impl FromStr for Signal {
@@ -119,6 +125,26 @@ pub enum FinalState {
     Exited(u8),
     Signaled(Signal),
     Running,
+}
+
+impl From<Status> for FinalState {
+    fn from(status: Status) -> Self {
+        match status {
+            Status::Exited(code) => Self::Exited(code),
+            Status::Signalled(signal) => Self::Signaled(Signal(signal)),
+            Status::Running => Self::Running,
+        }
+    }
+}
+
+impl From<FinalState> for Status {
+    fn from(state: FinalState) -> Self {
+        match state {
+            FinalState::Exited(code) => Self::Exited(code),
+            FinalState::Signaled(signal) => Self::Signalled(signal.0),
+            FinalState::Running => Self::Running,
+        }
+    }
 }
 
 impl fmt::Display for FinalState {

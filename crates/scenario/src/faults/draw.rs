@@ -1,8 +1,12 @@
-//! Draws the faults for one seed. Each entry of the list has a random stream of its own.
+//! Draws the faults for one seed. Each entry of the list has random streams of its own, which
+//! depend neither on the stop time nor on its place in the list. So a run that is cut short, and
+//! rid of the faults that would come too late, is the beginning of the long one.
+
+use std::collections::HashMap;
 
 use tidelock_protocol::random::Random;
 
-use super::quiet_start;
+use super::{cuts_nothing, quiet_start};
 use crate::document::units::{Drawn, Quantity, Time};
 use crate::document::{Document, Fault, Located, Words};
 use crate::error::Result;
@@ -14,23 +18,38 @@ const MOST_OCCURRENCES: usize = 100_000;
 pub fn draw(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<Located<Fault>>> {
     let quiet = quiet_start(document);
     let mut drawn = Vec::new();
-    for (place, fault) in document.faults.iter().enumerate() {
-        let random = &mut Random::new(seed, "", &format!("fault {place}"));
-        for at in times(fault, quiet, random)? {
-            let mut value = narrow(fault, at, quiet, random);
-            if let Some(count) = fault.pick {
-                value.hosts = Some(pick(hosts, fault, count as usize, random)?);
+    let mut entries_alike = HashMap::<String, usize>::new();
+    for fault in &document.faults {
+        let identity = identity(fault);
+        let ordinal = *entries_alike.entry(identity.clone()).and_modify(|it| *it += 1).or_default();
+        let stream = |purpose| Random::new(seed, "", &format!("{purpose} {identity} {ordinal}"));
+        let (values, victims) = (&mut stream("values of"), &mut stream("victims of"));
+        for at in times(fault, quiet, &mut stream("times of"))? {
+            let mut value = narrow(fault, at, quiet, values);
+            if let Some(count) = fault.pick.map(|pick| pick.draw(victims).0 as usize) {
+                if count == 0 {
+                    continue;
+                }
+                value.hosts = Some(pick(hosts, fault, count, victims)?);
             }
-            drawn.push(Located { value, bytes: fault.bytes.clone() });
+            if !cuts_nothing(hosts, &value)? {
+                drawn.push(Located { value, bytes: fault.bytes.clone() });
+            }
         }
     }
     drawn.sort_by_key(|fault| fault.start());
     Ok(drawn)
 }
 
+/// What happens, and from when. How long and how hard can be changed without drawing anew.
+fn identity(fault: &Fault) -> String {
+    let first = fault.at.or(fault.between).map(|range| range.low);
+    serde_json::json!([fault.kind, first, fault.every]).to_string()
+}
+
 fn times(fault: &Located<Fault>, quiet: Time, random: &mut Random) -> Result<Vec<Time>> {
     let Some(mean_gap) = fault.every else {
-        return Ok(Vec::from_iter(fault.at.map(|at| at.draw(random))));
+        return Ok(Vec::from_iter(fault.at.map(|at| at.draw(random)).filter(|&at| at < quiet)));
     };
     let Drawn { low: mut time, high } =
         fault.between.unwrap_or(Drawn { low: Time(0), high: quiet });

@@ -1,14 +1,18 @@
-//! The faults that a host's own kernel carries out. Where two of a kind overlap, as two crashes of
-//! one host may, the end of the first leaves the second in force.
+//! The faults that a host's own supervisor carries out.
 
-use tidelock_protocol::Instant;
+use tidelock_protocol::Span;
 use tidelock_protocol::world::{HostFault, TimedFault};
 
 use super::matching;
-use crate::document::units::Quantity;
+use crate::document::units::{Quantity, Time};
 use crate::document::{Document, Fault, FaultKind, Located, Process, Signal};
 use crate::error::Result;
 use crate::hosts::Hosts;
+
+/// How long a program may take to shut down when it is asked to. Kubernetes gives it as long.
+const GRACE_TO_SHUT_DOWN: Span = Span::from_secs(30);
+/// Any other signal may only ask it to reload, so an exit is put down to that only if it is prompt.
+const GRACE_OTHERWISE: Span = Span::from_secs(1);
 
 /// For each host, in order of time.
 pub fn host_events(
@@ -16,89 +20,39 @@ pub fn host_events(
     hosts: &Hosts,
     drawn: &[Located<Fault>],
 ) -> Result<Vec<Vec<TimedFault>>> {
-    let mut edges = vec![Vec::new(); hosts.all.len()];
-    for (id, fault) in drawn.iter().enumerate() {
-        // What lasts until the stop time is not undone, or a process would start as the run ends.
-        let end = fault.end().filter(|&end| end < document.stop_time());
-        // Jumps add up, and a signal with no `for` need not be one that kills.
-        let holds = match fault.kind {
-            FaultKind::ClockJump => false,
-            FaultKind::Kill | FaultKind::Restart => fault.lasts.is_some(),
-            _ => true,
-        };
+    let mut events = vec![Vec::new(); hosts.all.len()];
+    for fault in drawn {
+        let (at, lasts) = (fault.start(), fault.lasts.map(|lasts| lasts.low.span()));
         for host in hosts.select(fault.hosts.as_ref())? {
-            let processes = &hosts.all[host.index()].written(document).processes;
-            for (begin, undo) in steps(fault, processes) {
-                let step = Step { id, begin, undo, holds };
-                edges[host.index()].push(Edge { at: fault.start(), is_end: false, step });
-                edges[host.index()].extend(end.map(|at| Edge { at, is_end: true, step }));
-            }
+            let parts = parts(fault, &hosts.all[host.index()].written(document).processes);
+            events[host.index()].extend(parts.iter().map(|&fault| TimedFault { at, lasts, fault }));
         }
     }
-    Ok(edges.into_iter().map(merge).collect())
+    Ok(events)
 }
 
-/// What one fault does to a host or to one of its processes.
-#[derive(Clone, Copy, PartialEq)]
-struct Step {
-    id: usize,
-    begin: HostFault,
-    undo: HostFault,
-    /// Whether it keeps others like it from being undone.
-    holds: bool,
-}
-
-#[derive(Clone)]
-struct Edge {
-    at: Instant,
-    is_end: bool,
-    step: Step,
-}
-
-fn merge(mut edges: Vec<Edge>) -> Vec<TimedFault> {
-    edges.sort_by_key(|edge| edge.at);
-    let mut holding: Vec<Step> = Vec::new();
-    let event = |Edge { at, is_end, step }| {
-        if !is_end {
-            holding.extend(step.holds.then_some(step));
-            return Some(TimedFault { at, fault: step.begin });
-        }
-        holding.retain(|other| *other != step);
-        match holding.iter().rfind(|other| other.undo == step.undo).map(|other| other.begin) {
-            None => Some(TimedFault { at, fault: step.undo }),
-            Some(fault @ HostFault::ClockSkew { .. }) => Some(TimedFault { at, fault }),
-            Some(_) => None,
-        }
-    };
-    edges.into_iter().filter_map(event).collect()
-}
-
-/// Each thing to do, and what undoes it.
-fn steps(fault: &Fault, processes: &[Process]) -> Vec<(HostFault, HostFault)> {
-    use HostFault::{ClockJump, ClockSkew, Crash, Kill, Pause, Reboot, Restart, Resume};
+/// What a fault does to a host that has these processes.
+fn parts(fault: &Fault, processes: &[Process]) -> Vec<HostFault> {
+    use HostFault::{ClockJump, ClockSkew, Crash, Kill, Pause, Restart};
 
     let processes = matching(processes, fault.process.as_ref());
     match fault.kind {
         FaultKind::Partition | FaultKind::Link | FaultKind::DnsFailure => Vec::new(),
-        FaultKind::Kill | FaultKind::Restart => {
-            let signal = fault.signal.unwrap_or(Signal::KILL).0;
-            let begin = |process| match fault.kind {
-                FaultKind::Kill => Kill { process, signal },
-                _ => Restart { process },
-            };
-            processes.map(|process| (begin(process), Restart { process })).collect()
+        FaultKind::Kill => {
+            let signal = fault.signal.unwrap_or(Signal::KILL);
+            let usual = if signal.asks_to_end() { GRACE_TO_SHUT_DOWN } else { GRACE_OTHERWISE };
+            let grace = fault.grace.map_or(usual, Time::span);
+            processes.map(|process| Kill { process, signal: signal.0, grace }).collect()
         }
-        FaultKind::Pause => {
-            processes.map(|process| (Pause { process }, Resume { process })).collect()
-        }
-        FaultKind::Crash => vec![(Crash, Reboot)],
+        FaultKind::Restart => processes.map(|process| Restart { process }).collect(),
+        FaultKind::Pause => processes.map(|process| Pause { process }).collect(),
+        FaultKind::Crash => vec![Crash],
         FaultKind::ClockJump => {
-            let by_ns = fault.by.map_or(0, |by| by.low.number() as i64);
-            vec![(ClockJump { by_ns }, ClockJump { by_ns: -by_ns })]
+            vec![ClockJump { by_ns: fault.by.map_or(0, |by| by.low.number() as i64) }]
         }
         FaultKind::ClockSkew => {
             let parts_per_billion = fault.rate.map_or(0, |rate| rate.low.number() as i64);
-            vec![(ClockSkew { parts_per_billion }, ClockSkew { parts_per_billion: 0 })]
+            vec![ClockSkew { parts_per_billion }]
         }
     }
 }

@@ -9,7 +9,7 @@ mod timelines;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use tidelock_protocol::Instant;
+use tidelock_protocol::{HostId, Instant};
 
 pub use self::draw::draw;
 pub use self::events::host_events;
@@ -33,7 +33,7 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         FaultKind::Partition => (&["for", "peers", "one_way"], &["hosts", "pick"]),
         FaultKind::Link => (LINK_KEYS, &LINK_KEYS[1..]),
         FaultKind::DnsFailure | FaultKind::Crash => (&["for"], &[]),
-        FaultKind::Kill => (&["for", "process", "signal"], &[]),
+        FaultKind::Kill => (&["for", "process", "signal", "grace"], &[]),
         FaultKind::Pause => (&["for", "process"], &[]),
         FaultKind::Restart => (&["process"], &[]),
         FaultKind::ClockJump => (&["for", "by"], &["by"]),
@@ -72,7 +72,7 @@ fn check_keys(fault: &Located<Fault>) -> Result<()> {
 fn check_times(document: &Document, fault: &Located<Fault>) -> Result<()> {
     let quiet = quiet_start(document);
     let is_too_late = match (fault.at, fault.every, fault.between) {
-        (Some(at), None, None) => at.high >= quiet,
+        (Some(at), None, None) => at.low >= quiet,
         (None, Some(Time(0)), _) => {
             return Err(fault.mistake("`every` can't be zero", "give the mean gap"));
         }
@@ -96,12 +96,18 @@ fn check_times(document: &Document, fault: &Located<Fault>) -> Result<()> {
 fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Result<()> {
     let targets = hosts.select(fault.hosts.as_ref())?;
     hosts.select(fault.peers.as_ref())?;
-    if fault.pick == Some(0) {
+    if fault.pick.is_some_and(|pick| pick.high.0 == 0) {
         return Err(fault.mistake("this picks no host", "pick at least 1"));
     }
-    if fault.pick.is_some_and(|pick| pick as usize > targets.len()) {
+    if fault.pick.is_some_and(|pick| pick.high.0 as usize > targets.len()) {
         let help = format!("pick at most {}", targets.len());
         return Err(fault.mistake("there aren't that many hosts to pick from", help));
+    }
+    let takes_all = fault.pick.is_none_or(|pick| pick.low.0 as usize == targets.len());
+    if takes_all && cuts_nothing(hosts, fault)? {
+        let help =
+            "name other hosts in `peers`, or cut some of these off from the rest with `pick`";
+        return Err(fault.mistake("nobody is on the other side of this partition", help));
     }
     let Some(wanted) = &fault.process else { return Ok(()) };
     let lists = targets.iter().map(|host| &hosts.all[host.index()].written(document).processes);
@@ -111,6 +117,19 @@ fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> 
         return Err(Mistake::unknown(wanted.bytes.clone(), "process", wanted, known));
     }
     Ok(())
+}
+
+/// Whether it is a partition whose `peers` are all among its `hosts`.
+fn cuts_nothing(hosts: &Hosts, fault: &Fault) -> Result<bool> {
+    Ok(fault.kind == FaultKind::Partition && other_side(hosts, fault)?.is_empty())
+}
+
+/// The hosts from which a partition cuts its `hosts` off.
+pub fn other_side(hosts: &Hosts, fault: &Fault) -> Result<Vec<HostId>> {
+    let side = hosts.select(fault.hosts.as_ref())?;
+    let mut peers = hosts.select(fault.peers.as_ref())?;
+    peers.retain(|peer| side.binary_search(peer).is_err());
+    Ok(peers)
 }
 
 fn quiet_start(document: &Document) -> Time {

@@ -54,8 +54,7 @@ impl<'a> Timelines<'a> {
         fault: &'a Located<Fault>,
         side: &[HostId],
     ) -> Result<()> {
-        let mut peers = hosts.select(fault.peers.as_ref())?;
-        peers.retain(|peer| side.binary_search(peer).is_err());
+        let peers = super::other_side(hosts, fault)?;
         let outward = self.take_bit(fault)?;
         let inward = if fault.one_way == Some(true) { 0 } else { self.take_bit(fault)? };
         self.add(side, Effect { fault, cuts_out: outward, cuts_in: inward });

@@ -14,7 +14,7 @@ use serde_json::{Map, Value, json};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::document::units::Time;
-use crate::document::{Fault, Located, Words};
+use crate::document::{Fault, FaultKind, Located, Words};
 use crate::hosts::Host;
 use crate::resolve::fill_in;
 use crate::{Error, Scenario, faults};
@@ -116,7 +116,10 @@ impl<'a> Variant<'a> {
     }
 
     fn fault(&self, fault: &Fault) -> Option<Value> {
-        let written = (fault.start() < self.stop_time).then(|| json!(fault))?;
+        let is_kept = |host: &HostId| self.hosts.binary_search(host).is_ok();
+        let has_target = fault.kind != FaultKind::Partition
+            || faults::other_side(&self.scenario.hosts, fault).ok()?.iter().any(is_kept);
+        let written = (fault.start() < self.stop_time && has_target).then(|| json!(fault))?;
         let written = self.with_hosts(written, "hosts", fault.hosts.as_ref())?;
         self.with_hosts(written, "peers", fault.peers.as_ref())
     }

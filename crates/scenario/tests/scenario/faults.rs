@@ -1,5 +1,8 @@
-use tidelock_protocol::HostId;
-use tidelock_protocol::world::HostFault::{ClockJump, Crash, Kill, Pause, Reboot, Restart, Resume};
+use std::collections::BTreeSet;
+
+use tidelock_protocol::world::HostFault::{ClockJump, Crash, Kill, Pause};
+use tidelock_protocol::{HostId, Span};
+use tidelock_scenario::Fault;
 
 use crate::{path, plan, resolve, second};
 
@@ -49,23 +52,21 @@ fn the_later_change_to_a_link_wins_while_it_lasts() {
 }
 
 #[test]
-fn host_faults_are_undone_in_order_and_before_the_quiet_period() {
+fn host_faults_come_in_order_and_end_before_the_quiet_period() {
     let faults = "{ do: crash, at: 800s, for: 1h, hosts: h1 },
       { do: kill, at: 1s, for: 4s, hosts: h1, process: b },
       { do: pause, at: 2s, for: 1s, hosts: h1, process: 0 },
       { do: clock_jump, at: 7s, hosts: h1, by: -1us }";
     let resolved = resolve(&with_faults(faults), 1);
-    let events = plan(resolved.world(), "h1").faults.into_iter().map(|one| (one.at, one.fault));
+    let faults = plan(resolved.world(), "h1").faults;
+    let events = faults.iter().map(|one| (one.at, one.lasts.map(Span::as_secs), one.fault));
     let expected = [
-        (1, Kill { process: 1, signal: 9 }),
-        (2, Pause { process: 0 }),
-        (3, Resume { process: 0 }),
-        (5, Restart { process: 1 }),
-        (7, ClockJump { by_ns: -1000 }),
-        (800, Crash),
-        (900, Reboot),
+        (second(1), Some(4), Kill { process: 1, signal: 9, grace: Span::from_secs(1) }),
+        (second(2), Some(1), Pause { process: 0 }),
+        (second(7), None, ClockJump { by_ns: -1000 }),
+        (second(800), Some(100), Crash),
     ];
-    assert_eq!(Vec::from_iter(events), expected.map(|(at_s, fault)| (second(at_s), fault)));
+    assert_eq!(Vec::from_iter(events), expected);
     assert!(plan(resolved.world(), "h0").faults.is_empty());
 }
 
@@ -88,20 +89,25 @@ fn drawn_faults_written_back_give_the_same_world() {
 }
 
 #[test]
-fn the_end_of_a_fault_leaves_another_like_it_in_force() {
-    let events = |kind: &str, own_keys: [&str; 2]| {
-        let [outer, inner] = own_keys;
-        let faults = format!(
-            "{{ do: {kind}, at: 10s, for: 30s, hosts: h0, {outer} }},
-             {{ do: {kind}, at: 20s, for: 5s, hosts: h0, {inner} }}"
-        );
-        let faults = plan(resolve(&with_faults(&faults), 1).world(), "h0").faults;
-        Vec::from_iter(faults.iter().map(|timed| (timed.at, timed.fault)))
+fn a_shorter_run_has_the_first_faults_of_the_long_one() {
+    let beginnings = |text: &str, seed| {
+        let faults = resolve(text, seed).faults.into_iter().filter(|it| it.start() < second(200));
+        Vec::from_iter(faults.map(|fault| Fault { lasts: None, ..fault }.to_string()))
     };
-    let crashes = [(second(10), Crash), (second(20), Crash), (second(40), Reboot)];
-    assert_eq!(events("crash", ["", ""]), crashes);
-    let skews = [(10, 7), (20, 9), (25, 7), (40, 0)].map(|(at_s, parts_per_billion)| {
-        (second(at_s), tidelock_protocol::world::HostFault::ClockSkew { parts_per_billion })
-    });
-    assert_eq!(events("clock_skew", ["rate: 7ppb", "rate: 9ppb"]), skews);
+    let long = with_faults(&format!("{{ do: crash, at: 500s }}, {AT_RANDOM}"));
+    let short = with_faults(AT_RANDOM).replace("stop_time: 1000s", "stop_time: 300s");
+    for seed in 1..=20 {
+        assert_eq!(beginnings(&short, seed), beginnings(&long, seed));
+    }
+}
+
+#[test]
+fn the_number_of_victims_may_be_a_range() {
+    let victims = |fault: &str| {
+        let faults = resolve(&with_faults(fault), 1).faults;
+        BTreeSet::from_iter(faults.into_iter().map(|fault| fault.hosts.unwrap().0.len()))
+    };
+    assert_eq!(victims("{ do: restart, every: 5s, pick: 1..2 }"), [1, 2].into());
+    // A partition of all three hosts would cut nothing.
+    assert_eq!(victims("{ do: partition, every: 5s, for: 1s, pick: 0..3 }"), [1, 2].into());
 }

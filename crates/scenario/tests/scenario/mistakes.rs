@@ -79,6 +79,8 @@ fn mistakes_in_faults_and_checks() {
         ("faults", "{ do: crash }", "when this fault happens"),
         ("faults", "{ do: crash, at: 10s }", "too late"),
         ("faults", "{ do: crash, at: 1s, loss: 1 }", "`loss` doesn't go with"),
+        ("faults", "{ do: partition, at: 1s, hosts: peer }", "nobody is on the other side"),
+        ("faults", "{ do: partition, at: 1s, pick: 1 }", "nobody is on the other side"),
         ("faults", "{ do: link, at: 1s }", "incomplete"),
         ("faults", "{ do: crash, at: 1s, hosts: pear }", "did you mean `peer`?"),
         ("faults", "{ do: crash, at: 1s, pick: 2 }", "pick at most 1"),
@@ -88,12 +90,14 @@ fn mistakes_in_faults_and_checks() {
         ("checks", "{ must_print: a, hosts: 007 }", "unknown host `007`"),
         ("faults", "{ do: kill, at: 1s, process: b }", "unknown process"),
         ("faults", "{ do: kill, every: 1ns }", "make `every` longer"),
-        ("faults", "{ do: partition, hosts: peer, every: 1ms }", "32 partitions"),
         ("checks", "{ must_print: '(' }", "unclosed group"),
         ("checks", "{ must_print: a, deadline: 1s }", "exactly one"),
     ] {
         assert_reported(&with_entry(section, entry), 6, &[phrase]);
     }
+    let endless = with_entry("faults", "{ do: partition, hosts: peer, every: 1ms }");
+    let two_hosts = endless.replacen("hosts:\n", "hosts:\n  other: { processes: [] }\n", 1);
+    assert_reported(&two_hosts, 7, &["32 partitions"]);
 }
 
 #[test]

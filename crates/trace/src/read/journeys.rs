@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidelock_protocol::record::{Crossing, Dropped, Received, Record, Sent};
+use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::{HostId, Instant};
 
 use super::{Entry, Filter, Merged, Run};
@@ -32,6 +32,8 @@ pub struct Journey {
 enum Half {
     Sent(Journey),
     Received(Received),
+    /// This host has lost its power.
+    PowerCut(HostId),
     /// A sign that no more packets of interest will be sent.
     Late,
 }
@@ -59,8 +61,9 @@ impl Journey {
         Headers::parse(&self.captured)
     }
 
-    fn is_over(&self) -> bool {
-        self.arrival.is_some() || self.dropped.is_some()
+    /// Until a packet has crossed the downlink, a power cut may yet lose it.
+    fn is_over(&self, now: Instant) -> bool {
+        self.dropped.is_some() || self.down.map_or(self.arrival.is_some(), |down| down.end <= now)
     }
 }
 
@@ -84,8 +87,10 @@ impl Run {
                 on_connection.then(|| Half::Sent(Journey::begin(host, entry.at, &sent)))
             }
             Record::Received(it) if touches(host, it.source) => Some(Half::Received(it)),
+            Record::Event(Event::PowerCut { lost_packets: 1.. }) => Some(Half::PowerCut(host)),
             _ => None,
         };
+        let pick = |host, entry: &Entry<'_>| Some((entry.at, pick(host, entry)?));
         let hosts = self.involved(filter)?;
         let reach = Filter { hosts, from: filter.from, ..Filter::default() };
 
@@ -93,9 +98,10 @@ impl Run {
         let mut places = BTreeMap::new();
         let mut taken = 0;
         for half in Merged::new(self.cursors(&reach), pick)? {
-            match half? {
+            let (now, half) = half?;
+            match half {
                 Half::Sent(journey) => {
-                    if !journey.is_over() {
+                    if !journey.is_over(now) {
                         places.insert((journey.source, journey.sequence), taken + waiting.len());
                     }
                     waiting.push_back(journey);
@@ -106,10 +112,17 @@ impl Run {
                     (journey.arrival, journey.down, journey.dropped) =
                         (Some(arrival), down, dropped);
                 }
+                Half::PowerCut(host) => {
+                    let is_crossing = |it: &Journey| it.down.is_some_and(|down| down.end > now);
+                    let lost = waiting.iter_mut().filter(|it| it.destination == host);
+                    for journey in lost.filter(|journey| is_crossing(journey)) {
+                        journey.dropped = Some(Dropped::HostDown);
+                    }
+                }
                 Half::Late if waiting.is_empty() => break,
                 Half::Late => {}
             }
-            while let Some(journey) = waiting.pop_front_if(|journey| journey.is_over()) {
+            while let Some(journey) = waiting.pop_front_if(|journey| journey.is_over(now)) {
                 taken += 1;
                 take(journey)?;
             }

@@ -87,6 +87,12 @@ impl Line<'_> {
                 write!(f, "[{process}] {}: \"{quoted}\" {}", stream.name(), Extent(bytes))
             }
             Event::Fault { text } => write!(f, "*** fault: {} ***", text.escape_debug()),
+            Event::Supervised { planned, process, action } => {
+                write!(f, "[{process}] +++ supervisor of process {planned}: it {action} +++")
+            }
+            Event::PowerCut { lost_packets } => {
+                write!(f, "*** power cut: {lost_packets} packets lost on the downlink ***")
+            }
             Event::Spinning { process, thread, number } => {
                 write!(f, "{} --- spinning", Who(process, thread))?;
                 number.iter().try_for_each(|&number| write!(f, " on {}", call_name(number)))?;

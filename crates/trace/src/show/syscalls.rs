@@ -95,12 +95,13 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::ProcessEnded { process, .. }
             | Event::Signal { process, .. }
             | Event::Spinning { process, .. }
+            | Event::Supervised { process, .. }
             | Event::Stopped { process, .. },
         ) => shows_events && filter.has_process(process),
         Record::Event(Event::Fault { .. }) => shows_events,
         // These name only a thread, and a process's first thread has the process's number.
         Record::ClockReads { thread, .. } => shows_events && filter.has_process(thread),
-        Record::Event(Event::Output { .. } | Event::File { .. })
+        Record::Event(Event::Output { .. } | Event::File { .. } | Event::PowerCut { .. })
         | Record::Sent(_)
         | Record::Received(_) => false,
     }

@@ -21,7 +21,6 @@ mod writeback;
 use core::ops::Range;
 
 use tidelock_protocol::random::Random;
-use tidelock_protocol::world::HostFault;
 
 use super::inode::{Inode, Volume};
 use super::node::Node;
@@ -54,7 +53,7 @@ pub enum Integrity {
 
 impl Disk {
     pub(super) fn if_power_may_fail(kernel: &Kernel) -> Option<Box<Self>> {
-        kernel.plan.faults.iter().any(|timed| timed.fault == HostFault::Crash).then(|| {
+        kernel.plan.may_lose_power().then(|| {
             let mut random = Random::new(kernel.world.seed(), &kernel.plan.name, "disk");
             let flusher = Flusher::new(&mut random);
             Box::new(Self { journal: Journal::default(), flusher, random })

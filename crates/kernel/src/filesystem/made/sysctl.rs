@@ -4,7 +4,6 @@ use linux_raw_sys::net::{TCP_KEEPCNT, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_SYNCNT};
 
 use super::Shape::{self, *};
 use super::line;
-use crate::filesystem::etc::machine_id;
 use crate::prelude::*;
 use crate::socket::tuning::Knob;
 use crate::task::{Limits, RELEASE, VERSION};
@@ -49,7 +48,7 @@ const KERNEL: Table = &[
     (
         "random",
         Folder(&[
-            ("boot_id", Composed(|kernel, _| uuid(machine_id(kernel).reverse_bits()))),
+            ("boot_id", Composed(|kernel, _| uuid(boot_id(kernel)))),
             ("entropy_avail", Fixed("256")),
             ("poolsize", Fixed("256")),
             (
@@ -134,4 +133,10 @@ const MEMORY: Table = &[
 fn uuid(bits: u128) -> Result<Vec<u8>> {
     let digits = format!("{:032x}", bits & !(0xf << 76 | 0x3 << 62) | 0x4 << 76 | 0x2 << 62);
     line([0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"))
+}
+
+fn boot_id(kernel: &Kernel) -> u128 {
+    let mut bytes = [0; 16];
+    kernel.stream("boot id").fill(&mut bytes);
+    u128::from_le_bytes(bytes)
 }

@@ -1,0 +1,129 @@
+//! Booting, and losing power.
+//!
+//! A power cut builds a new kernel, and moves into it only what outlasts one: the disk, the link,
+//! the battery-backed clock, and the simulator's own state. So whatever a subsystem keeps is lost
+//! unless it is named here.
+
+use tidelock_protocol::HostId;
+use tidelock_protocol::random::Random;
+use tidelock_protocol::record::{Event, Status};
+use tidelock_protocol::world::World;
+
+use crate::prelude::*;
+use crate::{
+    Platform, file, filesystem, ipc, network, recorder, schedule, signal, socket, store,
+    supervisor, task, time,
+};
+
+/// The monotonic clock starts at up to this much more than its least.
+const UPTIME_SPREAD: Span = Span::from_secs(60 * 60);
+/// A reboot skips up to this many process ids.
+const PID_SPREAD: u64 = 1000;
+
+/// Which of a host's boots a kernel is. The first is 0.
+#[derive(Clone, Copy)]
+pub struct BootNumber(u32);
+
+impl BootNumber {
+    /// A random stream that no other boot shares.
+    fn stream(self, world: &World<'_>, host: HostId, purpose: &str) -> Random {
+        let purpose = match self.0 {
+            0 => purpose.into(),
+            number => format!("{purpose} after reboot {number}"),
+        };
+        Random::new(world.seed(), world.name(host), &purpose)
+    }
+}
+
+impl Kernel {
+    /// Boots a host in the calling process, which becomes its first, empty address space.
+    pub fn boot(platform: &'static dyn Platform, world: World<'static>, host: HostId) -> Self {
+        let mut kernel = Self::new(platform, world, host, BootNumber(0));
+        kernel.start_clocks();
+        supervisor::start(&mut kernel);
+        kernel
+    }
+
+    fn new(
+        platform: &'static dyn Platform,
+        world: World<'static>,
+        host: HostId,
+        boot: BootNumber,
+    ) -> Self {
+        let plan = world.plan(host);
+        let stream = |purpose| boot.stream(&world, host, purpose);
+        Self {
+            platform,
+            world,
+            host,
+            boot,
+            now: Instant::ZERO,
+            entropy: stream("entropy"),
+            jitter: stream("clock jitter"),
+            user: crate::user::UserMemory::new(platform),
+            store: store::Store::new(platform),
+            recorder: recorder::Recorder::new(platform),
+            scheduler: schedule::Scheduler::new(stream("threads")),
+            timers: schedule::Timers::default(),
+            waits: schedule::Waits::default(),
+            spaces: schedule::Spaces::default(),
+            breakpoints: schedule::Breakpoints::default(),
+            supervisor: Box::new(supervisor::Supervisor::new(&plan)),
+
+            tasks: task::Tasks::new(&plan.name, plan.first_pid),
+            signals: signal::Signals::default(),
+            clocks: time::Clocks::default(),
+            ipc: ipc::Ipc::default(),
+
+            files: file::OpenFiles::default(),
+            terminals: file::terminal::Terminals::new(),
+            filesystem: filesystem::Filesystem::default(),
+            network: network::Network::new(world, host),
+            sockets: socket::Sockets::default(),
+            plan,
+        }
+    }
+
+    /// A random stream for this boot alone.
+    pub(crate) fn stream(&self, purpose: &str) -> Random {
+        self.boot.stream(&self.world, self.host, purpose)
+    }
+
+    /// Only a timer's callback may call this, because no thread outlives it. Nothing is closed, so
+    /// nothing is flushed and no peer hears of it.
+    pub(crate) fn cut_power(&mut self) {
+        self.record_deaths();
+        filesystem::crash(self);
+        let lost_packets = self.network.crash(self.now);
+        self.record_event(Event::PowerCut { lost_packets });
+
+        let next = Self::new(self.platform, self.world, self.host, BootNumber(self.boot.0 + 1));
+        let old = core::mem::replace(self, next);
+        (self.now, self.store, self.recorder) = (old.now, old.store, old.recorder);
+        (self.spaces, self.breakpoints) = (old.spaces, old.breakpoints);
+        self.scheduler.take_over_from(&old.scheduler, &mut self.spaces);
+        (self.supervisor, self.network, self.clocks) = (old.supervisor, old.network, old.clocks);
+        filesystem::mount(self, old.filesystem);
+        // Ids go on counting, so that each start has output files of its own.
+        let skipped = self.stream("pids").below(PID_SPREAD) as u32;
+        self.tasks.count_on_from(&old.tasks, skipped);
+    }
+
+    pub(crate) fn restore_power(&mut self) {
+        self.network.boot();
+        self.start_clocks();
+    }
+
+    fn start_clocks(&mut self) {
+        let extra_uptime = Span::from_nanos(self.stream("uptime").below(UPTIME_SPREAD.as_nanos()));
+        self.clocks.boot(self.now, extra_uptime);
+    }
+
+    fn record_deaths(&mut self) {
+        for pid in self.tasks.select(|process| !process.is_zombie()) {
+            supervisor::on_power_cut(self, pid);
+            let status = Status::Signalled(signal::Signal::SIGKILL.number());
+            self.record_event(Event::ProcessEnded { process: pid.0, status, backtrace: "" });
+        }
+    }
+}

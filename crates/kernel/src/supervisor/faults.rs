@@ -1,0 +1,165 @@
+//! The faults that are in force on a host, and what their beginnings and ends do.
+
+use tidelock_protocol::record::Event;
+use tidelock_protocol::world::{HostFault, TimedFault};
+
+use super::service;
+use crate::prelude::*;
+use crate::time;
+
+#[derive(Default)]
+pub struct Faults {
+    /// How many of the plan's faults have begun.
+    planned_begun: usize,
+    /// Oldest first, each with its end.
+    in_force: Vec<(HostFault, Instant)>,
+}
+
+impl Faults {
+    /// Whether a fault keeps the process at `place` from starting.
+    pub fn hold_down(&self, place: u32) -> bool {
+        self.any(|fault| match fault {
+            HostFault::Kill { process, .. } | HostFault::Pause { process } => process == place,
+            _ => fault == HostFault::Crash,
+        })
+    }
+
+    pub fn pause(&self, place: u32) -> bool {
+        self.any(|fault| fault == HostFault::Pause { process: place })
+    }
+
+    pub fn keep(&mut self, fault: HostFault, until: Instant) {
+        self.in_force.push((fault, until));
+    }
+
+    /// Ends those kills of the process at `place` that have no end of their own.
+    pub fn lift_lasting_kills(&mut self, place: u32) {
+        self.in_force.retain(|&(fault, until)| {
+            until < Instant::NEVER
+                || !matches!(fault, HostFault::Kill { process, .. } if process == place)
+        });
+    }
+
+    fn any(&self, is_wanted: impl Fn(HostFault) -> bool) -> bool {
+        self.in_force.iter().any(|&(fault, _)| is_wanted(fault))
+    }
+
+    fn take_ended(&mut self, now: Instant) -> Option<HostFault> {
+        let place = self.in_force.iter().position(|&(_, until)| until <= now)?;
+        Some(self.in_force.remove(place).0)
+    }
+
+    /// Of the skews that overlap, the one that began last counts.
+    fn skew(&self) -> i64 {
+        let rate = |&(fault, _): &_| match fault {
+            HostFault::ClockSkew { parts_per_billion } => Some(parts_per_billion),
+            _ => None,
+        };
+        self.in_force.iter().rev().find_map(rate).unwrap_or(0)
+    }
+}
+
+fn next_planned(kernel: &Kernel) -> Option<TimedFault> {
+    kernel.plan.faults.get(kernel.supervisor.faults.planned_begun).copied()
+}
+
+pub fn next_event(kernel: &Kernel) -> Instant {
+    let ends = kernel.supervisor.faults.in_force.iter().map(|&(_, until)| until);
+    ends.fold(next_planned(kernel).map_or(Instant::NEVER, |timed| timed.at), Instant::min)
+}
+
+/// Begins and ends all that is due. A fault that begins as another ends leaves no gap.
+pub fn advance(kernel: &mut Kernel) {
+    while let Some(timed) = next_planned(kernel).filter(|timed| timed.at <= kernel.now) {
+        kernel.supervisor.faults.planned_begun += 1;
+        begin(kernel, timed.fault, timed.lasts.map_or(Instant::NEVER, |lasts| timed.at + lasts));
+    }
+    while let Some(fault) = kernel.supervisor.faults.take_ended(kernel.now) {
+        end(kernel, fault);
+    }
+}
+
+fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
+    match fault {
+        HostFault::Kill { process, signal, .. } if service::is_in_service(kernel, process) => {
+            record(kernel, &format!("kill {} with signal {signal}", name(kernel, process)));
+            service::kill(kernel, process, fault, until);
+        }
+        HostFault::Restart { process } if service::is_restartable(kernel, process) => {
+            record(kernel, &format!("restart {}", name(kernel, process)));
+            service::restart(kernel, process);
+        }
+        HostFault::Kill { .. } | HostFault::Restart { .. } => {}
+        HostFault::Pause { process } => {
+            kernel.supervisor.faults.keep(fault, until);
+            follow_pauses(kernel, process);
+        }
+        HostFault::Crash => {
+            kernel.supervisor.faults.keep(fault, until);
+            if core::mem::take(&mut kernel.supervisor.is_powered) {
+                record(kernel, "crash");
+                kernel.cut_power();
+                kernel.supervisor.timer = None;
+                kernel.supervisor.places().for_each(|place| service::lose_power(kernel, place));
+            }
+        }
+        HostFault::ClockJump { by_ns } => {
+            if until < Instant::NEVER {
+                kernel.supervisor.faults.keep(fault, until);
+            }
+            jump(kernel, by_ns);
+        }
+        HostFault::ClockSkew { .. } => {
+            kernel.supervisor.faults.keep(fault, until);
+            follow_skews(kernel);
+        }
+    }
+}
+
+fn end(kernel: &mut Kernel, fault: HostFault) {
+    match fault {
+        HostFault::Kill { process, signal, .. } => {
+            record(kernel, &format!("end the kill of {}", name(kernel, process)));
+            service::undo_signal(kernel, process, signal);
+        }
+        HostFault::Pause { process } => follow_pauses(kernel, process),
+        HostFault::Crash if !kernel.supervisor.faults.any(|other| other == fault) => {
+            if !core::mem::replace(&mut kernel.supervisor.is_powered, true) {
+                record(kernel, "reboot");
+                kernel.restore_power();
+            }
+        }
+        HostFault::Crash | HostFault::Restart { .. } => {}
+        HostFault::ClockJump { by_ns } => jump(kernel, by_ns.saturating_neg()),
+        HostFault::ClockSkew { .. } => follow_skews(kernel),
+    }
+}
+
+fn follow_pauses(kernel: &mut Kernel, place: u32) {
+    let is_paused = kernel.supervisor.faults.pause(place);
+    if service::set_paused(kernel, place, is_paused) {
+        let verb = if is_paused { "pause" } else { "resume" };
+        record(kernel, &format!("{verb} {}", name(kernel, place)));
+    }
+}
+
+fn jump(kernel: &mut Kernel, by_ns: i64) {
+    let sign = if by_ns < 0 { '-' } else { '+' };
+    record(kernel, &format!("clock jump of {sign}{}", Span::from_nanos(by_ns.unsigned_abs())));
+    let nanos = kernel.calendar().as_nanos().saturating_add_signed(by_ns);
+    time::set_calendar(kernel, Span::from_nanos(nanos));
+}
+
+fn follow_skews(kernel: &mut Kernel) {
+    let parts_per_billion = kernel.supervisor.faults.skew();
+    record(kernel, &format!("clock skew of {parts_per_billion} ppb"));
+    time::set_skew(kernel, parts_per_billion);
+}
+
+fn name(kernel: &Kernel, place: u32) -> &str {
+    service::file_name(&kernel.plan.processes[place as usize].path)
+}
+
+fn record(kernel: &mut Kernel, text: &str) {
+    kernel.record_event(Event::Fault { text });
+}

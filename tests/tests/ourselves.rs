@@ -1,5 +1,5 @@
 //! A short round of [`tidelock_tests::ourselves`]. For other seeds, or more of them:
-//! `SEEDS=1..20000 cargo test --test ourselves -- --quiet`.
+//! `SEEDS=1..20000 cargo test --test ourselves -- --quiet`. `TIDELOCK` names another build to try.
 
 use std::env;
 use std::sync::Arc;
@@ -12,7 +12,8 @@ fn main() {
     let seeds = env::var("SEEDS").unwrap_or("1..100".into());
     let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
     let [first, last] = [first, last].map(|seed| seed.parse::<u64>().expect("a seed"));
-    let fuzzer = Arc::new(Fuzzer::new(&binary("tidelock")));
+    let tidelock = env::var_os("TIDELOCK").map_or_else(|| binary("tidelock"), Into::into);
+    let fuzzer = Arc::new(Fuzzer::new(&tidelock));
     let trials = (first..=last).map(|seed| {
         let fuzzer = fuzzer.clone();
         Trial::test(format!("seed_{seed}"), move || Ok(fuzzer.try_seed(seed)?))

@@ -23,14 +23,17 @@ use crate::stepper::{Step, Stepper};
 
 /// A loop that writes more is doing work.
 const MOST_PAGES: usize = 64;
+/// So is one whose general registers come back this often while something else doesn't. Were once
+/// enough, a cycle whose slowest instruction has the same registers twice would hardly ever be caught.
+const MAX_RETURNS: usize = 16;
 
 /// Leaves out the flags, some of which depend on the make of the processor.
 pub fn fingerprint(registers: &Registers, salt: u64) -> u64 {
     xxh3_64_with_seed(Registers { flags: 0, ..*registers }.as_bytes(), salt)
 }
 
-/// Steps until the registers are back, which `visit` sees on the way. Returns whether everything
-/// else is back too. `writable` is all the memory that the guest may write.
+/// Steps until the registers, which `visit` sees on the way, and everything else are back. Returns
+/// whether they came back. `writable` is all the memory that the guest may write.
 pub fn go_round(
     stepper: &mut Stepper,
     writable: Vec<(Range<u64>, Protection)>,
@@ -39,6 +42,7 @@ pub fn go_round(
 ) -> bool {
     let (registers, others) = (stepper.registers(), other_state(stepper));
     let mut memory = Memory::guard(writable);
+    let mut returns = 0;
     for _ in 0..most_steps {
         visit(&stepper.registers());
         loop {
@@ -49,7 +53,11 @@ pub fn go_round(
             }
         }
         if stepper.registers() == registers {
-            return other_state(stepper) == others && memory.is_unchanged();
+            returns += 1;
+            let is_back = other_state(stepper) == others && memory.is_unchanged();
+            if is_back || returns == MAX_RETURNS {
+                return is_back;
+            }
         }
     }
     false

@@ -42,15 +42,29 @@ const FAULTS: &[&str] = &[
 
 pub struct Fuzzer {
     tidelock: PathBuf,
-    /// Holds the guest, which is built only once.
-    program: Bench,
+    builds: [Build; 2],
+}
+
+/// The guest, linked in one way.
+struct Build {
+    bench: Bench,
+    preemption_point: String,
+}
+
+impl Build {
+    fn new(linking: &str) -> Self {
+        let bench = Bench::default();
+        bench.compile("programs/random_threads.c", &[linking]);
+        let symbols = execute(Command::new("nm").arg(bench.path("random_threads"))).stdout;
+        let address = symbols.lines().find_map(|line| line.strip_suffix(" T preemption_point"));
+        let address = address.expect("the guest has that function").trim_start_matches('0');
+        Self { bench, preemption_point: format!("random_threads+0x{address}") }
+    }
 }
 
 impl Fuzzer {
     pub fn new(tidelock: &Path) -> Self {
-        let program = Bench::default();
-        program.compile("programs/random_threads.c", &["-static"]);
-        Self { tidelock: tidelock.into(), program }
+        Self { tidelock: tidelock.into(), builds: ["-static-pie", "-pie"].map(Build::new) }
     }
 
     /// After a failure, both runs are kept, and the error says where.
@@ -62,9 +76,10 @@ impl Fuzzer {
 
     fn compare(&self, bench: &Bench, seed: u64) -> Result<(), String> {
         let mut random = Rng::with_seed(seed);
-        fs::hard_link(self.program.path("random_threads"), bench.path("random_threads"))
+        let build = &self.builds[random.usize(..self.builds.len())];
+        fs::hard_link(build.bench.path("random_threads"), bench.path("random_threads"))
             .expect("both are temporary folders");
-        bench.write("scenario.yaml", scenario(seed, &mut random).to_string());
+        bench.write("scenario.yaml", scenario(seed, build, &mut random).to_string());
         let (features, modes) =
             (one_of_each(FEATURES, &mut random), one_of_each(MODES, &mut random));
         for (out, options) in [("reference", REFERENCE), ("other", &modes)] {
@@ -99,9 +114,10 @@ fn one_of_each(rows: &[&[&str]], random: &mut Rng) -> String {
     rows.iter().map(|row| one_of(row, random)).collect::<Vec<_>>().join(" ")
 }
 
-fn scenario(seed: u64, random: &mut Rng) -> Value {
+fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
     let (hosts, length_us) = (random.u64(2..=3), random.u64(1_000..4_000));
     let has_avx512 = u8::from(is_x86_feature_detected!("avx512f") && random.bool());
+    let points = Vec::from_iter((random.u8(..4) == 0).then_some(&build.preemption_point));
     let faults = Vec::from_iter((0..random.u8(..4)).map(|_| {
         let mut fault: Value = one_of(FAULTS, random).parse().expect("JSON");
         fault["pick"] = 1.into();
@@ -116,10 +132,11 @@ fn scenario(seed: u64, random: &mut Rng) -> Value {
         "hosts": { "host": {
             "count": hosts,
             "cpus": random.u8(1..=4),
+            "preemption_points": points,
             "latency": one_of(&["10us..50us", "20us..500us", "2ms"], random),
             "processes": [{
                 "path": "./random_threads",
-                "args": format!("{hosts} {has_avx512} {}", random.u8(1..=3)),
+                "args": format!("{hosts} {has_avx512} {} {}", points.len(), random.u8(1..=3)),
                 "start_time": "0..100us",
                 "expected_final_state": "running",
             }],

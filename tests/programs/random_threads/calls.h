@@ -30,7 +30,7 @@ static void wait_for_epoch(void) {
 
 // It makes no call but the clock's, and then changes what the spins wait for.
 static void watch_the_clock(void) {
-    long reads = 0, span_ns = draw_ns(19);
+    long reads = 0, span_ns = draw(2) ? draw_ns(19) : draw(300000);
     if (draw(3)) for (long start = now_ns(); labs(now_ns() - start) < span_ns;) reads++;
     else for (uint64_t start = __rdtsc(); __rdtsc() - start < span_ns;) reads++;
     shared->epoch += draw(2);

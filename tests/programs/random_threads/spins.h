@@ -13,7 +13,7 @@
                          : [turn] "+&r"(turn) \
                          : [epoch] "m"(shared->epoch), [old] "r"((int)shared->epoch), [scratch] "r"(scratch), \
                            [mask] "r"((1L << draw(2)) * 2 - 1) \
-                         : "rax", "rcx", "rsi", "rdi", "xmm0", "xmm1", "memory"); \
+                         : "rax", "rcx", "rdx", "rsi", "rdi", "xmm0", "xmm1", "xmm2", "memory"); \
         see(turn), see_bytes(scratch, sizeof scratch); \
     }
 
@@ -29,8 +29,22 @@ SPIN(spin_through_x87, "fld1", "fchs", "fstpl (%[scratch])")
 // The base's cycle is longer than the counter's, and shows in a register for only a part of each turn.
 SPIN(spin_through_gs, "xor %%eax, %%eax; wrgsbase %%rax",
      "rdgsbase %%rax; inc %%eax; and $7, %%eax; wrgsbase %%rax; xor %%eax, %%eax; pause", "rdgsbase %%rax; mov %%rax, (%[scratch])")
+SPIN(spin_through_a_comparison, "", "mov %[scratch], %%rsi; lea 24(%%rsi), %%rdi; mov $12, %%ecx; repne cmpsb", "")
+SPIN(spin_through_a_gather, "vpxor %%xmm2, %%xmm2, %%xmm2",
+     "vpcmpeqd %%ymm1, %%ymm1, %%ymm1; vpgatherqq %%ymm1, (%[scratch], %%ymm2), %%ymm0", "vzeroupper")
+SPIN(spin_checking_alignment, "sub $128, %%rsp; pushf; btsq $18, (%%rsp); popf", "pause", "pushf; btrq $18, (%%rsp); popf; add $128, %%rsp")
+// The patcher may move the end of this loop into the trampoline for `rdtsc`.
+SPIN(spin_up_to_a_patch, "", "pause", "rdtsc")
 // It counts, and ends only because fences are counted too.
-SPIN(spin_past_a_fence, "", "incq (%[scratch]); lock orq $0, (%%rsp)", "")
+SPIN(count_past_a_fence, "", "incq (%[scratch]); lock orq $0, (%%rsp)", "")
+
+// The scenario may name this place. Then the fences in this file are not counted.
+__attribute__((noinline)) void preemption_point(void) { __asm__ volatile("nop"); }
+
+static void spin_counting(void) {
+    if (!has_preemption_point) return count_past_a_fence();
+    for (int old = shared->epoch, left = draw(200); shared->epoch == old && left > 0; left--) preemption_point(), see(left);
+}
 
 static void spin_taking_a_lock(void) {
     for (int old = shared->epoch; shared->epoch == old;)
@@ -49,7 +63,8 @@ static void spin(void) {
     static void (*const spins[])(void) = {
         spin_plainly, spin_with_pause, spin_with_mfence, spin_through_memory, spin_through_a_string,
         spin_backwards, spin_through_a_call, spin_through_a_vector, spin_through_x87, spin_through_gs,
-        spin_past_a_fence, spin_taking_a_lock, spin_in_generated_code,
+        spin_counting, spin_taking_a_lock, spin_in_generated_code, spin_through_a_comparison,
+        spin_through_a_gather, spin_checking_alignment, spin_up_to_a_patch,
     };
     if (shared->spins_left-- > 0) ANY(spins)();
 }

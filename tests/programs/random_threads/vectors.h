@@ -44,6 +44,21 @@ static void hold_vectors(void) {
     see_bytes(after, sizeof after);
 }
 
+// `xsave` says which components count as in use, which a real signal changes.
+static void save_vectors(void) {
+    _Alignas(64) char area[1024] = {0};
+    if (draw(2)) __asm__ volatile("xsave %0; xrstor %0" : "+m"(area) : "a"(draw(8)), "d"(0));
+    else __asm__ volatile("fxsave %0" : "+m"(area));
+    see_bytes(area, sizeof area);
+}
+
+static void change_rounding(void) {
+    __asm__ volatile("ldmxcsr %0; fldcw %1" : : "m"((uint32_t){0x1f80 | draw(4) << 13}), "m"((uint16_t){0x37f | draw(4) << 10}));
+    volatile double third = 1 + draw(9);
+    third /= 3;
+    see_bytes((void *)&third, sizeof third);
+}
+
 // For a signal handler, whose registers are its own.
 static void spoil_vectors(void) {
     __asm__ volatile("vpcmpeqd %%ymm3, %%ymm3, %%ymm3; pcmpeqd %%mm3, %%mm3" ::: "xmm3");

@@ -83,7 +83,7 @@ impl Fuzzer {
         let (features, modes) =
             (one_of_each(FEATURES, &mut random), one_of_each(MODES, &mut random));
         for (out, options) in [("reference", REFERENCE), ("other", &modes)] {
-            let command = format!("run scenario.yaml --scratch --out {out} {features} {options}");
+            let command = format!("run scenario.yaml --out {out} {features} {options}");
             let Ended { code, stderr, .. } = self.tidelock(bench, &command);
             if code != Some(0) {
                 return Err(format!("`{command}` ended with {code:?}\n{stderr}"));

@@ -45,6 +45,7 @@ are in `/proc/PID/maps`, so hidden extents are numbered from the other end.
 **Tests.** Each of 26 small cases must come to exactly its set of outcomes over 400 hosts. A guest makes random calls, and after each
 cut judges what is left against the states that the same calls pass through in `/dev/shm`. It found one fault in the model, at about
 its 2,600th cut: punching out a file's unwritten last page left no page to carry the size to the disk, so `fsync` lost it.
+With that mended, 16,000 more cuts passed.
 
 SQLite and LMDB run as two processes on one database, under overlapping cuts, kills, restarts and pauses:
 

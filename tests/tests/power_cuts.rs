@@ -74,6 +74,7 @@ fn metadata_commits_in_order() {
 fn a_rewrite_in_place_can_lose_both_versions_and_a_replacement_cannot() {
     assert_outcomes(&[
         ("rewrite", &["", "text=", "text=...", "text=new"]),
+        ("rewrite-open", &["text=", "text=new"]),
         ("replace", &["", "text=new"]),
         ("rename", &["new=", "new=new"]),
     ]);

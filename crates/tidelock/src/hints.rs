@@ -41,7 +41,8 @@ pub fn after_failure(
     hints.extend(values.clone().find_map(|value| misplaced_file(value, scenario_folder)));
     hints.extend(values.clone().find_map(|value| eclipsed_file(value, scenario_folder)));
     if plan.faults.iter().any(|timed| timed.fault == HostFault::Crash && timed.at < end.at) {
-        hints.push(format!("note: {name} had crashed, and so lost whatever it had not synced"));
+        hints
+            .push(format!("note: {name} had crashed, and so may have lost what it had not synced"));
     }
     if end.status == Status::Exited(0) {
         hints.push(format!(

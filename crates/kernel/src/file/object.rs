@@ -14,6 +14,12 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// Most files heed `O_NONBLOCK` as it was when the call began. Those that call this look at it
+    /// again whenever the call is woken, as they do on Linux.
+    pub fn reread_flag(&mut self, kernel: &Kernel, file: FileId) {
+        self.is_nonblocking |= kernel.files[file].is_nonblocking();
+    }
+
     /// What a transfer that can move nothing yet comes to.
     pub fn wait(&self, kernel: &mut Kernel, channel: Channel, interest: Events) -> Error {
         if self.is_nonblocking { Errno::EAGAIN.into() } else { kernel.block_on(channel, interest) }

@@ -101,6 +101,26 @@ impl Pipe {
         Ok(())
     }
 
+    /// A write that pays no heed to the file's `O_NONBLOCK`, as `vmsplice` doesn't.
+    pub fn put(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        if let Err(errno) = self.require_readers(kernel) {
+            return transfer.end_with(errno);
+        }
+        let is_packet = kernel.files[file].flags & O_DIRECT != 0;
+        let filled = self.state.borrow_mut().fill(kernel, &mut transfer.buffer, is_packet);
+        kernel.notify(self.channel.get(), Events::READABLE);
+        match filled {
+            Err(error) => transfer.end_with(error),
+            Ok(()) if transfer.buffer.remaining() > 0 => {
+                transfer.wait_for_room(kernel, self.channel.get())
+            }
+            Ok(()) => Ok(transfer.buffer.done() as u64),
+        }
+    }
+
     /// How much one write is sure to add without blocking.
     pub(super) fn room_bytes(&self) -> usize {
         let state = self.state.borrow();
@@ -204,27 +224,8 @@ impl Object for Pipe {
     }
 
     fn write(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
-        if transfer.buffer.remaining() == 0 {
-            return Ok(0);
-        }
-        let earlier = transfer.buffer.done();
-        if let Err(errno) = self.require_readers(kernel) {
-            return transfer.end_with(errno);
-        }
-        let is_packet = kernel.files[file].flags & O_DIRECT != 0;
-        let filled = self.state.borrow_mut().fill(kernel, &mut transfer.buffer, is_packet);
-        kernel.notify(self.channel.get(), Events::READABLE);
-        match filled {
-            Err(error) => transfer.end_with(error),
-            Ok(()) if transfer.buffer.remaining() > 0 => {
-                // Unlike a socket, a pipe looks at the flag again each time that it has been filled.
-                if transfer.buffer.done() > earlier && kernel.call().has_blocked {
-                    transfer.is_nonblocking |= kernel.files[file].is_nonblocking();
-                }
-                transfer.wait_for_room(kernel, self.channel.get())
-            }
-            Ok(()) => Ok(transfer.buffer.done() as u64),
-        }
+        transfer.reread_flag(kernel, file);
+        self.put(kernel, file, transfer)
     }
 
     fn can_signal_owner(&self) -> bool {

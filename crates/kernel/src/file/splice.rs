@@ -146,8 +146,9 @@ pub fn pump(
             Ok(moved) => {
                 source.consume(kernel, moved)?;
                 *done += moved;
-                // A socket's timeout starts anew with each piece.
+                // Each piece is a transfer of its own, with the flag and timeout that hold by then.
                 kernel.forget_inner_states();
+                sink.is_nonblocking |= kernel.files[sink.file].is_nonblocking();
             }
             Err(error @ Error::Block(_)) if is_patient && !signal::is_interrupted(kernel) => {
                 return Err(error);

@@ -119,7 +119,8 @@ impl Object for Inotify {
         b"anon_inode:inotify".into()
     }
 
-    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
+    fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        transfer.reread_flag(kernel, file);
         let (queue, buffer) = (&mut *self.queue.borrow_mut(), &mut transfer.buffer);
         let mut done = 0;
         while let Some(event) = queue.pop_front_if(|event| event.len() <= buffer.remaining()) {

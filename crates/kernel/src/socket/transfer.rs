@@ -176,6 +176,12 @@ impl Socket {
         Ok(done)
     }
 
+    /// Whether `splice` would have to wait for more than the first byte, as only a Unix stream's does.
+    pub fn splices_by_low_water(&self) -> bool {
+        (self.identity.family, self.identity.kind) == (AF_UNIX, SOCK_STREAM)
+            && self.waiting.get().low_water_bytes > 1
+    }
+
     /// A call that has moved some bytes reports those, and leaves the error for the next call.
     fn has_error(&self, kernel: &mut Kernel) -> bool {
         self.endpoint.readiness(kernel).contains(Events::ERR)

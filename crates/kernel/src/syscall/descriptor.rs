@@ -188,7 +188,7 @@ fn set_recipient(kernel: &mut Kernel, file: FileId, [kind, id]: [u32; 2]) -> Res
         F_OWNER_PGRP => Recipient::Group(Pid(id)),
         _ => return Err(Errno::EINVAL),
     };
-    let exists = kernel.tasks.thread(Tid(id)).is_some()
+    let exists = kernel.find_thread(id as i32).is_ok()
         || kernel.tasks.processes().any(|(pid, process)| pid.0 == id || process.group.0 == id);
     if id != 0 && !exists {
         return Err(Errno::ESRCH);

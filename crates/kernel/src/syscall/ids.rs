@@ -38,17 +38,11 @@ fn getpgrp(kernel: &mut Kernel) -> Outcome {
 }
 
 fn getpgid(kernel: &mut Kernel, id: i32) -> Outcome {
-    if Pid(id as u32) == Pid::INIT {
-        return Ok(Pid::INIT.0.into());
-    }
     let pid = kernel.find_process(id)?;
     Ok(kernel.process_of(pid).group.0.into())
 }
 
 fn getsid(kernel: &mut Kernel, id: i32) -> Outcome {
-    if Pid(id as u32) == Pid::INIT {
-        return Ok(Pid::INIT.0.into());
-    }
     let pid = kernel.find_process(id)?;
     Ok(kernel.process_of(pid).session.0.into())
 }

@@ -326,8 +326,8 @@ fn copy_within(
     super::allow_only(flags, 0)?;
     let (mut from, mut to) =
         (Buffer::gather(&kernel.user, from.0, from.1)?, Buffer::gather(&kernel.user, to.0, to.1)?);
-    let other = kernel.scheduler.get(Tid(pid as u32)).ok_or(Errno::ESRCH)?;
-    if other.space() != kernel.spaces.here() {
+    let other = if pid == 0 { Err(Errno::ESRCH) } else { kernel.find_thread(pid) }?;
+    if kernel.scheduler.get(other).is_none_or(|other| other.space() != kernel.spaces.here()) {
         return Err(Error::unsupported("process_vm_readv:other_process", Errno::EPERM));
     }
     let mut page = [0; PAGE_BYTES as usize];

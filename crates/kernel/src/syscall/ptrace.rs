@@ -19,8 +19,8 @@ fn ptrace(kernel: &mut Kernel, request: i64, id: i32, set: u64, data: u64) -> Ou
     if !matches!((request, data), (GET_REGISTERS | ATTACH | GET_REGISTER_SET, _) | (DETACH, 0)) {
         return Err(Error::unsupported("ptrace", Errno::EPERM));
     }
-    let tid = Tid(id as u32);
-    let inspection = kernel.tasks.thread(tid).ok_or(Errno::ESRCH)?.inspection;
+    let tid = if id == 0 { Err(Errno::ESRCH) } else { kernel.find_thread(id) }?;
+    let inspection = kernel.thread_of(tid).inspection;
     match request {
         ATTACH => inspect::attach(kernel, tid)?,
         _ if inspection.is_none_or(|it| it.by != kernel.pid()) => return Err(Errno::ESRCH.into()),

@@ -45,9 +45,9 @@ fn settings(kernel: &mut Kernel, id: i32) -> Result<&mut Scheduling> {
 }
 
 /// Fails unless the caller may change how `tid` is scheduled.
-fn require_owner(kernel: &Kernel, tid: Tid) -> Result<(), Errno> {
-    let (caller, owner) = (kernel.credentials(), kernel.tasks.thread(tid).ok_or(Errno::ESRCH)?);
-    let owner = owner.credentials.uid;
+fn require_owner(kernel: &mut Kernel, tid: Tid) -> Result<(), Errno> {
+    let owner = kernel.thread_of(tid).credentials.uid;
+    let caller = kernel.credentials();
     if [owner.real, owner.effective].contains(&caller.uid.effective) {
         Ok(())
     } else {
@@ -85,7 +85,9 @@ fn sched_setaffinity(kernel: &mut Kernel, id: i32, bytes: i32, from: UserPtr<u8>
     }
     kernel.thread_of(tid).scheduling.affinity = Some(affinity);
     // An alerted thread brings its `rseq` area up to date.
-    signal::alert(kernel, tid);
+    if tid != Tid::INIT {
+        signal::alert(kernel, tid);
+    }
     Ok(0)
 }
 

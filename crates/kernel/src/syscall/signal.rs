@@ -6,7 +6,6 @@ use super::timeout;
 use crate::prelude::*;
 use crate::signal::file::SignalFile;
 use crate::signal::{self, Action, AlternateStack, Info, Signal, SignalSet, Target};
-use crate::task::Ids;
 use crate::task::pidfd::PidFile;
 use crate::time::Timespec;
 
@@ -130,16 +129,17 @@ fn from_memory(kernel: &Kernel, number: i32, info: UserPtr<Info>, to: u32) -> Re
     Ok(Signal::optional(number)?.map(|signal| info.with_signal(signal)))
 }
 
-/// `target` is `pid` or one of its threads.
+/// `target` is `pid` or one of its threads. Process 1 handles no signal, so those for it are dropped.
 fn send(kernel: &mut Kernel, pid: Pid, target: Target, message: Message) -> Outcome {
     let session = kernel.process().session;
-    let process = kernel.tasks.process(pid).ok_or(Errno::ESRCH)?;
+    if !kernel.tasks.exists(pid) {
+        return Err(Errno::ESRCH.into());
+    }
+    let process = kernel.process_of(pid);
+    let owner = process.credentials.uid;
     let continues_job =
         message.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == session;
-    if pid != kernel.pid()
-        && !continues_job
-        && !kernel.credentials().may_signal(&process.credentials.uid)
-    {
+    if pid != kernel.pid() && !continues_job && !kernel.credentials().may_signal(&owner) {
         return Err(Errno::EPERM.into());
     }
     message.map(|info| signal::send(kernel, target, info)).transpose()?;
@@ -147,16 +147,8 @@ fn send(kernel: &mut Kernel, pid: Pid, target: Target, message: Message) -> Outc
 }
 
 fn send_to_process(kernel: &mut Kernel, id: i32, message: Message) -> Outcome {
-    match id {
-        ..=0 => Err(Errno::ESRCH.into()),
-        // `init` handles no signal, so it gets none.
-        1 if kernel.credentials().may_signal(&Ids::all(0)) => Ok(0),
-        1 => Err(Errno::EPERM.into()),
-        _ => {
-            let pid = kernel.find_process(id)?;
-            send(kernel, pid, Target::Process(pid), message)
-        }
-    }
+    let pid = if id > 0 { kernel.find_process(id)? } else { return Err(Errno::ESRCH.into()) };
+    send(kernel, pid, Target::Process(pid), message)
 }
 
 fn send_to_thread(kernel: &mut Kernel, group: Option<i32>, id: i32, message: Message) -> Outcome {

@@ -7,6 +7,8 @@ use linux_raw_sys::general::{
 use crate::file::splice::{Side, duplicate, pump};
 use crate::file::{Object, Pipe, Transfer};
 use crate::prelude::*;
+use crate::signal;
+use crate::socket::Socket;
 use crate::user::IoVec;
 
 syscalls![sendfile, splice, tee, vmsplice, copy_file_range];
@@ -30,6 +32,9 @@ impl Sides {
         let (source, sink) = (kernel.file(from.0)?, kernel.file(to.0)?);
         if !kernel.files[source].is_readable() || !kernel.files[sink].is_writable() {
             return Err(Errno::EBADF.into());
+        }
+        if kernel.files[source].object_as::<Socket>().is_some_and(|it| it.splices_by_low_water()) {
+            return Err(Error::unsupported("splice:AF_UNIX+SO_RCVLOWAT", Errno::EINVAL));
         }
         Ok(Self {
             source: side(kernel, source, from.1)?,
@@ -72,7 +77,7 @@ fn move_between(kernel: &mut Kernel, enter: impl FnOnce(&mut Kernel) -> Result<S
     };
     kernel.with_state(enter, |kernel, Sides { source, sink, offsets, bytes, done }| {
         let outcome = pump(kernel, source, sink, Buffer::MOST_BYTES.min(*bytes), done);
-        if !matches!(outcome, Err(Error::Block(_))) {
+        if !matches!(outcome, Err(Error::Block(_))) || signal::is_interrupted(kernel) {
             for (pointer, side) in offsets.iter().zip([source, sink]) {
                 kernel.user.write_optional(*pointer, &side.offset.unwrap_or(0))?;
             }
@@ -161,7 +166,7 @@ fn vmsplice(
         if !kernel.files[file].is_writable() {
             return pipe.read(kernel, file, transfer);
         }
-        match pipe.write(kernel, file, transfer) {
+        match pipe.put(kernel, file, transfer) {
             Err(error @ Error::Block(_)) => transfer.end_with(error),
             outcome => outcome,
         }

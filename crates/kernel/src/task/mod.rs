@@ -1,7 +1,7 @@
 //! Threads and processes.
 //!
 //! A [`Thread`] is what Linux attaches to the scheduler's saved registers; a [`Process`] is what
-//! its threads share. Process 1 is built in and has no entry here: it is the parent of what the
+//! its threads share. Process 1 is built in (`init.rs`): it is the parent of what the
 //! scenario starts and of orphans, and it reaps them at once.
 
 pub mod backtrace;
@@ -10,6 +10,7 @@ mod credentials;
 pub mod exec;
 mod exit;
 pub mod futex;
+mod init;
 pub mod inspect;
 pub mod job;
 pub mod keyrings;
@@ -42,6 +43,10 @@ pub struct Pid(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tid(pub u32);
 
+impl Tid {
+    pub const INIT: Self = Self(1);
+}
+
 impl Pid {
     pub const INIT: Self = Self(1);
     /// Ids wrap around to this.
@@ -58,6 +63,7 @@ impl Pid {
 pub struct Tasks {
     processes: IdMap<Pid, Process>,
     threads: IdMap<Tid, Thread>,
+    init: Option<Box<init::Init>>,
     last_id: u32,
     /// Whether any thread has ever used `seccomp`. If not, calls skip the check.
     has_sandboxes: bool,
@@ -72,6 +78,7 @@ impl Tasks {
         Self {
             processes: IdMap::default(),
             threads: IdMap::default(),
+            init: None,
             last_id: first_id - 1,
             has_sandboxes: false,
             futexes: futex::Futexes::default(),
@@ -89,6 +96,16 @@ impl Tasks {
     /// Zombies too.
     pub fn process(&self, pid: Pid) -> Option<&Process> {
         self.processes.get(pid)
+    }
+
+    /// Zombies and process 1 too.
+    pub fn exists(&self, pid: Pid) -> bool {
+        pid == Pid::INIT || self.process(pid).is_some()
+    }
+
+    /// Those of process 1.
+    pub fn init_limits(&self) -> Limits {
+        self.init.as_ref().map(|init| init.process.limits.clone()).unwrap_or_default()
     }
 
     pub fn process_mut(&mut self, pid: Pid) -> Option<&mut Process> {
@@ -137,6 +154,9 @@ impl Kernel {
     }
 
     pub(crate) fn process_of(&mut self, pid: Pid) -> &mut Process {
+        if pid == Pid::INIT {
+            return &mut self.init().process;
+        }
         self.tasks.process_mut(pid).expect("the process is live")
     }
 
@@ -146,6 +166,9 @@ impl Kernel {
     }
 
     pub(crate) fn thread_of(&mut self, tid: Tid) -> &mut Thread {
+        if tid == Tid::INIT {
+            return &mut self.init().thread;
+        }
         self.tasks.thread_mut(tid).expect("the thread is live")
     }
 
@@ -175,14 +198,14 @@ impl Kernel {
     /// The thread that a call names, where 0 is the caller.
     pub(crate) fn find_thread(&self, id: i32) -> Result<Tid, Errno> {
         let tid = if id == 0 { self.tid() } else { Tid(id as u32) };
-        self.tasks.thread(tid).map(|_| tid).ok_or(Errno::ESRCH)
+        (tid == Tid::INIT || self.tasks.thread(tid).is_some()).then_some(tid).ok_or(Errno::ESRCH)
     }
 
     /// The process that a call names, by its own id or a thread's, where 0 is the caller's.
     pub(crate) fn find_process(&self, id: i32) -> Result<Pid, Errno> {
-        match self.tasks.process(Pid(id as u32)) {
-            Some(_) => Ok(Pid(id as u32)),
-            None => self.tasks.thread(self.find_thread(id)?).map(|it| it.pid).ok_or(Errno::ESRCH),
+        match self.tasks.exists(Pid(id as u32)) {
+            true => Ok(Pid(id as u32)),
+            false => self.tasks.thread(self.find_thread(id)?).map(|it| it.pid).ok_or(Errno::ESRCH),
         }
     }
 }

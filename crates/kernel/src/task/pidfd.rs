@@ -21,7 +21,7 @@ impl PidFile {
     pub fn target(kernel: &mut Kernel, fd: Fd) -> Result<Option<Pid>, Errno> {
         let file = kernel.file(fd)?;
         let this = kernel.files[file].object_as::<Self>().ok_or(Errno::EBADF)?;
-        Ok(this.process(kernel).map(|_| this.pid))
+        Ok((this.pid == Pid::INIT || this.process(kernel).is_some()).then_some(this.pid))
     }
 
     fn process<'a>(&self, kernel: &'a Kernel) -> Option<&'a super::Process> {
@@ -39,7 +39,8 @@ impl Object for PidFile {
     }
 
     fn readiness(&self, kernel: &mut Kernel, _: FileId) -> Events {
-        let has_ended = self.process(kernel).is_none_or(super::Process::is_zombie);
+        let has_ended =
+            self.pid != Pid::INIT && self.process(kernel).is_none_or(super::Process::is_zombie);
         if has_ended { Events::READABLE } else { Events::empty() }
     }
 }

@@ -155,7 +155,7 @@ impl Clock {
             (kernel.tasks.thread(tid)?.pid == kernel.pid()).then_some(Self::ThreadCpu(tid))
         } else {
             let pid = if task == 0 { kernel.pid() } else { Pid(task) };
-            kernel.tasks.process(pid).map(|_| Self::ProcessCpu(pid))
+            kernel.tasks.exists(pid).then_some(Self::ProcessCpu(pid))
         }
     }
 

@@ -124,6 +124,10 @@ impl Terminal {
                 kernel.user.read_bytes(argument, &mut settings.as_mut_bytes()[..settings_bytes])?;
                 self.configure(settings, matches!(request, TCSETSF | TCSETSF2))?;
                 self.announce(kernel);
+                // Linux wakes whoever sleeps on the terminal, even if nothing has become ready.
+                for tid in kernel.waits.threads(self.slave_channel).collect::<Vec<_>>() {
+                    kernel.wake(tid);
+                }
             }
             TIOCGWINSZ => kernel.user.write(UserPtr::new(argument), &self.window.get())?,
             TIOCSWINSZ => {

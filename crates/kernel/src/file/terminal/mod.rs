@@ -7,6 +7,7 @@
 mod control;
 mod discipline;
 mod job;
+mod read;
 
 use core::cell::{Cell, RefCell};
 
@@ -31,7 +32,6 @@ pub struct Terminal {
     master_channel: Channel,
     slave_channel: Channel,
     discipline: RefCell<Discipline>,
-    last_typed_at: Cell<Instant>,
     /// `struct winsize`.
     window: Cell<[u16; 4]>,
     is_locked: Cell<bool>,
@@ -57,7 +57,6 @@ pub fn open_master(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
         master_channel: kernel.waits.channel(),
         slave_channel: kernel.waits.channel(),
         discipline: RefCell::default(),
-        last_typed_at: Cell::default(),
         window: Cell::default(),
         is_locked: Cell::new(true),
         is_hung_up: Cell::new(false),
@@ -134,29 +133,6 @@ impl Terminal {
         events
     }
 
-    /// When a read by the slave returns, if nothing more is typed.
-    fn read_deadline(&self, kernel: &mut Kernel, wanted_bytes: usize) -> Instant {
-        let discipline = self.discipline.borrow();
-        let (settings, bytes) = (discipline.settings(), discipline.input_bytes());
-        let patience = Span::from_millis(100) * settings.keys[VTIME as usize].into();
-        let started = kernel.call().started;
-        match usize::from(settings.keys[VMIN as usize]).min(wanted_bytes) {
-            _ if settings.has(ICANON) => {
-                if discipline.has_line() {
-                    started
-                } else {
-                    Instant::NEVER
-                }
-            }
-            least if bytes >= least.max(1) => started,
-            0 => started + patience,
-            _ if bytes > 0 && patience != Span::ZERO => {
-                self.last_typed_at.get().max(started) + patience
-            }
-            _ => Instant::NEVER,
-        }
-    }
-
     /// Gives pieces of the caller's bytes to `take` for as long as there is room.
     fn write(
         &self,
@@ -217,7 +193,6 @@ impl Object for Master {
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
-        self.0.last_typed_at.set(kernel.now);
         self.0.write(
             kernel,
             transfer,
@@ -256,22 +231,8 @@ impl Object for Slave {
         format!("/dev/pts/{}", self.0.number).into_bytes()
     }
 
-    fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {
-        let (terminal, wanted_bytes) = (&self.0, transfer.buffer.remaining());
-        if terminal.is_hung_up.get() || wanted_bytes == 0 {
-            return Ok(0);
-        }
-        terminal.require_foreground(kernel, Signal::SIGTTIN)?;
-        let deadline = terminal.read_deadline(kernel, wanted_bytes);
-        let takes_any = transfer.is_nonblocking && terminal.slave_readiness(1).contains(Events::IN);
-        if kernel.now < deadline && !takes_any {
-            kernel.wake_at(deadline);
-            return Err(transfer.wait(kernel, terminal.slave_channel, Events::IN));
-        }
-        let bytes = terminal.discipline.borrow_mut().read(wanted_bytes);
-        kernel.notify(terminal.master_channel, terminal.master_readiness() & Events::WRITABLE);
-        transfer.buffer.put(&kernel.user, &bytes)?;
-        Ok(bytes.len() as u64)
+    fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> Outcome {
+        self.0.read_input(kernel, file, transfer)
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> Outcome {

@@ -53,7 +53,7 @@ pub static INIT: Shape = Folder(&[
     ("comm", Fixed("init")),
     ("environ", Fixed("")),
     ("fd", Folder(&[])),
-    ("limits", Composed(|_, _| limits(&Limits::default()))),
+    ("limits", Composed(|kernel, _| limits(&kernel.tasks.init_limits()))),
     ("maps", Fixed("")),
     ("mountinfo", Composed(machine::mount_details)),
     ("mounts", Composed(machine::mounts)),

@@ -119,6 +119,10 @@ impl Endpoint for Inet {
             return Ok(());
         }
         let peer = match self.is_stream() {
+            // Linux looks at the address only if it is to begin a handshake.
+            true if kernel.network.stack.state(self.id) != State::Closed => {
+                kernel.network.stack.local_address(self.id)
+            }
             true => address::decode(self.family, address)?,
             false => address::decode_destination(self.family, address)?,
         };

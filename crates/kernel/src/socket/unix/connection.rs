@@ -63,6 +63,7 @@ fn call(kernel: &mut Kernel, id: Channel, server_id: Channel) -> Result<()> {
     let listener = listener.ok_or(Errno::ECONNREFUSED)?;
     if listener.waiting.len() > listener.backlog {
         server.held_back.insert(id);
+        table[id].awaits_listener = true;
         return Err(Errno::EAGAIN.into());
     }
     if is_connected || is_listening {

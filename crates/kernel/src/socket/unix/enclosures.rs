@@ -31,7 +31,7 @@ impl Credentials {
         {
             return Err(Errno::EPERM);
         }
-        kernel.tasks.process(Pid(self.pid)).map(|_| self).ok_or(Errno::ESRCH)
+        kernel.tasks.exists(Pid(self.pid)).then_some(self).ok_or(Errno::ESRCH)
     }
 }
 

@@ -47,6 +47,8 @@ pub struct State {
     queue: VecDeque<Message>,
     /// Senders and connectors that have found it full.
     held_back: BTreeSet<Channel>,
+    /// It has found a listener full, which has made no room since.
+    awaits_listener: bool,
     /// Of its messages that wait in other sockets' queues.
     sent_bytes: usize,
     send_capacity_bytes: usize,
@@ -172,6 +174,9 @@ fn peer_owner(kernel: &Kernel, id: Channel) -> Option<&Owner> {
 /// A socket has made room, or will never take anything again.
 fn wake_held_back(kernel: &mut Kernel, id: Channel) {
     for sender in core::mem::take(&mut kernel.sockets.unix[id].held_back) {
+        if let Some(state) = kernel.sockets.unix.get(sender) {
+            state.awaits_listener = false;
+        }
         kernel.notify(sender, Events::WRITABLE);
     }
 }
@@ -197,6 +202,14 @@ impl Endpoint for Unix {
 
     fn connect(&self, kernel: &mut Kernel, socket: &Socket, address: &[u8]) -> Result<()> {
         connection::connect(kernel, socket, address)
+    }
+
+    /// The name is looked up again only when the listener that it led to has changed.
+    fn continue_connect(&self, kernel: &mut Kernel, socket: &Socket, address: &[u8]) -> Result<()> {
+        match kernel.sockets.unix[self.0].awaits_listener {
+            true => Err(Errno::EAGAIN.into()),
+            false => self.connect(kernel, socket, address),
+        }
     }
 
     fn shutdown(&self, kernel: &mut Kernel, how: Shutdown) -> Result<()> {

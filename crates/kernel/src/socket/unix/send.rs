@@ -16,6 +16,12 @@ pub fn stream(kernel: &mut Kernel, id: Channel, message: &mut Outgoing) -> Resul
     if message.flags.contains(MessageFlags::OUT_OF_BAND) {
         return Err(Error::unsupported("sendmsg:AF_UNIX+MSG_OOB", Errno::EOPNOTSUPP));
     }
+    // A sender that was waiting for room hears of a reset. A later one only finds the stream shut.
+    if kernel.call().has_blocked
+        && let Some(errno) = kernel.sockets.unix[id].error.take()
+    {
+        return Err(errno.into());
+    }
     let state = &kernel.sockets.unix[id];
     let peer = match (state.peer_id(), message.destination) {
         (Some(_), []) if state.shutdown.write => Err(Errno::EPIPE),

@@ -2,6 +2,7 @@
 
 pub mod circumstances;
 pub mod fuzzers;
+pub mod networks;
 pub mod ourselves;
 pub mod sweeps;
 

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result, ensure};
 use rayon::prelude::*;
+use tidelock_tests::networks::{self, EVERY_BYTE, LINK_AUDIT};
 use tidelock_tests::ourselves::Fuzzer;
 use tidelock_tests::{Bench, Ended, cargo, execute, fuzzers, root};
 
@@ -59,6 +60,7 @@ impl Fuzz {
             |name: &&str| self.only.is_empty() || self.only.iter().any(|it| name.contains(it));
         let targets = ["meddler", "random_calls", "random_programs", "ourselves"]
             .into_iter()
+            .chain([EVERY_BYTE.name, LINK_AUDIT.name])
             .chain(PROPERTIES);
         let mut failures = 0;
         println!("| target | cases | failed shares | time |\n|---|---|---|---|");
@@ -74,6 +76,8 @@ impl Fuzz {
                     in_guest(fuzzers::random(target, fastrand::u32(..), cases))
                 }
                 "ourselves" => against_ourselves(cases.div_ceil(CASES_A_PAIR_OF_RUNS)),
+                "every_byte" => on_networks(&EVERY_BYTE, cases),
+                "link_audit" => on_networks(&LINK_AUDIT, cases),
                 _ => property(target, cases),
             };
             let shares = (0..shares).into_par_iter().map(share);
@@ -137,4 +141,12 @@ fn in_guest(bench: Bench) -> Result<u64> {
     ensure!(code == Some(0), "{code:?}, with the scenario in {}\n{stderr}", bench.keep().display());
     let said = bench.output("run", "host", "stdout");
     said.split(' ').next().and_then(|count| count.parse().ok()).context(said)
+}
+
+/// A whole run of several hosts stands for many cases. Returns the number of runs.
+fn on_networks(fuzzer: &networks::Fuzzer, cases: u64) -> Result<u64> {
+    const CASES_PER_RUN: u64 = 200;
+    let (first, runs) = (u64::from(fastrand::u32(..)), cases.div_ceil(CASES_PER_RUN));
+    let found = fuzzer.run(&root().join("target/fuzz/release/tidelock"), first..first + runs);
+    found.map(|_| runs).map_err(Error::msg)
 }

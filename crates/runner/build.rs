@@ -6,8 +6,8 @@ use std::{env, fs};
 
 use walkdir::WalkDir;
 
-/// This crate, and all of ours that it rests on.
-const CRATES: [&str; 12] = [
+/// This crate, all of ours that it rests on, and the one that lays out a store.
+const CRATES: [&str; 13] = [
     "consistency",
     "engine",
     "inputs",
@@ -18,6 +18,7 @@ const CRATES: [&str; 12] = [
     "runner",
     "scenario",
     "shim",
+    "sweep",
     "trace",
     "untrusted",
 ];

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result, ensure};
 use rayon::prelude::*;
+use tidelock_tests::forgery::Originals;
 use tidelock_tests::networks::{self, EVERY_BYTE, LINK_AUDIT};
 use tidelock_tests::ourselves::Fuzzer;
 use tidelock_tests::{Bench, Ended, cargo, execute, fuzzers, root};
@@ -38,6 +39,8 @@ const PROPERTIES: [&str; 19] = [
 ];
 /// The default number of cases thus gives 20,000 seeds.
 const CASES_A_PAIR_OF_RUNS: u64 = 50;
+/// A forgery is given to several commands, each a process, so it counts as this many cases.
+const CASES_PER_FORGERY: u64 = 100;
 const SHARES: u64 = 8;
 /// A share that takes longer has hung.
 const PATIENCE: &str = "30m";
@@ -58,7 +61,7 @@ impl Fuzz {
         let guests = fuzzers::conformance_guests();
         let is_wanted =
             |name: &&str| self.only.is_empty() || self.only.iter().any(|it| name.contains(it));
-        let targets = ["meddler", "random_calls", "random_programs", "ourselves"]
+        let targets = ["meddler", "random_calls", "random_programs", "ourselves", "readers"]
             .into_iter()
             .chain([EVERY_BYTE.name, LINK_AUDIT.name])
             .chain(PROPERTIES);
@@ -78,6 +81,7 @@ impl Fuzz {
                 "ourselves" => against_ourselves(cases.div_ceil(CASES_A_PAIR_OF_RUNS)),
                 "every_byte" => on_networks(&EVERY_BYTE, cases),
                 "link_audit" => on_networks(&LINK_AUDIT, cases),
+                "readers" => readers(cases.div_ceil(CASES_PER_FORGERY)),
                 _ => property(target, cases),
             };
             let shares = (0..shares).into_par_iter().map(share);
@@ -132,6 +136,16 @@ fn against_ourselves(seeds: u64) -> Result<u64> {
 
 fn checked_tidelock() -> PathBuf {
     root().join("target/fuzz/release/tidelock")
+}
+
+/// Forged runs, bundles, stores and images.
+fn readers(cases: u64) -> Result<u64> {
+    let originals = Originals::new(checked_tidelock());
+    let first = u64::from(fastrand::u32(..));
+    let problems: Vec<_> =
+        (first..first + cases).filter_map(|it| originals.attack(it).err()).collect();
+    ensure!(problems.is_empty(), "{}", problems.join("\n"));
+    Ok(cases)
 }
 
 fn in_guest(bench: Bench) -> Result<u64> {

@@ -3,40 +3,100 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use flate2::bufread::MultiGzDecoder;
 use serde::de::DeserializeOwned;
+use tidelock_untrusted::{Allowance, Metered, Sparse, budget, invalid};
 
 use crate::name::normalise;
+
+/// An image may well hold a large file of zeros, and we don't write images, so they can't be padded.
+const UNPACKED_FLOOR_BYTES: u64 = 1 << 30;
+const NAMES_FLOOR_BYTES: u64 = 16 << 20;
+/// What a name takes in a map, besides its own bytes.
+const BYTES_PER_NAME: u64 = 128;
+/// The most for a member's header, with its long name and its attributes.
+const MAX_HEADER_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Archive {
     file: File,
+    /// The size of the file as it was given to us, to which all limits are in proportion.
+    stored_bytes: u64,
     members: BTreeMap<PathBuf, Range<u64>>,
+}
+
+/// What reading an archive, and the archives in it, may take.
+pub(crate) struct Limits {
+    /// In temporary files.
+    pub unpacked: Allowance,
+    /// In memory.
+    names: Allowance,
+    /// The `tar` crate reads a header into memory, however long it is.
+    header: Allowance,
+}
+
+impl Limits {
+    fn new(stored_bytes: u64) -> Self {
+        let allow =
+            |floor, complaint| Allowance::new(budget::limit(floor, stored_bytes), complaint);
+        Self {
+            unpacked: allow(UNPACKED_FLOOR_BYTES, "it unpacks to far too much for its size"),
+            names: allow(NAMES_FLOOR_BYTES, "it has far too many names for its size"),
+            header: Allowance::new(0, "a member has a header of more than 1 MiB"),
+        }
+    }
+
+    pub fn keep_name(&self, name: &Path) -> io::Result<()> {
+        self.names.spend(name.as_os_str().len() as u64 + BYTES_PER_NAME)
+    }
+
+    pub fn tar<R: Read>(&self, reader: R) -> tar::Archive<Metered<'_, R>> {
+        tar::Archive::new(self.header.meter(reader))
+    }
+
+    /// The next member of an archive from [`Self::tar`]. The last must have been read or sought past.
+    pub fn next<T>(
+        &self,
+        members: &mut impl Iterator<Item = io::Result<T>>,
+    ) -> io::Result<Option<T>> {
+        self.header.reset(MAX_HEADER_BYTES);
+        let member = members.next().transpose();
+        self.header.reset(u64::MAX);
+        member
+    }
 }
 
 impl Archive {
     pub fn open(path: &Path) -> io::Result<Self> {
         let mut file = File::open(path)?;
+        let stored_bytes = budget::checked_length(&file)?;
+        let limits = Limits::new(stored_bytes);
         if Compression::of(&mut BufReader::new(&file))? != Compression::None {
             file.rewind()?;
-            let mut plain = tempfile::tempfile()?;
-            io::copy(&mut decompress(file)?, &mut plain)?;
+            let plain = tempfile::tempfile()?;
+            let mut writer = BufWriter::with_capacity(1 << 20, Sparse::new(&plain));
+            io::copy(&mut limits.unpacked.meter(decompress(file)?), &mut writer)?;
+            writer.flush()?;
+            drop(writer);
             file = plain;
         }
         file.rewind()?;
-        let (mut members, mut links) = (BTreeMap::new(), Vec::new());
-        for entry in tar::Archive::new(&file).entries_with_seek()? {
-            let entry = entry?;
+        let (mut members, mut links, mut tar) = (BTreeMap::new(), Vec::new(), limits.tar(&file));
+        let mut entries = tar.entries_with_seek()?;
+        while let Some(entry) = limits.next(&mut entries)? {
             let (path, start) = (normalise(&entry.path()?), entry.raw_file_position());
+            limits.keep_name(&path)?;
             if entry.header().entry_type().is_file() {
                 members.insert(path, start..start.saturating_add(entry.size()));
             } else if let (Some(target), Some(parent)) = (entry.link_name()?, path.parent()) {
-                links.push((normalise(&parent.join(target)), path));
+                let target = normalise(&parent.join(target));
+                limits.keep_name(&target)?;
+                links.push((target, path));
             }
         }
         // `docker save` stores a layer that it has stored before as a link.
@@ -45,7 +105,12 @@ impl Archive {
                 members.insert(path, bytes);
             }
         }
-        Ok(Self { file, members })
+        Ok(Self { file, stored_bytes, members })
+    }
+
+    /// For the archives in this one.
+    pub fn limits(&self) -> Limits {
+        Limits::new(self.stored_bytes)
     }
 
     pub fn contains(&self, name: &str) -> bool {
@@ -54,13 +119,23 @@ impl Archive {
 
     /// A member's bytes, decompressed if they are gzip or zstd.
     pub fn read(&self, name: &str) -> io::Result<Box<dyn Read + '_>> {
-        let bytes = self.members.get(&normalise(name.as_ref()));
-        let bytes = bytes.ok_or_else(|| invalid(format!("it has no member {name:?}")))?;
-        decompress(Part { file: &self.file, bytes: bytes.clone() })
+        decompress(Part { file: &self.file, bytes: self.place_of(name)? })
+    }
+
+    /// The same in memory, within the [`budget`].
+    pub fn read_whole(&self, name: &str) -> io::Result<Vec<u8>> {
+        let Range { start, end } = self.place_of(name)?;
+        let limit = budget::document_limit(self.stored_bytes.min(end - start));
+        budget::read_at_most(self.read(name)?, limit)
+    }
+
+    fn place_of(&self, name: &str) -> io::Result<Range<u64>> {
+        let bytes = self.members.get(&normalise(name.as_ref())).cloned();
+        bytes.ok_or_else(|| invalid(format!("it has no member {name:?}")))
     }
 
     pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
-        serde_json::from_reader(BufReader::new(self.read(name)?))
+        serde_json::from_slice(&self.read_whole(name)?)
             .map_err(|error| invalid(format!("{name}: {error}")))
     }
 }
@@ -107,8 +182,4 @@ fn decompress<'a>(reader: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
         Compression::Gzip => Box::new(MultiGzDecoder::new(reader)),
         Compression::Zstd => Box::new(zstd::Decoder::with_buffer(reader)?),
     })
-}
-
-pub(crate) fn invalid(problem: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, problem.into())
 }

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidelock_untrusted::{NewFile, budget, invalid};
 
-use crate::archive::{Archive, invalid};
+use crate::archive::Archive;
 use crate::{Contents, Error, Hash, Listing, Result, Source};
 
 /// The member that says what the file is, and holds the hash of the index.
@@ -54,12 +54,7 @@ impl Bundle {
         attachments: &BTreeMap<String, Vec<u8>>,
     ) -> Result<()> {
         let failed = Error::writing(path);
-        let folder = path.parent().filter(|folder| *folder != Path::new(""));
-        let file = tempfile::Builder::new()
-            .prefix(".tidelock-bundle-")
-            .permissions(PermissionsExt::from_mode(0o666))
-            .tempfile_in(folder.unwrap_or(Path::new(".")))
-            .map_err(&failed)?;
+        let file = NewFile::create(path).map_err(&failed)?;
         let mut writer = Writer::new(BufWriter::new(file.as_file()));
         let hashes = attachments.iter().map(|(name, bytes)| (name.clone(), Hash::of(bytes)));
         let index = Index { attachments: hashes.collect(), listing: listing.clone() };
@@ -70,8 +65,8 @@ impl Bundle {
         for (hash, name) in listing.contents() {
             writer.content(&source.read(name, hash)?).map_err(&failed)?;
         }
-        writer.finish().and_then(|()| file.as_file().sync_all()).map_err(&failed)?;
-        file.persist_noclobber(path).map(drop).map_err(|refusal| failed(refusal.error))
+        writer.finish().map_err(&failed)?;
+        file.publish().map_err(failed)
     }
 
     pub fn open(path: &Path) -> Result<Self> {
@@ -114,10 +109,7 @@ impl Members {
 
 impl Contents for Members {
     fn read(&self, hash: Hash) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        let member = self.archive.read(&member_name(hash));
-        let read = member.and_then(|mut member| member.read_to_end(&mut bytes));
-        read.map(|_| bytes).map_err(Error::reading(&self.path))
+        self.archive.read_whole(&member_name(hash)).map_err(Error::reading(&self.path))
     }
 }
 
@@ -141,7 +133,7 @@ impl<W: Write> Writer<W> {
     fn content(&mut self, bytes: &[u8]) -> io::Result<()> {
         let hash = Hash::of(bytes);
         if self.stored.insert(hash) {
-            self.member(&member_name(hash), &zstd::encode_all(bytes, COMPRESSION_LEVEL)?)?;
+            self.member(&member_name(hash), &budget::pack(bytes, COMPRESSION_LEVEL)?)?;
         }
         Ok(())
     }

@@ -42,7 +42,7 @@ pub struct Source {
     base: Arc<dyn Tree>,
     /// By the guest's path, so that the deepest mount over a path is the last.
     mounts: BTreeMap<PathBuf, Folder>,
-    /// Folders whose entries are given: as they once were, or those below [`REVEALED`].
+    /// Folders whose entries are given: those below [`REVEALED`].
     given_entries: BTreeMap<Name, Fact>,
     times: Times,
 }
@@ -122,10 +122,10 @@ impl Source {
         self
     }
 
-    /// Lists a folder that has grown as it was before.
-    pub fn before(mut self, growth: Change) -> Self {
-        self.given_entries.insert(growth.path, growth.before);
-        self
+    /// What `listing` recorded and nothing else, with the bytes of its files taken from this source.
+    pub fn confined_to(self, listing: &Listing) -> Self {
+        let paths = listing.contents().into_iter().map(|(hash, path)| (hash, path.clone()));
+        Self::recorded(listing.clone(), Listed { source: self, paths: paths.collect() })
     }
 
     /// The bytes of a file, provided that they are still the ones that a listing names.
@@ -178,6 +178,18 @@ impl Source {
             entries.extend(child.fact.kind().map(|kind| (name.into(), kind)));
         }
         Ok(entries)
+    }
+}
+
+/// The files of a source that a listing names.
+struct Listed {
+    source: Source,
+    paths: BTreeMap<Hash, Name>,
+}
+
+impl Contents for Listed {
+    fn read(&self, hash: Hash) -> Result<Vec<u8>> {
+        self.source.read(self.paths.get(&hash).ok_or(Error::Damaged(hash))?, hash)
     }
 }
 

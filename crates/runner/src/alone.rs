@@ -30,7 +30,7 @@ pub struct Original {
 
 pub enum Kept {
     Folder(Run),
-    /// It has no trace.
+    /// It has no trace, or none that this version can read.
     Bundle(Manifest),
 }
 
@@ -70,7 +70,7 @@ impl<'a> Alone<'a> {
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
         let host =
             host.ok_or(tidelock_trace::Error::Unknown { kind: "host", name: name.into() })?;
-        let arrivals = Arrivals::find(original.manifest().digest, host);
+        let arrivals = Arrivals::find(original.manifest(), host);
         Ok(Self { original, host, table, options, arrivals })
     }
 
@@ -99,7 +99,7 @@ impl<'a> Alone<'a> {
     /// Finds the packets that reach the host, unless the cache has them.
     pub fn capture(&mut self, watch: &mut Watch) -> Result<()> {
         if self.arrivals.is_none() {
-            let mut capture = Capture::create(self.original.manifest().digest, self.host)?;
+            let mut capture = Capture::create(self.original.manifest(), self.host)?;
             match self.trace_with_payloads() {
                 Some(run) => capture.add_from(run, self.host)?,
                 None => self.capture_by_running(&mut capture, watch)?,

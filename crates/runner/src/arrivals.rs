@@ -1,20 +1,22 @@
 //! The packets that reach one host, kept in the user's cache. A run folder never changes once it
-//! is written, and a run's digest says what its packets were, so that is the key.
+//! is written, and its manifest says what its packets were, so that is the key.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use tempfile::NamedTempFile;
 use tidelock_protocol::{Envelope, HostId, Instant, mailbox};
-use tidelock_trace::{Digest, Filter, Journey, Run};
+use tidelock_trace::{Digest, Filter, Journey, Manifest, Run};
+use tidelock_untrusted::Directory;
 
 use crate::{Error, Result};
 
 /// A capture that hasn't been used for this long goes when another is made.
 const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+const DRAFT_PREFIX: &str = ".tidelock-unfinished-";
 
 pub struct Arrivals(PathBuf);
 
@@ -33,13 +35,20 @@ fn cache_folders() -> impl Iterator<Item = PathBuf> {
     cache.map(|cache| cache.join("tidelock/arrivals")).into_iter().chain([fallback])
 }
 
-fn file_name(run: Digest, host: HostId) -> String {
-    format!("{run}-{}.zst", host.0)
+/// Anybody can claim a run's digest for a forged run, but not its whole manifest.
+fn file_name(run: &Manifest, host: HostId) -> String {
+    format!("{}-{}.zst", Digest::of(&run.to_bytes()), host.0)
+}
+
+fn is_capture(name: &str) -> bool {
+    let digest = name.strip_suffix(".zst").and_then(|name| name.split_once('-'));
+    name.starts_with(DRAFT_PREFIX)
+        || digest.is_some_and(|it| Digest::try_from(it.0.to_owned()).is_ok())
 }
 
 impl Arrivals {
     /// A capture that is damaged counts as none.
-    pub fn find(run: Digest, host: HostId) -> Option<Self> {
+    pub fn find(run: &Manifest, host: HostId) -> Option<Self> {
         let mut candidates = cache_folders().map(|folder| Self(folder.join(file_name(run, host))));
         let is_whole =
             |it: &Self| it.open().and_then(|mut all| io::copy(&mut all, &mut io::sink())).is_ok();
@@ -55,11 +64,12 @@ impl Arrivals {
 }
 
 impl Capture {
-    pub fn create(run: Digest, host: HostId) -> Result<Self> {
+    pub fn create(run: &Manifest, host: HostId) -> Result<Self> {
         let create = |folder: PathBuf| {
             fs::create_dir_all(&folder)?;
-            forget_old(&folder)?;
-            let mut packer = zstd::Encoder::new(NamedTempFile::new_in(&folder)?, 1)?;
+            forget_old(&Directory::open(&folder)?)?;
+            let mut packer =
+                zstd::Encoder::new(NamedTempFile::with_prefix_in(DRAFT_PREFIX, &folder)?, 1)?;
             packer.include_checksum(true)?;
             Ok(Self { packer, path: folder.join(file_name(run, host)) })
         };
@@ -108,11 +118,10 @@ impl Capture {
     }
 }
 
-fn forget_old(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)?.flatten() {
-        let age = entry.metadata().and_then(|it| it.modified()).map(|then| then.elapsed());
-        if matches!(age, Ok(Ok(age)) if age > KEPT_FOR) {
-            let _another_was_quicker = fs::remove_file(entry.path());
+fn forget_old(folder: &Directory) -> io::Result<()> {
+    for entry in folder.entries()? {
+        if is_capture(&entry.name) && entry.modified.elapsed().is_ok_and(|age| age > KEPT_FOR) {
+            let _another_was_quicker = folder.remove_file(&entry.name);
         }
     }
     Ok(())

@@ -55,6 +55,11 @@ impl Recipe {
         Self::read(run.manifest(), &|name| Ok(run.attachment(name)?))
     }
 
+    /// For a run whose trace may be in a form that this version can't read.
+    pub fn in_folder(folder: &Path, manifest: &Manifest) -> Result<Self> {
+        Self::read(manifest, &|name| Ok(manifest.attachment(folder, name)?))
+    }
+
     /// `attachment` reads what the run has under a name.
     pub(crate) fn read(
         manifest: &Manifest,

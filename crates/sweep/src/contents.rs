@@ -16,7 +16,7 @@ fn key(hash: Hash) -> String {
 
 pub async fn put(store: &Store, bytes: &[u8]) -> Result<()> {
     let (key, bytes) = (key(Hash::of(bytes)), bytes.to_vec());
-    let packed = blocking(move || zstd::encode_all(&*bytes, 1)).await;
+    let packed = blocking(move || budget::pack(&bytes, 1)).await;
     store.put(&key, packed.expect("it is all in memory").into()).await
 }
 
@@ -56,5 +56,6 @@ async fn get_checked(store: &Store, hash: Hash) -> Result<Vec<u8>> {
 
 fn unpacking(packed: &[u8]) -> impl Read {
     let decoder: io::Result<_> = budget::decoder(packed);
-    decoder.expect("making a decoder takes only memory")
+    let limit = budget::document_limit(packed.len() as u64);
+    decoder.expect("making a decoder takes only memory").take(limit)
 }

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anstyle::{AnsiColor, Style};
+use tidelock_untrusted::Escaped;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -48,8 +49,9 @@ impl Error {
         const ERROR: Style = AnsiColor::Red.on_default().bold();
         const HELP: Style = AnsiColor::Cyan.on_default().bold();
         if self.exit != Exit::Passed {
-            let help = self.help.map(|help| format!("  {HELP}help:{HELP:#} {help}\n"));
-            let (message, help) = (self.message, help.unwrap_or_default());
+            let help =
+                self.help.map(|help| format!("  {HELP}help:{HELP:#} {}\n", Escaped::message(help)));
+            let (message, help) = (Escaped::lines(self.message), help.unwrap_or_default());
             // With stderr gone, the exit status is all that can be said.
             write!(anstream::stderr(), "{ERROR}error:{ERROR:#} {message}\n{help}").ok();
         }

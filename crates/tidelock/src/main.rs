@@ -14,6 +14,7 @@ mod provenance;
 mod sweeping;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{Parser, Subcommand};
 
@@ -37,8 +38,12 @@ Exit status:
   3  stopped by a named error, such as UnsupportedSyscall
   4  no result: this machine failed, or we gave up";
 
+/// The release with the hash of its sources, which is what a store demands, and the commit.
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (commit {})", tidelock_runner::VERSION, env!("COMMIT")));
+
 #[derive(Parser)]
-#[command(version = tidelock_runner::VERSION, about, after_help = AFTER_HELP, max_term_width = 100)]
+#[command(version = VERSION.as_str(), about, after_help = AFTER_HELP, max_term_width = 100)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -5,10 +5,11 @@ use std::path::Path;
 use tidelock_inputs::{Change, Source};
 use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_of};
 use tidelock_trace::{Durability, Manifest, Run};
+use tidelock_untrusted::parent_of;
 
 use crate::attempt::{self, Computing};
 use crate::error::{Error, Exit, Result};
-use crate::output::{folder_of, note};
+use crate::output::note;
 use crate::provenance;
 
 /// A run's folder or a bundle, if it can be run again here.
@@ -17,18 +18,20 @@ pub fn open(path: &Path) -> Result<Original> {
         let Bundled { manifest, recipe, source } = Bundled::open(path)?;
         Original { recipe, source, kept: Kept::Bundle(manifest) }
     } else {
-        let run = Run::open(path)?;
-        let recipe = Recipe::of(&run)?;
-        Original {
-            source: provenance::source(run.manifest(), &recipe)?,
-            recipe,
-            kept: Kept::Folder(run),
-        }
+        let manifest = Manifest::read(path)?;
+        let recipe = Recipe::in_folder(path, &manifest)?;
+        let source = provenance::source(&manifest, &recipe)?;
+        let kept = match Run::open(path) {
+            Err(_) if manifest.version != VERSION => Kept::Bundle(manifest),
+            run => Kept::Folder(run?),
+        };
+        Original { source, recipe, kept }
     };
     let version = &original.manifest().version;
     if version != VERSION {
-        let problem = format!("Tidelock {version} made this run, and this is {VERSION}");
-        return Err(Error::new(Exit::BadInput, problem).help("replay it with that version"));
+        note(format_args!(
+            "note: Tidelock {version} made this run, and this is {VERSION}, so the digest may not hold"
+        ));
     }
     Ok(original)
 }
@@ -58,8 +61,9 @@ pub fn require_recorded(manifest: &Manifest, wanted: Option<&str>) -> Result<()>
     }
 }
 
-/// This machine's files, if they are still what the run saw. A folder may have gained names that
-/// no guest asked for: Python lists its script's folder, where logs and reports tend to be put.
+/// The files that the run lists, if this machine still has them, and no others: its scenario may be
+/// a stranger's. A folder may have gained names that no guest asked for: Python lists its script's
+/// folder, where logs and reports tend to be put.
 pub fn unchanged_source(recipe: &Recipe) -> Result<Source> {
     let help = "restore it, or replay a bundle that was made before the change";
     let source = source_of(&recipe.scenario).map_err(|error| Error::from(error).help(help))?;
@@ -68,7 +72,7 @@ pub fn unchanged_source(recipe: &Recipe) -> Result<Source> {
         for growth in &changes {
             note(format_args!("note: {growth}, which guests won't see"));
         }
-        return Ok(changes.into_iter().fold(source, Source::before));
+        return Ok(source.confined_to(&recipe.inputs));
     }
     let listed: String = changes.iter().take(20).map(|change| format!("\n  {change}")).collect();
     Err(Error::new(Exit::BadInput, format_args!("an input has changed:{listed}")).help(help))
@@ -78,5 +82,5 @@ pub fn unchanged_source(recipe: &Recipe) -> Result<Source> {
 pub fn scratch_folder(original: &Path) -> Result<tempfile::TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(".tidelock-");
-    Ok(builder.tempdir_in(folder_of(original)).or_else(|_| builder.tempdir())?)
+    Ok(builder.tempdir_in(parent_of(original)).or_else(|_| builder.tempdir())?)
 }

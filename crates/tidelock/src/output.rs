@@ -1,21 +1,38 @@
-//! Where a command's data goes.
+//! Where a command's data goes. All text passes through here, and any of it may be a guest's or a
+//! stranger's, so it is escaped.
 
 use std::fmt::Display;
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::fs::File;
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
+
+use tidelock_untrusted::{Escaped, Escaping, NewFile, create_directories, parent_of};
 
 use crate::error::{Error, Exit, Result};
 
-/// Gives `write` a buffer for the file at `path`; for stdout if there is none, or it is `-`.
-pub fn write_to(
-    path: Option<&Path>,
-    write: impl FnOnce(&mut dyn Write) -> Result<()>,
-) -> Result<()> {
-    let sink: Box<dyn Write> = match path.filter(|&path| path != "-") {
-        None => Box::new(io::stdout().lock()),
-        Some(path) => Box::new(File::create(path).map_err(|error| cannot_create(path, &error))?),
-    };
+/// Gives `write` a buffer for text that goes to stdout.
+pub fn print(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    buffered(Escaping(io::stdout().lock()), write)
+}
+
+/// Gives `write` a buffer for a new file at `path`, which appears only if all goes well. `-` is
+/// stdout. A pipe or a device such as `/dev/null` holds nothing to lose, so it may exist.
+pub fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    let failed = |error| cannot_create(path, &error);
+    let kind = path.metadata().map(|metadata| metadata.file_type());
+    if path == "-" {
+        buffered(io::stdout().lock(), write)
+    } else if kind.is_ok_and(|kind| kind.is_fifo() || kind.is_char_device()) {
+        buffered(File::options().write(true).open(path).map_err(failed)?, write)
+    } else {
+        let file = NewFile::create(path).map_err(failed)?;
+        buffered(file.as_file(), write)?;
+        file.publish().map_err(failed)
+    }
+}
+
+fn buffered(sink: impl Write, write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let mut out = BufWriter::with_capacity(64 << 10, sink);
     write(&mut out)?;
     Ok(out.flush()?)
@@ -26,31 +43,29 @@ pub fn require_vacant(out: &Path) -> Result<()> {
     if out.symlink_metadata().is_ok() {
         return Err(tidelock_trace::Error::Exists(out.into()).into());
     }
-    let folder = folder_of(out);
-    let tried = fs::create_dir_all(folder).and_then(|()| tempfile::tempfile_in(folder));
+    let folder = parent_of(out);
+    let tried = create_directories(folder).and_then(|()| tempfile::tempfile_in(folder));
     tried.map(drop).map_err(|error| cannot_create(out, &error))
 }
 
-pub fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref())
-}
-
 fn cannot_create(path: &Path, error: &io::Error) -> Error {
-    use io::ErrorKind::{QuotaExceeded, StorageFull};
-    let is_full = matches!(error.kind(), StorageFull | QuotaExceeded);
+    if error.kind() == ErrorKind::AlreadyExists && path.symlink_metadata().is_ok() {
+        return tidelock_trace::Error::Exists(path.into()).into();
+    }
+    let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
     let exit = if is_full { Exit::NoResult } else { Exit::BadInput };
     Error::new(exit, format_args!("can't create {}: {error}", path.display()))
 }
 
 /// Prints a command's answer. The exit status still tells it if nobody is reading.
 pub fn conclude(exit: Exit, text: impl Display) -> Result<Exit> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+    match writeln!(io::stdout(), "{}", Escaped::lines(text)) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(exit),
     }
 }
 
-/// A line for stderr. With that gone, the exit status is all that can be said.
+/// A message for stderr. With that gone, the exit status is all that can be said.
 pub fn note(text: impl Display) {
-    writeln!(io::stderr(), "{text}").ok();
+    writeln!(io::stderr(), "{}", Escaped::message(text)).ok();
 }

@@ -29,7 +29,8 @@ fn show_activities(profile: &Profile, wall: Duration) {
     ];
     let shared_out = on_workers.map(|(what, time)| (what, time / profile.workers as u32));
     let around = ("preparing, checking and storing", wall.saturating_sub(profile.simulating));
-    note(format_args!("\nwall time, on {} worker(s):", profile.workers));
+    note("");
+    note(format_args!("wall time, on {} worker(s):", profile.workers));
     for (what, time) in shared_out.into_iter().chain([around]) {
         let percent = 100.0 * time.div_duration_f64(wall);
         note(format_args!("{:9.2} s {percent:4.0}%  {what}", time.as_secs_f64()));
@@ -39,7 +40,8 @@ fn show_activities(profile: &Profile, wall: Duration) {
 fn show_hosts(finished: &Finished, profile: &Profile) {
     let mut hosts: Vec<_> = profile.hosts.iter().zip(&finished.manifest.hosts).collect();
     hosts.sort_by_key(|(times, _)| Reverse(times.iter().sum::<Duration>()));
-    note("\nprocessor seconds of the busiest hosts:");
+    note("");
+    note("processor seconds of the busiest hosts:");
     note("      all  programs    kernel      real switching");
     for (times, host) in hosts.into_iter().take(HOSTS_LISTED) {
         let cells = [times.iter().sum()].into_iter().chain(*times);

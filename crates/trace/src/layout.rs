@@ -22,8 +22,14 @@ pub(crate) const TALKS: &str = "trace/talks.zst";
 pub(crate) const WORLD: &str = "trace/world.zst";
 pub const ATTACHMENTS: &str = "trace/attachments";
 
-/// A bound on what a reader unpacks at once.
-pub(crate) const MAX_UNPACKED_BYTES: usize = 1 << 30;
+/// What all hosts' unfinished blocks may take together, short of the least size of a block.
+const BUFFER_BYTES: usize = 64 << 20;
+
+/// The size up to which a host's records are gathered into one block. A reader, who may hold a block
+/// of every host, accepts a larger one only within the [budget](tidelock_untrusted::budget).
+pub(crate) fn block_bytes(hosts: usize) -> usize {
+    (BUFFER_BYTES / hosts.max(1)).clamp(4 << 10, 128 << 10)
+}
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]

@@ -13,6 +13,7 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
+use tidelock_untrusted::Directory;
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::Context;
@@ -130,14 +131,24 @@ impl Manifest {
     }
 
     pub fn read(folder: &Path) -> Result<Self> {
-        let path = folder.join(MANIFEST);
-        match fs::read(&path) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
-            {
-                Err(Error::NotARun(folder.into()))
-            }
-            read => Self::from_bytes(&read.trying_to("read", &path)?),
+        let bytes = read_beneath(folder, MANIFEST)?;
+        Self::from_bytes(&bytes.ok_or_else(|| Error::NotARun(folder.into()))?)
+    }
+
+    /// What was given to [`crate::Draft::attach`], from the run in `folder`.
+    pub fn attachment(&self, folder: &Path, name: &str) -> Result<Vec<u8>> {
+        self.read_file(folder, &format!("{}/{name}", layout::ATTACHMENTS))
+    }
+
+    /// One of the files that it lists, checked.
+    pub(crate) fn read_file(&self, folder: &Path, name: &str) -> Result<Vec<u8>> {
+        let Some(Stored::File { blake3, .. }) = self.files.get(name) else {
+            return Err(Error::Unknown { kind: "file", name: name.into() });
+        };
+        match read_beneath(folder, name)? {
+            Some(bytes) if Digest::of(&bytes) == *blake3 => Ok(bytes),
+            Some(_) => Err(Error::damaged(name, "it doesn't match its checksum")),
+            None => Err(Error::damaged(name, "it is missing")),
         }
     }
 
@@ -168,6 +179,9 @@ impl Manifest {
         if let Some((path, _)) = manifest.files.iter().find(leads_out) {
             return Err(damaged(&format_args!("{path:?} leads out of the folder")));
         }
+        if manifest.hosts.iter().any(|host| host.name.contains(char::is_control)) {
+            return Err(damaged(&"a host's name has a control character"));
+        }
         if manifest.digest != Digest::of_run(&manifest.hosts) {
             return Err(damaged(&"the run's digest isn't that of its hosts"));
         }
@@ -180,6 +194,18 @@ impl Manifest {
         let end = seal(&bytes);
         bytes.extend_from_slice(end.as_bytes());
         bytes
+    }
+}
+
+/// `None` if there is no such file.
+fn read_beneath(folder: &Path, name: &str) -> Result<Option<Vec<u8>>> {
+    match Directory::open(folder).and_then(|folder| folder.read(name)) {
+        Ok(bytes) => Ok(Some(bytes)),
+        Err(error) => match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(None),
+            ErrorKind::InvalidData => Err(Error::damaged(name, error)),
+            _ => Err(error).trying_to("read", &folder.join(name)),
+        },
     }
 }
 

@@ -11,8 +11,8 @@ use std::os::unix::fs::MetadataExt;
 
 use crate::invalid;
 
-/// What a document (a manifest, an index, a table) may take, however small its input is.
-pub const DOCUMENT_FLOOR_BYTES: u64 = 8 << 20;
+/// What a document (a manifest, a table, a guest's file) may take, however small its input is.
+const DOCUMENT_FLOOR_BYTES: u64 = 1 << 20;
 const MAX_RATIO: u64 = 128;
 /// RFC 8878, section 3.1.2.
 const SKIPPABLE_FRAME_MAGIC: u32 = 0x184d_2a50;

@@ -4,21 +4,23 @@
 //! | rule | mechanism |
 //! |---|---|
 //! | no link is followed, and no device or pipe is opened | [`Directory`] |
-//! | memory is in proportion to the size of the input | [`budget`] |
+//! | memory is in proportion to the size of the input | [`budget`], [`Allowance`] |
 //! | holes stay holes | [`Sparse`] |
 //! | text can't command a terminal, or forge a line | [`Escaped`] |
 //! | nothing is overwritten | [`NewFile`] |
 
+mod allowance;
 pub mod budget;
 mod directory;
 mod new_file;
 mod sparse;
 mod text;
 
+pub use allowance::{Allowance, Metered};
 pub use directory::{Directory, Entry};
 pub use new_file::{NewFile, create_directories, parent_of};
 pub use sparse::{Sparse, copy_sparse};
-pub use text::Escaped;
+pub use text::{Escaped, Escaping};
 
 use std::io;
 

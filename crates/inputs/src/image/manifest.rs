@@ -3,8 +3,9 @@
 use std::io;
 
 use serde::Deserialize;
+use tidelock_untrusted::invalid;
 
-use crate::archive::{Archive, invalid};
+use crate::archive::Archive;
 
 const DOCKER_MANIFEST: &str = "manifest.json";
 const OCI_INDEX: &str = "index.json";

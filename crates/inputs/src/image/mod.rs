@@ -14,8 +14,9 @@ use std::path::{Component, Path, PathBuf};
 
 use tar::EntryType;
 use tidelock_protocol::lower::Question;
+use tidelock_untrusted::{Sparse, invalid};
 
-use crate::archive::{Archive, Part, invalid};
+use crate::archive::{Archive, Limits, Part};
 use crate::name::{MOST_LINKS, normalise};
 use crate::source::{Found, Tree};
 use crate::{Error, Fact, Name, Result};
@@ -47,14 +48,12 @@ impl Image {
     pub fn open(path: &Path) -> Result<Self> {
         let unpack = || {
             let (archive, bytes) = (Archive::open(path)?, tempfile::tempfile()?);
-            let output = BufWriter::with_capacity(1 << 20, &bytes);
-            let mut unpacker = Unpacker { nodes: Nodes::default(), output, length: 0, layer: 0 };
+            let (output, limits) =
+                (BufWriter::with_capacity(1 << 20, Sparse::new(&bytes)), &archive.limits());
+            let mut unpacker =
+                Unpacker { nodes: Nodes::default(), output, limits, length: 0, layer: 0 };
             for name in manifest::layers(&archive)? {
-                let mut layer = tar::Archive::new(archive.read(&name)?);
-                layer.entries()?.try_for_each(|entry| unpacker.apply(entry?))?;
-                // A compressed layer's checksum comes last.
-                io::copy(&mut layer.into_inner(), &mut io::sink())?;
-                unpacker.layer += 1;
+                unpacker.apply_layer(archive.read(&name)?)?;
             }
             let nodes = unpacker.finish()?;
             Ok(Self { path: path.to_owned(), nodes, bytes })
@@ -130,36 +129,62 @@ impl Nodes {
 
 struct Unpacker<'a> {
     nodes: Nodes,
-    output: BufWriter<&'a File>,
+    output: BufWriter<Sparse<'a>>,
+    limits: &'a Limits,
     length: u64,
     layer: usize,
 }
 
 impl Unpacker<'_> {
-    fn apply(&mut self, mut entry: tar::Entry<impl Read>) -> io::Result<()> {
+    fn apply_layer(&mut self, layer: impl Read) -> io::Result<()> {
+        let limits = self.limits;
+        let mut layer = limits.tar(limits.unpacked.meter(layer));
+        let mut entries = layer.entries()?;
+        while let Some(mut entry) = limits.next(&mut entries)? {
+            if entry.header().entry_type().is_gnu_sparse() {
+                // Its holes are not read from the layer.
+                limits.unpacked.spend(entry.size())?;
+            }
+            self.apply(&mut entry)?;
+            io::copy(&mut entry, &mut io::sink())?;
+        }
+        // A compressed layer's checksum comes last.
+        io::copy(&mut layer.into_inner(), &mut io::sink())?;
+        self.layer += 1;
+        Ok(())
+    }
+
+    fn apply(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<()> {
         let path = self.nodes.resolve(&entry.path()?)?;
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(()) };
         let layer = self.layer;
-        parent.ancestors().for_each(|folder| self.make_folder(folder));
+        parent.ancestors().try_for_each(|folder| self.make_folder(folder))?;
         if let Some(hidden) = name.as_bytes().strip_prefix(WHITEOUT) {
             let hidden = if name.as_bytes() == OPAQUE { b"" } else { hidden };
             let hidden = parent.join(Name::from(hidden).as_path());
             self.nodes.remove(&hidden, |node| node.layer < layer);
         } else if entry.header().entry_type().is_dir() {
-            self.make_folder(&path);
+            self.make_folder(&path)?;
         } else {
-            let node = self.leaf(&mut entry)?;
+            let node = self.leaf(entry)?;
+            self.limits.keep_name(&path)?;
+            if let Some(Node { fact: Fact::Symlink(target), .. }) = &node {
+                self.limits.keep_name(target.as_path())?;
+            }
             self.nodes.remove(&path, |_| true);
             self.nodes.0.extend(node.map(|node| (path, Node { layer, ..node })));
         }
         Ok(())
     }
 
-    fn make_folder(&mut self, path: &Path) {
+    fn make_folder(&mut self, path: &Path) -> io::Result<()> {
         if path.parent().is_some() {
             let node = Node { fact: Fact::Directory, bytes: 0..0, layer: self.layer };
-            self.nodes.0.insert(path.to_owned(), node);
+            if self.nodes.0.insert(path.to_owned(), node).is_none() {
+                self.limits.keep_name(path)?;
+            }
         }
+        Ok(())
     }
 
     /// `None` for a device or a pipe.

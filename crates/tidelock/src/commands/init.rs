@@ -1,8 +1,7 @@
-use std::fs;
 use std::path::PathBuf;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::note;
+use crate::output::{note, require_vacant, write_file};
 
 const SCENARIO: &str = include_str!("init.yaml");
 
@@ -25,15 +24,14 @@ impl Init {
             let problem = format_args!("{shown} exists already");
             return Err(Error::new(Exit::BadInput, problem).help("name another folder"));
         }
-        let write = || {
-            fs::create_dir_all(&self.folder)?;
-            let schema = format!("{:#}\n", tidelock_scenario::json_schema());
-            fs::write(self.folder.join("tidelock.schema.json"), schema)?;
-            fs::write(&path, SCENARIO)
-        };
-        write().map_err(|error| {
-            Error::new(Exit::BadInput, format_args!("can't write {shown}: {error}"))
-        })?;
+        require_vacant(&path)?;
+        let schema = self.folder.join("tidelock.schema.json");
+        if schema.symlink_metadata().is_err() {
+            write_file(&schema, |out| {
+                Ok(writeln!(out, "{:#}", tidelock_scenario::json_schema())?)
+            })?;
+        }
+        write_file(&path, |out| Ok(out.write_all(SCENARIO.as_bytes())?))?;
         note(format_args!(
             "wrote {shown}. Try it, and then put your own programs in:\n  \
              tidelock run {shown} --out first.run\n  \

@@ -1,7 +1,8 @@
 use std::path::PathBuf;
 
+use tidelock_inputs::Error::Unrecorded;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Original};
+use tidelock_runner::{Attempt, Error, Original};
 use tidelock_trace::{Durability, Run};
 
 use crate::attempt::{self, Computing};
@@ -14,7 +15,7 @@ use crate::output::{conclude, note, require_vacant};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Exits with 0 if the two are identical, even if both failed; with 1 if they differ; and with 2 if
-a file that the run read has changed.
+a file that the run read has changed. Another build than the one that made the run tries too.
 
 Examples:
   tidelock replay run41 --workers 1
@@ -77,7 +78,17 @@ impl Replay {
             }
         };
         let attempt = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?;
-        let finished = attempt::run(attempt, &out, self.computing.options(durability))?;
+        let ended = attempt::watched(attempt.resolved().world().stop_time(), |watch| {
+            Ok(attempt.run(&out, self.computing.options(durability), watch))
+        });
+        let finished = match ended? {
+            Err(Error::Input(Unrecorded { path, .. })) => {
+                let text =
+                    format_args!("different: a guest looked at {path}, which the run doesn't list");
+                return conclude(Exit::Failed, text);
+            }
+            finished => finished?,
+        };
         attempt::summarise(&finished);
 
         let (first, second) = (original.manifest().digest, finished.manifest.digest);
@@ -96,9 +107,11 @@ impl Replay {
             return conclude(Exit::Passed, format_args!("identical: digest {first}"));
         }
         if let Some(original) = original.trace() {
-            tidelock_trace::diff(original, &Run::open(&out)?, signature)?
-                .into_iter()
-                .for_each(note);
+            match tidelock_trace::diff(original, &Run::open(&out)?, signature) {
+                Ok(difference) => difference.into_iter().for_each(note),
+                // Another build may have written records that this one can't decode.
+                Err(error) => note(format_args!("note: can't say where they differ: {error}")),
+            }
         }
         conclude(Exit::Failed, format_args!("different: digest {first}, and now {second}"))
     }

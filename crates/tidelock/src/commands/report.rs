@@ -19,16 +19,15 @@ pub struct Report {
     /// A run's folder, or a sweep's store
     #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
-    /// Where to write it; - is stdout
+    /// The file to make, which must not exist; - is stdout
     #[arg(long, value_name = "FILE.html")]
     out: PathBuf,
 }
 
 impl Report {
     pub fn execute(self) -> Result<Exit> {
-        let write = |page: String| {
-            output::write_to(Some(&self.out), |out| Ok(out.write_all(page.as_bytes())?))
-        };
+        let write =
+            |page: String| output::write_file(&self.out, |out| Ok(out.write_all(page.as_bytes())?));
         match self.path.to_str().filter(|location| Store::is_at(location)) {
             Some(location) => with_sweep(location, async |sweep| {
                 write(sweep_page(&sweep).await?)?;

@@ -1,7 +1,7 @@
 use tidelock_sweep::{Scrutiny, State};
 
 use crate::error::{Exit, Result};
-use crate::output::{note, write_to};
+use crate::output::{note, print};
 use crate::sweeping::{findings, with_sweep};
 
 /// Print a line for each seed of a sweep
@@ -28,7 +28,7 @@ impl Results {
         let (survey, store) = with_sweep(&self.store, async |sweep| {
             Ok((sweep.survey(None, Scrutiny::Quick).await?, sweep.store))
         })?;
-        write_to(None, |out| {
+        print(|out| {
             for (seed, history) in &survey {
                 match history.state() {
                     State::Finished(_) if self.json => {

@@ -167,7 +167,12 @@ fn write_to(
     path: Option<&Path>,
     show: impl FnOnce(&mut dyn Write) -> tidelock_trace::Result<()>,
 ) -> Result<Exit> {
-    output::write_to(path, |out| Ok(show(out)?)).map(|()| Exit::Passed)
+    let write = |out: &mut dyn Write| Ok(show(out)?);
+    match path {
+        Some(path) => output::write_file(path, write)?,
+        None => output::print(write)?,
+    }
+    Ok(Exit::Passed)
 }
 
 impl Part {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use indicatif::ProgressBar;
 use tidelock_sweep::{Audit, Store};
 use tidelock_trace::Verification;
+use tidelock_untrusted::Escaped;
 
 use crate::error::{Exit, Result};
 use crate::output;
@@ -63,9 +64,9 @@ fn verify_run(folder: &Path) -> Result<Exit> {
     report_problems(folder.display(), &problems)
 }
 
-fn report_problems(what: impl Display, problems: &[impl ToString]) -> Result<Exit> {
+fn report_problems(what: impl Display, problems: &[impl Display]) -> Result<Exit> {
     let mut lines = vec![format!("{what} failed verification:")];
-    lines.extend(problems.iter().take(LISTED_PROBLEMS).map(ToString::to_string));
+    lines.extend(problems.iter().take(LISTED_PROBLEMS).map(|it| Escaped::field(it).to_string()));
     if problems.len() > LISTED_PROBLEMS {
         lines.push(format!("and {} more", problems.len() - LISTED_PROBLEMS));
     }

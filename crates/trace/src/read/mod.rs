@@ -6,12 +6,11 @@ mod journeys;
 mod merge;
 mod streams;
 
-use std::fs;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
+use tidelock_untrusted::budget;
 use zerocopy::FromBytes;
 
 pub use self::cursor::{Cursor, Entry};
@@ -19,9 +18,8 @@ pub use self::filter::{Connection, Endpoint, Filter};
 pub use self::journeys::Journey;
 use self::merge::Merged;
 pub use self::streams::Streams;
-use crate::error::Context;
 use crate::layout::{self, Block};
-use crate::{Digest, Error, Manifest, Result, Stored};
+use crate::{Error, Manifest, Result};
 
 pub struct Run {
     folder: PathBuf,
@@ -34,7 +32,7 @@ impl Run {
     pub fn open(folder: &Path) -> Result<Self> {
         let manifest = Manifest::read(folder)?;
         let world = read_world(folder, &manifest)?;
-        let index = read_checked(folder, &manifest, layout::INDEX)?;
+        let index = manifest.read_file(folder, layout::INDEX)?;
         let streams = Streams::open(folder, &index, &manifest.hosts, &manifest.files)?;
         Ok(Self { folder: folder.into(), manifest, world, streams })
     }
@@ -70,7 +68,7 @@ impl Run {
 
     /// What was given to [`crate::Draft::attach`].
     pub fn attachment(&self, name: &str) -> Result<Vec<u8>> {
-        read_checked(&self.folder, &self.manifest, &format!("{}/{name}", layout::ATTACHMENTS))
+        self.manifest.attachment(&self.folder, name)
     }
 
     pub fn attachment_names(&self) -> impl Iterator<Item = &str> {
@@ -107,27 +105,8 @@ impl Run {
     }
 }
 
-fn read_checked(folder: &Path, manifest: &Manifest, name: &str) -> Result<Vec<u8>> {
-    let Some(Stored::File { blake3, .. }) = manifest.files.get(name) else {
-        return Err(Error::Unknown { kind: "file", name: name.into() });
-    };
-    let path = folder.join(name);
-    if !path.is_file() {
-        return Err(Error::damaged(name, "it is missing"));
-    }
-    let bytes = fs::read(&path).trying_to("read", &path)?;
-    if Digest::of(&bytes) != *blake3 {
-        return Err(Error::damaged(name, "it doesn't match its checksum"));
-    }
-    Ok(bytes)
-}
-
 fn read_packed(folder: &Path, manifest: &Manifest, name: &str) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    zstd::Decoder::new(&read_checked(folder, manifest, name)?[..])
-        .and_then(|decoder| decoder.take(layout::MAX_UNPACKED_BYTES as u64).read_to_end(&mut bytes))
-        .map_err(|error| Error::damaged(name, error))?;
-    Ok(bytes)
+    budget::unpack(&manifest.read_file(folder, name)?).map_err(|error| Error::damaged(name, error))
 }
 
 fn read_world(folder: &Path, manifest: &Manifest) -> Result<Vec<u8>> {

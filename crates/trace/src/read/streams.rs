@@ -5,6 +5,7 @@ use std::fs::File;
 use std::path::Path;
 
 use tidelock_protocol::HostId;
+use tidelock_untrusted::{Directory, budget, invalid};
 use zerocopy::FromBytes;
 
 use super::Cursor;
@@ -26,10 +27,10 @@ impl Streams {
     ) -> Result<Self> {
         let damaged = || Error::damaged(layout::INDEX, "it doesn't describe the blocks");
         let mut index = vec![Vec::new(); hosts.len()];
-        let mut offset = 0;
+        let (mut offset, floor) = (0, layout::block_bytes(hosts.len()) as u64);
         for entry in entries.chunks(size_of::<Block>()) {
             let block = Block::read_from_bytes(entry).map_err(|_| damaged())?;
-            if block.packed_bytes.max(block.unpacked_bytes) as usize > layout::MAX_UNPACKED_BYTES {
+            if u64::from(block.unpacked_bytes) > budget::limit(floor, block.packed_bytes.into()) {
                 return Err(damaged());
             }
             index.get_mut(block.host.index()).ok_or_else(damaged)?.push((block, offset));
@@ -39,8 +40,12 @@ impl Streams {
         {
             return Err(damaged());
         }
-        let blocks = File::open(folder.join(layout::BLOCKS));
-        Ok(Self { blocks: blocks.map_err(|error| Error::damaged(layout::BLOCKS, error))?, index })
+        let open = || {
+            let blocks = Directory::open(folder)?.file(layout::BLOCKS)?;
+            let is_whole = budget::checked_length(&blocks)? >= offset;
+            if is_whole { Ok(blocks) } else { Err(invalid("it is cut short")) }
+        };
+        Ok(Self { blocks: open().map_err(|error| Error::damaged(layout::BLOCKS, error))?, index })
     }
 
     /// `name` is the host's, for errors.

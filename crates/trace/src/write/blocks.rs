@@ -8,10 +8,12 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
+use tidelock_untrusted::budget;
 use zerocopy::IntoBytes;
 use zstd::bulk::Compressor;
 use zstd::zstd_safe::CParameter;
 
+use super::written::Written;
 use crate::error::Context;
 use crate::layout::{self, Block};
 use crate::{Result, Stored};
@@ -20,6 +22,7 @@ const LEVEL: i32 = 1;
 
 pub(super) struct BlockFile {
     folder: PathBuf,
+    block_bytes: u64,
     files: Mutex<Files>,
 }
 
@@ -28,27 +31,34 @@ struct Files {
     index: BufWriter<File>,
     /// Of `blocks`, which is too big to read back.
     hasher: blake3::Hasher,
+    count: u64,
 }
 
 impl BlockFile {
-    pub fn create(folder: &Path) -> Result<Self> {
+    pub fn create(folder: &Path, block_bytes: usize) -> Result<Self> {
         let create = |name| {
             let path = folder.join(name);
             let file = File::create_new(&path).trying_to("create", &path);
             file.map(|file| BufWriter::with_capacity(128 << 10, file))
         };
         let (blocks, index) = (create(layout::BLOCKS)?, create(layout::INDEX)?);
-        let files = Mutex::new(Files { blocks, index, hasher: blake3::Hasher::new() });
-        Ok(Self { folder: folder.into(), files })
+        let files = Mutex::new(Files { blocks, index, hasher: blake3::Hasher::new(), count: 0 });
+        Ok(Self { folder: folder.into(), block_bytes: block_bytes as u64, files })
     }
 
     /// Fills in the sizes of `block`.
     pub fn add(&self, mut block: Block, records: &[u8]) -> Result<()> {
         let mut add = || {
-            let packed = compress(records)?;
+            let mut packed = compress(records)?;
+            packed.extend(budget::padding(
+                self.block_bytes,
+                packed.len() as u64,
+                records.len() as u64,
+            ));
             block.packed_bytes = packed.len() as u32;
             block.unpacked_bytes = records.len() as u32;
             let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
+            files.count += 1;
             files.hasher.update(&packed);
             files.blocks.write_all(&packed)?;
             files.index.write_all(block.as_bytes())
@@ -57,11 +67,13 @@ impl BlockFile {
     }
 
     /// Gives the checksums that are known already.
-    pub fn finish(self) -> Result<BTreeMap<String, Stored>> {
+    pub fn finish(self, written: &mut Written) -> Result<BTreeMap<String, Stored>> {
         let mut files = self.files.into_inner().unwrap_or_else(PoisonError::into_inner);
         let flushed = files.blocks.flush().and_then(|()| files.index.flush());
         flushed.trying_to("write the trace in", &self.folder)?;
         let (bytes, blake3) = (files.hasher.count(), files.hasher.finalize().into());
+        written.expect(self.folder.join(layout::BLOCKS), bytes);
+        written.expect(self.folder.join(layout::INDEX), files.count * size_of::<Block>() as u64);
         Ok([(layout::BLOCKS.into(), Stored::File { bytes, blake3 })].into())
     }
 }

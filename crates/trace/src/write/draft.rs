@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use tempfile::TempDir;
 use tidelock_protocol::Instant;
 
 use super::commit::{Durability, commit};
+use super::written::Written;
 use crate::error::Context;
 use crate::manifest::{self, HostDigest};
 use crate::{Counts, Digest, HostSummary, Manifest, Result, Stored, Verdict, layout};
@@ -19,6 +21,7 @@ pub struct Draft {
     pub(super) seed: u64,
     pub(super) digests: Vec<HostDigest>,
     pub(super) files: BTreeMap<String, Stored>,
+    pub(super) written: Mutex<Written>,
     /// By [`tidelock_protocol::HostId`].
     pub hosts: Vec<HostSummary>,
 }
@@ -63,12 +66,10 @@ impl Draft {
     /// Stores `bytes` for [`crate::Run::attachment`]. `name` may have slashes.
     pub fn attach(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let path = self.path().join(layout::ATTACHMENTS).join(name);
-        let write = || {
-            let parent = path.parent().filter(|_| layout::stays_below(name));
-            fs::create_dir_all(parent.ok_or(ErrorKind::InvalidFilename)?)?;
-            fs::write(&path, bytes)
-        };
-        write().trying_to("write", &path)
+        let parent = path.parent().filter(|_| layout::stays_below(name));
+        let made = parent.map_or(Err(ErrorKind::InvalidFilename.into()), fs::create_dir_all);
+        made.trying_to("write", &path)?;
+        self.written().write(path, bytes)
     }
 
     pub fn publish(self, publication: Publication) -> Result<Manifest> {
@@ -89,6 +90,8 @@ impl Draft {
             files: manifest::survey(self.folder.path(), &self.files)?,
             hosts: self.digests,
         };
+        let written = self.written.into_inner().unwrap_or_else(PoisonError::into_inner);
+        written.check(self.folder.path())?;
         commit(self.folder, &manifest, &self.destination, publication.durability)?;
         Ok(manifest)
     }
@@ -99,6 +102,10 @@ impl Draft {
         }
         let path = self.path().join(layout::STATS);
         let text = format!("{:#}\n", serde_json::Value::Object(stats));
-        fs::write(&path, text).trying_to("write", &path)
+        self.written().write(path, text.as_bytes())
+    }
+
+    fn written(&self) -> MutexGuard<'_, Written> {
+        self.written.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

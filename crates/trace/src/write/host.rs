@@ -7,6 +7,7 @@ use tidelock_protocol::{HostId, Instant};
 
 use super::blocks::BlockFile;
 use super::host_folder::HostFolder;
+use super::written::Written;
 use crate::digest::StreamHasher;
 use crate::layout::{self, Block};
 use crate::manifest::HostDigest;
@@ -61,11 +62,11 @@ impl HostWriter {
         Ok(())
     }
 
-    pub fn finish(mut self, blocks: &BlockFile) -> Result<(HostDigest, HostSummary)> {
+    pub fn finish(mut self, blocks: &BlockFile) -> Result<(HostDigest, (HostSummary, Written))> {
         self.stream.store(&self.pending, blocks)?;
         let Stream { name, hasher, summary, folder, .. } = *self.stream;
-        folder.finish(&summary)?;
-        Ok((HostDigest { name, digest: hasher.digest() }, summary))
+        let written = folder.finish(&summary)?;
+        Ok((HostDigest { name, digest: hasher.digest() }, (summary, written)))
     }
 }
 

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 use tidelock_protocol::record::{Event, FileKind, Stream};
 
+use super::written::Written;
 use crate::error::Context;
 use crate::layout::stays_below;
 use crate::{HostSummary, Result};
@@ -32,11 +33,13 @@ pub(super) struct HostFolder {
     /// The file that is being exported, and its length so far.
     exporting: Option<(PathBuf, u64)>,
     hole_bytes: u64,
+    written: Written,
 }
 
 impl HostFolder {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, exists: false, output: BTreeMap::new(), exporting: None, hole_bytes: 0 }
+        let (output, written) = Default::default();
+        Self { path, exists: false, output, exporting: None, hole_bytes: 0, written }
     }
 
     pub fn observe(&mut self, event: &Event<'_>, summary: &HostSummary) -> Result<()> {
@@ -65,18 +68,19 @@ impl HostFolder {
             let path = self.create()?.join(name);
             let file = File::options().create(true).append(true).open(&path);
             file.and_then(|mut file| file.write_all(&bytes)).trying_to("write", &path)?;
+            self.written.expect_more(path, bytes.len() as u64);
         }
         Ok(())
     }
 
     /// Gives silent processes their files too.
-    pub fn finish(mut self, summary: &HostSummary) -> Result<()> {
+    pub fn finish(mut self, summary: &HostSummary) -> Result<Written> {
         self.create()?;
         for process in &summary.processes {
             self.output_of(&process.label(), Stream::Stdout);
             self.output_of(&process.label(), Stream::Stderr);
         }
-        self.flush()
+        self.flush().map(|()| self.written)
     }
 
     fn output_of(&mut self, label: &str, stream: Stream) -> &mut Vec<u8> {
@@ -86,6 +90,7 @@ impl HostFolder {
     fn create(&mut self) -> Result<&Path> {
         if !std::mem::replace(&mut self.exists, true) {
             fs::create_dir(&self.path).trying_to("create", &self.path)?;
+            self.written.expect(self.path.clone(), 0);
         }
         Ok(&self.path)
     }
@@ -102,14 +107,19 @@ impl HostFolder {
             fs::create_dir_all(parent)?;
         }
         match kind {
-            FileKind::Directory => fs::create_dir(path),
+            FileKind::Directory => fs::create_dir(path)?,
             FileKind::Link => {
                 let target = as_text(bytes);
                 let target = target.trim_start_matches("./");
-                if stays_below(target) { symlink(target, path) } else { Ok(()) }
+                if !stays_below(target) {
+                    return Ok(());
+                }
+                symlink(target, path)?;
             }
-            FileKind::Regular => self.export_piece(path, mode, offset, bytes),
+            FileKind::Regular => return self.export_piece(path, mode, offset, bytes),
         }
+        self.written.expect(path.into(), 0);
+        Ok(())
     }
 
     fn export_piece(
@@ -132,7 +142,9 @@ impl HostFolder {
         if offset > length {
             file.set_len(offset)?;
         }
-        self.exporting = Some((path.into(), length.max(offset + bytes.len() as u64)));
+        let length = length.max(offset + bytes.len() as u64);
+        self.exporting = Some((path.into(), length));
+        self.written.expect(path.into(), length);
         file.write_all_at(bytes, offset)
     }
 }

@@ -11,6 +11,7 @@ mod commit;
 mod draft;
 mod host;
 mod host_folder;
+mod written;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,18 +21,17 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::World;
+use tidelock_untrusted::{budget, create_directories};
 use zerocopy::IntoBytes;
 
 use self::blocks::BlockFile;
 pub use self::commit::{Durability, commit};
 pub use self::draft::{Draft, Publication};
 use self::host::HostWriter;
+use self::written::Written;
 use crate::error::Context;
 use crate::manifest::HostDigest;
 use crate::{Error, HostSummary, Result, layout};
-
-/// What all hosts' unfinished blocks may take together, short of the least size of a block.
-const BUFFER_BYTES: usize = 64 << 20;
 
 pub struct Writer {
     folder: TempDir,
@@ -40,6 +40,7 @@ pub struct Writer {
     block_bytes: usize,
     hosts: Vec<Mutex<HostWriter>>,
     blocks: BlockFile,
+    written: Written,
 }
 
 impl Writer {
@@ -50,19 +51,22 @@ impl Writer {
             World::new(world).ok_or_else(|| Error::damaged("the world", "it is cut short"))?;
         let (folder, destination) = temporary_folder(destination)?;
         let path = |name| folder.path().join(name);
-        fs::write(path(layout::MARKER), "").trying_to("write in", folder.path())?;
+        let (mut written, block_bytes) =
+            (Written::default(), layout::block_bytes(table.host_count()));
+        written.write(path(layout::MARKER), b"")?;
         for name in [layout::HOSTS, layout::TRACE] {
             fs::create_dir(path(name)).trying_to("create", &path(name))?;
         }
-        write_packed(&path(layout::WORLD), world)?;
+        write_packed(&mut written, path(layout::WORLD), world)?;
 
         let hosts = table.hosts().map(|host| {
             HostWriter::new(host, table.name(host), &path(layout::HOSTS)).map(Mutex::new)
         });
         Ok(Self {
             hosts: hosts.collect::<Result<_>>()?,
-            blocks: BlockFile::create(folder.path())?,
-            block_bytes: (BUFFER_BYTES / table.host_count().max(1)).clamp(4 << 10, 128 << 10),
+            blocks: BlockFile::create(folder.path(), block_bytes)?,
+            block_bytes,
+            written,
             seed: table.seed(),
             folder,
             destination,
@@ -81,17 +85,23 @@ impl Writer {
         let finished = self.hosts.into_par_iter().map(|host| {
             host.into_inner().unwrap_or_else(PoisonError::into_inner).finish(&self.blocks)
         });
-        let (digests, hosts): (Vec<HostDigest>, Vec<HostSummary>) =
+        let (digests, (hosts, files)): (Vec<HostDigest>, (Vec<HostSummary>, Vec<Written>)) =
             finished.collect::<Result<_>>()?;
+        let mut written = self.written;
+        files.into_iter().for_each(|files| written.add(files));
         let talks = (0..).zip(&hosts).flat_map(|(source, host)| {
             host.destinations.iter().map(move |&destination| [HostId(source), destination])
         });
         write_packed(
-            &self.folder.path().join(layout::TALKS),
+            &mut written,
+            self.folder.path().join(layout::TALKS),
             talks.collect::<Vec<_>>().as_bytes(),
         )?;
+        let files = self.blocks.finish(&mut written)?;
+        written.check(&self.folder.path().join(layout::TRACE))?;
         Ok(Draft {
-            files: self.blocks.finish()?,
+            files,
+            written: written.into(),
             folder: self.folder,
             destination: self.destination,
             seed: self.seed,
@@ -101,10 +111,9 @@ impl Writer {
     }
 }
 
-fn write_packed(path: &Path, bytes: &[u8]) -> Result<()> {
-    zstd::bulk::compress(bytes, 1)
-        .and_then(|packed| fs::write(path, packed))
-        .trying_to("write", path)
+fn write_packed(written: &mut Written, path: PathBuf, bytes: &[u8]) -> Result<()> {
+    let packed = budget::pack(bytes, 1).trying_to("write", &path)?;
+    written.write(path, &packed)
 }
 
 /// Makes a hidden folder beside `destination`, and gives that an absolute path.
@@ -113,7 +122,7 @@ fn temporary_folder(destination: &Path) -> Result<(TempDir, PathBuf)> {
     let absolute: PathBuf = absolute.components().collect();
     let parent = absolute.parent().filter(|_| absolute.symlink_metadata().is_err());
     let parent = parent.ok_or_else(|| Error::Exists(destination.into()))?;
-    fs::create_dir_all(parent).trying_to("create", parent)?;
+    create_directories(parent).trying_to("create", parent)?;
     let folder = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
     Ok((folder.trying_to("create", destination)?, absolute))
 }

@@ -1,0 +1,129 @@
+//! What a power cut at each step of storing would leave. The real binary's calls are recorded, a
+//! model of a disk gives the states that may remain after each, and the real binary judges those.
+
+mod disk;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use rayon::prelude::*;
+use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::{Bench, alone, binary, execute};
+
+use self::disk::{CALLS, Disk, Remains};
+
+const FILES: &str = "-c 'echo said; mkdir -p a/b empty; echo kept > a/b/file; ln -s a/b link'";
+
+/// Records `tidelock ARGUMENTS`, which works in a folder that is empty, beside `s.yaml`. Then calls
+/// `judge` with a bench for each state that might remain, and whether the command had succeeded.
+fn cut_at_each_step(bench: &Bench, arguments: &str, judge: impl Fn(&Bench, bool) + Sync) {
+    fs::create_dir(bench.path("disk")).unwrap();
+    let root = bench.path("disk").canonicalize().unwrap();
+    // Guests and the runs of a sweep's seeds are other programs, and store nothing themselves.
+    let mut strace = Command::new("strace");
+    strace.args("-f -b execve -y -z -qq -s 0 -e signal=none -o ../calls -e".split(' ')).arg(CALLS);
+    strace.env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    execute(strace.arg(binary("tidelock")).args(arguments.split(' ')).current_dir(&root)).expect(0);
+
+    let (mut disk, mut states) = (Disk::new(&root), BTreeSet::new());
+    for line in fs::read_to_string(bench.path("calls")).unwrap().lines() {
+        let call = line.trim_start_matches(|it: char| it.is_ascii_digit() || it == ' ');
+        disk.apply(call);
+        if !call.contains("write") && !call.contains("O_RDONLY") {
+            states.extend(disk.after_a_power_cut().into_iter().map(|remains| (remains, false)));
+        }
+    }
+    states.extend(disk.after_a_power_cut().into_iter().map(|remains| (remains, true)));
+
+    let whole = disk.whole();
+    let unseen = bench.files("disk").into_iter().filter(|file| {
+        let path = file.strip_prefix(bench.path("disk")).unwrap();
+        !whole.contains_key(path) && !path.to_string_lossy().contains(".tidelock-")
+    });
+    let unseen: Vec<_> = unseen.collect();
+    assert!(unseen.is_empty(), "the model missed how these were made: {unseen:?}");
+    println!("{arguments}: {} states", states.len());
+    states.par_iter().for_each(|(remains, has_succeeded)| {
+        judge(&restore(remains, &whole, bench), *has_succeeded);
+    });
+}
+
+/// Each inode's bytes are those that it had in the end, or half of them.
+fn restore(remains: &Remains, whole: &Remains, recorded: &Bench) -> Bench {
+    let bench = Bench::default();
+    let by_inode: BTreeMap<_, _> = whole.iter().map(|(path, (inode, _))| (inode, path)).collect();
+    for (path, (inode, has_all_bytes)) in remains {
+        let place = bench.path(path);
+        let Some(end) = by_inode.get(inode).map(|it| recorded.path("disk").join(it)) else {
+            panic!("{path:?} was there for a while, and its bytes are not known");
+        };
+        match end.read_link() {
+            Ok(target) => symlink(target, place).unwrap(),
+            Err(_) if end.is_dir() => fs::create_dir_all(place).unwrap(),
+            Err(_) => {
+                let bytes = fs::read(end).unwrap();
+                fs::write(place, &bytes[..bytes.len() / if *has_all_bytes { 1 } else { 2 }])
+                    .unwrap();
+            }
+        }
+    }
+    bench
+}
+
+fn is_whole_or_absent(run: &'static str) -> impl Fn(&Bench, bool) + Sync {
+    move |after, has_succeeded| {
+        if has_succeeded || after.path(run).exists() {
+            after.tidelock(&format!("verify {run}")).expect(0);
+        }
+    }
+}
+
+fn bench_with(arguments: &str) -> Bench {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/sh", arguments));
+    bench
+}
+
+#[test]
+fn a_run_is_whole_or_absent() {
+    let run = "run ../s.yaml --out new/folders/run";
+    cut_at_each_step(&bench_with(FILES), run, is_whole_or_absent("new/folders/run"));
+}
+
+#[test]
+fn so_is_a_run_with_too_many_files_to_sync_one_by_one() {
+    let bench = bench_with("-c 'for name in $(seq 260); do echo $name > $name; done'");
+    cut_at_each_step(&bench, "run ../s.yaml --out run", is_whole_or_absent("run"));
+}
+
+#[test]
+fn so_are_a_fetched_run_and_its_bundle() {
+    let bench = bench_with(FILES);
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    let fetch = "fetch ../store --seed 1 --out new/run --bundle bundle";
+    cut_at_each_step(&bench, fetch, |after, has_succeeded| {
+        is_whole_or_absent("new/run")(after, has_succeeded);
+        if has_succeeded || after.path("bundle").exists() {
+            after.tidelock("replay bundle").expect(0);
+        }
+    });
+}
+
+#[test]
+fn a_store_is_sound_and_its_sweep_goes_on() {
+    let bench = bench_with("-c 'echo said'");
+    let options = "--seeds 1..2 --jobs 1 --rerun-percent 0 --store new/store";
+    let resume = format!("sweep {} {options}", bench.path("s.yaml").display());
+    cut_at_each_step(&bench, &format!("sweep ../s.yaml {options}"), |after, has_succeeded| {
+        let finished = by_seed(&after.tidelock("results new/store --json")).len();
+        assert!(finished == 2 || !has_succeeded, "a result was lost after it was reported");
+        let verified = after.tidelock("verify new/store");
+        if finished > 0 || verified.code != Some(2) {
+            verified.expect(0).says(&format!("{finished} runs"));
+        }
+        after.tidelock(&resume).expect(0).says("2 passed");
+        after.tidelock("verify new/store").expect(0).says("2 runs");
+    });
+}

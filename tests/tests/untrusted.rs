@@ -1,0 +1,161 @@
+//! Somebody else's run, bundle, store or image is safe to open, as `docs/security.md` says.
+
+use std::fs;
+use std::process::Stdio;
+
+use rayon::prelude::*;
+use serde_json::Value;
+use tidelock_tests::forgery::{Members, Originals};
+use tidelock_tests::{Bench, Ended, alone, binary, eventually};
+
+/// Changes the manifest of `run`, and makes its checksum agree.
+fn doctor(bench: &Bench, change: impl Fn(&mut Value)) {
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("manifest.json", &mut |bytes| {
+        let mut manifest = serde_json::from_slice(&bytes).unwrap();
+        change(&mut manifest);
+        format!("{manifest:#}").into()
+    });
+    run.write_folder(&bench.path("run"));
+    bench.tidelock("verify run").expect(0);
+}
+
+/// `cargo xtask fuzz readers` tries far more. `FORGERIES=FIRST..LAST` chooses the seeds here.
+#[test]
+fn forgeries_do_no_harm() {
+    let seeds = std::env::var("FORGERIES").unwrap_or("1..160".into());
+    let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
+    let originals = Originals::new(binary("tidelock"));
+    let seeds = first.parse::<u64>().unwrap()..=last.parse().unwrap();
+    let cases: Vec<_> = seeds.into_par_iter().map(|seed| originals.attack(seed)).collect();
+    let problems: Vec<_> = cases.iter().filter_map(|case| case.clone().err()).collect();
+    assert!(problems.is_empty(), "{}", problems.join("\n"));
+
+    let statuses: Vec<_> = cases.into_iter().flatten().flatten().collect();
+    let accepted = statuses.iter().filter(|&&status| status == 0).count();
+    println!("{accepted} of {} commands accepted their forgery", statuses.len());
+    assert!(first == last || accepted > statuses.len() / 4, "checksums stop the forgeries");
+}
+
+#[test]
+fn a_replay_shows_its_guests_only_what_the_run_lists() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/cat", "/scenario/key"), "run", "").expect(1);
+    bench.write("key", "CANARY");
+    doctor(&bench, |it| {
+        drop(it["inputs"].as_object_mut().unwrap().remove("/scenario/key").unwrap())
+    });
+    bench.tidelock("replay run --out again").expect(1).says("/scenario/key, which the run doesn't");
+    bench.tidelock("replay run --host host --out again").expect(4).says("not among the recorded");
+    assert!(!bench.path("again").exists());
+}
+
+#[test]
+fn another_build_tries_a_replay_and_says_whether_the_digest_held() {
+    let bench = Bench::default();
+    bench.run(&alone("/usr/bin/od", "-N8 /dev/urandom"), "run", "").expect(0);
+    doctor(&bench, |manifest| manifest["version"] = "0.0.1+other".into());
+    bench.tidelock("bundle run").expect(0);
+    for replay in ["replay run", "replay run.bundle", "replay run --host host"] {
+        bench.tidelock(replay).expect(0).says("0.0.1+other made this run").says("identical");
+    }
+    // Its trace is in a form that this build can't read.
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("trace/world.zst", &mut |_| b"another layout".into());
+    run.write_folder(&bench.path("other"));
+    bench.tidelock("replay other").expect(0).says("identical");
+
+    doctor(&bench, |manifest| manifest["seed"] = 99.into());
+    bench.tidelock("replay run").expect(1).says("0.0.1+other").says("different: digest");
+}
+
+#[test]
+fn the_version_has_the_release_and_the_commit() {
+    let mut git = std::process::Command::new("git");
+    let head = git.args(["rev-parse", "--short=12", "HEAD"]).current_dir(tidelock_tests::root());
+    let head = head.output().ok().filter(|_| tidelock_tests::root().join(".git").exists());
+    let commit = head.map_or("unknown".into(), |output| Ended::from(output).stdout);
+    let version = Bench::default().tidelock("--version").expect(0);
+    version.says(env!("CARGO_PKG_VERSION")).says(&format!("(commit {})", commit.trim()));
+}
+
+#[test]
+fn no_output_replaces_a_file() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+    bench.write("mine", "mine");
+    std::os::unix::fs::symlink("nowhere", bench.path("link")).unwrap();
+    for command in ["report run --out", "trace perfetto run --out", "trace packets run --pcap"] {
+        bench.tidelock(&format!("{command} mine")).expect(2).says("never overwrites");
+        bench.tidelock(&format!("{command} link")).expect(2).says("never overwrites");
+        bench.tidelock(&format!("{command} /dev/null")).expect(0);
+    }
+    bench.write("new/tidelock.schema.json", "mine");
+    bench.tidelock("init new").expect(0);
+    for file in ["mine", "new/tidelock.schema.json"] {
+        assert_eq!(fs::read(bench.path(file)).unwrap(), b"mine");
+    }
+}
+
+#[test]
+fn a_guest_can_not_command_the_terminal_or_forge_a_line() {
+    let bench = Bench::default();
+    let assertion = serde_json::json!({ "antithesis_assert": {
+        "assert_type": "always", "hit": true, "must_hit": true, "condition": false,
+        "message": "\x1b]52;c;aGk=\x07\n2 passed",
+    }});
+    bench.write("said", format!("{assertion}\n"));
+    bench.write("app", "printf '\\033[2J\\n'; cat /scenario/said > $ANTITHESIS_SDK_LOCAL_OUTPUT");
+    let checks = "checks: [{ assertions: antithesis }]";
+    bench.write("s.yaml", alone("/bin/sh", "/scenario/app") + checks);
+    let commands = [
+        "run s.yaml --out run",
+        "trace output run",
+        "sweep s.yaml --seeds 1 --store st",
+        "results st",
+    ];
+    for command in commands {
+        let Ended { stdout, stderr, .. } = bench.tidelock(command).says("\\u001b");
+        let said = stdout + &stderr;
+        assert!(!said.contains('\x1b') && !said.contains("\n2 passed"), "{said}");
+    }
+}
+
+#[test]
+fn what_compresses_to_nothing_is_still_read_if_tidelock_wrote_it() {
+    let bench = Bench::default();
+    bench.write("zeros", vec![0; 20 << 20]);
+    let script = "-c 'tr \"\\0\" x < /scenario/zeros > copy'";
+    bench.write("s.yaml", alone("/bin/sh", script));
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.tidelock("fetch store --seed 1 --out run --bundle bundle").expect(0);
+    for command in ["verify store", "verify run", "replay bundle"] {
+        bench.tidelock(command).expect(0);
+    }
+}
+
+#[test]
+fn a_run_from_which_anything_is_deleted_meanwhile_is_not_published() {
+    let bench = Bench::default();
+    // The checker holds the run, which is all written by then, until the test has been at it.
+    let gate = bench.path("gate").display().to_string();
+    let wait = format!("touch {gate}; while [ -e {gate} ]; do sleep 0.02; done");
+    let checks = format!("checks: [{{ run: [sh, -c, '{wait}'], timeout: 10min }}]");
+    bench.write("s.yaml", alone("/bin/sh", "-c 'echo said; echo kept > file'") + &checks);
+    for victim in 0.. {
+        let mut run = bench.command(["run", "s.yaml", "--out", "out/run"]);
+        let run = run.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        eventually("the checker", || bench.path("gate").exists());
+        let mut files = bench.files("out");
+        files.retain(|file| file.to_string_lossy().contains(".tidelock-unfinished"));
+        let deleted = files.get(victim).map(|file| fs::remove_file(file).unwrap());
+        fs::remove_file(bench.path("gate")).unwrap();
+        let ended = Ended::from(run.wait_with_output().unwrap());
+        if deleted.is_none() {
+            ended.expect(0);
+            return assert!(victim >= 8);
+        }
+        ended.expect(4).says("something deleted");
+        assert!(!bench.path("out/run").exists());
+    }
+}

@@ -31,7 +31,7 @@ pub struct Error {
 
 impl Error {
     pub fn new(exit: Exit, message: impl Display) -> Self {
-        Self { exit, message: message.to_string(), help: None }
+        Self { exit, message: Escaped::message(message).to_string(), help: None }
     }
 
     /// With all its causes.
@@ -51,7 +51,7 @@ impl Error {
         if self.exit != Exit::Passed {
             let help =
                 self.help.map(|help| format!("  {HELP}help:{HELP:#} {}\n", Escaped::message(help)));
-            let (message, help) = (Escaped::lines(self.message), help.unwrap_or_default());
+            let (message, help) = (self.message, help.unwrap_or_default());
             // With stderr gone, the exit status is all that can be said.
             write!(anstream::stderr(), "{ERROR}error:{ERROR:#} {message}\n{help}").ok();
         }
@@ -91,7 +91,8 @@ impl From<tidelock_trace::Error> for Error {
 
 impl From<tidelock_scenario::Error> for Error {
     fn from(error: tidelock_scenario::Error) -> Self {
-        Self::new(Exit::BadInput, error)
+        // It quotes the scenario, with line numbers in the margin.
+        Self { exit: Exit::BadInput, message: Escaped::lines(error).to_string(), help: None }
     }
 }
 

@@ -127,15 +127,17 @@ impl Disk {
             let Node { entries, synced_entries, has_unsynced_bytes } = &self.nodes[inode];
             let new = entries.iter().filter(|(name, _)| lasts(inode, name));
             let old = synced_entries.iter().filter(|(name, _)| !lasts(inode, name));
-            // Drafts lie under such names, and nothing reads them after a restart.
-            let children = new
-                .chain(old)
-                .filter(|(name, _)| !name.to_string_lossy().starts_with(".tidelock-"));
+            let children = new.chain(old).filter(|(name, _)| !is_draft(name));
             pending.extend(children.map(|(name, &child)| (path.join(name), child)));
             remains.insert(path, (inode, !has_unsynced_bytes));
         }
         remains
     }
+}
+
+/// Drafts lie under such names, and nothing reads them after a restart.
+pub fn is_draft(name: &Path) -> bool {
+    name.to_string_lossy().starts_with(".tidelock-") && name != ".tidelock-run"
 }
 
 impl Node {

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use tidelock_tests::sweeps::by_seed;
 use tidelock_tests::{Bench, alone, binary, execute};
 
-use self::disk::{CALLS, Disk, Remains};
+use self::disk::{CALLS, Disk, Remains, is_draft};
 
 const FILES: &str = "-c 'echo said; mkdir -p a/b empty; echo kept > a/b/file; ln -s a/b link'";
 
@@ -40,7 +40,7 @@ fn cut_at_each_step(bench: &Bench, arguments: &str, judge: impl Fn(&Bench, bool)
     let whole = disk.whole();
     let unseen = bench.files("disk").into_iter().filter(|file| {
         let path = file.strip_prefix(bench.path("disk")).unwrap();
-        !whole.contains_key(path) && !path.to_string_lossy().contains(".tidelock-")
+        !whole.contains_key(path) && !path.iter().any(|name| is_draft(name.as_ref()))
     });
     let unseen: Vec<_> = unseen.collect();
     assert!(unseen.is_empty(), "the model missed how these were made: {unseen:?}");
@@ -117,11 +117,11 @@ fn a_store_is_sound_and_its_sweep_goes_on() {
     let options = "--seeds 1..2 --jobs 1 --rerun-percent 0 --store new/store";
     let resume = format!("sweep {} {options}", bench.path("s.yaml").display());
     cut_at_each_step(&bench, &format!("sweep ../s.yaml {options}"), |after, has_succeeded| {
-        let finished = by_seed(&after.tidelock("results new/store --json")).len();
+        let results = after.tidelock("results new/store --json");
+        let (finished, has_begun) = (by_seed(&results).len(), results.code != Some(2));
         assert!(finished == 2 || !has_succeeded, "a result was lost after it was reported");
-        let verified = after.tidelock("verify new/store");
-        if finished > 0 || verified.code != Some(2) {
-            verified.expect(0).says(&format!("{finished} runs"));
+        if has_begun {
+            after.tidelock("verify new/store").expect(0).says(&format!("{finished} runs"));
         }
         after.tidelock(&resume).expect(0).says("2 passed");
         after.tidelock("verify new/store").expect(0).says("2 runs");

@@ -1,6 +1,5 @@
 //! A folder as a store: how one is made and recognised.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,9 +35,10 @@ pub fn create(path: &Path) -> Result<()> {
         // It hides the store from guests, and must be there before anything else is.
         match root.create_new(MARKER) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            _ => File::sync_all(root.as_file())?,
+            _ => root.as_file().sync_all()?,
         }
-        root.make_directory(DEFINITIONS).map(drop)
+        root.make_directory(DEFINITIONS)?;
+        root.as_file().sync_all()
     };
     create().map_err(cannot("create", path))
 }

@@ -10,6 +10,7 @@ use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::{Launcher, Search};
 use tidelock_trace::{Durability, Manifest, Run};
+use tidelock_untrusted::Escaped;
 
 use crate::attempt;
 use crate::checkers::Checkers;
@@ -101,7 +102,8 @@ impl Shrink {
             let help = "`tidelock sweep` finds seeds that fail";
             return Err(Error::new(Exit::BadInput, problem).help(help));
         };
-        let listed: String = all.iter().map(|signature| format!("\n  {signature}")).collect();
+        let listed: String =
+            all.iter().map(|signature| format!("\n  {}", Escaped::field(signature))).collect();
         let Some(wanted) = &self.failure else {
             if all.len() > 1 {
                 note(format_args!("note: keeping the first of these; see --failure:{listed}"));
@@ -120,7 +122,9 @@ impl Shrink {
 
     fn describe(&self, whole: &Variant<'_>, Found { best, tries, has_control }: &Found<'_>) {
         let limit = if *tries == self.tries.get() { ", which is the limit of --tries" } else { "" };
-        note(format_args!("from {}\nto   {}\nin {tries} tries{limit}", Size(whole), Size(best)));
+        note(format_args!("from {}", Size(whole)));
+        note(format_args!("to   {}", Size(best)));
+        note(format_args!("in {tries} tries{limit}"));
         let mut hosts = Vec::from_iter(best.hosts_left_out());
         let are_hosts_removed = !hosts.is_empty();
         if hosts.len() > LISTED_HOSTS {

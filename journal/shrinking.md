@@ -15,6 +15,8 @@ those. This was plain on paper, so that version was never built.
 
 We took the third, with the second's idea (same failure, same files) for when every seed fails.
 
+That control was not enough, and the figures below are from before it was mended: see [verdicts.md](verdicts.md).
+
 **Parallel, with one result.** Taking whichever candidate fails first is quicker, but makes the result depend on the
 machine. The first in the list wins instead, and those after it are killed. Tries are counted as if they ran in turn, so
 `--tries` is deterministic too. A child that gives no result ends the search, since calling that a pass would let a full

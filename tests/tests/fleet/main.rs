@@ -217,7 +217,7 @@ fn a_seed_that_looks_outside_the_bundle_waits_for_the_submitter() {
 fn one_command_starts_a_cluster_and_prints_how_to_use_it() {
     let bench = tiny_bench();
     let cluster = Process::start(binary("tidelock"), &bench.path("log"), |command| {
-        command.args(["cluster", "--workers", "2"]).arg(bench.path("cluster"))
+        command.args(["cluster", "--allow-checkers", "--workers", "2"]).arg(bench.path("cluster"))
     });
     let (mut cluster, log) = (cluster.unwrap(), || fs::read_to_string(bench.path("log")).unwrap());
     eventually("it is ready", || cluster.check().map(|()| log().contains("ready")).unwrap());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelock_cluster::{BUCKET, Process};
 
+use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::until_signal;
@@ -25,6 +26,8 @@ pub struct Cluster {
     /// The workers serve the store s3://tidelock/NAME
     #[arg(long, default_value = "sweep")]
     name: String,
+    #[command(flatten)]
+    checkers: Checkers,
 }
 
 impl Cluster {
@@ -55,6 +58,7 @@ impl Cluster {
             let log = cache.with_extension("log");
             processes.push(Process::start(std::env::current_exe()?, &log, |command| {
                 command.args(["worker", "--jobs=1", "--queue", &queue, "--store", &store]);
+                command.args(self.checkers.allow_checkers.then_some("--allow-checkers"));
                 command.arg("--cache").arg(&cache).envs(cluster.variables())
             })?);
         }

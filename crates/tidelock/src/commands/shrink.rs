@@ -77,7 +77,7 @@ impl Shrink {
         let signature = self.target(manifest)?;
         Attempt::new(&recipe.scenario, recipe.seed, provenance::source(manifest, &recipe)?)?;
         let whole = Variant::whole(&recipe.scenario, recipe.seed)?;
-        let found = self.search(&whole, &original, &recipe.inputs, &signature)?;
+        let found = self.search(&whole, &original, &recipe, &signature)?;
 
         let text = found.best.text();
         let finished = run_variant(&original, &text, self.checkers, &self.out, Options::default())?;
@@ -98,7 +98,7 @@ impl Shrink {
         let (run, all) = (self.run.display(), manifest.verdict.signatures());
         let Some(earliest) = all.first() else {
             let outcome = manifest.verdict.outcome;
-            let problem = format_args!("{run} is {outcome}, so there is no failure to keep");
+            let problem = format_args!("{run} has no failure to keep: its outcome is `{outcome}`");
             let help = "`tidelock sweep` finds seeds that fail";
             return Err(Error::new(Exit::BadInput, problem).help(help));
         };
@@ -151,7 +151,7 @@ impl Shrink {
         &self,
         whole: &Variant<'a>,
         original: &Run,
-        inputs: &Listing,
+        recipe: &Recipe,
         signature: &str,
     ) -> Result<Found<'a>> {
         let (jobs, workers) = self.share_processors(whole.hosts.len());
@@ -166,7 +166,7 @@ impl Shrink {
         let (scratch, is_interrupted) = (scratch_folder(&self.out)?, attempt::interruption()?);
         let launcher = Launcher {
             command: &command,
-            is_confined: &|trial| is_trusted || reads_only(inputs, trial),
+            is_confined: &|trial| is_trusted || reads_only(recipe, trial),
             scratch: scratch.path(),
             jobs,
             is_interrupted: &is_interrupted,
@@ -246,13 +246,15 @@ fn run_variant(
     attempt::run(Attempt::new(&scenario, scenario.seed(), source)?, out, options)
 }
 
-/// Whether a trial read no file but `inputs` and installed software. A stranger's scenario could
-/// otherwise copy any file of the user's into the result.
-fn reads_only(inputs: &Listing, trial: &Manifest) -> bool {
+/// Whether a trial read no file but the original's and installed software. A stranger's scenario
+/// could otherwise copy any file of the user's into the result.
+fn reads_only(recipe: &Recipe, trial: &Manifest) -> bool {
+    // Under a root of the scenario's choosing, `/lib` may be any folder of the user's.
+    let installed = if recipe.scenario.root().is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
     Listing::deserialize(&trial.inputs).is_ok_and(|seen| {
-        seen.beyond(inputs).iter().all(|(_, path, fact)| {
+        seen.beyond(&recipe.inputs).iter().all(|(_, path, fact)| {
             !matches!(fact, Fact::Blake3(_))
-                || SYSTEM_FOLDERS.iter().any(|folder| path.as_path().starts_with(folder))
+                || installed.iter().any(|folder| path.as_path().starts_with(folder))
         })
     })
 }

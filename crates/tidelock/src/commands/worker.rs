@@ -74,11 +74,15 @@ impl Worker {
         let store = Store::create(&self.store)?;
         info!(%store, version = tidelock_runner::VERSION, "waiting for a sweep");
         loop {
-            match self.join(&store, address).await {
-                Ok(Some((sweep, worker))) => {
+            let joined = match Sweep::find(&store).await {
+                Ok(Some(sweep)) => {
                     self.checkers.admit(&sweep.definition.text)?;
-                    return Err(worker.serve().await.into());
+                    self.join(&sweep, address).await.map(Some)
                 }
+                found => found.map(|_| None),
+            };
+            match joined {
+                Ok(Some(worker)) => return Err(worker.serve().await.into()),
                 Ok(None) => {}
                 Err(error) if error.may_pass() => warn!(%error, "can't join the sweep yet"),
                 Err(error) => return Err(error.into()),
@@ -89,18 +93,17 @@ impl Worker {
 
     async fn join(
         &self,
-        store: &Store,
+        sweep: &Sweep,
         address: &QueueAddress,
-    ) -> tidelock_sweep::Result<Option<(Sweep, tidelock_sweep::Worker)>> {
-        let Some(sweep) = Sweep::find(store).await? else { return Ok(None) };
+    ) -> tidelock_sweep::Result<tidelock_sweep::Worker> {
         let (jobs, cache) =
             (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
         let simulator = Box::new(ChildProcess { allows_checkers: self.checkers.allow_checkers });
         let setup = Setup { jobs, cache, simulator, proposal: None, has_peers: true };
-        let runner = Runner::new(&sweep, setup).await?;
-        let queue = Arc::new(NatsQueue::connect(address, &sweep).await?);
+        let runner = Runner::new(sweep, setup).await?;
+        let queue = Arc::new(NatsQueue::connect(address, sweep).await?);
         info!(sweep = %sweep.id, jobs, "joined");
-        Ok(Some((sweep, tidelock_sweep::Worker { runner, queue })))
+        Ok(tidelock_sweep::Worker { runner, queue })
     }
 }
 

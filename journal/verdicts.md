@@ -1,0 +1,58 @@
+# Verdicts that fail closed
+
+**The problem.** A review wrote fifteen small scenarios in which Tidelock said something false: a false assertion passed, a
+pattern could never match, an emptied trace was "identical", a sweep mixed the verdicts of two checkers, and three shrunk
+scenarios failed with the bug fixed. All of them repeated perfectly. They had one cause in common: where the judge couldn't
+tell, it went on as if all were well. Now it refuses the scenario, fails the run, or gives no result.
+
+## Pinning a checker
+
+A checker runs outside the simulation, so we don't see what it opens. The options were weighed on paper:
+
+- Hash it, and run the live file. That was the defect: a rebuild in mid-sweep passed seeds that fail.
+- Pin the scenario's whole folder. Logs and stores grow there, so a sweep could never resume, and secrets would travel.
+- Record its files among the guests' inputs, which are stored once for each sweep. But `../judge` has no path in the guests' tree
+  unless we mount it, which changes what guests see, and a container's root hides absolute paths.
+- Make them side files of the scenario, like a graph, and run from copies.
+
+We took the last. Runs, bundles and sweeps already carry side files, so the sweep's own code for checkers was deleted. Files are
+found by their mention in the command and its scripts. That guess is safe only because the copy holds nothing else: a file that
+we miss is absent at the first run, and not stale at the thousandth. Bare words don't count, or "the server" in a message
+would pin the server's binary. The price is a copy of the checker in every run.
+
+Leave to run a checker is a field of `Scenario` that parsing stored text leaves false. A command that forgets to ask gets an
+`unchecked` run, and runs nothing. For `shrink` on one's own run we first thought of comparing the stored scenario with the file
+at its recorded path. A run can record `/proc/self/cwd/…` and so vouch for itself, so the evidence is kept in the user's cache.
+
+A checker has its own process group, so that all it starts can be killed. A parent-death signal would reach only the checker itself.
+The group's leader is now a shell that waits on a pipe from us, and kills the group when that closes.
+
+## Shrinking for the fixed program
+
+The old search ended the run a second after the failure, dropped the checks that this broke, and moved faults to the first seconds.
+That gives the smallest failing scenario, and a useless regression test. Trials still end early, and the result's end is chosen last.
+
+A control with no faults can't miss the third replica. Controls *with* faults, on seeds that pass, would see that only by chance, at several
+runs a candidate. Keeping every host connected to a struck one would keep all of Driftnet's clients. We keep the struck host's group,
+and talking hosts that run the same programs. It is a guess, so `shrink` says what it removed.
+
+| run | hosts | faults | virtual time | tries | with the bug fixed |
+|---|---|---|---|---|---|
+| Redis, seed 3 | 3 → 3 | 17 → 1 | 120 s → 44 s | 32 | |
+| Redis, seed 4 | 3 → 3 | 22 → 4 | 120 s → 85 s | 122 | |
+| Redis, seed 7 | 3 → 3 | 14 → 2 | 120 s → 61 s | 31 | |
+| small Driftnet, seed 15 | 15 → 8 | 0 | 15 s → 14 s | 41 | passes |
+| small Driftnet, seed 22 | 15 → 7 | 0 | 15 s → 9 s | 40 | passes |
+| small Driftnet, seed 145 | 15 → 7 | 0 | 15 s → 12 s | 36 | passes |
+
+Redis [used to end](shrinking.md) at one fault and 8 to 14 s, on other seeds. Thirty of the new seconds are the quiet period, and ten are
+the time before the faults' window opens.
+
+## Signatures
+
+We expected a SIGSEGV that a handler raises again to show a bare address. Three handlers gave the right frame or one in libc. The first
+frame outside libc was then the *handler*, the same for every fault, so the backtrace now marks the frame that faulted. A bare address turned up
+only when the test added a call through a null pointer: the unwinder knew that case for the first frame, and not below a handler.
+
+A frame alone isn't enough: Rust aborts inside its own binary, and Go and Python only exit. Their reports on stderr are matched by
+pattern, only if the process ended with that runtime's status, and in a second pass over the trace that only failing hosts pay for.

@@ -56,3 +56,8 @@ only when the test added a call through a null pointer: the unwinder knew that c
 
 A frame alone isn't enough: Rust aborts inside its own binary, and Go and Python only exit. Their reports on stderr are matched by
 pattern, only if the process ended with that runtime's status, and in a second pass over the trace that only failing hosts pay for.
+
+## Changed inputs of a fetched run
+
+`fetch` first noted the run's store in the user's cache. The test that `fetch` changes nothing but its output caught that. A file in the
+run would fail `verify`, so it is now an extended attribute of the folder, and the cache is only for file systems that have none.

@@ -20,7 +20,7 @@ pub fn open(path: &Path) -> Result<Original> {
     } else {
         let manifest = Manifest::read(path)?;
         let recipe = Recipe::in_folder(path, &manifest)?;
-        let source = provenance::source(&manifest, &recipe)?;
+        let source = provenance::source(path, &manifest, &recipe)?;
         let kept = match Run::open(path) {
             Err(_) if manifest.version != VERSION => Kept::Bundle(manifest),
             run => Kept::Folder(run?),

@@ -1,9 +1,10 @@
 //! Where a run came from. A run's own word for that can't be trusted, so the commands that make and
-//! fetch runs note it in the user's cache. Without the cache, every run is a stranger's.
+//! fetch runs note it where sharing the run won't take it along.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 use tidelock_inputs::Source;
 use tidelock_runner::Recipe;
 use tidelock_trace::{Digest, Manifest};
@@ -14,9 +15,11 @@ use crate::original::unchanged_source;
 use crate::output::note;
 use crate::sweeping::with_sweep;
 
-/// Holds the path of the scenario file that the user named to make the run.
+/// In the user's cache, this holds the path of the scenario file that the user named to make the run.
 const MADE: &str = "made";
-/// Holds the location of the store that has the run's inputs.
+/// An extended attribute of the run's folder: the location of the store that has its inputs.
+const STORE_ATTRIBUTE: &str = "user.tidelock.store";
+/// Holds that location where the file system has no extended attributes.
 const FETCHED: &str = "fetched";
 
 /// The manifest has the checksums of the scenario and its checkers, so its hash covers those.
@@ -40,19 +43,26 @@ pub fn is_users_own(manifest: &Manifest, recipe: &Recipe) -> bool {
     text.is_ok_and(|text| text == recipe.scenario.text())
 }
 
-pub fn note_fetched(manifest: &Manifest, store: &str) {
+pub fn note_fetched(run: &Path, manifest: &Manifest, store: &str) {
     let folder = fs::canonicalize(store).ok();
-    write(FETCHED, manifest, folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store));
+    let store = folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store);
+    if setxattr(run, STORE_ATTRIBUTE, store.as_bytes(), XattrFlags::empty()).is_err() {
+        write(FETCHED, manifest, store);
+    }
 }
 
-pub fn store_of(manifest: &Manifest) -> Option<String> {
-    fs::read_to_string(record(FETCHED, manifest)).ok()
+pub fn store_of(run: &Path, manifest: &Manifest) -> Option<String> {
+    let mut store = [0; 4096];
+    match getxattr(run, STORE_ATTRIBUTE, &mut store[..]) {
+        Ok(length) => String::from_utf8(store[..length].into()).ok(),
+        Err(_) => fs::read_to_string(record(FETCHED, manifest)).ok(),
+    }
 }
 
 /// The files that a run saw: this machine's, or else those in the store that it was fetched from.
-pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
+pub fn source(run: &Path, manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
     unchanged_source(recipe).or_else(|changed| {
-        let Some(store) = store_of(manifest) else { return Err(changed) };
+        let Some(store) = store_of(run, manifest) else { return Err(changed) };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
         let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()).await?))?;
         match recipe.inputs.changes(&source) {

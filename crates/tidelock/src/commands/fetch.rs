@@ -35,7 +35,7 @@ impl Fetch {
     pub fn execute(self) -> Result<Exit> {
         let digest = with_sweep(&self.store, async |sweep| {
             let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
-            provenance::note_fetched(&Manifest::read(&self.out)?, &self.store);
+            provenance::note_fetched(&self.out, &Manifest::read(&self.out)?, &self.store);
             if let Some(bundle) = &self.bundle {
                 let run = Run::open(&self.out)?;
                 let recipe = Recipe::of(&run)?;

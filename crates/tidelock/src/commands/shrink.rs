@@ -75,14 +75,18 @@ impl Shrink {
         self.checkers.allow_checkers |= provenance::is_users_own(manifest, &recipe);
         self.checkers.admit(recipe.scenario.text())?;
         let signature = self.target(manifest)?;
-        Attempt::new(&recipe.scenario, recipe.seed, provenance::source(manifest, &recipe)?)?;
+        Attempt::new(
+            &recipe.scenario,
+            recipe.seed,
+            provenance::source(&self.run, manifest, &recipe)?,
+        )?;
         let whole = Variant::whole(&recipe.scenario, recipe.seed)?;
         let found = self.search(&whole, &original, &recipe, &signature)?;
 
         let text = found.best.text();
         let finished = run_variant(&original, &text, self.checkers, &self.out, Options::default())?;
-        if let Some(store) = provenance::store_of(manifest) {
-            provenance::note_fetched(&finished.manifest, &store);
+        if let Some(store) = provenance::store_of(&self.run, manifest) {
+            provenance::note_fetched(&self.out, &finished.manifest, &store);
         }
         attempt::summarise(&finished);
         self.describe(&whole, &found);
@@ -241,7 +245,7 @@ fn run_variant(
     let path = recipe.scenario.folder().join("shrunk.yaml");
     let mut scenario = Scenario::parse(text, &path, recipe.scenario.side_files())?;
     checkers.apply_to(&mut scenario);
-    let pinned = provenance::source(original.manifest(), &recipe)?;
+    let pinned = provenance::source(original.folder(), original.manifest(), &recipe)?;
     let source = source_of(&recipe.scenario).into_iter().fold(pinned, Source::or);
     attempt::run(Attempt::new(&scenario, scenario.seed(), source)?, out, options)
 }

@@ -4,6 +4,9 @@
 //! interrupts each process some thousands of times a second, wherever it is, and often has the
 //! [`watchdog`] inspect whatever the guest is doing.
 
+use core::sync::atomic::AtomicBool;
+use core::sync::atomic::Ordering::SeqCst;
+
 use linux_raw_sys::general::{CLOCK_MONOTONIC, SIGALRM};
 use tidelock_protocol::profile::Activity;
 use tidelock_protocol::{Instant, Span};
@@ -32,6 +35,10 @@ struct Timer {
 /// `None` unless the run is disturbed.
 static mut TIMER: Option<Timer> = None;
 
+/// Set while a tick sets the timer for the next. On a slow machine that one may come at once, and
+/// were it to set the timer too, frames would pile up until they overwrote the stepper's stack.
+static IS_IN_TICK: AtomicBool = AtomicBool::new(false);
+
 pub fn is_on() -> bool {
     bell::switchboard().setup.is_disturbed
 }
@@ -56,7 +63,7 @@ fn store(timer: Timer) {
     unsafe { (&raw mut TIMER).write_volatile(Some(timer)) };
 }
 
-/// The timer stops when it finds its process asleep. This starts it again.
+/// The timer stops when it finds its process asleep, or still in the last tick. This starts it again.
 #[inline]
 pub fn keep_ticking() {
     if let Some(timer) = timer().filter(|timer| !timer.is_set) {
@@ -73,10 +80,12 @@ fn set(timer: Timer) {
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
     let Some(timer) = timer() else { return };
-    if matches!(profiler::activity(&context.registers), Activity::Switching) {
+    let is_asleep = matches!(profiler::activity(&context.registers), Activity::Switching);
+    if is_asleep || IS_IN_TICK.swap(true, SeqCst) {
         return store(Timer { is_set: false, ..timer });
     }
     set(timer);
+    IS_IN_TICK.store(false, SeqCst);
     // Half of the ticks only come and go.
     if let Some(doublings) = hash(!timer.draws).trailing_zeros().checked_sub(1) {
         watchdog::inspect_now(context, MIN_STEPS << doublings.min(MAX_DOUBLINGS));

@@ -178,6 +178,7 @@ impl<'a> Alone<'a> {
         draft.publish(Publication {
             version: VERSION.into(),
             verdict: manifest.verdict.clone(),
+            caveats: manifest.caveats.clone(),
             ended: manifest.ended_ns,
             settings,
             inputs: manifest.inputs.clone(),

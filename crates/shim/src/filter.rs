@@ -1,16 +1,17 @@
-//! The seccomp filter. Every syscall made outside the shim becomes a `SIGSYS`. The shim itself
+//! The seccomp filter. Every syscall becomes a `SIGSYS`, unless the shim's one `syscall` instruction makes it. That
 //! may make a short list, with no call on it that opens a file, names another process, or gives a
 //! socket, a time or a random number.
 //!
-//! A guest can jump to the shim's `syscall` instructions, so the list also says which descriptors,
+//! A guest can jump to that instruction, so the list also says which descriptors,
 //! flags and operations each call may have. Anything else kills the process.
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::prctl::{PR_SET_NO_NEW_PRIVS, PR_SET_PDEATHSIG};
 use linux_raw_sys::ptrace::*;
 use syscalls::Sysno;
-use tidelock_protocol::layout::{INPUTS_FD, MESSAGES_FD, RUN_FD, SHIM, STORE_FD};
+use tidelock_protocol::layout::{INPUTS_FD, MESSAGES_FD, RUN_FD, STORE_FD};
 
+use crate::gate;
 use crate::linux::real;
 
 /// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
@@ -56,7 +57,7 @@ const RULES: &[(Sysno, &[Condition])] = {
 
 const ARCH: u32 = core::mem::offset_of!(seccomp_data, arch) as u32;
 const NUMBER: u32 = core::mem::offset_of!(seccomp_data, nr) as u32;
-const RIP_HIGH: u32 = core::mem::offset_of!(seccomp_data, instruction_pointer) as u32 + 4;
+const RIP: u32 = core::mem::offset_of!(seccomp_data, instruction_pointer) as u32;
 const ARGUMENTS: u32 = core::mem::offset_of!(seccomp_data, args) as u32;
 
 /// Not on the heap, which doesn't exist yet.
@@ -101,7 +102,9 @@ pub fn install() {
     let mut program =
         Program { steps: [sock_filter { code: 0, jt: 0, jf: 0, k: 0 }; _], length: 0 };
     program.answer_unless(SECCOMP_RET_TRAP, ARCH, AUDIT_ARCH_X86_64);
-    program.answer_unless(SECCOMP_RET_TRAP, RIP_HIGH, (SHIM.start >> 32) as u32);
+    let past_the_call = gate::real_syscall as *const () as u64 + 2;
+    program.answer_unless(SECCOMP_RET_TRAP, RIP + 4, (past_the_call >> 32) as u32);
+    program.answer_unless(SECCOMP_RET_TRAP, RIP, past_the_call as u32);
     for &(call, conditions) in RULES {
         let number = [call as u32];
         let arguments = conditions.iter().map(|&(place, values)| (ARGUMENTS + 8 * place, values));

@@ -50,7 +50,8 @@ global_asm!(
     ".set FRAME, {stack} + {frame}",
     ".set REGISTERS, FRAME + {registers}",
     ".section .text.entry, \"ax\"",
-    ".globl syscall_entry, enter_from_signal, leave_to_guest, leave_for_one_instruction, _start",
+    ".globl syscall_entry, enter_from_signal, leave_to_guest, leave_for_one_instruction",
+    ".globl real_syscall, _start",
     //
     "syscall_entry:",
     "    mov [rip + FRAME + {guest_rsp}], rsp",
@@ -106,6 +107,10 @@ global_asm!(
     "    xrstor64 [rdi]",
     "    jmp 2b",
     //
+    "real_syscall:",
+    "    syscall",
+    "    ret",
+    //
     "_start:",
     "    lea rsp, [rip + FRAME]",
     "    call {launch}",
@@ -157,6 +162,8 @@ global_asm!(
 // SAFETY: the assembly above defines them, with these signatures.
 unsafe extern "C" {
     pub fn syscall_entry();
+    /// The only `syscall` instruction that the filter lets through. Only assembly calls it.
+    pub fn real_syscall();
     pub fn leave_for_one_instruction() -> !;
     pub fn enter_from_signal(vector_state: *const u8, handler: extern "C" fn()) -> !;
 }
@@ -164,6 +171,10 @@ unsafe extern "C" {
 pub fn stack() -> *mut [u8] {
     // SAFETY: it only takes an address.
     unsafe { &raw mut STACK.bytes }
+}
+
+pub fn is_on_stack(address: u64) -> bool {
+    (address as usize).wrapping_sub(stack().addr()) < STACK_BYTES
 }
 
 /// The guest's registers, from going in until coming out.

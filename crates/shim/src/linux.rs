@@ -1,5 +1,6 @@
 //! The real kernel. A real call that fails ends the attempt: no guest ever learns of it.
 
+use core::arch::asm;
 use core::fmt::{self, Write};
 use core::ops::Range;
 use core::sync::atomic::Ordering::Relaxed;
@@ -33,8 +34,17 @@ pub(crate) use {attempt, real};
 #[inline(always)]
 pub unsafe fn call(number: Sysno, given: &[usize]) -> Result<usize, Errno> {
     let [a, b, c, d, e, f] = core::array::from_fn(|index| given.get(index).copied().unwrap_or(0));
+    let result;
     // SAFETY: the caller answers for the call.
-    unsafe { syscalls::syscall6(number, a, b, c, d, e, f) }
+    unsafe {
+        asm!(
+            "call {}", sym crate::gate::real_syscall,
+            inout("rax") number as usize => result,
+            in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, in("r9") f,
+            out("rcx") _, out("r11") _,
+        );
+    }
+    Errno::from_ret(result)
 }
 
 pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {

@@ -84,7 +84,7 @@ pub fn install() {
 
 #[unsafe(naked)]
 extern "C" fn sigreturn() {
-    core::arch::naked_asm!("mov eax, {}", "syscall", const __NR_rt_sigreturn);
+    core::arch::naked_asm!("mov eax, {}", "jmp {}", const __NR_rt_sigreturn, sym gate::real_syscall);
 }
 
 extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalContext) {
@@ -107,7 +107,8 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
     if debug::intercept(info, context) {
         return;
     }
-    if SHIM.contains(&rip) {
+    // After a bad return, only the stack says that it was the shim that was running.
+    if SHIM.contains(&rip) || gate::is_on_stack(context.registers.rsp) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
     if context.trap_number == Exception::BREAKPOINT

@@ -40,6 +40,11 @@ impl Error {
         Self::new(exit, chain.map(ToString::to_string).collect::<Vec<_>>().join(": "))
     }
 
+    pub fn no_thread(cause: impl Display) -> Self {
+        Self::new(Exit::NoResult, format_args!("can't start a thread: {cause}"))
+            .help("end some processes, or raise `ulimit -u` or kernel.pid_max")
+    }
+
     pub fn help(self, help: impl Display) -> Self {
         Self { help: Some(help.to_string()), ..self }
     }

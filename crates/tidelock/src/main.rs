@@ -110,10 +110,7 @@ impl Command {
 
 /// Rayon would otherwise start them when they are first needed, and panic if it can't.
 fn start_threads() -> Result<()> {
-    rayon::ThreadPoolBuilder::new().build_global().map_err(|cause| {
-        Error::new(Exit::NoResult, format_args!("can't start a thread: {cause}"))
-            .help("end some processes, or raise `ulimit -u` or kernel.pid_max")
-    })
+    rayon::ThreadPoolBuilder::new().build_global().map_err(Error::no_thread)
 }
 
 fn main() -> ExitCode {

@@ -43,8 +43,10 @@ impl Working {
 /// Runs `task` to its end. On a signal it is dropped, which ends what it has started, and this
 /// gives `None`.
 pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let build =
+        || tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    // Tokio panics if it can't start a thread.
+    let runtime = std::panic::catch_unwind(build).map_err(|_| Error::no_thread("see above"))??;
     let ended = runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

@@ -178,8 +178,7 @@ fn no_call_reaches_the_real_network_a_real_process_or_a_real_file() {
     let port = streams.local_addr().unwrap().port();
     let scenario = alone("./escape", &format!("{port} {} {folder}", bystander.id()));
     bench.write("scenario.yaml", scenario + LENIENT);
-    let describe =
-        "find . -mindepth 1 -path './run*' -prune -o -printf '%p %M %n %s %C@\\n' | sort";
+    let describe = "find . -mindepth 1 '(' -path './run*' -o -path ./.tidelock-cache ')' -prune -o -printf '%p %M %n %s %C@\\n' | sort";
     let files = || execute(Command::new("sh").args(["-c", describe]).current_dir(&folder)).stdout;
     let before = files();
 

@@ -70,6 +70,20 @@ fn another_build_tries_a_replay_and_says_whether_the_digest_held() {
 }
 
 #[test]
+fn the_kernel_never_gets_the_table_that_a_run_holds() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/echo", "honest"), "run", "").expect(0);
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("trace/world.zst", &mut |mut table| {
+        let place = table.windows(6).position(|window| window == b"honest").unwrap();
+        table[place - 1..place + 6].fill(0xff);
+        table
+    });
+    run.write_folder(&bench.path("forged"));
+    bench.tidelock("replay forged --host host").expect(0).says("identical");
+}
+
+#[test]
 fn the_version_has_the_release_and_the_commit() {
     let mut git = std::process::Command::new("git");
     let head = git.args(["rev-parse", "--short=12", "HEAD"]).current_dir(tidelock_tests::root());

@@ -62,10 +62,8 @@ impl<'a> Alone<'a> {
     pub fn new(original: &'a Original, name: &str, options: Options) -> Result<Self> {
         check_processor()?;
         let Original { recipe, source, .. } = original;
-        let table = match original.trace() {
-            Some(run) => run.world_bytes().to_vec(),
-            None => Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved.table,
-        };
+        // The kernel trusts its table, so it never gets the one that a stranger's run holds.
+        let table = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved.table;
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
         let host =

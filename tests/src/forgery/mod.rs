@@ -20,7 +20,7 @@ pub use self::mutate::BOMB;
 use self::mutate::pick;
 use crate::{Bench, Ended, execute};
 
-/// An honest replay takes a tenth of this, and a bomb more than twice.
+/// A bomb unpacks to more than twice this.
 const MAX_RESIDENT_KIB: u64 = 400 << 10;
 /// Only so that a hang ends.
 const PATIENCE: &str = "5m";

@@ -49,11 +49,6 @@ impl Run {
         World::new(&self.world).expect("it was checked when the run was opened")
     }
 
-    /// The table as the hosts were given it.
-    pub fn world_bytes(&self) -> &[u8] {
-        &self.world
-    }
-
     pub fn hosts(&self) -> Vec<HostId> {
         self.world().hosts().collect()
     }

@@ -1,9 +1,9 @@
-//! A sweep's servers on one machine: three NATS servers and three Garage nodes, each a process with
-//! its own loopback address and its own folder, set up as `docs/sweeps.md` advises for real ones.
+//! A sweep's servers. [`store`] runs a node of the store, on any machine. A [`Cluster`] is three of
+//! those and three NATS servers on this one, each with its own loopback address and its own folder.
 
-mod garage;
 mod nats;
 mod process;
+pub mod store;
 
 use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
@@ -15,12 +15,15 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 pub use crate::process::{Machine, Process};
+use crate::store::{Access, GATEWAY_PORT, Node, NodeOptions};
 
 pub const NODES: usize = 3;
 pub const BUCKET: &str = "tidelock";
 
 const PLAN: &str = "cluster.json";
-const START_TIMEOUT: Duration = Duration::from_secs(120);
+const START_TIMEOUT: Duration = Duration::from_secs(600);
+/// The most that each node stores. Its file is sparse.
+const DISK_GIB: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Server {
@@ -31,7 +34,7 @@ pub enum Server {
 pub struct Cluster {
     folder: PathBuf,
     plan: Plan,
-    machines: [Machine; NODES],
+    machines: Vec<Machine>,
 }
 
 /// Drawn when the folder is new, and kept there.
@@ -40,9 +43,7 @@ struct Plan {
     /// The two middle bytes of every address, so that clusters never compete for a port.
     network: [u8; 2],
     queue_token: String,
-    rpc_secret: String,
-    key_id: String,
-    key_secret: String,
+    store_secret: String,
 }
 
 impl Cluster {
@@ -54,57 +55,88 @@ impl Cluster {
             let [high, low] = random()?;
             let plan = Plan {
                 network: [high.clamp(1, 254), low],
-                queue_token: secret::<16>()?,
-                rpc_secret: secret::<32>()?,
-                key_id: format!("GK{}", secret::<12>()?),
-                key_secret: secret::<32>()?,
+                queue_token: secret()?,
+                store_secret: secret()?,
             };
             write_private(&folder.join(PLAN), &serde_json::to_string(&plan)?)?;
         }
         let plan: Plan = serde_json::from_slice(&fs::read(folder.join(PLAN))?)?;
-        let [high, low] = plan.network;
-        let machines = std::array::from_fn(|node| Machine {
-            address: Ipv4Addr::new(127, high, low, node as u8 + 1),
-            namespace: None,
-        });
-        Ok(Self { folder, plan, machines })
+        Ok(Self { folder, plan, machines: Vec::new() }.with_store_nodes(NODES))
+    }
+
+    /// The queue stays on the first three machines.
+    pub fn with_store_nodes(self, count: usize) -> Self {
+        let [high, low] = self.plan.network;
+        let address = |node: usize| Ipv4Addr::new(127, high, low, node as u8 + 1);
+        let machine = |node| Machine { address: address(node), namespace: None };
+        Self { machines: (0..count).map(machine).collect(), ..self }
     }
 
     /// In place of loopback, so that the servers can be cut off from each other.
     pub fn on(self, machines: [Machine; NODES]) -> Self {
-        Self { machines, ..self }
+        Self { machines: machines.into(), ..self }
     }
 
-    /// Returns when the bucket can be used.
-    pub fn start_all(&self) -> io::Result<Vec<(Server, Process)>> {
-        let servers = (0..NODES).flat_map(|node| [Server::Queue(node), Server::Store(node)]);
-        let started = servers.map(|server| Ok((server, self.start(server)?)));
-        let mut started: Vec<_> = started.collect::<io::Result<_>>()?;
-        for (server, process) in &mut started {
-            let address = self.address(*server);
-            let mut has_ended = || process.check().is_err();
-            eventually(
-                || if has_ended() { Ok(()) } else { TcpStream::connect(address).map(drop) },
-            )?;
-            process.check()?;
+    pub fn servers(&self) -> impl Iterator<Item = Server> + use<> {
+        (0..NODES).map(Server::Queue).chain((0..self.machines.len()).map(Server::Store))
+    }
+
+    /// Returns when the bucket can be used. The store's nodes are threads of this process.
+    pub fn start_within_this_process(&self) -> io::Result<Vec<Process>> {
+        let options =
+            NodeOptions { disk_bytes: DISK_GIB << 30, is_frugal: true, ..NodeOptions::default() };
+        for index in 0..self.machines.len() {
+            let disk = self.disk(Server::Store(index));
+            let log = fs::File::options().create(true).append(true).open(disk.with_extension("log"))?;
+            let log = move |line: &str| _ = writeln!(&log, "{line}");
+            let node = Node::open(self.store(), index, &disk, options.clone(), log)?;
+            std::thread::spawn(|| node.serve());
         }
-        garage::introduce(self)?;
-        garage::create_bucket(self)?;
+        let queue = (0..NODES).map(|node| nats::start(self, node));
+        let mut queue: Vec<_> = queue.collect::<io::Result<_>>()?;
+        self.wait_until_ready(&mut queue.iter_mut().collect::<Vec<_>>()).map(|()| queue)
+    }
+
+    /// Returns when the bucket can be used. Each server is a process, as [`start`](Self::start) says.
+    pub fn start_all(&self, tidelock: &Path) -> io::Result<Vec<(Server, Process)>> {
+        let started = self.servers().map(|server| Ok((server, self.start(server, tidelock)?)));
+        let mut started: Vec<_> = started.collect::<io::Result<_>>()?;
+        self.wait_until_ready(&mut started.iter_mut().map(|it| &mut it.1).collect::<Vec<_>>())?;
         Ok(started)
     }
 
-    pub fn start(&self, server: Server) -> io::Result<Process> {
-        fs::create_dir_all(self.disk(server))?;
-        match server {
-            Server::Queue(node) => nats::start(self, node),
-            Server::Store(node) => garage::start(self, node),
-        }
+    /// A node of the store is `tidelock store serve`, as on a real machine.
+    pub fn start(&self, server: Server, tidelock: &Path) -> io::Result<Process> {
+        let index = match server {
+            Server::Queue(node) => return nats::start(self, node),
+            Server::Store(index) => index,
+        };
+        let (disk, machine) = (self.disk(server), &self.machines[index]);
+        let plan = disk.with_extension("json");
+        self.store().write(&plan)?;
+        machine.start(tidelock, &disk.with_extension("log"), |command| {
+            command.args(["store", "serve"]).arg(plan).arg(&disk).arg("--frugal");
+            command.args([format!("--address={}", machine.address), format!("--size-gib={DISK_GIB}")])
+        })
     }
 
-    /// What an operator does after a store node has come back with an old or empty disk.
-    pub fn repair_store(&self) -> io::Result<()> {
-        garage::introduce(self)?;
-        garage::repair(self)
+    fn wait_until_ready(&self, processes: &mut [&mut Process]) -> io::Result<()> {
+        let give_up = Instant::now() + START_TIMEOUT;
+        let listens = |server| TcpStream::connect(self.address(server)).is_ok();
+        while !(self.store().is_whole() && self.servers().all(listens)) {
+            processes.iter_mut().try_for_each(|process| process.check())?;
+            if Instant::now() > give_up {
+                let logs = self.folder.display();
+                return Err(io::Error::other(format!("it didn't start; see the logs in {logs}")));
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    }
+
+    pub fn store(&self) -> store::Plan {
+        let nodes = self.machines.iter().map(|machine| machine.address).collect();
+        store::Plan { nodes, secret: self.plan.store_secret.clone() }
     }
 
     /// All that the server stores.
@@ -119,36 +151,27 @@ impl Cluster {
     pub fn address(&self, server: Server) -> SocketAddrV4 {
         match server {
             Server::Queue(node) => self.socket(node, nats::CLIENT_PORT),
-            Server::Store(node) => self.socket(node, garage::S3_PORT),
+            Server::Store(node) => self.socket(node, GATEWAY_PORT),
         }
     }
 
     /// The argument of `--queue`.
     pub fn queue(&self) -> String {
-        self.urls("nats", Server::Queue)
+        let urls = (0..NODES).map(|node| format!("nats://{}", self.address(Server::Queue(node))));
+        urls.collect::<Vec<_>>().join(",")
     }
 
     /// What a client needs in its environment.
-    pub fn variables(&self) -> [(&'static str, String); 5] {
-        [
-            ("AWS_ENDPOINT", self.urls("http", Server::Store)),
-            ("AWS_REGION", garage::REGION.into()),
-            ("AWS_ACCESS_KEY_ID", self.plan.key_id.clone()),
-            ("AWS_SECRET_ACCESS_KEY", self.plan.key_secret.clone()),
-            ("NATS_TOKEN", self.plan.queue_token.clone()),
-        ]
+    pub fn variables(&self) -> Vec<(&'static str, String)> {
+        let token = ("NATS_TOKEN", self.plan.queue_token.clone());
+        self.store().variables(Access::Write, "http").into_iter().chain([token]).collect()
     }
 
     /// Writes [`variables`](Self::variables) for a shell to read, and returns the file's path.
     pub fn write_variables(&self) -> io::Result<PathBuf> {
-        let lines = self.variables().map(|(name, value)| format!("export {name}={value}\n"));
+        let lines = self.variables().into_iter().map(|(name, it)| format!("export {name}={it}\n"));
         let path = self.folder.join("environment");
-        write_private(&path, &lines.concat()).map(|()| path)
-    }
-
-    fn urls(&self, scheme: &str, kind: fn(usize) -> Server) -> String {
-        let urls = (0..NODES).map(|node| format!("{scheme}://{}", self.address(kind(node))));
-        urls.collect::<Vec<_>>().join(",")
+        write_private(&path, &lines.collect::<String>()).map(|()| path)
     }
 
     fn socket(&self, node: usize, port: u16) -> SocketAddrV4 {
@@ -156,20 +179,9 @@ impl Cluster {
     }
 }
 
-/// Repeats `step` while it fails, as it may until the servers have started.
-fn eventually<T>(mut step: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    let give_up = Instant::now() + START_TIMEOUT;
-    loop {
-        match step() {
-            Err(_) if Instant::now() < give_up => std::thread::sleep(Duration::from_millis(100)),
-            last => return last,
-        }
-    }
-}
-
 fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let file = fs::File::options().create(true).write(true).truncate(true).mode(0o600).open(path);
-    file?.write_all(text.as_bytes())
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
 }
 
 fn random<const BYTES: usize>() -> io::Result<[u8; BYTES]> {
@@ -177,8 +189,8 @@ fn random<const BYTES: usize>() -> io::Result<[u8; BYTES]> {
     getrandom::fill(&mut bytes).map(|()| bytes).map_err(|error| io::Error::other(error.to_string()))
 }
 
-fn secret<const BYTES: usize>() -> io::Result<String> {
-    Ok(hexadecimal(&random::<BYTES>()?))
+fn secret() -> io::Result<String> {
+    Ok(hexadecimal(&random::<32>()?))
 }
 
 fn hexadecimal(bytes: &[u8]) -> String {

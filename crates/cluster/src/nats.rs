@@ -10,6 +10,7 @@ const ROUTE_PORT: u16 = 16222;
 
 pub fn start(cluster: &Cluster, node: usize) -> io::Result<Process> {
     let (disk, token) = (cluster.disk(Server::Queue(node)), &cluster.plan.queue_token);
+    std::fs::create_dir_all(&disk)?;
     let route = |node| format!("\"nats://route:{token}@{}\"", cluster.socket(node, ROUTE_PORT));
     let routes: Vec<String> = (0..NODES).filter(|&other| other != node).map(route).collect();
     let configuration = format!(

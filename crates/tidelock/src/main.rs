@@ -60,6 +60,8 @@ enum Command {
     Sweep(commands::sweep::Sweep),
     Worker(commands::worker::Worker),
     Cluster(commands::cluster::Cluster),
+    #[command(subcommand)]
+    Store(commands::store::Store),
     Results(commands::results::Results),
     Fetch(commands::fetch::Fetch),
     Collect(commands::collect::Collect),
@@ -89,6 +91,7 @@ impl Command {
             Self::Sweep(command) => command.execute(),
             Self::Worker(command) => command.execute(),
             Self::Cluster(command) => command.execute(),
+            Self::Store(command) => command.execute(),
             Self::Results(command) => command.execute(),
             Self::Fetch(command) => command.execute(),
             Self::Collect(command) => command.execute(),

@@ -12,8 +12,8 @@ use crate::sweeping::until_signal;
 /// Start a queue, a store and workers on this machine, each as a process, until stopped
 #[derive(clap::Args)]
 #[command(after_help = "\
-It needs nats-server and garage, and prints the command that gives it work. Started again with the
-same folder, it still has its results.
+It needs Debian's nats-server, ceph-mon, ceph-osd, radosgw and curl, but no root. It prints the
+command that gives it work. Started again with the same folder, it still has its results.
 
 Example:
   tidelock cluster rehearsal --workers 8")]
@@ -51,7 +51,7 @@ impl Cluster {
         let cluster = tidelock_cluster::Cluster::open(&self.folder)?;
         // It may be beside a scenario, and holds secrets.
         std::fs::write(self.folder.join(tidelock_inputs::MARKER), "")?;
-        let mut processes: Vec<_> = cluster.start_all()?.into_iter().map(|(_, it)| it).collect();
+        let mut processes = cluster.start_within_this_process()?;
         let (queue, store) = (cluster.queue(), format!("s3://{BUCKET}/{}", self.name));
         for index in 0..self.workers {
             let cache = self.folder.join(format!("worker{index}"));

@@ -15,6 +15,7 @@ pub mod results;
 pub mod run;
 pub mod schema;
 pub mod shrink;
+pub mod store;
 pub mod sweep;
 pub mod trace;
 pub mod verify;

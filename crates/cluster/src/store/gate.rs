@@ -1,0 +1,105 @@
+//! When a node that has just started may take part. It can't tell whether its disk is the one that it
+//! stopped with, an older copy or a new one, so it assumes the worst.
+//!
+//! The rules hold as long as one copy of each confirmed write survives. Each takes what every node
+//! said of itself, by index, with `None` for one that is silent.
+
+use std::cmp::Reverse;
+
+use super::status::{Stage, Status};
+
+/// A monitor may join a quorum that the others have without it, since it then learns from them.
+/// Failing that, all nodes must be there to compare their logs. Only a bare majority then starts,
+/// the freshest first, so that no quorum can form without the freshest.
+pub fn admits_monitor(me: usize, nodes: &[Option<Status>]) -> bool {
+    let majority = nodes.len() / 2 + 1;
+    if nodes.iter().flatten().filter(|node| node.is_in_quorum).count() >= majority {
+        return true;
+    }
+    let (mut waiting, mut running) = (Vec::new(), 0);
+    for (index, node) in nodes.iter().enumerate() {
+        match node.map(|node| node.stage) {
+            None | Some(Stage::Starting) => return false,
+            Some(Stage::MonitorAtGate(freshness)) => waiting.push((Reverse(freshness), index)),
+            Some(_) => running += 1,
+        }
+    }
+    waiting.sort();
+    waiting.iter().take(majority.saturating_sub(running)).any(|&(_, index)| index == me)
+}
+
+/// Ceph takes an OSD's word for all that happened while that OSD was up, so an old disk must never
+/// be the only witness. It peers only with every other OSD there, and while the pools demand all
+/// their copies, in case one leaves again.
+pub fn admits_osd(nodes: &[Option<Status>]) -> bool {
+    nodes.iter().all(|node| node.is_some_and(|node| node.stage >= Stage::OsdAtGate))
+}
+
+/// The pools may do with fewer copies again once no OSD that could be stale is up, or about to be.
+pub fn releases_pools(nodes: &[Option<Status>], is_osd_up: impl Fn(usize) -> bool) -> bool {
+    nodes.iter().enumerate().all(|(index, node)| match node.map(|node| node.stage) {
+        Some(Stage::CaughtUp | Stage::Serving) => true,
+        Some(Stage::OsdPeering) => false,
+        _ => !is_osd_up(index),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(stage: Stage) -> Option<Status> {
+        Some(Status { stage, ..Status::default() })
+    }
+
+    fn waiting(version: u64) -> Option<Status> {
+        at(Stage::MonitorAtGate([version, 0, 0]))
+    }
+
+    fn admitted(nodes: &[Option<Status>]) -> Vec<usize> {
+        let waits = |index: usize| matches!(nodes[index].map(|it| it.stage), Some(Stage::MonitorAtGate(_)));
+        (0..nodes.len()).filter(|&index| waits(index) && admits_monitor(index, nodes)).collect()
+    }
+
+    #[test]
+    fn a_monitor_joins_a_quorum_of_others_but_never_completes_one_unchecked() {
+        let voting = Some(Status { stage: Stage::Serving, is_in_quorum: true, is_clean: false });
+        assert_eq!(admitted(&[voting, voting, waiting(0)]), [2]);
+        assert_eq!(admitted(&[voting, voting, voting, None, waiting(0)]), [4]);
+        assert_eq!(admitted(&[None, waiting(5), waiting(3)]), []);
+        assert_eq!(admitted(&[None, at(Stage::Serving), waiting(9)]), []);
+        assert_eq!(admitted(&[at(Stage::Serving), waiting(3), waiting(9)]), [2]);
+    }
+
+    /// Nodes pass the gate one at a time, in every order that the rule allows.
+    #[test]
+    fn no_majority_runs_without_the_freshest_monitor() {
+        fn explore(nodes: Vec<Option<Status>>, versions: &[u64]) {
+            let running = (0..nodes.len()).filter(|&it| nodes[it] == at(Stage::MonitorAdmitted));
+            let running: Vec<u64> = running.map(|index| versions[index]).collect();
+            let has_majority = running.len() > nodes.len() / 2;
+            assert_eq!(has_majority, admitted(&nodes).is_empty());
+            assert!(!has_majority || running.iter().max() == versions.iter().max());
+            for index in admitted(&nodes) {
+                let mut next = nodes.clone();
+                next[index] = at(Stage::MonitorAdmitted);
+                explore(next, versions);
+            }
+        }
+        for count in 3..=5 {
+            for case in 0..3_u64.pow(count) {
+                let versions: Vec<_> = (0..count).map(|it| case / 3_u64.pow(it) % 3).collect();
+                explore(versions.iter().copied().map(waiting).collect(), &versions);
+            }
+        }
+    }
+
+    #[test]
+    fn an_osd_waits_for_all_others_and_the_pools_wait_for_it() {
+        let (serving, at_gate) = (at(Stage::Serving), at(Stage::OsdAtGate));
+        assert!(admits_osd(&[serving, at_gate, at_gate]) && !admits_osd(&[serving, None, at_gate]));
+        assert!(!releases_pools(&[serving, serving, at(Stage::OsdPeering)], |index| index < 2));
+        assert!(!releases_pools(&[serving, serving, None], |_| true));
+        assert!(releases_pools(&[serving, serving, None], |index| index < 2));
+    }
+}

@@ -1,0 +1,24 @@
+//! An S3 store made of stock Ceph. Each node runs a monitor, an OSD and a RADOS Gateway.
+//!
+//! Ceph trusts every disk to hold all that it has confirmed. Two nodes of three that are both behind,
+//! one of them with a disk from a backup, would form a quorum and deny what the third has. So a
+//! [`Node`] starts its daemons only as far as the rules in [`gate`] allow.
+
+mod ceph;
+mod configuration;
+mod gate;
+mod node;
+mod plan;
+mod setup;
+mod status;
+
+pub use self::node::{Node, NodeOptions};
+pub use self::plan::{Access, GATEWAY_PORT, Plan};
+pub use self::status::{Stage, Status};
+
+/// Fails with advice unless every program that a node needs is installed.
+pub fn require_programs() -> std::io::Result<()> {
+    let programs = ["ceph", "ceph-mon", "ceph-osd", "ceph-kvstore-tool", "radosgw", "curl"];
+    let advice = "apt-get install ceph-mon ceph-osd radosgw curl";
+    programs.into_iter().try_for_each(|name| crate::process::find(name, advice).map(drop))
+}

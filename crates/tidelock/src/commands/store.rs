@@ -1,0 +1,139 @@
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use tidelock_cluster::store::{Access, Node, NodeOptions, Plan, Stage};
+
+use crate::error::{Error, Exit, Result};
+use crate::output::{conclude, note, require_vacant};
+
+/// Run an S3 store for sweeps on three or more machines, with Debian's Ceph
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Example:
+  tidelock store plan store.json 10.0.0.1 10.0.0.2 10.0.0.3        # and copy it to all three
+  tidelock store serve store.json /var/lib/tidelock --address 10.0.0.1 --size-gib 900
+  tidelock store variables store.json > environment")]
+pub enum Store {
+    /// Write a new store's plan: its nodes, and the secret from which all its keys follow
+    Plan {
+        /// The file, which must not exist
+        plan: PathBuf,
+        /// From three to nine nodes
+        #[arg(value_name = "ADDRESS", required = true, num_args = 3..=9)]
+        nodes: Vec<Ipv4Addr>,
+    },
+    Serve(Serve),
+    /// Print what each node is doing. Exits with 1 unless all serve, and all copies are there
+    Status {
+        /// The file that `store plan` wrote
+        plan: PathBuf,
+    },
+    /// Print the variables that a client of the bucket s3://tidelock needs
+    Variables {
+        /// The file that `store plan` wrote
+        plan: PathBuf,
+        /// With a key that can't write, for `results`, `fetch`, `report` and `verify`
+        #[arg(long)]
+        read_only: bool,
+        /// For nodes that were given a certificate
+        #[arg(long)]
+        tls: bool,
+    },
+}
+
+/// Run one node until stopped. Whatever its folder holds, it catches up before it votes or answers
+#[derive(clap::Args)]
+pub struct Serve {
+    /// The file that `store plan` wrote
+    plan: PathBuf,
+    /// For the node's data and logs; empty at first
+    folder: PathBuf,
+    /// Which node of the plan this is
+    #[arg(long)]
+    address: Ipv4Addr,
+    /// How much the node may store. It is read when the folder is new
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    size_gib: u64,
+    /// Serve HTTPS with this certificate
+    #[arg(long, value_name = "PEM", requires = "key")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key
+    #[arg(long, value_name = "PEM", requires = "certificate")]
+    key: Option<PathBuf>,
+    /// Take fewer threads and less memory, for nodes that share a machine
+    #[arg(long)]
+    frugal: bool,
+    /// Don't wait for nodes that are away. If the folder is out of date, results are lost
+    #[arg(long)]
+    trust_disk: bool,
+}
+
+impl Store {
+    pub fn execute(self) -> Result<Exit> {
+        match self {
+            Self::Plan { plan, nodes } => {
+                if BTreeSet::from_iter(&nodes).len() < nodes.len() {
+                    return Err(bad_input("each node needs an address of its own"));
+                }
+                require_vacant(&plan)?;
+                Plan::new(nodes)?.write(&plan)?;
+                Ok(Exit::Passed)
+            }
+            Self::Serve(serve) => serve.execute(),
+            Self::Status { plan } => status(&read(&plan)?),
+            Self::Variables { plan, read_only, tls } => {
+                let access = if read_only { Access::Read } else { Access::Write };
+                let variables = read(&plan)?.variables(access, if tls { "https" } else { "http" });
+                conclude(Exit::Passed, variables.map(|(name, it)| format!("{name}={it}")).join("\n"))
+            }
+        }
+    }
+}
+
+impl Serve {
+    fn execute(self) -> Result<Exit> {
+        let (plan, address) = (read(&self.plan)?, self.address);
+        let index = plan.nodes.iter().position(|&node| node == address);
+        let index = index.ok_or_else(|| bad_input(format_args!("the plan has no node {address}")))?;
+        let find = |path: PathBuf| path.canonicalize().map_err(|error| cannot_read(&path, error));
+        let options = NodeOptions {
+            disk_bytes: self.size_gib << 30,
+            tls: self.certificate.map(find).transpose()?.zip(self.key.map(find).transpose()?),
+            is_frugal: self.frugal,
+            is_trusted: self.trust_disk,
+        };
+        let node = Node::open(plan, index, &self.folder, options, |line| note(line));
+        node.map_err(|error| bad_input(format_args!("can't serve at {address}: {error}")))?.serve()
+    }
+}
+
+fn status(plan: &Plan) -> Result<Exit> {
+    let mut exit = Exit::Passed;
+    let mut lines = Vec::new();
+    for (address, status) in plan.nodes.iter().zip(plan.statuses()) {
+        let trouble = match status {
+            None => Some("doesn't answer".into()),
+            Some(status) if status.stage != Stage::Serving => Some(status.stage.to_string()),
+            Some(status) if !status.is_in_quorum => Some("has no quorum".into()),
+            Some(status) if !status.is_clean => Some("serving, and restoring copies".into()),
+            Some(_) => None,
+        };
+        exit = if trouble.is_some() { Exit::Failed } else { exit };
+        lines.push(format!("{address:<15} {}", trouble.unwrap_or(Stage::Serving.to_string())));
+    }
+    conclude(exit, lines.join("\n"))
+}
+
+fn read(path: &Path) -> Result<Plan> {
+    Plan::read(path).map_err(|error| cannot_read(path, error))
+}
+
+fn cannot_read(path: &Path, error: std::io::Error) -> Error {
+    bad_input(format_args!("can't read {}: {error}", path.display()))
+}
+
+fn bad_input(problem: impl Display) -> Error {
+    Error::new(Exit::BadInput, problem)
+}

@@ -47,9 +47,6 @@ impl Sweep {
             done += 1;
             progress(done, survey.len());
         }
-        if !audit.problems.is_empty() {
-            self.store.confirm_absence()?;
-        }
         Ok(audit)
     }
 

@@ -49,6 +49,7 @@ impl Sweep {
     }
 
     pub async fn collect(&self) -> Result<Collected> {
+        self.store.remove_abandoned_probes().await?;
         let mut collected = Collected { objects: 0, bytes: self.store.remove_unfinished_writes() };
         for (seed, objects) in self.seeds_with_leftovers().await? {
             let copy_of = |key| RunCopy::of_key(seed, key);

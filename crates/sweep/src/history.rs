@@ -90,20 +90,7 @@ impl History {
             history.entries.push(Entry { object: object.clone(), note, has_trace });
         }
         history.entries.sort_by_key(|entry| entry.note.attempt);
-        history.settle(sweep).await.map(|()| history)
-    }
-
-    /// The store may have refused a note that one node shows. Nobody may report that result, skip
-    /// the seed or delete an earlier copy until the note has been stored again.
-    async fn settle(&self, sweep: &Sweep) -> Result<()> {
-        for Entry { object, note, has_trace } in &self.entries {
-            let Some((copy, answer)) = note.answer() else { continue };
-            let counts = answer.parts.is_empty() || *has_trace && !self.supersedes(copy);
-            if counts && !sweep.store.is_on_majority(object).await {
-                sweep.store.put_json(&Sweep::folder_of(self.seed), note).await?;
-            }
-        }
-        Ok(())
+        Ok(history)
     }
 
     fn unless_damaged<T>(&mut self, result: Result<T>, copy: Option<RunCopy>) -> Result<Option<T>> {

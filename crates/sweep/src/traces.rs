@@ -89,11 +89,10 @@ impl Sweep {
             return Err(tidelock_trace::Error::Exists(out.into()).into());
         }
         // A copy may be collected while it is read, in favour of a later one.
-        let fetched = match self.fetch_listed(seed, digest, out).await {
+        match self.fetch_listed(seed, digest, out).await {
             Err(Error::Missing(_)) => self.fetch_listed(seed, digest, out).await,
             fetched => fetched,
-        };
-        fetched.or_else(|error| self.store.confirm_absence().and(Err(error)))
+        }
     }
 
     async fn fetch_listed(&self, seed: u64, digest: Option<&str>, out: &Path) -> Result<Digest> {

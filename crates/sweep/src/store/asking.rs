@@ -1,173 +1,156 @@
-//! Which endpoints a request goes to, and what is done when they fail.
+//! Which address a request goes to, and what is done when it fails or takes long.
 //!
-//! A write may lie on only two nodes of three, and an endpoint may answer from its own disk alone.
-//! So what is absent is concluded from a *majority*, of which one has seen every confirmed write.
+//! Every address leads to the same strongly consistent store, so one answer is enough. A client keeps
+//! to one address, and turns to another only when that one fails.
 //!
-//! Even a majority denies a write if one of its holders has returned with an old disk. That costs a
-//! worker a needless run, but must not make a finished seed look unfinished. So a reader who will
-//! tell somebody the answer *canvasses*: it asks every endpoint, takes what any of them has, and
-//! concludes nothing from absence while one is silent.
-//!
-//! The reverse holds too: a write that was *refused* may lie on one node, and go with its disk.
+//! To give up on a busy store and ask again only makes it busier. So a request that takes long is
+//! left alone, unless its address fails a cheap test that another address passes.
 
-use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::{join_all, ready};
-use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use futures_util::FutureExt;
+use futures_util::future::select_ok;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Endpoint, Object, PAUSE, Store, Try};
+use super::endpoint::{Endpoint, Failure, Try};
+use super::{PAUSE, Store};
 use crate::{Error, Result};
 
-/// How long a server may be silent in the first round. Each further round allows twice as much.
-const FIRST_SILENCE: Duration = Duration::from_secs(4);
+/// How long a server may be silent at the first try. It is far longer than a store stalls when it
+/// loses a node, and doubles each time that it is passed.
+const FIRST_SILENCE: Duration = Duration::from_secs(60);
+/// An address is tested when a request has taken this much longer than its requests usually do.
+const SUSPICION: Duration = Duration::from_secs(2);
+const MAX_SUSPICION: Duration = Duration::from_secs(10);
+/// How much longer than another address it may take over that test, at least.
+const GRACE: Duration = Duration::from_secs(1);
+/// The mean pause after a server has said that it is too busy.
+const BUSY_PAUSE: Duration = Duration::from_secs(4);
+const HOMECOMING_PERIOD: Duration = Duration::from_secs(30);
 
-/// What has been learnt of the endpoints, by their index.
-pub(super) struct Standing {
-    /// One that fails goes to the back, so a dead server holds a client up only once.
-    order: Vec<usize>,
-    /// Why it did not answer a canvass. It is not canvassed again.
-    silences: BTreeMap<usize, String>,
+pub(super) struct Addresses {
+    pub endpoints: Vec<Endpoint>,
+    /// Drawn at random, to spread clients over the servers.
+    home: usize,
+    current: AtomicUsize,
+    /// For each, when it was last tested and whether it failed. Requests share their tests.
+    tests: Vec<Mutex<Option<(Instant, bool)>>>,
 }
 
-impl Standing {
-    /// Shuffled, to spread clients over the servers.
-    pub fn new(endpoints: usize) -> Mutex<Self> {
-        let mut order: Vec<usize> = (0..endpoints).collect();
-        fastrand::shuffle(&mut order);
-        Mutex::new(Self { order, silences: BTreeMap::new() })
+impl Addresses {
+    pub fn new(endpoints: Vec<Endpoint>) -> Self {
+        let (home, tests) = (fastrand::usize(..endpoints.len()), endpoints.iter());
+        let tests = tests.map(|_| Mutex::default()).collect();
+        Self { endpoints, home, current: home.into(), tests }
     }
 
-    fn demote(&mut self, index: usize) {
-        self.order.sort_by_key(|&it| it == index);
+    fn leave(self: &Arc<Self>, from: usize, to: usize) {
+        let has_moved = self.current.compare_exchange(from, to, Relaxed, Relaxed).is_ok();
+        if has_moved && from == self.home && to != from {
+            tokio::spawn(self.clone().come_home());
+        }
+    }
+
+    /// Otherwise a server that has been away would never get its share of the clients again.
+    async fn come_home(self: Arc<Self>) {
+        while self.current.load(Relaxed) != self.home {
+            sleep(HOMECOMING_PERIOD.mul_f64(0.5 + fastrand::f64())).await;
+            if let Ok(Ok(())) = timeout(MAX_SUSPICION, self.endpoints[self.home].ping()).await {
+                self.current.store(self.home, Relaxed);
+            }
+        }
+    }
+
+    /// Returns when the address has been found dead, and left for another.
+    async fn until_dead(self: &Arc<Self>, index: usize) {
+        if self.endpoints.len() == 1 {
+            return std::future::pending().await;
+        }
+        loop {
+            let period = (SUSPICION + 2 * self.endpoints[index].delay()).min(MAX_SUSPICION);
+            sleep(period).await;
+            let mut test = self.tests[index].lock().await;
+            if test.is_none_or(|(when, _)| when.elapsed() >= period) {
+                let better = self.better_than(index).await;
+                better.inspect(|&better| self.leave(index, better));
+                *test = Some((Instant::now(), better.is_some()));
+            }
+            if test.is_some_and(|(_, has_failed)| has_failed) {
+                return;
+            }
+        }
+    }
+
+    /// Another address that answers, if this one doesn't.
+    async fn better_than(&self, index: usize) -> Option<usize> {
+        let rival = async {
+            sleep(GRACE).await;
+            let others = (0..self.endpoints.len()).filter(|&other| other != index);
+            let ping = |other: usize| self.endpoints[other].ping().map(move |it| it.map(|()| other));
+            let (other, _) = select_ok(others.map(|other| ping(other).boxed())).await.ok()?;
+            // The first answer may have ended a stall of the whole store, and so says little.
+            let started = Instant::now();
+            self.endpoints[other].ping().await.ok()?;
+            sleep(GRACE + 4 * started.elapsed()).await;
+            Some(other)
+        };
+        tokio::select! {
+            Ok(()) = self.endpoints[index].ping() => None,
+            better = rival => better,
+        }
     }
 }
 
 impl Store {
-    pub fn canvassing(self) -> Self {
-        Self { is_canvassing: self.endpoints.len() > 1, ..self }
+    /// How long its requests have lately taken.
+    pub(crate) fn delay(&self) -> Duration {
+        self.addresses.endpoints[self.addresses.current.load(Relaxed)].delay()
     }
 
-    /// Fails if something that was not found may yet be there.
-    pub fn confirm_absence(&self) -> Result<()> {
-        let standing = self.standing();
-        let Some((index, why)) = standing.silences.first_key_value() else { return Ok(()) };
-        let place = index + 1;
-        let problem = format!(
-            "endpoint {place} of AWS_ENDPOINT doesn't answer, and may hold what the others lack \
-             (leave it out if it is gone for good): {why}"
-        );
-        Err(Error::Store { location: self.to_string(), problem })
-    }
-
-    /// Whether it is known to be as safe as a write that was confirmed.
-    pub(crate) async fn is_on_majority(&self, object: &Object) -> bool {
-        // Half would do for finding a write, but not for keeping one.
-        let most = self.endpoints.len() / 2 + 1;
-        if object.listings >= most {
-            return true;
-        }
-        let ask = |index: usize| self.endpoints[index].get(&object.key, FIRST_SILENCE);
-        let answers: FuturesUnordered<_> = self.heard().map(ask).collect();
-        let holders = answers.filter(|answer| ready(matches!(answer, Ok(Some(_)))));
-        holders.take(most).count().await == most
-    }
-
-    pub(super) async fn ask_one<'a, T, F: Future<Output = Try<T>>>(
+    /// `request` is given how long the server may be silent. Every request may be repeated, since
+    /// none gives an object that exists other bytes.
+    pub(super) async fn ask<'a, T, F: Future<Output = Try<T>>>(
         &'a self,
         request: impl Fn(&'a Endpoint, Duration) -> F,
     ) -> Result<T> {
-        Ok(self.ask(1, request).await?.remove(0))
-    }
-
-    /// Enough answers that what they all lack may be taken as absent.
-    pub(super) async fn ask_around<'a, T, F: Future<Output = Try<T>>>(
-        &'a self,
-        request: impl Fn(&'a Endpoint, Duration) -> F,
-    ) -> Result<Vec<T>> {
-        if !self.is_canvassing {
-            return self.ask(self.majority(), request).await;
-        }
-        let answers = self.canvass(&request).await;
-        if answers.is_empty() { self.ask(1, request).await } else { Ok(answers) }
-    }
-
-    async fn canvass<'a, T, F: Future<Output = Try<T>>>(
-        &'a self,
-        request: impl Fn(&'a Endpoint, Duration) -> F,
-    ) -> Vec<T> {
-        let ask = async |index: usize| {
-            request(&self.endpoints[index], FIRST_SILENCE).await.map_err(|why| {
-                let mut standing = self.standing();
-                standing.silences.insert(index, why.to_string());
-                standing.demote(index);
-            })
-        };
-        let answers = join_all(self.heard().map(ask)).await;
-        answers.into_iter().flatten().collect()
-    }
-
-    /// Every request may be repeated, since none changes an object that exists.
-    async fn ask<'a, T, F: Future<Output = Try<T>>>(
-        &'a self,
-        wanted: usize,
-        request: impl Fn(&'a Endpoint, Duration) -> F,
-    ) -> Result<Vec<T>> {
-        let (give_up, mut round) = (Instant::now() + self.patience, 0);
-        loop {
-            // A disk that is slow is still the only one there is.
-            let factor = if self.folder.is_some() { 1000 } else { 1 << round.min(5) };
-            match self.go_round(wanted, |it| request(it, factor * FIRST_SILENCE)).await {
-                Ok(answers) => return Ok(answers),
-                Err(problem) if round > 0 && Instant::now() > give_up => {
-                    return Err(Error::Store { location: self.to_string(), problem });
-                }
-                Err(_) => round += 1,
+        let (addresses, started) = (&self.addresses, Instant::now());
+        // A disk that is slow is still the only one there is.
+        let mut silence = FIRST_SILENCE * if self.folder.is_some() { 1000 } else { 1 };
+        for tries in 1.. {
+            let (index, count) = (addresses.current.load(Relaxed), addresses.endpoints.len());
+            let failure = tokio::select! {
+                answer = request(&addresses.endpoints[index], silence) => match answer {
+                    Ok(answer) => return Ok(answer),
+                    Err(failure) => failure,
+                },
+                () = addresses.until_dead(index) => Failure::Dead,
+            };
+            let problem = failure.to_string();
+            let has_tried_enough = tries > count || matches!(failure, Failure::Silent);
+            if matches!(failure, Failure::Unsupported(_)) {
+                return Err(self.unfit(&problem));
+            } else if has_tried_enough && started.elapsed() > self.patience {
+                return Err(Error::Store { location: self.to_string(), problem });
             }
-            // A store that fails from overload recovers only if its clients back off, out of step.
-            sleep((PAUSE * (1 << (2 * round).min(7))).mul_f64(fastrand::f64())).await;
-        }
-    }
-
-    /// Asks `wanted` endpoints at once, and another in place of each that fails.
-    async fn go_round<'a, T, F: Future<Output = Try<T>>>(
-        &'a self,
-        wanted: usize,
-        request: impl Fn(&'a Endpoint) -> F,
-    ) -> std::result::Result<Vec<T>, String> {
-        let start = |index: usize| {
-            let answer = request(&self.endpoints[index]);
-            async move { (index, answer.await) }
-        };
-        let mut untried = self.standing().order.clone().into_iter();
-        let mut asked: FuturesUnordered<_> = untried.by_ref().take(wanted).map(start).collect();
-        let mut answers = Vec::new();
-        while let Some((index, answer)) = asked.next().await {
-            match answer.map_err(|failure| failure.to_string()) {
-                Ok(answer) => answers.push(answer),
-                Err(problem) => {
-                    self.standing().demote(index);
-                    metrics::counter!("tidelock_store_retries_total").increment(1);
-                    tracing::info!(problem, "trying the store again");
-                    asked.push(start(untried.next().ok_or(problem)?));
+            metrics::counter!("tidelock_store_retries_total").increment(1);
+            tracing::info!(problem, "trying the store again");
+            match failure {
+                Failure::Dead => {}
+                Failure::Busy => sleep(BUSY_PAUSE.mul_f64(0.5 + fastrand::f64())).await,
+                _ => {
+                    silence *= if matches!(failure, Failure::Silent) { 2 } else { 1 };
+                    addresses.leave(index, (index + 1) % count);
+                    if tries % count == 0 {
+                        // A store recovers only if its clients back off, and out of step.
+                        let longest = PAUSE * (1 << (2 * tries / count).min(7));
+                        sleep(longest.mul_f64(fastrand::f64())).await;
+                    }
                 }
             }
         }
-        Ok(answers)
-    }
-
-    fn majority(&self) -> usize {
-        self.endpoints.len().div_ceil(2)
-    }
-
-    fn heard(&self) -> impl Iterator<Item = usize> {
-        (0..self.endpoints.len()).filter(|index| !self.standing().silences.contains_key(index))
-    }
-
-    fn standing(&self) -> MutexGuard<'_, Standing> {
-        self.standing.lock().expect("nothing panics while it holds this")
+        unreachable!("patience ends first")
     }
 }

@@ -1,42 +1,74 @@
-//! One way to a store's objects, and one try at each request.
+//! One address of a store, and one try at each request.
 
+use std::error::Error as _;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryError};
 use tokio::time::{Instant, timeout};
 
 use super::Object;
 
-/// Garage reads a whole page of objects, however few of them have the prefix. Most listings are of
-/// one seed, so pages start small.
-const PAGE_SIZES: std::ops::RangeInclusive<usize> = 6..=1000;
-const MOST_EARNED: Duration = Duration::from_secs(30);
+/// No object has this key, but only a server that can reach its disks knows that.
+const PING_KEY: &str = "ping";
 
-pub type Try<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+pub type Try<T> = Result<T, Failure>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("it doesn't answer")]
+    Silent,
+    #[error("one of its addresses doesn't answer, though another does")]
+    Dead,
+    #[error("it says that it is too busy")]
+    Busy,
+    #[error("it doesn't implement a request that we need: {0}")]
+    Unsupported(String),
+    #[error("{0}")]
+    Other(String),
+}
+
+impl From<object_store::Error> for Failure {
+    fn from(error: object_store::Error) -> Self {
+        let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+        let status = causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
+        match status.map(|status| status.as_u16()) {
+            Some(429 | 503) => Self::Busy,
+            Some(501) => Self::Unsupported(error.to_string()),
+            _ => Self::Other(error.to_string()),
+        }
+    }
+}
 
 pub(crate) struct Endpoint {
     objects: Arc<dyn ObjectStore>,
-    /// The same objects, if the server lists them a page at a time.
-    pages: Option<Arc<dyn PaginatedListStore>>,
     /// What every key starts with.
     root: Path,
-    /// The longest that it has lately taken to answer.
-    slowest_ms: AtomicU64,
+    /// About the longest that it has lately taken to answer.
+    delay_ms: AtomicU64,
 }
 
 impl Endpoint {
     pub fn plain(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, pages: None, root: Path::default(), slowest_ms: 0.into() }
+        Self::below(objects, Path::default())
     }
 
-    pub fn paged(bucket: Arc<impl ObjectStore + PaginatedListStore>, root: Path) -> Self {
-        Self { pages: Some(bucket.clone()), root, ..Self::plain(bucket) }
+    pub fn below(objects: Arc<dyn ObjectStore>, root: Path) -> Self {
+        Self { objects, root, delay_ms: 0.into() }
+    }
+
+    pub fn delay(&self) -> Duration {
+        Duration::from_millis(self.delay_ms.load(Relaxed))
+    }
+
+    /// Waits for as long as it takes.
+    pub async fn ping(&self) -> Try<()> {
+        unless_absent(self.objects.head(&self.path(PING_KEY)).await).map(drop)
     }
 
     pub async fn put(&self, key: &str, bytes: &Bytes, silence: Duration) -> Try<()> {
@@ -55,43 +87,40 @@ impl Endpoint {
         }
     }
 
-    pub async fn get(&self, key: &str, silence: Duration) -> Try<Option<Vec<u8>>> {
-        let found = match self.within(silence, 0, self.objects.get(&self.path(key))).await? {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?,
-        };
-        Ok(Some(self.within(silence, found.meta.size, found.bytes()).await??.into()))
+    pub async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        silence: Duration,
+    ) -> Try<Option<Vec<u8>>> {
+        let (path, options) = (self.path(key), GetOptions::new().with_range(range));
+        let found = self.within(silence, 0, self.objects.get_opts(&path, options)).await?;
+        let Some(found) = unless_absent(found)? else { return Ok(None) };
+        let size = found.range.end - found.range.start;
+        Ok(Some(self.within(silence, size, found.bytes()).await??.into()))
+    }
+
+    pub async fn head(&self, key: &str, silence: Duration) -> Try<Option<Object>> {
+        let found = self.within(silence, 0, self.objects.head(&self.path(key))).await?;
+        Ok(unless_absent(found)?.map(|found| self.object(&found)))
     }
 
     pub async fn delete(&self, key: &str, silence: Duration) -> Try<()> {
-        match self.within(silence, 0, self.objects.delete(&self.path(key))).await? {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            deleted => Ok(deleted?),
-        }
+        unless_absent(self.within(silence, 0, self.objects.delete(&self.path(key))).await?).map(drop)
     }
 
     pub async fn list(&self, folder: &str, silence: Duration) -> Try<Vec<Object>> {
-        let folder = self.path(folder);
-        let Some(pages) = &self.pages else {
-            let objects = self.objects.list(Some(&folder));
-            return Ok(objects.map_ok(|found| self.object(&found)).try_collect().await?);
-        };
-        let (prefix, mut objects, mut page_token) = (format!("{folder}/"), Vec::new(), None);
-        loop {
-            let max_keys = Some((16 * objects.len()).clamp(*PAGE_SIZES.start(), *PAGE_SIZES.end()));
-            let options = PaginatedListOptions { max_keys, page_token, ..Default::default() };
-            let page =
-                self.within(silence, 0, pages.list_paginated(Some(&prefix), options)).await??;
-            objects.extend(page.result.objects.iter().map(|found| self.object(found)));
-            page_token = page.page_token;
-            if page_token.is_none() {
-                return Ok(objects);
-            }
+        let (mut listing, mut objects) = (self.objects.list(Some(&self.path(folder))), Vec::new());
+        while let Some(found) =
+            timeout(silence, listing.try_next()).await.map_err(|_| Failure::Silent)??
+        {
+            objects.push(self.object(&found));
         }
+        Ok(objects)
     }
 
-    /// The server may take `silence` to answer, and as long again for each MiB. One that has been
-    /// slow gets longer: giving up on a busy server, and asking again, only makes it busier.
+    /// The server may take `silence` to answer, and as long again for each MiB. A connection on which
+    /// nothing moves at all is ended sooner, by TCP.
     async fn within<T>(
         &self,
         silence: Duration,
@@ -99,11 +128,10 @@ impl Endpoint {
         call: impl Future<Output = T>,
     ) -> Try<T> {
         let (started, shares) = (Instant::now(), 1 + (bytes >> 20) as u32);
-        let earned = 4 * Duration::from_millis(self.slowest_ms.load(Relaxed));
-        let answer = timeout(shares * silence.max(earned.min(MOST_EARNED)), call).await?;
+        let answer = timeout(silence.saturating_mul(shares), call).await;
         let took_ms = (started.elapsed() / shares).as_millis() as u64;
-        self.slowest_ms.store(took_ms.max(self.slowest_ms.load(Relaxed) * 15 / 16), Relaxed);
-        Ok(answer)
+        self.delay_ms.store(took_ms.max(self.delay_ms.load(Relaxed) * 3 / 4), Relaxed);
+        answer.map_err(|_| Failure::Silent)
     }
 
     fn path(&self, key: &str) -> Path {
@@ -113,6 +141,13 @@ impl Endpoint {
     fn object(&self, found: &ObjectMeta) -> Object {
         let key: Path = found.location.parts().skip(self.root.parts().count()).collect();
         let modified_ms = found.last_modified.timestamp_millis();
-        Object { key: key.into(), bytes: found.size, modified_ms, listings: 1 }
+        Object { key: key.into(), bytes: found.size, modified_ms }
+    }
+}
+
+fn unless_absent<T>(answer: object_store::Result<T>) -> Try<Option<T>> {
+    match answer {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        answer => Ok(Some(answer?)),
     }
 }

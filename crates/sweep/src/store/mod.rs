@@ -8,12 +8,13 @@ mod claims;
 mod endpoint;
 mod files;
 mod folder;
+mod probe;
 mod s3;
 
-use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,9 +22,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelock_inputs::Hash;
 
-use self::asking::Standing;
+use self::asking::Addresses;
 pub(crate) use self::endpoint::Endpoint;
-use self::endpoint::Try;
+use self::endpoint::Failure;
 use crate::{Error, Result};
 
 const PAUSE: Duration = Duration::from_millis(50);
@@ -32,11 +33,8 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Store {
     location: Arc<str>,
     folder: Option<PathBuf>,
-    /// Ways to the same objects.
-    endpoints: Arc<[Endpoint]>,
-    standing: Arc<Mutex<Standing>>,
+    addresses: Arc<Addresses>,
     patience: Duration,
-    is_canvassing: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -44,8 +42,6 @@ pub(crate) struct Object {
     pub key: String,
     pub bytes: u64,
     pub modified_ms: i64,
-    /// How many endpoints listed it.
-    listings: usize,
 }
 
 impl Store {
@@ -77,10 +73,8 @@ impl Store {
         Self {
             location: location.into(),
             folder: None,
-            standing: Standing::new(endpoints.len()).into(),
-            endpoints: endpoints.into(),
+            addresses: Addresses::new(endpoints).into(),
             patience,
-            is_canvassing: false,
         }
     }
 
@@ -98,33 +92,29 @@ impl Store {
         let bytes = &bytes;
         let put = |endpoint, silence| async move {
             Endpoint::put(endpoint, key, bytes, silence).await?;
-            let is_whole = self.get(key).await? == *bytes;
-            if is_whole { Ok(()) } else { Err(format!("{key} read back changed").into()) }
+            let is_whole = endpoint.get(key, None, silence).await?.is_some_and(|it| it == *bytes);
+            if is_whole { Ok(()) } else { Err(Failure::Other(format!("{key} read back changed"))) }
         };
-        self.ask_one(put).await
+        self.ask(put).await
     }
 
     pub(crate) async fn get(&self, key: &str) -> Result<Vec<u8>> {
-        let get = |endpoint, silence| Endpoint::get(endpoint, key, silence);
-        let mut found = self.ask_one(get).await?;
-        if found.is_none() && self.endpoints.len() > 1 {
-            found = self.ask_around(get).await?.into_iter().flatten().next();
-        }
-        found.ok_or_else(|| Error::Missing(key.into()))
+        self.find(key, None).await?.ok_or_else(|| Error::Missing(key.into()))
     }
 
-    /// Everything below `folder`, in no order.
+    async fn find(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {
+        self.ask(|endpoint, silence| endpoint.get(key, range.clone(), silence)).await
+    }
+
+    /// Everything below `folder`, in the order of the keys.
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        let listings = self.ask_around(|endpoint, silence| endpoint.list(folder, silence)).await?;
-        let mut objects = BTreeMap::<_, Object>::new();
-        for object in listings.into_iter().flatten() {
-            objects.entry(object.key.clone()).and_modify(|it| it.listings += 1).or_insert(object);
-        }
-        Ok(objects.into_values().collect())
+        let mut objects = self.ask(|endpoint, silence| endpoint.list(folder, silence)).await?;
+        objects.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(objects)
     }
 
     pub(crate) async fn delete(&self, key: &str) -> Result<()> {
-        self.ask_one(|endpoint, silence| endpoint.delete(key, silence)).await
+        self.ask(|endpoint, silence| endpoint.delete(key, silence)).await
     }
 
     /// Stores `value` as `prefix/HASH.json`.

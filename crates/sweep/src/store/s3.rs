@@ -22,7 +22,7 @@ const CREDENTIAL_SOURCES: [&str; 6] = [
     "AWS_SKIP_SIGNATURE",
 ];
 
-/// One for each of the endpoints that are listed, with commas between them.
+/// One for each of the addresses that are listed, with commas between them.
 pub fn endpoints(location: &str) -> Result<Vec<Endpoint>> {
     let url =
         Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
@@ -31,7 +31,7 @@ pub fn endpoints(location: &str) -> Result<Vec<Endpoint>> {
     rustls::crypto::ring::default_provider().install_default().ok();
 
     let client = AmazonS3ConfigKey::Client;
-    // The store retries and keeps time itself, so that it can turn to another endpoint.
+    // The store retries and keeps time itself, so that it can turn to another address.
     let builder = AmazonS3Builder::from_env()
         .with_bucket_name(url.host_str().unwrap_or_default())
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
@@ -47,7 +47,7 @@ pub fn endpoints(location: &str) -> Result<Vec<Endpoint>> {
     }
     let build = |builder: AmazonS3Builder| -> Result<Endpoint> {
         let bucket = Arc::new(builder.build().map_err(|error| Error::refused(error, HELP))?);
-        Ok(Endpoint::paged(bucket, url.path().into()))
+        Ok(Endpoint::below(bucket, url.path().into()))
     };
     builders.into_iter().map(build).collect()
 }

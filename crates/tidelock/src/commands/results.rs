@@ -7,8 +7,7 @@ use crate::sweeping::{findings, with_sweep};
 /// Print a line for each seed of a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits with 1 if a seed gave two results, and with 4 if one of the store's endpoints is silent: the
-list may then be too short.
+Exits with 1 if a seed gave two results.
 
 Example:
   tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]
@@ -25,9 +24,8 @@ pub struct Results {
 
 impl Results {
     pub fn execute(self) -> Result<Exit> {
-        let (survey, store) = with_sweep(&self.store, async |sweep| {
-            Ok((sweep.survey(None, Scrutiny::Quick).await?, sweep.store))
-        })?;
+        let survey =
+            with_sweep(&self.store, async |sweep| Ok(sweep.survey(None, Scrutiny::Quick).await?))?;
         print(|out| {
             for (seed, history) in &survey {
                 match history.state() {
@@ -62,9 +60,6 @@ impl Results {
                 history.seed
             ));
             exit = Exit::Failed;
-        }
-        if matches!(exit, Exit::Passed) {
-            store.confirm_absence()?;
         }
         Ok(exit)
     }

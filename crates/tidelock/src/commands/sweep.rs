@@ -104,9 +104,11 @@ impl Sweep {
 
     async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {
         let address = self.queue.as_deref().map(|it| self.working.address(it)).transpose()?;
+        let store = if proposal.is_some() { Store::create } else { Store::open }(&self.store)?;
+        store.probe().await?;
         let sweep = match proposal {
-            Some(it) => tidelock_sweep::Sweep::propose(&Store::create(&self.store)?, it).await?,
-            None => tidelock_sweep::Sweep::open(&Store::open(&self.store)?).await?,
+            Some(it) => tidelock_sweep::Sweep::propose(&store, it).await?,
+            None => tidelock_sweep::Sweep::open(&store).await?,
         };
         // The store's checkers are the proposal's, which the user named.
         let allows_checkers = proposal.is_some() || self.checkers.allow_checkers;

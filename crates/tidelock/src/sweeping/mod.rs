@@ -13,7 +13,7 @@ use crate::error::{Error, Exit, Result};
 pub const VARIABLES: &str = "\
 Environment:
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION
-  AWS_ENDPOINT      the S3 servers, with commas between them
+  AWS_ENDPOINT      the S3 store's address, or several to fail over between, with commas
   NATS_USER and NATS_PASSWORD, or NATS_TOKEN, or NATS_CREDS
   NATS_CA, NATS_CERT, NATS_KEY, SSL_CERT_FILE      for TLS";
 
@@ -65,7 +65,7 @@ pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T
 /// Does `task` with the sweep that is stored at `location`.
 pub fn with_sweep<T>(location: &str, task: impl AsyncFnOnce(Sweep) -> Result<T>) -> Result<T> {
     let done = until_signal(async {
-        task(Sweep::open(&Store::open(location)?.canvassing()).await?).await
+        task(Sweep::open(&Store::open(location)?).await?).await
     });
     done?.ok_or_else(|| Error::new(Exit::NoResult, "interrupted"))
 }

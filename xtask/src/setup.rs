@@ -1,9 +1,9 @@
 //! What the tests need beyond Rust. A missing dependency is installed, or fails the run.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use tidelock_tests::cargo;
 use xshell::{Shell, cmd};
 
 pub fn install_packages(shell: &Shell) -> Result<()> {
@@ -24,18 +24,50 @@ pub fn install_packages(shell: &Shell) -> Result<()> {
         sudo.into_iter().chain(["env", "DEBIAN_FRONTEND=noninteractive", "apt-get"]).collect();
     let run = |arguments: &[&str]| shell.cmd(apt[0]).args(&apt[1..]).args(arguments).run();
     run(&["update"]).context(advice.clone())?;
-    run(&[&["install", "--yes", "--no-install-recommends"], &missing[..]].concat()).context(advice)
+    // Debian starts a server when it is installed, and at every boot. The tests start their own.
+    let before = enabled_units(shell);
+    let _policy = NoServices::forbid(shell, sudo)?;
+    run(&[&["install", "--yes", "--no-install-recommends"], &missing[..]].concat())
+        .context(advice)?;
+    let new: Vec<String> = enabled_units(shell).difference(&before).cloned().collect();
+    if !new.is_empty() {
+        cmd!(shell, "env {sudo...} systemctl disable {new...}").run()?;
+    }
+    Ok(())
 }
 
-/// The S3 server that sweeps are tested with, which Debian lacks. It takes some minutes to build.
-pub fn install_garage() -> Result<()> {
-    let tools = std::env::home_dir().context("HOME is not set")?.join(".cache/tidelock/tools");
-    if tools.join("bin/garage").exists() {
-        return Ok(());
+/// None on a machine without systemd.
+fn enabled_units(shell: &Shell) -> BTreeSet<String> {
+    let list = cmd!(shell, "systemctl list-unit-files --state=enabled --no-legend");
+    let list = list.ignore_stderr().read().unwrap_or_default();
+    list.lines().filter_map(|line| Some(line.split_whitespace().next()?.into())).collect()
+}
+
+/// While it lasts, packages start no service. A policy that the machine has already is put back.
+struct NoServices<'a> {
+    shell: &'a Shell,
+    sudo: Option<&'a str>,
+}
+
+impl<'a> NoServices<'a> {
+    const POLICY: &'static str = "/usr/sbin/policy-rc.d";
+
+    fn forbid(shell: &'a Shell, sudo: Option<&'a str>) -> Result<Self> {
+        let (policy, keep) = (Self::POLICY, ["--backup=simple", "--suffix=.saved"]);
+        let script = tempfile::NamedTempFile::new()?;
+        std::fs::write(&script, "#!/bin/sh\nexit 101\n")?;
+        let script = script.path();
+        cmd!(shell, "env {sudo...} install {keep...} {script} {policy}").run()?;
+        Ok(Self { shell, sudo })
     }
-    let mut install = cargo("install garage --version ~2.5 --root");
-    install.arg(tools);
-    run_cargo(install)
+}
+
+impl Drop for NoServices<'_> {
+    fn drop(&mut self) {
+        let (sudo, policy) = (self.sudo, Self::POLICY);
+        let restore = format!("mv {policy}.saved {policy} 2>/dev/null || rm {policy}");
+        cmd!(self.shell, "env {sudo...} sh -c {restore}").run().ok();
+    }
 }
 
 pub fn run_cargo(mut command: Command) -> Result<()> {

@@ -21,7 +21,7 @@ const HISTORY_CHECK: &str = "faults";
 /// Its nine clusters have leases of two seconds, so it waits until the heavy programs are done.
 const FLEET: &str = "fleet";
 /// These start first, so that the lanes end together.
-const SLOWEST: [&str; 6] = ["shrink", "suites", "examples", "java", "tutorial", "engine"];
+const SLOWEST: [&str; 7] = ["gate", "shrink", "suites", "examples", "java", "tutorial", "engine"];
 
 const CHECKS: [&str; 4] = [
     "fmt --all --check",
@@ -49,15 +49,12 @@ pub fn test(shell: &Shell) -> Result<()> {
     Ok(())
 }
 
-/// Garage, the release and the test programs, all at once.
+/// The release and the test programs, both at once.
 fn build() -> Result<Vec<Job>> {
     thread::scope(|scope| {
-        let garage = scope.spawn(setup::install_garage);
         let release = scope.spawn(|| setup::run_cargo(cargo("build --locked --release")));
         let programs = test_programs();
-        for other in [garage, release] {
-            other.join().expect("no build panics")?;
-        }
+        release.join().expect("no build panics")?;
         programs
     })
 }

@@ -87,7 +87,8 @@ impl Cluster {
             NodeOptions { disk_bytes: DISK_GIB << 30, is_frugal: true, ..NodeOptions::default() };
         for index in 0..self.machines.len() {
             let disk = self.disk(Server::Store(index));
-            let log = fs::File::options().create(true).append(true).open(disk.with_extension("log"))?;
+            let log =
+                fs::File::options().create(true).append(true).open(disk.with_extension("log"))?;
             let log = move |line: &str| _ = writeln!(&log, "{line}");
             let node = Node::open(self.store(), index, &disk, options.clone(), log)?;
             std::thread::spawn(|| node.serve());
@@ -116,7 +117,8 @@ impl Cluster {
         self.store().write(&plan)?;
         machine.start(tidelock, &disk.with_extension("log"), |command| {
             command.args(["store", "serve"]).arg(plan).arg(&disk).arg("--frugal");
-            command.args([format!("--address={}", machine.address), format!("--size-gib={DISK_GIB}")])
+            command
+                .args([format!("--address={}", machine.address), format!("--size-gib={DISK_GIB}")])
         })
     }
 

@@ -73,7 +73,8 @@ fn has_live_member(group: Pid) -> bool {
         let stat = fs::read_to_string(process.path().join("stat")).ok()?;
         let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
         let (state, its_group, threads) = (fields[0], fields[2], fields[17]);
-        (its_group.parse() == Ok(group.as_raw_pid()) && (state, threads) != ("Z", "1")).then_some(())
+        (its_group.parse() == Ok(group.as_raw_pid()) && (state, threads) != ("Z", "1"))
+            .then_some(())
     };
     fs::read_dir("/proc").into_iter().flatten().flatten().find_map(is_live_member).is_some()
 }

@@ -33,9 +33,7 @@ impl Head {
 
     async fn read(store: &Store) -> Result<Option<Self>> {
         match store.get_claim(HEAD).await {
-            Err(Error::Missing(_)) if store.list(RANGES).await?.is_empty() => {
-                store.confirm_absence().map(|()| None)
-            }
+            Err(Error::Missing(_)) if store.list(RANGES).await?.is_empty() => Ok(None),
             // Seeds are asked for only once there is a head, so it is either new or lost.
             Err(Error::Missing(_)) => store.get_claim(HEAD).await.map(Some),
             head => head.map(Some),

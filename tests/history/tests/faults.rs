@@ -6,9 +6,8 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
 use tidelock_cluster::{BUCKET, Cluster, NODES, Process, Server};
-use tidelock_tests::{Bench, alone, binary, execute};
+use tidelock_tests::{Bench, alone, binary, eventually, execute};
 
 const WORKERS: usize = 4;
 const SEEDS: &str = "1500";
@@ -33,8 +32,10 @@ fn clients_are_told_one_story_whatever_fails() {
         rig.pause(&[&rig.workers[node], rig.process(Server::Store(node))]);
         rig.return_with_old_disk(Server::Queue(node));
     }
+    // The last disk that was rolled back may have left some writes on this node alone.
+    rig.wait_for_store();
     rig.return_with_empty_disks(&[Server::Store(1)]);
-    rig.cluster.repair_store().unwrap();
+    rig.wait_for_store();
     rig.return_with_empty_disks(&[0, 1, 2].map(Server::Queue));
     rig.crash(&[0, 1, 2].map(Server::Store), |_| ());
 
@@ -51,7 +52,7 @@ impl Rig {
         bench.compile("programs/random_bytes.c", &["-static"]);
         bench.write("scenario.yaml", alone("./random_bytes", ""));
         let cluster = Cluster::open(&bench.path("cluster")).unwrap();
-        let servers = cluster.start_all().unwrap();
+        let servers = cluster.start_all(&binary("tidelock")).unwrap();
         let mut rig = Self { servers, workers: Vec::new(), cluster, bench };
         rig.workers = (0..WORKERS).map(|index| rig.start_worker(index)).collect();
         rig
@@ -93,28 +94,33 @@ impl Rig {
         started.unwrap()
     }
 
+    fn wait_for_store(&self) {
+        eventually("the store is whole", || self.cluster.store().is_whole());
+    }
+
     fn process(&self, server: Server) -> &Process {
         &self.servers.iter().find(|(it, _)| *it == server).unwrap().1
     }
 
     fn pause(&self, processes: &[&Process]) {
-        signal(processes, Signal::STOP);
+        processes.iter().for_each(|process| process.pause().unwrap());
         sleep(OUTAGE);
-        signal(processes, Signal::CONT);
+        processes.iter().for_each(|process| process.resume().unwrap());
     }
 
     fn crash(&mut self, servers: &[Server], meanwhile: impl FnOnce(&Cluster)) {
         self.servers.retain(|(server, _)| !servers.contains(server));
         meanwhile(&self.cluster);
         sleep(OUTAGE);
-        self.servers.extend(servers.iter().map(|&it| (it, self.cluster.start(it).unwrap())));
+        let start = |&server| (server, self.cluster.start(server, &binary("tidelock")).unwrap());
+        self.servers.extend(servers.iter().map(start));
     }
 
     fn return_with_old_disk(&mut self, server: Server) {
         let (disk, old) = (self.cluster.disk(server), self.bench.path("old"));
-        signal(&[self.process(server)], Signal::STOP);
+        self.process(server).pause().unwrap();
         execute(Command::new("cp").arg("-a").arg(&disk).arg(&old)).expect(0);
-        signal(&[self.process(server)], Signal::CONT);
+        self.process(server).resume().unwrap();
         sleep(OUTAGE);
         self.crash(&[server], |_| {
             fs::remove_dir_all(&disk).and_then(|()| fs::rename(&old, &disk)).unwrap();
@@ -125,11 +131,5 @@ impl Rig {
         self.crash(servers, |cluster| {
             servers.iter().for_each(|&server| fs::remove_dir_all(cluster.disk(server)).unwrap());
         });
-    }
-}
-
-fn signal(processes: &[&Process], signal: Signal) {
-    for process in processes {
-        kill_process(Pid::from_child(&process.child), signal).unwrap();
     }
 }

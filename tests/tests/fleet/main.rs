@@ -1,4 +1,4 @@
-//! Sweeps through real NATS servers and Garage nodes, while things break. Faults are tied to the
+//! Sweeps through real NATS servers and Ceph nodes, while things break. Faults are tied to the
 //! workers' progress and never to the clock, so that a slow machine runs the same test.
 
 mod network;
@@ -10,11 +10,11 @@ use std::fs;
 
 use tidelock_cluster::Server::{Queue, Store};
 use tidelock_cluster::{NODES, Process};
-use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, tiny_bench, write_poison};
+use tidelock_tests::sweeps::{by_seed, tiny_bench, write_poison};
 use tidelock_tests::{alone, binary, eventually, execute};
 
 use crate::network::Network;
-use crate::rig::{Rig, STORE, SUBMITTER, WORKERS, signal};
+use crate::rig::{Rig, STORE, SUBMITTER, WORKERS};
 
 #[test]
 fn workers_and_the_submitter_fail() {
@@ -42,9 +42,9 @@ fn workers_and_the_submitter_fail() {
         rig.submit();
     });
     rig.round(|rig| {
-        signal("STOP", rig.client(SUBMITTER));
+        rig.client(SUBMITTER).pause().unwrap();
         workers_finish_alone(rig);
-        signal("CONT", rig.client(SUBMITTER));
+        rig.client(SUBMITTER).resume().unwrap();
     });
     rig.round(|rig| {
         rig.cut(|client, _| client == SUBMITTER);
@@ -59,11 +59,11 @@ fn workers_and_the_submitter_fail() {
 fn a_stalled_or_slow_worker_is_overtaken_and_its_late_answer_changes_nothing() {
     let mut rig = Rig::start().with_workers();
     rig.load();
-    signal("STOP", rig.client(0));
+    rig.client(0).pause().unwrap();
     rig.open_gates(0..WORKERS);
     rig.finish(0);
     let (before, log_bytes) = (rig.results(), rig.log(0).len());
-    signal("CONT", rig.client(0));
+    rig.client(0).resume().unwrap();
     rig.wait("the late worker is done", |rig| rig.log(0)[log_bytes..].contains("finished"));
     assert_eq!(rig.results(), before);
 
@@ -82,8 +82,8 @@ fn queue_nodes_fail() {
     rig.back_up_disk(Queue(1));
     rig.round(|rig| rig.kill(Queue(0)));
     rig.restart(Queue(0));
-    rig.round(|rig| signal("STOP", rig.server(Queue(1))));
-    signal("CONT", rig.server(Queue(1)));
+    rig.round(|rig| rig.server(Queue(1)).pause().unwrap());
+    rig.server(Queue(1)).resume().unwrap();
     rig.round(|rig| rig.cut(|_, server| server == Queue(2)));
     rig.cut(|_, _| false);
     rig.round(|rig| rig.replace_disk(Queue(1)));
@@ -101,15 +101,17 @@ fn store_nodes_fail() {
     let mut rig = Rig::start().with_workers();
     rig.round(|rig| rig.kill(Store(0)));
     rig.restart(Store(0));
-    rig.round(|rig| signal("STOP", rig.server(Store(1))));
-    signal("CONT", rig.server(Store(1)));
+    rig.wait_for_store();
+    rig.round(|rig| rig.server(Store(1)).pause().unwrap());
+    rig.server(Store(1)).resume().unwrap();
+    rig.wait_for_store();
     rig.round(|rig| rig.cut(|_, server| server == Store(2)));
     rig.cut(|_, _| false);
     rig.round(|rig| rig.restart_all(Store, |_| {}));
     rig.check();
 }
 
-/// The queue's leaders are on one of the machines, and each store node has a peer that it prefers.
+/// The queue's leaders are on one of the machines, and so is the leader of the store's monitors.
 #[test]
 fn each_machine_in_turn_is_cut_off_with_a_worker() {
     let Some(network) = Network::around_this_test() else { return };
@@ -121,6 +123,7 @@ fn each_machine_in_turn_is_cut_off_with_a_worker() {
         });
         network.mend();
         rig.cut(|_, _| false);
+        rig.wait_for_store();
     }
     rig.check();
 }
@@ -143,8 +146,9 @@ fn a_machine_is_cut_off_from_its_peers_alone() {
 fn store_nodes_come_back_with_old_and_empty_disks() {
     let mut rig = Rig::start().with_workers();
     let is_whole = |rig: &mut Rig| {
-        rig.results().len() as u64 == rig.last_seed
-            && rig.tidelock(&format!("verify {STORE}")).code == Some(0)
+        rig.wait_for_store();
+        assert_eq!(rig.results().len() as u64, rig.last_seed);
+        rig.read(&format!("verify {STORE}")).expect(0);
     };
     rig.round(|_| {});
     rig.back_up_disk(Store(0));
@@ -155,19 +159,14 @@ fn store_nodes_come_back_with_old_and_empty_disks() {
     rig.kill(Store(2));
     rig.replace_disk(Store(0));
     rig.restart(Store(1));
-    rig.wait("a quorum", |rig| rig.tidelock(&format!("collect {STORE}")).code == Some(0));
-    let stale = rig.results();
-    assert!((stale.len() as u64) < rig.last_seed);
-    compare_with_plain_runs(&rig.bench, "tiny/scenario.yaml", &stale);
-    rig.tidelock(&format!("results {STORE}")).expect(4);
+    assert_eq!(rig.read(&format!("results {STORE}")).expect(4).stdout, "");
     rig.restart(Store(2));
-    rig.cluster.repair_store().unwrap();
-    rig.wait("every result is back, with no worker to make it again", is_whole);
+    // Every result is back, with no worker to make it again and no operator.
+    is_whole(&mut rig);
 
     rig.revive_workers();
     rig.round(|rig| rig.replace_disk(Store(2)));
-    rig.cluster.repair_store().unwrap();
-    rig.wait("every result is whole", is_whole);
+    is_whole(&mut rig);
     rig.check();
 }
 

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use tidelock_cluster::store::Access;
 use tidelock_cluster::{Cluster, NODES, Process, Server};
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, tiny_bench};
 use tidelock_tests::{Bench, Ended, binary, eventually, execute};
@@ -36,7 +37,7 @@ impl Rig {
     pub fn start_with(change: impl FnOnce(Cluster) -> Cluster) -> Self {
         let bench = tiny_bench();
         let cluster = change(Cluster::open(&bench.path("cluster")).unwrap());
-        let servers = cluster.start_all().unwrap();
+        let servers = cluster.start_all(&binary("tidelock")).unwrap();
         let pairs = (0..=SUBMITTER).flat_map(|client| servers.iter().map(move |it| (client, it.0)));
         let relays =
             pairs.map(|(client, to)| (client, to, Relay::to(cluster.address(to)))).collect();
@@ -136,11 +137,17 @@ impl Rig {
         let results = self.results();
         assert!(results.keys().copied().eq(1..=self.last_seed), "{:?}", results.keys());
         compare_with_plain_runs(&self.bench, "tiny/scenario.yaml", &results);
-        self.tidelock(&format!("verify {STORE}")).expect(0);
+        self.read(&format!("verify {STORE}")).expect(0);
     }
 
     pub fn results(&self) -> BTreeMap<u64, serde_json::Value> {
-        by_seed(&self.tidelock(&format!("results {STORE} --json")))
+        by_seed(&self.read(&format!("results {STORE} --json")))
+    }
+
+    /// With the key that can't write.
+    pub fn read(&self, arguments: &str) -> Ended {
+        let key = self.cluster.store().variables(Access::Read, "http").into_iter().skip(2);
+        execute(self.prepare(&mut self.bench.command(arguments.split(' '))).envs(key))
     }
 
     pub fn tidelock(&self, arguments: &str) -> Ended {
@@ -169,13 +176,18 @@ impl Rig {
 
     pub fn restart(&mut self, server: Server) {
         self.kill(server);
-        self.servers.push((server, self.cluster.start(server).unwrap()));
+        self.servers.push((server, self.cluster.start(server, &binary("tidelock")).unwrap()));
     }
 
     pub fn restart_all(&mut self, kind: fn(usize) -> Server, meanwhile: impl FnOnce(&Self)) {
         (0..NODES).for_each(|node| self.kill(kind(node)));
         meanwhile(self);
         (0..NODES).for_each(|node| self.restart(kind(node)));
+    }
+
+    /// A node that has been away counts for nothing until it has caught up.
+    pub fn wait_for_store(&mut self) {
+        self.wait("the store is whole", |rig| rig.cluster.store().is_whole());
     }
 
     /// Cuts the links that are chosen by client and server, and mends all others.
@@ -188,6 +200,7 @@ impl Rig {
         let disk = self.cluster.disk(server);
         execute(Command::new("cp").arg("-a").arg(&disk).arg(disk.with_extension("old"))).expect(0);
         self.restart(server);
+        self.wait_for_store();
     }
 
     /// Restarts it with its backup, or with nothing if there is none.
@@ -215,9 +228,4 @@ impl Drop for Rig {
             }
         }
     }
-}
-
-pub fn signal(name: &str, process: &Process) {
-    let kill = format!("kill -{name} {}", process.child.id());
-    execute(Command::new("sh").args(["-c", &kill])).expect(0);
 }

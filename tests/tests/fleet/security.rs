@@ -4,6 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
 
+use tidelock_cluster::store::GATEWAY_PORT;
 use tidelock_cluster::{Process, Server};
 use tidelock_tests::sweeps::{TINY, tiny_bench};
 use tidelock_tests::{binary, eventually, execute};
@@ -21,9 +22,10 @@ fn an_unauthenticated_queue_off_loopback_is_refused() {
     }
 }
 
-/// A NATS server of its own, and nginx in front of the store.
-fn start_with_tls(rig: &Rig, host: &str) -> [Process; 2] {
-    let (bench, store) = (&rig.bench, rig.cluster.address(Server::Store(0)));
+/// A NATS server of its own, and the store's first node with a certificate.
+fn start_with_tls(rig: &mut Rig, host: &str) -> [Process; 2] {
+    rig.kill(Server::Store(0));
+    let (rig, bench) = (&*rig, &rig.bench);
     let certificate = format!(
         "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=test \
          -addext subjectAltName=IP:{host} -addext basicConstraints=CA:false"
@@ -35,21 +37,16 @@ fn start_with_tls(rig: &Rig, host: &str) -> [Process; 2] {
          tls {{ cert_file: certificate.pem, key_file: key.pem }}\n"
     );
     bench.write("nats.conf", nats);
-    let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-    let folders = folders.map(|name| format!("{name}_temp_path nginx;")).concat();
-    let nginx = format!(
-        "daemon off; master_process off; pid nginx.pid; events {{}}
-         http {{ access_log off; client_max_body_size 0; {folders} server {{
-             listen {host}:13443 ssl; ssl_certificate certificate.pem; ssl_certificate_key key.pem;
-             location / {{ proxy_pass http://{store}; proxy_set_header Host $http_host; }} }} }}"
+    let store = format!(
+        "store serve cluster/store0.json cluster/store0 --address {host} --size-gib 1 --frugal \
+         --certificate certificate.pem --key key.pem"
     );
-    bench.write("nginx.conf", nginx);
     let servers = [
-        ("nats-server", "--config nats.conf", 14443),
-        ("nginx", "-p . -c nginx.conf -e stderr", 13443),
+        ("queue", "/usr/sbin/nats-server".into(), "--config nats.conf", 14443),
+        ("store", binary("tidelock"), &store, GATEWAY_PORT),
     ];
-    servers.map(|(name, arguments, port)| {
-        let (program, log) = (format!("/usr/sbin/{name}"), bench.path(format!("{name}.log")));
+    servers.map(|(name, program, arguments, port)| {
+        let log = bench.path(format!("{name}.log"));
         let mut server =
             Process::start(program, &log, |it| rig.prepare(it).args(arguments.split(' '))).unwrap();
         eventually(name, || {
@@ -63,9 +60,9 @@ fn start_with_tls(rig: &Rig, host: &str) -> [Process; 2] {
 fn credentials_and_tls_work_and_no_secret_is_logged_or_stored() {
     let mut rig = Rig::start();
     let host = rig.cluster.address(Server::Store(0)).ip().to_string();
-    let _servers = start_with_tls(&rig, &host);
+    let _servers = start_with_tls(&mut rig, &host);
     rig.variables = vec![
-        ("AWS_ENDPOINT", format!("https://{host}:13443").into()),
+        ("AWS_ENDPOINT", format!("https://{host}:{GATEWAY_PORT}").into()),
         ("SSL_CERT_FILE", "certificate.pem".into()),
         ("NATS_CA", "certificate.pem".into()),
     ];
@@ -79,7 +76,7 @@ fn credentials_and_tls_work_and_no_secret_is_logged_or_stored() {
     let sweep = format!("sweep tiny/scenario.yaml --seeds 1..4 {places}");
     let refused = rig.tidelock(&sweep.replace("hunter", "poacher")).expect(2).says("credentials");
     let swept = rig.tidelock(&sweep).expect(1).says("4 failed");
-    rig.tidelock(&format!("fetch {STORE} --seed 4 --out run")).expect(0);
+    rig.read(&format!("fetch {STORE} --seed 4 --out run")).expect(0);
     let manifest = fs::read_to_string(rig.bench.path("run/manifest.json")).unwrap();
     let log = fs::read_to_string(log).unwrap();
     for line in log.lines() {

@@ -57,7 +57,8 @@ mod tests {
     }
 
     fn admitted(nodes: &[Option<Status>]) -> Vec<usize> {
-        let waits = |index: usize| matches!(nodes[index].map(|it| it.stage), Some(Stage::MonitorAtGate(_)));
+        let waits =
+            |index: usize| matches!(nodes[index].map(|it| it.stage), Some(Stage::MonitorAtGate(_)));
         (0..nodes.len()).filter(|&index| waits(index) && admits_monitor(index, nodes)).collect()
     }
 
@@ -66,8 +67,8 @@ mod tests {
         let voting = Some(Status { stage: Stage::Serving, is_in_quorum: true, is_clean: false });
         assert_eq!(admitted(&[voting, voting, waiting(0)]), [2]);
         assert_eq!(admitted(&[voting, voting, voting, None, waiting(0)]), [4]);
-        assert_eq!(admitted(&[None, waiting(5), waiting(3)]), []);
-        assert_eq!(admitted(&[None, at(Stage::Serving), waiting(9)]), []);
+        assert!(admitted(&[None, waiting(5), waiting(3)]).is_empty());
+        assert!(admitted(&[None, at(Stage::Serving), waiting(9)]).is_empty());
         assert_eq!(admitted(&[at(Stage::Serving), waiting(3), waiting(9)]), [2]);
     }
 

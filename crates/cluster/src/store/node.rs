@@ -102,7 +102,8 @@ impl Node {
         self.enter(Stage::MonitorAtGate(self.ceph.freshness()?));
         self.wait_at_gate(|nodes| gate::admits_monitor(index, nodes))?;
         self.enter(Stage::MonitorAdmitted);
-        self.daemons.push(self.ceph.start("ceph-mon", &format!("-i {index} --keyring mon/keyring"))?);
+        self.daemons
+            .push(self.ceph.start("ceph-mon", &format!("-i {index} --keyring mon/keyring"))?);
         self.wait_until(|node| node.status().is_in_quorum)
     }
 
@@ -122,7 +123,8 @@ impl Node {
         self.enter(Stage::OsdAtGate);
         self.wait_at_gate(gate::admits_osd)?;
         if self.options.is_trusted {
-            return self.insist(|ceph| ceph.run(&format!("ceph osd unset-group noup {index}")).map(drop));
+            return self
+                .insist(|ceph| ceph.run(&format!("ceph osd unset-group noup {index}")).map(drop));
         }
         self.enter(Stage::OsdPeering);
         self.insist(|ceph| ceph.demand_copies(COPIES))?;
@@ -137,7 +139,8 @@ impl Node {
         let (state, epoch) = self.ceph.osd_state()?;
         let is_settled = |state: &String| {
             let kinds = ["Started/Primary/Active/", "Started/ReplicaActive/", "Started/Stray"];
-            kinds.iter().any(|it| state.starts_with(it)) && !state.ends_with("/Activating")
+            kinds.iter().any(|it| state.starts_with(it))
+                && !state.ends_with("/Activating")
                 && (!state.ends_with("Stray") || self.plan.nodes.len() as u64 > COPIES)
         };
         let are_all_up = (0..self.plan.nodes.len()).all(|index| map.is_up(index));
@@ -152,7 +155,8 @@ impl Node {
         if sets_up {
             self.insist(|ceph| setup::make_pools_and_keys(ceph, &plan))?;
         } else if index > 0 {
-            let is_first_serving = || plan.statuses()[0].is_some_and(|it| it.stage == Stage::Serving);
+            let is_first_serving =
+                || plan.statuses()[0].is_some_and(|it| it.stage == Stage::Serving);
             while !self.insist(setup::is_done)? {
                 (0..25).take_while(|_| !is_first_serving()).try_for_each(|_| self.rest())?;
             }
@@ -264,7 +268,8 @@ fn claim(folder: &Path, identity: &str) -> io::Result<File> {
     let lock = File::open(folder)?;
     let refusal = |why| io::Error::other(format!("{} {why}", folder.display()));
     lock.try_lock().map_err(|_| refusal("is in use by a node that is running"))?;
-    let is_ours = |entry: fs::DirEntry| entry.file_name() == OWNER || entry.file_name() == "lost+found";
+    let is_ours =
+        |entry: fs::DirEntry| entry.file_name() == OWNER || entry.file_name() == "lost+found";
     if folder.read_dir()?.flatten().all(is_ours) {
         write_private(&folder.join(OWNER), identity)?;
         lock.sync_all()?;

@@ -38,9 +38,9 @@ pub fn make_pools_and_keys(ceph: &Ceph, plan: &Plan) -> io::Result<()> {
             ceph.run_with(&format!("radosgw-admin --uid tidelock {words}"), "", secrets)
         };
         let has_key = |user: Vec<u8>| String::from_utf8_lossy(&user).contains(&id);
-        run(words, &format!("--access-key {id} --secret {secret}"))
-            .map(drop)
-            .or_else(|error| if run("user info", "").is_ok_and(has_key) { Ok(()) } else { Err(error) })
+        run(words, &format!("--access-key {id} --secret {secret}")).map(drop).or_else(|error| {
+            if run("user info", "").is_ok_and(has_key) { Ok(()) } else { Err(error) }
+        })
     };
     add("user create --display-name tidelock", Access::Write)?;
     add("subuser create --subuser reader --access read --key-type s3", Access::Read)

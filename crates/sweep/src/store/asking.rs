@@ -89,7 +89,8 @@ impl Addresses {
         let rival = async {
             sleep(GRACE).await;
             let others = (0..self.endpoints.len()).filter(|&other| other != index);
-            let ping = |other: usize| self.endpoints[other].ping().map(move |it| it.map(|()| other));
+            let ping =
+                |other: usize| self.endpoints[other].ping().map(move |it| it.map(|()| other));
             let (other, _) = select_ok(others.map(|other| ping(other).boxed())).await.ok()?;
             // The first answer may have ended a stall of the whole store, and so says little.
             let started = Instant::now();
@@ -105,11 +106,6 @@ impl Addresses {
 }
 
 impl Store {
-    /// How long its requests have lately taken.
-    pub(crate) fn delay(&self) -> Duration {
-        self.addresses.endpoints[self.addresses.current.load(Relaxed)].delay()
-    }
-
     /// `request` is given how long the server may be silent. Every request may be repeated, since
     /// none gives an object that exists other bytes.
     pub(super) async fn ask<'a, T, F: Future<Output = Try<T>>>(
@@ -139,7 +135,11 @@ impl Store {
             tracing::info!(problem, "trying the store again");
             match failure {
                 Failure::Dead => {}
-                Failure::Busy => sleep(BUSY_PAUSE.mul_f64(0.5 + fastrand::f64())).await,
+                Failure::Busy => {
+                    sleep(BUSY_PAUSE.mul_f64(0.5 + fastrand::f64())).await;
+                    // A proxy says the same for ever if the server behind it is dead.
+                    addresses.leave(index, (index + usize::from(tries > 1)) % count);
+                }
                 _ => {
                     silence *= if matches!(failure, Failure::Silent) { 2 } else { 1 };
                     addresses.leave(index, (index + 1) % count);

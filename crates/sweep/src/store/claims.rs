@@ -20,7 +20,7 @@ impl Store {
     ) -> Result<T> {
         let bytes = &seal(value);
         let put = |endpoint, silence| Endpoint::put_if_absent(endpoint, key, bytes, silence);
-        self.ask_one(put).await?;
+        self.ask(put).await?;
         self.get_claim(key).await
     }
 

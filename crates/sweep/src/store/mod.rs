@@ -1,7 +1,7 @@
 //! A folder or an S3 bucket, as objects that are written once and named by their checksums.
 //!
-//! All that is asked of the server is that a write which it confirms is whole and lasts, and that
-//! a put-if-absent is atomic. A listing or a "not found" may be out of date.
+//! The server must be strongly consistent, keep a write that it has confirmed, and have an atomic
+//! put-if-absent. Replication is its job. If it loses an object all the same, that costs a rerun.
 
 mod asking;
 mod claims;

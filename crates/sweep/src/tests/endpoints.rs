@@ -1,100 +1,105 @@
-//! A store with three endpoints, of which some are behind, slow or silent. Time is virtual.
+//! A store with three addresses, of which some are slow or silent, and stores that are unfit. Time is
+//! virtual.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::Fixture;
+use super::flawed::{Flaw, Flawed};
 use crate::store::Endpoint;
-use crate::{Error, State, Store, Sweep};
+use crate::{Error, Store};
 
 const FOR_EVER: Duration = Duration::from_secs(1 << 20);
 
 fn store_over<const COUNT: usize>(nodes: [Arc<dyn ObjectStore>; COUNT]) -> Store {
-    Store::over("memory", nodes.map(Endpoint::plain).into(), Duration::from_secs(60))
+    Store::over("memory", nodes.map(Endpoint::plain).into(), Duration::from_secs(20))
 }
 
-fn delayed(objects: &Arc<InMemory>, delay: Duration) -> Arc<ThrottledStore<Arc<InMemory>>> {
+fn delayed<T: ObjectStore>(objects: &Arc<T>, delay: Duration) -> Arc<ThrottledStore<Arc<T>>> {
     let delays =
         ThrottleConfig { wait_get_per_call: delay, wait_put_per_call: delay, ..Default::default() };
     Arc::new(ThrottledStore::new(objects.clone(), delays))
 }
 
-#[tokio::test]
-async fn a_node_that_missed_a_write_hides_nothing() {
-    let holder = Arc::new(InMemory::new());
-    holder.put(&"folder/key".into(), "bytes".into()).await.unwrap();
-    // Each store takes its endpoints in an order of its own.
-    for _ in 0..50 {
-        let store = store_over([holder.clone(), holder.clone(), Arc::new(InMemory::new())]);
-        assert_eq!(store.list("folder").await.unwrap().len(), 1);
-        assert_eq!(store.get("folder/key").await.unwrap(), b"bytes");
-    }
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_silent_node_holds_a_client_up_once() {
+async fn a_silent_address_holds_a_client_up_once() {
     let objects = Arc::new(InMemory::new());
+    // Each store starts at an address of its own choice.
     for _ in 0..50 {
-        let store = store_over([objects.clone(), objects.clone(), delayed(&objects, FOR_EVER)]);
-        let started = Instant::now();
+        let silent = delayed(&objects, FOR_EVER);
+        let (store, mut waited) = (store_over([objects.clone(), silent.clone(), silent]), 0.0);
         for _ in 0..10 {
+            let started = Instant::now();
             store.put("key", "bytes".into()).await.unwrap();
             store.get("absent").await.unwrap_err();
+            waited += started.elapsed().as_secs_f64();
+            sleep(Duration::from_secs(30)).await;
         }
-        assert!(started.elapsed() < Duration::from_secs(5));
+        assert!(waited < 5.0);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_that_grows_slow_is_not_asked_twice() {
-    let node = delayed(&Arc::default(), Duration::ZERO);
-    let store = store_over([node.clone(), node.clone(), node.clone()]);
-    for delay in [2, 6, 12, 12].map(Duration::from_secs) {
-        node.config_mut(|delays| delays.wait_put_per_call = delay);
-        let started = Instant::now();
+async fn a_client_returns_to_an_address_that_has_been_away() {
+    let nodes = [(); 2].map(|()| Arc::new(Flawed::default()));
+    let ways = nodes.each_ref().map(|node| delayed(node, Duration::ZERO));
+    let store = store_over([ways[0].clone(), ways[1].clone()]);
+    store.put("key", "bytes".into()).await.unwrap();
+    let home = nodes.iter().position(|node| node.writes() == 1).unwrap();
+    for (delay, writes_at_home) in [(FOR_EVER, 1), (Duration::ZERO, 2)] {
+        ways[home].config_mut(|it| (it.wait_get_per_call, it.wait_put_per_call) = (delay, delay));
+        sleep(Duration::from_secs(100)).await;
         store.put("key", "bytes".into()).await.unwrap();
-        assert!(started.elapsed() < delay + Duration::from_secs(1));
+        assert_eq!(nodes[home].writes(), writes_at_home);
     }
 }
 
-/// A node that is cut off from its peers confirms no write, but keeps what it is sent.
 #[tokio::test(start_paused = true)]
-async fn a_result_that_was_seen_outlasts_the_only_node_that_had_its_note() {
-    see_a_lone_note(|others, lone| store_over([others.clone(), others, lone])).await;
-    see_a_lone_note(|other, lone| store_over([other, lone])).await;
-}
-
-async fn see_a_lone_note(join: fn(Arc<dyn ObjectStore>, Arc<dyn ObjectStore>) -> Store) {
-    let (fixture, writes) = (Fixture::current().await, Fixture::writes_of_an_attempt().await);
-    let (lone, ((key, note), parts)) = (Arc::new(InMemory::new()), writes.split_last().unwrap());
-    for (key, bytes) in parts {
-        fixture.sweep.store.put(key, bytes.clone().into()).await.unwrap();
+async fn a_store_that_is_slow_at_every_address_is_never_asked_twice() {
+    let objects = Arc::new(Flawed::default());
+    let node = delayed(&objects, Duration::ZERO);
+    let store = store_over([node.clone(), node.clone(), node.clone()]);
+    for (write_s, read_s, mib) in [(2, 0, 0), (50, 0, 0), (12, 12, 0), (40, 20, 0), (400, 3, 8)] {
+        let (write, read) = (Duration::from_secs(write_s), Duration::from_secs(read_s));
+        node.config_mut(|it| (it.wait_put_per_call, it.wait_get_per_call) = (write, read));
+        let (started, writes) = (Instant::now(), objects.writes());
+        store.put("key", vec![0; mib << 20].into()).await.unwrap();
+        assert!(started.elapsed() <= write + read && objects.writes() == writes + 1);
     }
-    lone.put(&key.as_str().into(), note.clone().into()).await.unwrap();
-    assert!(!fixture.is_finished().await);
-
-    let lone = delayed(&lone, Duration::ZERO);
-    lone.config_mut(|delays| delays.wait_put_per_call = FOR_EVER);
-    let store = join(fixture.objects.clone(), lone).canvassing();
-    let history = Sweep { store, ..fixture.sweep.clone() }.history(1).await.unwrap();
-    assert!(matches!(history.state(), State::Finished(_)));
-    assert!(fixture.is_finished().await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_silent_node_may_hold_is_not_called_missing() {
-    let (fixture, writes) = (Fixture::current().await, Fixture::writes_of_an_attempt().await);
-    let (key, note) = writes.last().unwrap();
-    fixture.sweep.store.put(key, note.clone().into()).await.unwrap();
-    assert_eq!(fixture.sweep.audit(&|_, _| ()).await.unwrap().problems.len(), 1);
+async fn a_store_that_is_silent_at_every_address_gives_an_error_and_not_an_absence() {
+    let silent = delayed(&Arc::new(InMemory::new()), FOR_EVER);
+    let answer = store_over([silent.clone(), silent]).get("key").await;
+    assert!(matches!(answer, Err(Error::Store { .. })));
+}
 
-    let silent = delayed(&Arc::default(), FOR_EVER);
-    let store = store_over([fixture.objects.clone(), fixture.objects.clone(), silent]).canvassing();
-    let audit = Sweep { store, ..fixture.sweep }.audit(&|_, _| ()).await;
-    assert!(matches!(audit, Err(Error::Store { .. })));
+#[tokio::test(start_paused = true)]
+async fn an_unfit_store_is_refused_by_the_name_of_its_flaw() {
+    let refusal = async |store: Store| match store.probe().await {
+        Err(Error::Refused { problem, .. }) => problem,
+        other => panic!("{other:?}"),
+    };
+    let flaws = [
+        (Flaw::LosesWrites, "read-after-write"),
+        (Flaw::ChangesBytes, "integrity"),
+        (Flaw::ListsNothing, "list-after-write"),
+        (Flaw::IgnoresConditions, "If-None-Match"),
+        (Flaw::IgnoresRanges, "Range"),
+    ];
+    for (flaw, name) in flaws {
+        assert!(refusal(store_over([Arc::new(Flawed::with(flaw))])).await.contains(name), "{name}");
+    }
+    let two = store_over([Arc::new(InMemory::new()), Arc::new(InMemory::new())]);
+    assert!(refusal(two).await.contains("one store"));
+
+    let objects = Arc::new(InMemory::new());
+    let store = store_over([objects.clone(), delayed(&objects, FOR_EVER)]);
+    store.probe().await.unwrap();
+    assert!(store.list("").await.unwrap().is_empty());
 }

@@ -1,6 +1,7 @@
 //! The store's and the queue's logic, with a made-up simulator and a store in memory.
 
 mod endpoints;
+mod flawed;
 mod hostile;
 mod stragglers;
 

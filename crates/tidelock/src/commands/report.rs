@@ -29,10 +29,7 @@ impl Report {
         let write =
             |page: String| output::write_file(&self.out, |out| Ok(out.write_all(page.as_bytes())?));
         match self.path.to_str().filter(|location| Store::is_at(location)) {
-            Some(location) => with_sweep(location, async |sweep| {
-                write(sweep_page(&sweep).await?)?;
-                Ok(sweep.store.confirm_absence()?)
-            })?,
+            Some(location) => write(with_sweep(location, async |sweep| sweep_page(&sweep).await)?)?,
             None => write(tidelock_report::run_report(&Run::open(&self.path)?, signature)?)?,
         }
         Ok(Exit::Passed)

@@ -86,7 +86,10 @@ impl Store {
             Self::Variables { plan, read_only, tls } => {
                 let access = if read_only { Access::Read } else { Access::Write };
                 let variables = read(&plan)?.variables(access, if tls { "https" } else { "http" });
-                conclude(Exit::Passed, variables.map(|(name, it)| format!("{name}={it}")).join("\n"))
+                conclude(
+                    Exit::Passed,
+                    variables.map(|(name, it)| format!("{name}={it}")).join("\n"),
+                )
             }
         }
     }
@@ -96,7 +99,8 @@ impl Serve {
     fn execute(self) -> Result<Exit> {
         let (plan, address) = (read(&self.plan)?, self.address);
         let index = plan.nodes.iter().position(|&node| node == address);
-        let index = index.ok_or_else(|| bad_input(format_args!("the plan has no node {address}")))?;
+        let index =
+            index.ok_or_else(|| bad_input(format_args!("the plan has no node {address}")))?;
         let find = |path: PathBuf| path.canonicalize().map_err(|error| cannot_read(&path, error));
         let options = NodeOptions {
             disk_bytes: self.size_gib << 30,

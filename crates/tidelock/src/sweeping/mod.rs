@@ -64,9 +64,7 @@ pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T
 
 /// Does `task` with the sweep that is stored at `location`.
 pub fn with_sweep<T>(location: &str, task: impl AsyncFnOnce(Sweep) -> Result<T>) -> Result<T> {
-    let done = until_signal(async {
-        task(Sweep::open(&Store::open(location)?).await?).await
-    });
+    let done = until_signal(async { task(Sweep::open(&Store::open(location)?).await?).await });
     done?.ok_or_else(|| Error::new(Exit::NoResult, "interrupted"))
 }
 

@@ -1,0 +1,95 @@
+//! Objects in memory, which count their requests and can be given one flaw.
+
+use std::fmt;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    LosesWrites,
+    ChangesBytes,
+    ListsNothing,
+    IgnoresConditions,
+    IgnoresRanges,
+}
+
+#[derive(Debug, Default)]
+pub struct Flawed {
+    objects: InMemory,
+    flaw: Mutex<Option<Flaw>>,
+    writes: AtomicUsize,
+}
+
+impl Flawed {
+    pub fn with(flaw: Flaw) -> Self {
+        Self { flaw: Some(flaw).into(), ..Self::default() }
+    }
+
+    pub fn writes(&self) -> usize {
+        self.writes.load(Relaxed)
+    }
+
+    fn has(&self, flaw: Flaw) -> bool {
+        *self.flaw.lock().unwrap() == Some(flaw)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Flawed {
+    async fn put_opts(&self, key: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.writes.fetch_add(1, Relaxed);
+        let how = if self.has(Flaw::IgnoresConditions) { PutOptions::default() } else { how };
+        let bytes = if self.has(Flaw::ChangesBytes) { vec![0; 2000].into() } else { bytes };
+        let nowhere = InMemory::new();
+        let objects = if self.has(Flaw::LosesWrites) { &nowhere } else { &self.objects };
+        objects.put_opts(key, bytes, how).await
+    }
+
+    async fn get_opts(&self, key: &Path, mut options: GetOptions) -> Result<GetResult> {
+        options.range.take_if(|_| self.has(Flaw::IgnoresRanges));
+        self.objects.get_opts(key, options).await
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        if self.has(Flaw::ListsNothing) {
+            stream::empty().boxed()
+        } else {
+            self.objects.list(prefix)
+        }
+    }
+
+    fn delete_stream(
+        &self,
+        keys: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(keys)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        key: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(key, options).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}
+
+impl fmt::Display for Flawed {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("flawed")
+    }
+}

@@ -7,7 +7,7 @@ use std::process::Command;
 use tidelock_cluster::store::GATEWAY_PORT;
 use tidelock_cluster::{Process, Server};
 use tidelock_tests::sweeps::{TINY, tiny_bench};
-use tidelock_tests::{binary, eventually, execute};
+use tidelock_tests::{binary, eventually, execute, root};
 
 use crate::rig::{Rig, STORE};
 
@@ -26,20 +26,17 @@ fn an_unauthenticated_queue_off_loopback_is_refused() {
 fn start_with_tls(rig: &mut Rig, host: &str) -> [Process; 2] {
     rig.kill(Server::Store(0));
     let (rig, bench) = (&*rig, &rig.bench);
-    let certificate = format!(
-        "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=test \
-         -addext subjectAltName=IP:{host} -addext basicConstraints=CA:false"
-    );
-    execute(rig.prepare(Command::new("openssl").args(certificate.split(' ')))).expect(0);
+    let mut script = Command::new(root().join("docs/deploy/certificates.sh"));
+    execute(rig.prepare(script.arg(format!("server={host}")))).expect(0);
     let nats = format!(
         "listen: \"{host}:14443\"\njetstream {{ store_dir: jetstream }}\n\
          authorization {{ user: hunter, password: {PASSWORD} }}\n\
-         tls {{ cert_file: certificate.pem, key_file: key.pem }}\n"
+         tls {{ cert_file: server.pem, key_file: server.key }}\n"
     );
     bench.write("nats.conf", nats);
     let store = format!(
         "store serve cluster/store0.json cluster/store0 --address {host} --size-gib 1 --frugal \
-         --certificate certificate.pem --key key.pem"
+         --certificate server.pem --key server.key"
     );
     let servers = [
         ("queue", "/usr/sbin/nats-server".into(), "--config nats.conf", 14443),
@@ -63,8 +60,8 @@ fn credentials_and_tls_work_and_no_secret_is_logged_or_stored() {
     let _servers = start_with_tls(&mut rig, &host);
     rig.variables = vec![
         ("AWS_ENDPOINT", format!("https://{host}:{GATEWAY_PORT}").into()),
-        ("SSL_CERT_FILE", "certificate.pem".into()),
-        ("NATS_CA", "certificate.pem".into()),
+        ("SSL_CERT_FILE", "ca.pem".into()),
+        ("NATS_CA", "ca.pem".into()),
     ];
     rig.bench.write("tiny/scenario.yaml", TINY.replace("./gate", "\"sh -c 'env; false'\""));
     let places = format!("--store {STORE} --queue tls://hunter:{PASSWORD}@{host}:14443");

@@ -14,20 +14,36 @@ use tidelock_tests::Bench;
 fn main() {
     let count = env::var("SCENARIOS").map_or(32, |count| count.parse().expect("a number"));
     let trials = (1..=count).map(|seed| Trial::test(format!("seed_{seed}"), move || agrees(seed)));
-    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+    let with_notices = (1..=count / 2)
+        .map(|seed| Trial::test(format!("notices_{seed}"), move || agrees_with_notices(seed)));
+    libtest_mimic::run(&Arguments::from_args(), trials.chain(with_notices).collect()).exit();
 }
 
 fn agrees(seed: u64) -> Result<(), Failed> {
-    let (bench, scenario) = (Bench::with_program("mingler"), Draw::new(seed).scenario(seed));
+    compare(&Draw::new(seed).scenario(seed), &[0, 3]).map(drop)
+}
+
+/// What is never ready fails the run, which is no matter here.
+fn agrees_with_notices(seed: u64) -> Result<(), Failed> {
+    let mut draw = Draw::new(seed);
+    let mut scenario = draw.scenario(seed);
+    draw.add_notices(&mut scenario);
+    let bench = compare(&scenario, &[0, 1, 3])?;
+    bench.tidelock("replay run --host host1").expect(0);
+    Ok(())
+}
+
+fn compare(scenario: &Value, exits: &[i32]) -> Result<Bench, Failed> {
+    let bench = Bench::with_program("mingler");
     let ended = bench.run(&scenario.to_string(), "run", "--workers 1 --strict-lockstep");
-    if !matches!(ended.code, Some(0 | 3)) {
+    if !ended.code.is_some_and(|code| exits.contains(&code)) {
         return Err(format!("{}\n{scenario}", ended.stderr).into());
     }
     bench.tidelock("verify run").expect(0);
     for workers in ["1", "2", "3", "8", "3 --strict-lockstep"] {
         bench.tidelock(&format!("replay run --workers {workers}")).expect(0);
     }
-    Ok(())
+    Ok(bench)
 }
 
 /// A scenario's hosts take theirs from one of these.
@@ -76,7 +92,7 @@ impl Draw {
         self.random.u8(..100) < chance
     }
 
-    fn scenario(mut self, seed: u64) -> Value {
+    fn scenario(&mut self, seed: u64) -> Value {
         let nodes = self.one_of(&[0, 0, 0, 1, 3, 5]);
         let latencies =
             if nodes > 0 && self.random.bool() { &["0"] } else { self.one_of(&LATENCIES) };
@@ -98,6 +114,30 @@ impl Draw {
                 json!({ "graph": { "type": "gml", "inline": self.graph(nodes) } });
         }
         scenario
+    }
+
+    /// Has hosts wait for each other, faults wait for hosts, and the run end early.
+    fn add_notices(&mut self, scenario: &mut Value) {
+        for index in 0..self.hosts {
+            let host = &mut scenario["hosts"][format!("host{index}")];
+            let seconds = self.random.u64(..self.length_us / 2) as f64 / 1e6;
+            let mut step = json!({ "path": "sleep", "args": format!("{seconds:.6}") });
+            if index > 0 && self.random.bool() {
+                let waiter = if self.random.bool() { &mut step } else { &mut host["processes"][0] };
+                waiter["after"] =
+                    json!(format!("host{}/{}", self.random.u64(..index), self.random.u8(..2)));
+            }
+            if self.percent(10) {
+                step["expected_final_state"] = json!({ "exited": 1 });
+                step["restart"] = self.one_of(&[Some("always"), None]).into();
+            }
+            host["processes"].as_array_mut().expect("a list").push(step);
+        }
+        for key in ["faults_after", "stop_after"] {
+            let hosts = [(); 2].map(|()| format!("host{}", self.random.u64(..self.hosts)));
+            scenario["general"][key] = json!(self.random.bool().then_some(hosts));
+        }
+        scenario["general"]["stop_at_first_failure"] = self.random.bool().into();
     }
 
     fn host(&mut self, latencies: &[&str], is_idle: bool, stops: bool) -> Value {

@@ -119,9 +119,9 @@ impl<'a> Crew<'a> {
         self.agenda.front().min(self.agenda.end())
     }
 
-    pub fn into_result(self) -> Result<(Instant, Option<HostId>), Error> {
+    pub fn into_result(self) -> Result<Instant, Error> {
         let agenda = self.agenda;
-        self.error.into_inner().map_or(Ok((agenda.end(), agenda.stopped_by())), Err)
+        self.error.into_inner().map_or(Ok(agenda.end()), Err)
     }
 
     pub fn check(&self) -> Result<(), Error> {

@@ -68,10 +68,8 @@ pub struct Tap<'a> {
 
 #[derive(Clone, Debug)]
 pub struct Summary {
-    /// The stop time, or sooner after a named error.
+    /// The stop time, or sooner if a host has stopped.
     pub end: Instant,
-    /// The host with the earliest named error.
-    pub stopped_by: Option<HostId>,
     pub caveats: Vec<Caveat>,
     pub wakeups: u64,
     pub guests_cpu: Duration,
@@ -163,18 +161,8 @@ pub fn run(
     let wakeups = crew.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&crew.on_inputs, &crew.in_sink, &crew.idling].map(Meter::total);
-    let (end, stopped_by) = crew.into_result()?;
+    let end = crew.into_result()?;
     let ticks = if options.is_profiled { shared.ticks() } else { Vec::new() };
     let caveats = shared.switchboard().caveats().collect();
-    Ok(Summary {
-        end,
-        stopped_by,
-        caveats,
-        wakeups,
-        guests_cpu,
-        inputs_cpu,
-        sink_cpu,
-        idle_cpu,
-        ticks,
-    })
+    Ok(Summary { end, caveats, wakeups, guests_cpu, inputs_cpu, sink_cpu, idle_cpu, ticks })
 }

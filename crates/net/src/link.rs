@@ -98,8 +98,8 @@ impl Wire {
     }
 
     fn admit(&mut self, Load { flow, bytes }: Load) -> bool {
-        let lone_bytes = (self.bits_per_second / 8 / 4).clamp(LEAST_QUEUE_BYTES, MOST_QUEUE_BYTES);
-        let free_bytes = (lone_bytes * 3 / 2).saturating_sub(self.waiting_bytes + bytes);
+        let free_bytes =
+            capacity_bytes(self.bits_per_second).saturating_sub(self.waiting_bytes + bytes);
         let held_bytes = self.flow_bytes.get(&flow).unwrap_or(&0) + bytes;
         let fits = held_bytes <= 2 * free_bytes;
         if fits {
@@ -154,4 +154,16 @@ fn crossing_from(
 
 fn transmission_time(bytes: u64, bits_per_second: u64) -> Span {
     Span::from_nanos((bytes * 8 * 1_000_000_000).div_ceil(bits_per_second))
+}
+
+fn capacity_bytes(bits_per_second: u64) -> u64 {
+    let lone_bytes = (bits_per_second / 8 / 4).clamp(LEAST_QUEUE_BYTES, MOST_QUEUE_BYTES);
+    lone_bytes * 3 / 2
+}
+
+/// A packet that joins the queue of a wire with this steady rate has crossed within this time.
+pub fn longest_crossing(bits_per_second: u64) -> Span {
+    let bits = (capacity_bytes(bits_per_second) + 2 * MTU as u64) * 8;
+    // Each packet's own time is rounded up, and none has fewer than 128 bits.
+    Span::from_nanos((bits * 1_000_000_000).div_ceil(bits_per_second) + bits / 128)
 }

@@ -98,6 +98,11 @@ impl<'a> Node<'a> {
         core::iter::from_fn(|| self.inbound.pop()).filter(|&crossed| crossed > now).count() as u32
     }
 
+    /// See [`World::with_faults_from`].
+    pub fn begin_faults(&mut self, origin: Instant) {
+        self.world = self.world.with_faults_from(origin);
+    }
+
     pub fn boot(&mut self) {
         self.is_down = false;
     }

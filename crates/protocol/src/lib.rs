@@ -12,6 +12,7 @@ pub mod debug;
 pub mod layout;
 pub mod lower;
 pub mod mailbox;
+pub mod notice;
 pub mod packet;
 pub mod prefetch;
 pub mod profile;

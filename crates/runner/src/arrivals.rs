@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use tempfile::NamedTempFile;
+use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::{Envelope, HostId, Instant, mailbox};
 use tidelock_trace::{Digest, Filter, Journey, Manifest, Run};
 use tidelock_untrusted::Directory;
@@ -86,8 +87,8 @@ impl Capture {
     /// Takes the packets from a run that kept its payloads. They come in the order in which they
     /// were sent, so each is held until none can overtake it any more.
     pub fn add_from(&mut self, run: &Run, host: HostId) -> Result<()> {
-        let mut in_flight = BTreeMap::new();
-        let mut land = |in_flight: &mut BTreeMap<(Instant, _, _), Vec<u8>>, before| {
+        let mut in_flight = notices_to(run, host)?;
+        let mut land = |in_flight: &mut InFlight, before| {
             while let Some(first) = in_flight.first_entry().filter(|it| it.key().0 < before) {
                 let ((arrival, source, sequence), packet) = first.remove_entry();
                 let envelope = Envelope { arrival, sequence, source, destination: host };
@@ -116,6 +117,22 @@ impl Capture {
         file.persist(&self.path).map_err(|failure| Error::Cache(failure.error))?;
         Ok(Arrivals(self.path))
     }
+}
+
+/// By [`Envelope::order`].
+type InFlight = BTreeMap<(Instant, HostId, u64), Vec<u8>>;
+
+fn notices_to(run: &Run, host: HostId) -> Result<InFlight> {
+    let (mut notices, mut records) = (InFlight::new(), run.records(host));
+    while let Some(entry) = records.read()? {
+        if let Record::Event(Event::NoticeReceived { source, sequence, sent, notice }) =
+            entry.record
+            && source != host
+        {
+            notices.insert((entry.at, source, sequence), notice.encode(sent));
+        }
+    }
+    Ok(notices)
 }
 
 fn forget_old(folder: &Directory) -> io::Result<()> {

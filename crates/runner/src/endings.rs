@@ -3,14 +3,15 @@
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::Status;
+use tidelock_protocol::world::lifecycle::{Lifecycle, Readiness};
 use tidelock_protocol::world::{HostPlan, ProcessPlan};
 use tidelock_scenario::FinalState;
-use tidelock_trace::summary::{End, Process};
+use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::cause::Causes;
 
-/// `run_end` is when the run ended.
+/// `run_end` is when the run ended, which may be before its stop time.
 pub fn judge(
     plan: &HostPlan,
     summary: &HostSummary,
@@ -19,14 +20,22 @@ pub fn judge(
 ) -> Vec<Failure> {
     let mut failures = Vec::new();
     for (place, planned) in (0..).zip(&plan.processes) {
-        let mut starts = summary.processes.iter().filter(|it| it.planned == place).peekable();
-        if starts.peek().is_none() && planned.start < run_end && !summary.held_down.contains(&place)
-        {
-            let text = format!("{} never started", planned.path);
-            failures.push(failure(planned.start, text.clone(), text));
+        let starts = Vec::from_iter(summary.processes.iter().filter(|it| it.planned == place));
+        let is_held_down = summary.held_down.contains(&place);
+        for (number, process) in (1..).zip(&starts) {
+            let is_last = number == starts.len() && !is_held_down;
+            let end =
+                unexpected_end(planned, process, is_last, run_end, summary.early_end.is_some());
+            failures.extend(end.map(|end| wrong_state(planned, process, &end, causes)));
         }
-        failures
-            .extend(starts.filter_map(|process| final_state(planned, process, run_end, causes)));
+        if planned.start < run_end && !is_held_down {
+            failures.extend(missed_step(
+                planned,
+                !starts.is_empty(),
+                summary.ready.contains(&place),
+                run_end,
+            ));
+        }
     }
     let crashes = summary.crashes.iter().filter(|(_, end)| end.excuse.is_none());
     failures.extend(crashes.map(|(id, end)| crash(summary, *id, end, causes)));
@@ -34,24 +43,58 @@ pub fn judge(
     failures
 }
 
-fn final_state(
+/// A process that was due has not started, or has not got ready.
+fn missed_step(
+    planned: &ProcessPlan,
+    has_started: bool,
+    is_ready: bool,
+    run_end: Instant,
+) -> Option<Failure> {
+    let Lifecycle { ready, after_own, after_barrier, .. } = &planned.lifecycle;
+    let what = match has_started {
+        false if after_own.is_empty() && after_barrier.is_none() => "never started",
+        false => "never started, because what it comes after was never ready",
+        true if is_ready || matches!(ready, Readiness::Started | Readiness::Finished) => {
+            return None;
+        }
+        true => "was never ready",
+    };
+    let text = format!("{} {what}", planned.path);
+    // With no time, it is listed after its cause: the process that was never ready.
+    let at_ns = has_started.then_some(run_end);
+    Some(Failure { at_ns, ..failure(run_end, text.clone(), text) })
+}
+
+/// How one start of a process ended, if it is to be blamed for that.
+fn unexpected_end(
     planned: &ProcessPlan,
     process: &Process,
+    is_last: bool,
     run_end: Instant,
-    causes: &Causes,
-) -> Option<Failure> {
+    is_cut_short: bool,
+) -> Option<End> {
     let running =
         End { at: run_end, status: Status::Running, backtrace: String::new(), excuse: None };
-    let end = process.end.as_ref().unwrap_or(&running);
-    let is_frozen = end.status == Status::Running && process.is_paused;
-    if end.status == planned.expected || end.excuse.is_some() || is_frozen {
-        return None;
-    }
+    let end = process.end.clone().unwrap_or(running);
+    let is_excused = match end.excuse {
+        // Otherwise a process that does nothing but fail and restart would pass.
+        Some(Excuse::Restart) => !is_last || end.status == Status::Exited(0),
+        Some(Excuse::Fault | Excuse::Allowed) => true,
+        None => {
+            let awaits_shutdown =
+                is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end);
+            end.status == Status::Running && (process.is_paused || awaits_shutdown)
+        }
+    };
+    (end.status != planned.expected && !is_excused).then_some(end)
+}
+
+fn wrong_state(planned: &ProcessPlan, process: &Process, end: &End, causes: &Causes) -> Failure {
     let expected = FinalState::from(planned.expected);
     let verb = if matches!(expected, FinalState::Exited(_)) { "have" } else { "be" };
     let text =
         format!("{}: {}, but was expected to {verb} {expected}", process.label(), end.status);
-    Some(failure_at_end(&process.program, end, text, &causes.of(process.id, end)))
+    failure_at_end(&process.program, end, text, &causes.of(process.id, end))
 }
 
 /// A descendant of one of the scenario's processes has crashed.

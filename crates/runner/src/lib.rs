@@ -186,7 +186,7 @@ impl<'a> Attempt<'a> {
             draft: &draft,
             watch: &mut || watch(summary.end),
         };
-        let verdict = verdict::judge(summary.stopped_by, &mut evidence)?;
+        let verdict = verdict::judge(&mut evidence)?;
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
         let settings = recipe::attach(self.scenario, &draft)?;

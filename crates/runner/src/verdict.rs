@@ -1,7 +1,8 @@
 //! Whether a run passed. Every failure has a signature, which leaves out hosts and times so that
 //! it is the same for runs that failed in the same way. A run's is that of its earliest failure.
 
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::Instant;
+use tidelock_protocol::notice::EndReason;
 use tidelock_scenario::Requirement;
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
@@ -11,13 +12,19 @@ use crate::cause::Causes;
 use crate::checks::{self, Evidence};
 use crate::{Result, endings};
 
-pub fn judge(stopped_by: Option<HostId>, evidence: &mut Evidence<'_>) -> Result<Verdict> {
+pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
+    let early_end = hosts.iter().filter_map(|host| host.early_end).min();
+    let early_end = early_end.filter(|&(at, _)| at < world.stop_time());
+    let run_end = early_end.map_or(world.stop_time(), |(at, _)| at);
+    let has_failed_early = matches!(early_end, Some((_, EndReason::Failure)));
+    let stops = world.hosts().zip(hosts).filter_map(|(id, it)| Some((it.stop.as_ref()?.at, id)));
+    let stopped_by = stops.min().map(|(_, id)| id);
     let (mut verdict, streams) = (Verdict::default(), evidence.draft.streams()?);
     for (host, summary) in world.hosts().zip(hosts) {
         let plan = world.plan(host);
-        let judge = |causes| endings::judge(&plan, summary, world.stop_time(), &causes);
+        let judge = |causes| endings::judge(&plan, summary, run_end, &causes);
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
         if !judge(Causes::default()).is_empty() {
             let records = streams.records(host, world.name(host));
@@ -26,7 +33,8 @@ pub fn judge(stopped_by: Option<HostId>, evidence: &mut Evidence<'_>) -> Result<
     }
     let scenario = evidence.scenario;
     // A checker expects the files of a whole run.
-    let runs_checkers = scenario.are_checkers_allowed() && stopped_by.is_none();
+    let runs_checkers =
+        scenario.are_checkers_allowed() && stopped_by.is_none() && !has_failed_early;
     for check in scenario.checks() {
         match check.requirement {
             Requirement::Checker(_) if !runs_checkers => verdict.skipped.push(check.name.clone()),
@@ -42,12 +50,26 @@ pub fn judge(stopped_by: Option<HostId>, evidence: &mut Evidence<'_>) -> Result<
         }
         return Ok(conclude(Outcome::Stopped, verdict));
     }
+    if has_failed_early {
+        verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < run_end));
+        if verdict.failures.is_empty() {
+            verdict
+                .failures
+                .push(of_the_run("it was cut short by a failure that no check confirms"));
+        }
+    } else if world.fault_origin().is_none() && hosts.iter().all(|it| it.fault_origin.is_none()) {
+        verdict.failures.push(of_the_run("the faults never began: `faults_after` was never ready"));
+    }
     let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
         (false, _) => Outcome::Failed,
         (true, false) => Outcome::Unchecked,
         (true, true) => Outcome::Passed,
     };
     Ok(conclude(outcome, verdict))
+}
+
+fn of_the_run(text: &str) -> Failure {
+    Failure { host: None, at_ns: None, text: text.into(), signature: text.into() }
 }
 
 fn conclude(outcome: Outcome, mut verdict: Verdict) -> Verdict {

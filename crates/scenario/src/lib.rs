@@ -9,6 +9,7 @@ mod document;
 mod error;
 mod faults;
 mod hosts;
+mod lifecycle;
 mod network;
 mod places;
 mod resolve;
@@ -27,6 +28,7 @@ pub use crate::document::{Consistency, Fault, FaultKind, FinalState, Signal, jso
 pub use crate::error::Error;
 use crate::error::Result;
 use crate::hosts::Hosts;
+use crate::lifecycle::Lifecycles;
 use crate::network::Network;
 use crate::places::Places;
 pub use crate::places::{Found, Mount};
@@ -46,6 +48,7 @@ pub struct Scenario {
     network: Network,
     places: Places,
     checks: Vec<Check>,
+    lifecycles: Lifecycles,
     are_checkers_allowed: bool,
 }
 
@@ -90,9 +93,10 @@ impl Scenario {
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             faults::validate(&document, &hosts)?;
             let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;
-            Ok((document, hosts, network, places, checks))
+            let lifecycles = Lifecycles::read(&document, &hosts)?;
+            Ok((document, hosts, network, places, checks, lifecycles))
         };
-        let (document, hosts, network, places, checks) =
+        let (document, hosts, network, places, checks, lifecycles) =
             check().map_err(|mistake| mistake.in_file(path, &text))?;
         let path = path.to_owned();
         Ok(Self {
@@ -104,6 +108,7 @@ impl Scenario {
             network,
             places,
             checks,
+            lifecycles,
             are_checkers_allowed: false,
         })
     }

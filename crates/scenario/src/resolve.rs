@@ -11,11 +11,13 @@ use tidelock_protocol::world::{
 use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::document::units::{Bandwidth, Drawn, Quantity, Time};
-use crate::document::{Fault, FinalState, Process, RECEIVE_BUFFER, SEND_BUFFER, Settings, Signal};
+use crate::document::{
+    Fault, FinalState, Located, Process, RECEIVE_BUFFER, SEND_BUFFER, Settings, Signal, Words,
+};
 use crate::error::Result;
 use crate::faults::{self, Timelines};
 use crate::hosts::Host;
-use crate::{Check, Found, Requirement, Scenario};
+use crate::{Check, Found, Requirement, Scenario, lifecycle};
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
 const DEFAULT_LATENCY: Span = Span::from_micros(500);
@@ -56,10 +58,23 @@ pub fn resolve(
     let mut builder = WorldBuilder::new(seed, document.stop_time());
     builder.set_routes(&network.routes);
     builder.set_lossless_until(document.general.bootstrap_end_time.instant());
+    if document.general.faults_after.is_some() {
+        let has_quiet_period = document.general.quiet_period.0 > 0;
+        let quiet = has_quiet_period.then(|| faults::quiet_start(document).instant());
+        builder.postpone_faults(quiet.unwrap_or(Instant::NEVER));
+    }
     let mut resolver = Resolver { scenario, seed, look, programs: HashMap::new() };
     for ((id, host), faults) in (0..).map(HostId).zip(&hosts.all).zip(events) {
         let mut plan = HostPlan { faults, ..resolver.plan(host)? };
-        if scenario.checks.iter().any(|check| is_about_assertions(check, id)) {
+        scenario.lifecycles.add_to(
+            id,
+            &host.written(document).processes,
+            &scenario.checks,
+            &mut plan,
+        );
+        if scenario.checks.iter().any(|check| is_about_assertions(check, id))
+            || plan.watches.iter().any(|watch| watch.reads_assertions)
+        {
             plan.processes.iter_mut().for_each(direct_assertions);
         }
         builder.add_host(HostEntry {
@@ -95,7 +110,7 @@ struct Resolver<'a> {
     seed: u64,
     look: &'a mut dyn FnMut(&str) -> Found,
     /// The guest's path for each `path` that was looked for.
-    programs: HashMap<&'a str, String>,
+    programs: HashMap<String, String>,
 }
 
 impl<'a> Resolver<'a> {
@@ -175,7 +190,7 @@ impl<'a> Resolver<'a> {
             first_pid: self
                 .setting(host, |given| given.first_pid)
                 .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),
-            faults: Vec::new(),
+            ..HostPlan::default()
         })
     }
 
@@ -189,6 +204,22 @@ impl<'a> Resolver<'a> {
         document.layers(host.written(document)).filter_map(pick).flatten()
     }
 
+    /// The guest's path for a program as the scenario names it.
+    fn program(&mut self, name: &Located<String>) -> Result<String> {
+        if !self.programs.contains_key(name.as_str()) {
+            let found = self.scenario.places.find_program(name, self.look)?;
+            self.programs.insert(name.value.clone(), found);
+        }
+        Ok(self.programs[name.as_str()].clone())
+    }
+
+    /// The words of a command that isn't empty, with its program found.
+    fn command(&mut self, host: &Host, words: &Located<Words>) -> Result<Vec<String>> {
+        let path =
+            self.program(&Located { value: words.0[0].clone(), bytes: words.bytes.clone() })?;
+        Ok([path].into_iter().chain(words.0[1..].iter().map(|word| fill_in(word, host))).collect())
+    }
+
     fn process(
         &mut self,
         host: &Host,
@@ -196,11 +227,9 @@ impl<'a> Resolver<'a> {
         process: &'a Process,
         host_uid: u32,
     ) -> Result<ProcessPlan> {
-        if !self.programs.contains_key(process.path.as_str()) {
-            let found = self.scenario.places.find_program(&process.path, self.look)?;
-            self.programs.insert(&process.path, found);
-        }
-        let path = self.programs[process.path.as_str()].clone();
+        let path = self.program(&process.path)?;
+        let probe = process.ready.as_ref().and_then(|ready| ready.run.as_ref());
+        let probe = probe.map(|command| self.command(host, command)).transpose()?;
         let arguments = process.args.value.0.iter().map(|argument| fill_in(argument, host));
         let variables = process.environment.0.iter();
         let mut environment: Vec<String> = variables
@@ -218,6 +247,7 @@ impl<'a> Resolver<'a> {
             uid: process.user.map_or(host_uid, |user| user.0),
             start,
             expected: process.expected().into(),
+            lifecycle: lifecycle::of(process, probe),
             shutdown: process
                 .shutdown_time
                 .as_ref()

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
+use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{Action, Arguments, Dropped, Event, Record, Returned, Status};
 use tidelock_protocol::{HostId, Instant};
 
@@ -21,6 +22,12 @@ pub struct HostSummary {
     pub crashes: Vec<(u32, End)>,
     /// The places in the host's plan that a fault keeps from starting.
     pub held_down: BTreeSet<u32>,
+    /// The places that have shown the sign of readiness that the scenario gives them.
+    pub ready: BTreeSet<u32>,
+    /// What the times of faults count from, if the run decided that.
+    pub fault_origin: Option<Instant>,
+    /// When and why the host was told to stop before the stop time.
+    pub early_end: Option<(Instant, EndReason)>,
     /// The supervisor's word on the process whose end comes next.
     excuse: Option<(u32, Excuse)>,
     /// The program of each of their descendants that lives, or that a note here is about.
@@ -72,6 +79,8 @@ pub enum Excuse {
     Fault,
     /// The scenario allows the program to crash.
     Allowed,
+    /// Its restart policy starts it again.
+    Restart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,6 +177,8 @@ impl HostSummary {
                 self.living(id).into_iter().for_each(|it| it.is_paused = action == Action::Paused);
             }
             Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
+            Action::WillRestart => self.excuse = Some((id, Excuse::Restart)),
+            Action::Ready => _ = self.ready.insert(planned),
             Action::CrashAllowed => self.excuse = Some((id, Excuse::Allowed)),
         }
     }
@@ -204,6 +215,12 @@ impl HostSummary {
                 }
             }
             Event::Supervised { planned, process, action } => self.follow(planned, process, action),
+            Event::NoticeReceived { notice: Notice::BeginFaults { origin }, .. } => {
+                self.fault_origin = Some(origin);
+            }
+            Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
+                self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
+            }
             Event::Spinning { process, thread, number } => {
                 let is_new = self.spinners.iter().all(|known| known.thread != thread);
                 if is_new && self.spinners.len() < MAX_NOTES {

@@ -65,7 +65,8 @@ pub struct Agenda {
     end: AtomicInstant,
     /// Longer than any host can be ahead of another.
     stop_delay: Span,
-    first_stop: Mutex<Option<(Instant, HostId)>>,
+    /// Held by whoever moves the end.
+    stopping: Mutex<()>,
 }
 
 /// So that progress can be shown.
@@ -89,7 +90,7 @@ impl Agenda {
             window_end: is_strict.then(|| AtomicInstant::new(Instant::ZERO)),
             end: AtomicInstant::new(end),
             stop_delay: outs().max().unwrap_or_default() + backs().max().unwrap_or_default(),
-            first_stop: Mutex::new(None),
+            stopping: Mutex::default(),
         };
         for (id, &latency) in (0..).map(HostId).zip(latencies) {
             let latency = if is_strict { Latency::default() } else { latency };
@@ -106,10 +107,6 @@ impl Agenda {
 
     pub fn end(&self) -> Instant {
         self.end.get()
-    }
-
-    pub fn stopped_by(&self) -> Option<HostId> {
-        self.first_stop.lock().map(|(_, host)| host)
     }
 
     /// How far a host with no latency may run.
@@ -143,11 +140,10 @@ impl Agenda {
         }
     }
 
-    /// A running host has met a named error. The others go on for a while that depends on the
+    /// A running host has stopped, as at a named error. The others go on for a while that depends on the
     /// scenario alone, so that the run ends at the same time however far each had got.
     pub fn stop(&self, host: HostId, at: Instant) {
-        let mut first = self.first_stop.lock();
-        *first = Some(first.map_or((at, host), |first| first.min((at, host))));
+        let _one_at_a_time = self.stopping.lock();
         self.desk_of(host).1.retire(host);
         let end = self.end.lower(at + self.stop_delay);
         for (worker, desk) in self.desks.iter().enumerate() {

@@ -146,6 +146,7 @@ impl Object for RegularHandle {
             if self.holds_assertions {
                 let (process, stream) = (kernel.pid().0, Stream::Assertions);
                 kernel.record_event(Event::Output { process, stream, bytes: piece });
+                crate::supervisor::on_output(kernel, process, stream, piece);
             }
             Ok(taken)
         })?;

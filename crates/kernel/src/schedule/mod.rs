@@ -20,7 +20,7 @@ mod wait;
 use crate::memory::{self, Fault};
 use crate::platform::{Exception, Outlook, Registers};
 use crate::prelude::*;
-use crate::{cpu, filesystem, network, signal, task};
+use crate::{cpu, filesystem, network, signal, supervisor, task};
 
 pub use context::{Call, Context};
 pub use debug::Breakpoints;
@@ -62,7 +62,7 @@ pub enum Next {
     Exit { successor: SpaceId },
     /// Nothing is due before the horizon. Wait for a new one.
     Pause { next_event: Instant },
-    /// The host has met a named error at this time, and will do no more.
+    /// The host has met a named error at this time, or the run's early end, and will do no more.
     Stopped(Instant),
 }
 
@@ -125,8 +125,9 @@ impl Kernel {
                 network::advance(self);
             } else if due == arrival {
                 let platform = self.platform;
-                platform.take_arrival(&mut |envelope, packet| {
-                    network::receive(self, envelope, packet);
+                platform.take_arrival(&mut |envelope, bytes| match envelope.holds_notice() {
+                    false => network::receive(self, envelope, bytes),
+                    true => supervisor::receive(self, envelope, bytes),
                 });
             } else if let Some(next) = self.step_thread(registers) {
                 return next;

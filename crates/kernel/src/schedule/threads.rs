@@ -71,6 +71,11 @@ impl Scheduler {
         (self.busy_until, self.watched) = (old.busy_until, old.watched);
     }
 
+    /// The host does nothing more.
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
+    }
+
     /// No thread runs before `end`.
     pub fn stay_busy_until(&mut self, end: Instant) {
         self.busy_until = self.busy_until.max(end);

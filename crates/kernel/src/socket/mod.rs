@@ -21,9 +21,12 @@ use core::cell::{Cell, RefCell};
 use core::convert::Infallible;
 
 use linux_raw_sys::general::S_IFSOCK;
-use linux_raw_sys::net::{AF_UNIX, SO_SELECT_ERR_QUEUE, SOL_SOCKET};
+use linux_raw_sys::net::{
+    AF_INET, AF_INET6, AF_UNIX, IPPROTO_TCP, IPPROTO_UDP, SO_SELECT_ERR_QUEUE, SOL_SOCKET,
+};
 use tidelock_net::{Queues, SocketId};
 use tidelock_protocol::prefetch::Appetite;
+use tidelock_protocol::world::lifecycle::Port;
 
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
@@ -130,6 +133,28 @@ pub trait Endpoint {
 }
 
 impl Socket {
+    pub fn bind(&self, kernel: &mut Kernel, address: &[u8]) -> Result<()> {
+        self.endpoint.bind(kernel, address)?;
+        self.tell_supervisor(kernel, IPPROTO_UDP as u32, Port::Udp);
+        Ok(())
+    }
+
+    pub fn listen(&self, kernel: &mut Kernel, backlog: u32) -> Result<()> {
+        self.endpoint.listen(kernel, backlog)?;
+        self.tell_supervisor(kernel, IPPROTO_TCP as u32, Port::Tcp);
+        Ok(())
+    }
+
+    /// An open port may be what makes a process ready.
+    fn tell_supervisor(&self, kernel: &mut Kernel, protocol: u32, port: fn(u16) -> Port) {
+        if matches!(self.identity.family, AF_INET | AF_INET6)
+            && self.identity.protocol == protocol
+            && let [_, _, high, low, ..] = self.endpoint.name(kernel)[..]
+        {
+            crate::supervisor::on_port(kernel, port(u16::from_be_bytes([high, low])));
+        }
+    }
+
     fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {
         let (waiting, settings) = Default::default();
         Self { endpoint, identity, channel, waiting, settings }

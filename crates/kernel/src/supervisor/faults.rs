@@ -9,8 +9,8 @@ use crate::time;
 
 #[derive(Default)]
 pub struct Faults {
-    /// How many of the plan's faults have begun.
-    planned_begun: usize,
+    /// In order of time, and then of scheduling.
+    coming: VecDeque<TimedFault>,
     /// Oldest first, each with its end.
     in_force: Vec<(HostFault, Instant)>,
 }
@@ -59,19 +59,35 @@ impl Faults {
     }
 }
 
-fn next_planned(kernel: &Kernel) -> Option<TimedFault> {
-    kernel.plan.faults.get(kernel.supervisor.faults.planned_begun).copied()
+/// Adds a fault, from the plan or decided just now. The caller wakes the supervisor.
+pub fn schedule(kernel: &mut Kernel, timed: TimedFault) {
+    let timed = TimedFault { at: timed.at.max(kernel.now), ..timed };
+    let coming = &mut kernel.supervisor.faults.coming;
+    coming.insert(coming.partition_point(|other| other.at <= timed.at), timed);
+}
+
+/// Adds the plan's faults, with their times counted from `origin`.
+pub fn schedule_plan(kernel: &mut Kernel, origin: Instant) {
+    let calm_from = kernel.world.calm_from();
+    for timed in kernel.plan.faults.clone() {
+        let at = origin + (timed.at - Instant::ZERO);
+        if at < calm_from {
+            let lasts = timed.lasts.map(|lasts| lasts.min(calm_from - at));
+            schedule(kernel, TimedFault { at, lasts, ..timed });
+        }
+    }
 }
 
 pub fn next_event(kernel: &Kernel) -> Instant {
-    let ends = kernel.supervisor.faults.in_force.iter().map(|&(_, until)| until);
-    ends.fold(next_planned(kernel).map_or(Instant::NEVER, |timed| timed.at), Instant::min)
+    let Faults { coming, in_force } = &kernel.supervisor.faults;
+    let ends = in_force.iter().map(|&(_, until)| until);
+    ends.fold(coming.front().map_or(Instant::NEVER, |timed| timed.at), Instant::min)
 }
 
 /// Begins and ends all that is due. A fault that begins as another ends leaves no gap.
 pub fn advance(kernel: &mut Kernel) {
-    while let Some(timed) = next_planned(kernel).filter(|timed| timed.at <= kernel.now) {
-        kernel.supervisor.faults.planned_begun += 1;
+    let now = kernel.now;
+    while let Some(timed) = kernel.supervisor.faults.coming.pop_front_if(|timed| timed.at <= now) {
         begin(kernel, timed.fault, timed.lasts.map_or(Instant::NEVER, |lasts| timed.at + lasts));
     }
     while let Some(fault) = kernel.supervisor.faults.take_ended(kernel.now) {

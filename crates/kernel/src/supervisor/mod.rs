@@ -6,16 +6,25 @@
 //! What a verdict needs to know of all this goes into the trace.
 //!
 //! The supervisor stands outside the simulated machine, and outlasts its power cuts. It acts from
-//! one timer, when no thread is running.
+//! one timer, when no thread is running. The rest of the kernel tells it of exits, output and ports,
+//! and the supervisors of other hosts reach it by [`notice`]s.
 
+mod barrier;
+mod ending;
 mod faults;
+mod lines;
+mod notice;
+mod readiness;
 mod service;
 
 use tidelock_protocol::world::HostPlan;
 
+pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
+pub use self::lines::on_output;
+pub use self::notice::receive;
+pub use self::readiness::on_port;
 use self::service::Service;
-pub use self::service::{on_exit, on_power_cut};
 use crate::prelude::*;
 use crate::schedule::TimerId;
 
@@ -25,12 +34,30 @@ pub struct Supervisor {
     faults: Faults,
     is_powered: bool,
     timer: Option<TimerId>,
+    lines: lines::Lines,
+    notices_sent: u64,
+    /// How many have arrived at each barrier that this host collects.
+    arrivals: BTreeMap<u32, u32>,
+    open_barriers: BTreeSet<u32>,
+    has_reported_failure: bool,
+    /// When all hosts stop, if that is before the stop time.
+    run_ends: Instant,
 }
 
 impl Supervisor {
     pub fn new(plan: &HostPlan) -> Self {
-        let services = plan.processes.iter().map(|_| Service::default()).collect();
-        Self { services, faults: Faults::default(), is_powered: true, timer: None }
+        Self {
+            services: plan.processes.iter().map(|_| Service::default()).collect(),
+            faults: Faults::default(),
+            is_powered: true,
+            timer: None,
+            lines: lines::Lines::default(),
+            notices_sent: 0,
+            arrivals: BTreeMap::new(),
+            open_barriers: BTreeSet::new(),
+            has_reported_failure: false,
+            run_ends: Instant::NEVER,
+        }
     }
 
     /// The place in the plan for which `pid` was started, unless it is only a descendant.
@@ -44,6 +71,7 @@ impl Supervisor {
 }
 
 pub fn start(kernel: &mut Kernel) {
+    kernel.world.fault_origin().into_iter().for_each(|it| faults::schedule_plan(kernel, it));
     wake_at(kernel, Instant::ZERO);
 }
 
@@ -58,14 +86,18 @@ fn wake_at(kernel: &mut Kernel, at: Instant) {
 /// Brings the host to the state that the plan and the faults call for now.
 fn reconcile(kernel: &mut Kernel) {
     kernel.supervisor.timer = None;
+    if kernel.supervisor.run_ends <= kernel.now {
+        return kernel.scheduler.stop();
+    }
     faults::advance(kernel);
     for place in kernel.supervisor.places() {
         service::reconcile(kernel, place);
+        readiness::reconcile(kernel, place);
     }
     wake_at(kernel, next_event(kernel));
 }
 
 fn next_event(kernel: &Kernel) -> Instant {
     let of_services = kernel.supervisor.places().map(|place| service::next_event(kernel, place));
-    of_services.fold(faults::next_event(kernel), Instant::min)
+    of_services.fold(faults::next_event(kernel).min(kernel.supervisor.run_ends), Instant::min)
 }

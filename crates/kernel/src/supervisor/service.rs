@@ -4,24 +4,32 @@
 //! descendants along, as a service manager would. Together they are the service's *family*.
 
 use tidelock_protocol::record::{Action, Event, Status};
+use tidelock_protocol::world::lifecycle::{Readiness, Runs};
 use tidelock_protocol::world::{HostFault, ProcessPlan};
 
+use super::readiness::{self, Progress};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal, SignalSet};
 use crate::task::{self, job};
 
 #[derive(Default)]
 pub struct Service {
-    state: State,
+    pub state: State,
+    pub progress: Progress,
+    has_started: bool,
+    /// Its restart policy has it wait until then.
+    pub not_before: Instant,
     /// Its shutdown time has come, so it never starts again.
-    is_shut_down: bool,
+    pub is_shut_down: bool,
+    /// It has told a barrier that it has ended for good.
+    pub is_done: bool,
     paused_since: Option<Instant>,
     /// The signals that faults have sent to it since it was started.
-    strikes: Vec<Strike>,
+    pub strikes: Vec<Strike>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum State {
+pub enum State {
     /// It starts as soon as it is due and no fault holds it down.
     #[default]
     Pending,
@@ -30,7 +38,7 @@ enum State {
     Running(Pid),
     /// It has ended as expected, and left descendants running, as a daemon's first process does.
     Detached,
-    /// It has ended as expected. Nothing starts it again.
+    /// It has ended as expected. Only `at_each_boot` starts it again.
     Finished,
     /// It has ended in some other way of its own. A reboot or a `restart` starts it again.
     Failed,
@@ -38,13 +46,13 @@ enum State {
 
 /// A signal from a fault, which may explain the end of the process.
 #[derive(Clone, Copy)]
-struct Strike {
+pub struct Strike {
     signal: u8,
     sent: Instant,
     /// A later end is the process's own doing.
     deadline: Instant,
     /// A kill with no end, which comes into force only if the process dies of it.
-    lasting: Option<HostFault>,
+    pub lasting: Option<HostFault>,
 }
 
 impl Service {
@@ -52,14 +60,19 @@ impl Service {
         if let State::Running(pid) = self.state { Some(pid) } else { None }
     }
 
-    fn is_pending(&self) -> bool {
+    /// Whether any of its code can run.
+    pub fn is_active(&self) -> bool {
+        matches!(self.state, State::Running(_) | State::Detached) && self.paused_since.is_none()
+    }
+
+    pub fn is_pending(&self) -> bool {
         matches!(self.state, State::Pending | State::HeldDown) && !self.is_shut_down
     }
 }
 
 impl Strike {
     /// A process may also catch the signal, and leave in good order, or as a shell does.
-    fn explains(&self, status: Status, now: Instant) -> bool {
+    pub fn explains(&self, status: Status, now: Instant) -> bool {
         let can_be_caught = self.signal != Signal::SIGKILL.number();
         let is_answer = match status {
             Status::Exited(code) => can_be_caught && [0, 128 + self.signal].contains(&code),
@@ -69,11 +82,11 @@ impl Strike {
     }
 }
 
-fn service(kernel: &mut Kernel, place: u32) -> &mut Service {
+pub fn service(kernel: &mut Kernel, place: u32) -> &mut Service {
     &mut kernel.supervisor.services[place as usize]
 }
 
-fn view(kernel: &Kernel, place: u32) -> (&Service, &ProcessPlan) {
+pub fn view(kernel: &Kernel, place: u32) -> (&Service, &ProcessPlan) {
     (&kernel.supervisor.services[place as usize], &kernel.plan.processes[place as usize])
 }
 
@@ -81,7 +94,7 @@ pub fn file_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
 }
 
-fn record(kernel: &mut Kernel, planned: u32, pid: Option<Pid>, action: Action) {
+pub fn record(kernel: &mut Kernel, planned: u32, pid: Option<Pid>, action: Action) {
     let process = pid.map_or(0, |pid| pid.0);
     kernel.record_event(Event::Supervised { planned, process, action });
 }
@@ -90,13 +103,23 @@ fn family(kernel: &Kernel, place: u32) -> Vec<Pid> {
     kernel.tasks.select(|process| process.origin == place && process.is_alive())
 }
 
+/// Those of the family that have not ended yet, but for the readiness probe.
+pub fn survivors(kernel: &Kernel, place: u32) -> Vec<Pid> {
+    let mut family = kernel.tasks.select(|it| it.origin == place && !it.is_zombie());
+    family.retain(|&pid| Some(pid) != view(kernel, place).0.progress.probe_pid());
+    family
+}
+
 /// The process that was started or, once that has ended, the daemons that it has left.
-fn leaders(kernel: &Kernel, place: u32) -> Vec<Pid> {
+pub fn leaders(kernel: &Kernel, place: u32) -> Vec<Pid> {
     match view(kernel, place).0.state {
         State::Running(pid) => vec![pid],
-        State::Detached => kernel
-            .tasks
-            .select(|it| it.origin == place && it.parent == Pid::INIT && !it.is_zombie()),
+        State::Detached => {
+            let mut orphans = survivors(kernel, place);
+            orphans
+                .retain(|&pid| kernel.tasks.process(pid).is_some_and(|it| it.parent == Pid::INIT));
+            orphans
+        }
         _ => Vec::new(),
     }
 }
@@ -110,9 +133,10 @@ fn send(kernel: &mut Kernel, pid: Pid, number: u8) {
 /// When [`reconcile`] next has something to do, unless a fault or an exit comes first.
 pub fn next_event(kernel: &Kernel, place: u32) -> Instant {
     let (service, plan) = view(kernel, place);
-    let start = Some(plan.start).filter(|&start| service.is_pending() && start > kernel.now);
+    let start = Some(plan.start.max(service.not_before))
+        .filter(|&start| service.is_pending() && start > kernel.now);
     let shutdown = plan.shutdown.filter(|_| !service.is_shut_down).map(|shutdown| shutdown.at);
-    start.into_iter().chain(shutdown).min().unwrap_or(Instant::NEVER)
+    start.into_iter().chain(shutdown).fold(service.progress.next_event(), Instant::min)
 }
 
 /// Shuts the service down or starts it, if that is due.
@@ -122,18 +146,25 @@ pub fn reconcile(kernel: &mut Kernel, place: u32) {
         service(kernel, place).is_shut_down = true;
         if let Some(pid) = service(kernel, place).pid() {
             send(kernel, pid, shutdown.signal);
+        } else {
+            super::ending::become_done(kernel, place);
         }
-    } else if state.is_pending() && plan.start <= now {
+    } else if state.is_pending() && plan.start.max(state.not_before) <= now {
         try_to_start(kernel, place);
     }
 }
 
 fn try_to_start(kernel: &mut Kernel, place: u32) {
     if kernel.supervisor.faults.hold_down(place) {
-        if core::mem::replace(&mut service(kernel, place).state, State::HeldDown) == State::Pending
+        if is_in_service(kernel, place)
+            && core::mem::replace(&mut service(kernel, place).state, State::HeldDown)
+                == State::Pending
         {
             record(kernel, place, None, Action::HeldDown);
         }
+        return;
+    }
+    if !readiness::may_start(kernel, place) {
         return;
     }
     // What is left of the last start must be gone first. Its end brings us here again.
@@ -142,6 +173,8 @@ fn try_to_start(kernel: &mut Kernel, place: u32) {
         let pid = task::launch(kernel, place);
         let service = service(kernel, place);
         (service.state, service.strikes) = (State::Running(pid), Vec::new());
+        service.has_started = true;
+        readiness::observe(kernel, place, &Readiness::Started);
     }
 }
 
@@ -154,8 +187,9 @@ fn kill_family(kernel: &mut Kernel, place: u32) {
 /// Whether the service is running, or would be but for a fault. A kill leaves any other alone.
 pub fn is_in_service(kernel: &Kernel, place: u32) -> bool {
     let (service, plan) = view(kernel, place);
-    matches!(service.state, State::Running(_) | State::Detached)
-        || (service.is_pending() && plan.start <= kernel.now)
+    let is_due =
+        service.has_started || (plan.start <= kernel.now && readiness::may_start(kernel, place));
+    matches!(service.state, State::Running(_) | State::Detached) || (service.is_pending() && is_due)
 }
 
 pub fn is_restartable(kernel: &Kernel, place: u32) -> bool {
@@ -166,12 +200,20 @@ pub fn is_restartable(kernel: &Kernel, place: u32) -> bool {
 /// Carries out `fault`, which is a kill that ends at `until`.
 pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) {
     let HostFault::Kill { signal, grace, .. } = fault else { return };
-    // A signal that may be survived, such as one to reload, mustn't hold anything down for ever.
-    let is_conditional = until == Instant::NEVER && signal != Signal::SIGKILL.number();
-    if !is_conditional {
+    let lasting = if until < Instant::NEVER {
         kernel.supervisor.faults.keep(fault, until);
-    }
-    let (sent, lasting) = (kernel.now, is_conditional.then_some(fault));
+        None
+    } else if view(kernel, place).1.lifecycle.restart.is_some() {
+        // The restart policy undoes it.
+        None
+    } else if signal == Signal::SIGKILL.number() {
+        kernel.supervisor.faults.keep(fault, until);
+        None
+    } else {
+        // A signal that may be survived, such as one to reload, mustn't hold anything down for ever.
+        Some(fault)
+    };
+    let sent = kernel.now;
     service(kernel, place).strikes.push(Strike { signal, sent, deadline: sent + grace, lasting });
     for pid in leaders(kernel, place) {
         send(kernel, pid, signal);
@@ -220,68 +262,16 @@ pub fn set_paused(kernel: &mut Kernel, place: u32, is_paused: bool) -> bool {
     view(kernel, place).0.state != State::Finished
 }
 
-/// The power fails while `pid` lives.
-pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
-    if let Some(place) = kernel.supervisor.place_of(pid) {
-        record(kernel, place, Some(pid), Action::EndedByFault);
-    }
-}
-
 /// The power has failed, and no process is left.
 pub fn lose_power(kernel: &mut Kernel, place: u32) {
+    let at_each_boot = view(kernel, place).1.lifecycle.runs == Runs::AtEachBoot;
     let service = service(kernel, place);
-    if matches!(service.state, State::Running(_) | State::Detached | State::Failed) {
-        service.state = State::Pending;
+    let starts_again = service.state != State::Finished || at_each_boot;
+    service.progress.lose_power(starts_again && !service.is_shut_down);
+    if starts_again && service.state != State::HeldDown {
+        (service.state, service.not_before) = (State::Pending, Instant::ZERO);
     }
-}
-
-/// Any process is ending, and that is about to be recorded.
-pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
-    let place = kernel.process_of(pid).origin;
-    if leaders(kernel, place).contains(&pid) && is_ended_by_fault(kernel, place, status) {
-        record(kernel, place, Some(pid), Action::EndedByFault);
-        service(kernel, place).state = State::Pending;
-    } else {
-        if status.is_crash() && may_crash(kernel, pid) {
-            record(kernel, place, Some(pid), Action::CrashAllowed);
-        }
-        end_by_itself(kernel, place, pid, status);
+    if service.is_shut_down {
+        super::ending::become_done(kernel, place);
     }
-    if service(kernel, place).is_pending() {
-        super::wake_at(kernel, kernel.now);
-    }
-}
-
-/// Also brings into force the lasting kills of which the process has died.
-fn is_ended_by_fault(kernel: &mut Kernel, place: u32, status: Status) -> bool {
-    let (now, supervisor) = (kernel.now, &mut *kernel.supervisor);
-    let strikes = &supervisor.services[place as usize].strikes;
-    let mut causes = strikes.iter().filter(|strike| strike.explains(status, now));
-    for fault in causes.clone().filter_map(|strike| strike.lasting) {
-        supervisor.faults.keep(fault, Instant::NEVER);
-    }
-    causes.next().is_some()
-}
-
-fn may_crash(kernel: &mut Kernel, pid: Pid) -> bool {
-    let program = kernel.process_of(pid).program.clone();
-    kernel.plan.may_crash.iter().any(|name| name == "*" || name == file_name(&program))
-}
-
-fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
-    let (state, plan) = view(kernel, place);
-    let is_expected = match state.state {
-        State::Running(started) if started == pid => status == plan.expected,
-        State::Detached => true,
-        _ => return,
-    };
-    let lives_on = kernel
-        .tasks
-        .processes()
-        .any(|(other, process)| other != pid && process.origin == place && !process.is_zombie());
-    service(kernel, place).state = match (is_expected, lives_on) {
-        (false, _) => State::Failed,
-        (true, true) => State::Detached,
-        (true, false) => State::Finished,
-    };
 }

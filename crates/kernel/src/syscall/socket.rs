@@ -52,13 +52,13 @@ fn socketpair(
 fn bind(kernel: &mut Kernel, fd: Fd, address: UserPtr<u8>, length: i32) -> Outcome {
     let (socket, _) = socket_of(kernel, fd)?;
     let address = read_address(kernel, address, length)?;
-    socket.endpoint.bind(kernel, &address).map(|()| 0)
+    socket.bind(kernel, &address).map(|()| 0)
 }
 
 fn listen(kernel: &mut Kernel, fd: Fd, backlog: i32) -> Outcome {
     let (socket, _) = socket_of(kernel, fd)?;
     let most = kernel.sockets.tuning.get(Knob::MostBacklog);
-    socket.endpoint.listen(kernel, (backlog as u32).min(most)).map(|()| 0)
+    socket.listen(kernel, (backlog as u32).min(most)).map(|()| 0)
 }
 
 fn accept(kernel: &mut Kernel, fd: Fd, address: UserPtr<u8>, length: UserPtr<i32>) -> Outcome {

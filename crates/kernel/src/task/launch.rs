@@ -1,6 +1,6 @@
 //! Turns a process of the scenario into a real one, as `init` would. The supervisor says when.
 
-use linux_raw_sys::general::O_RDONLY;
+use linux_raw_sys::general::{O_RDONLY, O_WRONLY};
 use tidelock_protocol::record::{Event, Status, Stream};
 
 use super::{Change, Credentials, Name, Process, Thread, exec};
@@ -26,28 +26,43 @@ pub fn finish(kernel: &mut Kernel) {
 
 /// Starts the process at `origin` in the plan.
 pub fn launch(kernel: &mut Kernel, origin: u32) -> Pid {
+    let arguments = kernel.plan.processes[origin as usize].arguments.clone();
+    spawn(kernel, origin, arguments, true)
+}
+
+/// Runs another command with the user and the environment of the process at `origin`, as one of
+/// its family. The command's output is thrown away.
+pub fn launch_beside(kernel: &mut Kernel, origin: u32, arguments: Vec<String>) -> Pid {
+    spawn(kernel, origin, arguments, false)
+}
+
+/// The first of `arguments` is the program's path.
+fn spawn(kernel: &mut Kernel, origin: u32, arguments: Vec<String>, is_planned: bool) -> Pid {
     let id = kernel.tasks.unused_id();
     let (pid, tid) = (Pid(id), Tid(id));
     let plan = &kernel.plan.processes[origin as usize];
     let credentials = Rc::new(Credentials::of_user(plan.uid));
-    let thread = Thread::new(pid, Name::of_program(plan.path.as_bytes()), credentials.clone());
-    let (program, working_place) = (plan.path.as_str().into(), Place::new(kernel));
+    let thread = Thread::new(pid, Name::of_program(arguments[0].as_bytes()), credentials.clone());
+    let (program, working_place) = (arguments[0].as_str().into(), Place::new(kernel));
     let fresh = Process::new(kernel, origin, working_place, credentials);
     let process = Process { threads: vec![tid], program, has_execed: true, ..fresh };
     kernel.tasks.processes.insert(pid, process);
     kernel.tasks.threads.insert(tid, thread);
-    exec::record_start(kernel, pid, Some(origin));
+    exec::record_start(kernel, pid, is_planned.then_some(origin));
 
     let space = kernel.spaces.empty();
     let context = Context::new(pid, space, Registers::default(), CpuState::default());
-    kernel.add_context(tid, context.with_errand(run_program));
+    kernel.add_context(
+        tid,
+        context.with_errand(move |kernel| run_program(kernel, &arguments, is_planned)),
+    );
     let delay_ns = kernel.stream(&format!("start of {id}")).below(MAX_START_DELAY.as_nanos());
     kernel.scheduler.stay_busy_until(kernel.now + Span::from_nanos(delay_ns));
     pid
 }
 
-fn run_program(kernel: &mut Kernel) {
-    let Err(error) = load_program(kernel) else { return };
+fn run_program(kernel: &mut Kernel, arguments: &[String], keeps_output: bool) {
+    let Err(error) = load_program(kernel, arguments, keeps_output) else { return };
     let program = kernel.process().program.clone();
     let reason = match error {
         Error::Errno(errno) => errno.description().unwrap_or("unknown error").into(),
@@ -60,18 +75,24 @@ fn run_program(kernel: &mut Kernel) {
     super::end_process(kernel, Change::Exited(CANNOT_RUN));
 }
 
-fn load_program(kernel: &mut Kernel) -> Result<()> {
-    let input = Opening::with_flags(O_RDONLY).open(kernel, Fd::WORKING_DIRECTORY, b"/dev/null")?;
+fn load_program(kernel: &mut Kernel, arguments: &[String], keeps_output: bool) -> Result<()> {
+    let null = |kernel: &mut Kernel, flags| {
+        Opening::with_flags(flags).open(kernel, Fd::WORKING_DIRECTORY, b"/dev/null")
+    };
+    let input = null(kernel, O_RDONLY)?;
     kernel.install(input, false)?;
     for stream in [Stream::Stdout, Stream::Stderr] {
-        let output = file::open_output(kernel, kernel.pid(), stream);
+        let output = match keeps_output {
+            true => file::open_output(kernel, kernel.pid(), stream),
+            false => null(kernel, O_WRONLY)?,
+        };
         kernel.install(output, false)?;
     }
     let origin = kernel.process().origin;
     let plan = &kernel.plan.processes[origin as usize];
     let bytes = |strings: &[String]| strings.iter().map(|text| text.as_bytes().to_vec()).collect();
-    let (arguments, environment) = (bytes(&plan.arguments), bytes(&plan.environment));
-    let path = plan.path.clone();
+    let path = &arguments[0];
+    let (arguments, environment) = (bytes(arguments), bytes(&plan.environment));
     let program =
         memory::prepare(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0, arguments, environment)?;
     memory::load(kernel, program);

@@ -28,7 +28,7 @@ use crate::prelude::*;
 
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use exit::{end_process, end_thread, kill, reap};
-pub use launch::{finish, launch};
+pub use launch::{finish, launch, launch_beside};
 pub use limits::{Limit, Limits, watch_cpu_time};
 pub use process::{Change, Life, Process};
 pub use thread::{Name, Scheduling, Thread};

@@ -19,7 +19,8 @@ pub use self::decode::{Decoded, Decoder};
 pub use self::encode::Encoder;
 pub use self::packet::{Crossing, Dropped, Packet, Received, Sent};
 pub use self::wire::Malformed;
-use crate::Instant;
+use crate::notice::Notice;
+use crate::{HostId, Instant};
 
 /// Ends the line of a backtrace at which a fault happened, if the lines above are its handler's.
 pub const FAULTED_HERE: &str = " (faulted here)";
@@ -165,6 +166,17 @@ pub enum Event<'a> {
     PowerCut {
         lost_packets: u32,
     },
+    NoticeSent {
+        destination: HostId,
+        notice: Notice,
+    },
+    /// Timed by its arrival.
+    NoticeReceived {
+        source: HostId,
+        sequence: u64,
+        sent: Instant,
+        notice: Notice,
+    },
 }
 
 /// What a supervisor tells the trace, so that a verdict needn't guess it from the scenario.
@@ -178,6 +190,9 @@ pub enum Action {
     EndedByFault,
     /// The process, whose end is recorded next, crashes as the scenario allows it to.
     CrashAllowed,
+    /// The process, whose end is recorded next, is to be started again by its restart policy.
+    WillRestart,
+    Ready,
 }
 
 impl fmt::Display for Action {
@@ -187,6 +202,8 @@ impl fmt::Display for Action {
             Self::Paused => "is paused",
             Self::Resumed => "is resumed",
             Self::EndedByFault => "ends because of a fault",
+            Self::WillRestart => "will be restarted",
+            Self::Ready => "is ready",
             Self::CrashAllowed => "is allowed to crash",
         })
     }

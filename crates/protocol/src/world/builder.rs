@@ -33,9 +33,17 @@ pub struct WorldBuilder<'a> {
 impl<'a> WorldBuilder<'a> {
     /// A world with no graph: a path is just its two hosts' links.
     pub fn new(seed: u64, stop_time: Instant) -> Self {
-        let lossless_until = Instant::ZERO;
         Self {
-            header: Header { seed, stop_time, lossless_until, hosts: 0, nodes: 1, conditions: 0 },
+            header: Header {
+                seed,
+                stop_time,
+                lossless_until: Instant::ZERO,
+                fault_origin: Instant::ZERO,
+                calm_from: Instant::NEVER,
+                hosts: 0,
+                nodes: 1,
+                conditions: 0,
+            },
             routes: &[Route { latency: Span::ZERO, loss: Chance::NEVER, jitter_us: 0 }],
             hosts: Vec::new(),
             conditions: Vec::new(),
@@ -53,6 +61,11 @@ impl<'a> WorldBuilder<'a> {
     /// No packet is lost by chance before this time.
     pub fn set_lossless_until(&mut self, time: Instant) {
         self.header.lossless_until = time;
+    }
+
+    /// Leaves it to the run when faults begin. Whenever that is, they are over by `calm_from`.
+    pub fn postpone_faults(&mut self, calm_from: Instant) {
+        (self.header.fault_origin, self.header.calm_from) = (Instant::NEVER, calm_from);
     }
 
     pub fn add_host(&mut self, host: HostEntry<'_>) -> HostId {

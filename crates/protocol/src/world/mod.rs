@@ -8,6 +8,7 @@
 
 mod builder;
 mod conditions;
+pub mod lifecycle;
 mod plan;
 
 use core::mem::offset_of;
@@ -42,6 +43,10 @@ struct Header {
     seed: u64,
     stop_time: Instant,
     lossless_until: Instant,
+    /// What the times of faults count from. It is never, while they wait for readiness.
+    fault_origin: Instant,
+    /// From here on no fault is in force on a link, wherever the origin has put it.
+    calm_from: Instant,
     hosts: u32,
     nodes: u32,
     conditions: u64,
@@ -149,6 +154,21 @@ impl<'a> World<'a> {
         self.header.stop_time
     }
 
+    /// What the times of faults count from, unless that is yet to be decided by the run.
+    pub fn fault_origin(&self) -> Option<Instant> {
+        Some(self.header.fault_origin).filter(|&origin| origin < Instant::NEVER)
+    }
+
+    /// The same world, once the run has decided when its faults begin.
+    pub fn with_faults_from(self, fault_origin: Instant) -> Self {
+        Self { header: Header { fault_origin, ..self.header }, ..self }
+    }
+
+    /// The start of the quiet period, for faults that could not be drawn with it in mind.
+    pub fn calm_from(&self) -> Instant {
+        self.header.calm_from
+    }
+
     pub fn host_count(&self) -> usize {
         self.hosts.len()
     }
@@ -184,11 +204,15 @@ impl<'a> World<'a> {
 
     /// What a packet meets if it leaves `source`'s uplink at `at`.
     pub fn path(&self, source: HostId, destination: HostId, at: Instant) -> Path {
-        let nodes = self.header.nodes as usize;
-        let place = self.row(source).node as usize * nodes + self.row(destination).node as usize;
         let (from, to) = (self.conditions(source, at), self.conditions(destination, at));
-        let path = Path::through(&from, &self.routes[place].get(), &to);
+        let path = Path::through(&from, &self.route(source, destination), &to);
         if at < self.header.lossless_until { Path { loss: Chance::NEVER, ..path } } else { path }
+    }
+
+    /// The latency of a path that no fault has changed.
+    pub fn normal_latency(&self, source: HostId, destination: HostId) -> Span {
+        let (from, to) = (self.row(source).first, self.row(destination).first);
+        Path::through(&from, &self.route(source, destination), &to).latency
     }
 
     pub fn link(&self, host: HostId, at: Instant) -> Link {
@@ -201,11 +225,9 @@ impl<'a> World<'a> {
         host: HostId,
         at: Instant,
     ) -> impl Iterator<Item = (Instant, Link)> + Clone + use<'a> {
-        let row = self.row(host);
-        let changes = row.changes.of(self.conditions);
-        let (past, later) = changes.split_at(changes.partition_point(|it| it.get().since <= at));
-        let present = (at, past.last().map_or(row.first, Unalign::get).link);
-        core::iter::once(present).chain(later.iter().map(|it| (it.get().since, it.get().link)))
+        let (present, later) = self.split_timeline(host, at);
+        let later = self.changes(host, later).skip_while(move |change| change.since <= at);
+        core::iter::once((at, present.link)).chain(later.map(|change| (change.since, change.link)))
     }
 
     pub fn dns_fails(&self, host: HostId, at: Instant) -> bool {
@@ -215,7 +237,7 @@ impl<'a> World<'a> {
     /// Every change to `host`'s link, in order. The first is at time zero.
     pub fn timeline(&self, host: HostId) -> impl Iterator<Item = Conditions> + use<'a> {
         let row = self.row(host);
-        [row.first].into_iter().chain(row.changes.of(self.conditions).iter().map(Unalign::get))
+        [row.first].into_iter().chain(self.changes(host, row.changes.of(self.conditions)))
     }
 
     /// For two different hosts, `least_latency_out(a) + least_latency_in(b)` is more than zero, and
@@ -250,13 +272,41 @@ impl<'a> World<'a> {
         self.hosts[host.index()].get()
     }
 
-    fn conditions(&self, host: HostId, at: Instant) -> Conditions {
-        let row = self.row(host);
-        let changes = row.changes.of(self.conditions);
-        changes[..changes.partition_point(|change| change.get().since <= at)]
-            .last()
-            .map_or(row.first, Unalign::get)
+    fn route(&self, source: HostId, destination: HostId) -> Route {
+        let nodes = self.header.nodes as usize;
+        let place = self.row(source).node as usize * nodes + self.row(destination).node as usize;
+        self.routes[place].get()
     }
+
+    fn conditions(&self, host: HostId, at: Instant) -> Conditions {
+        self.split_timeline(host, at).0
+    }
+
+    /// What is in force at `at`, and the stored changes that come later.
+    fn split_timeline(&self, host: HostId, at: Instant) -> (Conditions, &'a [Unalign<Conditions>]) {
+        let (row, origin) = (self.row(host), self.header.fault_origin);
+        let changes = row.changes.of(self.conditions);
+        let has_come = |change: &Unalign<Conditions>| shifted(change.get(), origin).since <= at;
+        let (past, later) = changes.split_at(changes.partition_point(has_come));
+        (past.last().filter(|_| at < self.header.calm_from).map_or(row.first, Unalign::get), later)
+    }
+
+    /// Some of `host`'s stored changes, at the times at which they take effect.
+    fn changes(
+        &self,
+        host: HostId,
+        stored: &'a [Unalign<Conditions>],
+    ) -> impl Iterator<Item = Conditions> + Clone + use<'a> {
+        let Header { fault_origin, calm_from, .. } = self.header;
+        let calm = (calm_from < Instant::NEVER)
+            .then(|| Conditions { since: calm_from, ..self.row(host).first });
+        let changes = stored.iter().map(move |change| shifted(change.get(), fault_origin));
+        changes.take_while(move |change| change.since < calm_from).chain(calm)
+    }
+}
+
+fn shifted(change: Conditions, origin: Instant) -> Conditions {
+    Conditions { since: origin + (change.since - Instant::ZERO), ..change }
 }
 
 /// What a host's two addresses have in common.

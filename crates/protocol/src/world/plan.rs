@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::lifecycle::{Barrier, Collection, Lifecycle, LineWatch};
 use crate::record::Status;
 use crate::{Instant, Span};
 
@@ -36,8 +37,13 @@ pub struct HostPlan {
     pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.
     pub processes: Vec<ProcessPlan>,
-    /// In order of time.
+    /// In order of time, which counts from the world's origin of faults.
     pub faults: Vec<TimedFault>,
+    /// The barriers of which this host is the collector.
+    pub collections: Vec<Collection>,
+    pub watches: Vec<LineWatch>,
+    /// Where to report a failure, if the first one is to end the run.
+    pub when_failed: Option<Barrier>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +84,7 @@ pub struct ProcessPlan {
     pub shutdown: Option<Shutdown>,
     /// The state in which the scenario expects the process to be at the end of the run.
     pub expected: Status,
+    pub lifecycle: Lifecycle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

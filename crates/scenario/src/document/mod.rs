@@ -2,6 +2,7 @@
 //! misspelt key and the JSON schema all come from them.
 
 mod fault;
+mod lifecycle;
 mod located;
 mod shadow;
 pub mod units;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
 
 pub use self::fault::{Fault, FaultKind};
+pub use self::lifecycle::{Ready, RestartPolicy, Runs};
 use self::located::Entries;
 pub use self::located::Located;
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
@@ -100,6 +102,12 @@ pub struct General {
     /// For this long before the stop time no fault begins, and those with a `for` are over.
     #[serde(default)]
     pub quiet_period: Time,
+    /// The times of faults count from when these hosts' processes are ready.
+    pub faults_after: Option<Located<Words>>,
+    /// The run ends when those of these hosts' processes that are expected to end have ended.
+    pub stop_after: Option<Located<Words>>,
+    /// The run ends as soon as a host meets a failure.
+    pub stop_at_first_failure: Option<bool>,
     /// No packet is lost by chance before this time.
     #[serde(default)]
     pub bootstrap_end_time: Time,
@@ -253,6 +261,16 @@ pub struct Process {
     pub expected_final_state: Option<FinalState>,
     /// `root`, `nobody` or a number.
     pub user: Option<User>,
+    /// What shows that it is ready. By default its start or, if it is expected to exit, its end.
+    pub ready: Option<Located<Ready>>,
+    /// It starts when these are ready: `HOSTS`, `HOSTS/PROCESS`, or `./PROCESS` on its own host.
+    pub after: Option<Located<Words>>,
+    /// When it is started again after it has ended by itself. Never by default.
+    pub restart: Option<Located<RestartPolicy>>,
+    /// With `restart`: how long it stays down. 100 ms by default.
+    pub restart_delay: Option<Located<Time>>,
+    /// For a step that is expected to exit.
+    pub runs: Option<Located<Runs>>,
 }
 
 impl Process {

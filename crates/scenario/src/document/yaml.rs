@@ -7,7 +7,7 @@ use serde::de::{Error as _, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_saphyr::{Error, MessageFormatter, UserMessageFormatter};
 
-use super::{Document, Located, Words, shadow};
+use super::{Document, Located, Process, Words, shadow};
 use crate::error::{Mistake, Result};
 
 /// Room for hundreds of thousands of hosts, but not for aliases that expand without end.
@@ -61,8 +61,13 @@ impl Document {
         let processes = self.hosts.0.iter_mut().flat_map(|(_, host)| &mut host.processes);
         let of_checks = self.checks.iter_mut().map(|it| [&mut it.value.run, &mut it.value.hosts]);
         let of_faults = self.faults.iter_mut().map(|it| [&mut it.value.hosts, &mut it.value.peers]);
-        let optional = of_checks.chain(of_faults).flatten().flatten();
-        processes.map(|process| &mut process.args).chain(optional)
+        let of_general = [&mut self.general.faults_after, &mut self.general.stop_after];
+        let optional = of_checks.chain(of_faults).chain([of_general]).flatten().flatten();
+        let of_processes = processes.flat_map(|Process { args, after, ready, .. }| {
+            let probe = ready.as_mut().and_then(|ready| ready.value.run.as_mut());
+            [Some(args), after.as_mut(), probe]
+        });
+        of_processes.flatten().chain(optional)
     }
 }
 

@@ -48,6 +48,18 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
         if fault.latency.is_some_and(|latency| latency.low.0 == 0) && document.network.is_none() {
             return Err(fault.mistake("a latency can't be zero", "use at least `1us`"));
         }
+        let is_of_network =
+            matches!(fault.kind, FaultKind::Partition | FaultKind::Link | FaultKind::DnsFailure);
+        let general = &document.general;
+        if is_of_network
+            && fault.lasts.is_none()
+            && general.faults_after.is_some()
+            && general.quiet_period.0 > 0
+        {
+            let message =
+                "with `faults_after`, a fault of the network can't outlast the quiet period";
+            return Err(fault.mistake(message, "give it a `for`, or remove `quiet_period`"));
+        }
         check_targets(document, hosts, fault)
     })
 }
@@ -132,7 +144,7 @@ pub fn other_side(hosts: &Hosts, fault: &Fault) -> Result<Vec<HostId>> {
     Ok(peers)
 }
 
-fn quiet_start(document: &Document) -> Time {
+pub fn quiet_start(document: &Document) -> Time {
     Time(document.general.stop_time.0.saturating_sub(document.general.quiet_period.0))
 }
 
@@ -144,7 +156,7 @@ pub fn window(document: &Document, fault: &Fault) -> RangeInclusive<Instant> {
 }
 
 /// The places of the processes that a fault's `process` names.
-fn matching<'a>(
+pub fn matching<'a>(
     processes: &'a [Process],
     wanted: Option<&'a Located<String>>,
 ) -> impl Iterator<Item = u32> + 'a {
@@ -158,7 +170,7 @@ fn matching<'a>(
         .map(|pair| pair.0)
 }
 
-fn file_name(process: &Process) -> &str {
+pub fn file_name(process: &Process) -> &str {
     Path::new(process.path.as_str()).file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
 

@@ -16,6 +16,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 use crate::document::units::Time;
 use crate::document::{Fault, FaultKind, Located, Words};
 use crate::hosts::Host;
+use crate::lifecycle::split_reference;
 use crate::resolve::fill_in;
 use crate::{Error, Scenario, faults};
 
@@ -102,6 +103,8 @@ impl<'a> Variant<'a> {
         if document.general.bootstrap_end_time.0 == 0 {
             general["bootstrap_end_time"] = Value::Null;
         }
+        general["faults_after"] = self.references(document.general.faults_after.as_ref());
+        general["stop_after"] = self.references(document.general.stop_after.as_ref());
         let faults = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
         let checks = (document.checks.iter())
             .filter_map(|check| self.with_hosts(json!(check), "hosts", check.hosts.as_ref()));
@@ -135,6 +138,16 @@ impl<'a> Variant<'a> {
         let left: Vec<&str> = names.0.iter().flat_map(|name| self.left_of(name)).collect();
         written[key] = json!(left);
         (!left.is_empty()).then_some(written)
+    }
+
+    /// What is left of a list of `HOSTS` or `HOSTS/PROCESS`.
+    fn references(&self, words: Option<&Located<Words>>) -> Value {
+        let left = words.iter().flat_map(|words| &words.0).flat_map(|word| {
+            let name = split_reference(word).0;
+            let names = if name == "." { vec![name] } else { self.left_of(name) };
+            names.into_iter().map(move |left| format!("{left}{}", &word[name.len()..]))
+        });
+        Value::from_iter(left)
     }
 
     /// The names that now stand for what is left of a host or a group.
@@ -181,8 +194,11 @@ impl<'a> Variant<'a> {
         if has_moved_up {
             entry["ip_addr"] = json!(host.address.to_string());
         }
-        let processes = entry["processes"].as_array_mut();
         let written = &host.written(&self.scenario.document).processes;
+        for (place, process) in written.iter().enumerate() {
+            entry["processes"][place]["after"] = self.references(process.after.as_ref());
+        }
+        let processes = entry["processes"].as_array_mut();
         // Only from the end, because draws and faults go by a process's place in the list.
         let last_to_start = written.iter().rposition(|process| {
             process.start_time.as_ref().is_none_or(|start| start.low.instant() < self.stop_time)
@@ -203,6 +219,8 @@ impl<'a> Variant<'a> {
         let fill = |word: &mut Value| *word = json!(fill_in(word.as_str().unwrap_or(""), host));
         for process in entry["processes"].as_array_mut().into_iter().flatten() {
             process["args"].as_array_mut().into_iter().flatten().for_each(fill);
+            let probe = process.pointer_mut("/ready/run").and_then(Value::as_array_mut);
+            probe.into_iter().flatten().skip(1).for_each(fill);
             process["environment"].as_object_mut().into_iter().flatten().for_each(|it| fill(it.1));
         }
         entry

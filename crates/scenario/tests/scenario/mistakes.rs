@@ -134,3 +134,23 @@ fn an_absent_feature_must_name_a_syscall() {
         assert!(try_resolve(&with(feature), 1).is_ok(), "{feature}");
     }
 }
+
+#[test]
+fn mistakes_in_readiness_and_order() {
+    for (keys, phrase) in [
+        ("ready: {}", "exactly one sign"),
+        ("ready: { port: 1, prints: a }", "exactly one sign"),
+        ("ready: { port: 1, every: 1s }", "go with `run`"),
+        ("ready: { run: '' }", "the command is empty"),
+        ("ready: { prints: '(' }", "unclosed group"),
+        ("ready: { prints: '[ab]*a[ab]{40}' }", "can't watch for"),
+        ("after: pear", "did you mean `peer`?"),
+        ("after: ./c", "unknown process"),
+        ("after: ./b", "wait for each other"),
+        ("restart_delay: 1s", "goes with `restart`"),
+        ("runs: once, restart: always", "is for a step"),
+    ] {
+        let processes = format!("    - {{ path: a, {keys} }}\n    - {{ path: b, after: ./a }}");
+        assert_reported(&with_host(&format!("    processes:\n{processes}")), 5, &[phrase]);
+    }
+}

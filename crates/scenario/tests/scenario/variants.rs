@@ -66,3 +66,22 @@ proptest! {
         prop_assert_eq!(&plan(resolve(&written, 1).world(), "h").processes[0].arguments[1], &word);
     }
 }
+
+#[test]
+fn what_waits_for_hosts_that_are_left_out_waits_for_the_rest() {
+    let text = "
+general: { stop_time: 9s, faults_after: db1, stop_after: client }
+hosts:
+  db: { count: 3, processes: [{ path: ./a, ready: { run: './b {name}' }, after: db0, restart: always }] }
+  client: { processes: [{ path: ./b, after: db/a ./a }, { path: ./a, runs: once }] }";
+    let scenario = parse(text).unwrap();
+    let mut variant = Variant::whole(&scenario, 1).unwrap();
+    assert_eq!(resolve(&variant.text(), 1).table, resolve(text, 1).table);
+    variant.hosts.remove(2);
+    let smaller = variant.text();
+    assert!(
+        smaller.contains("after: [db/a, db2/a, ./a]") && smaller.contains("[./b, db2]"),
+        "{smaller}"
+    );
+    assert!(resolve(&smaller, 1).world().fault_origin().is_some());
+}

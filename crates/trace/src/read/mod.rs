@@ -8,6 +8,8 @@ mod streams;
 
 use std::path::{Path, PathBuf};
 
+use tidelock_protocol::notice::Notice;
+use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_untrusted::budget;
@@ -74,6 +76,22 @@ impl Run {
     /// All of `host`'s records.
     pub fn records(&self, host: HostId) -> Cursor<'_> {
         self.records_between(host, Instant::ZERO, Instant::NEVER)
+    }
+
+    /// The world as `host` came to know it, with its faults at the times that the run gave them.
+    /// Damage to the host's records is left for whoever reads them to find.
+    pub fn world_of(&self, host: HostId) -> World<'_> {
+        let (world, mut records) = (self.world(), self.records(host));
+        while world.fault_origin().is_none()
+            && let Ok(Some(Entry { record, .. })) = records.read()
+        {
+            if let Record::Event(Event::NoticeReceived { notice, .. }) = record
+                && let Notice::BeginFaults { origin } = notice
+            {
+                return world.with_faults_from(origin);
+            }
+        }
+        world
     }
 
     /// The records of `host` from `from` to `to`, and some on either side.

@@ -44,7 +44,7 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
 
 /// What faults did to `host`'s link before the run ended, in words.
 pub fn link_changes(run: &Run, host: HostId) -> Vec<(Instant, String)> {
-    let timeline: Vec<Conditions> = run.world().timeline(host).collect();
+    let timeline: Vec<Conditions> = run.world_of(host).timeline(host).collect();
     let steps = timeline.array_windows().filter(|[_, now]| now.since <= run.manifest().ended_ns);
     let changes = steps.map(|[before, now]| (now.since, describe(before, now)));
     changes.filter(|(_, text)| !text.is_empty()).collect()

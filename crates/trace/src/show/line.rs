@@ -3,6 +3,7 @@
 use std::fmt;
 
 use tidelock_protocol::HostId;
+use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Call, Crossing, Dropped, Event, Received, Record, Sent};
 
 use super::call::{Answer, Invocation, Signatures, call_name};
@@ -93,6 +94,12 @@ impl Line<'_> {
             Event::PowerCut { lost_packets } => {
                 write!(f, "*** power cut: {lost_packets} packets lost on the downlink ***")
             }
+            Event::NoticeSent { destination, notice } => {
+                write!(f, "--- notice to {}: {} ---", self.run.name(destination), News(notice))
+            }
+            Event::NoticeReceived { source, notice, .. } => {
+                write!(f, "--- notice from {}: {} ---", self.run.name(source), News(notice))
+            }
             Event::Spinning { process, thread, number } => {
                 write!(f, "{} --- spinning", Who(process, thread))?;
                 number.iter().try_for_each(|&number| write!(f, " on {}", call_name(number)))?;
@@ -114,6 +121,20 @@ impl Line<'_> {
                 let path = path.escape_ascii();
                 write!(f, "left \"{path}\": {kind:?} {mode:04o}, at {offset} {}", Extent(bytes))
             }
+        }
+    }
+}
+
+struct News(Notice);
+
+impl fmt::Display for News {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Notice::Arrive { barrier } => write!(f, "a process has reached barrier {barrier}"),
+            Notice::Open { barrier } => write!(f, "barrier {barrier} is open"),
+            Notice::BeginFaults { origin } => write!(f, "faults count from {origin}"),
+            Notice::Strike(timed) => write!(f, "a fault strikes at {}", timed.at),
+            Notice::EndRun { at, .. } => write!(f, "the run ends at {at}"),
         }
     }
 }

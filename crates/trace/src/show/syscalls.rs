@@ -98,7 +98,9 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Supervised { process, .. }
             | Event::Stopped { process, .. },
         ) => shows_events && filter.has_process(process),
-        Record::Event(Event::Fault { .. }) => shows_events,
+        Record::Event(
+            Event::Fault { .. } | Event::NoticeSent { .. } | Event::NoticeReceived { .. },
+        ) => shows_events,
         // These name only a thread, and a process's first thread has the process's number.
         Record::ClockReads { thread, .. } => shows_events && filter.has_process(thread),
         Record::Event(Event::Output { .. } | Event::File { .. } | Event::PowerCut { .. })

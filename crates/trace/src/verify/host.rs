@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tidelock_protocol::record::{Crossing, Dropped, Received, Record, Sent};
+use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::world::{Link, World};
 use tidelock_protocol::{HostId, Instant, Span};
 
@@ -49,7 +49,7 @@ impl<'run> HostCheck<'run> {
     pub fn new(run: &'run Run, host: HostId) -> Self {
         let links = Links {
             run,
-            world: run.world(),
+            world: run.world_of(host),
             host,
             uplink: Meter::default(),
             downlink: Meter::default(),
@@ -71,6 +71,9 @@ impl<'run> HostCheck<'run> {
             match entry.record {
                 Record::Sent(sent) => self.links.sent(entry.at, &sent),
                 Record::Received(received) => self.links.received(received),
+                Record::Event(Event::NoticeReceived { source, sent, .. }) => {
+                    self.links.check_notice(source, sent, entry.at);
+                }
                 _ => {}
             }
         }
@@ -161,6 +164,17 @@ impl Links<'_> {
         let links = self.world.links_from(self.host, crossing.start);
         let during = links.take_while(|&(since, _)| since < crossing.end);
         during.map(|(_, link)| rate_of(link)).min().unwrap_or_default()
+    }
+
+    fn check_notice(&mut self, source: HostId, sent: Instant, arrival: Instant) {
+        let is_known = source.index() < self.world.host_count();
+        if source != self.host
+            && !(is_known && sent + self.world.normal_latency(source, self.host) <= arrival)
+        {
+            let (from, to) = (self.run.name(source), self.run.name(self.host));
+            let text = format!("a notice left {from} at {sent} and reached {to} at {arrival}");
+            self.report(Problem::Latency(text));
+        }
     }
 
     fn check_journey(&mut self, departure: &Departure, arrival: &Received) {

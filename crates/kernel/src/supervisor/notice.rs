@@ -1,0 +1,59 @@
+//! Sends and receives [`Notice`]s: the one way in which a supervisor acts on another host.
+
+use tidelock_protocol::notice::{FIRST_SEQUENCE, Notice};
+use tidelock_protocol::record::Event;
+use tidelock_protocol::{Envelope, HostId};
+
+use super::{barrier, faults};
+use crate::prelude::*;
+
+pub fn latency_to(kernel: &Kernel, destination: HostId) -> Span {
+    match destination == kernel.host {
+        true => Span::ZERO,
+        false => kernel.world.normal_latency(kernel.host, destination),
+    }
+}
+
+/// A notice to the host itself arrives at once. Nothing that one causes happens before the
+/// supervisor's timer fires, so this may be called in the middle of a syscall.
+pub fn send(kernel: &mut Kernel, destination: HostId, notice: Notice) {
+    let envelope = Envelope {
+        arrival: kernel.now + latency_to(kernel, destination),
+        sequence: FIRST_SEQUENCE + kernel.supervisor.notices_sent,
+        source: kernel.host,
+        destination,
+    };
+    kernel.supervisor.notices_sent += 1;
+    if destination == kernel.host {
+        return take(kernel, envelope, notice, kernel.now);
+    }
+    kernel.record_event(Event::NoticeSent { destination, notice });
+    kernel.platform.send(envelope, &notice.encode(kernel.now));
+}
+
+#[cold]
+pub fn receive(kernel: &mut Kernel, envelope: Envelope, bytes: &[u8]) {
+    match Notice::decode(bytes) {
+        Some((notice, sent)) => take(kernel, envelope, notice, sent),
+        None => kernel.platform.give_up("a notice from another host is damaged"),
+    }
+}
+
+fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice, sent: Instant) {
+    let Envelope { source, sequence, .. } = envelope;
+    kernel.record_event(Event::NoticeReceived { source, sequence, sent, notice });
+    match notice {
+        Notice::Arrive { barrier } => barrier::count(kernel, barrier),
+        Notice::Open { barrier } => _ = kernel.supervisor.open_barriers.insert(barrier),
+        Notice::BeginFaults { origin } => {
+            kernel.world = kernel.world.with_faults_from(origin);
+            kernel.network.begin_faults(origin);
+            faults::schedule_plan(kernel, origin);
+        }
+        Notice::Strike(timed) => faults::schedule(kernel, timed),
+        Notice::EndRun { at, .. } => {
+            kernel.supervisor.run_ends = kernel.supervisor.run_ends.min(at)
+        }
+    }
+    super::wake_at(kernel, kernel.now);
+}

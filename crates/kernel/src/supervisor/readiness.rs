@@ -1,0 +1,129 @@
+//! When a service is ready, and who waits for that.
+
+use tidelock_protocol::record::{Action, Status};
+use tidelock_protocol::world::lifecycle::{Port, Probe, Readiness};
+
+use super::barrier;
+use super::service::{self, view};
+use crate::prelude::*;
+use crate::signal::Signal;
+use crate::task;
+
+#[derive(Default)]
+pub struct Progress {
+    /// A power cut takes it back, so that a host's processes start in order at each boot.
+    pub is_ready: bool,
+    was_ever_ready: bool,
+    probe: Probing,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Probing {
+    #[default]
+    Idle,
+    Due(Instant),
+    Running {
+        pid: Pid,
+        deadline: Instant,
+    },
+}
+
+impl Progress {
+    pub fn probe_pid(&self) -> Option<Pid> {
+        if let Probing::Running { pid, .. } = self.probe { Some(pid) } else { None }
+    }
+
+    pub fn next_event(&self) -> Instant {
+        match self.probe {
+            Probing::Idle => Instant::NEVER,
+            Probing::Due(at) | Probing::Running { deadline: at, .. } => at,
+        }
+    }
+
+    /// A service that starts again must get ready again.
+    pub fn lose_power(&mut self, starts_again: bool) {
+        (self.is_ready, self.probe) = (self.is_ready && !starts_again, Probing::Idle);
+    }
+}
+
+fn progress(kernel: &mut Kernel, place: u32) -> &mut Progress {
+    &mut kernel.supervisor.services[place as usize].progress
+}
+
+fn probe_of(kernel: &Kernel, place: u32) -> Option<&Probe> {
+    if let Readiness::Probe(probe) = &view(kernel, place).1.lifecycle.ready {
+        Some(probe)
+    } else {
+        None
+    }
+}
+
+/// Whether all that the service starts after is ready.
+pub fn may_start(kernel: &Kernel, place: u32) -> bool {
+    let lifecycle = &view(kernel, place).1.lifecycle;
+    lifecycle.after_barrier.is_none_or(|it| kernel.supervisor.open_barriers.contains(&it))
+        && lifecycle.after_own.iter().all(|&other| view(kernel, other).0.progress.is_ready)
+}
+
+pub fn become_ready(kernel: &mut Kernel, place: u32) {
+    if core::mem::replace(&mut progress(kernel, place).is_ready, true) {
+        return;
+    }
+    let (service, plan) = view(kernel, place);
+    let (pid, barriers) = (service.pid(), plan.lifecycle.when_ready.clone());
+    // The trace shows starts and ends anyway.
+    if !matches!(plan.lifecycle.ready, Readiness::Started | Readiness::Finished) {
+        service::record(kernel, place, pid, Action::Ready);
+    }
+    if !core::mem::replace(&mut progress(kernel, place).was_ever_ready, true) {
+        barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));
+    }
+    if kernel.plan.processes.iter().any(|other| other.lifecycle.after_own.contains(&place)) {
+        super::wake_at(kernel, kernel.now);
+    }
+}
+
+/// Something has happened to the service, which makes it ready if that is its `sign`.
+pub fn observe(kernel: &mut Kernel, place: u32, sign: &Readiness) {
+    if view(kernel, place).1.lifecycle.ready == *sign {
+        become_ready(kernel, place);
+    }
+}
+
+/// The caller has begun to listen on a TCP port, or has bound a UDP port.
+pub fn on_port(kernel: &mut Kernel, port: Port) {
+    let place = kernel.process().origin;
+    observe(kernel, place, &Readiness::Port(port));
+}
+
+/// Starts, times or kills the service's probe. It is tried only while the service runs.
+pub fn reconcile(kernel: &mut Kernel, place: u32) {
+    let Some(&Probe { interval, timeout, .. }) = probe_of(kernel, place) else { return };
+    let (now, service) = (kernel.now, view(kernel, place).0);
+    let is_wanted = service.is_active() && !service.progress.is_ready;
+    progress(kernel, place).probe = match service.progress.probe {
+        Probing::Running { pid, deadline } if deadline <= now => {
+            if kernel.process_of(pid).is_alive() {
+                task::kill(kernel, pid, Signal::SIGKILL);
+            }
+            Probing::Running { pid, deadline: Instant::NEVER }
+        }
+        running @ Probing::Running { .. } => running,
+        _ if !is_wanted => Probing::Idle,
+        Probing::Idle => Probing::Due(now + interval),
+        Probing::Due(at) if at <= now => {
+            let arguments = probe_of(kernel, place).map(|it| it.arguments.clone());
+            let pid = task::launch_beside(kernel, place, arguments.unwrap_or_default());
+            Probing::Running { pid, deadline: now + timeout }
+        }
+        due @ Probing::Due(_) => due,
+    };
+}
+
+pub fn on_probe_exit(kernel: &mut Kernel, place: u32, status: Status) {
+    progress(kernel, place).probe = Probing::Idle;
+    if status == Status::Exited(0) {
+        become_ready(kernel, place);
+    }
+    super::wake_at(kernel, kernel.now);
+}

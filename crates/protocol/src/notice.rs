@@ -1,0 +1,54 @@
+//! What the supervisors of different hosts tell each other.
+//!
+//! A notice travels in an [`Envelope`] like a packet, and takes as long as one would on links with
+//! no queue and no fault. So the engine's lookahead holds for it, and a host stays a function of
+//! what reaches it. But it uses no bandwidth, and no partition or power cut loses it.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::world::TimedFault;
+use crate::{Envelope, Instant};
+
+/// Notices are numbered from here, which tells their envelopes from those of packets.
+pub const FIRST_SEQUENCE: u64 = 1 << 63;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// To a barrier's collector: one more of its members has got there.
+    Arrive { barrier: u32 },
+    /// From the collector: the processes that wait behind the barrier may start.
+    Open { barrier: u32 },
+    /// The times of the scenario's faults count from `origin`.
+    BeginFaults { origin: Instant },
+    /// A fault that was decided during the run. If its time has passed, it begins at once.
+    Strike(TimedFault),
+    /// The host is to stop at this time, as all the others do.
+    EndRun { at: Instant, reason: EndReason },
+}
+
+/// Why a run ends before its stop time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum EndReason {
+    Failure,
+    /// The processes that the scenario waits for have ended.
+    Done,
+}
+
+impl Notice {
+    /// What goes in the envelope, for a notice that was sent at this time.
+    pub fn encode(&self, sent: Instant) -> Vec<u8> {
+        postcard::to_allocvec(&(self, sent)).expect("a notice is plain data")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<(Self, Instant)> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+impl Envelope {
+    pub const fn holds_notice(&self) -> bool {
+        self.sequence >= FIRST_SEQUENCE
+    }
+}

@@ -1,0 +1,132 @@
+//! The parts of a plan that say when processes start again, are ready, and wait for each other.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{HostId, Span};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lifecycle {
+    pub runs: Runs,
+    pub restart: Option<Restart>,
+    pub ready: Readiness,
+    /// The places of the processes on the same host that must be ready before this one starts.
+    pub after_own: Vec<u32>,
+    /// A barrier that must open before it starts.
+    pub after_barrier: Option<u32>,
+    /// The barriers at which it arrives when it is first ready, and when it has ended for good.
+    pub when_ready: Vec<Barrier>,
+    pub when_done: Option<Barrier>,
+}
+
+/// What becomes of a process that has ended as expected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Runs {
+    /// It is started again only if a fault ends descendants that it has left running.
+    #[default]
+    AsNeeded,
+    /// It is never started again, and what it wrote is synced.
+    Once,
+    AtEachBoot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restart {
+    /// Otherwise an exit with 0, or in the expected state, is final.
+    pub always: bool,
+    pub delay: Span,
+}
+
+/// What shows that a process is ready.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    #[default]
+    Started,
+    /// It has ended as expected.
+    Finished,
+    /// One of the host's [`LineWatch`]es has seen a line of it.
+    Line,
+    Port(Port),
+    Probe(Probe),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Port {
+    /// Listened on.
+    Tcp(u16),
+    /// Bound.
+    Udp(u16),
+}
+
+/// A command that is run beside the process until it exits with 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// The first is the program's absolute path.
+    pub arguments: Vec<String>,
+    /// From the end of one try to the start of the next.
+    pub interval: Span,
+    pub timeout: Span,
+}
+
+/// A point that processes on many hosts must reach. They tell one host, which tells those that
+/// wait, so that N members and M waiters cost N + M notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barrier {
+    pub id: u32,
+    pub collector: HostId,
+}
+
+/// A barrier as its collector knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collection {
+    pub barrier: u32,
+    /// How many must arrive.
+    pub needed: u32,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// On these hosts.
+    Start(Vec<HostId>),
+    BeginFaults,
+    EndRun(crate::notice::EndReason),
+}
+
+/// Looks for a line, as it is written, that matches all of some patterns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineWatch {
+    /// It reads the assertions file, and not stdout and stderr.
+    pub reads_assertions: bool,
+    pub patterns: Vec<LinePattern>,
+    pub meaning: Meaning,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meaning {
+    /// The process at this place is ready, if it or a descendant wrote the line.
+    Ready(u32),
+    Failure,
+}
+
+/// A regular expression as a deterministic automaton, so that a host needs no compiler and no
+/// buffer for the line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinePattern {
+    /// For each byte, its column in `transitions`.
+    pub classes: Vec<u8>,
+    /// A row for each state. A line begins in state 0.
+    pub transitions: Vec<Vec<u16>>,
+    /// For each state, whether a line that ends in it matches.
+    pub accepts: Vec<bool>,
+}
+
+impl LinePattern {
+    pub fn advance(&self, state: u16, bytes: &[u8]) -> u16 {
+        bytes.iter().fold(state, |state, &byte| {
+            self.transitions[usize::from(state)][usize::from(self.classes[usize::from(byte)])]
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! How a process shows that it is ready, and when it is started again, as they are written.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::units::Time;
+use super::{AssertionLibrary, Located, Words};
+
+/// Has one of `prints`, `port`, `udp_port`, `run` and `setup_complete`.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Ready {
+    /// A regular expression that a line of its output matches.
+    pub prints: Option<Located<String>>,
+    /// It listens on this TCP port.
+    pub port: Option<u16>,
+    /// It has bound this UDP port.
+    pub udp_port: Option<u16>,
+    /// This command, which is run on the same host, exits with 0.
+    pub run: Option<Located<Words>>,
+    /// With `run`: the pause before each try. 250 ms by default.
+    pub every: Option<Time>,
+    /// With `run`: a try that takes longer is killed. 10 s by default.
+    pub timeout: Option<Time>,
+    /// It says so through this library.
+    pub setup_complete: Option<AssertionLibrary>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RestartPolicy {
+    /// Unless it exits with 0, or ends as expected.
+    OnFailure,
+    Always,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Runs {
+    /// Once it has ended as expected, what it wrote is synced, and nothing starts it again.
+    Once,
+    /// It starts again at each reboot, even if it had ended as expected.
+    AtEachBoot,
+}

@@ -1,0 +1,209 @@
+//! Who waits for whom: `after`, `faults_after` and `stop_after`, turned into barriers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelock_protocol::HostId;
+use tidelock_protocol::notice::EndReason;
+use tidelock_protocol::world::HostPlan;
+use tidelock_protocol::world::lifecycle::{Barrier, Collection, Effect};
+
+use crate::document::{Document, FinalState, Located, Process, Words};
+use crate::error::{Mistake, Result};
+use crate::faults::{file_name, matching};
+use crate::hosts::Hosts;
+
+/// A process of the scenario: its host, and its place in that host's list.
+type Member = (HostId, u32);
+
+/// What the scenario's waits add to the plans.
+#[derive(Default)]
+pub struct Order {
+    /// By the barriers' ids.
+    members: Vec<BTreeSet<Member>>,
+    collections: BTreeMap<HostId, Vec<Collection>>,
+    waits: BTreeMap<Member, Wait>,
+    when_ready: BTreeMap<Member, Vec<Barrier>>,
+    when_done: BTreeMap<Member, Barrier>,
+    when_failed: Option<Barrier>,
+}
+
+#[derive(Clone, Default)]
+struct Wait {
+    own: Vec<u32>,
+    barrier: Option<u32>,
+}
+
+/// Splits `HOSTS/PROCESS`.
+pub fn split_reference(word: &str) -> (&str, Option<&str>) {
+    word.split_once('/').map_or((word, None), |(hosts, process)| (hosts, Some(process)))
+}
+
+struct Names<'a> {
+    document: &'a Document,
+    hosts: &'a Hosts,
+}
+
+impl<'a> Names<'a> {
+    fn processes(&self, host: HostId) -> &'a [Process] {
+        &self.hosts.all[host.index()].written(self.document).processes
+    }
+
+    /// The processes that one of `words` stands for. `own` is the host that `.` means.
+    fn members(
+        &self,
+        words: &Located<Words>,
+        word: &str,
+        own: Option<HostId>,
+    ) -> Result<Vec<Member>> {
+        let (name, process) = split_reference(word);
+        let bytes = words.bytes.clone();
+        let hosts = match own.filter(|_| name == ".") {
+            Some(own) => vec![own],
+            None => self.hosts.select(Some(&Located { value: Words(vec![name.into()]), bytes }))?,
+        };
+        let wanted = process.map(|it| Located { value: it.to_owned(), bytes: words.bytes.clone() });
+        let places = |&host: &HostId| {
+            matching(self.processes(host), wanted.as_ref()).map(move |place| (host, place))
+        };
+        let members = Vec::from_iter(hosts.iter().flat_map(places));
+        match process {
+            _ if !members.is_empty() => Ok(members),
+            None => Err(words.mistake(format!("`{name}` runs no process"), "name another host")),
+            Some(process) => {
+                let known = self.processes(hosts[0]).iter().map(file_name);
+                Err(Mistake::unknown(words.bytes.clone(), "process", process, known))
+            }
+        }
+    }
+
+    fn all_members<'w>(
+        &self,
+        words: &Located<Words>,
+        chosen: impl Iterator<Item = &'w String>,
+        own: Option<HostId>,
+    ) -> Result<BTreeSet<Member>> {
+        let lists: Result<Vec<_>> = chosen.map(|word| self.members(words, word, own)).collect();
+        Ok(lists?.into_iter().flatten().collect())
+    }
+
+    /// For a key of `general`, which must name something.
+    fn general(&self, words: &Located<Words>) -> Result<BTreeSet<Member>> {
+        if words.0.is_empty() {
+            return Err(words.mistake("this names no host", "name some, or leave it out"));
+        }
+        self.all_members(words, words.0.iter(), None)
+    }
+}
+
+impl Order {
+    pub fn read(document: &Document, hosts: &Hosts) -> Result<Self> {
+        let (mut order, names) = (Self::default(), Names { document, hosts });
+        order.read_starts(&names)?;
+        order.refuse_cycles(&names)?;
+        if let Some(words) = &document.general.faults_after {
+            order.add_barrier(names.general(words)?, Effect::BeginFaults);
+        }
+        if let Some(words) = &document.general.stop_after {
+            let mut members = names.general(words)?;
+            members.retain(|&(host, place)| {
+                names.processes(host)[place as usize].expected() != FinalState::Running
+            });
+            if members.is_empty() {
+                let help = "name the clients, or take `expected_final_state: running` from them";
+                return Err(words.mistake("none of these processes is expected to end", help));
+            }
+            order.add_barrier(members, Effect::EndRun(EndReason::Done));
+        }
+        if document.general.stop_at_first_failure == Some(true) {
+            let effect = Effect::EndRun(EndReason::Failure);
+            order.when_failed = Some(order.add_barrier(BTreeSet::new(), effect));
+        }
+        Ok(order)
+    }
+
+    /// Processes that wait for the same others share a barrier, however large their groups are.
+    fn read_starts(&mut self, names: &Names<'_>) -> Result<()> {
+        let mut waiters = BTreeMap::<Vec<&String>, (&Located<Words>, Vec<Member>)>::new();
+        for host in (0..names.hosts.all.len() as u32).map(HostId) {
+            for (place, process) in (0..).zip(names.processes(host)) {
+                let Some(words) = &process.after else { continue };
+                let is_own = |word: &&String| {
+                    let name = split_reference(word).0;
+                    name == "." || names.hosts.named(name) == (host.0..host.0 + 1)
+                };
+                let (own, foreign): (Vec<_>, Vec<_>) = words.0.iter().partition(is_own);
+                let mut own = names.all_members(words, own.into_iter(), Some(host))?;
+                // So that a whole group can be told to start after its first host.
+                own.remove(&(host, place));
+                let own = own.into_iter().map(|(_, place)| place).collect();
+                self.waits.insert((host, place), Wait { own, barrier: None });
+                if !foreign.is_empty() {
+                    waiters.entry(foreign).or_insert((words, Vec::new())).1.push((host, place));
+                }
+            }
+        }
+        for (foreign, (words, waiters)) in waiters {
+            let mut hosts = Vec::from_iter(waiters.iter().map(|&(host, _)| host));
+            hosts.dedup();
+            let members = names.all_members(words, foreign.into_iter(), None)?;
+            let barrier = self.add_barrier(members, Effect::Start(hosts));
+            for waiter in waiters {
+                self.waits.entry(waiter).or_default().barrier = Some(barrier.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// One with no members opens for the first host that arrives.
+    fn add_barrier(&mut self, members: BTreeSet<Member>, effect: Effect) -> Barrier {
+        let collector = members.first().map_or(HostId(0), |&(host, _)| host);
+        let barrier = Barrier { id: self.members.len() as u32, collector };
+        for &member in &members {
+            match effect {
+                Effect::EndRun(_) => _ = self.when_done.insert(member, barrier),
+                _ => self.when_ready.entry(member).or_default().push(barrier),
+            }
+        }
+        let collection =
+            Collection { barrier: barrier.id, needed: members.len().max(1) as u32, effect };
+        self.collections.entry(collector).or_default().push(collection);
+        self.members.push(members);
+        barrier
+    }
+
+    /// Lets start whatever can, again and again, and complains of what is left.
+    fn refuse_cycles(&self, names: &Names<'_>) -> Result<()> {
+        let mut stuck = BTreeSet::from_iter(self.waits.keys().copied());
+        while let Some(&(host, place)) = stuck.first() {
+            let is_closed = Vec::from_iter(self.members.iter().map(|it| !it.is_disjoint(&stuck)));
+            let is_stuck = |member: &&Member| {
+                let Wait { own, barrier } = &self.waits[member];
+                own.iter().any(|&place| stuck.contains(&(member.0, place)))
+                    || barrier.is_some_and(|id| is_closed[id as usize])
+            };
+            let still_stuck = BTreeSet::from_iter(stuck.iter().filter(is_stuck).copied());
+            if still_stuck.len() == stuck.len()
+                && let Some(words) = &names.processes(host)[place as usize].after
+            {
+                let help = "take one `after` out of the circle, or name a process: `HOSTS/PROCESS`";
+                return Err(
+                    words.mistake("this waits for processes that wait for each other", help)
+                );
+            }
+            stuck = still_stuck;
+        }
+        Ok(())
+    }
+
+    pub fn add_to(&self, host: HostId, plan: &mut HostPlan) {
+        plan.collections = self.collections.get(&host).cloned().unwrap_or_default();
+        plan.when_failed = self.when_failed;
+        for (place, process) in (0..).zip(&mut plan.processes) {
+            let (member, lifecycle) = (&(host, place), &mut process.lifecycle);
+            let wait = self.waits.get(member).cloned().unwrap_or_default();
+            (lifecycle.after_own, lifecycle.after_barrier) = (wait.own, wait.barrier);
+            lifecycle.when_ready = self.when_ready.get(member).cloned().unwrap_or_default();
+            lifecycle.when_done = self.when_done.get(member).copied();
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Readiness, the order of starts, restart policies and early ends.
+
+use serde_json::{Value, json};
+use tidelock_tests::{Bench, Ended};
+
+/// A shell that prints the time of the run in milliseconds, after a word, with `mark WORD`.
+fn shell(script: &str, keys: Value) -> Value {
+    let mark = r#"mark() { echo "$1 $(($(date +%s%3N) - 946684800000))"; }"#;
+    let mut process = json!({ "path": "bash", "args": ["-c", format!("{mark}; {script}")] });
+    process.as_object_mut().unwrap().extend(keys.as_object().cloned().unwrap_or_default());
+    process
+}
+
+fn server(script: &str, keys: Value) -> Value {
+    let mut process = shell(&format!("{script}; sleep 1000"), keys);
+    process["expected_final_state"] = json!("running");
+    process
+}
+
+fn host(processes: impl IntoIterator<Item = Value>) -> Value {
+    json!({ "latency": "10ms", "processes": Value::from_iter(processes) })
+}
+
+/// Runs a scenario for up to a minute. It must verify, and replay whole and host by host.
+fn run(mut scenario: Value) -> (Bench, Ended) {
+    let bench = Bench::default();
+    scenario["general"]["stop_time"] = json!("1 min");
+    let ended = bench.run(&scenario.to_string(), "run", "--workers 3 --payloads");
+    assert!(matches!(ended.code, Some(0 | 1)), "{}", ended.stderr);
+    bench.tidelock("verify run").expect(0);
+    bench.tidelock("replay run --workers 1 --strict-lockstep").says("identical");
+    for host in bench.json("run/manifest.json")["hosts"].as_array().unwrap() {
+        let name = host["name"].as_str().unwrap();
+        bench.tidelock(&format!("replay run --host {name}")).says("identical");
+    }
+    (bench, ended)
+}
+
+/// When `host` printed `word`, in tenths of a second.
+fn marks(bench: &Bench, host: &str, word: &str) -> Vec<u64> {
+    let output = bench.output("run", host, "stdout");
+    let times = output.lines().filter_map(|line| line.strip_prefix(word)?.trim().parse().ok());
+    let mut tenths = Vec::from_iter(times.map(|ms: u64| ms / 100));
+    tenths.sort_unstable();
+    tenths
+}
+
+fn ended_ms(bench: &Bench) -> u64 {
+    bench.json("run/manifest.json")["ended_ns"].as_u64().unwrap() / 1_000_000
+}
+
+#[test]
+fn each_sign_of_readiness_lets_another_host_start() {
+    let socket = |code: &str| {
+        format!("perl -MSocket -e '{code}; sleep 1000' & :")
+            .replace("ANY", "pack_sockaddr_in(80, INADDR_ANY)")
+    };
+    let (tcp, udp) = (
+        socket("socket(S, AF_INET, SOCK_STREAM, 0); bind(S, ANY); sleep 1; listen(S, 1)"),
+        socket("sleep 1; socket(S, AF_INET, SOCK_DGRAM, 0); bind(S, ANY)"),
+    );
+    let sdk = r#"sleep 1; echo '{"antithesis_setup": {"status": "complete"}}' > $ANTITHESIS_SDK_LOCAL_OUTPUT"#;
+    for (script, ready) in [
+        ("echo not up 1; printf 'up '; sleep 1; echo 12", json!({ "prints": r"^up \d+$" })),
+        (&tcp, json!({ "port": 80 })),
+        (&udp, json!({ "udp_port": 80 })),
+        ("sleep 0.9; touch {name}.up", json!({ "run": "test -e {name}.up" })),
+        (sdk, json!({ "setup_complete": "antithesis" })),
+    ] {
+        // The second of the group is ready after 2 s, and a partition doesn't hide that.
+        let mut db =
+            host([server(&format!("sleep {{index}}; {script}"), json!({ "ready": ready }))]);
+        db["count"] = json!(2);
+        let (bench, ended) = run(json!({
+            "hosts": { "db": db, "client": host([shell("mark start", json!({ "after": "db" }))]) },
+            "faults": [{ "do": "partition", "at": 0, "hosts": "client" }],
+        }));
+        ended.expect(0);
+        assert_eq!(marks(&bench, "client", "start"), [20], "{ready}");
+    }
+}
+
+#[test]
+fn a_probe_that_hangs_is_killed_and_tried_again() {
+    let probe = ["sh", "-c", "test -e tried || { touch tried; exec sleep 1000; }"];
+    let ready = json!({ "run": probe, "every": "1s", "timeout": "3s" });
+    let processes =
+        [server(":", json!({ "ready": ready })), shell("mark start", json!({ "after": "./0" }))];
+    let (bench, ended) = run(json!({ "hosts": { "a": host(processes) } }));
+    ended.expect(0);
+    assert_eq!(marks(&bench, "a", "start"), [50]);
+}
+
+#[test]
+fn what_never_gets_ready_fails_the_run() {
+    let (_, ended) = run(json!({
+        "general": { "faults_after": "db" },
+        "hosts": {
+            "db": host([server(":", json!({ "ready": { "port": 80 } }))]),
+            "client": host([shell(":", json!({ "after": "db" }))]),
+        },
+    }));
+    ended.expect(1).says("was never ready").says("never started").says("faults never began");
+}
+
+#[test]
+fn steps_run_once_or_at_each_boot_and_in_order() {
+    let processes = [
+        server("mark serves$(cat data)", json!({ "after": "./1 ./2" })),
+        shell("sleep 1; echo -kept > data; mark once", json!({ "runs": "once" })),
+        shell("sleep 2; mkdir /dev/shm/x; mark each", json!({ "runs": "at_each_boot" })),
+    ];
+    let (bench, ended) = run(json!({
+        "hosts": { "a": host(processes) },
+        "faults": [{ "do": "crash", "at": "3s", "for": "1s" }, { "do": "restart", "at": "9s" }],
+    }));
+    ended.expect(0);
+    let times = ["once", "each", "serves-kept"].map(|word| marks(&bench, "a", word));
+    assert_eq!(times, [vec![10], vec![20, 60], vec![20, 60, 90]]);
+}
+
+#[test]
+fn a_restart_policy_excuses_exits_and_undoes_kills_but_hides_no_crash() {
+    let with = |script: &str, policy: &str, faults: Value| {
+        let keys = json!({ "restart": policy, "restart_delay": "2s" });
+        let process = server(&format!("mark start; {script}"), keys);
+        let (bench, ended) = run(json!({ "hosts": { "a": host([process]) }, "faults": faults }));
+        (ended.code.unwrap(), marks(&bench, "a", "start"))
+    };
+    let at_first = |action| format!("test -e old || {{ touch old; {action}; }}");
+    assert_eq!(with(&at_first("exit 3"), "on_failure", json!([])), (0, vec![0, 20]));
+    assert_eq!(with(&at_first("exit 0"), "on_failure", json!([])), (1, vec![0]));
+    assert_eq!(with(&at_first("exit 0"), "always", json!([])), (0, vec![0, 20]));
+    assert_eq!(with(&at_first("kill -SEGV $$"), "always", json!([])), (1, vec![0, 20]));
+    assert_eq!(with("exit 3", "always", json!([])).0, 1);
+    let kills = json!([{ "do": "kill", "at": "5s" }, { "do": "kill", "at": "10s", "for": "5s" }]);
+    assert_eq!(with(":", "on_failure", kills), (0, vec![0, 70, 150]));
+}
+
+#[test]
+fn the_run_ends_when_the_clients_are_done() {
+    let mut clients = host([shell("sleep $((2 + {index})); mark done", json!({}))]);
+    clients["count"] = json!(3);
+    let stopped =
+        json!({ "shutdown_time": "50s", "expected_final_state": { "signaled": "SIGTERM" } });
+    let hosts = json!({ "client": clients, "db": host([shell("exec sleep 100", stopped)]) });
+    let mut scenario = json!({ "general": { "stop_after": "client" }, "hosts": hosts });
+    let (bench, ended) = run(scenario.clone());
+    ended.expect(0);
+    assert_eq!((marks(&bench, "client2", "done"), ended_ms(&bench) / 100), (vec![40], 40));
+    scenario["checks"] = json!([{ "must_print": "done" }]);
+    run(scenario).1.expect(1).says("no line matched");
+}
+
+#[test]
+fn the_run_ends_at_the_first_failure_and_blames_nothing_that_was_still_to_come() {
+    let assertion = json!({ "antithesis_assert": {
+        "assert_type": "always", "message": "sane", "hit": true, "must_hit": true, "condition": false
+    } });
+    let broken = &format!("echo '{assertion}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT");
+    for (offence, phrase) in [
+        ("exit 1", "exited with 1"),
+        ("sh -c 'kill -ABRT $$'", "may_crash"),
+        ("echo panicked", "printed"),
+        (broken, "assertion `sane`"),
+    ] {
+        let (bench, ended) = run(json!({
+            "general": { "stop_at_first_failure": true },
+            "hosts": {
+                "a": host([shell("sleep 30; echo finished", json!({}))]),
+                "b": host([server(&format!("sleep 2; {offence}"), json!({}))]),
+            },
+            "checks": [
+                { "must_not_print": "panic" },
+                { "must_print": "finished", "hosts": "a" },
+                { "assertions": "antithesis", "hosts": "b" },
+            ],
+        }));
+        let ended = ended.expect(1).says(phrase);
+        assert!(!ended.stderr.contains("failed: a at"), "{}", ended.stderr);
+        assert_eq!(ended_ms(&bench) / 100, 20, "{offence}");
+    }
+}
+
+#[test]
+fn faults_count_from_readiness_and_keep_out_of_the_quiet_period() {
+    let send = "for i in {1..600}; do printf %1000s > /dev/udp/db/9; sleep 0.1; done";
+    let (bench, ended) = run(json!({
+        "general": { "faults_after": "db", "quiet_period": "30s" },
+        "hosts": {
+            "db": host([server("mark start; sleep 20; echo up", json!({ "ready": { "prints": "up" } }))]),
+            "client": host([server(send, json!({}))]),
+        },
+        "faults": [
+            { "do": "kill", "at": "2s", "for": "20s", "hosts": "db" },
+            { "do": "partition", "at": "3s", "for": "20s", "hosts": "db" },
+            { "do": "crash", "at": "15s", "hosts": "db" },
+        ],
+    }));
+    ended.expect(0);
+    assert_eq!(marks(&bench, "db", "start"), [0, 300]);
+    let packets = bench.tidelock("trace packets run --json").expect(0).stdout;
+    let packets = packets.lines().map(|line| line.parse::<Value>().unwrap());
+    let cut = packets.filter(|packet| packet["dropped"] == "partition");
+    let mut seconds =
+        Vec::from_iter(cut.map(|it| it["up_end_ns"].as_u64().unwrap() / 1_000_000_000));
+    seconds.dedup();
+    assert_eq!(seconds, Vec::from_iter(23..30));
+    let listed = bench.tidelock("trace faults run --host db").expect(0).stdout;
+    let begins = listed.lines().find(|line| line.contains("a partition begins")).unwrap();
+    assert!(begins.starts_with("23.0"), "{listed}");
+}
+
+#[test]
+fn a_link_fault_waits_for_the_packets_that_were_queued_before_it_was_known() {
+    let burst = "for i in {1..60}; do printf %1400s > /dev/udp/slow/9; done; sleep 0.1; echo up";
+    let mut slow = host([]);
+    slow["bandwidth"] = json!("200Kbit");
+    let (_, ended) = run(json!({
+        "general": { "faults_after": "fast" },
+        "hosts": { "fast": host([server(burst, json!({ "ready": { "prints": "up" } }))]), "slow": slow },
+        "faults": [{ "do": "link", "at": 0, "hosts": "slow", "bandwidth": "10Kbit" }],
+    }));
+    ended.expect(0);
+}

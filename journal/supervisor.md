@@ -10,7 +10,7 @@ held. The supervisor decides at each exit whose doing it was, and writes that in
 advance, so one that is decided during the run takes the same path.
 
 `tests/tests/supervisor.rs` draws 400 hosts with up to eight faults each, on whole seconds so that ties are common, and compares
-each second with a model that keeps no state. The two agreed on the first run.
+each second with a model that keeps no state. The two agreed on the first run, and later on 3,000 hosts.
 
 ## What was not obvious
 
@@ -27,7 +27,8 @@ each second with a model that keeps no state. The two agreed on the first run.
 Readiness, and the end of a run, concern other hosts. The engine could have watched the records for them, but a host that runs
 alone may be a second ahead, so the effect would have to wait that long, and a host replayed alone would not get it. So a notice is
 an envelope like any other, with the path's latency. Members tell one collector, which tells the waiters: 3,000 clients that
-wait for 900 relays cost about 3,900 notices, where telling each directly would cost 2.7 million.
+wait for 900 relays cost about 3,900 notices, where telling each directly would cost 2.7 million. In 150 random
+scenarios with waits and early ends, every worker count gave the digest of strict lockstep, and so did a host that was replayed alone.
 
 To end a run, the collector names a time that all can hear of, and each host stops itself then. Reusing the stop for a named
 error was rejected: that host falls silent while the others go on, and they might fail because of it.

@@ -52,3 +52,5 @@ clock loops, made it 3 of 400. A helper thread for a spinner, and more hosts wit
 - **Some cycles were caught only by luck.** Ten small runs took 5 s, though the last of them took only 0.1 s. An inspection gave up when the general
   registers first came back, so a cycle whose `pause` has the same registers twice nearly always failed, and the penalty doubled. It now goes
   on for 16 returns, and each kind of spin then took 0.3 to 0.8 s of CPU for five runs. We didn't check that this was the whole cause.
+
+After those changes, seeds 1 to 20,000 all agreed, on one machine. They took 13 minutes on eight busy cores, and 0.25 s of CPU each.

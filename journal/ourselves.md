@@ -54,3 +54,9 @@ clock loops, made it 3 of 400. A helper thread for a spinner, and more hosts wit
   on for 16 returns, and each kind of spin then took 0.3 to 0.8 s of CPU for five runs. We didn't check that this was the whole cause.
 
 After those changes, seeds 1 to 20,000 all agreed, on one machine. They took 13 minutes on eight busy cores, and 0.25 s of CPU each.
+
+## Cycles that the general registers don't show
+
+`while (!flag) light = ~light`, done in memory, and a loop that negates an x87 register were both proved to be cycles, and then ran out
+of `cpu_budget`: every fingerprint occurred twice, so there was no point to park at. Such a cycle now gets two more rounds, one to
+learn which bytes change and one to hash them. Hashing whole pages would save a round, but would let dead stack choose the point.

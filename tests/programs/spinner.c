@@ -146,6 +146,19 @@ int main(int count, char **arguments) {
         handle(SIGALRM, on_alarm, 0), ualarm(50000, 0);
         while (!*flag) __asm__ volatile(".rept 8; pause; .endr; lock addl $0, -64(%%rsp)" ::: "memory");
     }
+    // Circles on which the general registers have each of their values twice.
+    if (!strcmp(way, "blinker")) {
+        static volatile char light;
+        handle(SIGALRM, on_alarm, 0), ualarm(50000, 0);
+        while (!*flag) __asm__ volatile("notb %0" : "+m"(light));
+        fprintf(stderr, "%d\n", light);
+    }
+    if (!strcmp(way, "x87")) {
+        long double sign = 1;
+        handle(SIGALRM, on_alarm, 0), ualarm(50000, 0);
+        while (!*flag) __asm__ volatile("fchs" : "+t"(sign));
+        fprintf(stderr, "%Lf\n", sign);
+    }
     if (!strcmp(way, "counting"))
         for (volatile long turns = 0; !*flag; turns++) {}
 

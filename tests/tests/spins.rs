@@ -41,6 +41,12 @@ fn a_long_cycle_backs_off_with_pause() {
 }
 
 #[test]
+fn a_cycle_may_show_only_in_memory_or_in_floating_point_registers() {
+    assert_eq!(spin("blinker"), "done at 50 ms\n");
+    assert_eq!(spin("x87"), "done at 50 ms\n");
+}
+
+#[test]
 fn spinning_counts_as_cpu_time() {
     assert_ends_in_time("profiler");
 }

@@ -14,6 +14,7 @@ use core::ops::Range;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Protection, Registers};
 use tidelock_protocol::layout::{FENCE_COUNT, PAGE_BYTES};
+use tidelock_protocol::xsave;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
@@ -32,14 +33,14 @@ pub fn fingerprint(registers: &Registers, salt: u64) -> u64 {
     xxh3_64_with_seed(Registers { flags: 0, ..*registers }.as_bytes(), salt)
 }
 
-/// Steps until the registers, which `visit` sees on the way, and everything else are back. Returns
-/// whether they came back. `writable` is all the memory that the guest may write.
+/// Steps until the registers, which `visit` sees on the way, and everything else are back. If they
+/// came back, returns the pages that were written. `writable` is all that the guest may write.
 pub fn go_round(
     stepper: &mut Stepper,
     writable: Vec<(Range<u64>, Protection)>,
     most_steps: usize,
     mut visit: impl FnMut(&Registers),
-) -> bool {
+) -> Option<Vec<u64>> {
     let (registers, others) = (stepper.registers(), other_state(stepper));
     let mut memory = Memory::guard(writable);
     let mut returns = 0;
@@ -49,18 +50,56 @@ pub fn go_round(
             match stepper.step() {
                 Step::Done => break,
                 Step::Faulted { address } if memory.release(address) => {}
-                _ => return false,
+                _ => return None,
             }
         }
         if stepper.registers() == registers {
             returns += 1;
             let is_back = other_state(stepper) == others && memory.is_unchanged();
             if is_back || returns == MAX_RETURNS {
-                return is_back;
+                return is_back.then(|| memory.before.iter().map(|&(page, _)| page).collect());
             }
         }
     }
-    false
+    None
+}
+
+/// Fingerprints for a cycle whose states the general registers don't tell apart, such as one that
+/// flips a bit in memory. It takes two more rounds of `steps`: one to learn which bytes change, and
+/// one to hash those. The other bytes include dead stack, which mustn't count.
+pub fn full_fingerprints(
+    stepper: &mut Stepper,
+    mut pages: Vec<u64>,
+    steps: usize,
+    salt: u64,
+) -> Option<Vec<u64>> {
+    pages.sort_unstable();
+    let first = snapshot(stepper, &pages);
+    let mut changes = alloc::vec![false; first.len()];
+    for _ in 0..steps {
+        matches!(stepper.step(), Step::Done).then_some(())?;
+        for (at, byte) in snapshot(stepper, &pages).into_iter().enumerate() {
+            changes[at] |= byte != first[at];
+        }
+    }
+    let fingerprint_and_step = |_| {
+        let bytes = snapshot(stepper, &pages).into_iter().zip(&changes);
+        let changing = Vec::from_iter(bytes.filter_map(|(byte, changes)| changes.then_some(byte)));
+        let hash = fingerprint(&stepper.registers(), xxh3_64_with_seed(&changing, salt));
+        matches!(stepper.step(), Step::Done).then_some(hash)
+    };
+    (0..steps).map(fingerprint_and_step).collect()
+}
+
+/// The vector registers, the segment bases and `pages`.
+fn snapshot(stepper: &mut Stepper, pages: &[u64]) -> Vec<u8> {
+    /// Only some processors save the opcode and the addresses of the last x87 instruction.
+    const LAST_X87_INSTRUCTION: Range<usize> = 6..xsave::MXCSR_AT;
+    let mut bytes = stepper.context().vectors();
+    bytes[LAST_X87_INSTRUCTION].fill(0);
+    bytes.extend(gate::segment_bases().as_bytes());
+    pages.iter().for_each(|&page| bytes.extend(contents(page).unwrap_or_default()));
+    bytes
 }
 
 /// All that an instruction can change besides memory and the general registers. The stepper refuses

@@ -178,12 +178,15 @@ fn park(stepper: &mut Stepper, most_steps: usize) -> usize {
 fn catch_cycle(stepper: &mut Stepper, most_steps: usize) -> Result<u64, usize> {
     let (salt, writable) = (host::kernel().times_parked(), host::kernel().writable_memory());
     let (mut glimpses, mut fingerprints) = (Vec::new(), Vec::new());
-    let is_cycle = cycle::go_round(stepper, writable, most_steps, |registers| {
+    let written = cycle::go_round(stepper, writable, most_steps, |registers| {
         glimpses.push(glimpse(registers));
         fingerprints.push(cycle::fingerprint(registers, salt));
     });
     let spent = glimpses.len();
-    let steps = is_cycle.then(|| cycle::fixed_point(&fingerprints)).flatten().ok_or(spent)?;
+    let written = written.ok_or(spent)?;
+    let steps = cycle::fixed_point(&fingerprints)
+        .or_else(|| cycle::fixed_point(&cycle::full_fingerprints(stepper, written, spent, salt)?))
+        .ok_or(spent)?;
     // The next time round, the first tick will know it.
     glimpses.iter().for_each(|&seen| watchdog().remember(seen));
     watchdog().penalty_ticks = 0;

@@ -25,6 +25,10 @@ backoff at any valid sample, and we had done so only when `snd_una` moved. Until
 **Seed 652.** Behind a 64 kbit/s link the RTO was 51 s, and one segment was lost three times running. Linux gives a closed socket
 about 100 s. Where no stream may fail, the guest now closes only when `SIOCOUTQ` is zero; the other seeds still close at once.
 
+A later reading found that we counted those 100 s from the last progress, and Linux from the first retransmission (`retrans_stamp`).
+With an RTO between 34 s and 51 s we gave up one retransmission early. That is mended, but Linux still gives up in the end, so the guest
+still waits.
+
 After these fixes, 1,500 seeds of each passed: 8.8 GB of payload and 9.6 million packets, in three minutes on six cores.
 
 **Can the audit fail?** Few packets are crossing at the very moment of a fault, so in each seed one link's rate also changes a

@@ -35,6 +35,8 @@ pub struct Timers {
     linger: Instant,
     /// Since when we have been waiting for the peer.
     pub stalled_since: Instant,
+    /// When the RTO first expired after that: Linux's `retrans_stamp`.
+    first_rto: Option<Instant>,
     pub last_heard: Instant,
     last_keepalive: Instant,
     /// How often the RTO has doubled since the last progress or measurement.
@@ -50,6 +52,7 @@ impl Timers {
             cork: Instant::NEVER,
             linger: Instant::NEVER,
             stalled_since: now,
+            first_rto: None,
             last_heard: now,
             last_keepalive: now,
             backoff: 0,
@@ -140,7 +143,10 @@ impl Connection {
             _ if self.orphan_gives_up(context, alarm) => {
                 return self.fail(context, Error::TimedOut);
             }
-            Alarm::Rto if !self.is_opening() => self.recovery.on_rto(self.sender.flight()),
+            Alarm::Rto if !self.is_opening() => {
+                self.timers.first_rto.get_or_insert(context.now);
+                self.recovery.on_rto(self.sender.flight());
+            }
             Alarm::Rto if self.timers.backoff < retries || is_deferring => self.owed.syn = true,
             Alarm::ZeroWindowProbe if self.timers.unanswered_probes < RETRIES => self.probe(),
             Alarm::Rto | Alarm::ZeroWindowProbe => return self.fail(context, Error::TimedOut),
@@ -150,15 +156,16 @@ impl Connection {
     }
 
     /// Linux keeps a closed socket only until its timeout has backed off to the maximum, even if the
-    /// peer answers every probe of its closed window, and less long if the peer is silent.
+    /// peer answers every probe of its closed window, and less long if the peer is silent. That time
+    /// counts from the first retransmission, which is always made.
     fn orphan_gives_up(&self, context: &Context, alarm: Alarm) -> bool {
-        let Timers { backoff, unanswered_probes, stalled_since, .. } = self.timers;
+        let Timers { backoff, unanswered_probes, first_rto, .. } = self.timers;
         let is_backed_off = self.recovery.rtt.rto(backoff) >= MAX_RTO;
         match alarm {
             _ if !self.orphan => false,
             Alarm::ZeroWindowProbe => is_backed_off || unanswered_probes >= ORPHAN_RETRIES,
             _ if context.options.user_timeout.is_some() => false,
-            _ => is_backed_off || context.now - stalled_since >= ORPHAN_PATIENCE,
+            _ => first_rto.is_some_and(|at| is_backed_off || context.now - at >= ORPHAN_PATIENCE),
         }
     }
 
@@ -207,7 +214,7 @@ impl Connection {
 
     /// The peer has acknowledged something new.
     pub(super) fn on_progress(&mut self, now: Instant) {
-        self.timers.stalled_since = now;
+        (self.timers.stalled_since, self.timers.first_rto) = (now, None);
         self.timers.backoff = 0;
         self.timers.loss_probed = false;
         self.sender.loss_probe = false;

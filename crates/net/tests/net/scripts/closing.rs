@@ -46,6 +46,28 @@ fn fins_may_cross() {
 }
 
 #[test]
+fn an_orphans_hundred_seconds_count_from_its_first_retransmission() {
+    let mut script = Script::established();
+    script.write(10);
+    script.sent();
+    // One long round trip takes the RTO to 40 s.
+    script.wait(35_000);
+    script.sent();
+    script.arrives(". 1 ack 11 echo 100");
+    let rto = script.info().rto;
+    assert!(rto * 2 < Span::from_secs(102) && Span::from_secs(103) < rto * 3, "{rto}");
+    script.close();
+    script.expect(&["F. 11 ack 1"]);
+    let sends = |_: &u32| {
+        script.wait(1000);
+        !script.sent().is_empty()
+    };
+    let seconds: Vec<u32> = (1..600).filter(sends).collect();
+    assert!(seconds.last().is_some_and(|&last| last > 103), "{seconds:?}");
+    assert_eq!(script.states(), []);
+}
+
+#[test]
 fn only_an_orphan_gives_up_waiting_for_a_fin() {
     let mut script = Script::established();
     script.stack.shutdown(script.now, script.socket, Shutdown::Write).unwrap();

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use serde_json::{Value, json};
-use tidelock_tests::{Bench, Ended};
+use tidelock_tests::{Bench, Ended, MAY_CRASH};
 
 const SECONDS: u64 = 24;
 const NEVER: u64 = u64::MAX;
@@ -205,7 +205,48 @@ fn a_descendant_that_crashes_fails_the_run_unless_it_may() {
     script(crashes, "", "").1.expect(1).says("add `other` to `may_crash`");
     script(crashes, "", &allowing("[other]")).1.expect(1).says("add `sh` to `may_crash`");
     script(crashes, "", &allowing("[other, sh]")).1.expect(0);
-    script("kill -SEGV $$", "", &allowing("['*']")).1.expect(0);
+}
+
+#[test]
+fn leave_to_crash_covers_the_process_itself_only_if_it_is_started_again() {
+    let (once, allowed) = ("[ -e crashed ] || { : > crashed; kill -SEGV $$; }", MAY_CRASH);
+    script(once, "", allowed).1.expect(1).says("killed by signal 11");
+    script(once, "restart: on_failure", allowed).1.expect(0);
+    script(once, "restart: on_failure", "").1.expect(1);
+}
+
+#[test]
+fn no_daemon_is_blamed_for_dying_of_a_kill() {
+    let faults = "faults: [{ do: kill, at: 5s, for: 1s, signal: SIGABRT }]";
+    script("sleep 100 & sleep 100 &", "", faults).1.expect(0);
+}
+
+#[test]
+fn of_two_stops_the_later_end_counts() {
+    let faults = "faults: [{ do: kill, at: 1s, for: 4s, signal: SIGSTOP },
+        { do: kill, at: 2s, for: 10s, signal: SIGSTOP }]";
+    let (bench, ended) = script("sleep 3; date +%S", "", faults);
+    ended.expect(0);
+    assert_eq!(output_of(&bench, "host", "sh"), "12\n");
+}
+
+#[test]
+fn time_spent_stopped_by_a_kill_is_not_held_against_a_process() {
+    let stop = "{ do: kill, at: 1s, signal: SIGSTOP }";
+    script("sleep 3", "", &format!("faults: [{stop}]")).1.expect(0);
+    let goes_on = format!("faults: [{stop}, {{ do: kill, at: 2s, signal: SIGCONT }}]");
+    script("sleep 100", "", &goes_on).1.expect(1).says("still running");
+    let hangs_up = "faults: [{ do: kill, at: 1s, for: 10s, signal: SIGSTOP },
+        { do: kill, at: 2s, signal: SIGHUP }]";
+    script("trap 'exit 0' HUP; while :; do sleep 0.1; done", RUNNING, hangs_up).1.expect(0);
+}
+
+#[test]
+fn a_jump_to_before_1970_is_undone_exactly() {
+    let faults = "faults: [{ do: clock_jump, at: 1s, for: 1s, by: -20000d }]";
+    let (bench, ended) = script("sleep 3; date +%Y:%S", "", faults);
+    ended.expect(0);
+    assert_eq!(output_of(&bench, "host", "sh"), "2000:03\n");
 }
 
 #[test]

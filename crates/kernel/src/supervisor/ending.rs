@@ -18,9 +18,13 @@ pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
 /// Any process is ending, and that is about to be recorded.
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let place = kernel.process_of(pid).origin;
-    if service::leaders(kernel, place).contains(&pid) && is_ended_by_fault(kernel, place, status) {
+    let is_leader = service::leaders(kernel, place).contains(&pid);
+    let was_struck = service(kernel, place).struck.remove(&pid);
+    if (is_leader || was_struck) && is_ended_by_fault(kernel, place, status) {
         record(kernel, place, Some(pid), Action::EndedByFault);
-        start_again(kernel, place);
+        if is_leader {
+            start_again(kernel, place);
+        }
     } else {
         end_by_itself(kernel, place, pid, status);
     }
@@ -70,6 +74,8 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let restarts = policy.is_some_and(|policy| policy.always || !is_final);
 
     let excuse = match status.is_crash() {
+        // Its own final state is the scenario's to expect, whatever its children of one name may do.
+        true if is_main && !restarts => None,
         true => may_crash(kernel, pid).then_some(Action::CrashAllowed),
         false => restarts.then_some(Action::WillRestart),
     };

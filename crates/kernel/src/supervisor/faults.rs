@@ -120,8 +120,10 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             }
         }
         HostFault::ClockJump { by_ns } => {
+            // The calendar stops at 1970, and only the step that was made is taken back.
+            let by_ns = by_ns.max(0_i64.saturating_sub_unsigned(kernel.calendar().as_nanos()));
             if until < Instant::NEVER {
-                kernel.supervisor.faults.keep(fault, until);
+                kernel.supervisor.faults.keep(HostFault::ClockJump { by_ns }, until);
             }
             jump(kernel, by_ns);
         }

@@ -23,9 +23,15 @@ pub struct Service {
     pub is_shut_down: bool,
     /// It has told a barrier that it has ended for good.
     pub is_done: bool,
-    paused_since: Option<Instant>,
+    is_paused: bool,
+    /// The latest end of the kills that have sent it `SIGSTOP`.
+    stopped_until: Instant,
+    /// Since when a pause or such a kill has kept it from running.
+    frozen_since: Option<Instant>,
     /// The signals that faults have sent to it since it was started.
     pub strikes: Vec<Strike>,
+    /// The processes that were sent them. There are several if it has left several daemons.
+    pub struck: BTreeSet<Pid>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -62,7 +68,7 @@ impl Service {
 
     /// Whether any of its code can run.
     pub fn is_active(&self) -> bool {
-        matches!(self.state, State::Running(_) | State::Detached) && self.paused_since.is_none()
+        matches!(self.state, State::Running(_) | State::Detached) && !self.is_paused
     }
 
     pub fn is_pending(&self) -> bool {
@@ -73,7 +79,8 @@ impl Service {
 impl Strike {
     /// A process may also catch the signal, and leave in good order, or as a shell does.
     pub fn explains(&self, status: Status, now: Instant) -> bool {
-        let can_be_caught = self.signal != Signal::SIGKILL.number();
+        let can_be_caught =
+            ![Signal::SIGKILL, Signal::SIGSTOP].map(Signal::number).contains(&self.signal);
         let is_answer = match status {
             Status::Exited(code) => can_be_caught && [0, 128 + self.signal].contains(&code),
             _ => status == Status::Signalled(self.signal),
@@ -173,6 +180,8 @@ fn try_to_start(kernel: &mut Kernel, place: u32) {
         let pid = task::launch(kernel, place);
         let service = service(kernel, place);
         (service.state, service.strikes) = (State::Running(pid), Vec::new());
+        (service.stopped_until, service.frozen_since) = (Instant::ZERO, None);
+        service.struck.clear();
         service.has_started = true;
         readiness::observe(kernel, place, &Readiness::Started);
     }
@@ -216,16 +225,27 @@ pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) {
     let sent = kernel.now;
     service(kernel, place).strikes.push(Strike { signal, sent, deadline: sent + grace, lasting });
     for pid in leaders(kernel, place) {
+        let service = service(kernel, place);
+        service.struck.insert(pid);
+        match Signal::new(signal.into()) {
+            Ok(Signal::SIGSTOP) => service.stopped_until = service.stopped_until.max(until),
+            Ok(Signal::SIGCONT) => service.stopped_until = sent,
+            _ => {}
+        }
         send(kernel, pid, signal);
     }
+    follow_freezes(kernel, place);
 }
 
-/// A kill has ended. If its signal stopped the process, that goes on.
+/// A kill has ended. If its signal stopped the process, that goes on, unless another stop lasts longer.
 pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
-    if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal)) {
+    if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal))
+        && view(kernel, place).0.stopped_until <= kernel.now
+    {
         for pid in leaders(kernel, place) {
             send(kernel, pid, Signal::SIGCONT.number());
         }
+        follow_freezes(kernel, place);
     }
 }
 
@@ -243,23 +263,31 @@ pub fn restart(kernel: &mut Kernel, place: u32) {
 
 /// Returns whether that changes anything.
 pub fn set_paused(kernel: &mut Kernel, place: u32, is_paused: bool) -> bool {
-    let (now, service) = (kernel.now, service(kernel, place));
-    if service.paused_since.is_some() == is_paused {
+    if core::mem::replace(&mut service(kernel, place).is_paused, is_paused) == is_paused {
         return false;
     }
-    // A frozen process can't answer a signal, so that time doesn't count against it.
-    if let Some(since) = core::mem::replace(&mut service.paused_since, is_paused.then_some(now)) {
-        let open = service.strikes.iter_mut().filter(|strike| strike.deadline >= since);
-        open.for_each(|strike| strike.deadline += now - since.max(strike.sent));
-    }
-    if let Some(pid) = service.pid() {
-        record(kernel, place, Some(pid), if is_paused { Action::Paused } else { Action::Resumed });
-    }
+    follow_freezes(kernel, place);
     for pid in family(kernel, place) {
         kernel.process_of(pid).is_paused = is_paused;
         job::update_threads(kernel, pid);
     }
     view(kernel, place).0.state != State::Finished
+}
+
+/// A frozen process can neither end nor answer a signal, so that time doesn't count against it.
+fn follow_freezes(kernel: &mut Kernel, place: u32) {
+    let (now, service) = (kernel.now, service(kernel, place));
+    let is_frozen = service.is_paused || now < service.stopped_until;
+    if service.frozen_since.is_some() == is_frozen {
+        return;
+    }
+    if let Some(since) = core::mem::replace(&mut service.frozen_since, is_frozen.then_some(now)) {
+        let open = service.strikes.iter_mut().filter(|strike| strike.deadline >= since);
+        open.for_each(|strike| strike.deadline += now - since.max(strike.sent));
+    }
+    if let Some(pid) = service.pid() {
+        record(kernel, place, Some(pid), if is_frozen { Action::Paused } else { Action::Resumed });
+    }
 }
 
 /// The power has failed, and no process is left.

@@ -3,6 +3,7 @@
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 static int source, first[2], second[2];
 
@@ -108,6 +109,24 @@ static void long_transfers(void) {
     MUST(unlink("source")), MUST(unlink("copy"));
 }
 
+// A call reads the file's position once, and stores it once.
+static void positions(void) {
+    int file = MUST(open("moved", O_RDWR | O_CREAT, 0600)), ends[2];
+    MUST(pipe(ends));
+    pid_t child = MUST(fork());
+    if (child == 0) _exit(splice(ends[0], NULL, file, NULL, 10, 0));
+    char path[40], state[200] = "";
+    for (sprintf(path, "/proc/%d/stat", child); !strstr(state, ") S"); usleep(1000)) {
+        int status = MUST(open(path, O_RDONLY));
+        MUST(read(status, state, sizeof state - 1)), close(status);
+    }
+    MUST(lseek(file, 100, SEEK_SET)), MUST(write(ends[1], "abc", 3));
+    MUST(waitpid(child, NULL, 0));
+    SHOW(lseek(file, 0, SEEK_CUR)), SHOW(lseek(file, 0, SEEK_END));
+    MUST(lseek(file, 0, SEEK_SET));
+    SHOW(sendfile(file, file, NULL, 2)), SHOW(lseek(file, 0, SEEK_CUR));
+}
+
 int main(void) {
     source = MUST(open("source", O_RDWR | O_CREAT, 0600));
     MUST(pwrite(source, "0123456789", 10, 0));
@@ -116,6 +135,7 @@ int main(void) {
     through_pipes();
     through_sockets();
     giving_up();
+    positions();
     long_transfers();
     return 0;
 }

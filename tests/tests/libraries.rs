@@ -84,3 +84,14 @@ fn ldconfig_reads_the_whole_cache_and_can_replace_it() {
     let expected = format!("1\n{}", PRINTED.replace("/usr/local/lib", "/new"));
     assert_eq!(bench.output("run", "host", "stdout"), expected);
 }
+
+#[test]
+fn a_cache_that_is_rewritten_in_place_counts_whatever_the_date() {
+    let bench = machine(
+        "mkdir /new; mv /usr/local/lib/libouter.so.1 /usr/local/lib/private /new; \
+         /sbin/ldconfig -C /tmp/cache /new; date -s @$(stat -c %Z /etc/ld.so.cache) > /dev/null; \
+         cat /tmp/cache > /etc/ld.so.cache; /scenario/program",
+    );
+    with_libraries(&bench, "$0 run scenario.yaml --out run").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), PRINTED.replace("/usr/local/lib", "/new"));
+}

@@ -4,7 +4,7 @@
 //! peeked at, and only what the sink took is consumed. Any other source feeds a pipe, and is asked
 //! for no more than that has room for.
 
-use linux_raw_sys::general::{SEEK_CUR, SEEK_SET};
+use linux_raw_sys::general::{S_IFREG, SEEK_CUR, SEEK_SET};
 
 use super::{Pipe, Transfer};
 use crate::prelude::*;
@@ -35,6 +35,21 @@ impl Side {
     pub fn position(&self, kernel: &mut Kernel) -> Result<u64> {
         let object = kernel.files[self.file].object.clone();
         self.offset.map_or_else(|| object.seek(kernel, self.file, 0, SEEK_CUR), Ok)
+    }
+
+    /// As on Linux, a regular file's position is read when the call begins, and stored when it ends.
+    pub fn detach_position(&mut self, kernel: &mut Kernel) -> Result<()> {
+        let node = kernel.files[self.file].node.as_ref();
+        if node.is_some_and(|node| node.kind() == S_IFREG) && self.is_seekable(kernel) {
+            self.offset = Some(self.position(kernel)?);
+        }
+        Ok(())
+    }
+
+    pub fn store_position(&self, kernel: &mut Kernel) -> Result<()> {
+        let Some(offset) = self.offset else { return Ok(()) };
+        let object = kernel.files[self.file].object.clone();
+        object.seek(kernel, self.file, offset as i64, SEEK_SET).map(drop)
     }
 
     fn wait(&self, kernel: &mut Kernel, interest: Events) -> Error {

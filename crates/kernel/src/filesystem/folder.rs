@@ -97,6 +97,7 @@ impl Node {
             let attributes = node.attributes.get();
             node.number == self.number_of_child(name)
                 && attributes.changed.seconds == attributes.born.seconds
+                && node.regular().is_none_or(|file| file.content.borrow().image.is_installed())
         };
         folder.origin.as_ref().is_some_and(|origin| *origin.path_of(name) == *path)
             && folder.entries.get(name).is_none_or(|it| it.node.as_ref().is_some_and(is_untouched))

@@ -73,12 +73,19 @@ fn move_between(kernel: &mut Kernel, enter: impl FnOnce(&mut Kernel) -> Result<S
         sides if sides.appends(kernel) || isize::try_from(sides.bytes).is_err() => {
             Err(Errno::EINVAL.into())
         }
-        sides => Ok(sides),
+        mut sides => {
+            sides.source.detach_position(kernel)?;
+            sides.sink.detach_position(kernel)?;
+            Ok(sides)
+        }
     };
     kernel.with_state(enter, |kernel, Sides { source, sink, offsets, bytes, done }| {
         let outcome = pump(kernel, source, sink, Buffer::MOST_BYTES.min(*bytes), done);
         if !matches!(outcome, Err(Error::Block(_))) || signal::is_interrupted(kernel) {
-            for (pointer, side) in offsets.iter().zip([source, sink]) {
+            for (pointer, side) in offsets.iter().rev().zip([sink, source]) {
+                if pointer.is_null() && *done > 0 {
+                    side.store_position(kernel)?;
+                }
                 kernel.user.write_optional(*pointer, &side.offset.unwrap_or(0))?;
             }
         }

@@ -3,6 +3,8 @@
 //!
 //! `SEEDS=200 cargo test -p tidelock-tests --test databases` is a longer round.
 
+use std::collections::BTreeSet;
+
 use tidelock_tests::Bench;
 
 const HOSTS: usize = 4;
@@ -12,7 +14,8 @@ const HOSTS: usize = 4;
 struct Tally {
     starts: u64,
     commits: u64,
-    /// Starts that didn't find a commit which had been acknowledged.
+    /// Starts that didn't find a commit which had been acknowledged, and numbers that were
+    /// acknowledged twice with no such start between.
     losses: u64,
     breakages: Vec<String>,
 }
@@ -22,18 +25,17 @@ impl Tally {
         let mut lines: Vec<Vec<&str>> =
             output.lines().map(|it| it.splitn(3, ' ').collect()).collect();
         lines.sort();
-        let mut acknowledged = 0;
+        let mut acknowledged = BTreeSet::new();
         for line in lines {
             match (line[1], line[2].parse::<u64>()) {
                 ("committed", Ok(number)) => {
                     self.commits += 1;
-                    acknowledged = acknowledged.max(number);
+                    self.losses += u64::from(!acknowledged.insert(number));
                 }
                 ("found", Ok(number)) => {
                     self.starts += 1;
-                    self.losses += u64::from(number < acknowledged);
                     // After a loss the count starts again. To be found is not to be acknowledged.
-                    acknowledged = acknowledged.min(number);
+                    self.losses += u64::from(!acknowledged.split_off(&(number + 1)).is_empty());
                 }
                 _ => self.breakages.push(line.join(" ")),
             }

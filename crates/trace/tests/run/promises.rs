@@ -42,6 +42,8 @@ fn a_link_that_is_too_quick_is_caught() {
 fn a_link_is_held_to_the_lowest_rate_while_a_packet_crosses() {
     assert_eq!(problems(SLOWDOWN, Mischief::default()).len(), 2);
     assert_eq!(problems(SLOWDOWN - NANOSECOND, Mischief::default()).len(), 2);
-    let uplink_in_time = problems(SLOWDOWN - Span::from_micros(1500), Mischief::default());
+    let last_chance = SLOWDOWN - Span::from_micros(1500);
+    assert_eq!(problems(last_chance + NANOSECOND, Mischief::default()).len(), 2);
+    let uplink_in_time = problems(last_chance, Mischief::default());
     assert!(matches!(&uplink_in_time[..], [Problem::Bandwidth(text)] if text.contains("downlink")));
 }

@@ -11,7 +11,7 @@ use tidelock_protocol::world::World;
 
 use crate::prelude::*;
 use crate::{
-    Platform, file, filesystem, ipc, network, recorder, schedule, signal, socket, store,
+    Platform, chaos, file, filesystem, ipc, network, recorder, schedule, signal, socket, store,
     supervisor, task, time,
 };
 
@@ -39,6 +39,7 @@ impl Kernel {
     /// Boots a host in the calling process, which becomes its first, empty address space.
     pub fn boot(platform: &'static dyn Platform, world: World<'static>, host: HostId) -> Self {
         let mut kernel = Self::new(platform, world, host, BootNumber(0));
+        kernel.chaos = chaos::Chaos::if_planned(&kernel.plan);
         kernel.start_clocks();
         supervisor::start(&mut kernel);
         kernel
@@ -69,6 +70,7 @@ impl Kernel {
             spaces: schedule::Spaces::default(),
             breakpoints: schedule::Breakpoints::default(),
             supervisor: Box::new(supervisor::Supervisor::new(&plan)),
+            chaos: None,
 
             tasks: task::Tasks::new(&plan.name, plan.first_pid),
             signals: signal::Signals::default(),
@@ -100,7 +102,7 @@ impl Kernel {
         let next = Self::new(self.platform, self.world, self.host, BootNumber(self.boot.0 + 1));
         let old = core::mem::replace(self, next);
         (self.now, self.store, self.recorder) = (old.now, old.store, old.recorder);
-        (self.spaces, self.breakpoints) = (old.spaces, old.breakpoints);
+        (self.spaces, self.breakpoints, self.chaos) = (old.spaces, old.breakpoints, old.chaos);
         self.scheduler.take_over_from(&old.scheduler, &mut self.spaces);
         (self.supervisor, self.network, self.clocks) = (old.supervisor, old.network, old.clocks);
         filesystem::mount(self, old.filesystem);

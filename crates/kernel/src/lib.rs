@@ -15,6 +15,7 @@
 extern crate alloc;
 
 mod boot;
+mod chaos;
 mod cpu;
 mod error;
 mod file;
@@ -87,6 +88,7 @@ pub struct Kernel {
     spaces: schedule::Spaces,
     breakpoints: schedule::Breakpoints,
     supervisor: Box<supervisor::Supervisor>,
+    chaos: Option<Box<chaos::Chaos>>,
 
     tasks: task::Tasks,
     signals: signal::Signals,

@@ -12,6 +12,7 @@ extern crate alloc;
 mod collections;
 mod dns;
 mod error;
+mod filter;
 mod link;
 mod node;
 mod options;

@@ -12,11 +12,13 @@ use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, Appetite};
 use tidelock_protocol::random::Random;
 use tidelock_protocol::record::{Dropped, Packet, Received, Record, Sent};
+use tidelock_protocol::world::strike::{Direction, Peers};
 use tidelock_protocol::world::{Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
 use crate::collections::PacketQueue;
 use crate::dns::Resolver;
+use crate::filter::{Filter, Verdict};
 use crate::link::{Load, Wire};
 use crate::wire::{self, IpHeader};
 use crate::{RESOLVER, SocketId, Stack};
@@ -42,7 +44,11 @@ pub struct Node<'a> {
     downlink: Wire,
     /// Packets on the downlink, each with the time at which it has crossed.
     inbound: PacketQueue<Instant>,
+    /// The stack gets no packet before this, because of moderation or of a hold-up.
     moderated_until: Instant,
+    /// Only a host that a fault has struck has one.
+    filter: Option<Box<Filter>>,
+    recent_peer: Option<HostId>,
     resolver: Option<Box<Resolver>>,
     /// Decides loss, jitter, duplication and reordering.
     fate: Random,
@@ -65,6 +71,8 @@ impl<'a> Node<'a> {
             downlink: Wire::default(),
             inbound: PacketQueue::default(),
             moderated_until: Instant::ZERO,
+            filter: None,
+            recent_peer: None,
             resolver: None,
             fate: random("packets"),
             sent: 0,
@@ -91,11 +99,33 @@ impl<'a> Node<'a> {
 
     /// Loses every socket, and hears nothing until `boot`. The queues are the link's, as a modem's
     /// are: what waits on the uplink still goes out, and the downlink stays busy with packets that
-    /// nobody takes. Returns how many of those there are.
+    /// nobody takes. Returns how many of those there are, with those that a hold-up kept in the host.
     pub fn crash(&mut self, now: Instant) -> u32 {
         self.stack.crash();
         (self.is_down, self.resolver, self.moderated_until) = (true, None, Instant::ZERO);
-        core::iter::from_fn(|| self.inbound.pop()).filter(|&crossed| crossed > now).count() as u32
+        let inbound = core::iter::from_fn(|| self.inbound.pop()).filter(|&crossed| crossed > now);
+        (inbound.count() + self.filter.as_mut().map_or(0, |filter| filter.lose_held())) as u32
+    }
+
+    pub fn hold_in(&mut self, until: Instant) {
+        self.moderated_until = self.moderated_until.max(until);
+    }
+
+    pub fn hold_out(&mut self, now: Instant, peers: Peers, until: Instant) {
+        self.filter.get_or_insert_default().add_hold(now, peers, until);
+    }
+
+    pub fn add_firewall(&mut self, now: Instant, peers: Peers, way: Direction, until: Instant) {
+        self.filter.get_or_insert_default().add_firewall(now, peers, way, until);
+    }
+
+    /// The host to which the latest packet went.
+    pub fn recent_peer(&self) -> Option<HostId> {
+        self.recent_peer
+    }
+
+    fn is_walled_off(&self, now: Instant, peer: HostId, way: Direction) -> bool {
+        self.filter.as_ref().is_some_and(|filter| filter.drops(now, peer, way))
     }
 
     /// See [`World::with_faults_from`].
@@ -115,6 +145,7 @@ impl<'a> Node<'a> {
         };
         let down = match self.is_down {
             true => Err(Dropped::HostDown),
+            false if self.is_walled_off(arrival, source, Direction::In) => Err(Dropped::Partition),
             false => {
                 self.downlink.carry(arrival, load(source, packet), rates).ok_or(Dropped::QueueFull)
             }
@@ -132,7 +163,11 @@ impl<'a> Node<'a> {
         let refill = if self.stack.wants_link() { self.uplink.refill_at() } else { Instant::NEVER };
         let resolver =
             self.resolver.as_ref().map_or(Instant::NEVER, |resolver| resolver.next_deadline());
-        self.delivery_at().min(self.stack.next_deadline()).min(refill).min(resolver)
+        let release = self
+            .filter
+            .as_ref()
+            .map_or(Instant::NEVER, |filter| filter.next_release().max(self.uplink.refill_at()));
+        self.delivery_at().min(self.stack.next_deadline()).min(refill).min(resolver).min(release)
     }
 
     /// When the stack next gets packets from the downlink.
@@ -154,6 +189,12 @@ impl<'a> Node<'a> {
             );
         }
         self.stack.handle_timeout(now);
+        while self.filter.is_some()
+            && self.uplink.has_room(now)
+            && let Some(held) = self.filter.as_mut().and_then(|filter| filter.take_released(now))
+        {
+            self.send(now, held.destination, &held.packet, outside);
+        }
         self.flush(now, outside);
     }
 
@@ -178,14 +219,27 @@ impl<'a> Node<'a> {
                 let (world, host) = (self.world, self.host);
                 self.resolver.get_or_insert_with(|| Resolver::new(world, host)).hear(now, &packet);
             } else if let Some(destination) = self.world.host_at(header.destination) {
-                if self.transmit(now, destination, &packet, outside) {
-                    self.transmit(now, destination, &packet, outside);
+                self.recent_peer = Some(destination);
+                match self.filter.as_mut().map(|filter| filter.offer(now, destination, &packet)) {
+                    None | Some(Verdict::Pass) => self.send(now, destination, &packet, outside),
+                    Some(Verdict::Held) => {}
+                    Some(Verdict::NoRoom) => {
+                        self.discard(destination, &packet, Dropped::QueueFull, outside);
+                    }
                 }
             } else {
                 self.discard(self.host, &packet, Dropped::NoRoute, outside);
             }
         }
         self.packet = packet;
+    }
+
+    fn send(&mut self, now: Instant, peer: HostId, packet: &[u8], outside: &mut impl Outside) {
+        if self.is_walled_off(now, peer, Direction::Out) {
+            self.discard(peer, packet, Dropped::Partition, outside);
+        } else if self.transmit(now, peer, packet, outside) {
+            self.transmit(now, peer, packet, outside);
+        }
     }
 
     /// Returns whether the packet should be duplicated. A copy takes its own time on both links.

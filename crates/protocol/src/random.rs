@@ -28,6 +28,20 @@ impl Random {
         ((u128::from(self.draw()) * u128::from(bound)) >> 64) as u64
     }
 
+    /// A number in `least..=most`, with each doubling of that range about as likely as the next.
+    pub fn log_uniform(&mut self, least: u64, most: u64) -> u64 {
+        let least = least.max(1);
+        if least >= most {
+            return most;
+        }
+        loop {
+            let start = least << self.below(u64::from((most / least).ilog2()) + 1);
+            if let Some(value) = start.checked_add(self.below(start)).filter(|&it| it <= most) {
+                return value;
+            }
+        }
+    }
+
     pub fn fill(&mut self, bytes: &mut [u8]) {
         self.0.fill_bytes(bytes);
     }

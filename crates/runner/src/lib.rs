@@ -10,6 +10,7 @@ mod endings;
 mod files;
 mod profile;
 mod recipe;
+mod strikes;
 mod verdict;
 
 use std::ops::ControlFlow;
@@ -29,6 +30,7 @@ pub use crate::files::source_of;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
+pub use crate::strikes::strikes_of;
 
 /// Runs of different versions need not agree.
 pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SOURCES_HASH"));

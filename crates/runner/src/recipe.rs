@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Listing;
-use tidelock_scenario::Scenario;
+use tidelock_scenario::{Course, Scenario};
 use tidelock_trace::{Draft, Manifest, Run, layout};
 
 use crate::{Error, Result};
@@ -19,6 +19,8 @@ struct Settings {
     scenario: PathBuf,
     /// By the names that the scenario gives them. Each is attached under its place in this list.
     side_files: Vec<String>,
+    #[serde(flatten)]
+    course: Course,
 }
 
 pub struct Recipe {
@@ -41,6 +43,7 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<serde_json::V
     let settings = Settings {
         scenario: scenario.absolute_path().to_string_lossy().into_owned().into(),
         side_files: scenario.side_files().keys().cloned().collect(),
+        course: scenario.course().clone(),
     };
     Ok(serde_json::json!(settings))
 }
@@ -75,6 +78,6 @@ impl Recipe {
         let text = attachment(SCENARIO)?;
         let scenario =
             Scenario::parse(&String::from_utf8_lossy(&text), &settings.scenario, &side_files)?;
-        Ok(Self { scenario, seed: manifest.seed, inputs })
+        Ok(Self { scenario: scenario.on_course(settings.course)?, seed: manifest.seed, inputs })
     }
 }

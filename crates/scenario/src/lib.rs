@@ -4,6 +4,7 @@
 //! hosts and finds the routes. [`Scenario::resolve`] then makes every draw, so that nothing about
 //! the network or the faults is left to decide while hosts run.
 
+mod chaos;
 mod checks;
 mod document;
 mod error;
@@ -22,9 +23,10 @@ use std::{fs, io};
 
 use tidelock_protocol::Instant;
 
+pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
 use crate::document::Document;
-pub use crate::document::{Consistency, Fault, FaultKind, FinalState, Signal, json_schema};
+pub use crate::document::{Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema};
 pub use crate::error::Error;
 use crate::error::Result;
 use crate::hosts::Hosts;
@@ -33,7 +35,7 @@ use crate::network::Network;
 use crate::places::Places;
 pub use crate::places::{Found, Mount};
 pub use crate::resolve::Resolved;
-pub use crate::variant::{DrawnFault, Variant};
+pub use crate::variant::{DrawnFault, Struck, Variant};
 
 /// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
 /// that folder exists, and its contents are empty.
@@ -50,12 +52,16 @@ pub struct Scenario {
     checks: Vec<Check>,
     lifecycles: Lifecycles,
     are_checkers_allowed: bool,
+    course: Course,
 }
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
-        Ok(Self { are_checkers_allowed: true, ..Self::build(text, path, places::read_side_file)? })
+        Ok(Self {
+            are_checkers_allowed: true,
+            ..Self::build(text, path, Course::default(), places::read_side_file)?
+        })
     }
 
     /// Makes the scenario again from its [`text`](Self::text) and its
@@ -67,20 +73,38 @@ impl Scenario {
         path: &Path,
         side_files: &BTreeMap<String, Vec<u8>>,
     ) -> Result<Self, Error> {
-        let read =
-            |_: &Path, name: &str| Ok(side_files.get(name).ok_or(io::ErrorKind::NotFound)?.clone());
-        Self::build(text.to_owned(), path, read)
+        Self::build(text.to_owned(), path, Course::default(), reader_of(side_files))
+    }
+
+    /// The same scenario with other additions to its chaos.
+    pub fn on_course(self, course: Course) -> Result<Self, Error> {
+        if course == self.course {
+            return Ok(self);
+        }
+        let built = Self::build(self.text, &self.path, course, reader_of(&self.side_files))?;
+        Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
+    }
+
+    pub fn course(&self) -> &Course {
+        &self.course
+    }
+
+    /// Whether the scenario or its course asks for chaos at any time.
+    pub fn has_chaos(&self) -> bool {
+        self.document.chaos.is_some()
     }
 
     /// `read` is given the scenario's folder and a side file's name.
     fn build(
         text: String,
         path: &Path,
+        course: Course,
         read: impl Fn(&Path, &str) -> io::Result<Vec<u8>>,
     ) -> Result<Self, Error> {
         let mut side_files = BTreeMap::new();
         let mut check = || -> Result<_> {
-            let document = Document::parse(&text)?;
+            let mut document = Document::parse(&text)?;
+            course.apply_to(&mut document);
             let given = document.general.folder.as_deref().unwrap_or(".");
             let folder = places::real_path(&places::folder_of(path), given);
             let mut read_and_keep = |name: &str| {
@@ -92,6 +116,7 @@ impl Scenario {
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             faults::validate(&document, &hosts)?;
+            chaos::validate(&document, &hosts)?;
             let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;
             let lifecycles = Lifecycles::read(&document, &hosts)?;
             Ok((document, hosts, network, places, checks, lifecycles))
@@ -110,6 +135,7 @@ impl Scenario {
             checks,
             lifecycles,
             are_checkers_allowed: false,
+            course,
         })
     }
 
@@ -206,4 +232,8 @@ impl Scenario {
     pub fn notices(&self) -> Vec<String> {
         self.document.notices().into_iter().chain(self.places.notice.clone()).collect()
     }
+}
+
+fn reader_of(files: &BTreeMap<String, Vec<u8>>) -> impl Fn(&Path, &str) -> io::Result<Vec<u8>> {
+    |_, name| Ok(files.get(name).ok_or(io::ErrorKind::NotFound)?.clone())
 }

@@ -15,9 +15,9 @@ use crate::document::{
     Fault, FinalState, Located, Process, RECEIVE_BUFFER, SEND_BUFFER, Settings, Signal, Words,
 };
 use crate::error::Result;
-use crate::faults::{self, Timelines};
+use crate::faults::{self, HostEvents, Timelines};
 use crate::hosts::Host;
-use crate::{Check, Found, Requirement, Scenario, lifecycle};
+use crate::{Check, Found, Requirement, Scenario, chaos, lifecycle};
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
 const DEFAULT_LATENCY: Span = Span::from_micros(500);
@@ -54,6 +54,7 @@ pub fn resolve(
     let drawn = faults::draw(document, hosts, seed)?;
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
+    let events = events.into_iter().zip(chaos::plans(document, hosts, seed)?);
 
     let mut builder = WorldBuilder::new(seed, document.stop_time());
     builder.set_routes(&network.routes);
@@ -64,8 +65,10 @@ pub fn resolve(
         builder.postpone_faults(quiet.unwrap_or(Instant::NEVER));
     }
     let mut resolver = Resolver { scenario, seed, look, programs: HashMap::new() };
-    for ((id, host), faults) in (0..).map(HostId).zip(&hosts.all).zip(events) {
-        let mut plan = HostPlan { faults, ..resolver.plan(host)? };
+    for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
+        let HostEvents { timed, triggered, watches } = events;
+        let mut plan =
+            HostPlan { faults: timed, triggered, watches, chaos, ..resolver.plan(host)? };
         scenario.lifecycles.add_to(
             id,
             &host.written(document).processes,

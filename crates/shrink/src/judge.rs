@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::Variant;
 
 use crate::trials::{Trial, Trials};
@@ -123,9 +123,8 @@ impl<'a> Judge<'a> {
         stop_time: Instant,
         is_needless: IsNeedless,
     ) -> Result<Option<Arc<Trial>>> {
-        let mut control = variant.clone();
+        let mut control = variant.calm();
         (control.seed, control.stop_time) = (seed, stop_time);
-        (control.faults, control.quiet_period) = (Vec::new(), Span::default());
         Ok(self.trials.run(&control, is_needless)?.filter(|trial| trial.is_free_of_target()))
     }
 }

@@ -111,7 +111,7 @@ impl<'a, 'b> Search<'a, 'b> {
     fn cut_at(&self, stop_time: Instant) -> Variant<'a> {
         let mut variant = self.best.clone();
         (variant.stop_time, variant.quiet_period) = (stop_time, Span::default());
-        variant.faults.retain(|drawn| drawn.fault.start() < stop_time);
+        variant.faults.retain(|drawn| drawn.start() < stop_time);
         variant
     }
 

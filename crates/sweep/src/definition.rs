@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Contents, Fact, Hash, Listing, Name};
 use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, VERSION, source_of};
-use tidelock_scenario::Scenario;
+use tidelock_scenario::{Course, Scenario};
 
 use crate::layers::Origin;
 use crate::{Error, Result};
@@ -19,6 +19,8 @@ pub struct Definition {
     /// Where the scenario was. It is stored empty, so that it is no part of the hash.
     pub path: PathBuf,
     pub text: String,
+    #[serde(default)]
+    pub course: Course,
     /// Such as a graph, and the files of checkers.
     pub(crate) side_files: BTreeMap<String, Hash>,
     pub(crate) keeps_payloads: bool,
@@ -61,6 +63,7 @@ impl Proposal {
             version: VERSION.into(),
             path: scenario.absolute_path(),
             text: scenario.text().into(),
+            course: scenario.course().clone(),
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
             keeps_payloads,
             hosts,
@@ -85,6 +88,7 @@ impl Definition {
     pub(crate) fn difference(&self, other: &Self) -> Option<&'static str> {
         let comparisons = [
             (self.text == other.text, "another scenario"),
+            (self.course == other.course, "the other choice of --chaos"),
             (self.side_files == other.side_files, "another checker, or other side files"),
             (self.keeps_payloads == other.keeps_payloads, "the other choice of --payloads"),
         ];
@@ -101,6 +105,6 @@ impl Definition {
         for (name, &hash) in &self.side_files {
             side_files.insert(name.clone(), contents.read(hash)?);
         }
-        Ok(Scenario::parse(&self.text, &self.path, &side_files)?)
+        Ok(Scenario::parse(&self.text, &self.path, &side_files)?.on_course(self.course.clone())?)
     }
 }

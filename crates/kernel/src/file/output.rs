@@ -52,6 +52,7 @@ impl Object for Output {
                 bytes: &bytes,
             });
             crate::supervisor::on_output(kernel, self.process.0, self.stream, &bytes);
+            crate::chaos::on_output(kernel, self.process.0, self.stream, &bytes);
         }
         Ok(transfer.buffer.done() as u64)
     }

@@ -8,13 +8,13 @@ use tidelock_protocol::record::{self, Arguments, Event, Record, Returned};
 use super::pace::{self, CALL_COST, CLOCK_READ_COST, Pace};
 use super::{Call, Watcher};
 use crate::error::Unsupported;
-use crate::network;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::signal::{self, Verdict};
 use crate::socket::Socket;
 use crate::syscall::{self, Syscall};
 use crate::task::{job, seccomp};
+use crate::{chaos, network};
 
 /// The length of the `syscall` instruction.
 const INSTRUCTION_BYTES: u64 = 2;
@@ -106,6 +106,9 @@ impl Kernel {
     }
 
     pub(super) fn attempt_call(&mut self) {
+        if self.chaos.is_some() && chaos::before_attempt(self) {
+            return;
+        }
         let tid = self.tid();
         let call = *self.call();
         if call.has_waited() {
@@ -139,6 +142,9 @@ impl Kernel {
         if !self.scheduler.held.is_empty() {
             let held = core::mem::take(&mut self.scheduler.held);
             self.release_held(held);
+        }
+        if self.chaos.is_some() {
+            chaos::after_call(self, &call);
         }
     }
 

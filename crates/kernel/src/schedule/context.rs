@@ -4,7 +4,9 @@
 use super::held::Held;
 use super::pace::Pace;
 use super::park::Parking;
+use super::stall::Slowdown;
 use super::{SpaceId, TimerId};
+use crate::chaos;
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
 
@@ -24,6 +26,8 @@ pub struct Context {
     pub(super) held: Held,
     pub(super) is_blocked: bool,
     pub(super) is_suspended: bool,
+    pub(super) slowdown: Slowdown,
+    pub chaos: chaos::ThreadState,
     pub(super) pace: Pace,
     pub(super) parking: Parking,
     /// Last, because only a switch between threads touches it.
@@ -64,6 +68,8 @@ impl Context {
             held: Held::default(),
             is_blocked: false,
             is_suspended: false,
+            slowdown: Slowdown::default(),
+            chaos: chaos::ThreadState::default(),
             pace: Pace::default(),
             parking: Parking::default(),
         }
@@ -80,6 +86,11 @@ impl Context {
 
     pub fn is_blocked(&self) -> bool {
         self.is_blocked
+    }
+
+    /// Whether it will run its own code next.
+    pub fn is_between_calls(&self) -> bool {
+        self.call.is_none() && self.errand.is_none()
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -102,7 +113,7 @@ impl Context {
     }
 
     pub(super) fn can_run(&self) -> bool {
-        !self.is_blocked && !self.is_suspended
+        !self.is_blocked && !self.is_suspended && !self.is_stalled()
     }
 }
 
@@ -121,7 +132,7 @@ impl Call {
         }
     }
 
-    pub(super) fn has_waited(&self) -> bool {
+    pub fn has_waited(&self) -> bool {
         self.has_blocked || self.was_stopped
     }
 }

@@ -13,6 +13,7 @@ mod prefetch;
 mod recent;
 mod round;
 mod spaces;
+mod stall;
 mod threads;
 mod timers;
 mod wait;
@@ -24,6 +25,7 @@ use crate::{cpu, filesystem, network, signal, supervisor, task};
 
 pub use context::{Call, Context};
 pub use debug::Breakpoints;
+pub use pace::is_clock_read;
 pub use spaces::{SpaceId, Spaces};
 pub use threads::Scheduler;
 pub use timers::{TimerId, Timers};

@@ -114,6 +114,11 @@ impl Scheduler {
         !self.ready.is_empty()
     }
 
+    /// The threads that are ready, but for the running one.
+    pub(super) fn rivals(&self) -> impl Iterator<Item = &Context> {
+        self.ready.iter().filter_map(|&tid| self.get(tid))
+    }
+
     /// Call only if there is work.
     pub(super) fn choose(&mut self) -> Tid {
         self.running.unwrap_or_else(|| self.start_turn())
@@ -219,11 +224,12 @@ impl Kernel {
         self.spaces.leave(space, tid);
     }
 
-    /// Has a thread run `errand` next, even if it is blocked or suspended.
+    /// Has a thread run `errand` next, even if it is blocked, suspended or stalled.
     pub(crate) fn divert(&mut self, tid: Tid, errand: impl FnOnce(&mut Kernel) + 'static) {
         self.scheduler.change(tid, |context| {
             context.errand = Some(Box::new(errand));
             (context.is_blocked, context.is_suspended) = (false, false);
+            context.end_stall();
         });
     }
 

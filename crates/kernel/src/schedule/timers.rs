@@ -29,6 +29,13 @@ impl Timers {
         id
     }
 
+    /// For the one timer that fires before all others of its time, whenever it was armed.
+    pub fn arm_first(&mut self, at: Instant, callback: Callback) -> TimerId {
+        let id = TimerId { at, serial: 0 };
+        self.armed.insert(id, (callback, 0));
+        id
+    }
+
     /// Harmless if the timer has fired.
     pub fn cancel(&mut self, id: TimerId) {
         self.armed.remove(&id);

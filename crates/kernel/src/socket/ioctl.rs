@@ -46,7 +46,10 @@ pub fn perform(kernel: &mut Kernel, socket: &Socket, request: u32, argument: u64
         (FIONREAD | TIOCOUTQ | SIOCOUTQNSD, _) if endpoint.is_listening(kernel) => {
             return Err(Errno::EINVAL.into());
         }
-        (FIONREAD, _) => endpoint.queues(kernel).readable,
+        (FIONREAD, _) => {
+            socket.is_measured.set(true);
+            endpoint.queues(kernel).readable
+        }
         (TIOCOUTQ, _) => endpoint.queues(kernel).unacknowledged,
         (SIOCOUTQNSD, Some(_)) => endpoint.queues(kernel).unsent,
         (SIOCATMARK, Some(id)) => kernel.network.stack.at_urgent_mark(id).into(),

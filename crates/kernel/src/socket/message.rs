@@ -43,11 +43,13 @@ pub struct Outgoing<'a> {
     /// Empty if the call names none.
     pub destination: &'a [u8],
     pub control: &'a [u8],
+    /// A fault has cut a write to a stream short.
+    pub is_complete: bool,
 }
 
 impl<'a> Outgoing<'a> {
     pub fn new(buffer: &'a mut Buffer, flags: MessageFlags) -> Self {
-        Self { buffer, flags, destination: &[], control: &[] }
+        Self { buffer, flags, destination: &[], control: &[], is_complete: false }
     }
 }
 

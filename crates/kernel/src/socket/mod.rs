@@ -64,6 +64,8 @@ pub struct Socket {
     channel: Channel,
     waiting: Cell<transfer::Waiting>,
     settings: RefCell<options::Settings>,
+    /// The program has asked how much there is to read, and may count on getting all of that.
+    is_measured: Cell<bool>,
 }
 
 /// Which directions are shut down.
@@ -156,8 +158,8 @@ impl Socket {
     }
 
     fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {
-        let (waiting, settings) = Default::default();
-        Self { endpoint, identity, channel, waiting, settings }
+        let (waiting, settings, is_measured) = Default::default();
+        Self { endpoint, identity, channel, waiting, settings, is_measured }
     }
 
     /// The next connection, and its peer's address. It inherits this socket's options, but a Unix

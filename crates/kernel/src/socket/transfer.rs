@@ -140,7 +140,7 @@ impl Socket {
                 Ok(bytes) => done += bytes,
                 Err(error) => return wait.stall(kernel, error, done),
             }
-            if message.buffer.remaining() == 0 {
+            if message.buffer.remaining() == 0 || message.is_complete {
                 break;
             }
             // TCP's timeout is for the whole call, and a Unix stream's for each piece.

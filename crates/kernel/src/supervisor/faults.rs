@@ -1,6 +1,7 @@
 //! The faults that are in force on a host, and what their beginnings and ends do.
 
 use tidelock_protocol::record::Event;
+use tidelock_protocol::world::strike::{Cue, Strike};
 use tidelock_protocol::world::{HostFault, TimedFault};
 
 use super::service;
@@ -9,8 +10,8 @@ use crate::time;
 
 #[derive(Default)]
 pub struct Faults {
-    /// In order of time, and then of scheduling.
-    coming: VecDeque<TimedFault>,
+    /// In order of time. Of those that tie, the ones that were set for that time come first.
+    coming: VecDeque<(Instant, Strike)>,
     /// Oldest first, each with its end.
     in_force: Vec<(HostFault, Instant)>,
 }
@@ -60,10 +61,15 @@ impl Faults {
 }
 
 /// Adds a fault, from the plan or decided just now. The caller wakes the supervisor.
-pub fn schedule(kernel: &mut Kernel, timed: TimedFault) {
-    let timed = TimedFault { at: timed.at.max(kernel.now), ..timed };
-    let coming = &mut kernel.supervisor.faults.coming;
-    coming.insert(coming.partition_point(|other| other.at <= timed.at), timed);
+pub fn schedule(kernel: &mut Kernel, TimedFault { at, lasts, fault }: TimedFault) {
+    enqueue(kernel, at.max(kernel.now), Strike { cue: Cue::Time, fault, lasts });
+}
+
+/// The caller wakes the supervisor, unless that is the caller.
+pub fn enqueue(kernel: &mut Kernel, at: Instant, strike: Strike) {
+    let order = |&(at, strike): &(Instant, Strike)| (at, strike.cue != Cue::Time);
+    let (coming, new) = (&mut kernel.supervisor.faults.coming, (at, strike));
+    coming.insert(coming.partition_point(|other| order(other) <= order(&new)), new);
 }
 
 /// Adds the plan's faults, with their times counted from `origin`.
@@ -81,14 +87,15 @@ pub fn schedule_plan(kernel: &mut Kernel, origin: Instant) {
 pub fn next_event(kernel: &Kernel) -> Instant {
     let Faults { coming, in_force } = &kernel.supervisor.faults;
     let ends = in_force.iter().map(|&(_, until)| until);
-    ends.fold(coming.front().map_or(Instant::NEVER, |timed| timed.at), Instant::min)
+    ends.fold(coming.front().map_or(Instant::NEVER, |&(at, _)| at), Instant::min)
 }
 
 /// Begins and ends all that is due. A fault that begins as another ends leaves no gap.
 pub fn advance(kernel: &mut Kernel) {
     let now = kernel.now;
-    while let Some(timed) = kernel.supervisor.faults.coming.pop_front_if(|timed| timed.at <= now) {
-        begin(kernel, timed.fault, timed.lasts.map_or(Instant::NEVER, |lasts| timed.at + lasts));
+    while let Some((at, strike)) = kernel.supervisor.faults.coming.pop_front_if(|it| it.0 <= now) {
+        kernel.record_event(Event::Struck { strike, thread: None });
+        begin(kernel, strike.fault, strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts));
     }
     while let Some(fault) = kernel.supervisor.faults.take_ended(kernel.now) {
         end(kernel, fault);
@@ -131,6 +138,16 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             kernel.supervisor.faults.keep(fault, until);
             follow_skews(kernel);
         }
+        HostFault::Firewall { peers, direction } => {
+            kernel.network.add_firewall(kernel.now, peers, direction, until);
+        }
+        HostFault::HoldIn => kernel.network.hold_in(until),
+        HostFault::HoldOut { peers } => kernel.network.hold_out(kernel.now, peers, until),
+        // These strike the thread that sets them off, at once.
+        HostFault::Stall
+        | HostFault::Starve
+        | HostFault::ShortRead { .. }
+        | HostFault::ShortWrite { .. } => {}
     }
 }
 
@@ -147,9 +164,10 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
                 kernel.restore_power();
             }
         }
-        HostFault::Crash | HostFault::Restart { .. } => {}
         HostFault::ClockJump { by_ns } => jump(kernel, by_ns.saturating_neg()),
         HostFault::ClockSkew { .. } => follow_skews(kernel),
+        // Another power cut is still in force. No other kind of fault is kept.
+        _ => {}
     }
 }
 

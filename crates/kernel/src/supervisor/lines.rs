@@ -4,6 +4,7 @@ use tidelock_protocol::record::Stream;
 use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 
 use super::{barrier, readiness};
+use crate::chaos;
 use crate::prelude::*;
 
 /// For each stream that is in the middle of a line, the state of each pattern of each watch.
@@ -23,6 +24,7 @@ pub fn on_output(kernel: &mut Kernel, process: u32, stream: Stream, bytes: &[u8]
                 }
                 Meaning::Ready(_) => {}
                 Meaning::Failure => barrier::report_failure(kernel),
+                Meaning::Trigger(place) => chaos::on_matching_line(kernel, place),
             }
         }
     }

@@ -18,13 +18,16 @@ mod readiness;
 mod service;
 
 use tidelock_protocol::world::HostPlan;
+use tidelock_protocol::world::strike::Strike;
 
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
+pub use self::faults::enqueue;
 pub use self::lines::on_output;
 pub use self::notice::receive;
 pub use self::readiness::on_port;
 use self::service::Service;
+use crate::chaos;
 use crate::prelude::*;
 use crate::schedule::TimerId;
 
@@ -75,10 +78,26 @@ pub fn start(kernel: &mut Kernel) {
     wake_at(kernel, Instant::ZERO);
 }
 
+/// Has a fault begin at `at`, before any thread runs again if that is now.
+pub fn strike_at(kernel: &mut Kernel, at: Instant, strike: Strike) {
+    faults::enqueue(kernel, at, strike);
+    wake_at(kernel, at);
+}
+
+/// The places in the plan of the processes whose code can run.
+pub fn active_places(kernel: &Kernel) -> Vec<u32> {
+    kernel.supervisor.places().filter(|&place| service::view(kernel, place).0.is_active()).collect()
+}
+
+/// When the process at `place` was last started, unless that was its first start.
+pub fn restarted_at(kernel: &Kernel, place: u32) -> Option<Instant> {
+    kernel.supervisor.services.get(place as usize)?.restarted_at
+}
+
 /// Has [`reconcile`] run no later than `at`.
 fn wake_at(kernel: &mut Kernel, at: Instant) {
     if at < kernel.supervisor.timer.map_or(Instant::NEVER, |timer| timer.at) {
-        let timer = kernel.timers.arm(at, |kernel, _| reconcile(kernel), 0);
+        let timer = kernel.timers.arm_first(at, |kernel, _| reconcile(kernel));
         kernel.supervisor.timer.replace(timer).into_iter().for_each(|it| kernel.timers.cancel(it));
     }
 }
@@ -89,6 +108,7 @@ fn reconcile(kernel: &mut Kernel) {
     if kernel.supervisor.run_ends <= kernel.now {
         return kernel.scheduler.stop();
     }
+    chaos::strike_on_time(kernel);
     faults::advance(kernel);
     for place in kernel.supervisor.places() {
         service::reconcile(kernel, place);
@@ -99,5 +119,6 @@ fn reconcile(kernel: &mut Kernel) {
 
 fn next_event(kernel: &Kernel) -> Instant {
     let of_services = kernel.supervisor.places().map(|place| service::next_event(kernel, place));
-    of_services.fold(faults::next_event(kernel).min(kernel.supervisor.run_ends), Instant::min)
+    let own = [faults::next_event(kernel), chaos::next_event(kernel), kernel.supervisor.run_ends];
+    of_services.chain(own).fold(Instant::NEVER, Instant::min)
 }

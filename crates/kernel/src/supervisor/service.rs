@@ -17,6 +17,7 @@ pub struct Service {
     pub state: State,
     pub progress: Progress,
     has_started: bool,
+    pub restarted_at: Option<Instant>,
     /// Its restart policy has it wait until then.
     pub not_before: Instant,
     /// Its shutdown time has come, so it never starts again.
@@ -177,12 +178,12 @@ fn try_to_start(kernel: &mut Kernel, place: u32) {
     // What is left of the last start must be gone first. Its end brings us here again.
     kill_family(kernel, place);
     if kernel.tasks.processes().all(|(_, it)| it.origin != place || it.is_zombie()) {
-        let pid = task::launch(kernel, place);
+        let (pid, now) = (task::launch(kernel, place), kernel.now);
         let service = service(kernel, place);
         (service.state, service.strikes) = (State::Running(pid), Vec::new());
         (service.stopped_until, service.frozen_since) = (Instant::ZERO, None);
         service.struck.clear();
-        service.has_started = true;
+        service.restarted_at = core::mem::replace(&mut service.has_started, true).then_some(now);
         readiness::observe(kernel, place, &Readiness::Started);
     }
 }

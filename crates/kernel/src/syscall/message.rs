@@ -203,8 +203,10 @@ impl Sending {
     #[inline]
     fn attempt(&mut self, kernel: &mut Kernel, socket: &Socket) -> Result<Moved> {
         let Self { buffer, flags, destination, control } = self;
-        let bytes =
-            socket.send(kernel, &mut Outgoing { buffer, flags: *flags, destination, control })?;
+        let bytes = socket.send(
+            kernel,
+            &mut Outgoing { destination, control, ..Outgoing::new(buffer, *flags) },
+        )?;
         Ok(Moved { bytes, ends_batch: buffer.remaining() > 0 })
     }
 }

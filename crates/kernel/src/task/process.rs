@@ -45,6 +45,8 @@ pub struct Process {
     pub stopping: Option<Signal>,
     /// By a fault, which no program can see or undo.
     pub is_paused: bool,
+    /// When the latest stall of one of its threads ends.
+    pub stalled_until: Instant,
     /// A stop or a continuation that the parent has not yet waited for.
     pub unreported: Option<Change>,
 
@@ -111,6 +113,7 @@ impl Process {
             is_stopped: false,
             stopping: None,
             is_paused: false,
+            stalled_until: Instant::ZERO,
             unreported: None,
             program: Rc::default(),
             started: kernel.clock(Clock::Monotonic),

@@ -20,6 +20,7 @@ pub use self::encode::Encoder;
 pub use self::packet::{Crossing, Dropped, Packet, Received, Sent};
 pub use self::wire::Malformed;
 use crate::notice::Notice;
+use crate::world::strike::Strike;
 use crate::{HostId, Instant};
 
 /// Ends the line of a backtrace at which a fault happened, if the lines above are its handler's.
@@ -176,6 +177,12 @@ pub enum Event<'a> {
         sequence: u64,
         sent: Instant,
         notice: Notice,
+    },
+    /// A fault begins, whether the scenario lists it or chaos drew it. `thread` is given if the
+    /// fault strikes only that thread.
+    Struck {
+        strike: Strike,
+        thread: Option<u32>,
     },
 }
 

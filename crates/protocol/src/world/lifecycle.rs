@@ -109,6 +109,8 @@ pub enum Meaning {
     /// The process at this place is ready, if it or a descendant wrote the line.
     Ready(u32),
     Failure,
+    /// It may set off the triggered fault at this place in the plan.
+    Trigger(u32),
 }
 
 /// A regular expression as a deterministic automaton, so that a host needs no compiler and no

@@ -7,9 +7,11 @@
 //! The table is a [`Header`] and then the slices of a [`World`], in the order of its fields.
 
 mod builder;
+pub mod chaos;
 mod conditions;
 pub mod lifecycle;
 mod plan;
+pub mod strike;
 
 use core::mem::offset_of;
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};

@@ -5,7 +5,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::chaos::ChaosPlan;
 use super::lifecycle::{Barrier, Collection, Lifecycle, LineWatch};
+use super::strike::{Direction, Peers, TriggeredFault};
 use crate::record::Status;
 use crate::{Instant, Span};
 
@@ -39,6 +41,8 @@ pub struct HostPlan {
     pub processes: Vec<ProcessPlan>,
     /// In order of time, which counts from the world's origin of faults.
     pub faults: Vec<TimedFault>,
+    pub triggered: Vec<TriggeredFault>,
+    pub chaos: ChaosPlan,
     /// The barriers of which this host is the collector.
     pub collections: Vec<Collection>,
     pub watches: Vec<LineWatch>,
@@ -57,7 +61,14 @@ pub struct SocketBuffer {
 impl HostPlan {
     /// Whether a fault may cut the host's power. If none may, it needn't track unsynced writes.
     pub fn may_lose_power(&self) -> bool {
-        self.faults.iter().any(|timed| timed.fault == HostFault::Crash)
+        self.possible_faults().any(|fault| fault == HostFault::Crash)
+    }
+
+    /// Every fault that the scenario lists for the host, or that chaos may draw.
+    pub fn possible_faults(&self) -> impl Iterator<Item = HostFault> {
+        let drawn = self.chaos.rules.iter().flat_map(|rule| rule.faults.iter().copied());
+        let timed = self.faults.iter().map(|timed| timed.fault);
+        timed.chain(self.triggered.iter().map(|triggered| triggered.fault)).chain(drawn)
     }
 }
 
@@ -117,4 +128,34 @@ pub enum HostFault {
     ClockJump { by_ns: i64 },
     /// The host's clocks run this much fast, or slow.
     ClockSkew { parts_per_billion: i64 },
+    /// The host itself drops packets that it exchanges with some peers.
+    Firewall { peers: Peers, direction: Direction },
+    /// Packets cross the downlink, but the host sees none of them until the fault ends.
+    HoldIn,
+    /// The host keeps what it sends to some peers, and sends it in order when the fault ends.
+    HoldOut { peers: Peers },
+    /// The thread that sets the fault off doesn't run.
+    Stall,
+    /// The thread that sets the fault off runs only when no other can.
+    Starve,
+    /// The call that sets the fault off gets no more than this from a TCP socket.
+    ShortRead { bytes: u32 },
+    /// The same for what it gives to one without blocking.
+    ShortWrite { bytes: u32 },
+}
+
+impl HostFault {
+    /// Stands for the process that sets a fault off, or for one that chaos picks.
+    pub const ANY_PROCESS: u32 = u32::MAX;
+
+    /// With `place` for [`Self::ANY_PROCESS`].
+    pub fn aimed_at(mut self, place: u32) -> Self {
+        if let Self::Kill { process, .. } | Self::Pause { process } | Self::Restart { process } =
+            &mut self
+            && *process == Self::ANY_PROCESS
+        {
+            *process = place;
+        }
+        self
+    }
 }

@@ -2,6 +2,7 @@
 //! to one value, so that it can be written back into a scenario as it is.
 
 use std::fmt;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,25 @@ pub enum FaultKind {
     ClockJump,
     /// Makes clocks run fast or slow.
     ClockSkew,
+    /// Has the hosts themselves drop the packets that they exchange with `peers`.
+    Firewall,
+    /// Holds packets up in the hosts, and then lets them go in order.
+    Hold,
+    /// Stops the thread that sets it off.
+    Stall,
+    /// Lets the thread that sets it off run only when no other can.
+    Starve,
+    /// Cuts short the read from a TCP socket that sets it off.
+    ShortRead,
+    /// Cuts short the non-blocking write to a TCP socket that sets it off.
+    ShortWrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    In,
+    Out,
 }
 
 macro_rules! fault {
@@ -43,6 +63,13 @@ macro_rules! fault {
             $($(#[$about])* #[serde(skip_serializing_if = "Option::is_none")]
             pub $key: Option<$value>,)*
         }
+
+        impl Fault {
+            /// With no other key.
+            pub(crate) fn new(kind: FaultKind) -> Self {
+                Self { kind, $($key: None,)* }
+            }
+        }
     };
 }
 
@@ -51,7 +78,19 @@ fault! {
     at: Drawn<Time>,
     /// It happens again and again, at random times with this mean gap.
     every: Time,
-    /// With `every`: only within this range of times.
+    /// It happens when a thread is about to make this syscall, or the last of these two or three in a row.
+    before_call: Located<Words>,
+    /// The same, when the call has blocked and is about to go on.
+    woken_in: Located<Words>,
+    /// The same, when the call is over.
+    after_call: Located<Words>,
+    /// It happens when a line of output matches this regular expression.
+    on_output: Located<String>,
+    /// Only at this pass of the call site, or this matching line, on each host. At each by default.
+    nth: NonZeroU64,
+    /// With `on_output`: this long after the line.
+    delay: Drawn<Time>,
+    /// With `every`, a call or a line: only within this range of times.
     between: Drawn<Time>,
     /// It is undone after this long. Otherwise it lasts.
     #[serde(rename = "for")]
@@ -64,6 +103,10 @@ fault! {
     peers: Located<Words>,
     /// A partition drops only what `hosts` send.
     one_way: bool,
+    /// Whether a firewall or a hold-up is only for what `hosts` receive, or only for what they send.
+    direction: Direction,
+    /// How many a short read or write moves.
+    bytes: NonZeroU32,
     latency: Drawn<Time>,
     jitter: Drawn<Time>,
     bandwidth: Drawn<Bandwidth>,
@@ -72,7 +115,8 @@ fault! {
     loss: Drawn<Fraction>,
     duplication: Drawn<Fraction>,
     reordering: Drawn<Fraction>,
-    /// A program's file name, or its place in the host's list, from 0. All by default.
+    /// A program's file name, or its place in the host's list, from 0. By default all, or the one
+    /// that sets the fault off.
     process: Located<String>,
     /// SIGKILL by default.
     signal: Signal,

@@ -1,6 +1,7 @@
 //! The scenario as it is written. These types are the format: the parser, the suggestions for a
 //! misspelt key and the JSON schema all come from them.
 
+mod chaos;
 mod fault;
 mod lifecycle;
 mod located;
@@ -17,7 +18,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
 
-pub use self::fault::{Fault, FaultKind};
+use self::chaos::ChaosSection;
+pub use self::chaos::{Branch, Chaos};
+pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::lifecycle::{Ready, RestartPolicy, Runs};
 use self::located::Entries;
 pub use self::located::Located;
@@ -46,6 +49,9 @@ pub struct Document {
     pub hosts: Entries<Host>,
     #[schemars(with = "Option<Vec<Fault>>")]
     pub faults: Vec<Located<Fault>>,
+    /// Delays and failures that each seed draws for itself.
+    #[schemars(with = "Option<ChaosSection>")]
+    pub chaos: Option<Chaos>,
     #[schemars(with = "Option<Vec<Check>>")]
     pub checks: Vec<Located<Check>>,
     /// Shadow's options. Those for socket buffers are obeyed, and the rest are ignored.

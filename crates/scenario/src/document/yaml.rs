@@ -7,14 +7,22 @@ use serde::de::{Error as _, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_saphyr::{Error, MessageFormatter, UserMessageFormatter};
 
-use super::{Document, Located, Process, Words, shadow};
+use super::{ChaosSection, Document, Located, Process, Words, shadow};
 use crate::error::{Mistake, Result};
 
 /// Room for hundreds of thousands of hosts, but not for aliases that expand without end.
 const MOST_EVENTS: usize = 20_000_000;
 
-const SECTIONS: &[&str] =
-    &["general", "network", "host_option_defaults", "hosts", "faults", "checks", "experimental"];
+const SECTIONS: &[&str] = &[
+    "general",
+    "network",
+    "host_option_defaults",
+    "hosts",
+    "faults",
+    "chaos",
+    "checks",
+    "experimental",
+];
 
 /// The commonest mistakes that the parser describes in its own terms, and in the user's.
 const REWORDINGS: &[(&str, &str)] = &[
@@ -67,7 +75,8 @@ impl Document {
             let probe = ready.as_mut().and_then(|ready| ready.value.run.as_mut());
             [Some(args), after.as_mut(), probe]
         });
-        of_processes.flatten().chain(optional)
+        let may_fail = self.chaos.as_mut().and_then(|chaos| chaos.may_fail.as_mut());
+        of_processes.flatten().chain(optional).chain(may_fail)
     }
 }
 
@@ -132,6 +141,7 @@ impl<'de> Visitor<'de> for Sections {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Document, A::Error> {
         let (mut general, mut network, mut host_option_defaults) = (None, None, None);
         let (mut hosts, mut faults, mut checks, mut experimental) = (None, None, None, None);
+        let mut chaos: Option<ChaosSection> = None;
         while let Some(key) = map.next_key::<String>()? {
             match key.as_str() {
                 "general" => general = map.next_value()?,
@@ -139,6 +149,7 @@ impl<'de> Visitor<'de> for Sections {
                 "host_option_defaults" => host_option_defaults = map.next_value()?,
                 "hosts" => hosts = map.next_value()?,
                 "faults" => faults = map.next_value()?,
+                "chaos" => chaos = map.next_value()?,
                 "checks" => checks = map.next_value()?,
                 "experimental" => experimental = map.next_value()?,
                 own if own.starts_with("x-") => _ = map.next_value::<IgnoredAny>()?,
@@ -151,6 +162,7 @@ impl<'de> Visitor<'de> for Sections {
             host_option_defaults,
             hosts: hosts.ok_or_else(|| A::Error::missing_field("hosts"))?,
             faults: faults.unwrap_or_default(),
+            chaos: chaos.and_then(|section| section.0),
             checks: checks.unwrap_or_default(),
             experimental: experimental.unwrap_or_default(),
         })

@@ -48,6 +48,9 @@ fn identity(fault: &Fault) -> String {
 }
 
 fn times(fault: &Located<Fault>, quiet: Time, random: &mut Random) -> Result<Vec<Time>> {
+    if fault.is_triggered() {
+        return Ok(vec![Time(0)]);
+    }
     let Some(mean_gap) = fault.every else {
         return Ok(Vec::from_iter(fault.at.map(|at| at.draw(random)).filter(|&at| at < quiet)));
     };
@@ -91,9 +94,9 @@ fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
 
     let time_left = Time(quiet.0 - at.0);
     Fault {
-        at: Some(Drawn::exactly(at)),
+        at: (!fault.is_triggered()).then_some(Drawn::exactly(at)),
         every: None,
-        between: None,
+        between: fault.between.filter(|_| fault.is_triggered()),
         pick: None,
         lasts: fault.lasts.map(|lasts| Drawn::exactly(lasts.draw(random).min(time_left))),
         latency: one(fault.latency, random),
@@ -106,6 +109,7 @@ fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
         reordering: one(fault.reordering, random),
         by: one(fault.by, random),
         rate: one(fault.rate, random),
+        delay: one(fault.delay, random),
         ..fault.clone()
     }
 }

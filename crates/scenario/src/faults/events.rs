@@ -1,52 +1,119 @@
 //! The faults that a host's own supervisor carries out.
 
-use tidelock_protocol::Span;
+use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
+use tidelock_protocol::world::strike::{self, Peers, TriggeredFault};
 use tidelock_protocol::world::{HostFault, TimedFault};
+use tidelock_protocol::{HostId, Instant, Span};
 
-use super::matching;
+use super::{matching, quiet_start, triggers};
 use crate::document::units::{Quantity, Time};
-use crate::document::{Document, Fault, FaultKind, Located, Process, Signal};
+use crate::document::{Direction, Document, Fault, FaultKind, Located, Process, Signal};
 use crate::error::Result;
 use crate::hosts::Hosts;
+use crate::lifecycle::pattern;
 
 /// How long a program may take to shut down when it is asked to. Kubernetes gives it as long.
 const GRACE_TO_SHUT_DOWN: Span = Span::from_secs(30);
 /// Any other signal may only ask it to reload, so an exit is put down to that only if it is prompt.
 const GRACE_OTHERWISE: Span = Span::from_secs(1);
 
-/// For each host, in order of time.
+pub fn usual_grace(signal: Signal) -> Span {
+    if signal.asks_to_end() { GRACE_TO_SHUT_DOWN } else { GRACE_OTHERWISE }
+}
+
+/// One host's part of the faults.
+#[derive(Clone, Default)]
+pub struct HostEvents {
+    /// In order of time.
+    pub timed: Vec<TimedFault>,
+    pub triggered: Vec<TriggeredFault>,
+    pub watches: Vec<LineWatch>,
+}
+
+/// For each host.
 pub fn host_events(
     document: &Document,
     hosts: &Hosts,
     drawn: &[Located<Fault>],
-) -> Result<Vec<Vec<TimedFault>>> {
-    let mut events = vec![Vec::new(); hosts.all.len()];
+) -> Result<Vec<HostEvents>> {
+    let mut events = vec![HostEvents::default(); hosts.all.len()];
+    let over_by = quiet_start(document).instant();
     for fault in drawn {
         let (at, lasts) = (fault.start(), fault.lasts.map(|lasts| lasts.low.span()));
+        let (trigger, nth) = (triggers::trigger(fault)?, fault.nth.map(u64::from));
+        let until = fault.between.map_or(Instant::NEVER, |between| between.high.instant());
+        let pattern = fault.on_output.as_ref().map(pattern::for_hosts).transpose()?;
+        let peers = match &fault.peers {
+            Some(names) => peer_ranges(hosts, &hosts.select(Some(names))?),
+            None => vec![Peers::ALL],
+        };
         for host in hosts.select(fault.hosts.as_ref())? {
-            let parts = parts(fault, &hosts.all[host.index()].written(document).processes);
-            events[host.index()].extend(parts.iter().map(|&fault| TimedFault { at, lasts, fault }));
+            let processes = &hosts.all[host.index()].written(document).processes;
+            let own = &mut events[host.index()];
+            for fault in parts(fault, processes, &peers) {
+                let Some(trigger) = trigger else {
+                    own.timed.push(TimedFault { at, lasts, fault });
+                    continue;
+                };
+                own.watches.extend(pattern.clone().map(|pattern| LineWatch {
+                    reads_assertions: false,
+                    patterns: vec![pattern],
+                    meaning: Meaning::Trigger(own.triggered.len() as u32),
+                }));
+                let triggered =
+                    TriggeredFault { trigger, nth, from: at, until, over_by, lasts, fault };
+                own.triggered.push(triggered);
+            }
         }
     }
     Ok(events)
 }
 
-/// What a fault does to a host that has these processes.
-fn parts(fault: &Fault, processes: &[Process]) -> Vec<HostFault> {
-    use HostFault::{ClockJump, ClockSkew, Crash, Kill, Pause, Restart};
+/// The runs of consecutive ids in `peers`, which are in order.
+pub fn peer_ranges(hosts: &Hosts, peers: &[HostId]) -> Vec<Peers> {
+    if peers.len() == hosts.all.len() {
+        return vec![Peers::ALL];
+    }
+    let runs = peers.chunk_by(|first, second| first.0 + 1 == second.0);
+    runs.map(|run| Peers { first: run[0].0, end: run[0].0 + run.len() as u32 }).collect()
+}
 
-    let processes = matching(processes, fault.process.as_ref());
+/// What a fault does to a host that has these processes.
+fn parts(fault: &Fault, processes: &[Process], peers: &[Peers]) -> Vec<HostFault> {
+    use HostFault::*;
+
+    let processes = match fault.is_triggered() && fault.process.is_none() {
+        true => vec![HostFault::ANY_PROCESS].into_iter(),
+        false => Vec::from_iter(matching(processes, fault.process.as_ref())).into_iter(),
+    };
+    let bytes = fault.bytes.map_or(0, u32::from);
     match fault.kind {
         FaultKind::Partition | FaultKind::Link | FaultKind::DnsFailure => Vec::new(),
         FaultKind::Kill => {
             let signal = fault.signal.unwrap_or(Signal::KILL);
-            let usual = if signal.asks_to_end() { GRACE_TO_SHUT_DOWN } else { GRACE_OTHERWISE };
-            let grace = fault.grace.map_or(usual, Time::span);
+            let grace = fault.grace.map_or(usual_grace(signal), Time::span);
             processes.map(|process| Kill { process, signal: signal.0, grace }).collect()
         }
         FaultKind::Restart => processes.map(|process| Restart { process }).collect(),
         FaultKind::Pause => processes.map(|process| Pause { process }).collect(),
         FaultKind::Crash => vec![Crash],
+        FaultKind::Firewall => {
+            let direction = match fault.direction {
+                Some(Direction::In) => strike::Direction::In,
+                Some(Direction::Out) => strike::Direction::Out,
+                None => strike::Direction::Both,
+            };
+            peers.iter().map(|&peers| Firewall { peers, direction }).collect()
+        }
+        FaultKind::Hold => {
+            let outward = peers.iter().filter(|_| fault.direction != Some(Direction::In));
+            let inward = (fault.direction != Some(Direction::Out)).then_some(HoldIn);
+            outward.map(|&peers| HoldOut { peers }).chain(inward).collect()
+        }
+        FaultKind::Stall => vec![Stall],
+        FaultKind::Starve => vec![Starve],
+        FaultKind::ShortRead => vec![ShortRead { bytes }],
+        FaultKind::ShortWrite => vec![ShortWrite { bytes }],
         FaultKind::ClockJump => {
             vec![ClockJump { by_ns: fault.by.map_or(0, |by| by.low.number() as i64) }]
         }

@@ -5,6 +5,7 @@
 mod draw;
 mod events;
 mod timelines;
+mod triggers;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -12,10 +13,10 @@ use std::path::Path;
 use tidelock_protocol::{HostId, Instant};
 
 pub use self::draw::draw;
-pub use self::events::host_events;
+pub use self::events::{HostEvents, host_events, peer_ranges, usual_grace};
 pub use self::timelines::Timelines;
 use crate::document::units::Time;
-use crate::document::{Document, Fault, FaultKind, Located, Process};
+use crate::document::{Direction, Document, Fault, FaultKind, Located, Process};
 use crate::error::{Mistake, Result};
 use crate::hosts::Hosts;
 
@@ -38,13 +39,25 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         FaultKind::Restart => (&["process"], &[]),
         FaultKind::ClockJump => (&["for", "by"], &["by"]),
         FaultKind::ClockSkew => (&["for", "rate"], &["rate"]),
+        FaultKind::Firewall => (&["for", "peers", "direction"], &[]),
+        FaultKind::Hold => (&["for", "peers", "direction"], &["for"]),
+        FaultKind::Stall | FaultKind::Starve => (&["for"], &["for"]),
+        FaultKind::ShortRead | FaultKind::ShortWrite => (&["bytes"], &["bytes"]),
     }
 }
 
 pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
     document.faults.iter().try_for_each(|fault| {
         check_keys(fault)?;
+        triggers::check(fault)?;
         check_times(document, fault)?;
+        if fault.kind == FaultKind::Hold
+            && fault.peers.is_some()
+            && fault.direction != Some(Direction::Out)
+        {
+            let help = "add `direction: out`, or remove `peers`";
+            return Err(fault.mistake("only what a host sends can be held up for some peers", help));
+        }
         if fault.latency.is_some_and(|latency| latency.low.0 == 0) && document.network.is_none() {
             return Err(fault.mistake("a latency can't be zero", "use at least `1us`"));
         }
@@ -68,7 +81,9 @@ fn check_keys(fault: &Located<Fault>) -> Result<()> {
     let (allowed, needed) = own_keys(fault.kind);
     let keys = fault.keys();
     let mut keys = keys.iter().map(String::as_str);
-    let is_stray = |key: &&str| !COMMON_KEYS.contains(key) && !allowed.contains(key);
+    let is_stray = |key: &&str| {
+        [&COMMON_KEYS, &triggers::KEYS, allowed].iter().all(|keys| !keys.contains(key))
+    };
     if let Some(stray) = keys.clone().find(is_stray) {
         let help = format!("remove it: this kind takes {}", allowed.join(", "));
         return Err(fault.mistake(format!("`{stray}` doesn't go with this kind of fault"), help));
@@ -88,13 +103,15 @@ fn check_times(document: &Document, fault: &Located<Fault>) -> Result<()> {
         (None, Some(Time(0)), _) => {
             return Err(fault.mistake("`every` can't be zero", "give the mean gap"));
         }
-        (None, Some(_), Some(between)) if between.low == between.high => {
+        (None, _, Some(between)) if between.low == between.high => {
             let help = "write a range, such as `10s..60s`";
             return Err(fault.mistake("`between` needs two times", help));
         }
         (None, Some(_), between) => between.is_some_and(|between| between.low >= quiet),
+        (None, None, between) if fault.is_triggered() => between.is_some_and(|it| it.low >= quiet),
         _ => {
-            let help = "give it either `at`, or `every` with an optional `between`";
+            let help =
+                "give it either `at`, or `every` with an optional `between`, or a call or a line";
             return Err(fault.mistake("it isn't clear when this fault happens", help));
         }
     };
@@ -175,9 +192,9 @@ pub fn file_name(process: &Process) -> &str {
 }
 
 impl Fault {
-    /// When a drawn fault begins.
+    /// When a drawn fault begins, or the earliest time at which a triggered one may.
     pub fn start(&self) -> Instant {
-        self.at.map_or(Instant::ZERO, |at| at.low.instant())
+        self.at.or(self.between).map_or(Instant::ZERO, |at| at.low.instant())
     }
 
     /// When a drawn fault is undone, if it is.

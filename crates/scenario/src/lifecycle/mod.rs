@@ -2,7 +2,7 @@
 //! to each seed's plans.
 
 mod order;
-mod pattern;
+pub mod pattern;
 
 use std::collections::HashMap;
 
@@ -47,15 +47,7 @@ impl Lifecycles {
         let offences = document.checks.iter().filter_map(|check| check.must_not_print.as_ref());
         let mut patterns = HashMap::new();
         for text in signs.chain(offences.filter(|_| stops_early)) {
-            let pattern = pattern::compile(text).map_err(|cause| {
-                let help =
-                    "put `\\` before a plain ( [ or {; keep classes to ASCII, and repeats short";
-                text.mistake(
-                    format!("hosts can't watch for this regular expression: {cause}"),
-                    help,
-                )
-            })?;
-            patterns.insert(text.value.clone(), pattern);
+            patterns.insert(text.value.clone(), pattern::for_hosts(text)?);
         }
         let uses_sdk = |process: &Process| {
             process.ready.as_ref().is_some_and(|it| it.setup_complete.is_some())

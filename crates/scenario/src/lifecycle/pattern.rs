@@ -7,8 +7,19 @@ use regex_automata::nfa::thompson;
 use regex_automata::util::{start, syntax};
 use tidelock_protocol::world::lifecycle::LinePattern;
 
+use crate::document::Located;
+use crate::error::Result;
+
 /// Every host that watches for the pattern holds a copy. This also keeps states within 16 bits.
 const MAX_BYTES: usize = 256 << 10;
+
+/// [`compile`] for a pattern that the scenario gives.
+pub fn for_hosts(text: &Located<String>) -> Result<LinePattern> {
+    compile(text).map_err(|cause| {
+        let help = "put `\\` before a plain ( [ or {; keep classes to ASCII, and repeats short";
+        text.mistake(format!("hosts can't watch for this regular expression: {cause}"), help)
+    })
+}
 
 /// Classes such as `\w` are those of ASCII, or the tables would be hundreds of times as large.
 pub fn compile(text: &str) -> Result<LinePattern, String> {

@@ -6,6 +6,7 @@
 
 mod simplify;
 mod stand_ins;
+mod strikes;
 mod write;
 
 use std::ops::RangeInclusive;
@@ -13,12 +14,13 @@ use std::ops::RangeInclusive;
 use serde_json::{Map, Value, json};
 use tidelock_protocol::{HostId, Instant, Span};
 
-use crate::document::units::Time;
-use crate::document::{Fault, FaultKind, Located, Words};
+pub use self::strikes::Struck;
+use crate::document::units::{Drawn, Time};
+use crate::document::{Chaos, Fault, FaultKind, Located, Words};
 use crate::hosts::Host;
 use crate::lifecycle::split_reference;
 use crate::resolve::fill_in;
-use crate::{Error, Scenario, faults};
+use crate::{Error, Scenario, chaos, faults};
 
 #[derive(Clone)]
 pub struct Variant<'a> {
@@ -30,13 +32,24 @@ pub struct Variant<'a> {
     pub hosts: Vec<HostId>,
     /// As drawn. Those that come too late, or whose hosts are all left out, are not written.
     pub faults: Vec<DrawnFault>,
+    /// Until it is [written out](Self::with_strikes) as faults.
+    chaos: Option<Chaos>,
 }
 
 #[derive(Clone)]
 pub struct DrawnFault {
     pub fault: Fault,
+    /// For a strike that a call or a line set off, when that was.
+    begins: Instant,
     /// When the scenario lets it begin. A correct program need not survive it at another time.
     window: RangeInclusive<Instant>,
+}
+
+impl DrawnFault {
+    /// When it begins, as far as that is known before the run.
+    pub fn start(&self) -> Instant {
+        if self.fault.is_triggered() { self.begins } else { self.fault.start() }
+    }
 }
 
 impl<'a> Variant<'a> {
@@ -50,6 +63,7 @@ impl<'a> Variant<'a> {
             let window = written.map(|written| faults::window(document, written));
             DrawnFault {
                 window: window.unwrap_or(drawn.start()..=drawn.start()),
+                begins: drawn.start(),
                 fault: drawn.value,
             }
         };
@@ -60,7 +74,20 @@ impl<'a> Variant<'a> {
             quiet_period: document.general.quiet_period.span(),
             hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
             faults: drawn.into_iter().map(with_window).collect(),
+            // The default would move with the stop time.
+            chaos: document.chaos.clone().map(|chaos| {
+                let between = chaos::between(document, &chaos);
+                let [low, high] = [between.start, between.end].map(|it| Time(it.as_nanos()));
+                let between = Some(Located { value: Drawn { low, high }, bytes: 0..0 });
+                Chaos { between, ..chaos }
+            }),
         })
+    }
+
+    /// With no faults and no chaos.
+    pub fn calm(&self) -> Self {
+        let hosts = self.hosts.clone();
+        Self { hosts, faults: Vec::new(), chaos: None, quiet_period: Span::ZERO, ..*self }
     }
 
     pub fn scenario(&self) -> &'a Scenario {
@@ -75,9 +102,9 @@ impl<'a> Variant<'a> {
 
     /// The earliest stop time that leaves the whole quiet period after the faults.
     pub fn end_of_quiet_period(&self) -> Instant {
-        let written = self.faults.iter().map(|it| &it.fault).filter(|it| self.fault(it).is_some());
-        let ends =
-            written.map(|it| it.end().unwrap_or(it.start()).max(it.start() + Span::from_nanos(1)));
+        let written = self.faults.iter().filter(|it| self.fault(&it.fault).is_some());
+        let lasts = |it: &DrawnFault| it.fault.lasts.map_or(Span::ZERO, |lasts| lasts.low.span());
+        let ends = written.map(|it| it.start() + lasts(it).max(Span::from_nanos(1)));
         ends.max().unwrap_or(Instant::ZERO) + self.quiet_period
     }
 
@@ -114,6 +141,11 @@ impl<'a> Variant<'a> {
             "host_option_defaults": document.host_option_defaults,
             "hosts": self.host_entries(),
             "faults": Vec::from_iter(faults),
+            "chaos": self.chaos.as_ref().map(|chaos| {
+                let whole = json!(chaos);
+                let without = || json!(Chaos { may_fail: None, ..chaos.clone() });
+                self.with_hosts(whole, "may_fail", chaos.may_fail.as_ref()).unwrap_or_else(without)
+            }),
             "checks": Vec::from_iter(checks),
         }))
     }

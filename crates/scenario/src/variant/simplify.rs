@@ -24,7 +24,7 @@ const LINK_CHANGES: [fn(&mut Fault) -> bool; 8] = [
 impl Variant<'_> {
     /// Each differs in one way, and only in the fault at `place`. The boldest come first.
     pub fn with_simpler_fault(&self, place: usize) -> Vec<Self> {
-        let DrawnFault { fault, window } = &self.faults[place];
+        let DrawnFault { fault, window, .. } = &self.faults[place];
         let simpler = [self.with_fewer_hosts(fault), with_fewer_changes(fault), retimed(fault)];
         let variant = |fault| {
             let mut variant = self.clone();
@@ -48,7 +48,8 @@ impl Variant<'_> {
     /// `by` is at most [`Self::room_before_faults`].
     pub fn with_faults_earlier(&self, by: Span) -> Self {
         let mut variant = self.clone();
-        for DrawnFault { fault, .. } in &mut variant.faults {
+        for DrawnFault { fault, .. } in variant.faults.iter_mut().filter(|it| it.fault.at.is_some())
+        {
             fault.at = exactly(fault.start().as_nanos() - by.as_nanos());
         }
         variant
@@ -88,7 +89,7 @@ fn retimed(fault: &Fault) -> Vec<Fault> {
         retimed.extend(shorter.into_iter().map(|ns| Fault { lasts: exactly(ns), ..fault.clone() }));
     }
     let at_ns = fault.start().as_nanos();
-    if whole(at_ns) != at_ns {
+    if whole(at_ns) != at_ns && fault.at.is_some() {
         let rounded = [whole(at_ns), whole(at_ns) + SECOND_NS];
         retimed.extend(rounded.map(|ns| Fault { at: exactly(ns), ..fault.clone() }));
     }

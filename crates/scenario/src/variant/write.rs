@@ -6,7 +6,8 @@ use serde_json::{Map, Value};
 /// These come first and in this order. The others follow by the alphabet.
 #[rustfmt::skip]
 const KEY_ORDER: &[&str] = &[
-    "general", "network", "host_option_defaults", "do", "at", "for", "name", "hosts", "faults",
+    "general", "network", "host_option_defaults", "do", "at", "before_call", "woken_in",
+    "after_call", "on_output", "nth", "delay", "for", "name", "hosts", "faults", "chaos",
     "stop_time", "seed", "count", "ip_addr", "type", "path", "args", "must_print",
 ];
 

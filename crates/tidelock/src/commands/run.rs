@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Attempt, source_of};
-use tidelock_scenario::{Scenario, checker_commands};
+use tidelock_scenario::{Branch, Course, Scenario, checker_commands};
 use tidelock_trace::Durability;
 
 use crate::attempt::{self, Computing};
@@ -24,13 +24,21 @@ pub struct Run {
     /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
     #[arg(long, value_name = "RUN")]
     out: Option<PathBuf>,
+    /// Have chaos, as if the scenario said `chaos: true`
+    #[arg(long)]
+    chaos: bool,
+    /// Run as without this until TIME, and then draw chaos from SEED, or have none with `calm`.
+    /// It can be given several times
+    #[arg(long = "branch", value_name = "TIME:SEED")]
+    branches: Vec<Branch>,
     #[command(flatten)]
     computing: Computing,
 }
 
 impl Run {
     pub fn execute(self) -> Result<Exit> {
-        let scenario = Scenario::load(&self.scenario)?;
+        let course = Course { chaos: self.chaos, branches: self.branches };
+        let scenario = Scenario::load(&self.scenario)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         let seed = self.seed.unwrap_or(scenario.seed());
         let stem = self.scenario.file_stem().unwrap_or_default().display();

@@ -6,7 +6,7 @@ use std::process::Command;
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use tidelock_inputs::{Fact, Listing, Source};
-use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of};
+use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of, strikes_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::{Launcher, Search};
 use tidelock_trace::{Durability, Manifest, Run};
@@ -23,6 +23,8 @@ use crate::provenance;
 pub const CHILD_COMMAND: &str = "run-for-shrink";
 /// With fewer faults a program takes other paths, and may load more of what is installed here.
 const SYSTEM_FOLDERS: [&str; 5] = ["/usr", "/lib", "/lib64", "/bin", "/sbin"];
+/// Chaos is written out as faults if it made no more strikes than this. Otherwise it stays chaos.
+const MAX_STRIKES: usize = 20_000;
 const LISTED_HOSTS: usize = 20;
 /// By default, the runs that are going at once have at most this many hosts between them.
 const MOST_HOSTS: usize = 8000;
@@ -80,7 +82,13 @@ impl Shrink {
             recipe.seed,
             provenance::source(&self.run, manifest, &recipe)?,
         )?;
-        let whole = Variant::whole(&recipe.scenario, recipe.seed)?;
+        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?;
+        if recipe.scenario.has_chaos() {
+            let strikes = strikes_of(&original)?;
+            if strikes.len() <= MAX_STRIKES {
+                whole = whole.with_strikes(strikes);
+            }
+        }
         let found = self.search(&whole, &original, &recipe, &signature)?;
 
         let text = found.best.text();

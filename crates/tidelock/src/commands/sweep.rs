@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use tidelock_scenario::Scenario;
+use tidelock_scenario::{Course, Scenario};
 use tidelock_sweep::{
     ChildProcess, History, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner, Scrutiny,
     Seeds, Setup, State, Store, Submitter, Worker,
@@ -39,6 +39,9 @@ pub struct Sweep {
     working: Working,
     #[command(flatten)]
     checkers: Checkers,
+    /// Have chaos, as if the scenario said `chaos: true`
+    #[arg(long, requires = "scenario")]
+    chaos: bool,
     /// Stop as soon as a seed fails
     #[arg(long)]
     stop_at_first_failure: bool,
@@ -96,7 +99,8 @@ impl Sweep {
     }
 
     fn propose(&self, path: &Path) -> Result<Proposal> {
-        let scenario = Scenario::load(path)?;
+        let course = Course { chaos: self.chaos, ..Course::default() };
+        let scenario = Scenario::load(path)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
         let first = self.seeds.as_ref().and_then(|seeds| seeds.0.first().copied());
         Ok(Proposal::new(scenario, first.unwrap_or_default(), self.payloads)?)

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use tidelock_consistency::{write_edn, write_json};
 use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
+use tidelock_runner::{Recipe, strikes_of};
+use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
 
@@ -68,6 +70,11 @@ enum View {
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
+    },
+    /// Print the run's scenario with all that chaos did written out as faults. It gives the same run
+    Scenario {
+        /// A run's folder
+        run: PathBuf,
     },
     /// Export the operations that clients printed, as EDN for Jepsen's checkers
     History {
@@ -146,6 +153,16 @@ impl Trace {
             View::Faults { part, json } => {
                 let (run, filter) = part.open()?;
                 write_to(None, |out| show::faults(&run, &filter, style(json), out))
+            }
+            View::Scenario { run } => {
+                let run = Run::open(&run)?;
+                crate::original::require_recorded(run.manifest(), None)?;
+                let recipe = Recipe::of(&run)?;
+                let mut variant = Variant::whole(&recipe.scenario, recipe.seed)?;
+                if recipe.scenario.has_chaos() {
+                    variant = variant.with_strikes(strikes_of(&run)?);
+                }
+                write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?))
             }
             View::History { run, hosts, json } => {
                 let (run, filter) = Part { run, hosts, from: None, to: None }.open()?;

@@ -9,7 +9,7 @@ use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{Chance, Conditions};
 use tidelock_protocol::{HostId, Instant};
 
-use super::{Style, write_json_line};
+use super::{Described, Style, write_json_line};
 use crate::{Filter, Result, Run};
 
 #[derive(Serialize)]
@@ -23,6 +23,10 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
     let struck = run.merged(filter, |host, entry| match entry.record {
         Record::Event(Event::Fault { text }) => {
             Some((entry.at, host, text.escape_debug().to_string()))
+        }
+        Record::Event(Event::Struck { strike, thread }) => {
+            let described = Described { run, strike, thread };
+            described.is_news().then(|| (entry.at, host, described.to_string()))
         }
         _ => None,
     })?;

@@ -88,6 +88,9 @@ impl Line<'_> {
                 write!(f, "[{process}] {}: \"{quoted}\" {}", stream.name(), Extent(bytes))
             }
             Event::Fault { text } => write!(f, "*** fault: {} ***", text.escape_debug()),
+            Event::Struck { strike, thread } => {
+                write!(f, "*** fault: {} ***", super::Described { run: self.run, strike, thread })
+            }
             Event::Supervised { planned, process, action } => {
                 write!(f, "[{process}] +++ supervisor of process {planned}: it {action} +++")
             }

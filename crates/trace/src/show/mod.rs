@@ -7,6 +7,7 @@ mod output;
 mod packets;
 mod pcap;
 mod perfetto;
+mod strike;
 mod syscalls;
 
 use std::io::Write;
@@ -20,6 +21,7 @@ pub use self::output::output;
 pub use self::packets::packets;
 pub use self::pcap::pcap;
 pub use self::perfetto::perfetto;
+pub use self::strike::Described;
 pub use self::syscalls::syscalls;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -99,7 +99,10 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Stopped { process, .. },
         ) => shows_events && filter.has_process(process),
         Record::Event(
-            Event::Fault { .. } | Event::NoticeSent { .. } | Event::NoticeReceived { .. },
+            Event::Fault { .. }
+            | Event::Struck { .. }
+            | Event::NoticeSent { .. }
+            | Event::NoticeReceived { .. },
         ) => shows_events,
         // These name only a thread, and a process's first thread has the process's number.
         Record::ClockReads { thread, .. } => shows_events && filter.has_process(thread),

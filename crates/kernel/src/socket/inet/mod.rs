@@ -171,7 +171,7 @@ impl Endpoint for Inet {
             stream::open_fast(kernel, socket, message)?;
         }
         match self.is_stream() {
-            true => stream::send(kernel, self.id, message),
+            true => stream::send(kernel, self.id, socket, message),
             false => datagram::send(kernel, self, socket, message),
         }
     }

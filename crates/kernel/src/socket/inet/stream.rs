@@ -3,15 +3,21 @@
 
 use linux_raw_sys::net::{SOCK_STREAM, SOL_TCP, TCP_CM_INQ, TCP_INQ};
 use tidelock_net::{self as net, Fault, SendFlags, SocketId, State};
+use tidelock_protocol::packet::MTU;
 
 use super::ancillary;
 use crate::prelude::*;
-use crate::signal;
 use crate::socket::options::timestamps;
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket, control};
 use crate::time::Deadline;
+use crate::{chaos, signal};
 
-pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result<usize> {
+pub fn send(
+    kernel: &mut Kernel,
+    id: SocketId,
+    socket: &Socket,
+    message: &mut Outgoing,
+) -> Result<usize> {
     kernel.network.stack.prefetch_socket(id);
     kernel.network.prefetch_way_out(id);
     for control in control::parse(message.control) {
@@ -21,7 +27,9 @@ pub fn send(kernel: &mut Kernel, id: SocketId, message: &mut Outgoing) -> Result
         more: message.flags.contains(MessageFlags::MORE),
         urgent: message.flags.contains(MessageFlags::OUT_OF_BAND),
     };
-    let length = message.buffer.remaining();
+    let cut = kernel.chaos.is_some().then(|| cut_write(kernel, id, socket, message)).flatten();
+    let length = cut.unwrap_or(message.buffer.remaining());
+    message.is_complete = cut.is_some();
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
     Ok(kernel.network.stack.send(kernel.now, id, length, flags, fill)?)
 }
@@ -62,7 +70,8 @@ pub fn receive(
     if message.control.room > 0 && timestamps::are_wanted(&socket.settings.borrow()) {
         return Err(Error::unsupported("recvmsg:SOCK_STREAM+SO_TIMESTAMP", Errno::EINVAL));
     }
-    let capacity = message.buffer.remaining();
+    let cut = kernel.chaos.is_some().then(|| cut_read(kernel, id, socket, message)).flatten();
+    let capacity = cut.unwrap_or(message.buffer.remaining());
     let peek = message.is_peek().then(|| message.buffer.done());
     let discards = message.flags.contains(MessageFlags::TRUNCATED);
     let drain = |piece: &[u8]| {
@@ -78,6 +87,46 @@ pub fn receive(
         tell_what_is_left(kernel, id, message);
     }
     Ok(received)
+}
+
+/// Linux cuts a write short when it has no room for a new segment, unless the call may wait for that.
+/// Room comes back as an event, which a program with edge-triggered `epoll` waits for.
+fn cut_write(
+    kernel: &mut Kernel,
+    id: SocketId,
+    socket: &Socket,
+    message: &Outgoing,
+) -> Option<usize> {
+    if !message.flags.contains(MessageFlags::DONT_WAIT)
+        || message.flags.contains(MessageFlags::OUT_OF_BAND)
+    {
+        return None;
+    }
+    // The last segment may have room for any number of bytes, as long as it has not been sent.
+    let least = if kernel.network.stack.queues(id).unsent > 0 { 1 } else { MTU };
+    let bytes = chaos::cut_write(kernel, least..message.buffer.remaining())?;
+    kernel.notify(socket.channel, Events::WRITABLE);
+    Some(bytes)
+}
+
+/// A read is short if the rest has not arrived yet, so the rest is announced as newly arrived. That
+/// can't be if the program knows better: it has measured the queue, or could have seen the FIN.
+fn cut_read(
+    kernel: &mut Kernel,
+    id: SocketId,
+    socket: &Socket,
+    message: &Incoming,
+) -> Option<usize> {
+    let measures = message.is_peek() || socket.settings.borrow().is_on(SOL_TCP, TCP_INQ);
+    socket.is_measured.update(|was| was || measures);
+    let stack = &mut kernel.network.stack;
+    if socket.is_measured.get() || stack.readiness(id).contains(net::Events::READ_HANG_UP) {
+        return None;
+    }
+    let available = stack.queues(id).readable.min(message.buffer.remaining());
+    let bytes = chaos::cut_read(kernel, available)?;
+    kernel.notify(socket.channel, Events::READABLE);
+    Some(bytes)
 }
 
 /// The end of the stream counts as a byte, so that the reader comes back for it.

@@ -1,0 +1,90 @@
+//! Follows each thread from call site to call site.
+//!
+//! Clock reads are no part of a site. Whether one gets as far as the scheduler depends on the
+//! horizon, which nothing that a host does may depend on.
+
+use syscalls::Sysno;
+use tidelock_protocol::world::strike::{Calls, Cue, Phase, Site};
+
+use super::rarity::Role;
+use super::{Chaos, rules, short, triggers};
+use crate::prelude::*;
+use crate::schedule::{self, Call};
+use crate::syscall;
+
+#[derive(Default)]
+pub struct ThreadState {
+    history: Calls,
+    has_passed_a_site: bool,
+    /// The site has been counted, and the attempt at the call put off.
+    is_put_off: bool,
+    /// A strike is due now, which only the supervisor can carry out.
+    pub(super) awaits_supervisor: bool,
+    pub(super) short: short::Attempt,
+}
+
+/// The calling thread is about to attempt its call. Returns true if that must wait.
+pub fn before_attempt(kernel: &mut Kernel) -> bool {
+    let call = *kernel.call();
+    let Some(number) = counted(&call) else { return false };
+    let thread = &mut kernel.context().chaos;
+    if !core::mem::take(&mut thread.is_put_off) {
+        (thread.short, thread.awaits_supervisor) = Default::default();
+        if call.has_waited() {
+            pass(kernel, Phase::Woken, number);
+        } else {
+            thread.history = thread.history.then(number as u16);
+            kernel.stall_if_waiting_in_vain();
+            pass(kernel, Phase::Before, number);
+        }
+    }
+    let must_wait = core::mem::take(&mut kernel.context().chaos.awaits_supervisor)
+        || kernel.context().is_stalled()
+        || kernel.give_way_if_starved();
+    kernel.context().chaos.is_put_off = must_wait;
+    if !must_wait && !call.has_waited() {
+        kernel.call().started = kernel.now;
+    }
+    must_wait
+}
+
+/// The calling thread's attempt is over.
+pub fn after_call(kernel: &mut Kernel, call: &Call) {
+    let Some(number) = counted(call) else { return };
+    // A thread that has ended, or that has become another program, has no history.
+    let has_returned = kernel.scheduler.get(kernel.tid()).is_some_and(|context| {
+        context.is_between_calls() && context.chaos.history != Calls::default()
+    });
+    if has_returned {
+        kernel.note_result(number);
+        if Role::of(number).is_storage() || Chaos::of(kernel).triggers.watches_returns {
+            pass(kernel, Phase::After, number);
+        }
+    }
+}
+
+fn counted(call: &Call) -> Option<Sysno> {
+    syscall::find(call.number).map(|it| it.number).filter(|&it| !schedule::is_clock_read(it))
+}
+
+fn pass(kernel: &mut Kernel, phase: Phase, number: Sysno) {
+    let calls = kernel.context().chaos.history;
+    let shorter = if Chaos::of(kernel).triggers.has_short_sites { Calls::MAX_LENGTH } else { 0 };
+    for length in 1..shorter.min(calls.length() + 1) {
+        let site = Site { calls: calls.last(length), phase };
+        let pass = Chaos::of(kernel).sites.count(site, None).pass;
+        triggers::on_pass(kernel, site, pass);
+    }
+    if calls.length() == Calls::MAX_LENGTH {
+        let (site, role) = (Site { calls, phase }, Role::of(number));
+        let is_weighed = kernel.now >= kernel.plan.chaos.since;
+        let passes = Chaos::of(kernel).sites.count(site, is_weighed.then_some(role));
+        let cue = Cue::Call { site, pass: passes.pass };
+        let thread = &mut kernel.context().chaos;
+        let is_first_site = !core::mem::replace(&mut thread.has_passed_a_site, true);
+        thread.short.cue = Some(cue);
+        let is_start = is_first_site && kernel.tid().0 == kernel.pid().0;
+        triggers::on_pass(kernel, site, passes.pass);
+        rules::on_pass(kernel, &rules::Pass { site, cue, role, is_start, passes: passes.weighed });
+    }
+}

@@ -1,0 +1,80 @@
+//! Faults that are set off by what a host's programs do, and chaos, which draws such faults.
+//!
+//! The rest of the kernel reports calls ([`calls`]), TCP transfers ([`short`]) and output ([`lines`]).
+//! Two parties may answer with a [`Strike`]: the scenario's own list ([`triggers`]) and chaos's
+//! [`rules`]. Both go through [`strike`], and choosing has no effect on the host, so nothing shows
+//! which of the two chose. That is why a chaotic run can be written down as a list of faults.
+//!
+//! A host with neither has no [`Chaos`], and pays one comparison for each report.
+
+mod calls;
+mod lines;
+mod rarity;
+mod rules;
+mod short;
+mod triggers;
+
+use tidelock_protocol::record::Event;
+use tidelock_protocol::world::strike::Strike;
+use tidelock_protocol::world::{HostFault, HostPlan};
+
+pub use self::calls::{ThreadState, after_call, before_attempt};
+pub use self::lines::on_output;
+pub use self::rules::{next_event, strike_on_time};
+pub use self::short::{cut_read, cut_write};
+pub use self::triggers::on_matching_line;
+use crate::prelude::*;
+use crate::supervisor;
+
+/// It stands outside the simulated machine, and outlasts power cuts.
+pub struct Chaos {
+    sites: rarity::Sites,
+    rules: rules::Rules,
+    triggers: triggers::Triggers,
+    lines: lines::Lines,
+}
+
+impl Chaos {
+    pub fn if_planned(plan: &HostPlan) -> Option<Box<Self>> {
+        (!plan.chaos.rules.is_empty() || !plan.triggered.is_empty()).then(|| {
+            Box::new(Self {
+                sites: rarity::Sites::default(),
+                rules: rules::Rules::default(),
+                triggers: triggers::Triggers::new(&plan.triggered),
+                lines: lines::Lines::default(),
+            })
+        })
+    }
+
+    fn of(kernel: &mut Kernel) -> &mut Self {
+        kernel.chaos.as_mut().expect("only a host with chaos gets this far")
+    }
+}
+
+/// Carries out a strike that the calling thread has set off, and that begins at `at`.
+fn strike(kernel: &mut Kernel, at: Instant, strike: Strike) {
+    let (tid, origin) = (kernel.tid(), kernel.process().origin);
+    let strike = Strike { fault: strike.fault.aimed_at(origin), ..strike };
+    let until = strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts);
+    match strike.fault {
+        HostFault::Stall => {
+            record(kernel, strike);
+            kernel.stall(tid, until);
+        }
+        HostFault::Starve => {
+            record(kernel, strike);
+            kernel.starve(until);
+        }
+        HostFault::ShortRead { .. } | HostFault::ShortWrite { .. } => {
+            short::prepare(kernel, strike)
+        }
+        _ => {
+            kernel.context().chaos.awaits_supervisor |= at == kernel.now;
+            supervisor::strike_at(kernel, at, strike);
+        }
+    }
+}
+
+fn record(kernel: &mut Kernel, strike: Strike) {
+    kernel.record_event(Event::Struck { strike, thread: Some(kernel.tid().0) });
+}

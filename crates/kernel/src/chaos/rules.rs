@@ -1,0 +1,263 @@
+//! Draws strikes by the plan's [`Rule`]s.
+//!
+//! A rule is to strike once in each `gap`, and to share its strikes equally among N sites. A site
+//! that has been passed P times in a time T stands for T / (P × N) of the host's time at each pass,
+//! and that *credit*, as a share of the gap, is the chance of a strike there.
+
+use core::ops::Range;
+
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::chaos::{Aim, Harm, Rule};
+use tidelock_protocol::world::strike::{Cue, Peers, Phase, Site, Strike};
+
+use super::Chaos;
+use super::rarity::{Role, Sites, spread};
+use crate::prelude::*;
+use crate::supervisor;
+
+/// A strike comes this soon after the line that sets it off.
+const DELAY_AFTER_LINE: Range<Span> = Span::from_micros(200)..Span::from_millis(500);
+/// For this long after a restart, a process is taken to be recovering.
+const RECOVERY: Span = Span::from_secs(1);
+
+#[derive(Default)]
+pub struct Rules {
+    /// How many of the plan's rules have begun.
+    begun: usize,
+    active: Vec<Active>,
+    limits: Limits,
+}
+
+struct Active {
+    rule: Rule,
+    random: Random,
+    /// When it next strikes if it aims at times, and otherwise the earliest time at which it may.
+    next: Instant,
+    transfers: u32,
+}
+
+/// What keeps the strikes of all rules together within the scenario's bounds.
+#[derive(Default)]
+struct Limits {
+    /// The latest row of delays. A row is over after a rest that is as long as it was.
+    row: Range<Instant>,
+    failed_until: Instant,
+}
+
+/// A thread at a call site.
+pub struct Pass {
+    pub site: Site,
+    pub cue: Cue,
+    pub role: Role,
+    pub is_start: bool,
+    pub passes: u32,
+}
+
+impl Limits {
+    /// How much of a strike over `wanted` is allowed.
+    fn admit(&mut self, harm: Harm, wanted: Range<Instant>, longest_delay: Span) -> Option<Span> {
+        let Range { start, mut end } = wanted;
+        match harm {
+            _ if end <= start => return None,
+            Harm::Nuisance => {}
+            Harm::Delay => {
+                if start >= self.row.end + (self.row.end - self.row.start) {
+                    self.row = start..start;
+                }
+                end = start + in_microseconds(end.min(self.row.start + longest_delay) - start);
+                if end > start {
+                    self.row.end = self.row.end.max(end);
+                }
+            }
+            Harm::Failure if start < self.failed_until => return None,
+            Harm::Failure => self.failed_until = end,
+        }
+        Some(end - start).filter(|&length| length > Span::ZERO)
+    }
+}
+
+impl Active {
+    fn new(rule: &Rule) -> Self {
+        let random = Random::new(rule.seed, "", "rule");
+        let mut active = Self { rule: rule.clone(), random, next: rule.from, transfers: 0 };
+        if rule.aim == Aim::Time {
+            active.wait_from(rule.from);
+        }
+        active
+    }
+
+    fn is_timed(&self) -> bool {
+        matches!(self.rule.aim, Aim::Time | Aim::Once)
+    }
+
+    fn wait_from(&mut self, time: Instant) {
+        let wait = Span::from_micros(1 + self.random.below(2 * self.rule.gap.as_micros()));
+        self.next = if self.rule.aim == Aim::Time { time + wait } else { Instant::NEVER };
+    }
+
+    fn draw_span(&mut self, range: Range<Span>) -> Span {
+        Span::from_micros(self.random.log_uniform(range.start.as_micros(), range.end.as_micros()))
+    }
+
+    /// Whether to strike at something that has had `1 / share` of the time that has `elapsed`.
+    fn chooses(&mut self, elapsed: Span, share: u64) -> bool {
+        let draw = self.random.below(self.rule.gap.as_nanos());
+        u128::from(draw) * u128::from(share) <= u128::from(elapsed.as_nanos())
+            && self.rule.max_chance.happens(&mut self.random)
+    }
+}
+
+impl Pass {
+    /// Among how many sites a rule with this aim shares its strikes, if this site is one of them.
+    fn rivals(&self, aim: Aim, sites: &Sites) -> Option<u32> {
+        let is_ahead = self.site.phase != Phase::After;
+        let is_picked = |salt: u32| spread(self.site.key() ^ salt) >> 62 == 0;
+        match aim {
+            Aim::Sites if is_ahead => Some(sites.all),
+            Aim::SomeSites { salt } if is_ahead && is_picked(salt) => Some(sites.all.div_ceil(4)),
+            Aim::Syncs if self.role == Role::Sync => Some(sites.syncs),
+            Aim::Storage if self.role.is_storage() => Some(sites.storage),
+            Aim::Recovery if self.role.is_storage() || (self.role == Role::Write && is_ahead) => {
+                Some(0)
+            }
+            Aim::Starts if self.is_start => Some(0),
+            _ => None,
+        }
+    }
+}
+
+/// When [`strike_on_time`] next has something to do.
+pub fn next_event(kernel: &Kernel) -> Instant {
+    let Some(Chaos { rules, .. }) = kernel.chaos.as_deref() else { return Instant::NEVER };
+    let timed = rules.active.iter().filter(|it| it.is_timed() && it.next < it.rule.until);
+    let next_rule = kernel.plan.chaos.rules.get(rules.begun);
+    timed.map(|it| it.next).fold(next_rule.map_or(Instant::NEVER, |rule| rule.from), Instant::min)
+}
+
+/// Begins and ends rules, and hands the supervisor the strikes that are due now.
+pub fn strike_on_time(kernel: &mut Kernel) {
+    let (now, Some(Chaos { rules, .. })) = (kernel.now, kernel.chaos.as_deref_mut()) else {
+        return;
+    };
+    rules.active.retain(|active| now < active.rule.until);
+    while let Some(rule) = kernel.plan.chaos.rules.get(rules.begun).filter(|it| it.from <= now) {
+        rules.active.push(Active::new(rule));
+        rules.begun += 1;
+    }
+    for place in 0..rules.active.len() {
+        if !(active(kernel, place).is_timed() && active(kernel, place).next <= now) {
+            continue;
+        }
+        let processes = supervisor::active_places(kernel);
+        let choice = active(kernel, place).random.below(processes.len() as u64);
+        let mut end = now;
+        if let Some(&process) = processes.get(choice as usize).filter(|_| has_begun(kernel)) {
+            for strike in draw(kernel, place, Cue::Time, now) {
+                end = now + strike.lasts.unwrap_or_default();
+                let fault = strike.fault.aimed_at(process);
+                supervisor::enqueue(kernel, now, Strike { fault, ..strike });
+            }
+        }
+        active(kernel, place).wait_from(end);
+    }
+}
+
+pub fn on_pass(kernel: &mut Kernel, pass: &Pass) {
+    let (now, elapsed) = (kernel.now, kernel.now - kernel.plan.chaos.since);
+    for place in open_places(kernel) {
+        let Chaos { rules, sites, .. } = Chaos::of(kernel);
+        let active = &mut rules.active[place];
+        let aim = active.rule.aim;
+        if let Some(rivals) = pass.rivals(aim, sites)
+            && (active.next..active.rule.until).contains(&now)
+            && active.chooses(elapsed, u64::from(rivals) * u64::from(pass.passes))
+            && (aim != Aim::Recovery || is_recovering(kernel))
+        {
+            strike_caller(kernel, place, pass.cue, now);
+        }
+    }
+}
+
+/// The caller has printed the `count`th line of one of so many `kinds`.
+pub fn on_line(kernel: &mut Kernel, count: u32, kinds: u32) {
+    let (now, elapsed) = (kernel.now, kernel.now - kernel.plan.chaos.since);
+    for place in open_places(kernel) {
+        let active = active(kernel, place);
+        if active.rule.aim == Aim::Lines
+            && now >= active.next
+            && active.chooses(elapsed, u64::from(count) * u64::from(kinds))
+            && let delay = active.draw_span(DELAY_AFTER_LINE)
+            && now + delay < active.rule.until
+        {
+            strike_caller(kernel, place, Cue::Output { delay }, now + delay);
+        }
+    }
+}
+
+/// The length to which a rule for this `kind` of fault cuts a transfer, if any does.
+pub fn on_transfer(kernel: &mut Kernel, kind: HostFault, lengths: Range<usize>) -> Option<u32> {
+    let (now, places) = (kernel.now, open_places(kernel));
+    let active = Chaos::of(kernel).rules.active[places].iter_mut().find(|active| {
+        active.rule.aim == Aim::Transfers && now < active.rule.until && active.rule.faults == [kind]
+    })?;
+    active.transfers = active.transfers.saturating_add(1);
+    let is_cut = active.chooses(now - active.rule.from, active.transfers.into());
+    let [least, most] = [lengths.start, lengths.end - 1].map(|it| it.min(u32::MAX as usize) as u64);
+    // Headers are at the front, so early cuts are favoured.
+    is_cut.then(|| (least - 1 + active.random.log_uniform(1, most - least + 1)) as u32)
+}
+
+fn active(kernel: &mut Kernel, place: usize) -> &mut Active {
+    &mut Chaos::of(kernel).rules.active[place]
+}
+
+/// Chaos waits for readiness, as the scenario's own faults do.
+fn has_begun(kernel: &Kernel) -> bool {
+    kernel.world.fault_origin().is_some_and(|origin| origin <= kernel.now)
+}
+
+fn open_places(kernel: &mut Kernel) -> Range<usize> {
+    if has_begun(kernel) { 0..Chaos::of(kernel).rules.active.len() } else { 0..0 }
+}
+
+fn is_recovering(kernel: &mut Kernel) -> bool {
+    let origin = kernel.process().origin;
+    supervisor::restarted_at(kernel, origin).is_some_and(|at| kernel.now < at + RECOVERY)
+}
+
+fn strike_caller(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) {
+    for strike in draw(kernel, place, cue, at) {
+        // A program's start is a row of rare sites, whose stalls would add up without a rest.
+        let (active, lasts) = (active(kernel, place), strike.lasts.unwrap_or_default());
+        active.next = at + lasts * if active.rule.harm == Harm::Failure { 1 } else { 2 };
+        super::strike(kernel, at, strike);
+    }
+}
+
+/// The parts of one strike by the rule at `place`. There are none if the limits leave no room.
+fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike> {
+    let (longest_delay, peer) = (kernel.plan.chaos.longest_delay, kernel.network.recent_peer());
+    let Rules { active, limits, .. } = &mut Chaos::of(kernel).rules;
+    let active = &mut active[place];
+    let length = active.draw_span(active.rule.shortest..active.rule.longest);
+    let end = at + length.min(in_microseconds(active.rule.over_by - at));
+    let Some(lasts) = limits.admit(active.rule.harm, at..end, longest_delay) else {
+        return Vec::new();
+    };
+    let strike = |&fault: &HostFault| {
+        let fault = match fault {
+            HostFault::HoldOut { peers: Rule::RECENT_PEER } => {
+                HostFault::HoldOut { peers: peer.map_or(Peers::ALL, Peers::only) }
+            }
+            fault => fault,
+        };
+        Strike { cue, fault, lasts: Some(lasts) }
+    };
+    active.rule.faults.iter().map(strike).collect()
+}
+
+/// Rounds down, so that the strike reads well when it is written out.
+fn in_microseconds(span: Span) -> Span {
+    Span::from_micros(span.as_micros())
+}

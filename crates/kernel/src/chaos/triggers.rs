@@ -1,0 +1,65 @@
+//! The faults that the scenario lists with a call or a line of output, and not with a time.
+
+use tidelock_protocol::world::strike::{Calls, Cue, Phase, Site, Strike, Trigger, TriggeredFault};
+
+use super::Chaos;
+use crate::prelude::*;
+
+#[derive(Default)]
+pub struct Triggers {
+    /// Each has a site, the pass that it waits for, and its place in the plan's list.
+    at_sites: BTreeSet<(Site, Option<u64>, u32)>,
+    /// By place in the plan's list.
+    matching_lines: BTreeMap<u32, u64>,
+    pub has_short_sites: bool,
+    pub watches_returns: bool,
+}
+
+impl Triggers {
+    pub fn new(planned: &[TriggeredFault]) -> Self {
+        let mut triggers = Self::default();
+        for (place, fault) in (0..).zip(planned) {
+            if let Trigger::Call(site) = fault.trigger {
+                triggers.at_sites.insert((site, fault.nth, place));
+                triggers.has_short_sites |= site.calls.length() < Calls::MAX_LENGTH;
+                triggers.watches_returns |= site.phase == Phase::After;
+            }
+        }
+        triggers
+    }
+}
+
+pub fn on_pass(kernel: &mut Kernel, site: Site, pass: u64) {
+    let at_sites = &Chaos::of(kernel).triggers.at_sites;
+    if at_sites.is_empty() {
+        return;
+    }
+    let waiting_for = |nth| at_sites.range((site, nth, 0)..=(site, nth, u32::MAX));
+    let places = Vec::from_iter(waiting_for(None).chain(waiting_for(Some(pass))).map(|it| it.2));
+    for place in places {
+        set_off(kernel, place, Cue::Call { site, pass }, kernel.now);
+    }
+}
+
+/// The calling thread has completed a line that the fault at `place` in the plan waits for.
+pub fn on_matching_line(kernel: &mut Kernel, place: u32) {
+    let TriggeredFault { trigger, nth, .. } = kernel.plan.triggered[place as usize];
+    let matches = Chaos::of(kernel).triggers.matching_lines.entry(place).or_default();
+    *matches += 1;
+    if let Trigger::Output { delay } = trigger
+        && nth.is_none_or(|nth| nth == *matches)
+    {
+        set_off(kernel, place, Cue::Output { delay }, kernel.now + delay);
+    }
+}
+
+fn set_off(kernel: &mut Kernel, place: u32, cue: Cue, at: Instant) {
+    let TriggeredFault { from, until, over_by, lasts, fault, .. } =
+        kernel.plan.triggered[place as usize];
+    let Some(origin) = kernel.world.fault_origin() else { return };
+    let [from, until] = [from, until].map(|time| origin + (time - Instant::ZERO));
+    if (from..until).contains(&kernel.now) && at < over_by {
+        let lasts = lasts.map(|lasts| lasts.min(over_by - at));
+        super::strike(kernel, at, Strike { cue, fault, lasts });
+    }
+}

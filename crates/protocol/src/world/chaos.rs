@@ -1,0 +1,95 @@
+//! The rules by which a host draws its own strikes, as the scenario drew them for a seed.
+//!
+//! A rule's strikes depend only on the rule and on the host's past. In particular they don't depend
+//! on `until`, so a branch can cut a rule short and leave all that came before as it was.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::strike::Peers;
+use super::{Chance, HostFault};
+use crate::{Instant, Span};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChaosPlan {
+    /// How rare a call site or a kind of line is counts from here, which leaves out programs' starts.
+    pub since: Instant,
+    /// No delay is longer, and no row of them.
+    pub longest_delay: Span,
+    /// In order of `from`.
+    pub rules: Vec<Rule>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rule {
+    pub harm: Harm,
+    pub aim: Aim,
+    /// What one strike does: several faults if a partition has peers with scattered ids. The host
+    /// fills in [`HostFault::ANY_PROCESS`] and [`Rule::RECENT_PEER`].
+    pub faults: Vec<HostFault>,
+    /// The mean time from the end of one strike to the next.
+    pub gap: Span,
+    /// The greatest chance of a strike at any one call or line.
+    pub max_chance: Chance,
+    /// A strike's length is drawn between these, log-uniformly.
+    pub shortest: Span,
+    pub longest: Span,
+    /// Strikes begin within `from..until`, and end by `over_by`.
+    pub from: Instant,
+    pub until: Instant,
+    pub over_by: Instant,
+    pub seed: u64,
+}
+
+impl Rule {
+    /// Stands for the host to which the latest packet went.
+    pub const RECENT_PEER: Peers = Peers { first: 0, end: 0 };
+}
+
+/// What limits a rule's strikes, besides the rule itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Harm {
+    /// They keep nothing waiting, so nothing limits them.
+    Nuisance,
+    /// All of a host's delays together keep to [`ChaosPlan::longest_delay`].
+    Delay,
+    /// A host has one at a time.
+    Failure,
+}
+
+/// Where a rule strikes. Each call site or kind of line gets an equal share of the strikes, however
+/// often it occurs, so that rare ones are favoured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aim {
+    /// At random times.
+    Time,
+    /// At `from`, and never again.
+    Once,
+    /// Before any call, and when a blocked one wakes.
+    Sites,
+    /// The same for a quarter of the sites, which the salt picks alike on all hosts.
+    SomeSites { salt: u32 },
+    /// Before and after syncs.
+    Syncs,
+    /// Before and after syncs, renames, truncations and removals.
+    Storage,
+    /// At calls that change files, soon after a process has been started again.
+    Recovery,
+    /// At the first site of a program.
+    Starts,
+    /// Soon after a line of output.
+    Lines,
+    /// At TCP reads or writes that Linux could cut short.
+    Transfers,
+}
+
+/// Only so much of a line says what kind it is.
+pub const LINE_HEAD_BYTES: usize = 256;
+
+/// What lines of one kind have in common: their words, without those that have digits in them.
+pub fn words_of(line: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    let head = &line[..line.len().min(LINE_HEAD_BYTES)];
+    let words = head.split(|byte| !byte.is_ascii_alphanumeric());
+    words.filter(|word| word.len() > 1 && word.iter().all(u8::is_ascii_alphabetic))
+}

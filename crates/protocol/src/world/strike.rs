@@ -1,0 +1,150 @@
+//! A *strike* is one fault on one host, and its *cue* is what set it off: a time, a call or a line of
+//! output. The trace records every strike in the same way, whether the scenario lists it or chaos
+//! drew it. So a list of a run's strikes, written under `faults`, gives that very run again.
+
+use serde::{Deserialize, Serialize};
+
+use super::HostFault;
+use crate::{HostId, Instant, Span};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strike {
+    pub cue: Cue,
+    pub fault: HostFault,
+    /// The fault is undone after this long. With `None` it lasts.
+    pub lasts: Option<Span>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cue {
+    Time,
+    /// Passes count from 1, over all of the host's threads and boots.
+    Call {
+        site: Site,
+        pass: u64,
+    },
+    /// A line of output was completed this long before.
+    Output {
+        delay: Span,
+    },
+}
+
+/// A call site: the last one to three syscalls of a thread. The address of the instruction would
+/// say less, since that is nearly always in the C library.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Site {
+    pub calls: Calls,
+    pub phase: Phase,
+}
+
+/// Where a thread is in the newest call of a [`Site`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// The call has had no effect yet.
+    Before,
+    /// It had blocked, and is about to go on.
+    Woken,
+    /// It is over, and the program has yet to see its result.
+    After,
+}
+
+/// Up to three syscall numbers, each stored as one more than it is, with the newest in the low bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Calls(u32);
+
+impl Calls {
+    pub const MAX_LENGTH: u32 = 3;
+    const BITS: u32 = 10;
+
+    /// With one more call, and without the oldest if there is no room for it.
+    pub fn then(self, number: u16) -> Self {
+        Self(self.0 << Self::BITS | Self(u32::from(number) + 1).last(1).0).last(Self::MAX_LENGTH)
+    }
+
+    pub fn last(self, length: u32) -> Self {
+        Self(self.0 & ((1 << (length * Self::BITS)) - 1))
+    }
+
+    pub fn length(self) -> u32 {
+        (u32::BITS - self.0.leading_zeros()).div_ceil(Self::BITS).min(Self::MAX_LENGTH)
+    }
+
+    /// Oldest first.
+    pub fn numbers(self) -> impl Iterator<Item = u16> {
+        let stored = move |place| Self(self.0 >> (place * Self::BITS)).last(1).0 as u16;
+        (0..self.length()).rev().map(move |place| stored(place).wrapping_sub(1))
+    }
+}
+
+impl Site {
+    /// Different for each site.
+    pub fn key(self) -> u32 {
+        self.calls.0 << 2 | self.phase as u32
+    }
+}
+
+/// The hosts with ids from `first` up to but not including `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peers {
+    pub first: u32,
+    pub end: u32,
+}
+
+impl Peers {
+    pub const ALL: Self = Self { first: 0, end: u32::MAX };
+
+    pub const fn only(host: HostId) -> Self {
+        Self { first: host.0, end: host.0 + 1 }
+    }
+
+    pub const fn contains(self, host: HostId) -> bool {
+        self.first <= host.0 && host.0 < self.end
+    }
+}
+
+/// Which of a host's packets a firewall drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    In,
+    Out,
+    Both,
+}
+
+/// A fault of the scenario that waits for a call or a line, and not for a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TriggeredFault {
+    pub trigger: Trigger,
+    /// Only this pass or matching line sets it off. With `None`, each one does.
+    pub nth: Option<u64>,
+    /// When it may be set off, counted from the world's origin of faults.
+    pub from: Instant,
+    pub until: Instant,
+    /// The start of the quiet period.
+    pub over_by: Instant,
+    pub lasts: Option<Span>,
+    pub fault: HostFault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trigger {
+    Call(Site),
+    /// One of the host's line watches refers to the fault.
+    Output {
+        delay: Span,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use alloc::vec::Vec;
+
+    use super::Calls;
+
+    #[test]
+    fn a_site_keeps_the_last_three_calls() {
+        let after = |numbers: &[u16]| numbers.iter().fold(Calls::default(), |it, &n| it.then(n));
+        assert_eq!(Vec::from_iter(after(&[0]).numbers()), [0]);
+        assert_eq!(Vec::from_iter(after(&[7, 450, 0, 1]).numbers()), [450, 0, 1]);
+        assert_eq!(after(&[7, 450, 0, 1]).last(2), after(&[0, 1]));
+    }
+}

@@ -1,0 +1,124 @@
+//! The rules for delays, which any machine may inflict on a correct program. Every seed has every
+//! kind, each with a scale, a rate and victims of its own. `journal/chaos.md` has the figures.
+
+use std::ops::Range;
+
+use tidelock_protocol::Span;
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::chaos::{Aim, Harm, Rule};
+use tidelock_protocol::world::strike::Peers;
+use tidelock_protocol::world::{Chance, HostFault};
+
+use super::{Bounds, Epoch, log_uniform};
+
+/// Delays that are shorter than this share of the longest find little, so they are drawn seldom.
+const COARSE_SHARE: u64 = 32;
+const FINEST_SCALE: Span = Span::from_micros(100);
+/// For how much of the time a rule delays its victims, in thousandths.
+const DUTY: Range<u64> = 50..500;
+/// Each strike costs real time, and one at a time of its own also wakes its host.
+const MIN_GAP: Span = Span::from_millis(10);
+const MIN_GAP_IF_TIMED: Span = Span::from_millis(200);
+const TRANSFER_GAP: Range<Span> = Span::from_millis(20)..Span::from_secs(1);
+const EVEN_CHANCE: Chance = Chance(Chance::ALWAYS.0 / 2);
+
+/// The name of its random streams, its aim and its fault.
+type Kind = (&'static str, Aim, HostFault);
+
+fn kinds(random: &mut Random) -> [Kind; 10] {
+    let peers = if random.below(2) == 0 { Peers::ALL } else { Rule::RECENT_PEER };
+    [
+        ("pauses", Aim::Time, HostFault::Pause { process: HostFault::ANY_PROCESS }),
+        ("stalls", Aim::Sites, HostFault::Stall),
+        ("more stalls", Aim::SomeSites { salt: random.draw() as u32 }, HostFault::Stall),
+        ("starving", Aim::Sites, HostFault::Starve),
+        ("inbound holds", Aim::Time, HostFault::HoldIn),
+        ("outbound holds", Aim::Time, HostFault::HoldOut { peers }),
+        ("slow syncs", Aim::Syncs, HostFault::Stall),
+        ("slow starts", Aim::Starts, HostFault::Stall),
+        ("short reads", Aim::Transfers, HostFault::ShortRead { bytes: 0 }),
+        ("short writes", Aim::Transfers, HostFault::ShortWrite { bytes: 0 }),
+    ]
+}
+
+/// Adds the epoch's delays to each host's rules.
+pub(super) fn draw(bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) {
+    for (name, aim, fault) in kinds(&mut epoch.stream("", "kinds")) {
+        let random = &mut epoch.stream("", name);
+        let (rule, victims) =
+            (rule(bounds, epoch, aim, fault, random), Victims::draw(bounds, random));
+        for (id, host) in (0..).zip(&bounds.hosts.all) {
+            let own = &mut epoch.stream(&host.name, name);
+            let seed = own.draw();
+            if victims.include(id, own) {
+                rules[id as usize].push(Rule { seed, ..rule.clone() });
+            }
+        }
+    }
+}
+
+fn rule(
+    bounds: &Bounds<'_>,
+    epoch: &Epoch,
+    aim: Aim,
+    fault: HostFault,
+    random: &mut Random,
+) -> Rule {
+    let coarse = bounds.longest_delay / COARSE_SHARE;
+    let scale = match random.below(5) {
+        0 => log_uniform(random, FINEST_SCALE, coarse),
+        _ => log_uniform(random, coarse, bounds.longest_delay),
+    };
+    let duty = random.log_uniform(DUTY.start, DUTY.end);
+    // A delay lasts from a quarter of the scale to all of it, which is 0.55 of it on average.
+    let gap = scale / 1000 * 550 / duty * (1000 - duty);
+    let (harm, gap) = match (aim, fault) {
+        (Aim::Transfers, _) => {
+            (Harm::Nuisance, log_uniform(random, TRANSFER_GAP.start, TRANSFER_GAP.end))
+        }
+        (_, HostFault::Starve) => (Harm::Nuisance, gap.max(MIN_GAP_IF_TIMED)),
+        (Aim::Time, _) => (Harm::Delay, gap.max(MIN_GAP_IF_TIMED)),
+        _ => (Harm::Delay, gap.max(MIN_GAP)),
+    };
+    Rule {
+        harm,
+        aim,
+        faults: vec![fault],
+        gap,
+        max_chance: EVEN_CHANCE,
+        shortest: scale / 4,
+        longest: scale,
+        from: epoch.time.start,
+        until: epoch.time.end,
+        over_by: bounds.between.end,
+        seed: 0,
+    }
+}
+
+enum Victims {
+    /// All hosts, or those of one group.
+    Within(Range<u32>),
+    ThreeInTen,
+}
+
+impl Victims {
+    fn draw(bounds: &Bounds<'_>, random: &mut Random) -> Self {
+        // The order in which the file lists its hosts must change nothing.
+        let mut names =
+            Vec::from_iter(bounds.document.hosts.0.iter().map(|(name, _)| name.as_str()));
+        names.sort_unstable();
+        let group = names[random.below(names.len() as u64) as usize];
+        match random.below(4) {
+            0 => Self::Within(bounds.hosts.named(group)),
+            1 => Self::ThreeInTen,
+            _ => Self::Within(0..u32::MAX),
+        }
+    }
+
+    fn include(&self, host: u32, random: &mut Random) -> bool {
+        match self {
+            Self::Within(ids) => ids.contains(&host),
+            Self::ThreeInTen => random.below(10) < 3,
+        }
+    }
+}

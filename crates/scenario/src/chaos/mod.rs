@@ -1,0 +1,158 @@
+//! Draws the rules of chaos for each host. The hosts draw the strikes themselves, by those rules,
+//! because most depend on what their programs do.
+//!
+//! Branches divide a run into *epochs*, each with a seed of its own. An epoch's rules are drawn as if
+//! it were the last, and then cut off where the next begins. So a branch changes nothing before it.
+
+mod delays;
+mod failures;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::chaos::{ChaosPlan, Rule};
+use tidelock_protocol::{Instant, Span};
+
+use crate::document::units::{Drawn, Time};
+use crate::document::{Branch, Chaos, Document, Located, Words};
+use crate::error::{Mistake, Result};
+use crate::faults::quiet_start;
+use crate::hosts::Hosts;
+
+const DEFAULT_LONGEST_DELAY: Span = Span::from_secs(1);
+const DEFAULT_LONGEST_OUTAGE: Span = Span::from_secs(10);
+/// If nothing says when the hosts are ready, they get this long to start, or a twentieth of the run.
+const TIME_TO_START: Span = Span::from_millis(500);
+/// Shorter delays would wake a host too often to be worth their cost.
+const MIN_LONGEST: Time = Time(1_000_000);
+
+/// What a run adds to its scenario's `chaos` section. With a seed, it names the run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    /// There is chaos from the start, even if the scenario asks for none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub chaos: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub branches: Vec<Branch>,
+}
+
+/// A scenario's chaos with its defaults filled in.
+struct Bounds<'a> {
+    document: &'a Document,
+    hosts: &'a Hosts,
+    longest_delay: Span,
+    longest_outage: Span,
+    between: Range<Instant>,
+}
+
+struct Epoch {
+    seed: u64,
+    /// Its own part of [`Bounds::between`].
+    time: Range<Instant>,
+}
+
+impl Epoch {
+    fn stream(&self, owner: &str, purpose: &str) -> Random {
+        Random::new(self.seed, owner, &format!("chaos from {}: {purpose}", self.time.start))
+    }
+}
+
+impl Course {
+    pub(crate) fn apply_to(&self, document: &mut Document) {
+        if document.chaos.is_none() && !self.chaos && self.branches.is_empty() {
+            return;
+        }
+        if document.chaos.is_some() || self.chaos {
+            wait_for_readiness(document);
+        }
+        let calm = (!self.chaos).then_some(Branch { at: Instant::ZERO, seed: None });
+        let unasked = || Chaos { branches: Vec::from_iter(calm), ..Chaos::default() };
+        let chaos = document.chaos.get_or_insert_with(unasked);
+        chaos.branches.extend(&self.branches);
+        chaos.branches.sort_by_key(|branch| branch.at);
+    }
+}
+
+/// Unless the scenario says what faults wait for, chaos has them wait for all that say `ready`.
+fn wait_for_readiness(document: &mut Document) {
+    let processes = document.hosts.0.iter().filter(|(_, host)| host.count != Some(0));
+    let processes = processes.flat_map(|(name, host)| {
+        let waited_for = host.processes.iter().enumerate().filter(|(_, it)| it.ready.is_some());
+        waited_for.map(move |(place, _)| format!("{}/{place}", name.value))
+    });
+    let words = Words(processes.collect());
+    if document.general.faults_after.is_none() && !words.0.is_empty() {
+        document.general.faults_after = Some(Located { value: words, bytes: 0..0 });
+    }
+}
+
+pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
+    let Some(chaos) = &document.chaos else { return Ok(()) };
+    if chaos.may_fail.as_ref().is_some_and(|names| !names.0.is_empty()) {
+        hosts.select(chaos.may_fail.as_ref())?;
+    }
+    if [chaos.longest_delay, chaos.longest_outage].iter().flatten().any(|&it| it < MIN_LONGEST) {
+        let help = format!("make `longest_delay` and `longest_outage` at least {MIN_LONGEST}");
+        return Err(Mistake::new(0..0, "chaos has too little room", help));
+    }
+    match (&chaos.between, quiet_start(document)) {
+        (Some(between), _) if between.low == between.high => {
+            Err(between.mistake("`between` needs two times", "write a range, such as `10s..60s`"))
+        }
+        (Some(between), quiet) if between.low >= quiet => {
+            let help = format!("begin before {quiet}: the stop time, less the quiet period");
+            Err(between.mistake("chaos would come too late", help))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// When chaos may strike. Every strike is over by the end.
+pub fn between(document: &Document, chaos: &Chaos) -> Range<Instant> {
+    let (length, quiet) = (document.general.stop_time.span(), quiet_start(document).instant());
+    if let Some(Drawn { low, high }) = chaos.between.as_deref() {
+        return low.instant()..high.instant().min(quiet);
+    }
+    let end = if document.general.quiet_period.0 > 0 { quiet } else { quiet - length / 5 };
+    Instant::ZERO + Span::from_micros(TIME_TO_START.min(length / 20).as_micros())..end
+}
+
+/// For each host.
+pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosPlan>> {
+    let mut rules = vec![Vec::<Rule>::new(); hosts.all.len()];
+    let Some(chaos) = &document.chaos else { return Ok(vec![ChaosPlan::default(); rules.len()]) };
+    let bounds = Bounds {
+        document,
+        hosts,
+        longest_delay: chaos.longest_delay.map_or(DEFAULT_LONGEST_DELAY, Time::span),
+        longest_outage: chaos.longest_outage.map_or(DEFAULT_LONGEST_OUTAGE, Time::span),
+        between: between(document, chaos),
+    };
+    let mut pools = failures::pools(&bounds, chaos)?;
+    for epoch in epochs(seed, &chaos.branches, &bounds.between) {
+        delays::draw(&bounds, &epoch, &mut rules);
+        pools.iter_mut().for_each(|pool| pool.draw(&bounds, &epoch, &mut rules));
+    }
+    let plan = |mut rules: Vec<Rule>| {
+        rules.sort_by_key(|rule| rule.from);
+        ChaosPlan { since: bounds.between.start, longest_delay: bounds.longest_delay, rules }
+    };
+    Ok(rules.into_iter().map(plan).collect())
+}
+
+/// Those that have any chaos. `branches` are in order of time.
+fn epochs(seed: u64, branches: &[Branch], between: &Range<Instant>) -> Vec<Epoch> {
+    let root = Branch { at: Instant::ZERO, seed: Some(seed) };
+    let ends = branches.iter().map(|branch| branch.at).chain([Instant::NEVER]);
+    let epoch = |(branch, end): (&Branch, Instant)| {
+        let time = branch.at.max(between.start)..end.min(between.end);
+        Some(Epoch { seed: branch.seed?, time }).filter(|epoch| !epoch.time.is_empty())
+    };
+    [&root].into_iter().chain(branches).zip(ends).filter_map(epoch).collect()
+}
+
+/// Each doubling of the range is about as likely as the next.
+fn log_uniform(random: &mut Random, least: Span, most: Span) -> Span {
+    Span::from_micros(random.log_uniform(least.min(most).as_micros(), most.as_micros()))
+}

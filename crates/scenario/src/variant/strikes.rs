@@ -1,0 +1,158 @@
+//! Writes down the strikes of a chaotic run as faults, which give that very run with no chaos.
+
+use std::num::{NonZeroU32, NonZeroU64};
+
+use syscalls::Sysno;
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::strike::{self, Cue, Peers, Phase, Strike};
+use tidelock_protocol::{HostId, Instant};
+
+use super::{DrawnFault, Variant};
+use crate::document::units::{Drawn, Quantity, Signed, Time};
+use crate::document::{Direction, Fault, FaultKind, Located, Signal, Words};
+use crate::faults;
+
+/// A strike as a run's trace has it.
+#[derive(Clone, Debug)]
+pub struct Struck {
+    pub host: HostId,
+    pub at: Instant,
+    /// What the times of faults counted from in that run.
+    pub origin: Instant,
+    pub strike: Strike,
+    /// If a line of output set it off: a pattern that the line matches, and which match it was.
+    pub line: Option<(String, u64)>,
+}
+
+impl Variant<'_> {
+    /// The same run with its chaos written out. `strikes` are all those of this variant's run, and
+    /// each host's are in the order of its trace.
+    pub fn with_strikes(&self, mut strikes: Vec<Struck>) -> Self {
+        let mut faults = self.faults.clone();
+        faults.retain(|drawn| !drawn.fault.is_triggered());
+        // The faults that the scenario sets for a time stay as they are.
+        let drawn = Vec::from_iter(faults.iter().map(|it| unplaced(it.fault.clone())));
+        let (document, hosts) = (&self.scenario.document, &self.scenario.hosts);
+        let mut planned = faults::host_events(document, hosts, &drawn).unwrap_or_default();
+        strikes.retain(|Struck { host, at, origin, strike, .. }| {
+            let Some(own) = planned.get_mut(host.index()).map(|it| &mut it.timed) else {
+                return false;
+            };
+            let place = own.iter().position(|timed| {
+                (timed.at - Instant::ZERO, timed.fault, Cue::Time)
+                    == (*at - *origin, strike.fault, strike.cue)
+            });
+            place.map(|place| own.remove(place)).is_none()
+        });
+        strikes.sort_by_key(|struck| struck.at);
+        faults.extend(strikes.iter().map(|struck| {
+            let fault = self.write(struck);
+            let begins = Instant::ZERO + (struck.at - struck.origin);
+            // Chaos chose the time, and a correct program need not survive the fault at another.
+            let window = if fault.is_triggered() { Instant::ZERO } else { begins };
+            DrawnFault { window: window..=window, begins, fault }
+        }));
+        faults.sort_by_key(|drawn| drawn.begins);
+        Self { faults, chaos: None, ..self.clone() }
+    }
+
+    fn write(&self, Struck { host, at, origin, strike, line }: &Struck) -> Fault {
+        let time = |nanos| Some(Drawn::exactly(Time(nanos)));
+        let mut fault = self.describe(*host, strike.fault);
+        fault.hosts = words([self.host(*host).name.clone()]);
+        fault.lasts = strike.lasts.and_then(|lasts| time(lasts.as_nanos()));
+        match strike.cue {
+            Cue::Time => fault.at = time((*at - *origin).as_nanos()),
+            Cue::Call { site, pass } => {
+                let name =
+                    |number: u16| Sysno::new(number.into()).map_or("", |it| it.name()).into();
+                *match site.phase {
+                    Phase::Before => &mut fault.before_call,
+                    Phase::Woken => &mut fault.woken_in,
+                    Phase::After => &mut fault.after_call,
+                } = words(site.calls.numbers().map(name));
+                fault.nth = NonZeroU64::new(pass);
+            }
+            Cue::Output { delay } => {
+                let (pattern, nth) = line.clone().unwrap_or_default();
+                (fault.on_output, fault.nth) = (Some(unplaced(pattern)), NonZeroU64::new(nth));
+                fault.delay = time(delay.as_nanos());
+            }
+        }
+        fault
+    }
+
+    /// The keys that say what a fault does.
+    fn describe(&self, host: HostId, fault: HostFault) -> Fault {
+        let has_several = self.host(host).written(&self.scenario.document).processes.len() > 1;
+        let on = |kind, process: u32| Fault {
+            process: has_several.then(|| unplaced(process.to_string())),
+            ..Fault::new(kind)
+        };
+        let towards = |kind, peers, direction| Fault {
+            peers: self.names_of(peers),
+            direction,
+            ..Fault::new(kind)
+        };
+        let cut = |kind, bytes| Fault { bytes: NonZeroU32::new(bytes), ..Fault::new(kind) };
+        match fault {
+            HostFault::Kill { process, signal, grace } => Fault {
+                signal: Some(Signal(signal)).filter(|&signal| signal != Signal::KILL),
+                grace: (grace != faults::usual_grace(Signal(signal)))
+                    .then_some(Time(grace.as_nanos())),
+                ..on(FaultKind::Kill, process)
+            },
+            HostFault::Pause { process } => on(FaultKind::Pause, process),
+            HostFault::Restart { process } => on(FaultKind::Restart, process),
+            HostFault::Crash => Fault::new(FaultKind::Crash),
+            HostFault::ClockJump { by_ns } => {
+                Fault { by: signed(by_ns), ..Fault::new(FaultKind::ClockJump) }
+            }
+            HostFault::ClockSkew { parts_per_billion } => {
+                Fault { rate: signed(parts_per_billion), ..Fault::new(FaultKind::ClockSkew) }
+            }
+            HostFault::Firewall { peers, direction } => {
+                let direction = match direction {
+                    strike::Direction::In => Some(Direction::In),
+                    strike::Direction::Out => Some(Direction::Out),
+                    strike::Direction::Both => None,
+                };
+                towards(FaultKind::Firewall, peers, direction)
+            }
+            HostFault::HoldIn => towards(FaultKind::Hold, Peers::ALL, Some(Direction::In)),
+            HostFault::HoldOut { peers } => towards(FaultKind::Hold, peers, Some(Direction::Out)),
+            HostFault::Stall => Fault::new(FaultKind::Stall),
+            HostFault::Starve => Fault::new(FaultKind::Starve),
+            HostFault::ShortRead { bytes } => cut(FaultKind::ShortRead, bytes),
+            HostFault::ShortWrite { bytes } => cut(FaultKind::ShortWrite, bytes),
+        }
+    }
+
+    /// A group that is among the peers as a whole goes by its own name.
+    fn names_of(&self, peers: Peers) -> Option<Located<Words>> {
+        if peers == Peers::ALL {
+            return None;
+        }
+        let (hosts, mut names, mut id) = (&self.scenario.hosts, Vec::new(), peers.first);
+        while let Some(host) = hosts.all.get(id as usize).filter(|_| id < peers.end) {
+            let key = host.key(&self.scenario.document);
+            let group = hosts.named(key);
+            let is_whole = group.start == id && group.end <= peers.end;
+            names.push(if is_whole { key.value.clone() } else { host.name.clone() });
+            id = if is_whole { group.end } else { id + 1 };
+        }
+        words(names)
+    }
+}
+
+fn signed<T: Quantity>(number: i64) -> Option<Drawn<Signed<T>>> {
+    Some(Drawn::exactly(Signed::from_number(number.into())))
+}
+
+fn words(words: impl IntoIterator<Item = String>) -> Option<Located<Words>> {
+    Some(unplaced(Words(words.into_iter().collect())))
+}
+
+fn unplaced<T>(value: T) -> Located<T> {
+    Located { value, bytes: 0..0 }
+}

@@ -1,0 +1,97 @@
+//! A strike in words.
+
+use std::fmt;
+
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::strike::{Cue, Direction, Peers, Phase, Strike};
+use tidelock_protocol::{HostId, Span};
+
+use super::call_name;
+use crate::Run;
+
+/// Of more hosts than this, only the first and the last are named.
+const MAX_NAMES: u32 = 4;
+
+pub struct Described<'a> {
+    pub run: &'a Run,
+    pub strike: Strike,
+    pub thread: Option<u32>,
+}
+
+impl Described<'_> {
+    /// Whether it says more than the supervisor's own account of the fault, which follows it.
+    pub fn is_news(&self) -> bool {
+        use HostFault::{Firewall, HoldIn, HoldOut};
+        self.strike.cue != Cue::Time
+            || matches!(self.strike.fault, Firewall { .. } | HoldIn | HoldOut { .. })
+    }
+
+    fn names(&self, peers: Peers) -> String {
+        let end = peers.end.min(self.run.world().host_count() as u32);
+        let name = |id| self.run.name(HostId(id));
+        match end.saturating_sub(peers.first) {
+            _ if peers == Peers::ALL => "all hosts".into(),
+            0..=MAX_NAMES => Vec::from_iter((peers.first..end).map(name)).join(", "),
+            _ => format!("{} ... {}", name(peers.first), name(end - 1)),
+        }
+    }
+
+    fn fault(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let thread = self.thread.unwrap_or_default();
+        match self.strike.fault {
+            HostFault::Kill { process, signal, .. } => {
+                write!(f, "kill process {process} of the scenario with signal {signal}")
+            }
+            HostFault::Pause { process } => write!(f, "pause process {process} of the scenario"),
+            HostFault::Restart { process } => {
+                write!(f, "restart process {process} of the scenario")
+            }
+            HostFault::Crash => f.write_str("cut the power"),
+            HostFault::ClockJump { by_ns } => {
+                let way = if by_ns < 0 { "back" } else { "forward" };
+                write!(f, "set the clock {way} by {}", Span::from_nanos(by_ns.unsigned_abs()))
+            }
+            HostFault::ClockSkew { parts_per_billion } => {
+                write!(f, "skew the clock by {parts_per_billion} ppb")
+            }
+            HostFault::Firewall { peers, direction } => {
+                let way = match direction {
+                    Direction::In => "from",
+                    Direction::Out => "to",
+                    Direction::Both => "to and from",
+                };
+                write!(f, "drop packets {way} {}", self.names(peers))
+            }
+            HostFault::HoldIn => f.write_str("hold up packets from all hosts"),
+            HostFault::HoldOut { peers } => write!(f, "hold up packets to {}", self.names(peers)),
+            HostFault::Stall => write!(f, "stall thread {thread}"),
+            HostFault::Starve => write!(f, "starve thread {thread}"),
+            HostFault::ShortRead { bytes } => {
+                write!(f, "cut thread {thread}'s read to {bytes} bytes")
+            }
+            HostFault::ShortWrite { bytes } => {
+                write!(f, "cut thread {thread}'s write to {bytes} bytes")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Described<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.fault(f)?;
+        self.strike.lasts.iter().try_for_each(|lasts| write!(f, " for {lasts}"))?;
+        match self.strike.cue {
+            Cue::Time => Ok(()),
+            Cue::Output { delay } => write!(f, ", {delay} after a line of output"),
+            Cue::Call { site, pass } => {
+                let phase = match site.phase {
+                    Phase::Before => "before",
+                    Phase::Woken => "woken in",
+                    Phase::After => "after",
+                };
+                let calls = Vec::from_iter(site.calls.numbers().map(call_name)).join(" ");
+                write!(f, ", {phase} [{calls}], pass {pass}")
+            }
+        }
+    }
+}

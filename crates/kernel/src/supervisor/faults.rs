@@ -158,15 +158,16 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
             service::undo_signal(kernel, process, signal);
         }
         HostFault::Pause { process } => follow_pauses(kernel, process),
-        HostFault::Crash if !kernel.supervisor.faults.any(|other| other == fault) => {
-            if !core::mem::replace(&mut kernel.supervisor.is_powered, true) {
+        HostFault::Crash => {
+            let is_last = !kernel.supervisor.faults.any(|other| other == fault);
+            if is_last && !core::mem::replace(&mut kernel.supervisor.is_powered, true) {
                 record(kernel, "reboot");
                 kernel.restore_power();
             }
         }
         HostFault::ClockJump { by_ns } => jump(kernel, by_ns.saturating_neg()),
         HostFault::ClockSkew { .. } => follow_skews(kernel),
-        // Another power cut is still in force. No other kind of fault is kept.
+        // No other kind of fault is kept.
         _ => {}
     }
 }

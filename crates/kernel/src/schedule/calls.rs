@@ -42,10 +42,10 @@ impl Kernel {
                 return true;
             }
         }
-        let context = self.context();
-        (context.registers, context.call) = (*registers, Some(Call { started, ..call }));
+        let (context, call) = (self.context(), Call { started, ..call });
+        (context.registers, context.call) = (*registers, Some(call));
         if is_next {
-            self.attempt_call();
+            self.attempt_call(&call);
             network::settle(self);
         }
         false
@@ -105,47 +105,50 @@ impl Kernel {
         }
     }
 
-    pub(super) fn attempt_call(&mut self) {
-        if self.chaos.is_some() && chaos::before_attempt(self) {
-            return;
+    /// `call` is a copy of the current thread's. Reading back one that has just been stored is slow.
+    #[inline]
+    pub(super) fn attempt_call(&mut self, call: &Call) {
+        if self.chaos.is_none() {
+            self.attempt(call);
+        } else if !chaos::before_attempt(self) {
+            // Chaos may have moved the call's start.
+            let call = *self.call();
+            self.attempt(&call);
+            chaos::after_call(self, &call);
         }
+    }
+
+    fn attempt(&mut self, call: &Call) {
         let tid = self.tid();
-        let call = *self.call();
         if call.has_waited() {
             self.stop_waiting(tid);
-            self.scheduler.held = core::mem::take(&mut self.context().held);
+            self.scheduler.swap_held();
         }
         self.user.begin_call(call.hash);
         self.scheduler.wanted.clear();
         self.scheduler.named.clear();
         self.scheduler.deadline = Instant::NEVER;
 
-        match self.run_handler(&call) {
-            Ok(value) => self.end_call(&call, Returned::Value(value)),
-            Err(Error::Errno(errno)) => self.fail_call(&call, errno),
-            Err(Error::NoReturn) => self.end_call(&call, Returned::Never),
-            Err(Error::Unsupported(unsupported)) => self.refuse_call(&call, &unsupported),
+        match self.run_handler(call) {
+            Ok(value) => self.end_call(call, Returned::Value(value)),
+            Err(Error::Errno(errno)) => self.fail_call(call, errno),
+            Err(Error::NoReturn) => self.end_call(call, Returned::Never),
+            Err(Error::Unsupported(unsupported)) => self.refuse_call(call, &unsupported),
             Err(Error::Block(interruption)) => match signal::interrupt(self, interruption) {
                 Verdict::Wait => self.block(call.number, interruption),
                 Verdict::Stop => self.set_call_aside(interruption),
                 Verdict::Fail => {
                     self.leave_queues(tid);
-                    self.fail_call(&call, Errno::EINTR);
+                    self.fail_call(call, Errno::EINTR);
                 }
                 Verdict::Restart => {
                     self.leave_queues(tid);
                     self.context().registers.rip -= INSTRUCTION_BYTES;
-                    self.end_call(&call, Returned::Never);
+                    self.end_call(call, Returned::Never);
                 }
             },
         }
-        if !self.scheduler.held.is_empty() {
-            let held = core::mem::take(&mut self.scheduler.held);
-            self.release_held(held);
-        }
-        if self.chaos.is_some() {
-            chaos::after_call(self, &call);
-        }
+        self.end_attempt();
     }
 
     #[inline]
@@ -165,6 +168,7 @@ impl Kernel {
         }
     }
 
+    #[inline(never)]
     fn block(&mut self, number: u64, interruption: Interruption) {
         let tid = self.tid();
         if self.scheduler.get(tid).is_none() {
@@ -177,11 +181,12 @@ impl Kernel {
         let wake = |kernel: &mut Kernel, tid| kernel.wake(Tid(tid as u32));
         let timer =
             (deadline != Instant::NEVER).then(|| self.timers.arm(deadline, wake, tid.0.into()));
-        let held = self.take_held();
+        self.hold_all();
+        self.scheduler.swap_held();
         let (mut channels, hash) = (core::mem::take(&mut self.scheduler.wanted), self.user.hash());
         self.scheduler.change(tid, |context| {
             core::mem::swap(&mut context.wait.channels, &mut channels);
-            (context.wait.timer, context.held) = (timer, held);
+            context.wait.timer = timer;
             context.is_blocked = true;
             context.pace.note_wait(number, now, deadline);
             context.call =
@@ -195,7 +200,7 @@ impl Kernel {
     #[cold]
     fn set_call_aside(&mut self, interruption: Interruption) {
         let keeps_deadline = interruption == Interruption::ResumesUnlessHandled;
-        self.context().held = self.scheduler.held.deadline.filter(|_| keeps_deadline).into();
+        self.context().held.deadline = self.scheduler.held.deadline.filter(|_| keeps_deadline);
         let hash = self.user.hash();
         let call = self.call();
         *call = Call { has_blocked: false, was_stopped: true, hash, interruption, ..*call };

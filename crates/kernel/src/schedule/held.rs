@@ -5,10 +5,11 @@
 //! may change any of them while it sleeps. So the first attempt takes them, and later attempts are
 //! given what it took. A call that never blocks allocates nothing here, and counts no reference.
 
-use core::any::Any;
+use core::any::{Any, TypeId};
 
 use smallvec::SmallVec;
 
+use super::Scheduler;
 use crate::prelude::*;
 use crate::time::Deadline;
 
@@ -31,14 +32,23 @@ struct Strings(Vec<u8>);
 
 impl Held {
     #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.files.is_empty() && self.deadline.is_none() && self.states.is_empty()
+    fn take<State: 'static>(&mut self) -> Option<Box<State>> {
+        if self.states.is_empty() {
+            None
+        } else {
+            self.search(TypeId::of::<State>())?.downcast().ok()
+        }
     }
 
-    #[inline]
-    fn take<State: 'static>(&mut self) -> Option<State> {
-        let place = self.states.iter().position(|state| state.is::<State>())?;
-        self.states.swap_remove(place).downcast().ok().map(|state| *state)
+    #[inline(never)]
+    fn search(&mut self, wanted: TypeId) -> Option<Box<dyn Any>> {
+        let place = self.states.iter().rposition(|state| (**state).type_id() == wanted)?;
+        Some(self.states.swap_remove(place))
+    }
+
+    #[inline(never)]
+    fn keep(&mut self, state: Box<dyn Any>) {
+        self.states.push(state);
     }
 }
 
@@ -48,19 +58,22 @@ impl Kernel {
     /// whatever progress it has noted there. The state is dropped when the call ends for any reason.
     ///
     /// Uses may nest if their types of state differ.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_state<State: 'static, T>(
         &mut self,
         enter: impl FnOnce(&mut Self) -> Result<State>,
         attempt: impl FnOnce(&mut Self, &mut State) -> Result<T>,
     ) -> Result<T> {
-        let mut state = match self.scheduler.held.take() {
-            Some(state) => state,
-            None => enter(self)?,
+        let (mut kept, mut fresh) = (self.scheduler.held.take::<State>(), None);
+        let state = match &mut kept {
+            Some(kept) => &mut **kept,
+            None => fresh.insert(enter(self)?),
         };
-        let outcome = attempt(self, &mut state);
-        if let Err(Error::Block(_)) = outcome {
-            self.scheduler.held.states.push(Box::new(state));
+        let outcome = attempt(self, state);
+        if let Err(Error::Block(_)) = outcome
+            && let Some(state) = kept.or_else(|| fresh.map(Box::new))
+        {
+            self.scheduler.held.keep(state);
         }
         outcome
     }
@@ -78,7 +91,8 @@ impl Kernel {
         read: impl FnOnce(&mut Self) -> Result<Deadline>,
     ) -> Result<Deadline> {
         let deadline = self.scheduler.held.deadline.map_or_else(|| read(self), Ok)?;
-        Ok(*self.scheduler.held.deadline.insert(deadline))
+        self.scheduler.held.deadline = Some(deadline);
+        Ok(deadline)
     }
 
     /// The open file that `fd` named when the present call first asked. A call that blocks keeps
@@ -105,34 +119,40 @@ impl Kernel {
         self.scheduler.held.files.first().or(self.scheduler.named.first()).map(|named| named.1)
     }
 
-    /// All that the present attempt, which blocks, leaves to the next.
-    pub(super) fn take_held(&mut self) -> Held {
-        let mut held = core::mem::take(&mut self.scheduler.held);
-        for &(fd, file) in &self.scheduler.named {
+    /// The present attempt blocks, so it must own all that it has only looked at.
+    pub(super) fn hold_all(&mut self) {
+        let Scheduler { held, named, .. } = &mut self.scheduler;
+        for &(fd, file) in named.iter() {
             self.files.retain(file);
             held.files.push((fd, file));
         }
         if !self.user.text().is_empty() {
             held.take::<Strings>();
-            held.states.push(Box::new(Strings(self.user.text().into())));
+            held.keep(Box::new(Strings(self.user.text().into())));
         }
-        held
     }
 
     /// For the record of a call that has blocked, whose last attempt may have read no string.
     pub(super) fn recall_strings(&mut self) {
-        if let Some(Strings(strings)) = self.scheduler.held.take() {
-            self.user.recall_text(strings);
+        if let Some(strings) = self.scheduler.held.take::<Strings>() {
+            self.user.recall_text(strings.0);
         }
     }
 
+    /// Gives up what the present attempt has not left to its call.
+    #[inline]
+    pub(super) fn end_attempt(&mut self) {
+        self.scheduler.held.deadline = None;
+        if !self.scheduler.held.states.is_empty() {
+            self.forget_inner_states();
+        }
+        while let Some((_, file)) = self.scheduler.held.files.pop() {
+            self.release_file(file);
+        }
+    }
+
+    /// For a thread that ends while it is blocked.
     pub(super) fn release_held(&mut self, held: Held) {
         held.files.into_iter().for_each(|(_, file)| self.release_file(file));
-    }
-}
-
-impl From<Option<Deadline>> for Held {
-    fn from(deadline: Option<Deadline>) -> Self {
-        Self { deadline, ..Self::default() }
     }
 }

@@ -154,7 +154,8 @@ impl Kernel {
         if let Some(errand) = errand {
             errand(self);
         } else if is_in_call {
-            self.attempt_call();
+            let call = *self.call();
+            self.attempt_call(&call);
         } else if !signal::deliver(self) {
             // This step may itself have armed a timer, which the thread's next call must not pass.
             self.scheduler.quiet_until = self.scheduler.quiet_until.min(self.timers.next());

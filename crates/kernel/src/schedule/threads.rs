@@ -102,6 +102,13 @@ impl Scheduler {
         self.get_mut(tid).expect("the thread is live")
     }
 
+    /// Gives a blocked call's holdings to the attempt that begins, or those of an attempt that blocks
+    /// to its call. The other side holds nothing, but has allocations to use again.
+    pub(super) fn swap_held(&mut self) {
+        let context = self.contexts.get_mut(self.current.1).expect("the thread is live");
+        core::mem::swap(&mut context.held, &mut self.held);
+    }
+
     pub(super) fn tids(&self) -> Vec<Tid> {
         self.contexts.ids().collect()
     }

@@ -30,7 +30,7 @@ impl Deadline {
 
     #[inline]
     pub fn has_passed(self, kernel: &Kernel) -> bool {
-        self.left(kernel) == Span::ZERO
+        self.reading != Span::MAX && self.left(kernel) == Span::ZERO
     }
 
     /// Blocks the present call until this time at the latest.

@@ -1,6 +1,7 @@
 # Signals, kills and futexes, with handlers that are run again
 
 **Problem.** A handler that blocks is run again from the top, and has no stack on which to be interrupted. Linux's rules assume one.
+[Blocked calls](blocked-calls.md) has what changed later: a call keeps what it read, and a stop interrupts it.
 
 **Signals are claimed.** A blocked call must fail with `EINTR` only if a handler then runs. Between the two, another thread may
 get a turn and take the process's signal. So the thread takes the signal off the queue as it decides, and keeps it for its

@@ -68,6 +68,7 @@ and then replaces the old hash and size wherever they occur, again and again. In
 |---|---|---|
 | before this work, with 6 s to answer and 3 GB of data | 160 | 13 took over 400 MiB, 2 crashed or hung, and 1 panicked in the kernel |
 | after the fixes that we had thought of | 2,500 | 3, all one defect: `serde` quotes an unknown variant raw, so an error could forge a line |
+| the same with checks for overflow, by `cargo xtask fuzz readers` | 8,000 | 3, all one defect: a forged number of hosts overflowed the guess at a run's memory |
 
 The panic was not among those fixes, though 2,500 cases missed it: `replay --host` gave the kernel the run's own table of the world.
 It now makes the table from the scenario, as it always did for a bundle.

@@ -131,7 +131,8 @@ impl Note {
         let Self { seed, attempt, event, .. } = self;
         let kind = match event {
             Event::Ran(Answer { digest, outcome, run_ms, is_rerun, parts, .. }) => {
-                let coordination_ms = calendar_ms().saturating_sub(attempt.started_ms + run_ms);
+                let coordination_ms =
+                    calendar_ms().saturating_sub(attempt.started_ms).saturating_sub(*run_ms);
                 let kind = match (is_rerun, parts.is_empty()) {
                     (true, _) => "rerun",
                     (false, true) => "screened",

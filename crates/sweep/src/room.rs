@@ -35,6 +35,8 @@ pub struct Place {
 impl Room {
     /// A quarter of what is spare is left for runs to grow in between two looks at them.
     pub fn on_this_machine(jobs: usize, hosts: u64) -> Arc<Self> {
+        // The number is the store's word.
+        let hosts = hosts.min(u32::MAX.into());
         let jobs = (jobs as u64).min(spare_processes() / 4 * 3 / (hosts + 8));
         let guess_bytes = LEAST_BYTES_PER_RUN + hosts * GUESS_BYTES_PER_HOST;
         Self::new(jobs, spare_memory_bytes() / 4 * 3, guess_bytes)
@@ -103,4 +105,12 @@ async fn a_guess_that_was_too_high_ends_with_the_first_whole_run() {
     assert_eq!(capacity(), 2);
     first.leave_after_a_whole_run();
     assert_eq!(capacity(), 4);
+}
+
+#[test]
+fn any_number_of_hosts_leaves_room_for_one_run() {
+    for hosts in [1 << 62, u64::MAX - 7, u64::MAX] {
+        let room = Room::on_this_machine(8, hosts);
+        assert_eq!(room.capacity(&room.occupancy.borrow()), 1);
+    }
 }

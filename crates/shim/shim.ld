@@ -18,7 +18,7 @@ SECTIONS {
     . = 0x6f0000400000;
     /* The stack comes first, so that running off its end faults, and its top page holds the rest. */
     .bss : { *(.bss.stack) *(.bss .bss.*) } :data
-    .data : { *(.data .data.*) } :data
+    .data : { *(.data.process) *(.data .data.*) } :data
     . = 0x6f00004ffff0;
     .fences (NOLOAD) : { . += 16; } :data
     image_end = .;

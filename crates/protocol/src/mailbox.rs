@@ -107,8 +107,6 @@ pub const PATH_BYTES: usize = 64 << 10;
 pub struct Mailbox {
     pub order: Order,
     pub report: Report,
-    /// A horizon that the host sets itself, in a disturbed run. The engine never looks at it.
-    pub cut: Instant,
     /// The packets that arrive before the horizon, in order.
     pub inbox: Queue<INBOX_BYTES>,
     pub outbox: Queue<{ 256 << 10 }>,

@@ -8,6 +8,7 @@ use tidelock_protocol::debug::{self, Cause, Request};
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::mailbox::Report;
 
+use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{gate, host, post};
@@ -15,7 +16,7 @@ use crate::{gate, host, post};
 const PUSH_FLAGS: u8 = 0x9c;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+pub enum Step {
     None,
     /// The debugger has asked for one.
     Wanted,
@@ -24,11 +25,8 @@ enum Step {
     PushingFlags,
 }
 
-static mut STEP: Step = Step::None;
-
 fn replace_step(step: Step) -> Step {
-    // SAFETY: the process has one thread, and no tick touches it.
-    unsafe { (&raw mut STEP).replace(step) }
+    this().debugger_step.replace(step)
 }
 
 /// Answers requests for as long as the host is woken for those.
@@ -38,7 +36,8 @@ pub fn answer_requests() {
         if let Request::Direct { steps, .. } = request {
             replace_step(if steps { Step::Wanted } else { Step::None });
         }
-        match host::kernel().place_for(request) {
+        let place = host::kernel().place_for(request);
+        match place {
             Some(space) if space != host::here() => post::reply(&host::visit(space, answer)),
             _ => post::reply(&answer()),
         }

@@ -4,6 +4,7 @@
 //! interrupts each process some thousands of times a second, wherever it is, and often has the
 //! [`watchdog`] inspect whatever the guest is doing.
 
+use core::cell::Cell;
 use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::SeqCst;
 
@@ -12,8 +13,9 @@ use tidelock_protocol::profile::Activity;
 use tidelock_protocol::{Instant, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::process::{host, this};
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{bell, gate, linux, post, profiler, watchdog};
+use crate::{bell, gate, linux, profiler, watchdog};
 
 /// Longer than a tick takes, or the guest would never get on.
 const MIN_GAP_NS: u64 = 30_000;
@@ -32,12 +34,19 @@ struct Timer {
     draws: u64,
 }
 
-/// `None` unless the run is disturbed.
-static mut TIMER: Option<Timer> = None;
+pub struct Disturbance {
+    /// `None` unless the run is disturbed.
+    timer: Cell<Option<Timer>>,
+    /// Set while a tick sets the timer for the next. On a slow machine that one may come at once, and
+    /// were it to set the timer too, frames would pile up until they overwrote the stepper's stack.
+    is_in_tick: AtomicBool,
+}
 
-/// Set while a tick sets the timer for the next. On a slow machine that one may come at once, and
-/// were it to set the timer too, frames would pile up until they overwrote the stepper's stack.
-static IS_IN_TICK: AtomicBool = AtomicBool::new(false);
+impl Disturbance {
+    pub const fn new() -> Self {
+        Self { timer: Cell::new(None), is_in_tick: AtomicBool::new(false) }
+    }
+}
 
 pub fn is_on() -> bool {
     bell::switchboard().setup.is_disturbed
@@ -48,19 +57,18 @@ pub fn start() {
     if is_on() {
         let id = linux::create_timer(CLOCK_MONOTONIC, SIGALRM);
         let draws = u64::from(linux::own_pid()) << 32;
-        // SAFETY: the process has one thread, and the timer is not yet set.
-        unsafe { TIMER = Some(Timer { id, is_set: false, draws }) };
+        store(Timer { id, is_set: false, draws });
     }
 }
 
 fn timer() -> Option<Timer> {
     // SAFETY: the process has one thread. A tick that changes it meanwhile costs at most one tick.
-    unsafe { (&raw const TIMER).read_volatile() }
+    unsafe { this().disturbance.timer.as_ptr().read_volatile() }
 }
 
 fn store(timer: Timer) {
     // SAFETY: the process has one thread, and no tick comes while the timer isn't set.
-    unsafe { (&raw mut TIMER).write_volatile(Some(timer)) };
+    unsafe { this().disturbance.timer.as_ptr().write_volatile(Some(timer)) };
 }
 
 /// The timer stops when it finds its process asleep, or still in the last tick. This starts it again.
@@ -81,11 +89,11 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
     let Some(timer) = timer() else { return };
     let is_asleep = matches!(profiler::activity(&context.registers), Activity::Switching);
-    if is_asleep || IS_IN_TICK.swap(true, SeqCst) {
+    if is_asleep || this().disturbance.is_in_tick.swap(true, SeqCst) {
         return store(Timer { is_set: false, ..timer });
     }
     set(timer);
-    IS_IN_TICK.store(false, SeqCst);
+    this().disturbance.is_in_tick.store(false, SeqCst);
     // Half of the ticks only come and go.
     if let Some(doublings) = hash(!timer.draws).trailing_zeros().checked_sub(1) {
         watchdog::inspect_now(context, MIN_STEPS << doublings.min(MAX_DOUBLINGS));
@@ -96,7 +104,7 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
 #[cold]
 pub fn cut_again(next_event: Instant) {
     let gap_ns = 1 + of_any_magnitude(CUT_BITS, next_event.as_nanos());
-    post::cut_horizon(next_event + Span::from_nanos(gap_ns));
+    host().cut.set(next_event + Span::from_nanos(gap_ns));
 }
 
 /// A number of up to `max_bits` bits. Short ones are as likely as long ones.

@@ -12,6 +12,7 @@ use tidelock_protocol::mailbox::Caveat;
 use tidelock_protocol::xsave::{AVX_AT, EXTRA_BYTES, IN_USE_AT};
 
 use crate::bell;
+use crate::process::this;
 
 /// Opmask, ZMM_Hi256, Hi16_ZMM and APX. The others need the real kernel's permission, or are no registers.
 const WANTED: u32 = 0b111 << 5 | 1 << 19;
@@ -20,9 +21,6 @@ const IS_COMPACT: u64 = 1 << 63;
 /// The arguments of `xgetbv`.
 const ENABLED: u32 = 0;
 const IN_USE: u32 = 1;
-
-/// Those of [`WANTED`] that this machine has.
-static mut COMPONENTS: u32 = 0;
 
 /// In the compact format, whose layout is the same for all vendors.
 #[repr(C, align(64))]
@@ -36,8 +34,7 @@ struct Area {
 pub fn detect() {
     const XSAVEC_AND_XGETBV1: u32 = 0b110;
     if __cpuid_count(0xd, 1).eax & XSAVEC_AND_XGETBV1 == XSAVEC_AND_XGETBV1 {
-        // SAFETY: the process has one thread.
-        unsafe { COMPONENTS = xgetbv(ENABLED) & WANTED };
+        this().extra_components.set(xgetbv(ENABLED) & WANTED);
     }
 }
 
@@ -49,8 +46,7 @@ fn xgetbv(register: u32) -> u32 {
 }
 
 fn components() -> u32 {
-    // SAFETY: it doesn't change after `detect`.
-    unsafe { COMPONENTS }
+    this().extra_components.get()
 }
 
 /// The processor may say so of registers that are zero, and a real signal can change what it says.

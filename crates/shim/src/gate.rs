@@ -13,6 +13,7 @@ use tidelock_protocol::layout::{INSTRUCTION_ENTRY, SYSCALL_ENTRY};
 use tidelock_protocol::xsave::{self, X87_REGISTERS, XMM, YMM_HIGH};
 
 use crate::extra;
+use crate::process::this;
 
 pub const STACK_BYTES: usize = 512 << 10;
 
@@ -37,7 +38,7 @@ pub struct Frame {
 
 #[repr(C)]
 struct Stack {
-    /// Short of a whole page, so that the busy end of the stack, the frame and the statics share one.
+    /// Short of a whole page, so that the busy end of the stack, the frame and the `Process` share one.
     bytes: [u8; STACK_BYTES - 640],
     frame: Frame,
 }
@@ -212,10 +213,6 @@ struct XsaveArea([u8; xsave::AREA_BYTES]);
 const X87_CONTROL: core::ops::Range<usize> = 0..5;
 const INITIAL_X87_CONTROL: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
 
-/// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
-/// A real signal makes the unit count as used, so this may only ever choose between equal ways.
-static mut X87_IS_INITIAL: bool = false;
-
 pub fn save_cpu(state: &mut CpuState) {
     let mut area = MaybeUninit::<XsaveArea>::uninit();
     // SAFETY: the area is aligned, and holds the components asked for. Afterwards it has plain
@@ -245,8 +242,7 @@ pub fn save_cpu(state: &mut CpuState) {
     if in_use & xsave::AVX != 0 {
         keep(YMM_HIGH);
     }
-    // SAFETY: the process has one thread.
-    unsafe { X87_IS_INITIAL = in_use & xsave::X87 == 0 };
+    this().x87_is_initial.set(in_use & xsave::X87 == 0);
 }
 
 pub fn load_cpu(state: &CpuState) {
@@ -258,7 +254,7 @@ pub fn load_cpu(state: &CpuState) {
     // or upper half of a vector register, and the lower halves are declared clobbered where they
     // change. The frame is ours.
     unsafe {
-        if X87_IS_INITIAL && !uses_x87 && !uses_avx {
+        if this().x87_is_initial.take() && !uses_x87 && !uses_avx {
             asm!("vzeroupper", "ldmxcsr [{}]", in(reg) &raw const bytes[xsave::MXCSR_AT]);
         } else {
             let mut area = XsaveArea(*bytes);
@@ -269,7 +265,6 @@ pub fn load_cpu(state: &CpuState) {
                 in("eax") u32::from(xsave::COMPONENTS), in("edx") 0, clobber_abi("C"),
             );
         }
-        X87_IS_INITIAL = false;
         asm!("wrfsbase {}", "wrgsbase {}", in(reg) state.fs_base, in(reg) state.gs_base);
         (*xmm()).copy_from_slice(&bytes[XMM]);
     }

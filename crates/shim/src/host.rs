@@ -1,26 +1,30 @@
 //! Does what the kernel says is next, until that is to run a guest in this process.
 
 use alloc::boxed::Box;
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cell::{Cell, RefCell, RefMut};
 use core::fmt;
-use core::sync::atomic::AtomicU32;
 
 use tidelock_kernel::{Kernel, Next, SpaceId, Trap};
 use tidelock_protocol::debug::Cause;
 use tidelock_protocol::mailbox::Report;
 use tidelock_protocol::world::World;
-use tidelock_protocol::{HostId, Instant, prefetch};
+use tidelock_protocol::{HostId, Instant};
 
 use crate::platform::Machine;
+use crate::process::{host, space, this};
+use crate::space::{Space, Spaces};
 use crate::{bell, debug, disturb, extra, gate, linux, post, profiler, watchdog};
 
-/// What all of a host's processes share.
-struct Host {
-    kernel: Kernel,
-    /// Boxed, because a process sleeps on its bell while others change the map.
-    processes: BTreeMap<SpaceId, Box<RealProcess>>,
-    visit: Option<Box<Visit>>,
+/// What all of a host's processes share. It is on the kernel's heap, and is never freed.
+pub struct Host {
+    name: &'static str,
+    /// `None` while it boots.
+    kernel: RefCell<Option<Kernel>>,
+    spaces: Spaces,
+    visit: Cell<Option<Box<Visit>>>,
+    /// A horizon that the host sets itself, in a disturbed run.
+    pub cut: Cell<Instant>,
 }
 
 /// Work that a debugger needs done in one process, while the host rests in another.
@@ -30,48 +34,30 @@ struct Visit {
     result: Vec<u8>,
 }
 
-struct RealProcess {
-    bell: AtomicU32,
-    pid: u32,
-    cpu: u32,
-}
-
-static mut HOST: *mut Host = core::ptr::null_mut();
-static mut NAME: Option<&str> = None;
-/// The address space that this process is.
-static mut HERE: SpaceId = SpaceId::FIRST;
-
-/// The host, to be let go of before any bell is rung.
-fn host() -> &'static mut Host {
-    // SAFETY: `boot` has set it, it is this process's turn, and no two uses overlap.
-    unsafe { &mut *HOST }
-}
-
-/// For questions, while a guest of this process is interrupted.
-pub fn kernel() -> &'static mut Kernel {
-    &mut host().kernel
-}
-
-/// The kernel's own fields, which lead to all the rest.
+/// To be let go of before the turn passes to another of the host's processes, and before a signal
+/// handler's frame is abandoned.
 #[inline(always)]
-pub fn prefetch() {
-    // SAFETY: the process has one thread.
-    prefetch::bytes(unsafe { HOST }, size_of::<Host>());
+pub fn kernel() -> RefMut<'static, Kernel> {
+    RefMut::map(host().kernel.borrow_mut(), |kernel| kernel.as_mut().expect("the host has booted"))
 }
 
+/// The address space that this process is.
 pub fn here() -> SpaceId {
-    // SAFETY: the process has one thread.
-    unsafe { HERE }
+    space().id.get()
 }
 
 pub fn boot(world: World<'static>, id: HostId) {
-    // SAFETY: the process has one thread.
-    unsafe {
-        NAME = Some(world.name(id));
-        let kernel = Kernel::boot(&Machine, world, id);
-        HOST = Box::into_raw(Box::new(Host { kernel, processes: BTreeMap::new(), visit: None }));
-    }
-    add_process(SpaceId::FIRST, linux::own_pid());
+    let host: &Host = Box::leak(Box::new(Host {
+        name: world.name(id),
+        kernel: RefCell::new(None),
+        spaces: Spaces::default(),
+        visit: Cell::new(None),
+        cut: Cell::new(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER }),
+    }));
+    this().host.set(Some(host));
+    this().space.set(Some(host.spaces.add(SpaceId::FIRST, post::order().cpu)));
+    space().pid.set(linux::own_pid());
+    *host.kernel.borrow_mut() = Some(Kernel::boot(&Machine, world, id));
     start_timers();
     take_order();
     run(proceed());
@@ -90,7 +76,7 @@ pub extern "C" fn on_syscall() {
 #[inline(always)]
 pub fn serve(trap: Trap) {
     // SAFETY: the gate has just filled the frame, which is ours until we return to it.
-    let next = host().kernel.enter(trap, unsafe { &mut *gate::registers() });
+    let next = kernel().enter(trap, unsafe { &mut *gate::registers() });
     if next != Next::Run {
         run(next);
     }
@@ -98,7 +84,7 @@ pub fn serve(trap: Trap) {
 
 fn proceed() -> Next {
     // SAFETY: the frame is ours until we return to the gate.
-    host().kernel.proceed(here(), unsafe { &mut *gate::registers() })
+    kernel().proceed(here(), unsafe { &mut *gate::registers() })
 }
 
 fn run(mut next: Next) {
@@ -106,19 +92,19 @@ fn run(mut next: Next) {
         match next {
             Next::Run => return disturb::keep_ticking(),
             Next::Halt => return debug::halt(Cause::Watched),
-            Next::Switch(space) => {
+            Next::Switch(other) => {
                 // If the engine has moved the host, it has moved this process.
-                process(here()).cpu = post::order().cpu;
-                let own = &raw const process(here()).bell;
-                hand_over(space);
-                // SAFETY: only this process removes its own entry.
-                sleep(unsafe { &*own });
-                post::listen_as(process(here()).pid);
+                space().cpu.set(post::order().cpu);
+                hand_over(other);
+                sleep();
+                post::listen_as(space().pid.get());
             }
-            Next::Fork { child, is_empty } => fork(child, is_empty),
+            Next::Fork { child, is_empty } => {
+                fork(host().spaces.add(child, post::order().cpu), is_empty);
+            }
             Next::Exit { successor } => {
                 extra::note_use();
-                host().processes.remove(&here());
+                host().spaces.remove(here());
                 hand_over(successor);
                 linux::exit(0);
             }
@@ -127,7 +113,8 @@ fn run(mut next: Next) {
             }
             Next::Pause { next_event } => {
                 rest(Report::PAUSED, next_event);
-                kernel().prefetch(post::inbox(), post::order().horizon);
+                let horizon = post::order().horizon;
+                post::with_inbox(|inbox| kernel().prefetch(inbox, horizon));
                 take_order();
             }
             Next::Stopped(at) => {
@@ -148,23 +135,22 @@ pub fn rest(status: u32, time: Instant) {
 }
 
 /// Returns when the host's turn has come to this process.
-fn sleep(own: &AtomicU32) {
-    bell::wait(own);
-    while let Some(&Visit { from, work, .. }) = host().visit.as_deref() {
-        let result = work();
-        host().visit = Some(Box::new(Visit { from, work, result }));
+fn sleep() {
+    bell::wait(&space().bell);
+    while let Some(mut visit) = host().visit.take() {
+        let from = visit.from;
+        visit.result = (visit.work)();
+        host().visit.set(Some(visit));
         hand_over(from);
-        bell::wait(own);
+        bell::wait(&space().bell);
     }
 }
 
-/// Has the process of `space` do `work`, and go back to sleep.
-pub fn visit(space: SpaceId, work: fn() -> Vec<u8>) -> Vec<u8> {
-    host().visit = Some(Box::new(Visit { from: here(), work, result: Vec::new() }));
-    let own = &raw const process(here()).bell;
-    hand_over(space);
-    // SAFETY: only this process removes its own entry.
-    bell::wait(unsafe { &*own });
+/// Has the process of `other` do `work`, and go back to sleep.
+pub fn visit(other: SpaceId, work: fn() -> Vec<u8>) -> Vec<u8> {
+    host().visit.set(Some(Box::new(Visit { from: here(), work, result: Vec::new() })));
+    hand_over(other);
+    bell::wait(&space().bell);
     host().visit.take().expect("it is still there").result
 }
 
@@ -172,48 +158,34 @@ fn take_order() {
     let order = post::order();
     if order.is_last != 0 {
         extra::note_use();
-        host().kernel.finish(order.horizon);
+        kernel().finish(order.horizon);
         rest(Report::PAUSED, order.horizon);
         unreachable!("an order after the last");
     }
 }
 
-fn process(space: SpaceId) -> &'static mut RealProcess {
-    host().processes.get_mut(&space).expect("every address space has a process")
-}
-
-fn add_process(space: SpaceId, pid: u32) {
-    let process = RealProcess { bell: AtomicU32::new(0), pid, cpu: post::order().cpu };
-    host().processes.insert(space, Box::new(process));
-}
-
-fn fork(child: SpaceId, is_empty: bool) {
-    add_process(child, 0);
-    let bell = &raw const process(child).bell;
+fn fork(child: &'static Space, is_empty: bool) {
     kernel().show_breakpoints(here(), false);
     match if is_empty { linux::fork_shim_alone() } else { linux::fork() } {
         Some(pid) => {
-            process(child).pid = pid;
+            child.pid.set(pid);
             kernel().show_breakpoints(here(), true);
         }
         None => {
-            // SAFETY: the process has one thread, and only it removes its own entry.
-            unsafe {
-                HERE = child;
-                sleep(&*bell);
-            }
-            post::listen_as(process(child).pid);
+            this().space.set(Some(child));
+            sleep();
+            post::listen_as(child.pid.get());
             start_timers();
         }
     }
 }
 
-fn hand_over(space: SpaceId) {
-    let (next, cpu) = (process(space), post::order().cpu);
-    if core::mem::replace(&mut next.cpu, cpu) != cpu {
-        post::fetch_process(next.pid);
+fn hand_over(to: SpaceId) {
+    let (next, cpu) = (host().spaces.get(to), post::order().cpu);
+    if next.cpu.replace(cpu) != cpu {
+        post::fetch_process(next.pid.get());
     }
-    bell::ring(&process(space).bell, 1);
+    bell::ring(&next.bell, 1);
 }
 
 /// Shows whose message follows.
@@ -221,7 +193,6 @@ pub struct Label;
 
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // SAFETY: the process has one thread.
-        unsafe { NAME }.map_or(Ok(()), |name| write!(f, "host {name}: "))
+        this().host.get().map_or(Ok(()), |host| write!(f, "host {}: ", host.name))
     }
 }

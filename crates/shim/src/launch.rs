@@ -14,7 +14,8 @@ use tidelock_protocol::world::World;
 
 use crate::bell::{self, switchboard};
 use crate::linux::{self, attempt, real};
-use crate::{extra, filter, gate, heap, host, platform, post, trap};
+use crate::process::this;
+use crate::{extra, filter, gate, heap, host, post, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
 const STORE_BYTES: u64 = 1 << 62;
@@ -109,8 +110,8 @@ fn arm_traps() {
         real!(prctl, PR_SET_THP_DISABLE, 1);
         real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
         // Where the processor can't, patching alone catches `cpuid`.
-        platform::TRAPS_CPUID = switchboard().setup.uses_cpuid_faulting
-            && attempt!(arch_prctl, ARCH_SET_CPUID, 0).is_ok();
+        let is_wanted = switchboard().setup.uses_cpuid_faulting;
+        this().traps_cpuid.set(is_wanted && attempt!(arch_prctl, ARCH_SET_CPUID, 0).is_ok());
     }
     filter::install();
 }

@@ -2,8 +2,7 @@
 //!
 //! The shim decides nothing. It takes the processor from a guest ([`gate`], [`trap`]), asks the
 //! kernel what is next, and does that ([`host`]); and it gives the kernel real memory and a way
-//! to the engine ([`platform`]). A process has one real thread, and only one process of a host
-//! runs at a time: that is why the `static mut`s and raw pointers here never race.
+//! to the engine ([`platform`]). [`process`] says where its state is.
 
 #![no_std]
 #![no_main]
@@ -26,7 +25,9 @@ mod launch;
 mod linux;
 mod platform;
 mod post;
+mod process;
 mod profiler;
+mod space;
 mod stepper;
 mod trap;
 mod warm;

@@ -13,10 +13,8 @@ use tidelock_protocol::mailbox::{Caveat, PATH_BYTES};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::linux::{self, attempt, real};
+use crate::process::this;
 use crate::{bell, bytes, gate, post};
-
-/// Set once, before the first fork.
-pub static mut TRAPS_CPUID: bool = false;
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
@@ -126,8 +124,7 @@ impl Platform for Machine {
     }
 
     fn note_unpatched_code(&self) {
-        // SAFETY: it doesn't change once the kernel runs.
-        if !unsafe { TRAPS_CPUID } {
+        if !this().traps_cpuid.get() {
             bell::switchboard().note(Caveat::UncaughtCpuid);
         }
     }

@@ -1,5 +1,6 @@
 //! The host's end of its mailbox.
 
+use core::cell::Cell;
 use core::mem::offset_of;
 
 use tidelock_protocol::debug::{self, Request};
@@ -8,14 +9,23 @@ use tidelock_protocol::lower::{Answer, Question};
 use tidelock_protocol::mailbox::{Bell, Mailbox, Order, PATH_BYTES, Report};
 use tidelock_protocol::{Envelope, HostId, Instant, prefetch};
 
-use crate::{bell, disturb, linux, warm};
+use crate::process::{host, this};
+use crate::{bell, linux, warm};
 
 const MAIL: *mut Mailbox = MAILBOX.address() as *mut Mailbox;
 
 /// Room for the next short message.
 const OUTBOX_AHEAD_BYTES: usize = 640;
 
-static mut OWN_BELL: Bell = Bell(0);
+pub struct Post {
+    bell: Cell<Bell>,
+}
+
+impl Post {
+    pub const fn new() -> Self {
+        Self { bell: Cell::new(Bell(0)) }
+    }
+}
 
 /// A part of the mailbox, to be let go of before any bell is rung.
 macro_rules! mail {
@@ -26,15 +36,12 @@ macro_rules! mail {
 }
 
 fn own_bell() -> Bell {
-    // SAFETY: it is set once, before the first use.
-    unsafe { OWN_BELL }
+    this().post.bell.get()
 }
 
 pub fn introduce(host: HostId) {
-    // SAFETY: the process has one thread.
-    unsafe { OWN_BELL = Bell::of(host) };
+    this().post.bell.set(Bell::of(host));
     listen_as(linux::own_pid());
-    cut_horizon(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER });
 }
 
 /// Tells the engine which real process to move when it wants the host on another processor.
@@ -48,11 +55,7 @@ pub fn order() -> Order {
 
 /// The order's, unless the host has cut it short.
 pub fn horizon() -> Instant {
-    order().horizon.min(*mail!(cut))
-}
-
-pub fn cut_horizon(at: Instant) {
-    *mail!(cut) = at;
+    order().horizon.min(host().cut.get())
 }
 
 pub fn wait_for_turn() {
@@ -81,8 +84,8 @@ pub fn prefetch() {
     prefetch::bytes(MAIL.wrapping_byte_add(offset_of!(Mailbox, records)), 2 * prefetch::LINE_BYTES);
 }
 
-pub fn inbox() -> &'static [u8] {
-    mail!(inbox).contents()
+pub fn with_inbox(read: impl FnOnce(&[u8])) {
+    read(mail!(inbox).contents());
 }
 
 #[cold]

@@ -14,14 +14,12 @@ use tidelock_protocol::layout::{SHIM, USER_END};
 
 use crate::gate;
 use crate::platform::Machine;
+use crate::process::{PROCESS, Process, this};
 use crate::trap::{SignalContext, SignalInfo};
 
 pub const TRAP_FLAG: u64 = 1 << 8;
 /// The largest signal frame, with AMX state, is 12 KiB, and the watchdog's may come on top.
 const ROOM_FOR_SIGNALS_BYTES: usize = 64 << 10;
-
-/// Where `step` waits while the guest runs; zero at all other times.
-static mut WAITING_AT: u64 = 0;
 
 pub struct Stepper(*mut SignalContext);
 
@@ -117,18 +115,19 @@ struct Caught {
 
 /// Ends the step that is under way, if there is one, and then doesn't return.
 pub fn catch(info: &SignalInfo, context: &mut SignalContext) {
-    // SAFETY: the process has one thread. `run_guest` left these registers at that place, and
+    // SAFETY: `run_guest` left these registers at that place, and
     // abandoning the signal's frame is sound because no signal was masked.
     unsafe {
-        if WAITING_AT != 0 {
+        if this().stepper_waits_at.get() != 0 {
             asm!(
-                "mov rsp, [rip + {waiting_at}]",
-                "mov qword ptr [rip + {waiting_at}], 0",
+                "mov rsp, [rip + {process} + {waiting_at}]",
+                "mov qword ptr [rip + {process} + {waiting_at}], 0",
                 ".irp register, r15, r14, r13, r12, rbp, rbx",
                 "pop \\register",
                 ".endr",
                 "ret",
-                waiting_at = sym WAITING_AT,
+                process = sym PROCESS,
+                waiting_at = const offset_of!(Process, stepper_waits_at),
                 in("rax") context,
                 in("rdx") info,
                 options(noreturn),
@@ -148,9 +147,10 @@ unsafe extern "C" fn run_guest(context: *mut SignalContext) -> Caught {
         ".irp register, rbx, rbp, r12, r13, r14, r15",
         "push \\register",
         ".endr",
-        "mov [rip + {waiting_at}], rsp",
+        "mov [rip + {process} + {waiting_at}], rsp",
         "jmp {resume}",
-        waiting_at = sym WAITING_AT,
+        process = sym PROCESS,
+        waiting_at = const offset_of!(Process, stepper_waits_at),
         resume = sym resume,
     );
 }

@@ -11,6 +11,7 @@ use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
+use crate::process::this;
 use crate::{bytes, cause, debug, disturb, gate, host, profiler, stepper, watchdog};
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
@@ -55,9 +56,6 @@ impl SignalContext {
         [&area[..xsave::XMM.end], &area[xsave::AVX_AT..]].concat()
     }
 }
-
-/// Carries the cause past `enter_from_signal`, which resets the stack.
-static mut CAUSE: Trap = Trap::Syscall;
 
 pub fn install() {
     let stack = gate::stack();
@@ -123,8 +121,7 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
 
 /// Takes the guest that a signal has interrupted into the kernel.
 pub fn enter(cause: Trap, context: &SignalContext) -> ! {
-    // SAFETY: the process has one thread.
-    unsafe { CAUSE = cause };
+    this().cause.set(cause);
     go_in(context, on_trap)
 }
 
@@ -140,8 +137,7 @@ pub fn go_in(context: &SignalContext, handler: extern "C" fn()) -> ! {
 }
 
 extern "C" fn on_trap() {
-    // SAFETY: `enter` has just set it.
-    host::serve(unsafe { CAUSE });
+    host::serve(this().cause.get());
 }
 
 /// A trampoline has spared an instruction its trap.

@@ -3,7 +3,8 @@
 
 use tidelock_protocol::prefetch::{self, LINE_BYTES};
 
-use crate::{gate, host, post};
+use crate::process::this;
+use crate::{gate, post};
 
 /// The kernel's frames, for a call that sends a packet.
 const STACK_BYTES: usize = 2048;
@@ -12,7 +13,9 @@ const STACK_BYTES: usize = 2048;
 pub fn after_waking() {
     prefetch::bytes(gate::registers(), 512);
     post::prefetch();
-    host::prefetch();
+    // The kernel's own fields lead to all the rest.
+    this().host.get().into_iter().for_each(prefetch::value);
+    this().space.get().into_iter().for_each(prefetch::value);
     prefetch::bytes(gate::registers().wrapping_byte_sub(STACK_BYTES), STACK_BYTES);
     // SAFETY: the process has one thread, and nothing else is using the frame.
     let guest = unsafe { &*gate::registers() };

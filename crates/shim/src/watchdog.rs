@@ -5,6 +5,7 @@
 //! registers and stack at two ticks of the process's CPU timer. Real computation hardly ever does.
 
 use alloc::vec::Vec;
+use core::cell::Cell;
 
 use linux_raw_sys::general::{ITIMER_VIRTUAL, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
@@ -15,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::linux::{self, real};
 use crate::platform::Machine;
+use crate::process::{space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{bell, cycle, gate, host};
@@ -30,12 +32,13 @@ const MOST_STEPS: usize = 1 << 20;
 const STEPS_TO_LEAVE_A_FILE: usize = 1 << 14;
 const LONGEST_PENALTY_TICKS: usize = 256;
 
-struct Watchdog {
+/// What ticks have seen of one address space, and how much stepping it has earned.
+#[derive(Clone, Copy)]
+pub struct Account {
     /// The kernel's [`progress`](tidelock_kernel::Kernel::progress) at the last tick.
     progress: Instant,
     /// The CPU time since that last changed.
     quiet: Span,
-    is_inspecting: bool,
     /// Steps that ticks have earned, and no failed inspection has spent. All but the first
     /// inspection are paid for beforehand, so that a short computation doesn't end in debt.
     saved_steps: usize,
@@ -45,29 +48,37 @@ struct Watchdog {
     penalty_ticks: usize,
     /// How often an inspection has run out of steps. Each time doubles their number.
     shortfalls: u32,
-    /// Carries the argument of [`inspect_now`] past the change of stack.
-    granted_steps: usize,
-    /// Glimpses from quiet ticks, and from the cycles that were found.
-    seen: [u32; 1024],
 }
 
-static mut WATCHDOG: Watchdog = Watchdog {
-    progress: Instant::ZERO,
-    quiet: Span::ZERO,
-    is_inspecting: false,
-    saved_steps: FEWEST_STEPS,
-    idle_ticks: 0,
-    penalty_ticks: 0,
-    shortfalls: 0,
-    granted_steps: 0,
-    seen: [0; _],
-};
+impl Default for Account {
+    fn default() -> Self {
+        Self {
+            progress: Instant::ZERO,
+            quiet: Span::ZERO,
+            saved_steps: FEWEST_STEPS,
+            idle_ticks: 0,
+            penalty_ticks: 0,
+            shortfalls: 0,
+        }
+    }
+}
 
-fn watchdog() -> &'static mut Watchdog {
-    let watchdog = &raw mut WATCHDOG;
-    // SAFETY: the process has one thread, no caller keeps the reference while it steps a guest,
-    // and a tick that interrupts the shim returns before it asks for one.
-    unsafe { &mut *watchdog }
+/// The real process's part of the account.
+#[repr(C)]
+pub struct Inspector {
+    is_inspecting: Cell<bool>,
+    /// Carries the argument of [`inspect_now`] past the change of stack.
+    granted_steps: Cell<usize>,
+    /// Glimpses from quiet ticks, and from the cycles that were found.
+    seen: [Cell<u32>; 1024],
+}
+
+fn inspector() -> &'static Inspector {
+    &this().inspector
+}
+
+fn account() -> Account {
+    space().watchdog.get()
 }
 
 /// Every new process calls this: timers are not inherited.
@@ -83,39 +94,41 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     if !is_running_freely(context) {
         return;
     }
-    let (watchdog, progress) = (watchdog(), host::kernel().progress());
-    let is_quiet = core::mem::replace(&mut watchdog.progress, progress) == progress;
-    watchdog.quiet = if is_quiet { watchdog.quiet + TICK } else { Span::ZERO };
-    watchdog.saved_steps +=
+    let (mut account, progress) = (account(), host::kernel().progress());
+    let is_quiet = core::mem::replace(&mut account.progress, progress) == progress;
+    account.quiet = if is_quiet { account.quiet + TICK } else { Span::ZERO };
+    account.saved_steps +=
         if has_paused(&context.registers) { STEPS_A_TICK_AT_PAUSE } else { STEPS_A_TICK };
-    watchdog.idle_ticks = watchdog.idle_ticks.saturating_sub(1);
+    account.idle_ticks = account.idle_ticks.saturating_sub(1);
+    space().watchdog.set(account);
 
     let budget = bell::switchboard().setup.cpu_budget;
-    if watchdog.quiet > budget {
+    if account.quiet > budget {
         stepper::take_over(context, give_up);
     }
-    if watchdog.quiet > budget / 4 && watchdog.quiet - TICK <= budget / 4 {
-        crate::post::warn(&host::kernel().describe_silence(watchdog.quiet));
+    if account.quiet > budget / 4 && account.quiet - TICK <= budget / 4 {
+        let warning = host::kernel().describe_silence(account.quiet);
+        crate::post::warn(&warning);
     }
     let seen = glimpse(&context.registers);
-    if context.is_64_bit() && watchdog.has_seen(seen) && watchdog.can_pay() {
+    if context.is_64_bit() && inspector().has_seen(seen) && account.can_pay() {
         stepper::take_over(context, inspect);
     } else if is_quiet {
-        watchdog.remember(seen);
+        inspector().remember(seen);
     }
 }
 
 /// Whether a tick has interrupted a guest, and not the shim or a guest that is being stepped.
 fn is_running_freely(context: &SignalContext) -> bool {
     let is_being_stepped = context.registers.flags & stepper::TRAP_FLAG != 0;
-    !SHIM.contains(&context.registers.rip) && !is_being_stepped && !watchdog().is_inspecting
+    !SHIM.contains(&context.registers.rip) && !is_being_stepped && !inspector().is_inspecting.get()
 }
 
 /// For a disturbed run: inspects with no suspicion, and at no cost to the ordinary inspections.
 pub fn inspect_now(context: &mut SignalContext, most_steps: usize) {
     if is_running_freely(context) && context.is_64_bit() {
-        watchdog().granted_steps = most_steps;
-        stepper::take_over(context, |stepper| _ = park(stepper, watchdog().granted_steps));
+        inspector().granted_steps.set(most_steps);
+        stepper::take_over(context, |stepper| _ = park(stepper, inspector().granted_steps.get()));
     }
 }
 
@@ -133,15 +146,22 @@ fn has_paused(registers: &Registers) -> bool {
     Machine.read(registers.rip.wrapping_sub(2), &mut code).is_ok() && code == [0xf3, 0x90]
 }
 
-impl Watchdog {
+impl Inspector {
+    pub const fn new() -> Self {
+        let seen = [const { Cell::new(0) }; _];
+        Self { is_inspecting: Cell::new(false), granted_steps: Cell::new(0), seen }
+    }
+
     fn has_seen(&self, glimpse: u64) -> bool {
-        self.seen[glimpse as usize % self.seen.len()] == (glimpse >> 32) as u32
+        self.seen[glimpse as usize % self.seen.len()].get() == (glimpse >> 32) as u32
     }
 
-    fn remember(&mut self, glimpse: u64) {
-        self.seen[glimpse as usize % self.seen.len()] = (glimpse >> 32) as u32;
+    fn remember(&self, glimpse: u64) {
+        self.seen[glimpse as usize % self.seen.len()].set((glimpse >> 32) as u32);
     }
+}
 
+impl Account {
     fn most_steps(&self) -> usize {
         FEWEST_STEPS << self.shortfalls
     }
@@ -150,24 +170,25 @@ impl Watchdog {
         self.idle_ticks == 0 && self.saved_steps >= self.most_steps()
     }
 
-    fn pay_for_failure(&mut self, steps: usize) {
+    fn after_failure(mut self, steps: usize) -> Self {
         self.shortfalls += u32::from(steps == self.most_steps() && steps < MOST_STEPS);
         self.penalty_ticks = (self.penalty_ticks * 2).clamp(1, LONGEST_PENALTY_TICKS);
         self.idle_ticks = self.penalty_ticks;
         self.saved_steps -= steps;
+        self
     }
 }
 
 fn inspect(stepper: &mut Stepper) {
-    let steps = park(stepper, watchdog().most_steps());
-    watchdog().pay_for_failure(steps);
+    let steps = park(stepper, account().most_steps());
+    space().watchdog.set(account().after_failure(steps));
 }
 
 /// Returns only if the guest is in no cycle, with the number of steps that were spent on it.
 fn park(stepper: &mut Stepper, most_steps: usize) -> usize {
-    watchdog().is_inspecting = true;
+    inspector().is_inspecting.set(true);
     let caught = catch_cycle(stepper, most_steps);
-    watchdog().is_inspecting = false;
+    inspector().is_inspecting.set(false);
     match caught {
         Ok(identity) => trap::enter(Trap::Cycle { identity }, stepper.context()),
         Err(steps) => steps,
@@ -176,7 +197,8 @@ fn park(stepper: &mut Stepper, most_steps: usize) -> usize {
 
 /// Returns the cycle's least glimpse, which doesn't depend on where we came in, or else the steps spent.
 fn catch_cycle(stepper: &mut Stepper, most_steps: usize) -> Result<u64, usize> {
-    let (salt, writable) = (host::kernel().times_parked(), host::kernel().writable_memory());
+    let salt = host::kernel().times_parked();
+    let writable = host::kernel().writable_memory();
     let (mut glimpses, mut fingerprints) = (Vec::new(), Vec::new());
     let written = cycle::go_round(stepper, writable, most_steps, |registers| {
         glimpses.push(glimpse(registers));
@@ -188,17 +210,17 @@ fn catch_cycle(stepper: &mut Stepper, most_steps: usize) -> Result<u64, usize> {
         .or_else(|| cycle::fixed_point(&cycle::full_fingerprints(stepper, written, spent, salt)?))
         .ok_or(spent)?;
     // The next time round, the first tick will know it.
-    glimpses.iter().for_each(|&seen| watchdog().remember(seen));
-    watchdog().penalty_ticks = 0;
+    glimpses.iter().for_each(|&seen| inspector().remember(seen));
+    space().watchdog.set(Account { penalty_ticks: 0, ..account() });
     let is_there = (0..steps).all(|_| matches!(stepper.step(), Step::Done));
     glimpses.into_iter().min().filter(|_| is_there).ok_or(spent)
 }
 
 /// An instruction that faults is left to do so again, which brings the thread to the kernel too.
 pub fn pass_preemption_point(stepper: &mut Stepper) {
-    watchdog().is_inspecting = true;
+    inspector().is_inspecting.set(true);
     let step = stepper.step();
-    watchdog().is_inspecting = false;
+    inspector().is_inspecting.set(false);
     if !matches!(step, Step::Faulted { .. }) {
         trap::enter(
             Trap::PreemptionPoint { is_past: matches!(step, Step::Done) },
@@ -210,9 +232,9 @@ pub fn pass_preemption_point(stepper: &mut Stepper) {
 /// A preemption point must be in a file, so a loop with generated code in it is followed to where
 /// it next enters one. A loop has few such places, wherever the tick has found it.
 fn give_up(stepper: &mut Stepper) {
-    watchdog().is_inspecting = true;
+    inspector().is_inspecting.set(true);
     // A step takes some 10 µs, so this adds a small share to a long wait.
-    let patience = (watchdog().quiet.as_micros() as usize / 64).max(MOST_STEPS);
+    let patience = (account().quiet.as_micros() as usize / 64).max(MOST_STEPS);
     for (is_in_file, most_steps) in [(true, STEPS_TO_LEAVE_A_FILE), (false, patience)] {
         for _ in 0..most_steps {
             if host::kernel().is_in_file(stepper.registers().rip) != is_in_file
@@ -222,6 +244,6 @@ fn give_up(stepper: &mut Stepper) {
             }
         }
     }
-    let report = host::kernel().describe_endless_loop(watchdog().quiet, &stepper.registers());
+    let report = host::kernel().describe_endless_loop(account().quiet, &stepper.registers());
     linux::fail(format_args!("{report}"));
 }

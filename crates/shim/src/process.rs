@@ -1,0 +1,72 @@
+//! All that the shim knows is in three kinds of value:
+//!
+//! - the one [`Process`], which is private to a real process, and which a fork copies;
+//! - a [`Host`], which all of that host's processes share;
+//! - a [`Space`] for each of the host's address spaces.
+//!
+//! A process has one real thread, and only one process of a host runs at a time, so cells are
+//! enough to share them. A signal handler that has interrupted the shim borrows nothing.
+
+use core::cell::Cell;
+
+use tidelock_kernel::Trap;
+
+use crate::host::Host;
+use crate::space::Space;
+use crate::{debug, disturb, post, watchdog};
+
+/// The fields that every call uses come first.
+#[repr(C)]
+pub struct Process {
+    /// The host whose turn it is, and the one of its address spaces that this process stands for.
+    pub host: Cell<Option<&'static Host>>,
+    pub space: Cell<Option<&'static Space>>,
+    pub post: post::Post,
+    pub disturbance: disturb::Disturbance,
+    /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
+    /// A real signal makes the unit count as used, so this may only ever choose between equal ways.
+    pub x87_is_initial: Cell<bool>,
+    /// The `xsave` components beyond the model that this machine has.
+    pub extra_components: Cell<u32>,
+    pub traps_cpuid: Cell<bool>,
+    /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
+    pub cause: Cell<Trap>,
+    pub debugger_step: Cell<debug::Step>,
+    /// The stack pointer at which the stepper waits while the guest runs; zero at all other times.
+    pub stepper_waits_at: Cell<u64>,
+    pub inspector: watchdog::Inspector,
+}
+
+// SAFETY: the process has one thread.
+unsafe impl Sync for Process {}
+
+/// Assembly needs its name. All other code calls [`this`].
+#[unsafe(link_section = ".data.process")]
+pub static PROCESS: Process = Process {
+    host: Cell::new(None),
+    space: Cell::new(None),
+    post: post::Post::new(),
+    disturbance: disturb::Disturbance::new(),
+    x87_is_initial: Cell::new(false),
+    extra_components: Cell::new(0),
+    traps_cpuid: Cell::new(false),
+    cause: Cell::new(Trap::Syscall),
+    debugger_step: Cell::new(debug::Step::None),
+    stepper_waits_at: Cell::new(0),
+    inspector: watchdog::Inspector::new(),
+};
+
+#[inline(always)]
+pub fn this() -> &'static Process {
+    &PROCESS
+}
+
+#[inline(always)]
+pub fn host() -> &'static Host {
+    this().host.get().expect("a host has had its turn")
+}
+
+#[inline(always)]
+pub fn space() -> &'static Space {
+    this().space.get().expect("a host has had its turn")
+}

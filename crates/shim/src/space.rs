@@ -1,0 +1,50 @@
+//! What the shim keeps for each of a host's address spaces.
+
+use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cell::{Cell, RefCell};
+use core::sync::atomic::AtomicU32;
+
+use tidelock_kernel::SpaceId;
+
+use crate::watchdog;
+
+pub struct Space {
+    pub id: Cell<SpaceId>,
+    /// The real process that stands for it sleeps on this while another of the host's runs.
+    pub bell: AtomicU32,
+    pub pid: Cell<u32>,
+    /// The processor to which that process is confined.
+    pub cpu: Cell<u32>,
+    pub watchdog: Cell<watchdog::Account>,
+}
+
+/// A [`Space`] is never freed, only used again, so no reference to one can dangle.
+#[derive(Default)]
+pub struct Spaces {
+    live: RefCell<BTreeMap<SpaceId, &'static Space>>,
+    unused: RefCell<Vec<&'static Space>>,
+}
+
+impl Spaces {
+    pub fn get(&self, id: SpaceId) -> &'static Space {
+        self.live.borrow().get(&id).expect("the kernel names only live address spaces")
+    }
+
+    pub fn add(&self, id: SpaceId, cpu: u32) -> &'static Space {
+        let space = self.unused.borrow_mut().pop().unwrap_or_else(|| {
+            let (bell, pid, cpu, watchdog) = Default::default();
+            Box::leak(Box::new(Space { id: Cell::new(id), bell, pid, cpu, watchdog }))
+        });
+        space.id.set(id);
+        space.cpu.set(cpu);
+        space.watchdog.take();
+        self.live.borrow_mut().insert(id, space);
+        space
+    }
+
+    pub fn remove(&self, id: SpaceId) {
+        self.unused.borrow_mut().extend(self.live.borrow_mut().remove(&id));
+    }
+}

@@ -65,3 +65,12 @@ safe on the disk. After the reboot, the first opener had been killed while it he
 `lock.mdb`; the second then got its shared lock, and trusted the transaction number that the cut had left there. The same steps on real
 Linux, with a stale `lock.mdb` copied into place, lost a commit and then damaged the database. It is LMDB's own bug, so the test's
 processes now open the database in turn.
+
+## Faults of the disk
+
+A failed sync could simply return `EIO` and leave the pages dirty. Retrying would then always work, and the commonest real bug, which is
+to retry, could never show. So it does what Linux does: the pages become clean without being written. That needs Linux's `errseq_t` too.
+Without it, one process's failed sync would silently drop another's pages, and a correct program would be blamed.
+
+Tearing is a fault of its own, and not part of every power cut. Whether a device can tear a page depends on its sector size, and some
+correct programs are written for devices that can't.

@@ -5,8 +5,10 @@ use core::ops::Range;
 
 use linux_raw_sys::general::*;
 use tidelock_protocol::lower;
+use tidelock_protocol::world::DiskFault;
 
 use super::disk::{self, Blocks};
+use super::image::QUOTA_BYTES;
 use super::image::{Image, Place};
 use super::inode::{Body, Volume};
 use super::node::Node;
@@ -20,6 +22,8 @@ pub struct Content {
     /// From the first change on, and only on a host that may lose power.
     pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
+    /// How often its writeback has failed. Each open file reports that once, as with `errseq_t`.
+    pub(super) writeback_errors: u32,
 }
 
 /// What a mapping of a file shows.
@@ -39,7 +43,12 @@ const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 impl Content {
     pub fn body(image: Image) -> Body {
-        Body::Regular(RefCell::new(Self { image, blocks: None, seals: F_SEAL_SEAL }))
+        Body::Regular(RefCell::new(Self {
+            image,
+            blocks: None,
+            seals: F_SEAL_SEAL,
+            writeback_errors: 0,
+        }))
     }
 
     pub fn size(&self) -> u64 {
@@ -182,11 +191,16 @@ impl Regular<'_> {
         disk::write_back(kernel, self.node, disk::WHOLE_FILE)
     }
 
-    fn require_room(self, kernel: &Kernel, range: Range<u64>) -> Result<(), Errno> {
+    fn require_room(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         if range.end > Extent::BYTES {
             return Err(Errno::EFBIG);
         }
-        self.content.borrow().image.has_room_for(kernel, range).then_some(()).ok_or(Errno::ENOSPC)
+        disk::faults::meet(kernel, self.node, DiskFault::IoError)?;
+        match self.content.borrow().image.fresh_bytes_in(range) {
+            0 => Ok(()),
+            bytes if kernel.filesystem.used_bytes.get() + bytes > QUOTA_BYTES => Err(Errno::ENOSPC),
+            _ => disk::faults::meet(kernel, self.node, DiskFault::Full),
+        }
     }
 
     pub fn punch(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {

@@ -2,11 +2,13 @@
 
 use alloc::rc::Weak;
 use core::cell::{Cell, RefCell};
+use core::ops::Range;
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIGETBSZ, FIONREAD, FS_IOC_FIEMAP};
 use tidelock_protocol::record::{Event, Stream};
 use tidelock_protocol::world::ASSERTIONS_FILE;
+use tidelock_protocol::world::DiskFault;
 
 use super::content::Regular;
 use super::disk::{self, Integrity};
@@ -24,6 +26,8 @@ pub struct RegularHandle {
     holds_assertions: bool,
     /// See [`super::MappedFile`].
     pub(super) mappings: Cell<Weak<()>>,
+    /// How many of the file's writeback errors came before it was opened, or have been reported.
+    errors_seen: Cell<u32>,
 }
 
 /// For `O_PATH`.
@@ -79,11 +83,32 @@ pub fn advance(kernel: &mut Kernel, file: FileId, transfer: &Transfer, end: u64)
     }
 }
 
+fn writeback_errors(node: &Node) -> u32 {
+    node.regular().map_or(0, |file| file.content.borrow().writeback_errors)
+}
+
 impl RegularHandle {
     pub fn new(node: Node, flags: u32) -> Self {
         let holds_assertions =
             flags & O_ACCMODE != O_RDONLY && node.path().starts_with(ASSERTIONS_FILE.as_bytes());
-        Self { node, holds_assertions, mappings: Cell::default() }
+        let errors_seen = Cell::new(writeback_errors(&node));
+        Self { node, holds_assertions, mappings: Cell::default(), errors_seen }
+    }
+
+    /// Also fails, once, if a sync through another open file has lost pages of this one.
+    pub fn sync(
+        &self,
+        kernel: &mut Kernel,
+        bytes: Range<u64>,
+        integrity: Integrity,
+    ) -> Result<(), Errno> {
+        let synced = disk::sync(kernel, &self.node, bytes, integrity);
+        let errors = writeback_errors(&self.node);
+        if self.errors_seen.replace(errors) == errors {
+            return synced;
+        }
+        crate::supervisor::note_disk_error(kernel, DiskFault::FailedSync);
+        Err(Errno::EIO)
     }
 
     /// `O_DIRECT` moves whole sectors, straight between the caller's memory and the device.
@@ -111,6 +136,7 @@ impl Object for RegularHandle {
         let length = self.node.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
         if length > 0 {
             self.check_alignment(kernel.files[file].flags, start, &transfer.buffer)?;
+            disk::faults::before_read(kernel, &self.node)?;
         }
         let done = in_pieces(length, |at, piece| {
             self.node.read_at(kernel, start + at, piece)?;
@@ -155,7 +181,7 @@ impl Object for RegularHandle {
         if flags & O_DSYNC != 0 {
             let integrity =
                 if flags & O_SYNC == O_SYNC { Integrity::File } else { Integrity::Data };
-            disk::sync(kernel, &self.node, start..start + done, integrity)?;
+            self.sync(kernel, start..start + done, integrity)?;
         } else if flags & O_DIRECT != 0 {
             disk::write_back(kernel, &self.node, start..start + done)?;
         }

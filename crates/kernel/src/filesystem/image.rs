@@ -175,13 +175,13 @@ impl Image {
         Ok(length)
     }
 
-    pub fn has_room_for(&self, kernel: &Kernel, range: Range<u64>) -> bool {
+    /// How much more of the disk the file takes once `range` is written.
+    pub fn fresh_bytes_in(&self, range: Range<u64>) -> u64 {
         let pages = pages_around(range);
-        let fresh_bytes = match &self.source {
+        match &self.source {
             Source::Stored(stored) => stored.unwritten_bytes(&pages),
             _ => pages.end - pages.start,
-        };
-        fresh_bytes == 0 || kernel.filesystem.used_bytes.get() + fresh_bytes <= QUOTA_BYTES
+        }
     }
 
     pub fn write(&mut self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {

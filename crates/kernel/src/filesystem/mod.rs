@@ -35,7 +35,7 @@ use crate::prelude::*;
 
 pub use content::Pages;
 pub use folder::Listed;
-pub use handle::FolderHandle;
+pub use handle::{FolderHandle, RegularHandle};
 pub use inode::{Access, Attributes, Body, Stamp, Volume};
 pub use mapped::{MappedFile, keep_open, release_unmapped};
 pub use names::{bind_socket, find_socket};

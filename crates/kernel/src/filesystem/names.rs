@@ -2,6 +2,7 @@
 //! that a call with two faults gets the same errno.
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::world::DiskFault;
 
 use super::content::Content;
 use super::folder::Folder;
@@ -265,7 +266,7 @@ fn require_vacant(kernel: &mut Kernel, last: &Last, is_for_folder: bool) -> Resu
     if kernel.filesystem.names_added >= MOST_NAMES {
         return Err(Errno::ENOSPC.into());
     }
-    Ok(())
+    Ok(disk::faults::meet(kernel, &last.folder, DiskFault::Full)?)
 }
 
 fn require_writable(kernel: &Kernel, folder: &Node) -> Result<(), Errno> {

@@ -1,12 +1,14 @@
 //! What `stat`, `statx` and `statfs` report.
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::world::DiskFault;
 
 use super::image::QUOTA_BYTES;
 use super::inode::{Body, Stamp, Volume};
 use super::names::MOST_NAMES;
 use super::node::Node;
 use crate::prelude::*;
+use crate::supervisor;
 
 const BLOCK_BYTES: u64 = 4096;
 pub(super) const SECTOR_BYTES: u64 = 512;
@@ -153,7 +155,9 @@ impl VolumeStatus {
     pub fn of(kernel: &Kernel, node: &Node) -> Self {
         const VALID_AND_NOATIME: u64 = 0x20 | 0x400;
         let blocks = if node.volume.stores_files() { QUOTA_BYTES / BLOCK_BYTES } else { 0 };
-        let free_blocks = blocks.saturating_sub(kernel.filesystem.used_bytes.get() / BLOCK_BYTES);
+        let is_full = node.volume == Volume::Disk && supervisor::disk_has(kernel, DiskFault::Full);
+        let used_bytes = if is_full { QUOTA_BYTES } else { kernel.filesystem.used_bytes.get() };
+        let free_blocks = blocks.saturating_sub(used_bytes / BLOCK_BYTES);
         let magic = match (&node.body, node.kind()) {
             (Body::Foreign(_), S_IFIFO) => PIPEFS_MAGIC,
             (Body::Foreign(_), S_IFSOCK) => SOCKFS_MAGIC,

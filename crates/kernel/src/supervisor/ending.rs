@@ -7,6 +7,17 @@ use super::service::{self, State, record, service, view};
 use super::{barrier, readiness};
 use crate::filesystem::disk;
 use crate::prelude::*;
+use crate::signal::Signal;
+
+/// How long a program may take to give up after an error from the disk.
+const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
+
+/// An error that a fault of the disk has given to a call.
+#[derive(Clone, Copy)]
+pub struct DiskError {
+    pub at: Instant,
+    pub fault_ends: Instant,
+}
 
 /// The power fails while `pid` lives.
 pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
@@ -24,6 +35,13 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
         record(kernel, place, Some(pid), Action::EndedByFault);
         if is_leader {
             start_again(kernel, place);
+        }
+    } else if let Some(error) = disk_error_behind(kernel, place, is_leader, status) {
+        record(kernel, place, Some(pid), Action::EndedByFault);
+        if is_leader {
+            start_again(kernel, place);
+            let service = service(kernel, place);
+            service.not_before = service.not_before.max(error.fault_ends);
         }
     } else {
         end_by_itself(kernel, place, pid, status);
@@ -54,6 +72,23 @@ fn is_ended_by_fault(kernel: &mut Kernel, place: u32, status: Status) -> bool {
         supervisor.faults.keep(fault, Instant::NEVER);
     }
     causes.next().is_some()
+}
+
+/// To exit or abort is a correct answer to an error from the disk. To die of `SIGSEGV` is not.
+fn disk_error_behind(
+    kernel: &Kernel,
+    place: u32,
+    is_leader: bool,
+    status: Status,
+) -> Option<DiskError> {
+    let (service, plan) = view(kernel, place);
+    let has_given_up = match status {
+        Status::Exited(_) => is_leader && status != plan.expected,
+        _ => status == Status::Signalled(Signal::SIGABRT.number()),
+    };
+    service
+        .disk_error
+        .filter(|error| has_given_up && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
 }
 
 fn start_again(kernel: &mut Kernel, place: u32) {

@@ -29,6 +29,11 @@ impl Faults {
         self.any(|fault| fault == HostFault::Pause { process: place })
     }
 
+    /// When the last of the faults like `fault` ends, if any is in force.
+    pub fn until(&self, fault: HostFault) -> Option<Instant> {
+        self.in_force.iter().filter(|it| it.0 == fault).map(|it| it.1).max()
+    }
+
     pub fn keep(&mut self, fault: HostFault, until: Instant) {
         self.in_force.push((fault, until));
     }
@@ -141,6 +146,10 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
         HostFault::Firewall { peers, direction } => {
             kernel.network.add_firewall(kernel.now, peers, direction, until);
         }
+        HostFault::Disk(kind) => {
+            kernel.supervisor.faults.keep(fault, until);
+            record(kernel, &format!("{} begins", kind.name()));
+        }
         HostFault::HoldIn => kernel.network.hold_in(until),
         HostFault::HoldOut { peers } => kernel.network.hold_out(kernel.now, peers, until),
         // These strike the thread that sets them off, at once.
@@ -167,6 +176,9 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
         }
         HostFault::ClockJump { by_ns } => jump(kernel, by_ns.saturating_neg()),
         HostFault::ClockSkew { .. } => follow_skews(kernel),
+        HostFault::Disk(kind) if kernel.supervisor.faults.until(fault).is_none() => {
+            record(kernel, &format!("{} ends", kind.name()));
+        }
         // No other kind of fault is kept.
         _ => {}
     }

@@ -19,6 +19,7 @@ mod service;
 
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
+use tidelock_protocol::world::{DiskFault, HostFault};
 
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
@@ -82,6 +83,17 @@ pub fn start(kernel: &mut Kernel) {
 pub fn strike_at(kernel: &mut Kernel, at: Instant, strike: Strike) {
     faults::enqueue(kernel, at, strike);
     wake_at(kernel, at);
+}
+
+pub fn disk_has(kernel: &Kernel, fault: DiskFault) -> bool {
+    kernel.supervisor.faults.until(HostFault::Disk(fault)).is_some()
+}
+
+/// The calling process gets an error from `fault`, which it may answer by exiting.
+pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
+    let (at, place) = (kernel.now, kernel.process().origin);
+    let fault_ends = kernel.supervisor.faults.until(HostFault::Disk(fault)).unwrap_or(at);
+    service::service(kernel, place).disk_error = Some(ending::DiskError { at, fault_ends });
 }
 
 /// The places in the plan of the processes whose code can run.

@@ -31,6 +31,8 @@ pub struct Service {
     frozen_since: Option<Instant>,
     /// The signals that faults have sent to it since it was started.
     pub strikes: Vec<Strike>,
+    /// The latest that its family has met since it was started.
+    pub disk_error: Option<super::ending::DiskError>,
     /// The processes that were sent them. There are several if it has left several daemons.
     pub struck: BTreeSet<Pid>,
 }
@@ -183,6 +185,7 @@ fn try_to_start(kernel: &mut Kernel, place: u32) {
         (service.state, service.strikes) = (State::Running(pid), Vec::new());
         (service.stopped_until, service.frozen_since) = (Instant::ZERO, None);
         service.struck.clear();
+        service.disk_error = None;
         service.restarted_at = core::mem::replace(&mut service.has_started, true).then_some(now);
         readiness::observe(kernel, place, &Readiness::Started);
     }

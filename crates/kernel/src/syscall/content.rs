@@ -97,7 +97,10 @@ pub(super) fn sync_file(kernel: &mut Kernel, fd: Fd, integrity: Integrity) -> Ou
     if matches!(node.body, Body::Made(_)) || !matches!(node.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }
-    disk::sync(kernel, &node, WHOLE_FILE, integrity)?;
+    match kernel.object_at::<filesystem::RegularHandle>(fd) {
+        Ok((_, handle)) => handle.sync(kernel, WHOLE_FILE, integrity)?,
+        Err(_) => disk::sync(kernel, &node, WHOLE_FILE, integrity)?,
+    }
     Ok(0)
 }
 

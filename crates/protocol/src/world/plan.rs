@@ -142,6 +142,32 @@ pub enum HostFault {
     ShortRead { bytes: u32 },
     /// The same for what it gives to one without blocking.
     ShortWrite { bytes: u32 },
+    /// The host's disk misbehaves while the fault lasts.
+    Disk(DiskFault),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// Whatever needs a new block or a new name fails with `ENOSPC`.
+    Full,
+    /// Writes fail with `EIO`, and so do reads of files that guests have written.
+    IoError,
+    /// Syncs fail with `EIO`. As on Linux, their pages then count as clean and are never written.
+    FailedSync,
+    /// A power cut may leave a page with only some of its sectors written.
+    TornWrites,
+}
+
+impl DiskFault {
+    /// As a scenario writes it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Full => "disk_full",
+            Self::IoError => "io_error",
+            Self::FailedSync => "failed_sync",
+            Self::TornWrites => "torn_writes",
+        }
+    }
 }
 
 impl HostFault {

@@ -32,6 +32,14 @@ pub enum FaultKind {
     ClockJump,
     /// Makes clocks run fast or slow.
     ClockSkew,
+    /// Makes writes that need room on the disk fail with ENOSPC.
+    DiskFull,
+    /// Makes writes to the disk fail with EIO, and reads of what was written.
+    IoError,
+    /// Makes syncs fail with EIO. What they should have written never reaches the disk.
+    FailedSync,
+    /// Lets a power cut leave pages half written.
+    TornWrites,
     /// Has the hosts themselves drop the packets that they exchange with `peers`.
     Firewall,
     /// Holds packets up in the hosts, and then lets them go in order.

@@ -2,7 +2,7 @@
 
 use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 use tidelock_protocol::world::strike::{self, Peers, TriggeredFault};
-use tidelock_protocol::world::{HostFault, TimedFault};
+use tidelock_protocol::world::{DiskFault, HostFault, TimedFault};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use super::{matching, quiet_start, triggers};
@@ -110,6 +110,10 @@ fn parts(fault: &Fault, processes: &[Process], peers: &[Peers]) -> Vec<HostFault
             let inward = (fault.direction != Some(Direction::Out)).then_some(HoldIn);
             outward.map(|&peers| HoldOut { peers }).chain(inward).collect()
         }
+        FaultKind::DiskFull => vec![Disk(DiskFault::Full)],
+        FaultKind::IoError => vec![Disk(DiskFault::IoError)],
+        FaultKind::FailedSync => vec![Disk(DiskFault::FailedSync)],
+        FaultKind::TornWrites => vec![Disk(DiskFault::TornWrites)],
         FaultKind::Stall => vec![Stall],
         FaultKind::Starve => vec![Starve],
         FaultKind::ShortRead => vec![ShortRead { bytes }],

@@ -34,6 +34,10 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         FaultKind::Partition => (&["for", "peers", "one_way"], &["hosts", "pick"]),
         FaultKind::Link => (LINK_KEYS, &LINK_KEYS[1..]),
         FaultKind::DnsFailure | FaultKind::Crash => (&["for"], &[]),
+        FaultKind::DiskFull
+        | FaultKind::IoError
+        | FaultKind::FailedSync
+        | FaultKind::TornWrites => (&["for"], &[]),
         FaultKind::Kill => (&["for", "process", "signal", "grace"], &[]),
         FaultKind::Pause => (&["for", "process"], &[]),
         FaultKind::Restart => (&["process"], &[]),

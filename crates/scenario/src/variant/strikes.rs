@@ -3,6 +3,7 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use syscalls::Sysno;
+use tidelock_protocol::world::DiskFault;
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::{self, Cue, Peers, Phase, Strike};
 use tidelock_protocol::{HostId, Instant};
@@ -121,6 +122,10 @@ impl Variant<'_> {
             }
             HostFault::HoldIn => towards(FaultKind::Hold, Peers::ALL, Some(Direction::In)),
             HostFault::HoldOut { peers } => towards(FaultKind::Hold, peers, Some(Direction::Out)),
+            HostFault::Disk(DiskFault::Full) => Fault::new(FaultKind::DiskFull),
+            HostFault::Disk(DiskFault::IoError) => Fault::new(FaultKind::IoError),
+            HostFault::Disk(DiskFault::FailedSync) => Fault::new(FaultKind::FailedSync),
+            HostFault::Disk(DiskFault::TornWrites) => Fault::new(FaultKind::TornWrites),
             HostFault::Stall => Fault::new(FaultKind::Stall),
             HostFault::Starve => Fault::new(FaultKind::Starve),
             HostFault::ShortRead { bytes } => cut(FaultKind::ShortRead, bytes),

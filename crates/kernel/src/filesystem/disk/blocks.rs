@@ -135,7 +135,7 @@ impl Blocks {
         Ok(())
     }
 
-    /// The one way by which a file's bytes reach the device.
+    /// The way by which a file's bytes reach the device, unless a power cut tears the write.
     pub(super) fn write(
         &mut self,
         kernel: &mut Kernel,
@@ -158,6 +158,37 @@ impl Blocks {
             self.image.copy(kernel, cache, bytes)?;
         }
         self.dirty.remove(pages);
+        Ok(())
+    }
+
+    /// Writeback of the dirty pages within `bytes` has failed. Their blocks keep what they held, and
+    /// new ones read as zeros.
+    pub(super) fn lose(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &Image,
+        bytes: Range<u64>,
+    ) -> Result<(), Errno> {
+        for pages in self.dirty_within(bytes) {
+            self.extend(kernel, pages.end.min(cache.size()))?;
+            self.dirty.remove(pages);
+            self.is_cache_stale = true;
+        }
+        Ok(())
+    }
+
+    /// Writes some sectors of a page in place. A page with no written block has nothing to tear.
+    pub(super) fn write_sectors(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        sectors: Range<u64>,
+    ) -> Result<(), Errno> {
+        let bytes = sectors.start..sectors.end.min(self.size()).min(cache.size());
+        if !bytes.is_empty() && self.extents.get(&bytes.start) == Some(&State::Written) {
+            self.image.erase(kernel, bytes.clone())?;
+            self.image.copy(kernel, cache, bytes)?;
+        }
         Ok(())
     }
 

@@ -3,10 +3,17 @@
 //! Linux may write any dirty page, and commit the journal, at any moment. Losing everything and
 //! losing nothing are both common on real machines, so each is as likely as all that lies between.
 
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::world::DiskFault;
+
 use super::writeback::{self, Flusher};
-use super::{Disk, WHOLE_FILE, blocks, journal};
+use super::{Blocks, Disk, WHOLE_FILE, blocks, journal};
+use crate::filesystem::image::Image;
 use crate::filesystem::persistence::descendants;
+use crate::filesystem::status::SECTOR_BYTES;
+use crate::memory::page_down;
 use crate::prelude::*;
+use crate::supervisor;
 
 enum Progress {
     Nothing,
@@ -41,6 +48,11 @@ fn finish_writeback(kernel: &mut Kernel) -> Result<(), Errno> {
     for inode in writeback::take_dirty_files(kernel) {
         blocks::edit(kernel, &inode, |kernel, blocks, cache| {
             blocks.find_mapped_writes(kernel, cache, WHOLE_FILE)?;
+            if supervisor::disk_has(kernel, DiskFault::TornWrites)
+                && Disk::of(kernel).random.below(4) != 0
+            {
+                tear(kernel, blocks, cache)?;
+            }
             match Progress::draw(kernel) {
                 Progress::Nothing => Ok(()),
                 Progress::Part => writeback::write_some(kernel, blocks, cache),
@@ -48,6 +60,18 @@ fn finish_writeback(kernel: &mut Kernel) -> Result<(), Errno> {
                     .try_for_each(|pages| blocks.write(kernel, cache, pages)),
             }
         })?;
+    }
+    Ok(())
+}
+
+/// Of one page in each run of dirty ones, writes only the first or the last sectors.
+fn tear(kernel: &mut Kernel, blocks: &mut Blocks, cache: &mut Image) -> Result<(), Errno> {
+    for pages in blocks.dirty_within(WHOLE_FILE) {
+        let random = &mut Disk::of(kernel).random;
+        let page = pages.start + page_down(random.below(pages.end - pages.start));
+        let rip = page + SECTOR_BYTES * (1 + random.below(PAGE_BYTES / SECTOR_BYTES - 1));
+        let sectors = if random.below(2) == 0 { page..rip } else { rip..page + PAGE_BYTES };
+        blocks.write_sectors(kernel, cache, sectors)?;
     }
     Ok(())
 }

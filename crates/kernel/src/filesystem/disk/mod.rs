@@ -8,6 +8,7 @@
 //! - [`writeback`] decides when dirty pages go to the device.
 //! - [`journal`] has the changes to metadata that are not yet committed, as records that undo them.
 //! - [`cut`] chooses how far both had got when the power failed.
+//! - [`faults`] has the errors that a scenario may inject, on any host.
 //!
 //! Only a host that may lose power has a [`Disk`]; on any other, each function here returns at
 //! once. So that a later crash changes nothing before it, nothing here may be visible to a guest
@@ -15,6 +16,7 @@
 
 mod blocks;
 mod cut;
+pub(super) mod faults;
 mod journal;
 mod writeback;
 
@@ -200,6 +202,7 @@ pub fn sync(
     bytes: Range<u64>,
     integrity: Integrity,
 ) -> Result<(), Errno> {
+    faults::before_sync(kernel, node, bytes.clone())?;
     if follows(kernel, node) {
         writeback::write(kernel, &node.inode(), bytes)?;
         // A write through a mapping changes `mtime` on Linux, which puts the inode in the journal.

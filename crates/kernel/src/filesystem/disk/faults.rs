@@ -1,0 +1,47 @@
+//! The errors of a failing disk. The supervisor says which faults are in force, and is told of each
+//! error that a call gets, since a program may rightly exit after one.
+//!
+//! None of this depends on whether the host has a [`super::Disk`], so a power cut that comes later
+//! still changes nothing before it.
+
+use core::ops::Range;
+
+use tidelock_protocol::world::DiskFault;
+
+use super::blocks;
+use crate::filesystem::inode::Volume;
+use crate::filesystem::node::Node;
+use crate::prelude::*;
+use crate::supervisor;
+
+/// Fails if `node` is on the disk, and `fault` is in force.
+pub fn meet(kernel: &mut Kernel, node: &Node, fault: DiskFault) -> Result<(), Errno> {
+    if node.volume != Volume::Disk || !supervisor::disk_has(kernel, fault) {
+        return Ok(());
+    }
+    supervisor::note_disk_error(kernel, fault);
+    Err(if fault == DiskFault::Full { Errno::ENOSPC } else { Errno::EIO })
+}
+
+/// A file that is as it was installed stays readable, so that programs can still start.
+pub fn before_read(kernel: &mut Kernel, node: &Node) -> Result<(), Errno> {
+    if is_written(node) { meet(kernel, node, DiskFault::IoError) } else { Ok(()) }
+}
+
+/// When writeback fails, Linux marks the pages clean and keeps them in the cache. So reads still
+/// show the new bytes, a second sync succeeds, and only a power cut shows that they are lost.
+pub(super) fn before_sync(
+    kernel: &mut Kernel,
+    node: &Node,
+    bytes: Range<u64>,
+) -> Result<(), Errno> {
+    let Some(file) = node.regular().filter(|_| is_written(node)) else { return Ok(()) };
+    let Err(error) = meet(kernel, node, DiskFault::FailedSync) else { return Ok(()) };
+    file.content.borrow_mut().writeback_errors += 1;
+    blocks::edit(kernel, &node.inode(), |kernel, blocks, cache| blocks.lose(kernel, cache, bytes))?;
+    Err(error)
+}
+
+fn is_written(node: &Node) -> bool {
+    node.regular().is_some_and(|file| !file.content.borrow().image.is_installed())
+}

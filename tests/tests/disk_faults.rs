@@ -1,0 +1,74 @@
+//! The errors of a failing disk, what they leave after a power cut, and who is blamed for them.
+
+use std::collections::BTreeSet;
+
+use tidelock_tests::Bench;
+
+/// What each host printed.
+fn outputs(fault: &str, hosts: usize, environment: &str) -> Vec<String> {
+    let bench = Bench::with_program("disk_faults");
+    let scenario = format!(
+        "general: {{ stop_time: 10s }}
+hosts:
+  db:
+    count: {hosts}
+    processes: [{{ path: ./disk_faults, environment: {{ {environment} }}, expected_final_state: running }}]
+faults: [{{ do: {fault} }}, {{ do: crash, at: 4s, for: 1s }}]"
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    bench.tidelock("replay run --strict-lockstep").expect(0);
+    (0..hosts).map(|index| bench.output("run", &format!("db{index}"), "stdout")).collect()
+}
+
+#[test]
+fn each_fault_fails_the_calls_that_it_should() {
+    for (fault, results, cached, kept) in [
+        ("disk_full", "ok ENOSPC ok ENOSPC ok ok full | ok ok ok", "bbbbbbbb", "bbbbbbbb"),
+        ("io_error", "EIO EIO EIO ok ok ok room | ok ok ok", "aaaaaaaa", "aaaaaaaa"),
+        (
+            "failed_sync",
+            "ok ok ok ok ok EIO room | ok EIO ok",
+            "bbbbbbbbcccccccc",
+            "aaaaaaaa00000000",
+        ),
+    ] {
+        // Writeback may come before the sync, and then there is nothing left to lose.
+        let outputs = outputs(&format!("{fault}, at: 500ms, for: 1s"), 20, "");
+        let before_the_cut = format!(" ok {results}\n{cached}\n");
+        assert!(outputs.iter().all(|it| it.starts_with(&before_the_cut)), "{fault}: {outputs:?}");
+        assert!(outputs.contains(&format!("{before_the_cut}{kept}\n")), "{fault}: {outputs:?}");
+    }
+}
+
+#[test]
+fn pages_tear_between_sectors_only_under_that_fault() {
+    let first_pages = |fault| {
+        let outputs = outputs(fault, 300, "OVERWRITE: '1'");
+        BTreeSet::from_iter(outputs.iter().map(|it| it.lines().last().unwrap()[..8].to_owned()))
+    };
+    let with_rip = |first: &str, rip, rest: &str| first.repeat(rip) + &rest.repeat(8 - rip);
+    let torn = (0..8).flat_map(|rip| [with_rip("b", rip, "d"), with_rip("d", rip, "b")]);
+    assert_eq!(first_pages("torn_writes, at: 0s"), torn.collect());
+    assert_eq!(first_pages("torn_writes, at: 0s, for: 1s").len(), 2);
+}
+
+#[test]
+fn giving_up_after_a_disk_error_is_no_failure_but_crashing_is() {
+    for (answer, status, starts) in [
+        ("exit 1", 0, 2),
+        ("kill -ABRT $$", 0, 2),
+        ("kill -SEGV $$", 1, 1),
+        ("sleep 11; exit 1", 1, 1),
+    ] {
+        let script = format!("echo started; while echo x > state; do sleep 1; done; {answer}");
+        let scenario = format!(
+            "general: {{ stop_time: 30s }}
+hosts: {{ db: {{ processes: [{{ path: /bin/sh, args: [-c, '{script}'], expected_final_state: running }}] }} }}
+faults: [{{ do: io_error, at: 2500ms, for: 5s }}]"
+        );
+        let bench = Bench::default();
+        bench.run(&scenario, "run", "").expect(status);
+        assert_eq!(bench.output("run", "db", "stdout").lines().count(), starts, "{answer}");
+        bench.tidelock("trace faults run").expect(0).says("io_error begins").says("io_error ends");
+    }
+}

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::ops::ControlFlow;
 
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::{Call, Decoder, Event, Record, Status};
+use tidelock_protocol::record::{Call, Decoder, Event, Frame, Record, Status};
 use tidelock_runner::Alone;
 
 use crate::{Error, Result};
@@ -138,9 +138,12 @@ impl History {
             return Ok(history);
         }
         let mut decoder = Decoder::default();
-        let mut listener = |mut records: &[u8]| {
-            while let Ok(decoded) = decoder.decode(&mut records) {
-                history.observe(decoded.at, &decoded.record);
+        let mut listener = |mut frames: &[u8]| {
+            while let Ok(frame) = Frame::take(&mut frames) {
+                decoder.load(&frame.chunk);
+                while let Ok(decoded) = decoder.decode() {
+                    history.observe(decoded.at, &decoded.record);
+                }
             }
             Ok(())
         };

@@ -132,7 +132,7 @@ impl Shared {
 
     /// The start of each of the mailbox's parts that every turn uses.
     pub fn prefetch_mailbox(&self, host: HostId) {
-        for part in [0, offset_of!(Mailbox, outbox), offset_of!(Mailbox, records)] {
+        for part in [0, offset_of!(Mailbox, outbox)] {
             prefetch::bytes(self.in_mailbox::<u8>(host, part as u64), 2 * prefetch::LINE_BYTES);
         }
     }

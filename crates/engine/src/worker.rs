@@ -36,7 +36,7 @@ pub struct Worker<'a> {
 }
 
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
-const COST_OF_A_RECORDED_BYTE: Duration = Duration::from_nanos(100);
+const COST_OF_A_RECORD: Duration = Duration::from_nanos(1200);
 
 impl<'a> Worker<'a> {
     /// Pins the calling thread.
@@ -221,8 +221,7 @@ impl<'a> Worker<'a> {
         let crew = self.crew;
         let mut seat = crew.hosts[host.index()].seat.lock();
         let mailbox = crew.shared.mailbox(&mut seat.key);
-        let recorded_bytes = mailbox.records.contents().len() as u32;
-        self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORDED_BYTE * recorded_bytes));
+        self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;
         let Report { status, time, .. } = mailbox.report;
         match status {
@@ -258,8 +257,9 @@ impl<'a> Worker<'a> {
             self.posted.push(train);
         }
         mailbox.outbox.clear();
-        if let records @ [_, ..] = mailbox.records.contents() {
-            crew.in_sink.time(|| (crew.sink)(host, records)).map_err(Error::Trace)?;
+        if std::mem::take(&mut mailbox.report.has_frames) != 0 {
+            let frames = mailbox.records.contents();
+            crew.in_sink.time(|| (crew.sink)(host, frames)).map_err(Error::Trace)?;
             mailbox.records.clear();
         }
         Ok(())

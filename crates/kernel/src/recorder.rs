@@ -2,7 +2,7 @@
 //! series of them becomes one.
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::prefetch::{self, Appetite};
+use tidelock_protocol::prefetch::Appetite;
 use tidelock_protocol::record::{Encoder, Event, Record};
 
 use crate::platform::Platform;
@@ -11,8 +11,9 @@ use crate::prelude::*;
 pub struct Recorder {
     platform: &'static dyn Platform,
     encoder: Encoder,
-    encoded: Vec<u8>,
     clock_reads: Option<ClockReads>,
+    /// How many records [`Kernel::take_record_count`] has told of.
+    reported: u64,
 }
 
 struct ClockReads {
@@ -22,16 +23,12 @@ struct ClockReads {
 }
 
 impl Recorder {
-    /// Room for any ordinary record. What a large one took is given back.
-    const SCRATCH_BYTES: usize = 2048;
-
     pub fn new(platform: &'static dyn Platform) -> Self {
         let encoder = Encoder::new(platform.wants_payloads());
-        Self { platform, encoder, encoded: Vec::new(), clock_reads: None }
+        Self { platform, encoder, clock_reads: None, reported: 0 }
     }
 
     pub fn prefetch(&self, appetite: Appetite) {
-        prefetch::bytes(self.encoded.as_ptr(), prefetch::LINE_BYTES);
         self.encoder.prefetch(appetite);
     }
 
@@ -39,8 +36,11 @@ impl Recorder {
         self.encoder.prefetch_for(source, packet);
     }
 
+    #[inline(always)]
     pub fn record(&mut self, at: Instant, record: &Record<'_>) {
-        self.flush();
+        if self.clock_reads.is_some() {
+            self.flush_clock_reads();
+        }
         self.write(at, record);
     }
 
@@ -51,27 +51,45 @@ impl Recorder {
                 reads.last_at = last_at;
             }
             _ => {
-                self.flush();
+                self.flush_clock_reads();
                 self.clock_reads = Some(ClockReads { thread, count, last_at });
             }
         }
     }
 
-    pub fn flush(&mut self) {
+    /// Gives up the records that are still held, at the end of the run.
+    pub fn finish(&mut self) {
+        let mut frames = Vec::new();
+        self.flush_clock_reads();
+        self.encoder.finish(&mut frames);
+        self.platform.record(&frames);
+    }
+
+    #[inline(never)]
+    fn flush_clock_reads(&mut self) {
         if let Some(ClockReads { thread, count, last_at }) = self.clock_reads.take() {
             self.write(last_at, &Record::ClockReads { thread: thread.0, count });
         }
     }
 
+    #[inline(always)]
     fn write(&mut self, at: Instant, record: &Record<'_>) {
-        self.encoder.encode(at, record, &mut self.encoded);
-        self.platform.record(&self.encoded);
-        self.encoded.clear();
-        self.encoded.shrink_to(Self::SCRATCH_BYTES);
+        let mut frames = Vec::new();
+        self.encoder.encode(at, record, &mut frames);
+        if !frames.is_empty() {
+            self.platform.record(&frames);
+        }
     }
 }
 
 impl Kernel {
+    /// How many records there have been since this was last called.
+    pub fn take_record_count(&mut self) -> u32 {
+        let records = self.recorder.encoder.records();
+        (records - core::mem::replace(&mut self.recorder.reported, records)) as u32
+    }
+
+    #[inline(never)]
     pub(crate) fn record(&mut self, record: &Record<'_>) {
         self.recorder.record(self.now, record);
     }

@@ -11,8 +11,8 @@ use core::net::Ipv4Addr;
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, Appetite};
 use tidelock_protocol::random::Random;
-use tidelock_protocol::record::{Dropped, Packet, Received, Record, Sent};
 use tidelock_protocol::world::strike::{Direction, Peers};
+use tidelock_protocol::record::{Dropped, Packet, Received, Record, Sent, ports_of};
 use tidelock_protocol::world::{Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
@@ -154,7 +154,8 @@ impl<'a> Node<'a> {
             self.inbound.push(crossing.end, &[packet]);
         }
         let (length, dropped) = (packet.len() as u16, down.err());
-        let received = Received { source, sequence, length, arrival, down: down.ok(), dropped };
+        let (ports, down) = (ports_of(packet), down.ok());
+        let received = Received { source, ports, sequence, length, arrival, down, dropped };
         outside.record(&Record::Received(received));
     }
 

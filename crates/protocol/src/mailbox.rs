@@ -147,6 +147,10 @@ pub struct Report {
     pub time: Instant,
     /// What is asked of the worker: a question about `path`, or a real process's id.
     pub question: u64,
+    /// How many records the host made in its turn, which tells the engine what the turn cost.
+    pub records: u32,
+    /// Nonzero if `Mailbox::records` holds frames. In most turns it doesn't, and stays untouched.
+    pub has_frames: u32,
 }
 
 impl Report {

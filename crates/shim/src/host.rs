@@ -112,6 +112,7 @@ fn run(mut next: Next) {
                 disturb::cut_again(next_event);
             }
             Next::Pause { next_event } => {
+                post::report_records(kernel().take_record_count());
                 rest(Report::PAUSED, next_event);
                 let horizon = post::order().horizon;
                 post::with_inbox(|inbox| kernel().prefetch(inbox, horizon));

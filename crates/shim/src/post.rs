@@ -81,7 +81,6 @@ pub fn end_turn(status: u32, time: Instant) {
 pub fn prefetch() {
     prefetch::bytes(MAIL, 4 * prefetch::LINE_BYTES);
     prefetch::bytes(MAIL.wrapping_byte_add(offset_of!(Mailbox, outbox)), 4 * prefetch::LINE_BYTES);
-    prefetch::bytes(MAIL.wrapping_byte_add(offset_of!(Mailbox, records)), 2 * prefetch::LINE_BYTES);
 }
 
 pub fn with_inbox(read: impl FnOnce(&[u8])) {
@@ -161,9 +160,13 @@ pub fn send(envelope: Envelope, packet: &[u8]) {
 pub fn record(records: &[u8]) {
     if !mail!(records).push(&[records]) {
         exchange();
-        assert!(mail!(records).push(&[records]), "a record fits an empty queue");
+        assert!(mail!(records).push(&[records]), "a frame fits an empty queue");
     }
-    mail!(records).prefetch_room(2 * prefetch::LINE_BYTES);
+    mail!(report).has_frames = 1;
+}
+
+pub fn report_records(count: u32) {
+    mail!(report).records = count;
 }
 
 /// For the engine to read when the turn ends.

@@ -1,13 +1,17 @@
 //! Where two runs part. Hosts with equal digests are not read at all; of the others' first
 //! differences, the earliest is the one that the rest follow from.
+//!
+//! A record holds only 16 bits of its data's hash, so once in 65,536 times it fails to show that the
+//! data differs. Then the 64-bit hash of its chunk does, and the answer is a range of records.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::show::{Line, Signatures};
-use crate::{Cursor, Entry, Error, Result, Run};
+use crate::{Cursor, Error, Result, Run};
 
 /// How many of the records before a difference are shown.
 const CONTEXT_RECORDS: u64 = 5;
@@ -20,6 +24,12 @@ pub enum Difference {
         names: [Option<String>; 2],
     },
     Record(Parting),
+    /// These records of the host look equal, but the data of one of them differs.
+    Data {
+        host: String,
+        records: RangeInclusive<u64>,
+        times: RangeInclusive<Instant>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,9 +58,12 @@ pub fn diff(first: &Run, second: &Run, signatures: Signatures) -> Result<Option<
     let mut differing = first.hosts();
     differing.retain(|host| ours[host.index()] != theirs[host.index()]);
     let partings = differing.par_iter().map(|&host| part(runs, host));
-    let Some((at, host, number)) = partings.collect::<Result<Vec<_>>>()?.into_iter().min() else {
-        return Ok(None);
-    };
+    let earliest = partings.collect::<Result<Vec<_>>>()?.into_iter().min();
+    let Some(Place { at, host, number, until }) = earliest else { return Ok(None) };
+    if let Some((last_at, last)) = until {
+        let (host, records, times) = (first.name(host).into(), number..=last, at..=last_at);
+        return Ok(Some(Difference::Data { host, records, times }));
+    }
     let lines = |run: &Run, from: u64, to: u64| -> Result<Vec<String>> {
         let (mut cursor, mut lines) = (run.records(host), Vec::new());
         while let Some(entry) = cursor.read()?.filter(|entry| entry.number < to) {
@@ -70,22 +83,42 @@ pub fn diff(first: &Run, second: &Run, signatures: Signatures) -> Result<Option<
     })))
 }
 
-/// The time and number of the first of `host`'s records to differ.
-fn part(runs: [&Run; 2], host: HostId) -> Result<(Instant, HostId, u64)> {
+/// The first of a host's records to differ.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    at: Instant,
+    host: HostId,
+    number: u64,
+    /// If only the chunk is known, the fields above name its first record, and this its last.
+    until: Option<(Instant, u64)>,
+}
+
+fn part(runs: [&Run; 2], host: HostId) -> Result<Place> {
     let [mut ours, mut theirs]: [Cursor<'_>; 2] = runs.map(|run| run.records(host));
-    let mut number = 0;
-    loop {
+    let mut chunk_start = None;
+    for number in 0.. {
         let pair = [ours.read()?, theirs.read()?];
-        let Some(at) = pair.iter().flatten().map(|entry| entry.at).min() else {
-            let what = format!("the digest of {}", runs[0].name(host));
-            return Err(Error::damaged(what, "it differs between runs with equal records"));
-        };
-        if !matches!(pair, [Some(Entry { encoded: a, .. }), Some(Entry { encoded: b, .. })] if a == b)
-        {
-            return Ok((at, host, number));
+        let Some(at) = pair.iter().flatten().map(|entry| entry.at).min() else { break };
+        let [first, second] = pair.map(|entry| entry.map(|it| (it.at, it.record.stored())));
+        if first != second {
+            return Ok(Place { at, host, number, until: None });
         }
-        number += 1;
+        let (first_at, first_number) = *chunk_start.get_or_insert((at, number));
+        match pair.map(|entry| entry.and_then(|it| it.chunk_hash)) {
+            [Some(first), Some(second)] if first != second => {
+                return Ok(Place {
+                    at: first_at,
+                    host,
+                    number: first_number,
+                    until: Some((at, number)),
+                });
+            }
+            [Some(_), Some(_)] => chunk_start = None,
+            _ => {}
+        }
     }
+    let what = format!("the digest of {}", runs[0].name(host));
+    Err(Error::damaged(what, "it differs between runs with equal records"))
 }
 
 impl fmt::Display for Difference {
@@ -95,6 +128,15 @@ impl fmt::Display for Difference {
                 let [first, second] = names.each_ref().map(|it| it.as_deref().unwrap_or("absent"));
                 write!(f, "the runs have different hosts: host {place} is {first}, then {second}")
             }
+            Self::Data { host, records, times } => write!(
+                f,
+                "the runs first differ on {host} between {} and {}, in the data of one of its \
+                 records {} to {}; their short hashes happen to be equal, so it can't be said which",
+                times.start(),
+                times.end(),
+                records.start(),
+                records.end(),
+            ),
             Self::Record(Parting { host, number, at, before, next, hosts_differing }) => {
                 writeln!(f, "the runs first differ on {host} at {at}, in its record {number}:")?;
                 before.iter().try_for_each(|line| writeln!(f, "  {line}"))?;

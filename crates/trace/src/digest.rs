@@ -1,10 +1,10 @@
-//! A host's digest is the BLAKE3 hash of its encoded records, less any payloads. A run's is the
+//! A host's digest is the BLAKE3 hash of its chunks, less any payloads. A run's is the
 //! hash of its hosts' names and digests. Neither depends on blocks, compression or layout.
 
 use std::fmt;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tidelock_protocol::record::{Chunk, Frame};
 
 use crate::manifest::HostDigest;
 
@@ -59,43 +59,32 @@ impl fmt::Debug for Digest {
     }
 }
 
-/// Finds the digest of a host that records no payloads, and whose stream isn't stored.
 #[derive(Default)]
-pub struct HostHasher(StreamHasher);
+pub struct HostHasher(blake3::Hasher);
 
 impl HostHasher {
-    pub fn add(&mut self, records: &[u8]) {
-        self.0.end_block(records);
-    }
-
-    pub fn digest(&self) -> Digest {
-        self.0.digest()
-    }
-}
-
-/// Hashes a stream a block at a time, which is several times quicker than a record at a time.
-#[derive(Default)]
-pub(crate) struct StreamHasher {
-    hasher: blake3::Hasher,
-    /// How much of the present block has been dealt with.
-    done: usize,
-}
-
-impl StreamHasher {
-    /// Leaves out the `payload` of the record that is at `record_start` in `block`.
-    #[inline]
-    pub fn leave_out(&mut self, block: &[u8], record_start: usize, payload: &Range<usize>) {
-        if !payload.is_empty() {
-            self.hasher.update(&block[self.done..record_start + payload.start]);
-            self.done = record_start + payload.end;
+    /// Takes the host's next frames, as it gives them. A damaged one spoils the digest.
+    pub fn add(&mut self, mut frames: &[u8]) {
+        while !frames.is_empty() {
+            match Frame::take(&mut frames) {
+                Ok(frame) => self.add_chunks(&[frame.chunk]),
+                Err(_) => {
+                    self.0.update(b"damaged");
+                    return;
+                }
+            }
         }
     }
 
-    pub fn end_block(&mut self, block: &[u8]) {
-        self.hasher.update(&block[std::mem::take(&mut self.done)..]);
+    /// BLAKE3 is several times quicker on one long input than on its pieces.
+    pub(crate) fn add_chunks(&mut self, chunks: &[Chunk<'_>]) {
+        let digested = chunks.iter().map(|chunk| chunk.without_payloads());
+        let mut bytes = Vec::with_capacity(digested.clone().map(|chunk| chunk.bytes()).sum());
+        digested.for_each(|chunk| chunk.write(&mut bytes));
+        self.0.update(&bytes);
     }
 
     pub fn digest(&self) -> Digest {
-        self.hasher.finalize().into()
+        self.0.finalize().into()
     }
 }

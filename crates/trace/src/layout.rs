@@ -11,9 +11,9 @@ pub const STATS: &str = "stats.json";
 pub const HOSTS: &str = "hosts";
 
 pub(crate) const TRACE: &str = "trace";
-/// Zstandard frames, each a piece of one host's stream, in the order in which they filled up.
+/// The [blocks](crate::block) of all hosts, in the order in which they filled up.
 pub(crate) const BLOCKS: &str = "trace/blocks";
-/// A [`Block`] for each of those frames.
+/// A [`Block`] for each of those.
 pub(crate) const INDEX: &str = "trace/index";
 /// Every pair of hosts, source and destination, between which a packet was sent, compressed. A
 /// lost packet leaves no sign at its destination, so nothing else says where to look for it.

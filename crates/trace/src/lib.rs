@@ -1,5 +1,6 @@
 //! The run folder: writing one, checking it, and reading it back. `docs/trace.md` has the format.
 
+mod block;
 mod diff;
 mod digest;
 mod error;
@@ -19,6 +20,7 @@ pub use error::{Error, Result};
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
 pub use read::{Connection, Cursor, Endpoint, Entry, Filter, Journey, Run, Streams};
-pub use summary::{Counts, HostSummary};
+pub use summary::HostSummary;
+pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
 pub use write::{Draft, Durability, Publication, Writer, commit};

@@ -21,7 +21,7 @@ use crate::layout::{self, MANIFEST};
 use crate::{Digest, Error, Result};
 
 /// Changes when an old reader would misread a new run.
-pub(crate) const FORMAT: u64 = 2;
+pub(crate) const FORMAT: u64 = 3;
 const PIECE_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,14 +1,10 @@
 //! The few facts about a host that a verdict needs, gathered as its records go by.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::AddAssign;
 
-use serde::{Deserialize, Serialize};
 use tidelock_protocol::notice::{EndReason, Notice};
-use tidelock_protocol::record::{Action, Arguments, Dropped, Event, Record, Returned, Status};
+use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, Status};
 use tidelock_protocol::{HostId, Instant};
-
-const EAGAIN: u16 = 11;
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
 const MAX_NOTES: usize = 16;
@@ -36,19 +32,6 @@ pub struct HostSummary {
     pub stop: Option<Stop>,
     /// Whom it sent packets to.
     pub destinations: BTreeSet<HostId>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Counts {
-    pub syscalls: u64,
-    /// Sent to other hosts.
-    pub packets: u64,
-    pub packets_dropped: u64,
-    pub blocking_returns: u64,
-    pub eagains: u64,
-    /// Those that made no syscall.
-    pub clock_reads: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,17 +86,6 @@ pub struct Stop {
     pub arguments: Arguments,
 }
 
-impl AddAssign for Counts {
-    fn add_assign(&mut self, other: Self) {
-        self.syscalls += other.syscalls;
-        self.packets += other.packets;
-        self.packets_dropped += other.packets_dropped;
-        self.blocking_returns += other.blocking_returns;
-        self.eagains += other.eagains;
-        self.clock_reads = self.clock_reads.saturating_add(other.clock_reads);
-    }
-}
-
 impl Process {
     /// `PROGRAM.PID`, as its output files are named.
     pub fn label(&self) -> String {
@@ -124,29 +96,13 @@ impl Process {
 impl HostSummary {
     #[inline]
     pub fn observe(&mut self, at: Instant, record: &Record<'_>) {
-        let counts = &mut self.counts;
+        self.counts.count(record);
         match record {
-            Record::Call(call) => {
-                counts.syscalls += 1;
-                counts.blocking_returns += u64::from(call.blocked);
-                counts.eagains += u64::from(call.result == Returned::Errno(EAGAIN));
-            }
-            Record::ClockReads { count, .. } => {
-                counts.clock_reads = counts.clock_reads.saturating_add(*count);
-            }
-            Record::Sent(sent) if sent.dropped == Some(Dropped::NoRoute) => {}
-            Record::Sent(sent) => {
-                counts.packets += 1;
+            Record::Sent(sent) if sent.dropped != Some(Dropped::NoRoute) => {
                 self.destinations.insert(sent.destination);
-                counts.packets_dropped += u64::from(sent.dropped.is_some());
-            }
-            Record::Received(received) => {
-                counts.packets_dropped += u64::from(received.dropped.is_some());
-            }
-            &Record::Event(Event::PowerCut { lost_packets }) => {
-                counts.packets_dropped += u64::from(lost_packets);
             }
             Record::Event(event) => self.observe_event(at, event),
+            _ => {}
         }
     }
 
@@ -183,7 +139,7 @@ impl HostSummary {
         }
     }
 
-    fn observe_event(&mut self, at: Instant, event: &Event<'_>) {
+    pub(crate) fn observe_event(&mut self, at: Instant, event: &Event<'_>) {
         match *event {
             Event::ProcessStarted { process: id, planned: Some(planned), program, .. }
                 if self.living(id).is_none() =>

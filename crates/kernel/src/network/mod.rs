@@ -22,6 +22,7 @@ impl Outside for Port<'_> {
         self.platform.send(envelope, packet);
     }
 
+    #[inline(always)]
     fn record(&mut self, record: &Record) {
         self.recorder.record(self.now, record);
     }

@@ -3,7 +3,7 @@
 
 use syscalls::Sysno;
 use tidelock_protocol::random::Random;
-use tidelock_protocol::record::{self, Arguments, Event, Record, Returned};
+use tidelock_protocol::record::{self, Arguments, DataHash, Event, Record, Returned};
 
 use super::pace::{self, CALL_COST, CLOCK_READ_COST, Pace};
 use super::{Call, Watcher};
@@ -229,7 +229,7 @@ impl Kernel {
                 started: call.started,
                 blocked: call.has_waited(),
                 result,
-                data_hash: (hash != 0).then_some((hash ^ hash >> 32) as u32),
+                data_hash: (hash != 0).then_some(DataHash(hash)),
                 text: self.user.text(),
             };
             self.recorder.record(self.now, &Record::Call(record));

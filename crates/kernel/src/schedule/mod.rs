@@ -175,6 +175,6 @@ impl Kernel {
         self.record_parked_threads();
         task::finish(self);
         filesystem::export(self);
-        self.recorder.flush();
+        self.recorder.finish();
     }
 }

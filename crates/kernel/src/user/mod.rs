@@ -7,7 +7,7 @@ use core::cell::{Cell, RefCell};
 use core::marker::PhantomData;
 
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tidelock_protocol::record::DataHash;
 
 use crate::platform::{BadAddress, Platform};
 use crate::prelude::*;
@@ -193,7 +193,7 @@ impl UserMemory {
     }
 
     fn absorb(&self, bytes: &[u8]) {
-        self.hash.set(xxh3_64_with_seed(bytes, 0) ^ self.hash.get().rotate_left(1));
+        self.hash.set(DataHash(self.hash.get()).then(DataHash::of(bytes)).0);
     }
 
     /// Starts an attempt at a call whose earlier attempts came to `hash`.

@@ -1,49 +1,79 @@
-//! Records to bytes. This runs inside every guest, for every call and packet.
+//! Records to chunks. This runs inside every guest, for every call and packet.
 
 use alloc::vec::Vec;
 
-use super::model::{self, Model, between, entry, pack_fate, shape};
-use super::packet::transport;
+use zerocopy::IntoBytes;
+
+use super::chunk::Column::{self, Destinations, EventTimes, Events, Noise, Payloads};
+use super::chunk::Column::{Tags, Text, Values};
+use super::chunk::{Header, Label, Preamble};
+use super::flow::{Flow, Layout, Words};
+use super::model::{
+    self, Model, Moved, anchor, arrival, between, data, extend_to, pack_fate, shape, slot,
+};
+use super::packet::ports_of;
 use super::slots::Slots;
-use super::wire::{put_bytes, put_number, put_row, tag, zigzag};
-use super::{Call, Event, Received, Record, Returned, Sent};
+use super::wire::{Output, tag, zigzag};
+use super::{Call, Counts, DataHash, Dropped, Event, Received, Record, Returned, Sent};
 use crate::prefetch::{self, Appetite};
 use crate::{HostId, Instant};
 
+/// A chunk ends with the record that takes it to this size, so that its frame mostly fits a page.
+const CHUNK_BYTES: usize = 3840;
+/// It also ends when its packets have carried this much, whether or not their payloads are kept.
+const CHUNK_PAYLOAD_BYTES: usize = 96 << 10;
 /// How often the model is forgotten. A reader decodes at most this much to reach a given time.
 const RESTART_BYTES: usize = 256 << 10;
 
 /// One host's encoder.
+#[repr(C)]
 pub struct Encoder {
-    model: Model,
+    /// The next four fields are about the chunk that is being written.
+    label: Label,
+    data_hash: DataHash,
+    payload_bytes: usize,
+    out: Output,
     calls: Slots,
     flows: Slots,
-    sources: Slots,
     /// The slots of the kinds of call that are likely to come next.
     latest_calls: [u8; 8],
-    /// Payloads are not counted, so that keeping them changes no other byte.
+    latest_thread: u32,
+    /// In finished chunks. Payloads are not counted, so that keeping them changes no other byte.
     bytes_since_restart: usize,
-    keep_payloads: bool,
+    keeps_payloads: bool,
+    model: Model,
 }
 
 impl Encoder {
-    pub fn new(keep_payloads: bool) -> Self {
+    pub fn new(keeps_payloads: bool) -> Self {
         Self {
-            model: Model::default(),
+            label: label_from(0),
+            data_hash: DataHash::default(),
+            payload_bytes: 0,
+            out: Output::default(),
             calls: Slots::default(),
             flows: Slots::default(),
-            sources: Slots::default(),
             latest_calls: [0; 8],
+            latest_thread: 0,
             bytes_since_restart: 0,
-            keep_payloads,
+            keeps_payloads,
+            model: Model::default(),
         }
     }
 
+    /// How many records it has taken.
+    pub fn records(&self) -> u64 {
+        self.label.first_record + self.label.records
+    }
+
     pub fn prefetch(&self, appetite: Appetite) {
+        self.out.prefetch();
+        self.model.prefetch_thread(self.latest_thread);
+        prefetch::value(self.model.templates.commonest());
         // Every event leads to several kinds of call.
         prefetch::value(self.calls.places());
         appetite.table(self.flows.places());
-        appetite.table(self.sources.places());
+        self.model.prefetch_written_flows(appetite);
         let latest =
             self.latest_calls.iter().filter_map(|&slot| self.model.calls.get(slot as usize));
         latest.for_each(prefetch::value);
@@ -51,49 +81,75 @@ impl Encoder {
 
     /// For recording this packet's arrival, and an answer to it.
     pub fn prefetch_for(&self, source: HostId, packet: &[u8]) {
-        if let Some(slot) = self.sources.get(source.0) {
-            prefetch::value(&self.model.sources[slot]);
-        }
-        if let Some((start, _)) = transport(packet)
-            && let Some(&[a, b, c, d]) = packet.get(start..start + 4)
-            && let Some(slot) = self.flows.get(flow_key(source, [c, d, a, b]))
-        {
+        if let Some(slot) = self.flows.get(Flow::key(source.0, own_port_first(ports_of(packet)))) {
             prefetch::value(&self.model.flows[slot]);
         }
     }
 
-    /// Appends `record` to `out`. A record costs least when `at` is no earlier than the last one's.
-    pub fn encode(&mut self, at: Instant, record: &Record<'_>, out: &mut Vec<u8>) {
-        if self.bytes_since_restart >= RESTART_BYTES {
-            *self = Self::new(self.keep_payloads);
-            out.push(tag::RESTART);
-        }
-        if self.keep_payloads
-            && let Record::Sent(sent) = record
-            && let Some(payload @ [_, ..]) = sent.packet.payload
-        {
-            out.push(tag::PAYLOAD);
-            put_bytes(out, payload);
-        }
-        let start = out.len();
-        let elapsed = between(self.model.now, at);
-        self.model.now = at;
+    /// Takes a record. If that fills a chunk, the chunk's frame is appended to `frames`.
+    #[inline(always)]
+    pub fn encode(&mut self, at: Instant, record: &Record<'_>, frames: &mut Vec<u8>) {
+        let label = &mut self.label;
+        (label.earliest, label.latest) = (label.earliest.min(at), label.latest.max(at));
+        label.records += 1;
+        label.counts.count(record);
         match record {
-            Record::Call(call) => self.call(elapsed, call, out),
-            Record::ClockReads { thread, count } => {
-                let row = [elapsed, *count, u64::from(*thread)];
-                out.push(tag::CLOCK_READS);
-                put_row(out, &model::CLOCK_READS, &self.model.clock_reads, &row);
-                self.model.clock_reads = row;
-            }
-            Record::Sent(sent) => self.sent(elapsed, sent, out),
-            Record::Received(received) => self.received(elapsed, received, out),
-            Record::Event(event) => Self::event(elapsed, event, out),
+            Record::Call(call) => self.call(at, call),
+            &Record::ClockReads { thread, count } => self.clock_reads(at, thread, count),
+            Record::Sent(sent) => self.sent(at, sent),
+            Record::Received(received) => self.received(at, received),
+            Record::Event(event) => self.event(at, event),
         }
-        self.bytes_since_restart += out.len() - start;
+        if self.out.bytes_through(Events) >= CHUNK_BYTES
+            || self.payload_bytes >= CHUNK_PAYLOAD_BYTES
+        {
+            self.end_chunk(frames);
+        }
     }
 
-    fn call(&mut self, elapsed: u64, call: &Call<'_>, out: &mut Vec<u8>) {
+    /// Appends the frame of the records that are still held. The digest shows where chunks end, so
+    /// this is for the end of the stream only.
+    pub fn finish(&mut self, frames: &mut Vec<u8>) {
+        if self.label.records > 0 {
+            self.end_chunk(frames);
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn end_chunk(&mut self, frames: &mut Vec<u8>) {
+        let out = &mut self.out;
+        let length = |index| out.column(index).len() as u32;
+        let header = Header {
+            data_hash: core::mem::take(&mut self.data_hash).0,
+            restarts: (self.bytes_since_restart == 0).into(),
+            column_bytes: core::array::from_fn(length),
+        };
+        let column_bytes = core::array::from_fn(|index| length(Column::STORED + index));
+        let preamble = Preamble { label: self.label, header, column_bytes, column_sum: out.sum };
+        frames.reserve(size_of::<(u64, Preamble)>() + out.bytes_through(Destinations));
+        frames.extend_from_slice(preamble.checksum().as_bytes());
+        frames.extend_from_slice(preamble.as_bytes());
+        (0..Column::FRAMED).for_each(|index| frames.extend_from_slice(out.column(index)));
+
+        self.label = label_from(self.label.first_record + self.label.records);
+        self.bytes_since_restart += out.bytes_through(Events);
+        self.payload_bytes = 0;
+        out.clear();
+        if self.bytes_since_restart >= RESTART_BYTES {
+            (self.model, self.calls, self.flows, self.bytes_since_restart) = Default::default();
+        }
+    }
+
+    #[inline(never)]
+    fn call(&mut self, at: Instant, call: &Call<'_>) {
+        let model = &mut self.model;
+        let thread_time = core::mem::replace(model.thread_time(call.thread), at);
+        let ((anchor, time), start) = match call.blocked {
+            true => (model.pack_time(at, call.started), between(thread_time, call.started)),
+            false => ((anchor::LAST_RECORD, between(model.now, at)), between(call.started, at)),
+        };
+        model.now = at;
         let (result, kind) = match call.result {
             Returned::Value(value) => (value, 0),
             Returned::Errno(errno) => (errno.into(), shape::ERRNO),
@@ -103,86 +159,179 @@ impl Encoder {
             | u64::from(call.arguments.count) << shape::COUNT_SHIFT
             | kind
             | if call.blocked { shape::BLOCKED } else { 0 }
-            | if call.data_hash.is_some() { shape::HASH } else { 0 }
-            | if call.text.is_empty() { 0 } else { shape::TEXT };
-        let start = zigzag(match call.blocked {
-            true => between(self.model.last_return, call.started),
-            false => between(call.started, self.model.now),
-        });
-        self.model.last_return = self.model.now;
-
+            | if call.text.is_empty() { 0 } else { shape::TEXT }
+            | anchor << shape::ANCHOR_SHIFT;
         let [a, b, c, d, e, f] = call.arguments.values;
-        let hash = call.data_hash.unwrap_or(0).into();
         let (thread, process) = (call.thread.into(), call.process.into());
-        let row = [elapsed, result, hash, a, b, c, start, d, e, f, shape, thread, process];
-        let slot = self.calls.find(shape as u32 | call.thread << 24, model::MAX_CALLS);
-        let expected = entry(&mut self.model.calls, slot).expect("slots are given out in order");
-        self.latest_calls[slot % 8] = slot as u8;
-        out.push(tag::CALL + slot as u8);
-        put_row(out, &model::CALL, expected, &row);
-        *expected = row;
+        let row = [time, result, a, b, c, start, d, e, f, shape, thread, process];
+
+        let slot = self.calls.find(shape as u32 | call.thread << 25, model::MAX_CALLS);
+        extend_to(&mut model.calls, slot);
+        (self.latest_calls[slot % 8], self.latest_thread) = (slot as u8, call.thread);
+        let last = &mut model.calls[slot];
+        let source = call.data_hash.map_or(data::NONE, |hash| {
+            self.data_hash = self.data_hash.then(hash);
+            let moved = Moved { hash, bytes: result, descriptor: a as u16 };
+            let moved = core::mem::replace(&mut model.last_moved, moved).hash;
+            put_hash(&mut self.out, hash, core::mem::replace(&mut last.data, hash), moved)
+        });
+        self.out.fixed(Tags, u64::from(tag::CALL) + slot as u64, 1);
+        last.predict(model.readable);
+        self.out.row::<{ data::BITS }, _>(source, &last.row, &row);
+        last.row = row;
+        last.learn(model.readable);
         if !call.text.is_empty() {
-            put_bytes(out, call.text);
+            self.out.number(Values, call.text.len() as u64);
+            self.out.bytes(Text, call.text);
         }
     }
 
-    fn sent(&mut self, elapsed: u64, sent: &Sent<'_>, out: &mut Vec<u8>) {
-        let Sent { destination, sequence, packet, up, dropped } = *sent;
+    #[inline(never)]
+    fn clock_reads(&mut self, at: Instant, thread: u32, count: u64) {
         let model = &mut self.model;
-        let [wait, error] = model.uplink.pack(model.now, packet.length() as u64, up);
-        let skipped = zigzag(sequence.wrapping_sub(model.next_sequence));
-        model.next_sequence = sequence.wrapping_add(1);
-        let words = packet.headers.as_chunks::<4>().0;
-        let shape = (words.len() as u64) << 4 | pack_fate(up, dropped);
-        let (hash, payload_bytes) = (packet.payload_hash.into(), packet.payload_bytes.into());
-        let row = [elapsed, hash, payload_bytes, wait, error, skipped, shape, destination.0.into()];
-
-        let ports = transport(packet.headers).and_then(|(start, _)| words.get(start / 4));
-        let key = flow_key(destination, ports.copied().unwrap_or_default());
-        let slot = self.flows.find(key, model::MAX_PEERS);
-        let flow = entry(&mut model.flows, slot).expect("slots are given out in order");
-        out.push(tag::SENT);
-        put_number(out, slot as u64);
-        put_row(out, &model::SENT, &flow.expected_row(), &row);
-
-        let mut headers = [0; model::HEADER_WORDS];
-        for (number, word) in headers.iter_mut().zip(words) {
-            *number = u32::from_be_bytes(*word).into();
-        }
-        let expected = flow.expected_headers(packet.length());
-        put_row(out, &model::HEADER, &expected, &headers[..words.len()]);
-        flow.headers[..words.len()].copy_from_slice(words);
-        flow.header_bytes = packet.headers.len() as u8;
-        flow.payload_bytes = packet.payload_bytes;
-        flow.destination = destination.0;
+        let row = [between(model.now, at), count, thread.into()];
+        self.out.fixed(Tags, tag::CLOCK_READS.into(), 1);
+        self.out.row::<0, _>(0, &model.clock_reads, &row);
+        (model.now, model.clock_reads) = (at, row);
+        *model.thread_time(thread) = at;
     }
 
-    fn received(&mut self, elapsed: u64, received: &Received, out: &mut Vec<u8>) {
-        let Received { source, sequence, length, arrival, down, dropped } = *received;
-        let model = &mut self.model;
+    /// Starts a packet's record, and returns the slot of its flow.
+    #[inline(always)]
+    fn begin_packet(&mut self, tag: u8, peer: HostId, ports: u32) -> usize {
+        let slot = self.flows.find(Flow::key(peer.0, ports), model::MAX_FLOWS);
+        extend_to(&mut self.model.flows, slot);
+        let source = if tag == tag::SENT && self.model.written_flow() == Some(slot) {
+            slot::WRITTEN
+        } else if self.model.last_flow == slot {
+            slot::LAST_FLOW
+        } else {
+            self.out.number(Values, slot as u64);
+            slot::STORED
+        };
+        self.out.fixed(Tags, (tag + source).into(), 1);
+        slot
+    }
+
+    #[inline(never)]
+    fn sent(&mut self, at: Instant, sent: &Sent<'_>) {
+        let Sent { destination, sequence, ref packet, up, dropped } = *sent;
+        let (layout, ports) = Layout::of(packet, pack_fate(up, dropped));
+        let slot = self.begin_packet(tag::SENT, destination, ports);
+        let (model, out) = (&mut self.model, &mut self.out);
+        let mut source = data::NONE;
+        if packet.payload_bytes != 0 {
+            let hash = packet.payload_hash;
+            self.data_hash = self.data_hash.then(hash);
+            self.payload_bytes += packet.payload_bytes();
+            let last = core::mem::replace(&mut model.last_payload, hash);
+            source = put_hash(out, hash, last, model.last_moved.hash);
+            if self.keeps_payloads {
+                out.bytes(Payloads, packet.payload.unwrap_or_default());
+            }
+        }
+
+        let (anchor, time) = model.pack_time(at, model.flows[slot].delivered);
+        let expected = model.expected_departure(&model.flows[slot], anchor, source);
+        let [wait, error] = model.uplink.pack(at, packet.length() as u64, up);
+        let skipped = sequence.wrapping_sub(model.next_sequence);
+        let [length, shape, peer, ports_field] =
+            [packet.payload_bytes.into(), layout.0, destination.0, ports].map(u64::from);
+        let row = [time, length, shape, wait, error, skipped, peer, ports_field];
+        out.row::<{ 2 + data::BITS }, _>(anchor << data::BITS | source, &expected, &row);
+        if anchor == anchor::TIMER {
+            model.ack_delay_ms = time;
+        }
+
+        let flow = &mut model.flows[slot];
+        flow.claim(destination.0, ports);
+        if flow.layout != layout && dropped != Some(Dropped::NoRoute) {
+            out.bytes(Destinations, destination.as_bytes());
+        }
+        let words = model.templates.of(layout);
+        flow.predict(words, layout, packet.payload_bytes, at);
+        put_headers(out, words, packet.headers.as_chunks().0);
+        flow.note_departure(words, layout, packet.payload_bytes);
+        model.note_departure(at, slot, sequence, packet.payload_bytes != 0);
+    }
+
+    #[inline(never)]
+    fn received(&mut self, at: Instant, received: &Received) {
+        let Received { source, sequence, length, arrival, down, dropped, .. } = *received;
+        let ports = own_port_first(received.ports);
+        let slot = self.begin_packet(tag::RECEIVED, source, ports);
+        let (model, out) = (&mut self.model, &mut self.out);
         let [wait, error] = model.downlink.pack(arrival, length.into(), down);
-        let delay = zigzag(between(arrival, model.now));
-        let fate = pack_fate(down, dropped);
-        let row = [elapsed, sequence, length.into(), wait, error, delay, fate, source.0.into()];
+        let [length_field, fate, peer, ports_field] =
+            [length.into(), pack_fate(down, dropped), source.0, ports].map(u64::from);
+        let row = [length_field, wait, error, between(arrival, at), fate, peer, ports_field];
 
-        let slot = self.sources.find(source.0, model::MAX_PEERS);
-        let known = entry(&mut model.sources, slot).expect("slots are given out in order");
-        out.push(tag::RECEIVED);
-        put_number(out, slot as u64);
-        put_row(out, &model::RECEIVED, &known.expected_row(), &row);
-        *known = model::Source { host: source.0, length, sequence };
+        let flow = &mut model.flows[slot];
+        let has_other_length = length == flow.arrived_lengths[1];
+        let has_same_gap = between(model.last_arrival, at) == model.arrival_gap_ns;
+        let flags = (u64::from(has_other_length) * arrival::OTHER_LENGTH)
+            | (u64::from(has_same_gap) * arrival::SAME_GAP);
+        out.row::<{ arrival::BITS }, _>(flags, &flow.expected_arrival(has_other_length), &row);
+        flow.claim(source.0, ports);
+        out.number(Values, sequence.wrapping_sub(flow.arrived_sequence));
+        flow.note_arrival(received);
+        if !has_same_gap {
+            let (elapsed_ns, bits) = (between(model.now, at), 8 * model::NOISY_TIME_BYTES);
+            out.fixed(Noise, elapsed_ns % (1 << bits), model::NOISY_TIME_BYTES);
+            out.number(Values, elapsed_ns >> bits);
+        }
+        model.note_arrival(at, slot);
     }
 
-    #[cold]
-    fn event(elapsed: u64, event: &Event<'_>, out: &mut Vec<u8>) {
-        out.push(tag::EVENT);
-        put_number(out, elapsed);
-        let taken = core::mem::take(out);
-        *out = postcard::to_extend(event, taken).expect("an event is plain data");
+    #[inline(never)]
+    fn event(&mut self, at: Instant, event: &Event<'_>) {
+        let bytes = postcard::to_extend(event, Vec::new()).expect("an event is plain data");
+        self.out.fixed(Tags, tag::EVENT.into(), 1);
+        self.out.number(Values, between(self.model.now, at));
+        self.out.bytes(Events, &bytes);
+        self.out.fixed(EventTimes, at.as_nanos(), 8);
+        self.model.now = at;
     }
 }
 
-/// `ports` is the first word of the transport header, or zeros.
-fn flow_key(destination: HostId, ports: [u8; 4]) -> u32 {
-    u32::from_le_bytes(ports) ^ destination.0.wrapping_mul(0x9e37_79b1)
+fn label_from(first_record: u64) -> Label {
+    let (earliest, latest) = (Instant::NEVER, Instant::ZERO);
+    Label { first_record, records: 0, earliest, latest, counts: Counts::default() }
+}
+
+/// An arriving packet's ports, as [`Flow::ports`] has them.
+#[inline]
+fn own_port_first([source, destination]: [u16; 2]) -> u32 {
+    u32::from(destination) << 16 | u32::from(source)
+}
+
+/// Stores `hash` unless the decoder knows it already, and returns its source: see [`data`].
+#[inline(always)]
+fn put_hash(out: &mut Output, hash: DataHash, repeated: DataHash, last_moved: DataHash) -> u64 {
+    let source = match hash {
+        _ if hash == last_moved => data::LAST_MOVED,
+        _ if hash == repeated => data::REPEATED,
+        _ => data::NEW,
+    };
+    // No branch: whether data is new can seldom be predicted.
+    let is_new = source == data::NEW;
+    let bytes = usize::from(is_new) * DataHash::STORED_BYTES;
+    out.fixed(Noise, u64::from(is_new) * hash.stored().0, bytes);
+    source
+}
+
+/// Stores a mask of the words that differ from `expected`, the last word in the lowest bit, and
+/// their differences. `expected` becomes `actual`.
+#[inline(always)]
+fn put_headers(out: &mut Output, expected: &mut Words, actual: &[[u8; 4]]) {
+    let pairs = expected.iter().zip(actual);
+    let mut mask = pairs.fold(0, |mask, (old, new)| 2 * mask + u64::from(old != new));
+    out.number(Tags, mask);
+    while mask != 0 {
+        let index = actual.len() - 1 - mask.trailing_zeros() as usize;
+        mask &= mask - 1;
+        let old = core::mem::replace(&mut expected[index], actual[index]);
+        let difference = u32::from_be_bytes(actual[index]).wrapping_sub(u32::from_be_bytes(old));
+        out.number(Values, zigzag(difference as i32 as u64));
+    }
 }

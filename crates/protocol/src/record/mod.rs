@@ -1,11 +1,14 @@
 //! What a host tells the trace. A host's history is a sequence of timed [`Record`]s; an
-//! [`Encoder`] turns it into bytes inside the host, and a [`Decoder`] turns them back.
+//! [`Encoder`] turns it into [`Chunk`]s inside the host, and a [`Decoder`] turns them back.
 //!
-//! The bytes are a pure function of the sequence. The encoder holds nothing back, so the stream
-//! can be cut after any record, and where it was cut can't be seen afterwards.
+//! The chunks are a pure function of the sequence. One ends when it is full, and never at a horizon.
 
+mod chunk;
+mod counts;
 mod decode;
 mod encode;
+mod flow;
+mod hash;
 mod model;
 mod packet;
 mod slots;
@@ -15,9 +18,12 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize, Serializer};
 
+pub use self::chunk::{Chunk, Column, Frame, Header, Label};
+pub use self::counts::Counts;
 pub use self::decode::{Decoded, Decoder};
 pub use self::encode::Encoder;
-pub use self::packet::{Crossing, Dropped, Packet, Received, Sent};
+pub use self::hash::DataHash;
+pub use self::packet::{Crossing, Dropped, Packet, Received, Sent, ports_of};
 pub use self::wire::Malformed;
 use crate::notice::Notice;
 use crate::world::strike::Strike;
@@ -41,6 +47,21 @@ pub enum Record<'a> {
     Event(Event<'a>),
 }
 
+impl Record<'_> {
+    /// What a decoder gives back for this record, from a trace that keeps no payloads.
+    pub fn stored(mut self) -> Self {
+        match &mut self {
+            Self::Call(call) => call.data_hash = call.data_hash.map(DataHash::stored),
+            Self::Sent(Sent { packet, .. }) => {
+                packet.payload_hash = packet.payload_hash.stored();
+                packet.payload = packet.payload.filter(|bytes| bytes.is_empty());
+            }
+            _ => {}
+        }
+        self
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call<'a> {
     pub process: u32,
@@ -53,7 +74,7 @@ pub struct Call<'a> {
     pub blocked: bool,
     pub result: Returned,
     /// A hash of all the data that the call moved, if it moved any.
-    pub data_hash: Option<u32>,
+    pub data_hash: Option<DataHash>,
     /// The strings that the kernel read, each followed by a NUL: see [`crate::call::Kind::Text`].
     pub text: &'a [u8],
 }

@@ -1,55 +1,240 @@
 //! What encoder and decoder both remember, so that a record need only say how it differs from
 //! what was to be expected. A wrong guess costs bytes, never information.
+//!
+//! In each row the fields that change most come first, where the mask takes one byte.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 
-use super::packet::{MAX_HEADER_BYTES, transport};
-use super::wire::{Field, unzigzag, zigzag};
-use super::{Crossing, Dropped};
+use super::flow::{Flow, Templates};
+use super::wire::{unzigzag, zigzag};
+use super::{Crossing, DataHash, Dropped};
 use crate::Instant;
-use crate::packet::{TCP, UDP};
+use crate::prefetch::{self, Appetite};
 
-pub(super) const MAX_CALLS: usize = 192;
-pub(super) const MAX_PEERS: usize = 2048;
-pub(super) const HEADER_WORDS: usize = MAX_HEADER_BYTES / 4;
+pub(super) const MAX_CALLS: usize = 248;
+pub(super) const MAX_FLOWS: usize = 4096;
+/// Threads share so many places in the model.
+const THREADS: usize = 32;
+pub(super) const MILLISECOND_NS: u64 = 1_000_000;
+/// So many low bytes of the time since the last record are taken to be random, for an arrival.
+pub(super) const NOISY_TIME_BYTES: usize = 2;
 
-use Field::{Either, Hash, Near, Plain};
-
-// In each row the fields that change most come first, where the mask takes one byte.
-
-/// Elapsed, result, hash, three arguments, start; three more arguments, shape, thread, process.
-pub(super) const CALL: [Field; 13] = [
-    Plain, Either, Hash, Either, Either, Either, Plain, Either, Either, Either, Plain, Plain, Plain,
-];
-/// Elapsed, count, thread.
-pub(super) const CLOCK_READS: [Field; 3] = [Plain; 3];
-/// Elapsed, hash, payload length, wait, error of the duration, skipped numbers, shape; destination.
-pub(super) const SENT: [Field; 8] = [Plain, Hash, Plain, Plain, Plain, Plain, Plain, Plain];
-pub(super) const HEADER: [Field; HEADER_WORDS] = [Near; HEADER_WORDS];
-/// Elapsed, sequence, length, wait, error of the duration, delay of the record, shape; source.
-pub(super) const RECEIVED: [Field; 8] = [Plain, Near, Plain, Plain, Plain, Plain, Plain, Plain];
-
+/// What most records touch comes first, so that it shares few cache lines.
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Model {
+    /// The time of the last record.
     pub now: Instant,
-    pub last_return: Instant,
     pub next_sequence: u64,
     pub uplink: Link,
     pub downlink: Link,
-    pub clock_reads: [u64; CLOCK_READS.len()],
-    /// The latest call of each kind.
-    pub calls: Vec<[u64; CALL.len()]>,
+    pub last_arrival: Instant,
+    /// Between the last two arrivals.
+    pub arrival_gap_ns: u64,
+    pub last_moved: Moved,
+    /// The slot of the last packet's flow.
+    pub last_flow: usize,
+    /// The descriptor of the flow on which a packet last arrived.
+    pub readable: u64,
+    pub last_payload: DataHash,
+    /// How long after an arrival the last packet that a timer sent was sent.
+    pub ack_delay_ms: u64,
+    /// The row: time since the last record, count, thread.
+    pub clock_reads: [u64; 3],
+    pub calls: Vec<LastCall>,
     pub flows: Vec<Flow>,
-    pub sources: Vec<Source>,
+    /// The time of each thread's last record. A call that blocks began soon after that.
+    threads: Box<[Instant; THREADS]>,
+    pub templates: Box<Templates>,
+    /// By descriptor, the slot of the flow on which writing to it last sent a packet.
+    written_flows: Vec<u16>,
 }
 
-/// The entry at `slot`, which may be one past the end: a table grows as it is used.
+/// The last call that moved data.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Moved {
+    pub hash: DataHash,
+    pub bytes: u64,
+    pub descriptor: u16,
+}
+
+/// The last call of one kind.
+#[derive(Default)]
+#[repr(C, align(64))]
+pub(super) struct LastCall {
+    /// Time, result, three arguments; start, three more arguments, shape, thread, process.
+    pub row: [u64; 12],
+    pub data: DataHash,
+    /// Whether its first argument was [`Model::readable`], as it is when a server reads a request.
+    was_on_readable: bool,
+}
+
+impl LastCall {
+    const FIRST_ARGUMENT: usize = 2;
+
+    /// Turns the row into the one that is expected next.
+    #[inline]
+    pub fn predict(&mut self, readable: u64) {
+        let argument = &mut self.row[Self::FIRST_ARGUMENT];
+        *argument = if self.was_on_readable { readable } else { *argument };
+    }
+
+    /// The row holds the new call.
+    #[inline]
+    pub fn learn(&mut self, readable: u64) {
+        self.was_on_readable = readable != 0 && self.row[Self::FIRST_ARGUMENT] == readable;
+    }
+}
+
+/// The bits of a call's shape, above its number.
+pub(super) mod shape {
+    pub const COUNT_SHIFT: u32 = 16;
+    pub const BLOCKED: u64 = 1 << 19;
+    pub const ERRNO: u64 = 1 << 20;
+    pub const NEVER: u64 = 1 << 21;
+    pub const TEXT: u64 = 1 << 22;
+    pub const ANCHOR_SHIFT: u32 = 23;
+}
+
+/// What a record's time is counted from, in two bits.
+pub(super) mod anchor {
+    /// Nanoseconds after the last record.
+    pub const LAST_RECORD: u64 = 0;
+    /// The very moment at which the last packet to arrive has crossed the downlink.
+    pub const DELIVERY: u64 = 1;
+    /// Whole milliseconds after the start of a wait, as when a timeout ends it.
+    pub const TIMER: u64 = 2;
+}
+
+/// Where a record's [`DataHash`] comes from, in two bits. Data that is written, sent, and passed on
+/// unchanged thus has its hash stored once on each host.
+pub(super) mod data {
+    pub const NONE: u64 = 0;
+    /// It is in the column of noise.
+    pub const NEW: u64 = 1;
+    /// It is that of the last call of the same kind, or of the last payload.
+    pub const REPEATED: u64 = 2;
+    /// It is that of the last call that moved data.
+    pub const LAST_MOVED: u64 = 3;
+    pub const BITS: u32 = 2;
+}
+
+/// Where the slot of a packet's flow comes from.
+pub(super) mod slot {
+    /// It is in the column of values.
+    pub const STORED: u8 = 0;
+    pub const LAST_FLOW: u8 = 1;
+    /// See [`super::Model::written_flow`].
+    pub const WRITTEN: u8 = 2;
+}
+
+/// The flags of an arrival.
+pub(super) mod arrival {
+    /// Its length is the flow's last but one.
+    pub const OTHER_LENGTH: u64 = 1;
+    /// It follows the last arrival as closely as that followed the one before.
+    pub const SAME_GAP: u64 = 2;
+    pub const BITS: u32 = 2;
+}
+
+impl Model {
+    /// The [`anchor`] of `at` and the offset from it, for a wait that began at `since`.
+    #[inline]
+    pub fn pack_time(&self, at: Instant, since: Instant) -> (u64, u64) {
+        let waited_ns = between(since, at);
+        match between(self.now, at) {
+            0 => (anchor::LAST_RECORD, 0),
+            _ if at == self.downlink.free => (anchor::DELIVERY, 0),
+            _ if waited_ns.is_multiple_of(MILLISECOND_NS) => {
+                (anchor::TIMER, waited_ns / MILLISECOND_NS)
+            }
+            elapsed_ns => (anchor::LAST_RECORD, elapsed_ns),
+        }
+    }
+
+    #[inline]
+    pub fn unpack_time(&self, anchor: u64, offset: u64, since: Instant) -> Instant {
+        match anchor {
+            anchor::DELIVERY => self.downlink.free,
+            anchor::TIMER => after(since, offset.wrapping_mul(MILLISECOND_NS)),
+            _ => after(self.now, offset),
+        }
+    }
+
+    #[inline]
+    pub fn thread_time(&mut self, thread: u32) -> &mut Instant {
+        &mut self.threads[thread as usize % THREADS]
+    }
+
+    pub fn prefetch_thread(&self, thread: u32) {
+        prefetch::value(&self.threads[thread as usize % THREADS]);
+    }
+
+    /// The row: time, payload length, layout; wait, error of the duration, skipped numbers,
+    /// destination, ports.
+    #[inline]
+    pub fn expected_departure(&self, flow: &Flow, anchor: u64, source: u64) -> [u64; 8] {
+        let time = if anchor == anchor::TIMER { self.ack_delay_ms } else { 0 };
+        let payload_bytes = match source {
+            data::NONE => 0,
+            data::LAST_MOVED => self.last_moved.bytes,
+            _ => flow.payload_bytes.into(),
+        };
+        [time, payload_bytes, flow.layout.0.into(), 0, 0, 0, flow.peer.into(), flow.ports.into()]
+    }
+
+    /// The slot of the flow behind the descriptor of the last call that moved data, if it is known.
+    #[inline]
+    pub fn written_flow(&self) -> Option<usize> {
+        self.written_flows.get(usize::from(self.last_moved.descriptor)).map(|&slot| slot.into())
+    }
+
+    pub fn prefetch_written_flows(&self, appetite: Appetite) {
+        appetite.table(&self.written_flows);
+    }
+
+    /// Data that leaves at the moment of the last record is taken to be what the last call wrote.
+    #[inline]
+    pub fn note_departure(&mut self, at: Instant, slot: usize, sequence: u64, has_payload: bool) {
+        let descriptor = self.last_moved.descriptor;
+        if has_payload && at == self.now && usize::from(descriptor) < MAX_FLOWS {
+            if self.written_flows.len() <= descriptor.into() {
+                self.written_flows.resize(usize::from(descriptor) + 1, 0);
+            }
+            self.written_flows[usize::from(descriptor)] = slot as u16;
+            self.flows[slot].descriptor = descriptor;
+        }
+        (self.now, self.last_flow, self.next_sequence) = (at, slot, sequence.wrapping_add(1));
+    }
+
+    #[inline]
+    pub fn note_arrival(&mut self, at: Instant, slot: usize) {
+        let flow = &self.flows[slot];
+        if flow.owes_acknowledgment {
+            self.readable = flow.descriptor.into();
+        }
+        self.last_flow = slot;
+        (self.now, self.arrival_gap_ns) = (at, between(self.last_arrival, at));
+        self.last_arrival = at;
+    }
+}
+
+/// Makes sure that `table` has `slot`, which may be one past its end: a table grows as it is used.
 #[inline]
-pub(super) fn entry<T: Default>(table: &mut Vec<T>, slot: usize) -> Option<&mut T> {
-    if slot == table.len() && slot < MAX_PEERS {
+pub(super) fn extend_to<T: Default>(table: &mut Vec<T>, slot: usize) -> bool {
+    #[cold]
+    #[inline(never)]
+    fn extend<T: Default>(table: &mut Vec<T>) {
+        if table.len() == table.capacity() {
+            table.reserve_exact(1 + table.len() / 2);
+        }
         table.push(T::default());
     }
-    table.get_mut(slot)
+    if slot == table.len() && slot < MAX_FLOWS {
+        extend(table);
+    }
+    slot < table.len()
 }
 
 #[inline]
@@ -62,48 +247,45 @@ pub(super) fn after(earlier: Instant, nanos: u64) -> Instant {
     Instant::from_nanos(earlier.as_nanos().wrapping_add(nanos))
 }
 
-/// The bits of a call's shape, above its number.
-pub(super) mod shape {
-    pub const COUNT_SHIFT: u32 = 16;
-    pub const BLOCKED: u64 = 1 << 19;
-    pub const ERRNO: u64 = 1 << 20;
-    pub const NEVER: u64 = 1 << 21;
-    pub const HASH: u64 = 1 << 22;
-    pub const TEXT: u64 = 1 << 23;
-}
-
 /// Whether a packet crossed its link, and why it was dropped, in four bits.
-pub(super) fn pack_fate(crossing: Option<Crossing>, dropped: Option<Dropped>) -> u64 {
-    u64::from(crossing.is_none()) | dropped.map_or(0, |reason| reason as u64 + 1) << 1
+#[inline]
+pub(super) fn pack_fate(crossing: Option<Crossing>, dropped: Option<Dropped>) -> u32 {
+    u32::from(crossing.is_none()) | dropped.map_or(0, |reason| reason as u32 + 1) << 1
 }
 
-pub(super) fn unpack_fate(bits: u64) -> (bool, Option<Dropped>) {
+pub(super) fn unpack_fate(bits: u32) -> (bool, Option<Dropped>) {
     let reason = (bits as usize >> 1 & 7).checked_sub(1);
     (bits & 1 == 0, reason.and_then(|index| Dropped::ALL.get(index).copied()))
 }
 
-/// Expects a packet to start as soon as it can, and to go as fast as the ones before it.
+/// Expects a packet to start as soon as it can, and to go as fast as the ones before it. The rate
+/// is learned from the recorded crossings and not from the scenario, so they remain evidence.
 #[derive(Default)]
 pub(super) struct Link {
-    free: Instant,
-    /// The packet that tells the rate best: the longest since the rate changed.
-    sample_bytes: u64,
-    sample_ns: u64,
+    pub free: Instant,
+    /// A byte's time, in fixed point. Durations are rounded up, so each wrong guess brings it nearer.
+    byte_time: u64,
 }
 
 impl Link {
+    const FRACTION_BITS: u32 = 20;
+
+    #[inline]
     fn expected_ns(&self, bytes: u64) -> u64 {
-        bytes.wrapping_mul(self.sample_ns).div_ceil(self.sample_bytes.max(1))
+        bytes.wrapping_mul(self.byte_time).div_ceil(1 << Self::FRACTION_BITS)
     }
 
+    #[inline]
     fn learn(&mut self, bytes: u64, crossing: Crossing, error: u64) {
         self.free = crossing.end;
-        if bytes > self.sample_bytes || error > 2 {
-            (self.sample_bytes, self.sample_ns) = (bytes, between(crossing.start, crossing.end));
+        if error != 0 {
+            let duration_ns = between(crossing.start, crossing.end);
+            self.byte_time = (duration_ns << Self::FRACTION_BITS) / bytes.max(1);
         }
     }
 
     /// How far the start and the duration are from what was expected.
+    #[inline]
     pub fn pack(&mut self, ready: Instant, bytes: u64, crossing: Option<Crossing>) -> [u64; 2] {
         let Some(crossing) = crossing else { return [0; 2] };
         let wait = zigzag(between(ready.max(self.free), crossing.start));
@@ -118,53 +300,5 @@ impl Link {
         let end = after(start, self.expected_ns(bytes).wrapping_add(unzigzag(error)));
         self.learn(bytes, Crossing { start, end }, error);
         Crossing { start, end }
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Source {
-    pub host: u32,
-    pub length: u16,
-    pub sequence: u64,
-}
-
-impl Source {
-    pub fn expected_row(&self) -> [u64; RECEIVED.len()] {
-        [0, self.sequence.wrapping_add(1), self.length.into(), 0, 0, 0, 0, self.host.into()]
-    }
-}
-
-/// The latest packet between two addresses and ports.
-#[derive(Default)]
-pub(super) struct Flow {
-    pub destination: u32,
-    pub payload_bytes: u16,
-    pub header_bytes: u8,
-    pub headers: [[u8; 4]; HEADER_WORDS],
-}
-
-impl Flow {
-    pub fn expected_row(&self) -> [u64; SENT.len()] {
-        let shape = u64::from(self.header_bytes / 4) << 4;
-        [0, 0, self.payload_bytes.into(), 0, 0, 0, shape, self.destination.into()]
-    }
-
-    /// The same headers again, with the lengths and the sequence number moved on.
-    pub fn expected_headers(&self, length: usize) -> [u64; HEADER_WORDS] {
-        let mut words = self.headers.map(|word| u64::from(u32::from_be_bytes(word)));
-        let length = length as u64;
-        let Some((start, protocol)) = transport(self.headers.as_flattened()) else { return words };
-        if self.headers[0][0] >> 4 == 6 {
-            words[1] = words[1] & 0xffff | length.saturating_sub(40) << 16;
-        } else {
-            words[0] = words[0] & !0xffff | length;
-        }
-        let second = &mut words[start / 4 + 1];
-        match protocol {
-            Some(TCP) => *second += u64::from(self.payload_bytes),
-            Some(UDP) => *second = length.saturating_sub(start as u64) << 16,
-            _ => {}
-        }
-        words
     }
 }

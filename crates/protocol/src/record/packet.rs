@@ -1,8 +1,7 @@
 //! The two records that a packet between hosts leaves: one at its source, and one at its
 //! destination if it gets there. Source and sequence number tie them together.
 
-use xxhash_rust::xxh3::xxh3_64;
-
+use super::DataHash;
 use crate::packet::{ICMP, ICMPV6, TCP, UDP, V6_FRAGMENT};
 use crate::{HostId, Instant};
 
@@ -20,6 +19,8 @@ pub struct Sent<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Received {
     pub source: HostId,
+    /// See [`ports_of`].
+    pub ports: [u16; 2],
     pub sequence: u64,
     /// Of the whole IP packet.
     pub length: u16,
@@ -67,7 +68,7 @@ pub struct Packet<'a> {
     /// The IP header and, where there is one, the TCP or UDP header: whole 32-bit words.
     pub(super) headers: &'a [u8],
     pub(super) payload_bytes: u16,
-    pub(super) payload_hash: u32,
+    pub(super) payload_hash: DataHash,
     pub(super) payload: Option<&'a [u8]>,
 }
 
@@ -84,7 +85,7 @@ impl<'a> Packet<'a> {
         Self {
             headers,
             payload_bytes: payload.len() as u16,
-            payload_hash: if payload.is_empty() { 0 } else { xxh3_64(payload) as u32 },
+            payload_hash: if payload.is_empty() { DataHash(0) } else { DataHash::of(payload) },
             payload: Some(payload),
         }
     }
@@ -102,7 +103,7 @@ impl<'a> Packet<'a> {
         self.payload_bytes as usize
     }
 
-    pub const fn payload_hash(&self) -> u32 {
+    pub const fn payload_hash(&self) -> DataHash {
         self.payload_hash
     }
 
@@ -113,12 +114,23 @@ impl<'a> Packet<'a> {
 
     /// Whether what follows the headers is the payload that was hashed.
     pub fn payload_is_intact(&self) -> bool {
-        self.payload
-            .is_none_or(|bytes| bytes.is_empty() || xxh3_64(bytes) as u32 == self.payload_hash)
+        let matches = |bytes| DataHash::of(bytes).stored() == self.payload_hash.stored();
+        self.payload.is_none_or(|bytes| bytes.is_empty() || matches(bytes))
+    }
+}
+
+/// The source and destination ports of an IP packet, or zeros if it shows none.
+#[inline]
+pub fn ports_of(packet: &[u8]) -> [u16; 2] {
+    let header = transport(packet).filter(|(_, protocol)| matches!(protocol, Some(TCP | UDP)));
+    match header.and_then(|(start, _)| packet.get(start..)) {
+        Some(&[a, b, c, d, ..]) => [[a, b], [c, d]].map(u16::from_be_bytes),
+        _ => [0; 2],
     }
 }
 
 /// Where the transport header starts and which protocol it has, unless this is a later fragment.
+#[inline]
 pub(super) fn transport(bytes: &[u8]) -> Option<(usize, Option<u8>)> {
     let fixed: &[u8; 20] = bytes.first_chunk()?;
     if fixed[0] >> 4 == 6 {

@@ -1,27 +1,26 @@
 //! One host's records in order, with one block in memory at a time.
 
-use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::{Decoder, Record};
-use zstd::bulk::Decompressor;
+use tidelock_protocol::record::{Decoded, Decoder, Record};
 
-use crate::digest::StreamHasher;
+use crate::block::Unpacked;
 use crate::layout::Block;
-use crate::{Digest, Error, Result};
+use crate::{Digest, Error, HostHasher, Result};
 
 pub struct Cursor<'run> {
     file: &'run File,
     name: &'run str,
     blocks: &'run [(Block, u64)],
-    block: Vec<u8>,
-    position: usize,
+    block: Unpacked,
+    /// That of the chunk that is being decoded.
+    data_hash: u64,
     number: u64,
-    decoder: Decoder,
-    hasher: Option<Box<StreamHasher>>,
+    decoder: Box<Decoder>,
+    hasher: Option<Box<HostHasher>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,16 +29,15 @@ pub struct Entry<'a> {
     pub number: u64,
     pub at: Instant,
     pub record: Record<'a>,
-    /// The record's bytes from the end of its payload on. After equal histories, these are equal
-    /// just if the records are.
-    pub(crate) encoded: &'a [u8],
+    /// With the last record of a chunk comes the 64-bit hash of all the chunk's data.
+    pub(crate) chunk_hash: Option<u64>,
 }
 
 impl<'run> Cursor<'run> {
     pub(super) fn new(file: &'run File, name: &'run str, blocks: &'run [(Block, u64)]) -> Self {
         let number = blocks.first().map_or(0, |(block, _)| block.first_record);
-        let (block, decoder) = (Vec::new(), Decoder::default());
-        Self { file, name, blocks, block, position: 0, number, decoder, hasher: None }
+        let (block, decoder) = Default::default();
+        Self { file, name, blocks, block, data_hash: 0, number, decoder, hasher: None }
     }
 
     /// Makes [`Self::digest`] work. Call it before reading.
@@ -55,38 +53,32 @@ impl<'run> Cursor<'run> {
     /// The next record, which borrows from the cursor.
     #[inline]
     pub fn read(&mut self) -> Result<Option<Entry<'_>>> {
-        while self.position == self.block.len() {
-            if !self.load_block().map_err(|error| damaged(self.name, error))? {
+        while !self.decoder.has_more() {
+            if !self.load_chunk().map_err(|error| damaged(self.name, error))? {
                 return Ok(None);
             }
         }
-        let start = self.position;
-        let mut rest = &self.block[start..];
-        let decoded = self.decoder.decode(&mut rest).map_err(|error| damaged(self.name, error))?;
-        self.position = self.block.len() - rest.len();
-        if let Some(hasher) = &mut self.hasher {
-            hasher.leave_out(&self.block, start, &decoded.payload_range);
-        }
+        let Decoded { at, record, ends_chunk } =
+            self.decoder.decode().map_err(|error| damaged(self.name, error))?;
         let number = self.number;
         self.number = number.wrapping_add(1);
-        let encoded = &self.block[start + decoded.payload_range.end..self.position];
-        Ok(Some(Entry { number, at: decoded.at, record: decoded.record, encoded }))
+        Ok(Some(Entry { number, at, record, chunk_hash: ends_chunk.then_some(self.data_hash) }))
     }
 
-    fn load_block(&mut self) -> io::Result<bool> {
-        thread_local!(static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default());
-
-        if let Some(hasher) = &mut self.hasher {
-            hasher.end_block(&self.block);
+    fn load_chunk(&mut self) -> io::Result<bool> {
+        loop {
+            if let Some(chunk) = self.block.next_chunk() {
+                self.hasher.iter_mut().for_each(|hasher| hasher.add_chunks(&[chunk]));
+                self.data_hash = chunk.header.data_hash;
+                self.decoder.load(&chunk);
+                return Ok(true);
+            }
+            self.block = Unpacked::default();
+            let Some((block, offset)) = self.blocks.split_off_first() else { return Ok(false) };
+            let mut packed = vec![0; block.packed_bytes as usize];
+            self.file.read_exact_at(&mut packed, *offset)?;
+            self.block = Unpacked::new(&packed, block.unpacked_bytes as usize)?;
         }
-        (self.block, self.position) = (Vec::new(), 0);
-        let Some((block, offset)) = self.blocks.split_off_first() else { return Ok(false) };
-        let mut packed = vec![0; block.packed_bytes as usize];
-        self.file.read_exact_at(&mut packed, *offset)?;
-        self.block = DECOMPRESSOR.with_borrow_mut(|decompressor| {
-            decompressor.decompress(&packed, block.unpacked_bytes as usize)
-        })?;
-        Ok(true)
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, Sent};
+use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::{HostId, Instant};
 
 use super::{Entry, Filter, Merged, Run};
@@ -22,7 +22,7 @@ pub struct Journey {
     /// The headers, and the payload if the run kept it.
     pub captured: Vec<u8>,
     pub payload_bytes: usize,
-    pub payload_hash: u32,
+    pub payload_hash: DataHash,
     pub up: Option<Crossing>,
     pub arrival: Option<Instant>,
     pub down: Option<Crossing>,

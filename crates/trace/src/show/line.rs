@@ -32,7 +32,9 @@ impl fmt::Display for Line<'_> {
                 write!(f, "[{thread}] --- clock reads: {count} ---")
             }
             Record::Sent(sent) => self.sent(f, sent),
-            Record::Received(Received { source, sequence, length, arrival, down, dropped }) => {
+            Record::Received(Received {
+                source, sequence, length, arrival, down, dropped, ..
+            }) => {
                 let source = self.run.name(*source);
                 write!(f, "packet {sequence} from {source}, {length} bytes, arrived {arrival}")?;
                 write!(f, "{}", Fate { link: "down", crossing: *down, dropped: *dropped })
@@ -47,7 +49,7 @@ impl Line<'_> {
         let invocation = Invocation::of(self.signatures, call);
         write!(f, "{} {invocation} = {}", Who(call.process, call.thread), Answer(call.result))?;
         if let Some(hash) = call.data_hash {
-            write!(f, " #{hash:08x}")?;
+            write!(f, " #{hash}")?;
         }
         if call.blocked {
             write!(f, " <{}>", self.entry.at - call.started)?;
@@ -66,7 +68,7 @@ impl Line<'_> {
         if let Some(Headers { source, destination, transport }) = Headers::parse(packet.headers()) {
             write!(f, ", {source} > {destination} {transport}")?;
         }
-        write!(f, " #{:08x}{}", packet.payload_hash(), Fate { link: "up", crossing: up, dropped })
+        write!(f, " #{}{}", packet.payload_hash(), Fate { link: "up", crossing: up, dropped })
     }
 
     fn event(&self, f: &mut fmt::Formatter<'_>, event: &Event<'_>) -> fmt::Result {

@@ -102,7 +102,7 @@ fn row<'a>(run: &'a Run, journey: &Journey) -> Row<'a> {
         src_port: has_ports.map(|it| it.source.port()),
         dst_port: has_ports.map(|it| it.destination.port()),
         payload_bytes: journey.payload_bytes,
-        payload_hash: format!("{:08x}", journey.payload_hash),
+        payload_hash: journey.payload_hash.to_string(),
         tcp: match headers.map(|it| it.transport) {
             Some(Transport::Tcp(tcp)) => Some(TcpRow {
                 flags: tcp.flags(),

@@ -60,7 +60,7 @@ pub fn syscalls(
                 errno,
                 started_ns: call.started,
                 blocked: call.blocked,
-                data_hash: call.data_hash.map(|hash| format!("{hash:08x}")),
+                data_hash: call.data_hash.map(|hash| hash.to_string()),
             };
             Some(serde_json::to_string(&row).expect("a row is plain data"))
         }

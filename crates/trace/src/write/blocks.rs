@@ -1,28 +1,25 @@
 //! The one file to which all workers add blocks, and its index. Only the write itself is under
 //! the lock.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
+use tidelock_protocol::record::Chunk;
 use tidelock_untrusted::budget;
 use zerocopy::IntoBytes;
-use zstd::bulk::Compressor;
-use zstd::zstd_safe::CParameter;
 
 use super::written::Written;
 use crate::error::Context;
 use crate::layout::{self, Block};
-use crate::{Result, Stored};
-
-const LEVEL: i32 = 1;
+use crate::{Result, Stored, block};
 
 pub(super) struct BlockFile {
     folder: PathBuf,
-    block_bytes: u64,
+    /// The size up to which chunks are gathered into a block.
+    pub block_bytes: usize,
     files: Mutex<Files>,
 }
 
@@ -43,20 +40,17 @@ impl BlockFile {
         };
         let (blocks, index) = (create(layout::BLOCKS)?, create(layout::INDEX)?);
         let files = Mutex::new(Files { blocks, index, hasher: blake3::Hasher::new(), count: 0 });
-        Ok(Self { folder: folder.into(), block_bytes: block_bytes as u64, files })
+        Ok(Self { folder: folder.into(), block_bytes, files })
     }
 
     /// Fills in the sizes of `block`.
-    pub fn add(&self, mut block: Block, records: &[u8]) -> Result<()> {
+    pub fn add(&self, mut block: Block, chunks: &[Chunk<'_>]) -> Result<()> {
+        let bytes = block::PREFIX_BYTES + chunks.iter().map(Chunk::bytes).sum::<usize>();
         let mut add = || {
-            let mut packed = compress(records)?;
-            packed.extend(budget::padding(
-                self.block_bytes,
-                packed.len() as u64,
-                records.len() as u64,
-            ));
-            block.packed_bytes = packed.len() as u32;
-            block.unpacked_bytes = records.len() as u32;
+            let mut packed = block::pack(chunks)?;
+            let floor = self.block_bytes as u64;
+            packed.extend(budget::padding(floor, packed.len() as u64, bytes as u64));
+            (block.packed_bytes, block.unpacked_bytes) = (packed.len() as u32, bytes as u32);
             let mut files = self.files.lock().unwrap_or_else(PoisonError::into_inner);
             files.count += 1;
             files.hasher.update(&packed);
@@ -76,14 +70,4 @@ impl BlockFile {
         written.expect(self.folder.join(layout::INDEX), files.count * size_of::<Block>() as u64);
         Ok([(layout::BLOCKS.into(), Stored::File { bytes, blake3 })].into())
     }
-}
-
-fn compress(records: &[u8]) -> io::Result<Vec<u8>> {
-    thread_local!(static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default());
-    COMPRESSOR.with_borrow_mut(|compressor| {
-        compressor.set_parameter(CParameter::CompressionLevel(LEVEL))?;
-        // So that a reader notices damage without checking the whole run first.
-        compressor.set_parameter(CParameter::ChecksumFlag(true))?;
-        compressor.compress(records)
-    })
 }

@@ -1,30 +1,26 @@
-//! One host's stream on its way into blocks.
+//! One host's stream on its way into blocks. Only its events are decoded.
 
 use std::path::Path;
 
-use tidelock_protocol::record::{Decoder, Record};
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::HostId;
+use tidelock_protocol::record::{Chunk, Frame, Label, Malformed};
 
 use super::blocks::BlockFile;
 use super::host_folder::HostFolder;
 use super::written::Written;
-use crate::digest::StreamHasher;
+use crate::block::PREFIX_BYTES;
 use crate::layout::{self, Block};
 use crate::manifest::HostDigest;
-use crate::{Error, HostSummary, Result};
+use crate::{Error, HostHasher, HostSummary, Result};
 
 pub(super) struct HostWriter {
-    pending: Vec<u8>,
-    /// Boxed, so that what most appends touch is dense.
-    stream: Box<Stream>,
-}
-
-struct Stream {
     host: HostId,
     name: String,
     records: u64,
-    decoder: Decoder,
-    hasher: StreamHasher,
+    /// The block that is being filled, and its chunks.
+    block: Option<Block>,
+    chunks: Vec<u8>,
+    hasher: HostHasher,
     summary: HostSummary,
     folder: HostFolder,
 }
@@ -37,79 +33,86 @@ impl HostWriter {
                 format_args!("{name:?} is no name for a host"),
             ));
         }
-        let stream = Stream {
+        Ok(Self {
             host,
             name: name.into(),
             records: 0,
-            decoder: Decoder::default(),
-            hasher: StreamHasher::default(),
+            block: None,
+            chunks: Vec::new(),
+            hasher: HostHasher::default(),
             summary: HostSummary::default(),
             folder: HostFolder::new(hosts_folder.join(name)),
-        };
-        Ok(Self { pending: Vec::new(), stream: Box::new(stream) })
+        })
     }
 
-    pub fn append(&mut self, records: &[u8], block_bytes: usize, blocks: &BlockFile) -> Result<()> {
-        if self.pending.len() + records.len() > block_bytes {
-            self.stream.store(&self.pending, blocks)?;
-            self.pending.clear();
+    pub fn append(&mut self, mut frames: &[u8], blocks: &BlockFile) -> Result<()> {
+        while !frames.is_empty() {
+            let frame = Frame::take(&mut frames).map_err(|problem| self.damaged(problem))?;
+            if frame.label.first_record != self.records {
+                return Err(self.damaged(Malformed));
+            }
+            self.records = self.records.wrapping_add(frame.label.records);
+            self.observe(&frame)?;
+            self.add(&frame, blocks)?;
         }
-        if records.len() > block_bytes {
-            return self.stream.store(records, blocks);
-        }
-        self.pending.reserve_exact(block_bytes - self.pending.len());
-        self.pending.extend_from_slice(records);
         Ok(())
     }
 
     pub fn finish(mut self, blocks: &BlockFile) -> Result<(HostDigest, (HostSummary, Written))> {
-        self.stream.store(&self.pending, blocks)?;
-        let Stream { name, hasher, summary, folder, .. } = *self.stream;
+        self.store_block(blocks)?;
+        let Self { name, hasher, summary, folder, .. } = self;
         let written = folder.finish(&summary)?;
         Ok((HostDigest { name, digest: hasher.digest() }, (summary, written)))
     }
-}
 
-impl Stream {
-    /// Stores `records` as one block, and as one more wherever the encoder restarted.
-    fn store(&mut self, mut records: &[u8], blocks: &BlockFile) -> Result<()> {
-        while !records.is_empty() {
-            let (block, length) = self.read_block(records)?;
-            let (these, rest) = records.split_at(length);
-            self.hasher.end_block(these);
-            blocks.add(block, these)?;
-            records = rest;
+    fn observe(&mut self, frame: &Frame<'_>) -> Result<()> {
+        self.summary.counts += frame.label.counts;
+        self.summary.destinations.extend(frame.destinations());
+        for event in frame.events() {
+            let (at, event) = event.map_err(|problem| self.damaged(problem))?;
+            self.summary.observe_event(at, &event);
+            self.folder.observe(&event, &self.summary)?;
         }
+        Ok(())
+    }
+
+    /// A chunk that restarts the decoder begins a block, so that a reader can seek to it.
+    fn add(&mut self, Frame { label, chunk, .. }: &Frame<'_>, blocks: &BlockFile) -> Result<()> {
+        let (room, restarts) = (blocks.block_bytes - PREFIX_BYTES, chunk.header.restarts != 0);
+        if restarts || self.chunks.len() + chunk.bytes() > room {
+            self.store_block(blocks)?;
+        }
+        let Label { first_record, earliest, latest, .. } = *label;
+        let block = self.block.get_or_insert(Block {
+            host: self.host,
+            restarts: restarts.into(),
+            packed_bytes: 0,
+            unpacked_bytes: 0,
+            first_record,
+            earliest,
+            latest,
+        });
+        (block.earliest, block.latest) = (block.earliest.min(earliest), block.latest.max(latest));
+        self.chunks.reserve_exact(room - self.chunks.len());
+        chunk.write(&mut self.chunks);
+        if self.chunks.len() > room {
+            self.store_block(blocks)?;
+            self.chunks = Vec::new();
+        }
+        Ok(())
+    }
+
+    fn store_block(&mut self, blocks: &BlockFile) -> Result<()> {
+        let Some(block) = self.block.take() else { return Ok(()) };
+        let mut rest = &self.chunks[..];
+        let chunks: Vec<_> = std::iter::from_fn(|| Chunk::take(&mut rest).ok()).collect();
+        self.hasher.add_chunks(&chunks);
+        blocks.add(block, &chunks)?;
+        self.chunks.clear();
         self.folder.flush()
     }
 
-    fn read_block(&mut self, records: &[u8]) -> Result<(Block, usize)> {
-        let mut block = Block {
-            host: self.host,
-            restarts: u32::from(self.records == 0 || Decoder::can_start_at(records)),
-            packed_bytes: 0,
-            unpacked_bytes: 0,
-            first_record: self.records,
-            earliest: Instant::NEVER,
-            latest: Instant::ZERO,
-        };
-        let mut rest = records;
-        loop {
-            let start = records.len() - rest.len();
-            if rest.is_empty() || (start > 0 && Decoder::can_start_at(rest)) {
-                return Ok((block, start));
-            }
-            let decoded = self.decoder.decode(&mut rest).map_err(|problem| {
-                Error::damaged(format_args!("what {} recorded", self.name), problem)
-            })?;
-            self.records += 1;
-            self.hasher.leave_out(records, start, &decoded.payload_range);
-            block.earliest = block.earliest.min(decoded.at);
-            block.latest = block.latest.max(decoded.at);
-            self.summary.observe(decoded.at, &decoded.record);
-            if let Record::Event(event) = &decoded.record {
-                self.folder.observe(event, &self.summary)?;
-            }
-        }
+    fn damaged(&self, problem: Malformed) -> Error {
+        Error::damaged(format_args!("what {} recorded", self.name), problem)
     }
 }

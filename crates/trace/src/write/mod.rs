@@ -3,8 +3,8 @@
 //!
 //! Until then everything is under a temporary name, and dropping either removes it.
 //!
-//! Taking a host's bytes is only a copy. When they fill a block they are decoded, hashed and
-//! compressed together, by the worker that filled it, while they are in its cache.
+//! A host's chunks are checked and copied as they come. When they fill a block they are hashed and
+//! compressed together, by the worker that filled it.
 
 mod blocks;
 mod commit;
@@ -37,7 +37,6 @@ pub struct Writer {
     folder: TempDir,
     destination: PathBuf,
     seed: u64,
-    block_bytes: usize,
     hosts: Vec<Mutex<HostWriter>>,
     blocks: BlockFile,
     written: Written,
@@ -65,7 +64,6 @@ impl Writer {
         Ok(Self {
             hosts: hosts.collect::<Result<_>>()?,
             blocks: BlockFile::create(folder.path(), block_bytes)?,
-            block_bytes,
             written,
             seed: table.seed(),
             folder,
@@ -73,11 +71,11 @@ impl Writer {
         })
     }
 
-    /// Takes the next bytes of `host`'s stream: whole records. Any thread may call this. After an
+    /// Takes the next bytes of `host`'s stream: whole frames. Any thread may call this. After an
     /// error the run is lost.
-    pub fn append(&self, host: HostId, records: &[u8]) -> Result<()> {
+    pub fn append(&self, host: HostId, frames: &[u8]) -> Result<()> {
         let mut host = self.hosts[host.index()].lock().unwrap_or_else(PoisonError::into_inner);
-        host.append(records, self.block_bytes, &self.blocks)
+        host.append(frames, &self.blocks)
     }
 
     /// Stores what is left of every stream.

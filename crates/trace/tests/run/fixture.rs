@@ -7,8 +7,8 @@ use etherparse::PacketBuilder;
 use tempfile::TempDir;
 use tidelock_protocol::call::{Kind, Signature};
 use tidelock_protocol::record::{
-    Arguments, Call, Crossing, Dropped, Encoder, Event, Packet, Received, Record, Returned, Sent,
-    Status, Stream,
+    Arguments, Call, Crossing, DataHash, Dropped, Encoder, Event, Packet, Received, Record,
+    Returned, Sent, Status, Stream, ports_of,
 };
 use tidelock_protocol::world::{Conditions, HostEntry, HostPlan, Link, WorldBuilder};
 use tidelock_protocol::{HostId, Instant, Span};
@@ -91,7 +91,7 @@ pub struct Mischief {
 }
 
 pub struct Script {
-    /// Each host's encoder, next sequence number, and encoded records.
+    /// Each host's encoder, next sequence number, and frames.
     hosts: [(Encoder, u64, Vec<Vec<u8>>); 3],
 }
 
@@ -129,7 +129,7 @@ impl Script {
         let lost = Mischief { lost: true, ..Mischief::default() };
         script.send(CAROL, BOB, millis(11), &segment(CAROL, BOB, 1, 1, b"psst"), lost);
         let read = read_call(millis(5), 3, Returned::Value(4));
-        let read = Call { blocked: true, data_hash: Some(0xfeed), ..read };
+        let read = Call { blocked: true, data_hash: Some(DataHash(0xfeed)), ..read };
         script.record(BOB, millis(31), Record::Call(read));
         script.send(
             BOB,
@@ -144,10 +144,19 @@ impl Script {
     }
 
     pub fn record(&mut self, host: HostId, at: Instant, record: Record<'_>) {
-        let (encoder, _, records) = &mut self.hosts[host.index()];
-        let mut bytes = Vec::new();
-        encoder.encode(at, &record, &mut bytes);
-        records.push(bytes);
+        let (encoder, _, frames) = &mut self.hosts[host.index()];
+        let mut frame = Vec::new();
+        encoder.encode(at, &record, &mut frame);
+        frames.extend((!frame.is_empty()).then_some(frame));
+    }
+
+    /// Ends `host`'s stream.
+    pub fn frames(&mut self, host: HostId) -> Vec<Vec<u8>> {
+        let (encoder, _, frames) = &mut self.hosts[host.index()];
+        let mut last = Vec::new();
+        encoder.finish(&mut last);
+        frames.push(last);
+        frames.clone()
     }
 
     pub fn event(&mut self, host: HostId, at: Instant, event: Event<'_>) {
@@ -180,20 +189,28 @@ impl Script {
             let (arrival, length) = (up.end + LATENCY - how.early, bytes.len() as u16);
             let down =
                 Some(Crossing { start: arrival, end: arrival + duration - how.quicker_down });
-            let received = Received { source, sequence, length, arrival, down, dropped };
+            let received = Received {
+                source,
+                ports: ports_of(bytes),
+                sequence,
+                length,
+                arrival,
+                down,
+                dropped,
+            };
             self.record(destination, arrival, Record::Received(received));
         }
     }
 
-    /// Appends `batch` records at a time, from a thread for each host.
-    pub fn draft(&self, destination: &Path, batch: usize) -> Draft {
+    /// Appends `batch` frames at a time, from a thread for each host.
+    pub fn draft(&mut self, destination: &Path, batch: usize) -> Draft {
         let writer = Writer::create(destination, &world()).unwrap();
         std::thread::scope(|scope| {
-            for (host, (.., records)) in (0..).zip(&self.hosts) {
-                let writer = &writer;
+            for host in [ALICE, BOB, CAROL] {
+                let (writer, frames) = (&writer, self.frames(host));
                 scope.spawn(move || {
-                    for chunk in records.chunks(batch) {
-                        writer.append(HostId(host), &chunk.concat()).unwrap();
+                    for frames in frames.chunks(batch) {
+                        writer.append(host, &frames.concat()).unwrap();
                     }
                 });
             }
@@ -201,7 +218,7 @@ impl Script {
         writer.finish().unwrap()
     }
 
-    pub fn store(&self) -> Stored {
+    pub fn store(&mut self) -> Stored {
         let scratch = tempfile::tempdir().unwrap();
         let path = scratch.path().join("run");
         let publication = Publication {

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tidelock_protocol::record::Event;
+use tidelock_protocol::record::{Call, DataHash, Record, Returned};
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Difference, Filter, Result, diff};
 
@@ -29,7 +30,7 @@ fn syscalls_read_like_strace() {
     assert_eq!(
         list(Filter { from: millis(1), ..Filter::default() }, Style::Text),
         r#"0.001000000s alice [1000] openat(AT_FDCWD, "/etc/\"x\"", 0x80000) = -1 ENOENT
-0.031000000s bob [1000] read(3, 0x7fff00001000, 512) = 4 #0000feed <0.026000000s>
+0.031000000s bob [1000] read(3, 0x7fff00001000, 512) = 4 #feed <0.026000000s>
 0.060000000s alice [1000] +++ exited with 3 +++
 "#
     );
@@ -127,6 +128,24 @@ fn diff_finds_the_earliest_difference_on_any_host() {
     assert!(parting.next[1].as_ref().unwrap().contains("stdout: \"A\""));
     let Some(Difference::Record(parting)) = against(Script::chat(false).store()) else { panic!() };
     assert_eq!((parting.at, &parting.next[1]), (millis(70), &None));
+}
+
+#[test]
+fn diff_names_the_call_whose_data_differs_or_else_says_how_near_it_gets() {
+    let with = |hash| {
+        let mut script = Script::new(false);
+        for turn in 1..5000 {
+            let data_hash = Some(DataHash(if turn == 3000 { hash } else { turn }));
+            let call = Call { data_hash, ..read_call(millis(turn), 3, Returned::Value(1)) };
+            script.record(BOB, millis(turn), Record::Call(call));
+        }
+        script.store()
+    };
+    let against = |hash| diff(&with(1).open(), &with(hash).open(), signatures).unwrap().unwrap();
+    assert!(matches!(against(2), Difference::Record(it) if it.number == 3000));
+    let Difference::Data { host, records, times } = against(1 | 1 << 40) else { panic!() };
+    assert!(host == "bob" && records.contains(&3000) && times.contains(&millis(3000)));
+    assert!(records.count() < 1500);
 }
 
 #[test]

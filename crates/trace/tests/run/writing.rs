@@ -1,10 +1,11 @@
 //! What the writer leaves on disk.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::{Call, Event, FileKind, Record, Returned, Status};
-use tidelock_trace::{Error, Manifest, Publication, Run, Stored, Writer, verify};
+use tidelock_protocol::record::{Call, DataHash, Event, FileKind, Record, Returned, Status};
+use tidelock_trace::{Error, HostHasher, Manifest, Publication, Run, Stored, Writer, verify};
 
 use crate::fixture::*;
 
@@ -14,7 +15,7 @@ pub fn busy(payloads: bool) -> Script {
     for turn in 0..40_000_u32 {
         let at = millis(u64::from(turn) * 2);
         let call = read_call(at, (turn % 5).into(), Returned::Value(turn.into()));
-        let data_hash = Some(turn.wrapping_mul(0x9e37_79b1));
+        let data_hash = Some(DataHash::of(&turn.to_le_bytes()));
         script.record(ALICE, at, Record::Call(Call { data_hash, ..call }));
         let bytes = segment(ALICE, BOB, turn * 4, 1, &turn.to_le_bytes());
         script.send(ALICE, BOB, at, &bytes, Mischief::default());
@@ -23,15 +24,16 @@ pub fn busy(payloads: bool) -> Script {
 }
 
 #[test]
-fn the_digest_depends_on_neither_chunks_nor_payloads() {
+fn the_digest_depends_on_neither_batches_nor_payloads() {
     let scratch = tempfile::tempdir().unwrap();
-    let digest = |script: &Script, batch| script.draft(&scratch.path().join("run"), batch).digest();
-    let plain = busy(false);
-    let expected = digest(&plain, 1);
-    assert_eq!(digest(&plain, 1000), expected);
-    assert_eq!(digest(&plain, usize::MAX), expected);
-    assert_eq!(digest(&busy(true), 13), expected);
-    assert_ne!(digest(&Script::chat(false), 1), expected);
+    let digest =
+        |script: &mut Script, batch| script.draft(&scratch.path().join("run"), batch).digest();
+    let mut plain = busy(false);
+    let expected = digest(&mut plain, 1);
+    assert_eq!(digest(&mut plain, 5), expected);
+    assert_eq!(digest(&mut plain, usize::MAX), expected);
+    assert_eq!(digest(&mut busy(true), 13), expected);
+    assert_ne!(digest(&mut Script::chat(false), 1), expected);
 }
 
 #[test]
@@ -63,9 +65,54 @@ fn an_abandoned_run_leaves_nothing() {
     let path = scratch.path().join("run");
     drop(Script::chat(false).draft(&path, 1));
     let writer = Writer::create(&path, &world()).unwrap();
-    writer.append(ALICE, &[0x3f]).unwrap();
-    assert!(matches!(writer.finish(), Err(Error::Damaged { .. })));
+    assert!(matches!(writer.append(ALICE, &[0x3f]), Err(Error::Damaged { .. })));
+    drop(writer);
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_frame_that_is_missing_or_repeated_is_refused() {
+    let (scratch, frames) = (tempfile::tempdir().unwrap(), busy(false).frames(ALICE));
+    for next in [0, 2] {
+        let writer = Writer::create(&scratch.path().join("run"), &world()).unwrap();
+        writer.append(ALICE, &frames[0]).unwrap();
+        assert!(matches!(writer.append(ALICE, &frames[next]), Err(Error::Damaged { .. })));
+    }
+}
+
+#[test]
+fn every_bit_of_a_hash_and_every_byte_of_a_payload_is_in_the_digest() {
+    let digest = |hash: u64, payload: &[u8]| {
+        let mut script = Script::new(false);
+        let call = read_call(millis(1), 3, Returned::Value(8));
+        script.record(
+            ALICE,
+            millis(1),
+            Record::Call(Call { data_hash: Some(DataHash(hash)), ..call }),
+        );
+        script.send(
+            ALICE,
+            BOB,
+            millis(2),
+            &segment(ALICE, BOB, 1, 1, payload),
+            Mischief::default(),
+        );
+        let mut hasher = HostHasher::default();
+        hasher.add(&script.frames(ALICE).concat());
+        hasher.digest()
+    };
+    let mut seen = BTreeSet::new();
+    assert!((0..64).all(|bit| seen.insert(digest(1 << bit, b""))));
+    // So many variants that their stored 16 bits are sure to collide.
+    for length in (1..130).chain([512, 1448]) {
+        assert!(seen.insert(digest(0, &vec![0; length])));
+        for bit in 0..8 * length {
+            let mut payload = vec![0; length];
+            payload[bit / 8] = 1 << (bit % 8);
+            assert!(seen.insert(digest(0, &payload)), "bit {bit} of {length} bytes");
+        }
+    }
+    assert!(seen.len() > 1 << 16);
 }
 
 #[test]

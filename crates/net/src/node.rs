@@ -11,8 +11,8 @@ use core::net::Ipv4Addr;
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, Appetite};
 use tidelock_protocol::random::Random;
-use tidelock_protocol::world::strike::{Direction, Peers};
 use tidelock_protocol::record::{Dropped, Packet, Received, Record, Sent, ports_of};
+use tidelock_protocol::world::strike::{Direction, Peers};
 use tidelock_protocol::world::{Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 

@@ -1,0 +1,37 @@
+// flipper WAY PLACE: moves a buffer of zeros in which one bit of the byte at PLACE is set.
+// With `scribble ADDRESS` it prints a line, and overwrites every copy of it in the megabyte at ADDRESS.
+#include "guest.h"
+#include <arpa/inet.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+
+enum { BYTES = 3000 };
+
+static void scribble(char *heap) {
+    const char line[] = "a line that the encoder still holds, long enough to survive being freed\n";
+    write(1, line, strlen(line));
+    for (char *found; (found = memmem(heap, 1 << 20, "survive", 7));) *found = 'S';
+}
+
+static int connected(int type, const char *address) {
+    struct sockaddr_in peer = {AF_INET, htons(80), {inet_addr(address)}};
+    int fd = socket(AF_INET, type, 0);
+    connect(fd, (void *)&peer, sizeof peer);
+    return fd;
+}
+
+int main(int count, char **words) {
+    const char *way = words[1];
+    long place = strtol(words[2], 0, 10);
+    if (!strcmp(way, "scribble")) return scribble((char *)place), 0;
+
+    // The file has no name, so it is not exported, and no call sees what is stored through the mapping.
+    int file = memfd_create("buffer", 0);
+    ftruncate(file, BYTES);
+    char *buffer = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), copy[BYTES];
+    buffer[place] = 1 << place % 8;
+    if (!strcmp(way, "keep")) return 0;
+    if (!strcmp(way, "write")) return write(memfd_create("sink", 0), buffer, BYTES) != BYTES;
+    if (!strcmp(way, "read")) return read(file, copy, BYTES) != BYTES;
+    return sendfile(connected(SOCK_DGRAM, "10.0.0.2"), file, 0, BYTES) != BYTES;
+}

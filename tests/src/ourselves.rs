@@ -1,4 +1,4 @@
-//! Tidelock against itself. A seed gives a small scenario, with faults, in which every host runs
+//! Tidelock against itself. A seed gives a small scenario, with faults and chaos, in which every host runs
 //! `programs/random_threads.c`. It is run once in the plainest way, and once with horizons cut and
 //! watchdog ticks sent at random, in a mixture of modes. The digests must be equal.
 //!
@@ -38,6 +38,8 @@ const FAULTS: &[&str] = &[
     r#"{ "do": "pause" }"#,
     r#"{ "do": "clock_jump", "by": "-1s" }"#,
     r#"{ "do": "clock_skew", "rate": "5%" }"#,
+    r#"{ "do": "firewall" }"#,
+    r#"{ "do": "hold" }"#,
 ];
 
 pub struct Fuzzer {
@@ -79,10 +81,21 @@ impl Fuzzer {
         let build = &self.builds[random.usize(..self.builds.len())];
         fs::hard_link(build.bench.path("random_threads"), bench.path("random_threads"))
             .expect("both are temporary folders");
-        bench.write("scenario.yaml", scenario(seed, build, &mut random).to_string());
+        let mut scenario = scenario(seed, build, &mut random);
+        if seed.is_multiple_of(2) {
+            scenario["chaos"] = chaos(&mut Rng::with_seed(seed));
+        }
+        bench.write("scenario.yaml", scenario.to_string());
         let (features, modes) =
             (one_of_each(FEATURES, &mut random), one_of_each(MODES, &mut random));
         for (out, options) in [("reference", REFERENCE), ("other", &modes)] {
+            // Chaos that is written out as faults must give the same run too.
+            if out == "other" && seed.is_multiple_of(4) {
+                bench.write(
+                    "scenario.yaml",
+                    self.tidelock(bench, "trace scenario reference").stdout,
+                );
+            }
             let command = format!("run scenario.yaml --out {out} {features} {options}");
             let Ended { code, stderr, .. } = self.tidelock(bench, &command);
             if code != Some(0) {
@@ -112,6 +125,17 @@ fn one_of<T: Copy>(choices: &[T], random: &mut Rng) -> T {
 
 fn one_of_each(rows: &[&[&str]], random: &mut Rng) -> String {
     rows.iter().map(|row| one_of(row, random)).collect::<Vec<_>>().join(" ")
+}
+
+fn chaos(random: &mut Rng) -> Value {
+    let branch = |_| format!("{}us:{}", random.u32(..2_000), random.u8(..));
+    let branches = Vec::from_iter((0..2).map(branch));
+    json!({
+        "longest_delay": one_of(&["100us", "500us"], random),
+        "longest_outage": "500us",
+        "may_fail": Vec::from_iter(random.bool().then_some("host")),
+        "branches": branches[..random.usize(..=2)],
+    })
 }
 
 fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {

@@ -267,6 +267,34 @@ fn a_fixed_driftnet_passes_under_chaos() {
 }
 
 #[test]
+fn a_partition_is_listed_with_its_other_side() {
+    let bench = bench();
+    let fault = "faults: [{ do: partition, hosts: h0, peers: [h2, h3], at: 1s, for: 1s }]";
+    bench.run(&keepers(4, fault), "run", "").expect(0);
+    let listed = bench.tidelock("trace faults run").expect(0);
+    listed
+        .says("h0 a partition begins (other side: h2, h3)")
+        .says("h3 a partition heals (other side: h0)");
+}
+
+#[test]
+fn an_idle_host_is_left_alone_and_struck_again_when_it_wakes() {
+    let (bench, mut strikes) = (bench(), [0, 0]);
+    let process = "{ path: sh, args: [-c, 'sleep 3000; timeout 5 /scenario/keeper; exit 0'] }";
+    let scenario = format!(
+        "general: {{ stop_time: 1h }}\nchaos: {{ between: 1s..1h }}
+hosts: {{ h: {{ count: 4, processes: [{process}] }} }}"
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    for (at, _, fault) in faults(&bench, "run") {
+        if at > 1_000_000_000 && (fault.starts_with("hold") || fault.starts_with("pause")) {
+            strikes[usize::from(at > 3_000_000_000)] += 1;
+        }
+    }
+    assert!(strikes[0] == 0 && strikes[1] > 0, "{strikes:?}");
+}
+
+#[test]
 fn mistakes_are_refused_with_advice() {
     let bench = bench();
     for (text, advice) in [

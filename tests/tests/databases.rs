@@ -8,6 +8,15 @@ use std::collections::BTreeSet;
 use tidelock_tests::Bench;
 
 const HOSTS: usize = 4;
+const FAULTS: &str = "faults:
+- { do: crash, every: 5ms, between: 5ms..140ms, for: 10us..1ms }
+- { do: kill, process: 0, every: 7ms, between: 5ms..140ms, for: 10us..2ms }
+- { do: restart, process: 1, every: 9ms, between: 5ms..140ms }
+- { do: pause, process: 1, every: 5ms, between: 0ms..140ms, for: 10us..3ms }";
+/// Each branch draws all of the chaos anew, so that one short run meets many mixtures.
+const CHAOS: &str = "chaos:
+  { longest_delay: 1ms, may_fail: db, at_most: 4, longest_outage: 1ms, between: 5ms..140ms,
+    branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
 
 /// What two processes on each host, which share a database, went through.
 #[derive(Debug, Default)]
@@ -44,6 +53,11 @@ impl Tally {
 }
 
 fn suffer(arguments: &str) -> Tally {
+    suffer_from(FAULTS, 1, arguments)
+}
+
+/// `rounds` multiplies the number of seeds.
+fn suffer_from(trouble: &str, rounds: u64, arguments: &str) -> Tally {
     let bench = Bench::default();
     bench.compile("programs/databases.c", &["-lsqlite3", "-llmdb"]);
     let process =
@@ -51,14 +65,11 @@ fn suffer(arguments: &str) -> Tally {
     let scenario = format!(
         "general: {{ stop_time: 150ms }}
 hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{process}, {process}] }} }}
-faults:
-- {{ do: crash, every: 5ms, between: 5ms..140ms, for: 10us..1ms }}
-- {{ do: kill, process: 0, every: 7ms, between: 5ms..140ms, for: 10us..2ms }}
-- {{ do: restart, process: 1, every: 9ms, between: 5ms..140ms }}
-- {{ do: pause, process: 1, every: 5ms, between: 0ms..140ms, for: 10us..3ms }}"
+{trouble}"
     );
     let mut tally = Tally::default();
-    for seed in 1..=std::env::var("SEEDS").map_or(2, |it| it.parse().expect("a number")) {
+    for seed in 1..=rounds * std::env::var("SEEDS").map_or(2, |it| it.parse().expect("a number")) {
+        let scenario = scenario.replace("SEED", &seed.to_string());
         let ended = bench.run(&scenario, "run", &format!("--seed {seed} --workers 2"));
         for host in 0..HOSTS {
             tally.count(&bench.output("run", &format!("db{host}"), "stdout"));
@@ -103,6 +114,18 @@ fn sqlite_with_a_write_ahead_log_loses_nothing() {
 fn lmdb_loses_nothing() {
     assert_unharmed(suffer("[lmdb, plain]"));
     assert_unharmed(suffer("[lmdb, writemap]"));
+}
+
+#[test]
+fn chaos_harms_neither() {
+    let sqlite = |pragmas| format!("[sqlite, '{pragmas};pragma wal_autocheckpoint=30']");
+    for arguments in [
+        &sqlite("pragma synchronous=extra;pragma journal_mode=delete"),
+        &sqlite("pragma synchronous=full;pragma journal_mode=wal"),
+        "[lmdb, plain]",
+    ] {
+        assert_unharmed(suffer_from(CHAOS, 3, arguments));
+    }
 }
 
 /// SQLite's manual says so of both. In the first, the removal of the journal is never synced.

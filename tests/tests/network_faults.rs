@@ -62,9 +62,11 @@ fn assert_shown(bench: &Bench, host: &str, expected: &[(u64, &str)]) {
 #[test]
 fn a_partition_cuts_both_ways_until_it_heals() {
     let bench = in_the_middle("do: partition");
-    for host in ["a", "b"] {
+    for (host, other) in [("a", "b"), ("b", "a")] {
         assert_eq!(percent_heard(&bench, host), [100, 0, 100]);
-        assert_shown(&bench, host, &[(3, "a partition begins"), (6, "a partition heals")]);
+        let [begins, heals] =
+            ["begins", "heals"].map(|verb| format!("a partition {verb} (other side: {other})"));
+        assert_shown(&bench, host, &[(3, &begins), (6, &heals)]);
     }
 }
 

@@ -16,8 +16,9 @@ pub fn hunt(shell: &Shell) -> Result<()> {
     let (started, tidelock) = (Instant::now(), "target/release/tidelock");
     let (store, run) = (format!("{FOLDER}/store"), format!("{FOLDER}/stall.run"));
 
-    let options = ["--seeds", "1..2000", "--store", &store, "--stop-at-first-failure"];
-    let sweep = cmd!(shell, "{tidelock} sweep examples/driftnet/small.yaml {options...}");
+    // One run has 3,900 processes, and keeps every processor busy.
+    let options = ["--seeds", "1..20", "--jobs", "1", "--store", &store, "--stop-at-first-failure"];
+    let sweep = cmd!(shell, "{tidelock} sweep examples/driftnet/chaos.yaml {options...}");
     // It exits with 1 when it finds what we are after.
     sweep.ignore_status().run()?;
     let results = cmd!(shell, "{tidelock} results {store}").ignore_stderr().read()?;

@@ -6,10 +6,15 @@ use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
+use tidelock_protocol::packet::MTU;
 use tidelock_protocol::world::strike::{Direction, Peers};
 use tidelock_protocol::{HostId, Instant};
 
-/// No more than this is held. TCP stays far below it, because nothing is acknowledged meanwhile.
+/// Senders wait, as they do for the link, once this share of a second's traffic is held. Otherwise a
+/// short hold-up would empty every socket into one queue, which a slow link takes minutes to send.
+const SHARE_OF_SECOND: u64 = 4;
+const MIN_ROOM_BYTES: u64 = 4 * MTU as u64;
+/// Only packets that can't wait, such as resets, are held beyond that.
 const MAX_HELD_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
@@ -20,6 +25,7 @@ pub struct Filter {
     /// In order of release.
     held: VecDeque<Held>,
     held_bytes: usize,
+    room_bytes: usize,
 }
 
 pub struct Held {
@@ -41,7 +47,9 @@ impl Filter {
         self.firewalls.push((peers, way, until));
     }
 
-    pub fn add_hold(&mut self, now: Instant, peers: Peers, until: Instant) {
+    pub fn add_hold(&mut self, now: Instant, peers: Peers, until: Instant, bits_per_second: u64) {
+        let room_bytes = (bits_per_second / 8 / SHARE_OF_SECOND).max(MIN_ROOM_BYTES);
+        self.room_bytes = (room_bytes as usize).min(MAX_HELD_BYTES / 2);
         self.holds.retain(|&(_, end)| end > now);
         self.holds.push((peers, until));
     }
@@ -67,6 +75,10 @@ impl Filter {
         let place = self.held.partition_point(|held| held.release <= release);
         self.held.insert(place, Held { release, destination, packet: packet.into() });
         Verdict::Held
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.held_bytes > self.room_bytes
     }
 
     pub fn next_release(&self) -> Instant {

@@ -112,7 +112,8 @@ impl<'a> Node<'a> {
     }
 
     pub fn hold_out(&mut self, now: Instant, peers: Peers, until: Instant) {
-        self.filter.get_or_insert_default().add_hold(now, peers, until);
+        let rate = self.world.link(self.host, now).up_bits_per_second;
+        self.filter.get_or_insert_default().add_hold(now, peers, until, rate);
     }
 
     pub fn add_firewall(&mut self, now: Instant, peers: Peers, way: Direction, until: Instant) {
@@ -122,6 +123,15 @@ impl<'a> Node<'a> {
     /// The host to which the latest packet went.
     pub fn recent_peer(&self) -> Option<HostId> {
         self.recent_peer
+    }
+
+    fn is_holding_enough(&self) -> bool {
+        self.filter.as_ref().is_some_and(|filter| filter.is_full())
+    }
+
+    /// Whether a sender that can wait should send now.
+    fn has_room(&self, now: Instant) -> bool {
+        self.uplink.has_room(now) && !self.is_holding_enough()
     }
 
     fn is_walled_off(&self, now: Instant, peer: HostId, way: Direction) -> bool {
@@ -161,7 +171,11 @@ impl<'a> Node<'a> {
 
     /// When `advance` is next due. It holds from one `flush` until the stack is used again.
     pub fn next_deadline(&self) -> Instant {
-        let refill = if self.stack.wants_link() { self.uplink.refill_at() } else { Instant::NEVER };
+        let refill = if self.stack.wants_link() && !self.is_holding_enough() {
+            self.uplink.refill_at()
+        } else {
+            Instant::NEVER
+        };
         let resolver =
             self.resolver.as_ref().map_or(Instant::NEVER, |resolver| resolver.next_deadline());
         let release = self
@@ -214,7 +228,7 @@ impl<'a> Node<'a> {
     /// Sends what the stack has to send. Call it after using the stack.
     pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
         let mut packet = core::mem::take(&mut self.packet);
-        while self.stack.poll_transmit(now, self.uplink.has_room(now), &mut packet) {
+        while self.stack.poll_transmit(now, self.has_room(now), &mut packet) {
             let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
             if header.destination == RESOLVER {
                 let (world, host) = (self.world, self.host);

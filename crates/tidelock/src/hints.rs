@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
+use std::time::Duration;
 
 use tidelock_protocol::lower::SCRATCH_FOLDERS;
 use tidelock_protocol::record::Status;
@@ -43,6 +44,13 @@ pub fn after_failure(
     if plan.faults.iter().any(|timed| timed.fault == HostFault::Crash && timed.at < end.at) {
         hints
             .push(format!("note: {name} had crashed, and so may have lost what it had not synced"));
+    }
+    if !plan.chaos.rules.is_empty() {
+        let (run, longest) =
+            (folder.display(), Duration::from_nanos(plan.chaos.longest_delay.as_nanos()));
+        hints.push(format!(
+            "note: chaos delayed hosts by up to {longest:?} at a time; `tidelock trace faults {run}` lists what it did"
+        ));
     }
     if end.status == Status::Exited(0) {
         hints.push(format!(

@@ -18,7 +18,9 @@ pub fn try_seed(trial: &Trial, seed: u64) -> Finding {
     network.draw_faults(random, SECOND / 100..BUSY_S * SECOND, 2 * SECOND, others);
     let arguments = format!("{BUSY_S} {END_S} {}", u8::from(may_break));
     network.populate("./every_byte", &arguments, END_S + 1);
-    let verdict = trial.run(&network.scenario, random.u64(1..=2));
+    let workers = random.u64(1..=2);
+    network.draw_chaos(random, BUSY_S, may_break);
+    let verdict = trial.run(&network.scenario, workers);
     let mut checked_bytes = 0;
     for host in network.hosts() {
         let output = trial.output(host);

@@ -16,7 +16,10 @@ pub fn try_seed(trial: &Trial, seed: u64) -> Finding {
     let flapping_from = random.u64(..2 * SECOND);
     network.draw_flapping(random, flapping_from);
     network.populate("./stamped_traffic", "", 3);
-    trial.run(&network.scenario, random.u64(1..=2))?;
+    let workers = random.u64(1..=2);
+    // Chaos may set a failing host's clock, which is the witness here.
+    network.draw_chaos(random, 3, false);
+    trial.run(&network.scenario, workers)?;
     for host in network.hosts() {
         trial.output(host).lines().try_for_each(|line| check_datagram(&network, host, line))?;
     }

@@ -181,6 +181,20 @@ impl Network {
         }
     }
 
+    /// In half of the seeds, until `end_s`. Call it after the other draws, which it then leaves alone.
+    pub fn draw_chaos(&mut self, random: &mut Rng, end_s: u64, with_failures: bool) {
+        let may_fail = self.hosts().filter(|_| with_failures).map(|index| format!("h{index}"));
+        let chaos = json!({
+            "between": format!("10ms..{end_s}s"),
+            "longest_delay": (["10ms", "100ms", "1s"][random.usize(..3)]),
+            "longest_outage": "1s",
+            "may_fail": Vec::from_iter(may_fail),
+        });
+        if random.bool() {
+            self.scenario["chaos"] = chaos;
+        }
+    }
+
     pub fn hosts(&self) -> Range<usize> {
         0..self.hosts.len()
     }

@@ -20,6 +20,10 @@ use crate::supervisor;
 const DELAY_AFTER_LINE: Range<Span> = Span::from_micros(200)..Span::from_millis(500);
 /// For this long after a restart, a process is taken to be recovering.
 const RECOVERY: Span = Span::from_secs(1);
+/// A strike costs as much real time as some calls do. So that chaos adds little to the cost of a
+/// host, however idle, a rule for delays may strike so often, and then once for so many calls.
+const FREE_STRIKES: u64 = 32;
+const CALLS_PER_STRIKE: u64 = 100;
 
 #[derive(Default)]
 pub struct Rules {
@@ -35,6 +39,8 @@ struct Active {
     /// When it next strikes if it aims at times, and otherwise the earliest time at which it may.
     next: Instant,
     transfers: u32,
+    /// In calls. Each strike takes [`CALLS_PER_STRIKE`] of it.
+    budget: u64,
 }
 
 /// What keeps the strikes of all rules together within the scenario's bounds.
@@ -80,7 +86,8 @@ impl Limits {
 impl Active {
     fn new(rule: &Rule) -> Self {
         let random = Random::new(rule.seed, "", "rule");
-        let mut active = Self { rule: rule.clone(), random, next: rule.from, transfers: 0 };
+        let budget = FREE_STRIKES * CALLS_PER_STRIKE;
+        let mut active = Self { rule: rule.clone(), random, next: rule.from, transfers: 0, budget };
         if rule.aim == Aim::Time {
             active.wait_from(rule.from);
         }
@@ -91,9 +98,29 @@ impl Active {
         matches!(self.rule.aim, Aim::Time | Aim::Once)
     }
 
+    fn can_pay(&self) -> bool {
+        self.budget >= CALLS_PER_STRIKE
+    }
+
+    fn pay(&mut self) {
+        if self.rule.harm != Harm::Failure {
+            self.budget = self.budget.saturating_sub(CALLS_PER_STRIKE);
+        }
+    }
+
+    /// The host makes a call. Returns when the rule next strikes, if that has ended its wait for funds.
+    fn earn(&mut self, now: Instant) -> Option<Instant> {
+        self.budget += 1;
+        (self.rule.aim == Aim::Time && self.next == Instant::NEVER && self.can_pay()).then(|| {
+            self.wait_from(now);
+            self.next
+        })
+    }
+
     fn wait_from(&mut self, time: Instant) {
         let wait = Span::from_micros(1 + self.random.below(2 * self.rule.gap.as_micros()));
-        self.next = if self.rule.aim == Aim::Time { time + wait } else { Instant::NEVER };
+        let goes_on = self.rule.aim == Aim::Time && self.can_pay();
+        self.next = if goes_on { time + wait } else { Instant::NEVER };
     }
 
     fn draw_span(&mut self, range: Range<Span>) -> Span {
@@ -103,7 +130,8 @@ impl Active {
     /// Whether to strike at something that has had `1 / share` of the time that has `elapsed`.
     fn chooses(&mut self, elapsed: Span, share: u64) -> bool {
         let draw = self.random.below(self.rule.gap.as_nanos());
-        u128::from(draw) * u128::from(share) <= u128::from(elapsed.as_nanos())
+        self.can_pay()
+            && u128::from(draw) * u128::from(share) <= u128::from(elapsed.as_nanos())
             && self.rule.max_chance.happens(&mut self.random)
     }
 }
@@ -159,6 +187,9 @@ pub fn strike_on_time(kernel: &mut Kernel) {
                 supervisor::enqueue(kernel, now, Strike { fault, ..strike });
             }
         }
+        if has_begun(kernel) {
+            active(kernel, place).pay();
+        }
         active(kernel, place).wait_from(end);
     }
 }
@@ -166,6 +197,11 @@ pub fn strike_on_time(kernel: &mut Kernel) {
 pub fn on_pass(kernel: &mut Kernel, pass: &Pass) {
     let (now, elapsed) = (kernel.now, kernel.now - kernel.plan.chaos.since);
     for place in open_places(kernel) {
+        if pass.site.phase == Phase::Before
+            && let Some(next) = active(kernel, place).earn(now)
+        {
+            supervisor::wake_at(kernel, next);
+        }
         let Chaos { rules, sites, .. } = Chaos::of(kernel);
         let active = &mut rules.active[place];
         let aim = active.rule.aim;
@@ -187,7 +223,8 @@ pub fn on_line(kernel: &mut Kernel, count: u32, kinds: u32) {
         if active.rule.aim == Aim::Lines
             && now >= active.next
             && active.chooses(elapsed, u64::from(count) * u64::from(kinds))
-            && let delay = active.draw_span(DELAY_AFTER_LINE)
+            && let longest = DELAY_AFTER_LINE.end.min((active.rule.over_by - now) / 2)
+            && let delay = active.draw_span(DELAY_AFTER_LINE.start..longest)
             && now + delay < active.rule.until
         {
             strike_caller(kernel, place, Cue::Output { delay }, now + delay);
@@ -205,7 +242,10 @@ pub fn on_transfer(kernel: &mut Kernel, kind: HostFault, lengths: Range<usize>) 
     let is_cut = active.chooses(now - active.rule.from, active.transfers.into());
     let [least, most] = [lengths.start, lengths.end - 1].map(|it| it.min(u32::MAX as usize) as u64);
     // Headers are at the front, so early cuts are favoured.
-    is_cut.then(|| (least - 1 + active.random.log_uniform(1, most - least + 1)) as u32)
+    is_cut.then(|| {
+        active.pay();
+        (least - 1 + active.random.log_uniform(1, most - least + 1)) as u32
+    })
 }
 
 fn active(kernel: &mut Kernel, place: usize) -> &mut Active {
@@ -231,6 +271,7 @@ fn strike_caller(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) {
         // A program's start is a row of rare sites, whose stalls would add up without a rest.
         let (active, lasts) = (active(kernel, place), strike.lasts.unwrap_or_default());
         active.next = at + lasts * if active.rule.harm == Harm::Failure { 1 } else { 2 };
+        active.pay();
         super::strike(kernel, at, strike);
     }
 }

@@ -107,7 +107,7 @@ pub fn restarted_at(kernel: &Kernel, place: u32) -> Option<Instant> {
 }
 
 /// Has [`reconcile`] run no later than `at`.
-fn wake_at(kernel: &mut Kernel, at: Instant) {
+pub fn wake_at(kernel: &mut Kernel, at: Instant) {
     if at < kernel.supervisor.timer.map_or(Instant::NEVER, |timer| timer.at) {
         let timer = kernel.timers.arm_first(at, |kernel, _| reconcile(kernel));
         kernel.supervisor.timer.replace(timer).into_iter().for_each(|it| kernel.timers.cancel(it));

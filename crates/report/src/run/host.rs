@@ -5,9 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::Serialize;
 use tidelock_protocol::record::{Crossing, Dropped, Event, Record, Sent, Status, Stream};
+use tidelock_protocol::world::HostFault;
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::headers::{Headers, Transport};
-use tidelock_trace::show::{Line, Signatures, link_changes};
+use tidelock_trace::show::{Described, Line, Signatures, link_changes};
 use tidelock_trace::{Entry, HostSummary, Result, Run};
 
 use super::flow::Flow;
@@ -98,6 +99,13 @@ impl Scan {
                 }
                 Record::Event(Event::Fault { text }) if scan.faults.len() < MAX_FAULTS => {
                     scan.faults.push((at, text.into()));
+                }
+                // Chaos's delays are far too many for the timeline, and the supervisor tells of the rest.
+                Record::Event(Event::Struck { strike, thread })
+                    if matches!(strike.fault, HostFault::Firewall { .. })
+                        && scan.faults.len() < MAX_FAULTS =>
+                {
+                    scan.faults.push((at, Described { run, strike, thread }.to_string()));
                 }
                 Record::Event(Event::Waiting { .. }) if scan.host.waiting.len() < MAX_WAITING => {
                     let line = Line { run, signatures, host: id, entry: &entry };

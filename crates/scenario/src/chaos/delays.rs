@@ -3,7 +3,6 @@
 
 use std::ops::Range;
 
-use tidelock_protocol::Span;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::chaos::{Aim, Harm, Rule};
 use tidelock_protocol::world::strike::Peers;
@@ -13,13 +12,13 @@ use super::{Bounds, Epoch, log_uniform};
 
 /// Delays that are shorter than this share of the longest find little, so they are drawn seldom.
 const COARSE_SHARE: u64 = 32;
-const FINEST_SCALE: Span = Span::from_micros(100);
+const FINEST_SHARE: u64 = 10_000;
 /// For how much of the time a rule delays its victims, in thousandths.
 const DUTY: Range<u64> = 50..500;
-/// Each strike costs real time, and one at a time of its own also wakes its host.
-const MIN_GAP: Span = Span::from_millis(10);
-const MIN_GAP_IF_TIMED: Span = Span::from_millis(200);
-const TRANSFER_GAP: Range<Span> = Span::from_millis(20)..Span::from_secs(1);
+/// No gap is less than this share of the longest delay, or a rule would spend its budget at once.
+const GAP_SHARE: u64 = 50;
+/// The same for a strike at a time of its own, which also wakes its host.
+const GAP_SHARE_IF_TIMED: u64 = 5;
 const EVEN_CHANCE: Chance = Chance(Chance::ALWAYS.0 / 2);
 
 /// The name of its random streams, its aim and its fault.
@@ -64,21 +63,19 @@ fn rule(
     fault: HostFault,
     random: &mut Random,
 ) -> Rule {
-    let coarse = bounds.longest_delay / COARSE_SHARE;
+    let (longest, coarse) = (bounds.longest_delay, bounds.longest_delay / COARSE_SHARE);
     let scale = match random.below(5) {
-        0 => log_uniform(random, FINEST_SCALE, coarse),
-        _ => log_uniform(random, coarse, bounds.longest_delay),
+        0 => log_uniform(random, longest / FINEST_SHARE, coarse),
+        _ => log_uniform(random, coarse, longest),
     };
     let duty = random.log_uniform(DUTY.start, DUTY.end);
     // A delay lasts from a quarter of the scale to all of it, which is 0.55 of it on average.
     let gap = scale / 1000 * 550 / duty * (1000 - duty);
     let (harm, gap) = match (aim, fault) {
-        (Aim::Transfers, _) => {
-            (Harm::Nuisance, log_uniform(random, TRANSFER_GAP.start, TRANSFER_GAP.end))
-        }
-        (_, HostFault::Starve) => (Harm::Nuisance, gap.max(MIN_GAP_IF_TIMED)),
-        (Aim::Time, _) => (Harm::Delay, gap.max(MIN_GAP_IF_TIMED)),
-        _ => (Harm::Delay, gap.max(MIN_GAP)),
+        (Aim::Transfers, _) => (Harm::Nuisance, log_uniform(random, longest / GAP_SHARE, longest)),
+        (_, HostFault::Starve) => (Harm::Nuisance, gap.max(longest / GAP_SHARE_IF_TIMED)),
+        (Aim::Time, _) => (Harm::Delay, gap.max(longest / GAP_SHARE_IF_TIMED)),
+        _ => (Harm::Delay, gap.max(longest / GAP_SHARE)),
     };
     Rule {
         harm,

@@ -20,7 +20,7 @@ use crate::faults::{peer_ranges, usual_grace};
 
 /// A round gives its victims from this share of the run to that, to find something to aim at.
 const AIMING_SHARE: Range<u64> = 3..60;
-const MIN_AIMING: Span = Span::from_millis(10);
+const MIN_AIMING: Span = Span::from_micros(100);
 const SHORTEST_OUTAGE: Span = Span::from_millis(2);
 /// Half of the outages are longer than this share of the longest, so that peers give up waiting.
 const LONG_SHARE: u64 = 16;
@@ -87,7 +87,7 @@ impl Pool {
             if start >= epoch.time.end {
                 return;
             }
-            let longest = bounds.longest_outage.min((length / 2).max(SHORTEST_OUTAGE));
+            let longest = bounds.longest_outage.min(length / 2);
             let outage = match random.below(2) {
                 0 => log_uniform(random, SHORTEST_OUTAGE, longest / LONG_SHARE),
                 _ => log_uniform(random, longest / LONG_SHARE, longest),

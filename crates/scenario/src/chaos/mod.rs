@@ -24,8 +24,8 @@ const DEFAULT_LONGEST_DELAY: Span = Span::from_secs(1);
 const DEFAULT_LONGEST_OUTAGE: Span = Span::from_secs(10);
 /// If nothing says when the hosts are ready, they get this long to start, or a twentieth of the run.
 const TIME_TO_START: Span = Span::from_millis(500);
-/// Shorter delays would wake a host too often to be worth their cost.
-const MIN_LONGEST: Time = Time(1_000_000);
+/// Lengths are drawn in whole microseconds.
+const MIN_LONGEST: Time = Time(100_000);
 
 /// What a run adds to its scenario's `chaos` section. With a seed, it names the run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

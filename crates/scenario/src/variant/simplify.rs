@@ -1,12 +1,13 @@
 //! Ways to make drawn faults milder or easier to read. Each is a step towards an end, so a search
 //! that takes them one after another stops.
 
-use tidelock_protocol::Span;
+use tidelock_protocol::{Instant, Span};
 
 use super::{DrawnFault, Variant};
 use crate::document::units::{Drawn, Time};
 use crate::document::{Fault, Located, Words};
 
+const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 
 /// Each takes one of its changes from a `link` fault, and says whether it had that.
@@ -24,8 +25,13 @@ const LINK_CHANGES: [fn(&mut Fault) -> bool; 8] = [
 impl Variant<'_> {
     /// Each differs in one way, and only in the fault at `place`. The boldest come first.
     pub fn with_simpler_fault(&self, place: usize) -> Vec<Self> {
-        let DrawnFault { fault, window, .. } = &self.faults[place];
-        let simpler = [self.with_fewer_hosts(fault), with_fewer_changes(fault), retimed(fault)];
+        let drawn @ DrawnFault { fault, window, .. } = &self.faults[place];
+        let simpler = [
+            self.with_fewer_hosts(fault),
+            with_fewer_changes(fault),
+            retimed(fault),
+            loosened(drawn),
+        ];
         let variant = |fault| {
             let mut variant = self.clone();
             variant.faults[place].fault = fault;
@@ -34,7 +40,7 @@ impl Variant<'_> {
         simpler
             .into_iter()
             .flatten()
-            .filter(|it| window.contains(&it.start()))
+            .filter(|it| it.is_triggered() || window.contains(&it.start()))
             .map(variant)
             .collect()
     }
@@ -76,6 +82,22 @@ fn with_fewer_changes(fault: &Fault) -> Vec<Fault> {
     };
     let fewer: Vec<Fault> = LINK_CHANGES.iter().filter_map(without).collect();
     if fewer.len() > 1 { fewer } else { Vec::new() }
+}
+
+/// A strike of chaos names one pass of a long call site, which moves whenever an earlier strike is
+/// left out. This names only the call, and the time at which chaos struck.
+fn loosened(DrawnFault { fault, begins, .. }: &DrawnFault) -> Vec<Fault> {
+    if fault.nth.is_none() || fault.between.is_some() || *begins == Instant::ZERO {
+        return Vec::new();
+    }
+    let mut loose = Fault { nth: None, ..fault.clone() };
+    for calls in [&mut loose.before_call, &mut loose.woken_in, &mut loose.after_call] {
+        calls.iter_mut().for_each(|it| it.value.0 = Vec::from_iter(it.value.0.pop()));
+    }
+    let cue_ns = begins.as_nanos().saturating_sub(fault.delay.map_or(0, |delay| delay.low.0));
+    let low = Time(cue_ns - cue_ns % MILLISECOND_NS);
+    let within = |ms: u64| Some(Drawn { low, high: Time(low.0 + ms * MILLISECOND_NS) });
+    Vec::from([50, 1].map(|ms| Fault { between: within(ms), ..loose.clone() }))
 }
 
 /// Shorter, or in whole seconds.

@@ -50,8 +50,7 @@ impl Variant<'_> {
             let fault = self.write(struck);
             let begins = Instant::ZERO + (struck.at - struck.origin);
             // Chaos chose the time, and a correct program need not survive the fault at another.
-            let window = if fault.is_triggered() { Instant::ZERO } else { begins };
-            DrawnFault { window: window..=window, begins, fault }
+            DrawnFault { window: begins..=begins, begins, fault }
         }));
         faults.sort_by_key(|drawn| drawn.begins);
         Self { faults, chaos: None, ..self.clone() }

@@ -1,14 +1,16 @@
 //! The faults of a run. Those that strike a host are in its stream. Those of the network are in
 //! the world table, as changes to each host's link.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::io::Write;
 
 use serde::Serialize;
 use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::world::{Chance, Conditions};
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::world::{Chance, Conditions, World};
+use tidelock_protocol::{HostId, Instant, Span};
 
+use super::strike::list_of;
 use super::{Described, Style, write_json_line};
 use crate::{Filter, Result, Run};
 
@@ -31,8 +33,16 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
         _ => None,
     })?;
     let mut all = struck.collect::<Result<Vec<_>>>()?;
+    // All the hosts on one side of a partition have the same others.
+    let mut sides = HashMap::new();
     for (host, _) in run.cursors(filter) {
-        let changes = link_changes(run, host).into_iter().filter(|&(at, _)| filter.covers(at));
+        let world = run.world_of(host);
+        let other_side = &mut |cuts: Cuts| {
+            sides.entry(cuts).or_insert_with(|| cuts.other_side(run, world)).clone()
+        };
+        let changes = changes_in(run, world, host, other_side)
+            .into_iter()
+            .filter(|&(at, _)| filter.covers(at));
         all.extend(changes.map(|(at, text)| (at, host, text)));
     }
     all.sort_by_key(|&(at, host, _)| (at, host));
@@ -48,13 +58,25 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
 
 /// What faults did to `host`'s link before the run ended, in words.
 pub fn link_changes(run: &Run, host: HostId) -> Vec<(Instant, String)> {
-    let timeline: Vec<Conditions> = run.world_of(host).timeline(host).collect();
+    changes_in(run, run.world_of(host), host, &mut |_| String::new())
+}
+
+/// Gives the words that name the other side of a partition.
+type OtherSide<'a> = dyn FnMut(Cuts) -> String + 'a;
+
+fn changes_in(
+    run: &Run,
+    world: World<'_>,
+    host: HostId,
+    other_side: &mut OtherSide,
+) -> Vec<(Instant, String)> {
+    let timeline: Vec<Conditions> = world.timeline(host).collect();
     let steps = timeline.array_windows().filter(|[_, now]| now.since <= run.manifest().ended_ns);
-    let changes = steps.map(|[before, now]| (now.since, describe(before, now)));
+    let changes = steps.map(|[before, now]| (now.since, describe(before, now, other_side)));
     changes.filter(|(_, text)| !text.is_empty()).collect()
 }
 
-fn describe(before: &Conditions, now: &Conditions) -> String {
+fn describe(before: &Conditions, now: &Conditions, other_side: &mut OtherSide) -> String {
     let values = |it: &Conditions| {
         [
             format!("latency {}", it.latency),
@@ -69,18 +91,44 @@ fn describe(before: &Conditions, now: &Conditions) -> String {
     };
     let pairs = values(before).into_iter().zip(values(now));
     let mut parts: Vec<String> = pairs.filter(|(old, new)| old != new).map(|pair| pair.1).collect();
-    parts.extend(new_cuts(now, before).map(|way| format!("a partition{way} heals")));
-    parts.extend(new_cuts(before, now).map(|way| format!("a partition{way} begins")));
+    for (cuts, verb) in [(Cuts::of(before, now), "heals"), (Cuts::of(now, before), "begins")] {
+        let way = match (cuts.outward != 0, cuts.inward != 0) {
+            (true, true) => "",
+            (true, false) => " of what it sends",
+            (false, true) => " of what it receives",
+            (false, false) => continue,
+        };
+        parts.push(format!("a partition{way} {verb}{}", other_side(cuts)));
+    }
     parts.join(", ")
 }
 
-/// Which way the cuts go that `now` has and `before` lacks, if there are any.
-fn new_cuts(before: &Conditions, now: &Conditions) -> Option<&'static str> {
-    match (now.cuts_out & !before.cuts_out != 0, now.cuts_in & !before.cuts_in != 0) {
-        (true, true) => Some(""),
-        (true, false) => Some(" of what it sends"),
-        (false, true) => Some(" of what it receives"),
-        (false, false) => None,
+/// Some of the bits of a host's cuts, and a time at which they are in force.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Cuts {
+    at: Instant,
+    outward: u64,
+    inward: u64,
+}
+
+impl Cuts {
+    /// Those that `with` has and `without` lacks.
+    fn of(with: &Conditions, without: &Conditions) -> Self {
+        let at = if with.since < without.since {
+            without.since - Span::from_nanos(1)
+        } else {
+            with.since
+        };
+        let outward = with.cuts_out & !without.cuts_out;
+        Self { at, outward, inward: with.cuts_in & !without.cuts_in }
+    }
+
+    fn other_side(self, run: &Run, world: World<'_>) -> String {
+        let is_cut_off = |&host: &HostId| {
+            let conditions = world.timeline(host).take_while(|it| it.since <= self.at).last();
+            conditions.is_some_and(|it| it.cuts_in & self.outward | it.cuts_out & self.inward != 0)
+        };
+        format!(" (other side: {})", list_of(run, world.hosts().filter(is_cut_off)))
     }
 }
 

@@ -9,8 +9,16 @@ use tidelock_protocol::{HostId, Span};
 use super::call_name;
 use crate::Run;
 
-/// Of more hosts than this, only the first and the last are named.
-const MAX_NAMES: u32 = 4;
+const MAX_NAMES: usize = 8;
+
+/// The names of the first few hosts, and how many more there are.
+pub fn list_of(run: &Run, mut hosts: impl Iterator<Item = HostId>) -> String {
+    let names = Vec::from_iter(hosts.by_ref().take(MAX_NAMES).map(|id| run.name(id))).join(", ");
+    match hosts.count() {
+        0 => names,
+        more => format!("{names} and {more} more"),
+    }
+}
 
 pub struct Described<'a> {
     pub run: &'a Run,
@@ -27,13 +35,8 @@ impl Described<'_> {
     }
 
     fn names(&self, peers: Peers) -> String {
-        let end = peers.end.min(self.run.world().host_count() as u32);
-        let name = |id| self.run.name(HostId(id));
-        match end.saturating_sub(peers.first) {
-            _ if peers == Peers::ALL => "all hosts".into(),
-            0..=MAX_NAMES => Vec::from_iter((peers.first..end).map(name)).join(", "),
-            _ => format!("{} ... {}", name(peers.first), name(end - 1)),
-        }
+        let ids = peers.first..peers.end.min(self.run.world().host_count() as u32);
+        if peers == Peers::ALL { "all hosts".into() } else { list_of(self.run, ids.map(HostId)) }
     }
 
     fn fault(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

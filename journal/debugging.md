@@ -33,5 +33,18 @@ That is about 1,600 times cheaper, so the fixed costs (a manifest of 3,900 hosts
   Each move now drops the executable first.
 - That absolute times would do. The tutorial's first hunt needed "just before this", which became `go-back`.
 
-**Set aside.** `reverse-continue`. To leave a breakpoint backwards gdb first asks for a reverse step, and with no
-instruction counter that means stepping through all that the thread did in that instant.
+## Going backwards
+
+This was set aside at first. To leave a breakpoint backwards gdb asks for a reverse step, and rr finds that with a count of branches
+from the hardware, which we lack.
+
+**Naming a place.** Registers don't name one: a loop that counts in memory passes the same registers again and again. What does is the way
+there. Virtual time gives the stretch between two calls for free, and within it every halt is described by its cause: a thread left
+the kernel, hit an address, wrote to a page, or took a step. Such a leg ends at the same place whatever other breakpoints are set. So
+a replay can follow the legs to the present with the user's breakpoints on, and remember the last hit.
+
+**A reverse step** single-steps from the previous leg's end. `reverse-step` over one line is a dozen of those, so the result is rewritten
+as hits of one address plus 64 steps, and the next 64 reverse steps only drop a leg.
+
+**Watchpoints.** Comparing the value at each call and stepping only where it differs would need nothing of the shim, but misses a value that
+changes and changes back. Debug registers need `ptrace` or `perf_event_open`, which containers forbid. So the page is write-protected.

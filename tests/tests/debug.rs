@@ -230,3 +230,106 @@ fn a_place_that_the_run_lacks_is_bad_input() {
     debug(&bench, "run --process other", &[]).expect(2).says("no process other");
     debug(&bench, "run --gdb no-such-gdb", &[]).expect(4).says("install gdb");
 }
+
+#[test]
+fn reverse_continue_visits_the_hits_of_a_breakpoint_backwards() {
+    let commands = [
+        "break tick",
+        "reverse-continue",
+        "print ticks",
+        "reverse-continue",
+        "print ticks",
+        "condition 1 ticks == 1",
+        "reverse-continue",
+        "print share",
+        "reverse-finish",
+        "print second",
+        "reverse-continue",
+        "continue",
+        "print ticks",
+        "continue",
+    ];
+    let ended = debug(&stored("count", &[], 0), "run --at 7.5s", &commands).expect(0);
+    assert_eq!(values(&ended), ["6", "5", "0.25", "1", "1"], "{ended:?}");
+    ended.says("No more reverse-execution history").says(IDENTICAL);
+}
+
+/// The way back passes calls, the vDSO and instructions that the kernel emulates.
+#[test]
+fn reverse_steps_retrace_the_steps_forwards() {
+    const STEPS: usize = 100;
+    let show = ["print $pc", "print $rax"];
+    let walk = |command| [command, show[0], show[1]].repeat(STEPS);
+    let there = [&["break awkward", "continue", "delete"], &show[..], &walk("stepi")].concat();
+    // Coming by a breakpoint leaves no record of the steps, so they have to be found.
+    let again =
+        ["set $end = $pc", "goto 0", "break awkward", "continue", "tbreak *$end", "continue"];
+    let back = [&again[..], &["delete"], &walk("reverse-stepi"), &["continue"]].concat();
+    let bench = stored("awkward", &["-static"], 0);
+    let ended = debug(&bench, "run", &[there, back].concat()).expect(0);
+    let values = values(&ended);
+    let states: Vec<_> = values.chunks(2).collect();
+    let retraced = Vec::from_iter(states[STEPS + 1..].iter().rev().copied());
+    assert_eq!(states[..STEPS], retraced, "{ended:?}");
+    ended.says(IDENTICAL);
+}
+
+#[test]
+fn a_watchpoint_finds_who_wrote_a_value_in_either_direction() {
+    let commands = [
+        "watch total",
+        "reverse-continue",
+        "set $before = total",
+        "set $amount = amount",
+        "stepi",
+        "print total == $before + $amount",
+        "print total",
+        "continue",
+        "print total == $before + $amount + amount",
+        "reverse-continue",
+        "print total == $before + $amount",
+        "delete",
+        "continue",
+    ];
+    let bench = stored("threads", &[], 0);
+    let ended =
+        debug(&bench, "run --at 2.03s", &[&["print total"], &commands[..]].concat()).expect(0);
+    let seen = values(&ended);
+    assert_eq!(seen, [seen[0], "1", seen[0], "1", "1"], "{ended:?}");
+    ended.says("Hardware watchpoint").says(IDENTICAL);
+}
+
+#[test]
+fn a_watchpoint_sees_what_a_call_writes() {
+    let commands = [
+        "break awkward",
+        "continue",
+        "watch -l now.tv_nsec",
+        "continue",
+        "backtrace",
+        "break write",
+        "continue",
+        "reverse-continue",
+        "backtrace",
+        "delete",
+        "continue",
+    ];
+    let ended = debug(&stored("awkward", &[], 0), "run", &commands).expect(0);
+    assert_eq!(ended.stdout.matches("New value").count(), 2, "{ended:?}");
+    ended.says("clock_gettime").says(IDENTICAL);
+}
+
+#[test]
+fn a_crash_can_be_left_backwards() {
+    let commands = [
+        "handle SIGUSR1 noprint",
+        "continue",
+        "break main",
+        "reverse-continue",
+        "continue",
+        "continue",
+    ];
+    let ended = debug(&stored("crash", &[], 1), "run", &commands).expect(0);
+    assert_eq!(ended.stdout.matches("received signal SIGSEGV").count(), 2, "{ended:?}");
+    ended.says("Breakpoint 1, main").says(IDENTICAL);
+}

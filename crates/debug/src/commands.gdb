@@ -1,6 +1,5 @@
 # gdb reads this before the user's own arguments. The variables come from `gdb.rs`.
 set remotetimeout 1000000
-set can-use-hw-watchpoints 0
 set breakpoint pending on
 
 define tidelock-connect

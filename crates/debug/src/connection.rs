@@ -50,11 +50,11 @@ pub fn serve(alone: &Alone, mut wish: Wish, back: Option<Span>) -> Result<()> {
     let session = Session::arrive(alone, &destination)?;
     let (life, others) = (&session.life, &destination.others);
     let (process, program) = (life.process, life.program.escape_debug());
-    eprintln!("tidelock: {} at {}, process {process}: {program}", alone.name(), session.now);
+    eprintln!("tidelock: {} at {}, process {process}: {program}", alone.name(), session.now());
     if !others.is_empty() {
         eprintln!("tidelock: its other processes:{others}");
     }
-    bookmark.write(session.now, process)?;
+    bookmark.write(session.now(), process)?;
     converse(Stub::new(session, destination.thread), &input, &bookmark)
 }
 
@@ -75,7 +75,7 @@ fn converse(mut stub: Stub, input: &Receiver<u8>, bookmark: &Bookmark) -> Result
                     .flush()
                     .map_err(|error| Error::Protocol(error.to_string()))?;
                 let reason = stub.run(&|| input.try_iter().any(|byte| byte == CTRL_C))?;
-                bookmark.write(stub.session.now, stub.session.life.process)?;
+                bookmark.write(stub.session.now(), stub.session.life.process)?;
                 running.report_stop(&mut stub, reason)
             }
             // It came too late: the host had stopped already.

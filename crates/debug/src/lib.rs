@@ -1,14 +1,16 @@
 //! Real gdb on one process of a stored run.
 //!
 //! A guest's threads are saved registers in its host's kernel, so `ptrace` can't see them. Instead
-//! [`serve`] replays the host alone and speaks gdb's remote protocol. It only ever goes forwards:
-//! to go back, gdb starts another.
+//! [`serve`] replays the host alone and speaks gdb's remote protocol. The host only ever runs
+//! forwards: to go back, it is replayed from its start.
 
 mod bookmark;
 mod connection;
 mod gdb;
 mod history;
 mod registers;
+mod replay;
+mod reverse;
 mod session;
 mod stub;
 mod sysroot;
@@ -26,6 +28,8 @@ pub enum Error {
     Runner(#[from] tidelock_runner::Error),
     #[error("the replay has left the path of the stored run")]
     Astray,
+    #[error("interrupted")]
+    Interrupted,
     #[error("can't {what}: {cause}")]
     System { what: &'static str, cause: std::io::Error },
     #[error("can't talk to gdb: {0}")]

@@ -3,18 +3,17 @@
 //! The host runs as it did, with the threads that the seed picks. So "step this thread" means
 //! "run until this thread has done one more instruction", however many others go first.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use serde::de::DeserializeOwned;
-use tidelock_engine::{Rest, Solo};
-use tidelock_inputs::Inputs;
-use tidelock_protocol::debug::{Cause, Halt, Process, Request, Watched};
+use tidelock_engine::Rest;
+use tidelock_protocol::debug::{Process, Request};
 use tidelock_protocol::record::Status;
 use tidelock_protocol::{Instant, Span};
 use tidelock_runner::Alone;
-use tidelock_trace::HostHasher;
 
 use crate::history::{Delivery, Destination, End, Life};
+use crate::replay::{Goal, Leg, Position, Replay, Traps};
 use crate::{Error, Result};
 
 /// How far the host goes between two looks for Ctrl-C.
@@ -22,16 +21,13 @@ const STRIDE: Span = Span::from_millis(50);
 
 pub struct Session<'a> {
     alone: &'a Alone<'a>,
-    solo: Solo,
-    hasher: HostHasher,
+    pub replay: Replay<'a>,
     pub life: Life,
     /// Those that are still to come.
     signals: VecDeque<Delivery>,
-    breakpoints: BTreeSet<u64>,
-    pub now: Instant,
-    /// `None` while the host rests between two events.
-    halt: Option<Halt>,
-    is_finished: bool,
+    pub traps: Traps,
+    /// The host's digest, once it has run to the end.
+    final_digest: Option<tidelock_trace::Digest>,
     /// As it was when the host last came to rest.
     pub process: Process,
 }
@@ -52,6 +48,12 @@ pub enum Stop {
     Stepped {
         thread: u32,
     },
+    Watchpoint {
+        thread: u32,
+        address: u64,
+    },
+    /// There is nothing earlier to go back to.
+    Beginning,
     /// It is about to be delivered.
     Signal {
         thread: u32,
@@ -67,37 +69,54 @@ pub enum Stop {
 impl<'a> Session<'a> {
     pub fn arrive(alone: &'a Alone<'a>, destination: &Destination) -> Result<Self> {
         let Destination { life, at, .. } = destination;
-        let inputs = Inputs::for_debugging(alone.original.source.clone());
         let mut session = Self {
             alone,
-            solo: alone.start(inputs.map_err(tidelock_runner::Error::from)?)?,
-            hasher: HostHasher::default(),
-            signals: life.signals.iter().copied().filter(|signal| signal.at >= *at).collect(),
+            replay: Replay::new(alone, life.process),
+            signals: VecDeque::new(),
             life: life.clone(),
-            breakpoints: BTreeSet::new(),
-            now: Instant::ZERO,
-            halt: None,
-            is_finished: false,
+            traps: Traps::default(),
+            final_digest: None,
             process: Process::default(),
         };
-        session.run_until(*at)?;
+        session.replay.restart(*at)?;
         let found: Option<Process> = session.ask(Request::Describe { process: life.process })?;
         if *at == life.started || found.is_none_or(|process| process.executable.is_none()) {
-            session.direct(Watched::Thread(life.process), false)?;
-            if !matches!(session.run_until(life.ended)?, Rest::Halted(_)) {
-                return Err(Error::Nowhere(format!("process {} never ran", life.process)));
-            }
+            session.run_to_first_instruction()?;
         }
-        session.look()?;
+        session.after_moving_back()?;
         Ok(session)
     }
 
-    pub fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<Option<T>> {
-        Ok(self.solo.ask(request)?)
+    pub fn find_beginning(&mut self) -> Result<Position> {
+        self.replay.restart(self.life.started)?;
+        self.run_to_first_instruction()?;
+        Ok(self.replay.position.clone())
     }
 
-    fn direct(&mut self, watched: Watched, steps: bool) -> Result<()> {
-        self.ask::<()>(Request::Direct { watched, steps }).map(drop)
+    fn run_to_first_instruction(&mut self) -> Result<()> {
+        let Life { process, ended, .. } = self.life;
+        let goal = Goal { stepping: Some(process), leg: None };
+        match self.replay.advance(&Traps::default(), goal, ended)?.1 {
+            Some(Leg::Exit(_)) => Ok(()),
+            _ => Err(Error::Nowhere(format!("process {process} never ran"))),
+        }
+    }
+
+    /// The replay has been started again, and is at its new position.
+    pub fn after_moving_back(&mut self) -> Result<()> {
+        // A signal is delivered before its thread runs again.
+        let is_to_come = |at| at > self.now() || (at == self.now() && self.replay.halt.is_none());
+        self.signals = self.life.signals.iter().copied().filter(|it| is_to_come(it.at)).collect();
+        self.final_digest = None;
+        self.look()
+    }
+
+    pub fn now(&self) -> Instant {
+        self.replay.position.at
+    }
+
+    pub fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<Option<T>> {
+        self.replay.ask(request)
     }
 
     fn look(&mut self) -> Result<()> {
@@ -106,33 +125,8 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// False if there is no code of the process's own at `address`.
-    pub fn plant(&mut self, address: u64) -> Result<bool> {
-        let planted = self.ask::<()>(Request::Plant { process: self.life.process, address })?;
-        self.breakpoints.extend(planted.map(|()| address));
-        Ok(planted.is_some())
-    }
-
-    pub fn uproot(&mut self, address: u64) -> Result<()> {
-        self.breakpoints.remove(&address);
-        self.ask::<()>(Request::Uproot { address }).map(drop)
-    }
-
-    fn run_until(&mut self, horizon: Instant) -> Result<Rest> {
-        let rest = self.solo.run_until(horizon, &mut |records| {
-            self.hasher.add(records);
-            Ok(())
-        })?;
-        (self.now, self.halt) = match rest {
-            Rest::Halted(halt) => (halt.at, Some(halt)),
-            Rest::Paused { .. } => (horizon, None),
-            Rest::Stopped(at) => (at, None),
-        };
-        Ok(rest)
-    }
-
     pub fn resume(&mut self, motion: Motion, is_interrupted: &dyn Fn() -> bool) -> Result<Stop> {
-        let stop = match self.is_finished {
+        let stop = match self.final_digest.is_some() {
             true => None,
             false => self.run_to_stop(motion, is_interrupted)?,
         };
@@ -150,33 +144,27 @@ impl<'a> Session<'a> {
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Option<Stop>> {
         let is_heard = |thread| motion.only.is_none_or(|only| only == thread);
-        let is_stepped =
-            |halt: Option<Halt>| halt.is_some_and(|it| motion.stepping == Some(it.thread));
-        let watched = motion.stepping.map_or(Watched::Nobody, Watched::Thread);
+        let is_halted_in =
+            |thread| self.replay.halt.is_some_and(|halt| thread == Some(halt.thread));
         // To return from a call is a step. A thread that is in none must first get its turn.
-        let mut has_moved = is_stepped(self.halt) || self.is_in_call(motion.stepping);
-        self.direct(watched, is_stepped(self.halt))?;
-        let mut next_event = self.now;
+        let mut has_moved = is_halted_in(motion.stepping) || self.is_in_call(motion.stepping);
+        let goal = Goal { stepping: motion.stepping, leg: None };
+        let mut next_event = self.now();
         loop {
             let mark = self.signals.front().map_or(self.life.ended, |signal| signal.at);
             let horizon = mark.min(next_event + STRIDE);
-            let mut rest = self.run_until(horizon)?;
-            while let Rest::Halted(halt @ Halt { cause: Cause::Breakpoint, .. }) = rest
-                && (halt.process != self.life.process || !is_heard(halt.thread))
-            {
-                rest = self.pass_breakpoint(halt.address, horizon)?;
-                self.direct(watched, false)?;
-            }
-            match rest {
-                Rest::Halted(Halt { cause: Cause::Breakpoint, thread, .. }) => {
+            let (rest, _) = self.replay.advance(&self.traps, goal, horizon)?;
+            if let Some(halt) = self.replay.own_halt().filter(|halt| is_heard(halt.thread)) {
+                let (thread, is_stepped) = (halt.thread, motion.stepping == Some(halt.thread));
+                if let Some(address) = self.replay.changed {
+                    return Ok(Some(Stop::Watchpoint { thread, address }));
+                } else if is_stepped && std::mem::replace(&mut has_moved, true) {
+                    return Ok(Some(Stop::Stepped { thread }));
+                } else if !is_stepped && self.traps.breakpoints.contains(&halt.address) {
                     return Ok(Some(Stop::Breakpoint { thread }));
                 }
-                Rest::Halted(Halt { thread, .. }) if is_stepped(self.halt) => {
-                    if std::mem::replace(&mut has_moved, true) {
-                        return Ok(Some(Stop::Stepped { thread }));
-                    }
-                    self.direct(watched, true)?;
-                }
+            }
+            match rest {
                 Rest::Halted(_) => {}
                 Rest::Paused { .. } if horizon == mark => match self.signals.pop_front() {
                     Some(Delivery { thread, number, .. }) if is_heard(thread) => {
@@ -196,15 +184,6 @@ impl<'a> Session<'a> {
         self.process.threads.iter().any(|it| thread == Some(it.id) && it.call.is_some())
     }
 
-    /// Takes the halted thread past a breakpoint that isn't meant for it, as after `vfork`.
-    fn pass_breakpoint(&mut self, address: u64, horizon: Instant) -> Result<Rest> {
-        self.uproot(address)?;
-        self.direct(Watched::Everyone, true)?;
-        let rest = self.run_until(horizon)?;
-        self.plant(address)?;
-        Ok(rest)
-    }
-
     fn meet_end(&mut self) -> Result<Stop> {
         let (process, at) = (self.life.process, self.life.ended);
         let stop = match &self.life.end {
@@ -219,10 +198,9 @@ impl<'a> Session<'a> {
             End::Exit(Status::Exited(code)) => Stop::Exited(*code),
             End::Exit(Status::Signalled(number)) => Stop::Killed(*number),
         };
-        if !std::mem::replace(&mut self.is_finished, true) {
-            self.finish()?;
-        }
-        let (name, digest, end) = (self.alone.name(), self.hasher.digest(), self.alone.end());
+        let digest = self.final_digest.map_or_else(|| self.replay.finish(), Ok)?;
+        self.final_digest = Some(digest);
+        let (name, end) = (self.alone.name(), self.alone.end());
         match digest == self.alone.digest() {
             true => {
                 eprintln!("tidelock: the run ends at {end}; identical: {name} has digest {digest}")
@@ -230,16 +208,5 @@ impl<'a> Session<'a> {
             false => eprintln!("tidelock: warning: {name} didn't do what it did in the stored run"),
         }
         Ok(stop)
-    }
-
-    /// Runs what is left of the host, for its digest.
-    fn finish(&mut self) -> Result<()> {
-        self.breakpoints.clone().into_iter().try_for_each(|address| self.uproot(address))?;
-        self.direct(Watched::Nobody, false)?;
-        self.run_until(self.alone.end())?;
-        Ok(self.solo.finish(self.alone.end(), &mut |records| {
-            self.hasher.add(records);
-            Ok(())
-        })?)
     }
 }

@@ -5,6 +5,7 @@ use gdbstub::stub::MultiThreadStopReason;
 use gdbstub::target::ext::auxv::{Auxv, AuxvOps};
 use gdbstub::target::ext::base::BaseOps;
 use gdbstub::target::ext::base::multithread::*;
+use gdbstub::target::ext::base::reverse_exec::*;
 use gdbstub::target::ext::breakpoints::*;
 use gdbstub::target::ext::exec_file::{ExecFile, ExecFileOps};
 use gdbstub::target::ext::extended_mode::*;
@@ -12,10 +13,11 @@ use gdbstub::target::ext::host_io::*;
 use gdbstub::target::ext::monitor_cmd::{ConsoleOutput, MonitorCmd, MonitorCmdOps, outputln};
 use gdbstub::target::ext::thread_extra_info::{ThreadExtraInfo, ThreadExtraInfoOps};
 use gdbstub::target::{Target, TargetError, TargetResult};
-use tidelock_protocol::debug::Request;
+use tidelock_protocol::debug::{MAX_GUARDS, Request};
 use tidelock_trace::show::call_name;
 
 use crate::registers::{Values, X86};
+use crate::reverse::Reverse;
 use crate::session::{Motion, Session, Stop};
 use crate::{Error, Result};
 
@@ -27,22 +29,35 @@ pub struct Stub<'a> {
     selected: Option<u32>,
     motion: Motion,
     continued: Option<u32>,
+    /// The next move is backwards: by a step of `motion.stepping`, if there is one.
+    is_reversed: bool,
 }
 
 impl<'a> Stub<'a> {
     pub fn new(session: Session<'a>, selected: Option<u32>) -> Self {
-        Self { session, selected, motion: Motion::default(), continued: None }
+        Self { session, selected, motion: Motion::default(), continued: None, is_reversed: false }
     }
 
     /// Does what gdb last asked for, until there is something to tell it.
     pub fn run(&mut self, is_interrupted: &dyn Fn() -> bool) -> Result<Reason> {
-        let stop = self.session.resume(self.motion, is_interrupted)?;
-        self.selected = self.motion.only;
+        let stop = match std::mem::take(&mut self.is_reversed) {
+            true => {
+                Reverse { session: &mut self.session, is_interrupted }.go(self.motion.stepping)?
+            }
+            false => self.session.resume(self.motion, is_interrupted)?,
+        };
+        self.selected = self.session.replay.own_halt().map(|halt| halt.thread).or(self.motion.only);
         let with = |tid, signal| Reason::SignalWithThread { tid, signal };
         let anyone = self.threads().next().unwrap_or(Tid::MIN);
         Ok(match stop {
             Stop::Breakpoint { thread } => Reason::SwBreak(id(thread)),
             Stop::Stepped { thread } => with(id(thread), Signal::SIGTRAP),
+            Stop::Watchpoint { thread, address } => {
+                Reason::Watch { tid: id(thread), kind: WatchKind::Write, addr: address }
+            }
+            Stop::Beginning => {
+                Reason::ReplayLog { tid: Some(anyone), pos: ReplayLogPosition::Begin }
+            }
             Stop::Signal { thread, number } => with(id(thread), signal(number)),
             Stop::Interrupted => with(anyone, Signal::SIGINT),
             Stop::Stuck => with(anyone, Signal::SIGZERO),
@@ -172,6 +187,29 @@ impl MultiThreadResume for Stub<'_> {
         support_single_step: MultiThreadSingleStepOps,
         support_scheduler_locking: MultiThreadSchedulerLockingOps,
     }
+
+    fn support_reverse_step(&mut self) -> Option<ReverseStepOps<'_, Tid, Self>> {
+        Some(self)
+    }
+
+    fn support_reverse_cont(&mut self) -> Option<ReverseContOps<'_, Tid, Self>> {
+        Some(self)
+    }
+}
+
+impl ReverseStep<Tid> for Stub<'_> {
+    fn reverse_step(&mut self, tid: Tid) -> Result<()> {
+        (self.motion, self.is_reversed) =
+            (Motion { stepping: Some(tid.get() as u32), only: None }, true);
+        Ok(())
+    }
+}
+
+impl ReverseCont<Tid> for Stub<'_> {
+    fn reverse_cont(&mut self) -> Result<()> {
+        (self.motion, self.is_reversed) = (Motion::default(), true);
+        Ok(())
+    }
 }
 
 impl MultiThreadSingleStep for Stub<'_> {
@@ -202,16 +240,49 @@ impl ThreadExtraInfo for Stub<'_> {
 }
 
 impl Breakpoints for Stub<'_> {
-    supports! { support_sw_breakpoint: SwBreakpointOps }
+    supports! { support_sw_breakpoint: SwBreakpointOps, support_hw_watchpoint: HwWatchpointOps }
 }
 
 impl SwBreakpoint for Stub<'_> {
     fn add_sw_breakpoint(&mut self, address: u64, _: usize) -> TargetResult<bool, Self> {
-        self.session.plant(address).map_err(TargetError::Fatal)
+        let is_code = self.session.replay.plant_one(address).map_err(TargetError::Fatal)?;
+        self.session.traps.breakpoints.extend(is_code.then_some(address));
+        Ok(is_code)
     }
 
     fn remove_sw_breakpoint(&mut self, address: u64, _: usize) -> TargetResult<bool, Self> {
-        self.session.uproot(address).map(|()| true).map_err(TargetError::Fatal)
+        self.session.traps.breakpoints.remove(&address);
+        Ok(true)
+    }
+}
+
+/// gdb calls them hardware's, since it needn't step. They are made of write-protected pages.
+impl HwWatchpoint for Stub<'_> {
+    fn add_hw_watchpoint(
+        &mut self,
+        address: u64,
+        bytes: u64,
+        kind: WatchKind,
+    ) -> TargetResult<bool, Self> {
+        let mut traps = self.session.traps.clone();
+        let Ok(bytes) = u16::try_from(bytes) else { return Ok(false) };
+        traps.watchpoints.insert((address, bytes.into()));
+        // One guard is kept for going back to where an earlier watchpoint has stopped.
+        let is_possible = kind == WatchKind::Write && traps.pages().len() < MAX_GUARDS;
+        if is_possible {
+            self.session.traps = traps;
+        }
+        Ok(is_possible)
+    }
+
+    fn remove_hw_watchpoint(
+        &mut self,
+        address: u64,
+        bytes: u64,
+        _: WatchKind,
+    ) -> TargetResult<bool, Self> {
+        self.session.traps.watchpoints.remove(&(address, bytes as u32));
+        Ok(true)
     }
 }
 
@@ -243,7 +314,7 @@ impl ExecFile for Stub<'_> {
 impl MonitorCmd for Stub<'_> {
     fn handle_monitor_cmd(&mut self, command: &[u8], mut out: ConsoleOutput<'_>) -> Result<()> {
         match command {
-            b"when" => outputln!(out, "{}", self.session.now),
+            b"when" => outputln!(out, "{}", self.session.now()),
             _ => outputln!(
                 out,
                 "Tidelock adds the commands `when`, `goto`, `go-back` and `goto-event`."

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 
+/// How many pages of a process can be guarded at once.
+pub const MAX_GUARDS: usize = 16;
+
 /// Each is answered with an `Option` of the type that it names, or else of `()`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -37,6 +40,15 @@ pub enum Request {
     },
     Uproot {
         address: u64,
+    },
+    /// Write-protects a page, so that the next instruction to write there halts the host first. All
+    /// guards are lifted by that, by a write of the kernel's, and by any change to the mappings.
+    Guard {
+        process: u32,
+        page: u64,
+    },
+    Unguard {
+        process: u32,
     },
     /// When the host is to halt from now on. With `steps`, the thread at which it has halted runs
     /// only one instruction.
@@ -71,6 +83,10 @@ pub enum Cause {
     Breakpoint,
     Stepped,
     Watched,
+    /// The instruction is about to write to a page that was guarded.
+    Store {
+        page: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use tidelock_protocol::mailbox::Report;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{gate, host, post};
+use crate::{gate, guard, host, post};
 
 const PUSH_FLAGS: u8 = 0x9c;
 
@@ -45,7 +45,16 @@ pub fn answer_requests() {
 }
 
 fn answer() -> Vec<u8> {
-    host::kernel().answer(post::request().expect("one is being answered"), host::here())
+    let request = post::request().expect("one is being answered");
+    match request {
+        Request::Guard { process, page } => {
+            let protection = host::kernel().writable(host::here(), process, page);
+            protection.into_iter().for_each(|protection| guard::set(page, protection));
+        }
+        Request::Unguard { .. } => guard::lift_all(),
+        _ => {}
+    }
+    host::kernel().answer(request, host::here())
 }
 
 /// Holds the thread whose registers are in the frame. It runs on when this returns.
@@ -78,6 +87,13 @@ fn step(rip: u64) {
 #[inline]
 pub fn intercept(info: &SignalInfo, context: &mut SignalContext) -> bool {
     let step = replace_step(Step::None);
+    if let Some(page) = guard::catch(info, context) {
+        if step != Step::None {
+            context.registers.flags &= !TRAP_FLAG;
+        }
+        this().stored_page.set(page);
+        trap::go_in(context, before_store)
+    }
     if info.signal as u32 != SIGTRAP {
         return false;
     }
@@ -104,6 +120,10 @@ pub fn intercept(info: &SignalInfo, context: &mut SignalContext) -> bool {
 
 extern "C" fn after_step() {
     halt(Cause::Stepped);
+}
+
+extern "C" fn before_store() {
+    halt(Cause::Store { page: this().stored_page.get() });
 }
 
 extern "C" fn at_breakpoint() {

@@ -19,6 +19,7 @@ mod disturb;
 mod extra;
 mod filter;
 mod gate;
+mod guard;
 mod heap;
 mod host;
 mod launch;

@@ -12,6 +12,7 @@ use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
 use tidelock_protocol::mailbox::{Caveat, PATH_BYTES};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::guard;
 use crate::linux::{self, attempt, real};
 use crate::process::this;
 use crate::{bell, bytes, gate, post};
@@ -76,6 +77,7 @@ impl Platform for Machine {
     }
 
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing) {
+        guard::lift_all();
         let is_data = protection.contains(Protection::WRITE) && guest_bytes(&pages) <= DATA_BYTES;
         let (flags, fd, offset) = match backing {
             Backing::Input { offset } if is_data => (MAP_PRIVATE | MAP_POPULATE, INPUTS_FD, offset),
@@ -91,6 +93,7 @@ impl Platform for Machine {
     }
 
     fn unmap(&self, pages: Range<u64>) {
+        guard::lift_all();
         if let bytes @ 1.. = guest_bytes(&pages) {
             // SAFETY: the pages are the guest's.
             unsafe { real!(munmap, pages.start, bytes) };
@@ -98,11 +101,13 @@ impl Platform for Machine {
     }
 
     fn protect(&self, pages: Range<u64>, protection: Protection) {
+        guard::lift_all();
         // SAFETY: the pages are the guest's.
         unsafe { real!(mprotect, pages.start, guest_bytes(&pages), protection.in_effect().bits()) };
     }
 
     fn move_pages(&self, pages: Range<u64>, to: u64) {
+        guard::lift_all();
         let bytes = guest_bytes(&(to..to + guest_bytes(&pages)));
         // SAFETY: both ranges are the guest's.
         let moved = unsafe {

@@ -13,7 +13,7 @@ use tidelock_kernel::Trap;
 
 use crate::host::Host;
 use crate::space::Space;
-use crate::{debug, disturb, post, watchdog};
+use crate::{debug, disturb, guard, post, watchdog};
 
 /// The fields that every call uses come first.
 #[repr(C)]
@@ -35,6 +35,9 @@ pub struct Process {
     /// The stack pointer at which the stepper waits while the guest runs; zero at all other times.
     pub stepper_waits_at: Cell<u64>,
     pub inspector: watchdog::Inspector,
+    /// Carries the page of a guard's fault past the reset of the stack.
+    pub stored_page: Cell<u64>,
+    pub guards: guard::Guards,
 }
 
 // SAFETY: the process has one thread.
@@ -54,6 +57,8 @@ pub static PROCESS: Process = Process {
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),
     inspector: watchdog::Inspector::new(),
+    stored_page: Cell::new(0),
+    guards: guard::Guards::new(),
 };
 
 #[inline(always)]

@@ -12,7 +12,7 @@ use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
 use crate::process::this;
-use crate::{bytes, cause, debug, disturb, gate, host, profiler, stepper, watchdog};
+use crate::{bytes, cause, debug, disturb, gate, guard, host, profiler, stepper, watchdog};
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
 #[repr(C)]
@@ -98,6 +98,9 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
     }
     let rip = context.registers.rip;
     if let Some(recovery) = bytes::recovery_from(rip) {
+        if guard::catch(info, context).is_some() {
+            return;
+        }
         context.registers.rip = recovery;
         return;
     }

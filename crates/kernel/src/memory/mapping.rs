@@ -224,7 +224,7 @@ impl Mapping {
     }
 
     /// Where in `pages` the source ends. Touching what follows is a bus error.
-    pub(super) fn end_of_source(&self, pages: &Range<u64>) -> u64 {
+    pub(crate) fn end_of_source(&self, pages: &Range<u64>) -> u64 {
         self.source().map_or(pages.end, |source| self.address_of(page_up(source.bytes()), pages))
     }
 

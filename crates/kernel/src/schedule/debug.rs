@@ -20,9 +20,10 @@ impl Kernel {
     pub fn place_for(&self, request: Request) -> Option<SpaceId> {
         match request {
             Request::Registers { thread } => Some(self.scheduler.get(Tid(thread))?.space),
-            Request::Read { process, .. } | Request::Plant { process, .. } => {
-                self.space_of(process)
-            }
+            Request::Read { process, .. }
+            | Request::Plant { process, .. }
+            | Request::Guard { process, .. }
+            | Request::Unguard { process } => self.space_of(process),
             Request::Uproot { address } => {
                 let (space, _) = *self.breakpoints.0.get(&address)?;
                 self.spaces.in_use().any(|(id, _)| id == space).then_some(space)
@@ -46,6 +47,8 @@ impl Kernel {
                 debug::encode(&self.space_of(process).and_then(|_| self.plant(here, address)))
             }
             Request::Uproot { address } => debug::encode(&self.uproot(here, address)),
+            // Guards are the shim's business.
+            Request::Guard { .. } | Request::Unguard { .. } => debug::encode(&Some(())),
             Request::Direct { watched, .. } => {
                 self.scheduler.watched = watched;
                 debug::encode(&Some(()))
@@ -69,6 +72,15 @@ impl Kernel {
             Watched::Thread(watched) => watched == tid.0,
             Watched::Everyone => true,
         }
+    }
+
+    /// The protection of `page`, if `here` is the space of `process` and may write there.
+    pub fn writable(&self, here: SpaceId, process: u32, page: u64) -> Option<Protection> {
+        let space = self.space_of(process).filter(|&space| space == here)?;
+        let (pages, mapping) = self.spaces.memory(space).at(page)?;
+        let is_writable =
+            mapping.protection.contains(Protection::WRITE) && page < mapping.end_of_source(pages);
+        is_writable.then_some(mapping.protection)
     }
 
     pub fn has_breakpoint(&self, here: SpaceId, address: u64) -> bool {

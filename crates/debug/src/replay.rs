@@ -1,0 +1,291 @@
+//! A host that runs forwards from one halt to the next, and always knows the way back to where it is.
+//!
+//! There is no count of instructions to name a moment by. But computing takes no virtual time, so a
+//! time names the stretch of code between two calls, and within that a moment is reached by a few
+//! *legs*, such as "to the third hit of this breakpoint, and then two steps". That is a [`Position`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::de::DeserializeOwned;
+use tidelock_engine::{Rest, Solo};
+use tidelock_inputs::Inputs;
+use tidelock_protocol::Instant;
+use tidelock_protocol::debug::{Cause, Halt, Request, Watched};
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_runner::Alone;
+use tidelock_trace::{Digest, HostHasher};
+
+use crate::Result;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    /// All that comes before this time has happened.
+    pub at: Instant,
+    /// Each is gone so many times.
+    legs: Vec<(Leg, u64)>,
+}
+
+/// From one halt to the next of a kind. Other halts on the way make no difference to where it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leg {
+    /// Until this thread leaves the kernel.
+    Exit(u32),
+    /// Until a thread is about to run the instruction at this address.
+    Hit(u64),
+    /// Until an instruction has written to this page.
+    Store(u64),
+    /// One instruction of the thread that has halted.
+    Step,
+}
+
+/// What the user wants to stop at.
+#[derive(Clone, Default)]
+pub struct Traps {
+    pub breakpoints: BTreeSet<u64>,
+    /// Addresses and lengths.
+    pub watchpoints: BTreeSet<(u64, u32)>,
+}
+
+/// Which halts to make besides those at the [`Traps`].
+#[derive(Clone, Copy, Default)]
+pub struct Goal {
+    /// Every instruction of this thread.
+    pub stepping: Option<u32>,
+    /// The end of this leg.
+    pub leg: Option<Leg>,
+}
+
+pub struct Replay<'a> {
+    alone: &'a Alone<'a>,
+    /// It is dropped before the next is started.
+    solo: Option<Solo>,
+    hasher: HostHasher,
+    process: u32,
+    pub position: Position,
+    /// `None` while the host rests between two events.
+    pub halt: Option<Halt>,
+    planted: BTreeSet<u64>,
+    guarded: BTreeSet<u64>,
+    /// What each watchpoint held when the process last halted.
+    watched_bytes: BTreeMap<(u64, u32), Vec<u8>>,
+    /// The address of a watchpoint whose bytes changed on the way to this halt.
+    pub changed: Option<u64>,
+}
+
+impl Position {
+    pub fn paused_at(at: Instant) -> Self {
+        Self { at, legs: Vec::new() }
+    }
+
+    pub fn legs(&self) -> impl Iterator<Item = Leg> + use<> {
+        let legs = self.legs.clone().into_iter();
+        legs.flat_map(|(leg, count)| (0..count).map(move |_| leg))
+    }
+
+    pub fn push(&mut self, leg: Leg) {
+        match self.legs.last_mut() {
+            Some((last, count)) if *last == leg => *count += 1,
+            _ => self.legs.push((leg, 1)),
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Leg> {
+        let (leg, count) = self.legs.pop()?;
+        self.legs.extend((count > 1).then_some((leg, count - 1)));
+        Some(leg)
+    }
+}
+
+impl Leg {
+    /// Whether it has ended at `halt`, which the leg `by` has just led to.
+    pub fn ends_at(self, halt: Halt, by: Self) -> bool {
+        match self {
+            Self::Hit(address) => halt.address == address,
+            Self::Exit(_) | Self::Store(_) => by == self,
+            Self::Step => true,
+        }
+    }
+}
+
+impl Traps {
+    /// The pages that the watchpoints lie in.
+    pub fn pages(&self) -> BTreeSet<u64> {
+        let pages = |&(start, bytes): &(u64, u32)| {
+            (start / PAGE_BYTES * PAGE_BYTES..start.saturating_add(bytes.into()))
+                .step_by(PAGE_BYTES as usize)
+        };
+        self.watchpoints.iter().flat_map(pages).collect()
+    }
+}
+
+impl<'a> Replay<'a> {
+    /// It has no host until [`Self::restart`].
+    pub fn new(alone: &'a Alone<'a>, process: u32) -> Self {
+        let (solo, hasher, position, halt, planted, guarded, watched_bytes, changed) =
+            Default::default();
+        Self {
+            alone,
+            solo,
+            hasher,
+            process,
+            position,
+            halt,
+            planted,
+            guarded,
+            watched_bytes,
+            changed,
+        }
+    }
+
+    /// Starts the host again, and runs it at full speed until `at`.
+    pub fn restart(&mut self, at: Instant) -> Result<()> {
+        *self = Self::new(self.alone, self.process);
+        let inputs = Inputs::for_debugging(self.alone.original.source.clone());
+        self.solo = Some(self.alone.start(inputs.map_err(tidelock_runner::Error::from)?)?);
+        self.position.at = at;
+        self.run_until(at).map(drop)
+    }
+
+    pub fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<Option<T>> {
+        Ok(self.solo.as_mut().expect("it has been started").ask(request)?)
+    }
+
+    /// Whether the host has halted in the process that is being debugged.
+    pub fn own_halt(&self) -> Option<Halt> {
+        self.halt.filter(|halt| halt.process == self.process)
+    }
+
+    /// Goes on to the next halt, or to `horizon`. Returns the leg that it has gone, if it halts.
+    pub fn advance(
+        &mut self,
+        traps: &Traps,
+        goal: Goal,
+        horizon: Instant,
+    ) -> Result<(Rest, Option<Leg>)> {
+        let (mut breakpoints, mut pages) = (traps.breakpoints.clone(), traps.pages());
+        match goal.leg {
+            Some(Leg::Hit(address)) => drop(breakpoints.insert(address)),
+            Some(Leg::Store(page)) => drop(pages.insert(page)),
+            _ => {}
+        }
+        // A breakpoint under the halted thread is taken out while that steps off it.
+        let steps = self.halt.is_some_and(|halt| {
+            breakpoints.remove(&halt.address)
+                || goal.stepping == Some(halt.thread)
+                || goal.leg == Some(Leg::Step)
+        });
+        self.plant(&breakpoints)?;
+        self.guard(pages)?;
+        self.note_watched_bytes(traps, false)?;
+        // A call may map the code for a breakpoint, or change watched memory and lift its guard.
+        let watched = match (goal.stepping, goal.leg) {
+            _ if steps || self.planted != breakpoints || !self.guarded.is_empty() => {
+                Watched::Everyone
+            }
+            (None, None) => Watched::Nobody,
+            (Some(thread), None) => Watched::Thread(thread),
+            _ => Watched::Everyone,
+        };
+        self.ask::<()>(Request::Direct { watched, steps })?;
+        let (mut rest, mut stored) = (self.run_until(horizon)?, None);
+        if let Rest::Halted(Halt { cause: Cause::Store { page }, .. }) = rest {
+            self.ask::<()>(Request::Direct { watched, steps: true })?;
+            (rest, stored) = (self.run_until(horizon)?, Some(page));
+        }
+        let leg = self.record(rest, stored, horizon);
+        self.changed = None;
+        if self.own_halt().is_some() {
+            self.note_watched_bytes(traps, true)?;
+        }
+        Ok((rest, leg))
+    }
+
+    fn record(&mut self, rest: Rest, stored: Option<u64>, horizon: Instant) -> Option<Leg> {
+        let (at, halt) = match rest {
+            Rest::Halted(halt) => (halt.at, Some(halt)),
+            Rest::Paused { .. } => (horizon, None),
+            Rest::Stopped(at) => (at, None),
+        };
+        if at != self.position.at || halt.is_none() {
+            self.position = Position::paused_at(at);
+        }
+        self.halt = halt;
+        let leg = halt.map(|halt| match halt.cause {
+            Cause::Watched => Leg::Exit(halt.thread),
+            Cause::Breakpoint => Leg::Hit(halt.address),
+            Cause::Stepped | Cause::Store { .. } => stored.map_or(Leg::Step, Leg::Store),
+        })?;
+        self.position.push(leg);
+        Some(leg)
+    }
+
+    fn run_until(&mut self, horizon: Instant) -> Result<Rest> {
+        let solo = self.solo.as_mut().expect("it has been started");
+        Ok(solo.run_until(horizon, &mut |records| {
+            self.hasher.add(records);
+            Ok(())
+        })?)
+    }
+
+    /// False if there is no code of the process's own at `address`.
+    pub fn plant_one(&mut self, address: u64) -> Result<bool> {
+        if !self.planted.contains(&address) {
+            let planted = self.ask::<()>(Request::Plant { process: self.process, address })?;
+            self.planted.extend(planted.map(|()| address));
+        }
+        Ok(self.planted.contains(&address))
+    }
+
+    fn plant(&mut self, wanted: &BTreeSet<u64>) -> Result<()> {
+        for address in &self.planted - wanted {
+            self.planted.remove(&address);
+            self.ask::<()>(Request::Uproot { address })?;
+        }
+        wanted.iter().try_for_each(|&address| self.plant_one(address).map(drop))
+    }
+
+    /// The host lifts its guards whenever one is in the way, so they are set anew each time.
+    fn guard(&mut self, pages: BTreeSet<u64>) -> Result<()> {
+        let process = self.process;
+        if !self.guarded.is_subset(&pages) {
+            self.ask::<()>(Request::Unguard { process })?;
+        }
+        for &page in &pages {
+            self.ask::<()>(Request::Guard { process, page })?;
+        }
+        self.guarded = pages;
+        Ok(())
+    }
+
+    /// Reads the watchpoints that are new, and with `compares` all the others too.
+    fn note_watched_bytes(&mut self, traps: &Traps, compares: bool) -> Result<()> {
+        self.watched_bytes.retain(|watchpoint, _| traps.watchpoints.contains(watchpoint));
+        for &(address, bytes) in &traps.watchpoints {
+            if compares || !self.watched_bytes.contains_key(&(address, bytes)) {
+                let request = Request::Read { process: self.process, address, bytes };
+                let now: Vec<u8> = self.ask(request)?.unwrap_or_default();
+                let before = self.watched_bytes.insert((address, bytes), now.clone());
+                // To be mapped or unmapped is no change of value.
+                if before.is_some_and(|before| before.len() == now.len() && before != now) {
+                    self.changed = Some(address);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs what is left of the host, for its digest. The position stays as it is.
+    pub fn finish(&mut self) -> Result<Digest> {
+        self.plant(&BTreeSet::new())?;
+        self.guard(BTreeSet::new())?;
+        self.ask::<()>(Request::Direct { watched: Watched::Nobody, steps: false })?;
+        // A child that has inherited a guard halts once.
+        while let Rest::Halted(_) = self.run_until(self.alone.end())? {}
+        let solo = self.solo.as_mut().expect("it has been started");
+        solo.finish(self.alone.end(), &mut |records| {
+            self.hasher.add(records);
+            Ok(())
+        })?;
+        Ok(self.hasher.digest())
+    }
+}

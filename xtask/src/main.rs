@@ -1,6 +1,7 @@
 //! The project's chores. Each does all of its own set-up.
 
 mod bench;
+mod corpus;
 mod docs;
 mod fuzz;
 mod hunt;
@@ -23,6 +24,8 @@ enum Task {
     Docs,
     /// Measure the performance table of docs/performance.md
     Bench(bench::Bench),
+    /// Measure what it costs to find each bug of bench/corpus, and check their controls
+    Corpus(corpus::Corpus),
     /// Run the examples in pairs under different circumstances, and compare their digests
     Soak(soak::Soak),
     /// Give every parser, TCP and the syscalls a million new cases of bad input each
@@ -38,6 +41,7 @@ fn main() -> Result<()> {
         Task::Test => test::test(&shell),
         Task::Docs => docs::write(&shell),
         Task::Bench(bench) => bench.run(&shell),
+        Task::Corpus(corpus) => corpus.run(),
         Task::Soak(soak) => soak.run(),
         Task::Fuzz(fuzz) => fuzz.run(),
     }

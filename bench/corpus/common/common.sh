@@ -1,0 +1,23 @@
+# What every bug's setup.sh begins with. It runs in a copy of the bug's folder, with FIXED=1 for the control and FIXED=0 for the bug.
+set -eu
+
+# pick BUGGY FIXED
+pick() { if [ "$FIXED" = 1 ]; then echo "$2"; else echo "$1"; fi; }
+
+# Unpacks Debian packages into vendor/, and installs nothing.
+from_debian() {
+    apt-get download -qq "$@" 2>&1 | grep -v '^W:' >&2 || true
+    for package in *.deb; do dpkg -x "$package" vendor && rm "$package"; done
+}
+
+# Puts packages from PyPI in vendor/, compiled so that no run has to.
+from_pypi() {
+    python3 -m pip install -q --disable-pip-version-check --root-user-action ignore --no-deps --python-version 3.11 --target vendor "$@"
+    /usr/bin/python3 -m compileall -q -f --invalidation-mode unchecked-hash vendor
+}
+
+# compile PROGRAM [FLAGS]
+compile() {
+    program=$1 && shift
+    cc -std=gnu2x -g -O1 -Wall -DFIXED="$FIXED" -o "$program" "$program.c" "$@" -lm
+}

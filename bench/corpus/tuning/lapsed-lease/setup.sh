@@ -1,0 +1,2 @@
+. ./common.sh
+[ "$FIXED" = 0 ] || sed -i 's/args: /&--fixed /' scenario.yaml

@@ -1,0 +1,8 @@
+general: { stop_time: 70s, stop_at_first_failure: true }
+hosts:
+  node:
+    count: 5
+    ip_addr: 11.0.0.1
+    latency: 1ms..10ms
+    processes:
+      - { path: ./node, args: "{index} 5", restart: on_failure, expected_final_state: running }

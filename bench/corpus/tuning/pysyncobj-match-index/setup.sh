@@ -1,0 +1,2 @@
+. ./common.sh
+from_pypi "pysyncobj==$(pick 0.3.11 0.3.17)"

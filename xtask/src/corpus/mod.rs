@@ -1,0 +1,109 @@
+//! Measures what it costs to find each bug of bench/corpus, whose README has the results.
+
+mod bug;
+mod search;
+mod table;
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use tidelock_tests::cargo;
+
+use self::bug::{Bug, Variant};
+use self::search::{Method, Search, Trial};
+use self::table::Table;
+use crate::setup::run_cargo;
+
+#[derive(clap::Args)]
+pub struct Corpus {
+    /// Only these bugs, or the half `tuning` or `held-out`
+    names: Vec<String>,
+    #[arg(long, value_delimiter = ',', default_value = "plain,by-hand,chaos")]
+    methods: Vec<Method>,
+    /// For each bug and method. With 0, the bugs are only set up, in target/corpus
+    #[arg(long, default_value_t = 10)]
+    trials: u64,
+    /// Trial N runs the seeds after N million
+    #[arg(long, default_value_t = 0)]
+    first_trial: u64,
+    /// The core-seconds after which a trial gives up. A control gets a fifth of that in each trial
+    #[arg(long, default_value_t = 30.0)]
+    cap: f64,
+    /// How many trials run at once [default: one for each processor]
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Add the trials to those in this file, a line of JSON each, and report on all of them
+    #[arg(long)]
+    log: Option<PathBuf>,
+}
+
+impl Corpus {
+    pub fn run(&self) -> Result<()> {
+        let bugs = self.chosen_bugs()?;
+        run_cargo(cargo("build --release"))?;
+        rayon::ThreadPoolBuilder::new().num_threads(self.jobs.unwrap_or(0)).build_global()?;
+        let variants = bugs.iter().flat_map(|bug| [(bug, Variant::Buggy), (bug, Variant::Control)]);
+        variants.clone().par_bridge().try_for_each(|(bug, variant)| bug.set_up(variant))?;
+
+        let searches = variants.flat_map(|(bug, variant)| self.searches(bug, variant));
+        let trials = searches.par_bridge().map(|search| search.run()).collect::<Result<_>>()?;
+        let trials = self.with_logged(trials)?;
+        print!("{}", Table { bugs: &bugs, methods: &self.methods, trials: &trials });
+        let is_blamed = |trial: &Trial| trial.is_control && !trial.others.is_empty();
+        ensure!(!trials.iter().any(is_blamed), "a control has failed");
+        Ok(())
+    }
+
+    fn chosen_bugs(&self) -> Result<Vec<Bug>> {
+        let is_called = |bug: &Bug, name: &String| bug.name == *name || bug.half == name;
+        let mut bugs = Bug::all()?;
+        for name in &self.names {
+            ensure!(bugs.iter().any(|bug| is_called(bug, name)), "bench/corpus has no {name}");
+        }
+        bugs.retain(|bug| {
+            self.names.is_empty() || self.names.iter().any(|name| is_called(bug, name))
+        });
+        Ok(bugs)
+    }
+
+    fn searches<'a>(&self, bug: &'a Bug, variant: Variant) -> Vec<Search<'a>> {
+        let cap_s = if variant == Variant::Control { self.cap / 5.0 } else { self.cap };
+        let is_wanted = |method: &&Method| variant == Variant::Buggy || **method != Method::Plain;
+        let trials = self.first_trial..self.first_trial + self.trials;
+        let search = |&method| {
+            trials.clone().map(move |trial| Search { bug, variant, method, trial, cap_s })
+        };
+        self.methods.iter().filter(is_wanted).flat_map(search).collect()
+    }
+
+    fn with_logged(&self, new: Vec<Trial>) -> Result<Vec<Trial>> {
+        let Some(path) = &self.log else { return Ok(new) };
+        let mut log = if path.exists() { fs::read_to_string(path)? } else { String::new() };
+        for trial in new {
+            log += &(serde_json::to_string(&trial)? + "\n");
+        }
+        fs::write(path, &log)?;
+        Ok(log.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_planted_bug_is_found_and_its_control_passes() -> Result<()> {
+        tidelock_tests::binary("tidelock");
+        let bugs = Bug::all()?;
+        let bug = bugs.iter().find(|bug| bug.name == "reused-ids").expect("it is in the corpus");
+        let search = |variant, cap_s| {
+            bug.set_up(variant)?;
+            Search { bug, variant, method: Method::ByHand, trial: 0, cap_s }.run()
+        };
+        assert!(search(Variant::Buggy, 60.0)?.found.is_some());
+        assert!(search(Variant::Control, 0.5)?.others.is_empty());
+        Ok(())
+    }
+}

@@ -6,7 +6,8 @@ use tidelock_inputs::Listing;
 use crate::error::cannot;
 use crate::layers::Layers;
 use crate::note::{Part, RunCopy};
-use crate::{History, Result, Scrutiny, State, Sweep, blocking, contents, traces};
+use crate::remote_audit::{Vouchers, ask_workers};
+use crate::{History, Queue, Result, Scrutiny, State, Sweep, blocking, contents, traces};
 
 /// Each takes as much temporary space as the run has.
 const PARALLEL_RUNS: usize = 4;
@@ -16,35 +17,45 @@ pub struct Audit {
     pub inputs: usize,
     pub runs: usize,
     pub packets: u64,
+    /// How many of the runs workers have checked.
+    pub runs_by_workers: usize,
     /// Empty if all is well.
     pub problems: Vec<String>,
     /// What the guests of the runs saw, for one seed.
-    seen: Vec<Listing>,
+    pub(crate) seen: Vec<Listing>,
 }
 
 impl Sweep {
-    /// `progress` is told how many seeds have been checked, and of how many.
-    pub async fn audit(&self, progress: &dyn Fn(usize, usize)) -> Result<Audit> {
+    /// `progress` is told how much has been checked, and of how much. With a `queue`, its workers
+    /// check the runs.
+    pub async fn audit(
+        &self,
+        queue: Option<&dyn Queue>,
+        progress: &dyn Fn(usize, usize),
+    ) -> Result<Audit> {
         let mut audit = Audit::default();
         let mut layers = audit.unless_damaged(Layers::read(self, None).await)?;
         for hash in layers.iter().flat_map(Layers::contents) {
             let checked = contents::check(&self.store, hash).await;
             audit.inputs += audit.unless_damaged(checked)?.iter().count();
         }
-        let survey = self.survey(None, Scrutiny::Quick).await?;
+        let mut survey = self.survey(None, Scrutiny::Quick).await?;
+        if let Some(queue) = queue {
+            let vouchers = ask_workers(queue, &survey, progress).await;
+            survey.retain(|_, history| !audit.accept(history, &vouchers));
+        }
         let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
-        let mut order = survey.keys();
-        let (mut seeds, mut done) = (seeds.buffered(PARALLEL_RUNS), 0);
-        while let Some(Audit { runs, packets, problems, seen, .. }) = seeds.try_next().await? {
+        let mut seeds = seeds.buffered(PARALLEL_RUNS);
+        for (done, seed) in (1..).zip(survey.keys()) {
+            let Audit { runs, packets, problems, seen, .. } =
+                seeds.try_next().await?.unwrap_or_default();
             if let Some(layers) = &mut layers {
-                let seed = order.next().unwrap_or(&0);
-                let problem = audit.unless_damaged(disagreement(layers, &seen).await)?.flatten();
+                let problem = audit.unless_damaged(layers.disagreement(&seen).await)?.flatten();
                 audit.problems.extend(problem.map(|problem| format!("seed {seed}: {problem}")));
             }
             audit.runs += runs;
             audit.packets += packets;
             audit.problems.extend(problems);
-            done += 1;
             progress(done, survey.len());
         }
         Ok(audit)
@@ -56,10 +67,10 @@ impl Sweep {
         if audit.problems.is_empty() {
             return Ok(audit);
         }
-        self.audit_listed(&self.history(history.seed).await?).await
+        self.audit_listed(&self.history(&history.name).await?).await
     }
 
-    async fn audit_listed(&self, history: &History) -> Result<Audit> {
+    pub(crate) async fn audit_listed(&self, history: &History) -> Result<Audit> {
         let mut audit = Audit::default();
         // A worker that commits after its parts were collected leaves a note that is of no use.
         let is_late = |copy| history.supersedes(copy);
@@ -78,7 +89,7 @@ impl Sweep {
                 audit.problems.extend(found.problems.iter().map(ToString::to_string));
             }
         }
-        audit.problems.iter_mut().for_each(|it| *it = format!("seed {}: {it}", history.seed));
+        audit.problems.iter_mut().for_each(|it| *it = format!("seed {}: {it}", history.name));
         Ok(audit)
     }
 
@@ -95,25 +106,21 @@ impl Sweep {
     }
 }
 
-/// How the bundle differs from what the runs of one seed saw.
-async fn disagreement(layers: &mut Layers, seen: &[Listing]) -> Result<Option<String>> {
-    let find = |layers: &Layers| {
-        seen.iter().flat_map(Listing::iter).find_map(|(question, path, fact)| {
-            match layers.listing.get(question, path) {
-                None => Some(format!("it read {path}, which the sweep's inputs lack")),
-                Some(other) if other == fact => None,
-                Some(other) => Some(format!("it saw {path} as {fact}, and the sweep has {other}")),
-            }
-        })
-    };
-    if find(layers).is_some() {
-        // The sweep may be going on.
-        layers.refresh().await?;
-    }
-    Ok(find(layers))
-}
-
 impl Audit {
+    /// Counts the run's copies if workers have vouched for all, and nothing else is wrong with it.
+    fn accept(&mut self, history: &History, vouchers: &Vouchers) -> bool {
+        let copies = history.entries.iter().filter(|entry| entry.has_trace);
+        let packets = copies.map(|entry| vouchers.get(&entry.object.key)?.get(&history.name));
+        let is_sound = history.damage.is_empty() && !matches!(history.state(), State::Diverged(_));
+        let Some(packets) = packets.collect::<Option<Vec<_>>>().filter(|_| is_sound) else {
+            return false;
+        };
+        self.runs += packets.len();
+        self.runs_by_workers += packets.len();
+        self.packets = packets.into_iter().fold(self.packets, |sum, &it| sum.saturating_add(it));
+        true
+    }
+
     /// Damage is a finding. Any other error means that the check couldn't be made.
     fn unless_damaged<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
         match result {

@@ -73,6 +73,10 @@ impl Bundle {
         Ok(layers.listing.get(look.question, &look.path).is_some())
     }
 
+    pub async fn disagreement(&self, seen: &[Listing]) -> Result<Option<String>> {
+        self.state.lock().await.layers.disagreement(seen).await
+    }
+
     /// Adds what a run of `seed` on this machine has seen of `source`. That is the only way by
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
     pub async fn add(&self, seed: u64, seen: &Listing, source: &Source) -> Result<()> {

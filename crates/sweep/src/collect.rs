@@ -1,18 +1,21 @@
 //! Frees what dead, late and duplicate attempts have left.
 //!
-//! A copy of a run is deleted only on seeing a *later* copy with the same digest, and reading all
-//! of that. Nothing is concluded from what is absent, or from age. So the latest whole copy is never
-//! deleted, whatever a stale store node hides, a late worker commits, or another collector does.
+//! A copy of a run is deleted only on seeing a *later* copy with the same result, and reading all of
+//! that. Nothing is concluded from what is absent, or from age. So the latest whole copy is never
+//! deleted, whatever a listing misses, a late worker commits, or another collector does.
 //!
-//! An attempt that died after another had finished has no later copy to give way to, and can't be
-//! told from one that is about to commit. So it is given one: the finished run is stored once more.
+//! Two kinds of leftover have no later copy to give way to, and are first given one. An attempt that
+//! died after another had finished can't be told from one that is about to commit, so the finished
+//! run is stored once more. And of a batch that is partly outranked, the rest is stored once more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::history::{History, Scrutiny};
-use crate::note::{AttemptId, Event, RunCopy};
+use crate::batch;
+use crate::history::{Entry, History, Scrutiny};
+use crate::note::{AttemptId, Event, Note, RunCopy};
+use crate::records::Reading;
 use crate::store::Object;
-use crate::{Answer, Result, State, Sweep, traces};
+use crate::{Answer, Result, State, Survey, Sweep, traces};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Collected {
@@ -20,73 +23,129 @@ pub struct Collected {
     pub bytes: u64,
 }
 
+/// Each record's entries, with their histories.
+type ByRecord<'a> = BTreeMap<&'a str, Vec<(&'a Entry, &'a History)>>;
+/// The parts of each seed.
+type Parts<'a> = BTreeMap<u64, Vec<(RunCopy, &'a Object)>>;
+
 impl Sweep {
-    /// Copies each whole run that has a later attempt's parts beside it, so that those can go.
+    /// Stores later copies, so that [`collect`](Self::collect) can delete what they outrank.
     pub async fn outrank_leftovers(&self) -> Result<()> {
-        for (seed, objects) in self.seeds_with_leftovers().await? {
-            let copies = copies_among(seed, &objects);
-            let history = History::read(self, seed, objects, Scrutiny::Quick).await?;
+        let reading = self.read_leftovers().await?;
+        let parts = parts_in(&reading);
+        for history in reading.survey.values() {
             let Some((whole, answer)) = history.copies().last() else { continue };
-            let rivals = copies.iter().filter(|copy| copy.digest == whole.digest);
-            let last = rivals.map(|copy| copy.attempt).max();
+            let parts = parts.get(&whole.seed).into_iter().flatten();
+            let last = parts.filter(|(copy, _)| copy.is_like(whole)).map(|it| it.0.attempt).max();
             if let Some(last) = last.filter(|&last| last > whole.attempt) {
-                match self.store_again(whole, answer, AttemptId::after(last)).await {
-                    // Another collector has been quicker, or there is nothing sound to copy.
-                    Err(error) if error.is_damage() => {}
-                    stored => stored?,
-                }
+                bear_damage(
+                    self.store_again(history, whole, answer, AttemptId::after(last)).await,
+                )?;
+            }
+        }
+        for entries in by_record(&reading.survey).into_values() {
+            let rest = entries.iter().filter(|(entry, history)| !history.outranks(entry));
+            let rest: Vec<&Entry> = rest.map(|(entry, _)| *entry).collect();
+            if rest.len() < entries.len() {
+                bear_damage(self.store_batch_again(&rest).await)?;
             }
         }
         Ok(())
     }
 
-    async fn store_again(&self, whole: RunCopy, answer: &Answer, attempt: AttemptId) -> Result<()> {
+    async fn store_again(
+        &self,
+        history: &History,
+        whole: RunCopy,
+        answer: &Answer,
+        attempt: AttemptId,
+    ) -> Result<()> {
         for &part in &answer.parts {
             let bytes = traces::get_part(&self.store, whole, part).await?;
             self.store.put(&RunCopy { attempt, ..whole }.key(part.hash), bytes.into()).await?;
         }
-        self.add_note(whole.seed, attempt, Event::Ran(answer.clone())).await
+        self.add_note(&history.name, attempt, Event::Ran(answer.clone())).await.map(drop)
+    }
+
+    /// Stores these entries of one batch as a new and later one.
+    async fn store_batch_again(&self, entries: &[&Entry]) -> Result<()> {
+        let Some(last) = entries.iter().map(|it| it.note.attempt).max() else { return Ok(()) };
+        let (attempt, mut runs) = (AttemptId::after(last), Vec::new());
+        for entry in entries {
+            let packed = match entry.answer().map(|(copy, it)| (copy, it.parts.first())) {
+                Some((copy, Some(&part))) => traces::get_part(&self.store, copy, part).await?,
+                _ => Vec::new(),
+            };
+            runs.push((Note { attempt, ..entry.note.clone() }, packed));
+        }
+        batch::put(&self.store, &runs).await.map(drop)
     }
 
     pub async fn collect(&self) -> Result<Collected> {
         self.store.remove_abandoned_probes().await?;
-        let mut collected = Collected { objects: 0, bytes: self.store.remove_unfinished_writes() };
-        for (seed, objects) in self.seeds_with_leftovers().await? {
-            let copy_of = |key| RunCopy::of_key(seed, key);
-            let history = History::read(self, seed, objects.clone(), Scrutiny::Thorough).await?;
-            let is_superseded = |copy| history.supersedes(copy);
-            // Notes go first, so that none is left naming a part that is gone.
-            let notes = history.entries.iter().filter(|entry| {
-                let answer = entry.note.answer();
-                answer.is_some_and(|(copy, it)| !it.parts.is_empty() && is_superseded(copy))
-            });
-            let parts = objects.iter().filter(|it| copy_of(&it.key).is_some_and(is_superseded));
-            // A damaged note says nothing. It only shows, until there is a result, that one was lost.
-            let has_result = matches!(history.state(), State::Finished(_) | State::Screened(_));
-            let damaged = history.damaged_notes.iter().filter(|_| has_result);
-            for object in notes.map(|entry| &entry.object).chain(damaged).chain(parts) {
-                self.store.delete(&object.key).await?;
-                collected.objects += 1;
-                collected.bytes += object.bytes;
+        let (drafts, reading) =
+            (self.store.remove_unfinished_writes(), self.read_leftovers().await?);
+        let mut doomed: Vec<&Object> = Vec::new();
+        for (key, entries) in by_record(&reading.survey) {
+            let is_outranked = entries.iter().all(|(entry, history)| history.outranks(entry));
+            doomed.extend(is_outranked.then(|| &reading.objects[key]));
+        }
+        let parts = parts_in(&reading);
+        for history in reading.survey.values() {
+            let parts = parts.get(&history.name.seed).into_iter().flatten();
+            doomed.extend(parts.filter(|(copy, _)| history.can_spare(*copy)).map(|it| it.1));
+            // A damaged record says nothing. It only shows, until there is a result, that one was lost.
+            if matches!(history.state(), State::Finished(_) | State::Screened(_)) {
+                doomed.extend(history.damaged_records.iter().map(|object| &**object));
             }
         }
-        Ok(collected)
+        self.delete_all(&doomed).await?;
+        let bytes = drafts + doomed.iter().map(|object| object.bytes).sum::<u64>();
+        Ok(Collected { objects: doomed.len() as u64, bytes })
     }
 
-    /// Those that have more than one note, or more than one copy.
-    async fn seeds_with_leftovers(&self) -> Result<BTreeMap<u64, Vec<Object>>> {
-        let mut by_seed = self.objects_by_seed().await?;
-        by_seed.retain(|&seed, objects| {
-            let copies = copies_among(seed, objects);
-            objects.len() - copies.len() > 1 || copies.iter().any(|copy| *copy != copies[0])
-        });
-        Ok(by_seed)
+    /// Reads every byte of each record that has a run with a leftover, and ignores all others.
+    async fn read_leftovers(&self) -> Result<Reading> {
+        let reading = self.read_everything().await?;
+        let (parts, mut keys) = (parts_in(&reading), BTreeSet::new());
+        for history in reading.survey.values() {
+            let is_stray = |copy: RunCopy| {
+                history.copies().any(|(it, _)| it.is_like(copy) && it.attempt != copy.attempt)
+            };
+            if history.entries.iter().any(|entry| history.outranks(entry))
+                || !history.damaged_records.is_empty()
+                || parts.get(&history.name.seed).into_iter().flatten().any(|it| is_stray(it.0))
+            {
+                let records = history.entries.iter().map(|entry| &entry.object);
+                keys.extend(records.chain(&history.damaged_records).map(|it| it.key.clone()));
+            }
+        }
+        let survey = self.read_records(keys, &reading.objects, Scrutiny::Thorough).await?;
+        Ok(Reading { survey, objects: reading.objects })
     }
 
-    /// Forgets a seed's setbacks, so that it is tried afresh.
+    /// Deletes the entries that `is_void`, and keeps those that share a batch with them.
+    pub(crate) async fn forget(
+        &self,
+        survey: &Survey,
+        is_void: impl Fn(&Entry, &History) -> bool,
+    ) -> Result<()> {
+        let mut doomed = Vec::new();
+        for entries in by_record(survey).into_values() {
+            let rest = entries.iter().filter(|(entry, history)| !is_void(entry, history));
+            let rest: Vec<&Entry> = rest.map(|(entry, _)| *entry).collect();
+            if rest.len() < entries.len() {
+                self.store_batch_again(&rest).await?;
+                doomed.push(&*entries[0].0.object);
+            }
+        }
+        self.delete_all(&doomed).await
+    }
+
+    /// Forgets a run's setbacks, so that it is tried afresh. No batch holds one.
     pub(crate) async fn forgive(&self, history: &mut History) -> Result<()> {
         let is_setback = |event: &Event| {
-            matches!(event, Event::Failed(_) | Event::TookOver | Event::SetAside(_))
+            matches!(event, Event::Failed(_) | Event::TookOver { .. } | Event::SetAside(_))
         };
         let setbacks: Vec<_> =
             history.entries.extract_if(.., |it| is_setback(&it.note.event)).collect();
@@ -97,7 +156,27 @@ impl Sweep {
     }
 }
 
-/// For each object that is a part, its copy.
-fn copies_among(seed: u64, objects: &[Object]) -> Vec<RunCopy> {
-    objects.iter().filter_map(|object| RunCopy::of_key(seed, &object.key)).collect()
+/// Another collector has been quicker, or there is nothing sound to copy.
+fn bear_damage(stored: Result<()>) -> Result<()> {
+    stored.or_else(|error| if error.is_damage() { Ok(()) } else { Err(error) })
+}
+
+fn by_record(survey: &Survey) -> ByRecord<'_> {
+    let mut records = ByRecord::new();
+    for history in survey.values() {
+        for entry in &history.entries {
+            records.entry(&entry.object.key).or_default().push((entry, history));
+        }
+    }
+    records
+}
+
+fn parts_in(reading: &Reading) -> Parts<'_> {
+    let mut parts = Parts::new();
+    for object in reading.objects.values() {
+        if let Some(copy) = RunCopy::of_key(&object.key) {
+            parts.entry(copy.seed).or_default().push((copy, object));
+        }
+    }
+    parts
 }

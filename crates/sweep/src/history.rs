@@ -1,16 +1,18 @@
-//! One seed's notes, and the one state that follows from them.
+//! One run's notes, and the one state that follows from them.
 //!
 //! Exactly-once is decided here, by readers, and not by writers racing for a name. A seed may be
 //! run any number of times; equal digests are one result, and unequal ones are none.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidelock_trace::Outcome;
 
-use crate::note::{Event, Note, Part, RunCopy};
-use crate::queue::Policy;
+use crate::batch::Slot;
+use crate::note::{Event, Note, RunCopy, calendar_ms};
+use crate::queue::{Job, Policy, Purpose, Task};
 use crate::store::Object;
-use crate::{Answer, Error, Look, Result, Sweep, traces};
+use crate::{Answer, Error, Look, Result, RunName};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scrutiny {
@@ -22,11 +24,11 @@ pub enum Scrutiny {
 
 #[derive(Clone, Debug, Default)]
 pub struct History {
-    pub seed: u64,
+    pub name: RunName,
     /// In the order of their attempts.
     pub(crate) entries: Vec<Entry>,
     pub(crate) damage: Vec<Damage>,
-    pub(crate) damaged_notes: Vec<Object>,
+    pub(crate) damaged_records: Vec<Arc<Object>>,
 }
 
 /// Why a note, or the trace that it names, doesn't count.
@@ -39,8 +41,10 @@ pub(crate) struct Damage {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {
-    pub object: Object,
+    /// The record that holds it.
+    pub object: Arc<Object>,
     pub note: Note,
+    pub slot: Option<Slot>,
     /// Whether it names a trace, and all of that is there.
     pub has_trace: bool,
 }
@@ -63,45 +67,39 @@ pub(crate) enum Need {
     Rerun,
 }
 
+impl Entry {
+    pub fn answer(&self) -> Option<(RunCopy, &Answer)> {
+        Some((RunCopy { slot: self.slot, ..self.note.copy()? }, self.note.answer()?))
+    }
+}
+
 impl History {
-    pub(crate) async fn read(
-        sweep: &Sweep,
-        seed: u64,
-        objects: Vec<Object>,
-        scrutiny: Scrutiny,
-    ) -> Result<Self> {
-        let mut history = Self { seed, ..Self::default() };
-        let by_key = objects.iter().map(|object| (&*object.key, object)).collect();
-        for object in objects.iter().filter(|object| Note::is_key(&object.key)) {
-            let read = sweep.store.get_json::<Note>(&object.key).await;
-            history
-                .damaged_notes
-                .extend(matches!(read, Err(Error::Damaged(_))).then(|| object.clone()));
-            let Some((_, note)) = history.unless_damaged(read, None)? else { continue };
-            if (note.sweep, note.seed) != (sweep.id, seed) {
-                continue;
-            }
-            let mut has_trace = false;
-            if let Some((copy, answer)) = note.answer().filter(|(_, it)| !it.parts.is_empty()) {
-                let trusted_ms = (scrutiny == Scrutiny::Quick).then_some(object.modified_ms);
-                let checked = check(sweep, copy, &answer.parts, &by_key, trusted_ms).await;
-                has_trace = history.unless_damaged(checked, Some(copy))?.is_some();
-            }
-            history.entries.push(Entry { object: object.clone(), note, has_trace });
-        }
-        history.entries.sort_by_key(|entry| entry.note.attempt);
-        Ok(history)
+    pub(crate) fn of(name: RunName) -> Self {
+        Self { name, ..Self::default() }
     }
 
-    fn unless_damaged<T>(&mut self, result: Result<T>, copy: Option<RunCopy>) -> Result<Option<T>> {
-        match result {
-            Err(error) if error.is_damage() => {
-                let incomplete = copy.filter(|_| matches!(error, Error::Missing(_)));
-                self.damage.push(Damage { problem: error.to_string(), incomplete });
-            }
-            result => return result.map(Some),
+    /// `checked` is what came of looking at the trace that the entry names.
+    pub(crate) fn of_entry(mut entry: Entry, checked: Result<()>) -> Self {
+        let names_a_trace = entry.note.answer().is_some_and(|answer| !answer.parts.is_empty());
+        entry.has_trace = names_a_trace && checked.is_ok();
+        let damage = checked.err().map(|error| {
+            let incomplete = entry.note.copy().filter(|_| matches!(error, Error::Missing(_)));
+            Damage { problem: error.to_string(), incomplete }
+        });
+        let name = entry.note.run.clone();
+        Self { entries: vec![entry], damage: Vec::from_iter(damage), ..Self::of(name) }
+    }
+
+    /// Adds what other records say, or the same records when they were read again.
+    pub(crate) fn merge(&mut self, other: Self) {
+        for entry in other.entries {
+            self.entries.retain(|known| known.object.key != entry.object.key);
+            let place = self.entries.partition_point(|it| it.note.attempt <= entry.note.attempt);
+            self.entries.insert(place, entry);
         }
-        Ok(None)
+        self.entries.shrink_to_fit();
+        self.damage.extend(other.damage);
+        self.damaged_records.extend(other.damaged_records);
     }
 
     pub fn state(&self) -> State<'_> {
@@ -139,9 +137,28 @@ impl History {
             State::Pending | State::Waiting(_) => Some(Need::Result),
             State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
             State::Finished(_) => {
-                (policy.samples(self.seed) && !self.was_rerun()).then_some(Need::Rerun)
+                (policy.samples(&self.name) && !self.was_rerun()).then_some(Need::Rerun)
             }
         }
+    }
+
+    pub(crate) fn task(&self) -> Task {
+        Task { run: self.name.clone(), digest: self.answers().next().map(|it| it.digest) }
+    }
+
+    /// The job that would give it what it needs.
+    pub(crate) fn job(&self, policy: Policy) -> Option<Job> {
+        let purpose = match (self.need(&policy)?, self.state()) {
+            (Need::Rerun, State::Finished(first)) => {
+                Purpose::Rerun { first_worker: first.worker.clone(), since_ms: calendar_ms() }
+            }
+            _ => Purpose::Run,
+        };
+        Some(Job::new(vec![self.task()], purpose, policy))
+    }
+
+    pub(crate) fn has_setbacks(&self) -> bool {
+        self.entries.iter().any(|entry| entry.note.answer().is_none())
     }
 
     pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
@@ -149,17 +166,37 @@ impl History {
     }
 
     pub(crate) fn answers(&self) -> impl Iterator<Item = &Answer> {
-        self.entries.iter().filter_map(|entry| Some(entry.note.answer()?.1))
+        self.entries.iter().filter_map(|entry| entry.note.answer())
     }
 
     /// The traces that are whole.
     pub(crate) fn copies(&self) -> impl Iterator<Item = (RunCopy, &Answer)> {
-        self.entries.iter().filter(|it| it.has_trace).filter_map(|entry| entry.note.answer())
+        self.entries.iter().filter(|it| it.has_trace).filter_map(Entry::answer)
     }
 
     /// Whether a later copy of the same run is whole.
     pub(crate) fn supersedes(&self, copy: RunCopy) -> bool {
-        self.copies().any(|(it, _)| it.digest == copy.digest && it.attempt > copy.attempt)
+        self.copies().any(|(it, _)| it.is_like(copy) && it.attempt > copy.attempt)
+    }
+
+    /// Whether a later entry says all that `entry` does. A note by itself that names no trace is too
+    /// small to be worth deleting.
+    pub(crate) fn outranks(&self, entry: &Entry) -> bool {
+        let Some(answer) = entry.note.answer() else { return false };
+        let later = self.entries.iter().filter(|it| it.note.attempt > entry.note.attempt);
+        later.filter_map(|it| Some((it.has_trace, it.note.answer()?))).any(|(has_trace, it)| {
+            let is_as_good = match (&answer.parts[..], &it.parts[..]) {
+                ([], []) => entry.slot.is_some() && it.is_rerun == answer.is_rerun,
+                (parts, _) => has_trace && !parts.is_empty(),
+            };
+            is_as_good && (it.digest, &it.failures) == (answer.digest, &answer.failures)
+        })
+    }
+
+    /// Whether the parts of `copy` may be deleted, whether or not it has a note.
+    pub(crate) fn can_spare(&self, copy: RunCopy) -> bool {
+        let mut notes = self.entries.iter().filter(|entry| entry.note.copy() == Some(copy));
+        self.supersedes(copy) && notes.all(|entry| self.outranks(entry))
     }
 
     pub(crate) fn waits(&self) -> impl Iterator<Item = &Look> {
@@ -175,25 +212,4 @@ impl History {
             _ => None,
         })
     }
-}
-
-/// A part that is listed with its size, and not modified after `trusted_ms`, is taken on trust.
-async fn check(
-    sweep: &Sweep,
-    copy: RunCopy,
-    parts: &[Part],
-    listed: &BTreeMap<&str, &Object>,
-    trusted_ms: Option<i64>,
-) -> Result<()> {
-    for &part in parts {
-        match listed.get(&*copy.key(part.hash)) {
-            Some(object) if object.bytes != part.bytes => {
-                return Err(Error::Damaged(object.key.clone()));
-            }
-            Some(object) if Some(object.modified_ms) <= trusted_ms => {}
-            // A listing that began before the part was written may lack it, yet have its note.
-            _ => drop(traces::get_part(&sweep.store, copy, part).await?),
-        }
-    }
-    Ok(())
 }

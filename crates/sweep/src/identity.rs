@@ -54,6 +54,11 @@ impl Sweep {
         }
     }
 
+    /// For those who wait for a sweep. It lists nothing, and so takes a lost head for none.
+    pub async fn find_cheaply(store: &Store) -> Result<Option<Self>> {
+        if store.head(HEAD).await?.is_some() { Self::find(store).await } else { Ok(None) }
+    }
+
     pub async fn open(store: &Store) -> Result<Self> {
         let help = "start one with `tidelock sweep SCENARIO --seeds FIRST..LAST`";
         let none = || Error::refused(format!("{store} holds no sweep"), help);

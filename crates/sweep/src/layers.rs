@@ -111,6 +111,26 @@ impl Layers {
         merged.map_err(|_| Error::Damaged(self.next_key()))
     }
 
+    /// How the bundle differs from what the runs of one seed saw.
+    pub async fn disagreement(&mut self, seen: &[Listing]) -> Result<Option<String>> {
+        let find = |layers: &Self| {
+            seen.iter().flat_map(Listing::iter).find_map(|(question, path, fact)| {
+                match layers.listing.get(question, path) {
+                    None => Some(format!("it read {path}, which the sweep's inputs lack")),
+                    Some(other) if other == fact => None,
+                    Some(other) => {
+                        Some(format!("it saw {path} as {fact}, and the sweep has {other}"))
+                    }
+                }
+            })
+        };
+        if find(self).is_some() {
+            // The sweep may be going on.
+            self.refresh().await?;
+        }
+        Ok(find(self))
+    }
+
     /// The files that workers need.
     pub fn contents(&self) -> BTreeSet<Hash> {
         self.listing.contents().into_keys().chain(self.sweep.definition.files()).collect()

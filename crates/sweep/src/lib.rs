@@ -2,22 +2,29 @@
 //!
 //! Runs are deterministic, so the [`Store`] is the only truth and the [`Queue`] only a hint. A
 //! [`Submitter`] queues what the store lacks, a [`Worker`] has its [`Runner`] add notes to the store,
-//! and a seed's [`History`] of notes gives its one [`State`]. On one machine all of these are in one
+//! and a run's [`History`] of notes gives its one [`State`]. On one machine all of these are in one
 //! process. `docs/sweeps.md` has the rest.
 
 mod audit;
+mod batch;
 mod bundle;
 mod collect;
+mod commit;
 mod contents;
 mod definition;
+mod dispatch;
 mod error;
 mod history;
 mod identity;
 mod layers;
 mod mend;
+mod name;
 mod note;
+mod pace;
 mod pack;
 mod queue;
+mod records;
+mod remote_audit;
 mod room;
 mod runner;
 mod scratch;
@@ -29,6 +36,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod traces;
+mod triage;
 mod worker;
 
 pub use audit::Audit;
@@ -37,14 +45,17 @@ pub use collect::Collected;
 pub use definition::{Definition, Proposal};
 pub use error::{Error, Result};
 pub use history::{History, Scrutiny, State};
+pub use name::{Branch, RunName};
 pub use note::Answer;
+pub use pace::{Activity, Bottleneck};
 pub use queue::{MemoryQueue, NatsQueue, Policy, Queue, QueueAddress};
+pub use records::Survey;
 pub use runner::{Runner, Setup};
 pub use seeds::Seeds;
 pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
 pub use store::Store;
 pub use submitter::Submitter;
-pub use sweep::{Survey, Sweep};
+pub use sweep::Sweep;
 pub use worker::Worker;
 
 /// Gives a worker's metrics their help, and shows those that are still zero.
@@ -60,10 +71,10 @@ pub fn describe_metrics() {
         metrics::counter!(name).increment(0);
     }
     metrics::describe_counter!("tidelock_seeds_total", "Attempts at seeds, by what came of them");
-    metrics::describe_gauge!("tidelock_jobs", "Seeds that this worker has taken");
+    metrics::describe_gauge!("tidelock_jobs", "Jobs that this worker has taken");
     metrics::gauge!("tidelock_jobs").set(0);
     metrics::describe_histogram!("tidelock_run_seconds", "Time in the simulator, for each seed");
-    metrics::describe_histogram!("tidelock_coordination_seconds", "All other time, for each seed");
+    metrics::describe_histogram!("tidelock_coordination_seconds", "All other time, for each job");
 }
 
 /// Does slow work on a thread of its own, so that leases are still renewed meanwhile.

@@ -11,6 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tracing::warn;
 
+use crate::history::Entry;
 use crate::layers::{Layer, Layers};
 use crate::sweep::PARALLEL_READS;
 use crate::{Error, History, Proposal, Result, Runner, Scrutiny, Setup, Survey, Sweep};
@@ -98,14 +99,11 @@ impl Sweep {
 
     /// A seed that was screened has no manifest, so nothing says any more which files it passed with.
     async fn forget_screened(&self, survey: &Survey) -> Result<()> {
-        for history in survey.values().filter(|history| history.copies().next().is_none()) {
-            for entry in &history.entries {
-                if entry.note.answer().is_some_and(|(_, answer)| answer.parts.is_empty()) {
-                    self.store.delete(&entry.object.key).await?;
-                }
-            }
-        }
-        Ok(())
+        let is_screened = |entry: &Entry, history: &History| {
+            let has_no_trace = entry.note.answer().is_some_and(|answer| answer.parts.is_empty());
+            has_no_trace && history.copies().next().is_none()
+        };
+        self.forget(survey, is_screened).await
     }
 
     async fn mend_from_cache(&self, lost: &mut BTreeSet<Hash>, cache: &Path) -> Result<()> {

@@ -1,4 +1,4 @@
-//! What an attempt at a seed leaves in the store. Notes are only ever added.
+//! What an attempt at a run leaves in the store. Notes are only ever added.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,12 +10,31 @@ use tidelock_inputs::Hash;
 use tidelock_trace::{Digest, Outcome};
 use tracing::info;
 
-use crate::{Look, Sweep};
+use crate::batch::Slot;
+use crate::queue::WorkerId;
+use crate::{Look, RunName};
+
+pub(crate) const SEEDS: &str = "seeds";
+
+/// Where the notes and parts of a run lie, unless it is in a batch.
+pub(crate) fn folder_of(seed: u64, branch: Option<Hash>) -> String {
+    branch.map_or(format!("{SEEDS}/{seed}"), |branch| format!("{SEEDS}/{seed}/{branch}"))
+}
+
+/// The reverse of [`folder_of`], with the name within that folder.
+fn split_key(key: &str) -> Option<(u64, Option<Hash>, &str)> {
+    let (folder, name) = key.rsplit_once('/')?;
+    let mut fields = folder.split('/').skip(1);
+    let (seed, branch) =
+        (fields.next()?.parse().ok()?, fields.next().and_then(|it| it.parse().ok()));
+    (folder_of(seed, branch) == folder).then_some((seed, branch, name))
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Note {
     pub sweep: Hash,
-    pub seed: u64,
+    #[serde(flatten)]
+    pub run: RunName,
     pub attempt: AttemptId,
     pub event: Event,
 }
@@ -29,8 +48,10 @@ pub(crate) enum Event {
     Waiting(Look),
     /// It gave no result.
     Failed(String),
-    /// The worker before this one went silent.
-    TookOver,
+    /// The worker before this one lost its lease.
+    TookOver {
+        worker: WorkerId,
+    },
     SetAside(String),
 }
 
@@ -45,7 +66,7 @@ pub struct Answer {
     pub sometimes: BTreeMap<String, bool>,
     pub worker: String,
     pub is_rerun: bool,
-    /// By the worker's calendar, from taking the seed to having stored the trace.
+    /// By the worker's calendar, from taking the job to just before the write that made it count.
     pub started_ms: u64,
     pub finished_ms: u64,
     /// How much of that the simulator took.
@@ -86,25 +107,35 @@ pub(crate) fn calendar_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// One attempt's copy of a run. No two share an object, so removing one can't harm another.
+/// One attempt's copy of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RunCopy {
     pub seed: u64,
+    pub branch: Option<Hash>,
     pub attempt: AttemptId,
     pub digest: Digest,
+    /// If it lies in a batch. Otherwise each of its parts is an object that no other copy shares.
+    pub slot: Option<Slot>,
 }
 
 impl RunCopy {
     pub fn key(&self, part: Hash) -> String {
-        format!("{}/{self}.{part}", Sweep::folder_of(self.seed))
+        format!("{}/{self}.{part}", folder_of(self.seed, self.branch))
     }
 
     /// The copy that an object is a part of.
-    pub fn of_key(seed: u64, key: &str) -> Option<Self> {
-        let mut fields = key.rsplit('/').next()?.split('.');
+    pub fn of_key(key: &str) -> Option<Self> {
+        let (seed, branch, name) = split_key(key)?;
+        let mut fields = name.split('.');
         let attempt = AttemptId::parse(fields.next()?)?;
-        let copy = Self { seed, attempt, digest: fields.next()?.to_owned().try_into().ok()? };
+        let digest = fields.next()?.to_owned().try_into().ok()?;
+        let copy = Self { seed, branch, attempt, digest, slot: None };
         (copy.key(fields.next()?.parse().ok()?) == key).then_some(copy)
+    }
+
+    /// Whether both are copies of one run, with one digest.
+    pub fn is_like(&self, other: Self) -> bool {
+        (self.seed, self.branch, self.digest) == (other.seed, other.branch, other.digest)
     }
 }
 
@@ -115,20 +146,29 @@ impl fmt::Display for RunCopy {
 }
 
 impl Note {
-    /// Whether we could have given a note this key. Anything else in a store is left alone.
-    pub fn is_key(key: &str) -> bool {
-        let name = key.rsplit('/').next().and_then(|name| name.strip_suffix(".json"));
-        name.is_some_and(|name| name.parse::<Hash>().is_ok())
+    /// `None` unless we could have given a note this key. Anything else in a store is left alone.
+    pub fn seed_of_key(key: &str) -> Option<u64> {
+        let (seed, _, name) = split_key(key)?;
+        name.strip_suffix(".json")?.parse::<Hash>().ok().map(|_| seed)
     }
 
-    pub fn answer(&self) -> Option<(RunCopy, &Answer)> {
-        let Event::Ran(answer) = &self.event else { return None };
-        Some((RunCopy { seed: self.seed, attempt: self.attempt, digest: answer.digest }, answer))
+    pub fn key(&self, hash: Hash) -> String {
+        format!("{}/{hash}.json", folder_of(self.run.seed, self.run.branch_id()))
+    }
+
+    pub fn answer(&self) -> Option<&Answer> {
+        if let Event::Ran(answer) = &self.event { Some(answer) } else { None }
+    }
+
+    /// The copy that it names, unless it is in a batch.
+    pub fn copy(&self) -> Option<RunCopy> {
+        let (seed, branch, attempt) = (self.run.seed, self.run.branch_id(), self.attempt);
+        Some(RunCopy { seed, branch, attempt, digest: self.answer()?.digest, slot: None })
     }
 
     /// Tells the worker's log and its metrics that the note is stored.
     pub fn log(&self) {
-        let Self { seed, attempt, event, .. } = self;
+        let Self { run: RunName { seed, .. }, attempt, event, .. } = self;
         let kind = match event {
             Event::Ran(Answer { digest, outcome, run_ms, is_rerun, parts, .. }) => {
                 let coordination_ms =
@@ -149,7 +189,7 @@ impl Note {
                 info!(seed, reason, "no result");
                 "failed"
             }
-            Event::TookOver => {
+            Event::TookOver { .. } => {
                 info!(seed, "taking over from a silent worker");
                 "took_over"
             }

@@ -70,7 +70,7 @@ impl Place {
         occupancy.places.range(..self.number).count() < self.room.capacity(&occupancy)
     }
 
-    pub fn leave_after_a_whole_run(self) {
+    pub fn saw_a_whole_run(&self) {
         self.room
             .occupancy
             .send_modify(|it| it.guess_bytes = it.guess_bytes.min(LEAST_BYTES_PER_RUN));
@@ -103,7 +103,7 @@ async fn a_guess_that_was_too_high_ends_with_the_first_whole_run() {
     assert!(first.may_use(2 << 30));
     drop(second);
     assert_eq!(capacity(), 2);
-    first.leave_after_a_whole_run();
+    first.saw_a_whole_run();
     assert_eq!(capacity(), 4);
 }
 

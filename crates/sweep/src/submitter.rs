@@ -1,24 +1,29 @@
 //! Keeps the queue filled with what the store lacks, until it lacks nothing.
 //!
-//! It owns no state, so it may die at any moment, and any number may run. Workers' news only says
-//! where to look: every result that it reports was read from the store.
+//! It owns no state, so it may die at any moment, and any number may run. Workers' news only names
+//! records: every result that it reports was read from the store. It lists the store when it starts,
+//! and again only if the queue runs dry or gets stuck.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tracing::warn;
 
-use crate::history::Need;
-use crate::queue::{Job, News, Policy, Purpose, Queue};
-use crate::runner::Next;
+use crate::dispatch::{self, MIN_JOBS};
+use crate::pace::RecentNews;
+use crate::queue::{Job, Lane, Policy, Queue};
+use crate::runner::Done;
 use crate::sweep::PARALLEL_READS;
-use crate::{History, Result, Runner, Scrutiny, Seeds, State, Survey, Sweep};
+use crate::{Bottleneck, History, Result, RunName, Runner, Scrutiny, Seeds, State, Survey, Sweep};
 
+/// Workers may hold the first jobs of a sweep that is under way, and so must ask the store about them.
+const MAX_HELD_JOBS: usize = 2000;
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Is shown each seed once it needs nothing more, and may stop the sweep.
@@ -31,13 +36,19 @@ pub struct Submitter {
     /// Adds to the bundle what remote workers miss.
     scout: Runner,
     pub survey: Survey,
-    outstanding: BTreeSet<u64>,
-    /// By seed, how many of its waits have been answered.
-    supplied: BTreeMap<u64, usize>,
+    outstanding: BTreeSet<RunName>,
+    /// On one machine, the first run that is not queued until it is known how long runs take.
+    held_back: Option<RunName>,
+    recent_news: RecentNews,
+    bottleneck: watch::Sender<Option<Bottleneck>>,
+    /// By run, how many of its waits have been answered.
+    supplied: BTreeMap<RunName, usize>,
     /// When the queue is taken for stuck, if no worker has been heard by then.
     give_up: Instant,
     resets_in_a_row: u32,
     has_sent: bool,
+    /// Whether jobs for these seeds have ever been queued.
+    is_under_way: bool,
     /// Whether an earlier submitter has asked for all of these seeds.
     is_successor: bool,
 }
@@ -58,17 +69,26 @@ impl Submitter {
         scout.is_alone = true;
         Ok(Self {
             survey: sweep.survey(Some(seeds), scrutiny).await?,
-            outstanding: seeds.0.clone(),
+            outstanding: seeds.0.iter().map(|&seed| seed.into()).collect(),
+            held_back: None,
+            recent_news: RecentNews::default(),
+            bottleneck: watch::Sender::new(None),
             supplied: BTreeMap::new(),
             give_up: Instant::now(),
             resets_in_a_row: 0,
             has_sent: false,
+            is_under_way: is_successor,
             is_successor,
             sweep,
             queue,
             policy,
             scout,
         })
+    }
+
+    /// What limits the sweep, while [`complete`](Self::complete) follows it.
+    pub fn bottleneck(&self) -> watch::Receiver<Option<Bottleneck>> {
+        self.bottleneck.subscribe()
     }
 
     pub async fn retry_set_aside(&mut self) -> Result<()> {
@@ -100,14 +120,14 @@ impl Submitter {
         let is_new = self.survey.values().all(|history| history.answers().next().is_none());
         if is_new
             && self.queue.is_shared()
-            && let Some(&first) = self.outstanding.first()
+            && let Some(first) = self.outstanding.first().cloned()
         {
-            let history = self.scout(first).await?;
+            let history = self.scout(&first).await?;
             self.survey.insert(first, history);
         }
         let mut flow = ControlFlow::Continue(());
-        for seed in self.outstanding.clone() {
-            let history = self.survey[&seed].clone();
+        for name in self.outstanding.clone() {
+            let history = self.survey[&name].clone();
             if self.absorb(history, watcher).await?.is_break() {
                 flow = ControlFlow::Break(());
             }
@@ -120,37 +140,40 @@ impl Submitter {
                 return Ok(flow);
             }
             // If an earlier try failed, the queue may be broken, and holds some of the jobs.
-            let resets = backlog.is_none() || std::mem::replace(&mut self.has_sent, true);
-            self.send_outstanding(resets).await?;
+            let resets = std::mem::replace(&mut self.has_sent, true) || backlog.is_none();
+            self.send_outstanding(resets, backlog.unwrap_or(0)).await?;
         }
         Ok(flow)
     }
 
     /// Submits, and then follows the workers to the end.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
-        let mut news = self.queue.listen().await?;
+        let mut news = self.queue.listen(None).await?;
         let mut flow = self.fill_queue(watcher).await?;
-        let (mut to_read, mut reads) = (BTreeSet::new(), FuturesUnordered::new());
-        let mut checks = interval(CHECK_PERIOD);
+        let (mut to_read, mut reads) = (VecDeque::<String>::new(), FuturesUnordered::new());
+        let [mut checks, mut reports] = [(); 2].map(|()| interval(CHECK_PERIOD));
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while flow.is_continue() && !self.outstanding.is_empty() {
             while reads.len() < PARALLEL_READS
-                && let Some(seed) = to_read.pop_first()
+                && let Some(key) = to_read.pop_front()
             {
                 let sweep = self.sweep.clone();
-                reads.push(async move { sweep.history(seed).await });
+                reads.push(async move { sweep.read_key(&key).await });
             }
             let step = tokio::select! {
                 biased;
+                _ = reports.tick() => {
+                    self.bottleneck.send_replace(Some(self.recent_news.bottleneck(self.policy.lease)));
+                    continue;
+                }
                 Some(read) = reads.next() => match read {
-                    Ok(history) => self.absorb(history, watcher).await,
+                    Ok(additions) => self.add(additions, watcher).await,
                     Err(error) => Err(error),
                 },
                 Some(news) = news.next() => {
                     self.heard_a_worker();
-                    if let News::Noted(seed) = news && self.outstanding.contains(&seed) {
-                        to_read.insert(seed);
-                    }
+                    self.recent_news.add(news.spent);
+                    to_read.extend(news.records);
                     continue;
                 }
                 _ = checks.tick(), if reads.is_empty() => self.repair_queue(watcher).await,
@@ -159,6 +182,30 @@ impl Submitter {
         }
         self.finish(flow).await;
         Ok(())
+    }
+
+    /// Takes in what one record says.
+    async fn add(
+        &mut self,
+        additions: Vec<History>,
+        watcher: &mut Watcher<'_>,
+    ) -> Result<ControlFlow<()>> {
+        let mut flow = ControlFlow::Continue(());
+        for addition in additions {
+            let Some(mut history) = self.survey.get(&addition.name).cloned() else { continue };
+            history.merge(addition);
+            if self.absorb(history, watcher).await?.is_break() {
+                flow = ControlFlow::Break(());
+            }
+        }
+        if let Some(first) = &self.held_back
+            && let Some(size) = self.job_size()
+        {
+            let rest = self.outstanding.range(first..).map(|name| &self.survey[name]);
+            self.queue.send(&dispatch::jobs(rest, size, self.policy), Lane::Back).await?;
+            self.held_back = None;
+        }
+        Ok(flow)
     }
 
     /// Servers may be away for any length of time.
@@ -180,23 +227,23 @@ impl Submitter {
         mut history: History,
         watcher: &mut Watcher<'_>,
     ) -> Result<ControlFlow<()>> {
-        let seed = history.seed;
-        if !self.outstanding.contains(&seed) {
+        let name = history.name.clone();
+        if !self.outstanding.contains(&name) {
             return Ok(ControlFlow::Continue(()));
         }
         let can_go_on = self.supply(&mut history).await?;
         let mut flow = ControlFlow::Continue(());
         if !can_go_on || history.need(&self.policy).is_none() {
-            self.outstanding.remove(&seed);
+            self.outstanding.remove(&name);
             flow = watcher(&history);
         }
-        self.survey.insert(seed, history);
+        self.survey.insert(name, history);
         Ok(flow)
     }
 
     /// Adds what a waiting seed lacks. Returns whether that could be done.
     async fn supply(&mut self, history: &mut History) -> Result<bool> {
-        let (seed, waits) = (history.seed, history.waits().count());
+        let (seed, waits) = (history.name.clone(), history.waits().count());
         let State::Waiting(look) = history.state() else { return Ok(true) };
         if self.supplied.get(&seed) >= Some(&waits) {
             return Ok(true);
@@ -207,40 +254,49 @@ impl Submitter {
             }
             // Anybody may have written that note. Only a run here shows what guests really read.
             warn!("seed {seed} is waiting for {}; running it here", look.path);
-            *history = self.scout(seed).await?;
+            *history = self.scout(&seed).await?;
         }
         self.supplied.insert(seed, waits);
         // If the queue can't take it now, a repair will send it.
-        self.queue.send(self.job_for(history).as_slice()).await.ok();
+        self.queue.send(history.job(self.policy).as_slice(), Lane::Front).await.ok();
         Ok(true)
     }
 
     /// Runs a seed here, where the bundle can grow as it goes.
-    async fn scout(&self, seed: u64) -> Result<History> {
-        if self.scout.origin.is_some() {
-            let job = Job::new(seed, Purpose::Run, self.policy);
-            let attempt =
-                async || self.scout.attempt(job, false, self.scout.room.enter().await).await;
-            while let Next::Again = attempt().await? {}
+    async fn scout(&self, run: &RunName) -> Result<History> {
+        let mut job = self.scout.origin.as_ref().map(|_| Job::run(run.clone(), self.policy));
+        while let Some(again) = job {
+            let (place, mut done) = (self.scout.room.enter().await, Done::default());
+            self.scout.attempt(&again, 0, place, &*self.queue, &mut done).await?;
+            job = done.next.into_iter().find(|next| next.purpose == again.purpose);
         }
-        self.sweep.history(seed).await
+        self.sweep.history(run).await
     }
 
-    fn job_for(&self, history: &History) -> Option<Job> {
-        let purpose = match history.need(&self.policy)? {
-            Need::Result => Purpose::Run,
-            Need::Rerun => Purpose::Rerun,
-        };
-        Some(Job::new(history.seed, purpose, self.policy))
+    fn job_size(&self) -> Option<usize> {
+        dispatch::job_size(&self.survey, self.outstanding.len(), &self.policy)
     }
 
-    async fn send_outstanding(&mut self, resets: bool) -> Result<()> {
+    /// The queue may hold `backlog` jobs already, and those may be for the same runs.
+    async fn send_outstanding(&mut self, resets: bool, backlog: u64) -> Result<()> {
         self.give_up = Instant::now() + 2 * self.policy.lease;
         if resets {
             self.queue.reset(self.policy.lease).await?;
         }
-        let jobs = self.outstanding.iter().filter_map(|seed| self.job_for(&self.survey[seed]));
-        self.queue.send(&jobs.collect::<Vec<_>>()).await?;
+        let (size, is_shared) = (self.job_size(), self.queue.is_shared());
+        let first_held_back = self.outstanding.iter().nth(MIN_JOBS).cloned();
+        self.held_back = first_held_back.filter(|_| size.is_none() && !is_shared);
+        let names = self.outstanding.iter().take_while(|&it| Some(it) != self.held_back.as_ref());
+        let histories = names.map(|name| &self.survey[name]);
+        let mut jobs = dispatch::jobs(histories, size.unwrap_or(1), self.policy);
+        let stale = match backlog {
+            0 if is_shared && self.is_under_way => MAX_HELD_JOBS,
+            0 => 0,
+            _ => usize::MAX,
+        };
+        jobs.iter_mut().take(stale).for_each(|job| job.is_fresh = false);
+        self.is_under_way = true;
+        self.queue.send(&jobs, Lane::Back).await?;
         self.give_up = Instant::now() + self.policy.lease * (2 << self.resets_in_a_row.min(2));
         Ok(())
     }
@@ -262,7 +318,7 @@ impl Submitter {
                 warn!("no worker has been heard from; building the queue again");
                 self.resets_in_a_row += 1;
             }
-            self.send_outstanding(backlog.is_none()).await?;
+            self.send_outstanding(backlog.is_none(), 0).await?;
         }
         Ok(ControlFlow::Continue(()))
     }
@@ -270,7 +326,7 @@ impl Submitter {
     /// One listing gives a thousand objects, so many seeds are found quicker by listing them all.
     async fn read_outstanding(&self) -> Result<Vec<History>> {
         if self.outstanding.len() > self.survey.len() / 100 {
-            let seeds = Seeds(self.outstanding.clone());
+            let seeds = Seeds(self.outstanding.iter().map(|name| name.seed).collect());
             return Ok(self
                 .sweep
                 .survey(Some(&seeds), Scrutiny::Quick)
@@ -278,7 +334,7 @@ impl Submitter {
                 .into_values()
                 .collect());
         }
-        let reads = stream::iter(&self.outstanding).map(|&seed| self.sweep.history(seed));
+        let reads = stream::iter(&self.outstanding).map(|name| self.sweep.history(name));
         reads.buffer_unordered(PARALLEL_READS).try_collect().await
     }
 

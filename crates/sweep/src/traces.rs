@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use crate::bundle::Bundle;
 use crate::error::cannot;
 use crate::note::{Part, RunCopy};
-use crate::{Error, Result, State, Store, Sweep, blocking, pack};
+use crate::{Error, History, Result, RunName, State, Store, Sweep, blocking, pack};
 
 const PART_BYTES: usize = 8 << 20;
 
@@ -76,14 +76,17 @@ async fn read_with(
 }
 
 pub(crate) async fn get_part(store: &Store, copy: RunCopy, part: Part) -> Result<Vec<u8>> {
-    let key = copy.key(part.hash);
-    let bytes = store.get(&key).await?;
+    let key = copy.slot.map_or_else(|| copy.key(part.hash), |slot| slot.batch.to_string());
+    let bytes = match copy.slot {
+        Some(slot) => store.get_range(&key, slot.range(part)).await?,
+        None => store.get(&key).await?,
+    };
     if Hash::of(&bytes) == part.hash { Ok(bytes) } else { Err(Error::Damaged(key)) }
 }
 
 impl Sweep {
-    /// Leaves the seed's whole run at `out`, or nothing. A seed that gave two digests needs the
-    /// start of the one that is wanted.
+    /// Leaves the seed's whole run at `out`, or nothing. A branch, or a seed that gave two digests,
+    /// needs the start of the digest that is wanted.
     pub async fn fetch(&self, seed: u64, digest: Option<&str>, out: &Path) -> Result<Digest> {
         if out.symlink_metadata().is_ok() {
             return Err(tidelock_trace::Error::Exists(out.into()).into());
@@ -96,7 +99,8 @@ impl Sweep {
     }
 
     async fn fetch_listed(&self, seed: u64, digest: Option<&str>, out: &Path) -> Result<Digest> {
-        let history = self.history(seed).await?;
+        let (survey, name) = (self.survey_seed(seed).await?, RunName::from(seed));
+        let history = survey.get(&name).cloned().unwrap_or_else(|| History::of(name));
         let mut failure = match (history.state(), history.damage.first()) {
             (State::Diverged(answers), _) if digest.is_none() => {
                 let choices =
@@ -114,7 +118,8 @@ impl Sweep {
                 format!("`tidelock results {}` lists what it has", self.store),
             ),
         };
-        for (copy, answer) in history.copies() {
+        let wanted = survey.values().filter(|it| digest.is_some() || it.name.branches.is_empty());
+        for (copy, answer) in wanted.flat_map(History::copies) {
             if copy.digest.to_string().starts_with(digest.unwrap_or_default()) {
                 match self.fetch_copy(copy, &answer.parts, out).await {
                     Err(error) if error.is_damage() => failure = error,

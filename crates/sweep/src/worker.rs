@@ -1,35 +1,50 @@
 //! Takes jobs from the queue, and keeps their leases while [`Runner`] does them.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use metrics::{counter, gauge};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use crate::history::Need;
 use crate::note::calendar_ms;
-use crate::queue::{Claim, Job, News, Purpose, Queue};
+use crate::pace::Activity;
+use crate::queue::{Claim, Claims, Holder, Job, Lane, News, Purpose, Queue};
 use crate::room::Place;
-use crate::runner::{Next, Runner};
+use crate::runner::{Done, Runner};
+use crate::triage::SUSPECT_AFTER;
 use crate::{Error, Result};
 
-/// A job that has been abandoned this often may be what kills workers. No other is taken beside
-/// it, so that those which happened to share its worker are not blamed again.
-const SUSPECT_AFTER: u64 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Worker {
-    pub runner: Runner,
-    pub queue: Arc<dyn Queue>,
+    runner: Runner,
+    queue: Arc<dyn Queue>,
+    claims: Claims,
 }
 
 impl Worker {
+    pub fn new(runner: Runner, queue: Arc<dyn Queue>) -> Self {
+        Self { runner, queue, claims: Claims::default() }
+    }
+
     /// Works until it is dropped, which ends its runs, or until it can't go on.
     pub async fn serve(self) -> Error {
-        let (worker, mut jobs) = (Arc::new(self), JoinSet::new());
+        let worker = Arc::new(self);
+        tokio::select! {
+            never = worker.queue.answer_roll_calls(worker.runner.id, &worker.claims) => match never {},
+            error = worker.take_jobs() => error,
+        }
+    }
+
+    async fn take_jobs(self: &Arc<Self>) -> Error {
+        let mut jobs = JoinSet::new();
         loop {
-            let next = worker.next();
+            let next = self.next();
             tokio::pin!(next);
             let (claim, place) = loop {
                 tokio::select! {
@@ -42,8 +57,8 @@ impl Worker {
                 }
             };
             if claim.abandonments < SUSPECT_AFTER {
-                jobs.spawn(worker.clone().work(claim, place));
-            } else if let Err(error) = worker.clone().work(claim, place).await {
+                jobs.spawn(self.clone().work(claim, place));
+            } else if let Err(error) = self.clone().work(claim, place).await {
                 return error;
             }
         }
@@ -54,10 +69,15 @@ impl Worker {
         if let Some(rest) = self.runner.rest() {
             sleep(rest).await;
         }
+        // Time in which the queue is known to be empty is nobody's fault.
+        let mut since = Instant::now();
         loop {
             match self.queue.take().await {
-                Ok(Some(claim)) => return (claim, place),
-                Ok(None) => {}
+                Ok(Some(claim)) => {
+                    self.runner.pace.add(Activity::Queue, since.elapsed());
+                    return (claim, place);
+                }
+                Ok(None) => since = Instant::now(),
                 Err(error) => {
                     counter!("tidelock_queue_errors_total").increment(1);
                     warn!(%error, "waiting for the queue");
@@ -68,65 +88,103 @@ impl Worker {
     }
 
     async fn work(self: Arc<Self>, claim: Claim, place: Place) -> Result<()> {
+        let number = fastrand::u64(..);
         gauge!("tidelock_jobs").increment(1);
+        self.claims.send_modify(|claims| _ = claims.insert(number));
         let done = tokio::select! {
-            done = self.see_through(&claim, place) => done,
+            done = self.see_through(&claim, number, place) => done,
             never = self.keep_lease(&claim) => match never {},
         };
+        self.claims.send_modify(|claims| _ = claims.remove(&number));
         gauge!("tidelock_jobs").decrement(1);
         done
     }
 
-    async fn see_through(&self, claim: &Claim, place: Place) -> Result<()> {
-        let job = claim.job;
-        let next = self.runner.attempt(job, claim.abandonments > 0, place).await;
-        let follow_up = match next {
-            Ok(Next::Nothing) => None,
-            Ok(Next::Rerun) => Some(Job::new(job.seed, Purpose::Rerun, job.policy)),
-            Ok(Next::Again) => Some(job),
-            Ok(Next::Later) => {
-                // Workers that put jobs back in step would each get their own again.
-                sleep((job.policy.lease / 10).mul_f64(0.5 + fastrand::f64())).await;
-                Some(Job { deferrals: job.deferrals + 1, ..job })
-            }
-            Err(error) if self.queue.is_shared() && error.may_pass() => {
-                warn!(seed = job.seed, %error, "putting the seed back");
-                sleep(RETRY_PAUSE).await;
-                Some(job)
-            }
-            Err(error) => return Err(error),
+    async fn see_through(&self, claim: &Claim, number: u64, place: Place) -> Result<()> {
+        let (job, mut done) = (&claim.job, Done::default());
+        let attempted = tokio::select! {
+            it = self.runner.attempt(job, claim.abandonments, place, &*self.queue, &mut done) => it,
+            () = self.overtaken(job, number) => Ok(()),
         };
-        self.queue.announce(News::Noted(job.seed)).await;
-        // If the queue can't take the next job, this one must come round again.
-        if follow_up.is_none() || self.queue.send(follow_up.as_slice()).await.is_ok() {
+        match attempted {
+            Err(error) if self.queue.is_shared() && error.may_pass() => {
+                warn!(seed = job.first_seed(), %error, "putting the job back");
+                sleep(RETRY_PAUSE).await;
+                done.next = vec![Job { is_fresh: false, ..job.clone() }];
+            }
+            attempted => attempted?,
+        }
+        done.records.sort();
+        done.records.dedup();
+        if done.is_deferred {
+            // Workers that put jobs back in step would each get their own again.
+            sleep((job.policy.lease / 10).mul_f64(0.5 + fastrand::f64())).await;
+        }
+        let Done { records, vouched, next, .. } = done;
+        self.announce(job, News { records, vouched, ..News::default() }).await;
+        let lane =
+            if job.backs_up.is_some() && done.is_deferred { Lane::Back } else { Lane::Front };
+        // If the queue can't take the next jobs, this one must come round again.
+        if next.is_empty() || self.queue.send(&next, lane).await.is_ok() {
             claim.lease.release().await;
         }
         Ok(())
     }
 
-    async fn keep_lease(&self, claim: &Claim) -> std::convert::Infallible {
-        let (job, since_ms) = (claim.job, calendar_ms());
-        let mut needs_backup = self.queue.is_shared() && job.purpose == Purpose::Run;
-        let renew = async {
-            if claim.abandonments > 0 {
-                self.queue.announce(News::Working).await;
-            }
-            loop {
-                sleep(job.policy.lease / 4).await;
-                claim.lease.renew().await;
-                self.queue.announce(News::Working).await;
-            }
-        };
-        let ask_for_backup = async {
-            while needs_backup {
+    async fn announce(&self, job: &Job, news: News) {
+        let spent = self.runner.pace.take_spent();
+        self.queue.announce(job.topic(), News { spent, ..news }).await;
+    }
+
+    async fn keep_lease(&self, claim: &Claim) -> Infallible {
+        if claim.abandonments > 0 {
+            self.announce(&claim.job, News::default()).await;
+        }
+        loop {
+            sleep(claim.job.policy.lease / 4).await;
+            claim.lease.renew().await;
+            self.announce(&claim.job, News::default()).await;
+        }
+    }
+
+    /// Offers a job that takes long to idle workers, and returns if another has finished it first.
+    async fn overtaken(&self, job: &Job, claim: u64) {
+        if self.queue.is_shared() && !job.tasks.is_empty() {
+            let holder = Holder { worker: self.runner.id, claim, since_ms: calendar_ms() };
+            if job.backs_up.is_none() {
                 sleep(job.policy.lease).await;
-                // When the store is slow for every seed, none is a straggler.
-                sleep(2 * self.runner.latest_coordination()).await;
-                info!(seed = job.seed, "offering the seed to idle workers");
-                let backup = Job::new(job.seed, Purpose::Backup { since_ms }, job.policy);
-                needs_backup = self.queue.send(&[backup]).await.is_err();
+                // When the store is slow for every job, none is a straggler.
+                sleep(self.runner.pace.latest().map_or(Duration::ZERO, |it| 2 * it.storing)).await;
             }
-        };
-        tokio::join!(renew, ask_for_backup).0
+            let mut news = self.queue.listen(Some(job.topic())).await.ok();
+            if job.backs_up.is_none() {
+                self.offer(job, holder).await;
+            }
+            while let Some(news) = &mut news
+                && let Some(news) = news.next().await
+            {
+                if !news.records.is_empty() && self.is_done(job).await {
+                    return info!(seed = job.first_seed(), "another worker finished first");
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// At the back of the queue, it is reached only by workers that have nothing else to do.
+    async fn offer(&self, job: &Job, holder: Holder) {
+        info!(seed = job.first_seed(), "offering the job to idle workers");
+        let backup = [Job { is_fresh: false, backs_up: Some(holder), ..job.clone() }];
+        while self.queue.send(&backup, Lane::Back).await.is_err() {
+            sleep(job.policy.lease).await;
+        }
+    }
+
+    async fn is_done(&self, job: &Job) -> bool {
+        let need = if job.purpose == Purpose::Run { Need::Result } else { Need::Rerun };
+        self.runner.histories_of(job).await.is_ok_and(|histories| {
+            let is_done = |it: &crate::History| it.need(&job.policy) != Some(need);
+            histories.iter().all(|it| it.answers().next().is_some() && is_done(it))
+        })
     }
 }

@@ -53,6 +53,8 @@ fn workers_and_the_submitter_fail() {
     });
     rig.check();
     assert!(rig.results().values().any(|result| result["confirmed"] == true));
+    let verify = format!("verify {STORE} --queue {}", rig.cluster.queue());
+    rig.read(&verify).expect(0).says(&format!("workers checked {} runs", rig.last_seed));
 }
 
 #[test]
@@ -73,6 +75,18 @@ fn a_stalled_or_slow_worker_is_overtaken_and_its_late_answer_changes_nothing() {
     rig.finish(0);
     assert!((1..WORKERS).any(|worker| rig.log(worker).contains("Backup")));
     rig.open_gates([0]);
+
+    rig.load();
+    let names = |rig: &mut Rig, what: &str| {
+        let (log_bytes, line) = (rig.log(SUBMITTER).len(), format!("bottleneck: {what}"));
+        rig.wait(&line, |rig| rig.log(SUBMITTER)[log_bytes..].contains(&line));
+    };
+    names(&mut rig, "simulation");
+    rig.cut(|client, server| client != SUBMITTER && matches!(server, Store(_)));
+    rig.open_gates(0..WORKERS);
+    names(&mut rig, "store");
+    rig.cut(|_, _| false);
+    rig.finish(0);
     rig.check();
 }
 

@@ -1,13 +1,14 @@
 //! The queue of a sweep on one machine, whose one worker lives and dies with its submitter.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use tokio::sync::{broadcast, watch};
 
-use super::{Claim, Job, Lease, News, Queue};
+use super::{Claim, Claims, Job, Lane, Lease, News, Queue, WorkerId};
 use crate::Result;
 
 pub struct MemoryQueue {
@@ -17,8 +18,15 @@ pub struct MemoryQueue {
 
 #[derive(Default)]
 struct Jobs {
-    waiting: VecDeque<Job>,
+    /// By lane.
+    waiting: [VecDeque<Job>; 2],
     taken: u64,
+}
+
+impl Jobs {
+    fn count_waiting(&self) -> u64 {
+        self.waiting.iter().map(|lane| lane.len() as u64).sum()
+    }
 }
 
 impl Default for MemoryQueue {
@@ -33,21 +41,24 @@ impl Queue for MemoryQueue {
         false
     }
 
-    async fn send(&self, new: &[Job]) -> Result<()> {
-        self.jobs.send_modify(|jobs| jobs.waiting.extend(new));
+    async fn send(&self, new: &[Job], lane: Lane) -> Result<()> {
+        self.jobs.send_modify(|jobs| jobs.waiting[lane as usize].extend(new.iter().cloned()));
         Ok(())
     }
 
     async fn take(&self) -> Result<Option<Claim>> {
-        self.jobs.subscribe().wait_for(|jobs| !jobs.waiting.is_empty()).await.ok();
+        self.jobs.subscribe().wait_for(|jobs| jobs.count_waiting() > 0).await.ok();
         let mut job = None;
-        self.jobs.send_modify(|jobs| job = jobs.waiting.pop_front().inspect(|_| jobs.taken += 1));
+        self.jobs.send_modify(|jobs| {
+            job = jobs.waiting.iter_mut().find_map(VecDeque::pop_front);
+            jobs.taken += u64::from(job.is_some());
+        });
         Ok(job.map(|job| Claim { job, abandonments: 0, lease: Box::new(self.jobs.clone()) }))
     }
 
     async fn backlog(&self) -> Result<Option<u64>> {
         let jobs = self.jobs.borrow();
-        Ok(Some(jobs.waiting.len() as u64 + jobs.taken))
+        Ok(Some(jobs.count_waiting() + jobs.taken))
     }
 
     async fn reset(&self, _lease: Duration) -> Result<()> {
@@ -55,22 +66,31 @@ impl Queue for MemoryQueue {
     }
 
     async fn close(&self) -> Result<()> {
-        self.jobs.send_modify(|jobs| jobs.waiting.clear());
+        self.jobs.send_modify(|jobs| jobs.waiting = Default::default());
         Ok(())
     }
 
-    async fn announce(&self, news: News) {
+    async fn announce(&self, _topic: u64, news: News) {
         self.news.send(news).ok();
     }
 
-    async fn listen(&self) -> Result<BoxStream<'static, News>> {
+    /// Gives the news of every topic.
+    async fn listen(&self, _topic: Option<u64>) -> Result<BoxStream<'static, News>> {
         let next = |mut receiver: broadcast::Receiver<News>| async move {
             match receiver.recv().await {
                 Err(broadcast::error::RecvError::Closed) => None,
-                received => Some((received.unwrap_or(News::Working), receiver)),
+                received => Some((received.unwrap_or_default(), receiver)),
             }
         };
         Ok(stream::unfold(self.news.subscribe(), next).boxed())
+    }
+
+    async fn call_roll(&self, _worker: WorkerId) -> Option<BTreeSet<u64>> {
+        None
+    }
+
+    async fn answer_roll_calls(&self, _worker: WorkerId, _claims: &Claims) -> Infallible {
+        std::future::pending().await
     }
 }
 

@@ -1,17 +1,21 @@
-//! Hands seeds to workers. It is only a hint: it may lose a job or repeat one, since workers ask the
+//! Hands jobs to workers. It is only a hint: it may lose a job or repeat one, since workers ask the
 //! store what is still needed, and a submitter can build it again from the store.
 
 mod credentials;
+mod job;
 mod memory;
 mod nats;
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::stream::BoxStream;
-use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 pub use self::credentials::QueueAddress;
+pub use self::job::{Holder, Job, News, Policy, Purpose, Task, WorkerId};
 pub use self::memory::MemoryQueue;
 pub use self::nats::NatsQueue;
 use crate::Result;
@@ -21,7 +25,7 @@ pub trait Queue: Send + Sync {
     /// Whether other processes take from it too.
     fn is_shared(&self) -> bool;
 
-    async fn send(&self, jobs: &[Job]) -> Result<()>;
+    async fn send(&self, jobs: &[Job], lane: Lane) -> Result<()>;
 
     /// May give up after a while, with `None`.
     async fn take(&self) -> Result<Option<Claim>>;
@@ -35,10 +39,27 @@ pub trait Queue: Send + Sync {
     /// Drops every job, and frees what the servers hold.
     async fn close(&self) -> Result<()>;
 
-    async fn announce(&self, news: News);
+    async fn announce(&self, topic: u64, news: News);
 
-    async fn listen(&self) -> Result<BoxStream<'static, News>>;
+    /// To one topic, or to all.
+    async fn listen(&self, topic: Option<u64>) -> Result<BoxStream<'static, News>>;
+
+    /// The claims that a worker holds, if it is alive and can be reached.
+    async fn call_roll(&self, worker: WorkerId) -> Option<BTreeSet<u64>>;
+
+    async fn answer_roll_calls(&self, worker: WorkerId, claims: &Claims) -> Infallible;
 }
+
+/// Each is first in, first out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// For what follows from a job that has had its turn, such as a rerun. It is served first.
+    Front,
+    Back,
+}
+
+/// A number for each job that a worker has.
+pub type Claims = watch::Sender<BTreeSet<u64>>;
 
 pub struct Claim {
     pub job: Job,
@@ -52,68 +73,4 @@ pub struct Claim {
 pub trait Lease: Send + Sync {
     async fn renew(&self);
     async fn release(&self);
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum News {
-    /// Some worker has some job.
-    Working,
-    /// The store has a new note on this seed.
-    Noted(u64),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Job {
-    pub seed: u64,
-    pub purpose: Purpose,
-    pub policy: Policy,
-    /// How often a worker has put it back.
-    pub deferrals: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Purpose {
-    Run,
-    /// To see whether a second worker gets the same digest.
-    Rerun,
-    /// To race a worker that has been at it since then. Being at the back of the queue, it is
-    /// reached only by workers that have nothing else to do.
-    Backup {
-        since_ms: u64,
-    },
-}
-
-/// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Policy {
-    pub keeps_passing: bool,
-    pub rerun_percent: f64,
-    pub lease: Duration,
-}
-
-impl Job {
-    pub(crate) fn new(seed: u64, purpose: Purpose, policy: Policy) -> Self {
-        Self { seed, purpose, policy, deferrals: 0 }
-    }
-}
-
-impl Policy {
-    /// Whether `seed` is to be run twice. Steps of the golden ratio spread the sample evenly over
-    /// any range of seeds, where a hash would leave some ranges without one.
-    pub(crate) fn samples(&self, seed: u64) -> bool {
-        let position = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        (position as f64) < self.rerun_percent / 100.0 * (1_u64 << 32) as f64
-    }
-}
-
-#[test]
-fn the_sample_has_its_size_in_every_range() {
-    let sampled = |rerun_percent, first: u64| {
-        let policy = Policy { keeps_passing: true, rerun_percent, lease: Duration::ZERO };
-        (first..first + 1000).filter(|&seed| policy.samples(seed)).count()
-    };
-    for first in [0, 1, 5000, 1 << 60] {
-        assert!((8..=12).contains(&sampled(1.0, first)));
-        assert_eq!((sampled(0.0, first), sampled(100.0, first)), (0, 1000));
-    }
 }

@@ -1,9 +1,11 @@
-//! A JetStream work queue.
+//! A JetStream work queue, with a subject and a consumer for each lane.
 //!
 //! A stream that has lost its quorum, or met an old disk, may never recover and may not even be
 //! deletable. So a sweep's streams are numbered: a reset makes a new one, and everybody uses the
 //! newest that they can find.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,11 +18,12 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
 use tokio::time::{sleep, timeout};
 
-use super::{Claim, Job, Lease, News, Queue, QueueAddress};
+use super::{Claim, Claims, Job, Lane, Lease, News, Queue, QueueAddress, WorkerId};
 use crate::note::calendar_ms;
 use crate::{Error, Result, Sweep};
 
-const CONSUMER: &str = "workers";
+/// The names of the consumers and the ends of the subjects, by lane.
+const LANES: [&str; 2] = ["front", "back"];
 /// How long a request for a job stays open. An idle worker then looks for a newer stream.
 const POLL: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,12 +31,15 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MOVE_AFTER: u32 = 3;
 const JOBS_IN_FLIGHT: usize = 1000;
 
+/// By lane.
+type Consumers = [PullConsumer; 2];
+
 pub struct NatsQueue {
     context: Context,
     /// What the names of this sweep's streams and subjects start with.
     prefix: String,
     /// Forgotten at any sign that it may be out of date.
-    consumer: Mutex<Option<PullConsumer>>,
+    consumers: Mutex<Option<Consumers>>,
     failed_look_ups: AtomicU32,
 }
 
@@ -42,7 +48,7 @@ impl NatsQueue {
         let mut context = jetstream::new(address.connect().await?);
         context.set_timeout(REQUEST_TIMEOUT);
         let prefix = format!("tidelock-{:.16}", sweep.instance.to_string());
-        Ok(Self { context, prefix, consumer: Mutex::default(), failed_look_ups: 0.into() })
+        Ok(Self { context, prefix, consumers: Mutex::default(), failed_look_ups: 0.into() })
     }
 
     /// Oldest first.
@@ -54,14 +60,14 @@ impl NatsQueue {
         Ok(names)
     }
 
-    async fn consumer(&self) -> Result<Option<PullConsumer>> {
+    async fn consumers(&self) -> Result<Option<Consumers>> {
         if let Some(known) = self.known().clone() {
             return Ok(Some(known));
         }
         let Some(stream) = self.streams().await?.pop() else { return Ok(None) };
-        let found = self.context.get_consumer_from_stream(CONSUMER, stream);
-        let consumer: PullConsumer = self.look_up(found).await?;
-        Ok(Some(self.known().insert(consumer).clone()))
+        let [front, back] = LANES.map(|lane| self.context.get_consumer_from_stream(lane, &stream));
+        let consumers = self.look_up(future::try_join(front, back)).await?;
+        Ok(Some(self.known().insert(consumers.into()).clone()))
     }
 
     /// A server that is cut off from its peers still answers pings, so the client would stay with it.
@@ -78,31 +84,33 @@ impl NatsQueue {
         found
     }
 
-    fn known(&self) -> std::sync::MutexGuard<'_, Option<PullConsumer>> {
-        self.consumer.lock().expect("nothing panics while it holds this")
+    fn known(&self) -> std::sync::MutexGuard<'_, Option<Consumers>> {
+        self.consumers.lock().expect("nothing panics while it holds this")
     }
 
     /// On three servers if there are that many.
     async fn create(&self, lease: Duration) -> Result<()> {
         let config = |num_replicas| {
             let name = format!("{}-{}", self.prefix, calendar_ms());
-            let (subjects, retention) = (vec![name.clone()], RetentionPolicy::WorkQueue);
+            let (subjects, retention) = (vec![format!("{name}.*")], RetentionPolicy::WorkQueue);
             stream::Config { name, subjects, retention, num_replicas, ..Default::default() }
         };
         let stream = match self.context.create_stream(config(3)).await {
             Ok(stream) => stream,
             Err(_) => self.context.create_stream(config(1)).await.map_err(Error::queue)?,
         };
-        let consumer = stream.create_consumer(pull::Config {
-            durable_name: Some(CONSUMER.into()),
-            ack_policy: AckPolicy::Explicit,
-            ack_wait: lease,
-            max_ack_pending: -1,
-            max_waiting: 1 << 16,
-            ..Default::default()
+        let [front, back] = LANES.map(|lane| {
+            stream.create_consumer(pull::Config {
+                durable_name: Some(lane.into()),
+                filter_subject: format!("{}.{lane}", stream.cached_info().config.name),
+                ack_policy: AckPolicy::Explicit,
+                ack_wait: lease,
+                max_ack_pending: -1,
+                max_waiting: 1 << 16,
+                ..Default::default()
+            })
         });
-        let consumer = within(REQUEST_TIMEOUT, consumer).await?;
-        *self.known() = Some(consumer);
+        *self.known() = Some(within(REQUEST_TIMEOUT, future::try_join(front, back)).await?.into());
         Ok(())
     }
 
@@ -118,17 +126,20 @@ impl NatsQueue {
     }
 
     async fn pull(&self) -> Result<Option<Claim>> {
-        let Some(consumer) = self.consumer().await? else {
+        let Some([front, back]) = self.consumers().await? else {
             sleep(POLL / 4).await;
             return Ok(None);
         };
-        let mut batch =
-            within(POLL, consumer.batch().max_messages(1).expires(POLL).messages()).await?;
-        let Some(message) = within(POLL + POLL / 2, batch.try_next()).await? else {
-            return Ok(None);
-        };
+        // One lane may have lost its leader while the other still works.
+        let urgent = async { front.fetch().max_messages(1).messages().await?.try_next().await };
+        let mut message = within(POLL / 2, urgent).await.unwrap_or(None);
+        if message.is_none() {
+            let asked = back.batch().max_messages(1).expires(POLL).messages();
+            message = within(POLL + POLL / 2, within(POLL, asked).await?.try_next()).await?;
+        }
+        let Some(message) = message else { return Ok(None) };
         let deliveries = message.info().map_err(Error::queue)?.delivered;
-        let Ok(job) = serde_json::from_slice(&message.payload) else {
+        let Some(job) = serde_json::from_slice(&message.payload).ok().filter(Job::is_sound) else {
             return message.ack_with(AckKind::Term).await.map(|()| None).map_err(Error::queue);
         };
         Ok(Some(Claim {
@@ -138,8 +149,8 @@ impl NatsQueue {
         }))
     }
 
-    fn news_subject(&self) -> String {
-        format!("{}.news", self.prefix)
+    fn subject(&self, kind: &str, number: Option<u64>) -> String {
+        format!("{}.{kind}.{}", self.prefix, number.map_or("*".into(), |it| it.to_string()))
     }
 }
 
@@ -149,10 +160,10 @@ impl Queue for NatsQueue {
         true
     }
 
-    async fn send(&self, jobs: &[Job]) -> Result<()> {
-        let consumer = self.consumer().await?.ok_or_else(|| Error::queue("it is closed"))?;
+    async fn send(&self, jobs: &[Job], lane: Lane) -> Result<()> {
+        let consumers = self.consumers().await?.ok_or_else(|| Error::queue("it is closed"))?;
+        let subject = &consumers[lane as usize].cached_info().config.filter_subject;
         for some in jobs.chunks(JOBS_IN_FLIGHT) {
-            let subject = &consumer.cached_info().stream_name;
             self.publish(subject, some).await.inspect_err(|_| *self.known() = None)?;
         }
         Ok(())
@@ -168,8 +179,10 @@ impl Queue for NatsQueue {
 
     async fn backlog(&self) -> Result<Option<u64>> {
         *self.known() = None;
-        let info = self.consumer().await?.map(|consumer| consumer.cached_info().clone());
-        Ok(info.map(|info| info.num_pending + info.num_ack_pending as u64))
+        let count = |consumer: &PullConsumer| {
+            consumer.cached_info().num_pending + consumer.cached_info().num_ack_pending as u64
+        };
+        Ok(self.consumers().await?.map(|consumers| consumers.iter().map(count).sum()))
     }
 
     async fn reset(&self, lease: Duration) -> Result<()> {
@@ -186,16 +199,37 @@ impl Queue for NatsQueue {
         Ok(())
     }
 
-    async fn announce(&self, news: News) {
+    async fn announce(&self, topic: u64, news: News) {
         let (client, payload) = (self.context.client(), serde_json::to_vec(&news));
         let payload = payload.expect("news is plain data").into();
-        within(POLL, client.publish(self.news_subject(), payload)).await.ok();
+        within(POLL, client.publish(self.subject("news", Some(topic)), payload)).await.ok();
     }
 
-    async fn listen(&self) -> Result<BoxStream<'static, News>> {
-        let messages = self.context.client().subscribe(self.news_subject()).await;
+    async fn listen(&self, topic: Option<u64>) -> Result<BoxStream<'static, News>> {
+        let messages = self.context.client().subscribe(self.subject("news", topic)).await;
         let parse = |message: async_nats::Message| serde_json::from_slice(&message.payload).ok();
         Ok(messages.map_err(Error::queue)?.filter_map(move |it| future::ready(parse(it))).boxed())
+    }
+
+    async fn call_roll(&self, worker: WorkerId) -> Option<BTreeSet<u64>> {
+        let (client, subject) = (self.context.client(), self.subject("roll", Some(worker)));
+        let answer = within(POLL, client.request(subject, Default::default())).await.ok()?;
+        serde_json::from_slice(&answer.payload).ok()
+    }
+
+    async fn answer_roll_calls(&self, worker: WorkerId, claims: &Claims) -> Infallible {
+        let client = self.context.client();
+        loop {
+            let calls = client.subscribe(self.subject("roll", Some(worker))).await;
+            let mut calls = futures_util::stream::iter(calls).flatten();
+            while let Some(call) = calls.next().await {
+                let answer = serde_json::to_vec(&*claims.borrow()).expect("they are plain data");
+                if let Some(caller) = call.reply {
+                    within(POLL, client.publish(caller, answer.into())).await.ok();
+                }
+            }
+            sleep(POLL).await;
+        }
     }
 }
 

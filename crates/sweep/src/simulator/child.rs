@@ -108,6 +108,9 @@ pub fn serve_parent(allows_checkers: bool) -> io::Result<()> {
 }
 
 fn run(order: &Order, allows_checkers: bool) -> Result<()> {
+    if !order.run.branches.is_empty() {
+        return Err(Error::refused("this version can't make a branch", "use the hunt's version"));
+    }
     let contents = ContentFolder::create(&order.contents)?;
     let path = order.origin.as_ref().unwrap_or(&order.definition.path).clone();
     let definition = Definition { path, ..Definition::clone(&order.definition) };
@@ -125,7 +128,7 @@ fn run(order: &Order, allows_checkers: bool) -> Result<()> {
         durability: Durability::Scratch,
         ..Options::default()
     };
-    let attempt = Attempt::new(&scenario, order.seed, source)?;
+    let attempt = Attempt::new(&scenario, order.run.seed, source)?;
     attempt.run(&order.out, options, &mut |_| ControlFlow::Continue(()))?;
     Ok(())
 }

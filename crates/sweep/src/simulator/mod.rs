@@ -11,7 +11,7 @@ use tidelock_inputs::Listing;
 
 pub use self::child::{CHILD_COMMAND, ChildProcess, serve_parent};
 use crate::room::Place;
-use crate::{Definition, Look};
+use crate::{Definition, Look, RunName};
 
 #[async_trait]
 pub trait Simulator: Send + Sync {
@@ -27,7 +27,7 @@ pub struct Order {
     pub contents: PathBuf,
     /// Where the scenario is, if this machine may answer what the listing can't.
     pub origin: Option<PathBuf>,
-    pub seed: u64,
+    pub run: RunName,
     /// Whether it may use every processor.
     pub is_alone: bool,
     pub out: PathBuf,

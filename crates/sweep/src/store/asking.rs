@@ -106,6 +106,11 @@ impl Addresses {
 }
 
 impl Store {
+    /// How long its requests have lately taken, or each MiB of a large one.
+    pub(crate) fn delay(&self) -> Duration {
+        self.addresses.endpoints[self.addresses.current.load(Relaxed)].delay()
+    }
+
     /// `request` is given how long the server may be silent. Every request may be repeated, since
     /// none gives an object that exists other bytes.
     pub(super) async fn ask<'a, T, F: Future<Output = Try<T>>>(

@@ -100,6 +100,11 @@ impl Endpoint {
         Ok(Some(self.within(silence, size, found.bytes()).await??.into()))
     }
 
+    pub async fn head(&self, key: &str, silence: Duration) -> Try<Option<Object>> {
+        let found = self.within(silence, 0, self.objects.head(&self.path(key))).await?;
+        Ok(unless_absent(found)?.map(|found| self.object(&found)))
+    }
+
     pub async fn delete(&self, key: &str, silence: Duration) -> Try<()> {
         unless_absent(self.within(silence, 0, self.objects.delete(&self.path(key))).await?)
             .map(drop)

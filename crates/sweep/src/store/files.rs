@@ -88,7 +88,7 @@ impl Files {
         let size = budget::checked_length(&file)?;
         let range = options.range.as_ref().map_or(Ok(0..size), |range| range.as_range(size));
         Ok(GetResult {
-            meta: meta(key.clone(), size, SystemTime::now()),
+            meta: meta(key.clone(), size, file.metadata()?.modified()?),
             range: range.map_err(io::Error::other)?,
             payload: GetResultPayload::File(file, key.as_ref().into()),
             attributes: Default::default(),

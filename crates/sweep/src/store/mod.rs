@@ -92,6 +92,9 @@ impl Store {
         let bytes = &bytes;
         let put = |endpoint, silence| async move {
             Endpoint::put(endpoint, key, bytes, silence).await?;
+            if std::env::var_os("READ_BACK").is_none() {
+                return Ok(());
+            }
             let is_whole = endpoint.get(key, None, silence).await?.is_some_and(|it| it == *bytes);
             if is_whole { Ok(()) } else { Err(Failure::Other(format!("{key} read back changed"))) }
         };
@@ -102,7 +105,20 @@ impl Store {
         self.find(key, None).await?.ok_or_else(|| Error::Missing(key.into()))
     }
 
-    async fn find(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>> {
+    /// The object must be long enough.
+    pub(crate) async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        self.find(key, Some(range)).await?.ok_or_else(|| Error::Missing(key.into()))
+    }
+
+    pub(crate) async fn head(&self, key: &str) -> Result<Option<Object>> {
+        self.ask(|endpoint, silence| endpoint.head(key, silence)).await
+    }
+
+    pub(crate) async fn find(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Vec<u8>>> {
         self.ask(|endpoint, silence| endpoint.get(key, range.clone(), silence)).await
     }
 

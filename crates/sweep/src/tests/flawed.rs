@@ -21,9 +21,10 @@ pub enum Flaw {
 
 #[derive(Debug, Default)]
 pub struct Flawed {
-    objects: InMemory,
+    pub objects: InMemory,
     flaw: Mutex<Option<Flaw>>,
     writes: AtomicUsize,
+    listings: AtomicUsize,
 }
 
 impl Flawed {
@@ -33,6 +34,14 @@ impl Flawed {
 
     pub fn writes(&self) -> usize {
         self.writes.load(Relaxed)
+    }
+
+    pub fn listings(&self) -> usize {
+        self.listings.load(Relaxed)
+    }
+
+    pub fn set_flaw(&self, flaw: Option<Flaw>) {
+        *self.flaw.lock().unwrap() = flaw;
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -57,6 +66,7 @@ impl ObjectStore for Flawed {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.listings.fetch_add(1, Relaxed);
         if self.has(Flaw::ListsNothing) {
             stream::empty().boxed()
         } else {

@@ -1,5 +1,6 @@
 //! The store's and the queue's logic, with a made-up simulator and a store in memory.
 
+mod batches;
 mod endpoints;
 mod flawed;
 mod hostile;
@@ -11,14 +12,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use object_store::memory::InMemory;
 use tempfile::TempDir;
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::{Conditions, HostEntry, HostPlan, Link, WorldBuilder};
 use tidelock_trace::{Durability, Publication, Writer};
 
-use crate::queue::{Job, Purpose};
+use self::flawed::Flawed;
+use crate::queue::Job;
 use crate::room::Place;
+use crate::runner::Done;
 use crate::simulator::{Ending, Order, Simulator};
 use crate::store::Endpoint;
 use crate::*;
@@ -32,7 +34,7 @@ struct Fake<F>(F);
 #[async_trait]
 impl<F: Fn(u64) -> std::result::Result<String, Ending> + Send + Sync> Simulator for Fake<F> {
     async fn run(&self, order: &Order, _place: &Place) -> Ending {
-        self.0(order.seed).map_or_else(|ending| ending, |name| write_run(order, name))
+        self.0(order.run.number()).map_or_else(|ending| ending, |name| write_run(order, name))
     }
 }
 
@@ -40,7 +42,7 @@ fn write_run(order: &Order, name: String) -> Ending {
     let link = Link { up_bits_per_second: 1, down_bits_per_second: 1 };
     let timeline = &[Conditions::clean(tidelock_protocol::Span::from_millis(1), link)];
     let (plan, address) = (&HostPlan { name, ..HostPlan::default() }, [11, 0, 0, 1].into());
-    let mut world = WorldBuilder::new(order.seed, Instant::NEVER);
+    let mut world = WorldBuilder::new(order.run.seed, Instant::NEVER);
     world.add_host(HostEntry { plan, address, node: 0, timeline });
     let draft = Writer::create(&order.out, &world.build()).unwrap().finish().unwrap();
     let (durability, inputs) = (Durability::Scratch, serde_json::json!({}));
@@ -53,14 +55,14 @@ fn steady(seed: u64) -> std::result::Result<String, Ending> {
 }
 
 struct Fixture {
-    objects: Arc<InMemory>,
+    objects: Arc<Flawed>,
     sweep: Sweep,
     folder: TempDir,
 }
 
 impl Fixture {
     async fn new(version: &str) -> Self {
-        let objects = Arc::new(InMemory::new());
+        let objects = Arc::new(Flawed::default());
         let store = Store::over("memory", vec![Endpoint::plain(objects.clone())], Duration::ZERO);
         let definition = Definition { version: version.into(), ..Definition::default() };
         let sweep = store.put_json(identity::DEFINITIONS, &definition).await.unwrap();
@@ -92,7 +94,7 @@ impl Fixture {
             Submitter::attach(&self.sweep, queue.clone(), scout, &seeds, policy, Scrutiny::Quick);
         let (mut submitter, watcher) =
             (submitter.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
-        let worker = Worker { runner: self.runner(simulator).await.unwrap(), queue };
+        let worker = Worker::new(self.runner(simulator).await.unwrap(), queue);
         tokio::select! {
             done = submitter.complete(watcher) => done.unwrap(),
             error = worker.serve() => panic!("{error}"),
@@ -100,13 +102,19 @@ impl Fixture {
         submitter.survey
     }
 
+    /// Each attempt is later than the one before.
+    async fn attempt(&self, job: &Job) -> Done {
+        let (runner, mut done) = (self.runner(Fake(steady)).await.unwrap(), Done::default());
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let (place, queue) = (runner.room.enter().await, MemoryQueue::default());
+        runner.attempt(job, 0, place, &queue, &mut done).await.unwrap();
+        done
+    }
+
     /// What one attempt at seed 1 writes, in order, if it finds nothing there.
     async fn writes_of_an_attempt() -> Vec<(String, Vec<u8>)> {
         let elsewhere = Self::current().await;
-        let runner = elsewhere.runner(Fake(steady)).await.unwrap();
-        let job = Job::new(1, Purpose::Run, POLICY);
-        tokio::time::sleep(Duration::from_millis(2)).await;
-        runner.attempt(job, false, runner.room.enter().await).await.unwrap();
+        elsewhere.attempt(&Job::run(1.into(), POLICY)).await;
         let mut writes = Vec::new();
         for object in elsewhere.sweep.store.list("seeds").await.unwrap() {
             writes
@@ -118,7 +126,7 @@ impl Fixture {
 
     async fn is_finished(&self) -> bool {
         let survey = self.sweep.survey(None, Scrutiny::Thorough).await.unwrap();
-        survey.get(&1).is_some_and(|history| matches!(history.state(), State::Finished(_)))
+        survey.get(&1.into()).is_some_and(|history| matches!(history.state(), State::Finished(_)))
     }
 }
 
@@ -141,8 +149,8 @@ async fn two_digests_are_no_result_and_both_runs_are_kept() {
         Fake(move |seed| steady(if seed == 2 { count.fetch_add(1, Relaxed) } else { seed }));
     let policy = Policy { rerun_percent: 100.0, keeps_passing: false, ..POLICY };
     let survey = fixture.complete("1..3", policy, shaky).await;
-    assert!(survey.values().all(|it| it.was_rerun() && it.has_failed() == (it.seed == 2)));
-    let State::Diverged(answers) = survey[&2].state() else { panic!() };
+    assert!(survey.values().all(|it| it.was_rerun() && it.has_failed() == (it.name.seed == 2)));
+    let State::Diverged(answers) = survey[&2.into()].state() else { panic!() };
 
     assert_eq!(fixture.sweep.collect().await.unwrap(), Collected::default());
     assert!(fixture.sweep.fetch(2, None, &fixture.folder.path().join("run")).await.is_err());
@@ -151,7 +159,7 @@ async fn two_digests_are_no_result_and_both_runs_are_kept() {
         let fetched = fixture.sweep.fetch(2, Some(&name), &fixture.folder.path().join(&name)).await;
         assert_eq!(fetched.unwrap(), digest);
     }
-    assert_eq!(fixture.sweep.audit(&|_, _| {}).await.unwrap().problems.len(), 1);
+    assert_eq!(fixture.sweep.audit(None, &|_, _| {}).await.unwrap().problems.len(), 1);
 }
 
 #[tokio::test]
@@ -163,7 +171,10 @@ async fn giving_way_for_memory_is_no_failure() {
                 if count.fetch_add(1, Relaxed) < 9 { Err(Ending::GaveWay) } else { steady(seed) }
             },
         );
-    assert!(matches!(fixture.complete("1", POLICY, crowded).await[&1].state(), State::Finished(_)));
+    assert!(matches!(
+        fixture.complete("1", POLICY, crowded).await[&1.into()].state(),
+        State::Finished(_)
+    ));
 }
 
 #[tokio::test]
@@ -181,7 +192,7 @@ async fn an_attempt_that_started_last_and_died_is_collected_though_it_commits_la
     for (key, bytes) in first.iter().chain(parts) {
         sweep.store.put(key, bytes.clone().into()).await.unwrap();
     }
-    let result = async || format!("{:?}", sweep.history(1).await.unwrap().state());
+    let result = async || format!("{:?}", sweep.history(&1.into()).await.unwrap().state());
     let before = result().await;
     for deleted in [3, 0] {
         sweep.outrank_leftovers().await.unwrap();
@@ -201,7 +212,7 @@ async fn a_copy_that_is_collected_during_an_audit_is_no_damage() {
             sweep.store.put(&key, bytes.into()).await.unwrap();
         }
     }
-    let listed = sweep.history(1).await.unwrap();
+    let listed = sweep.history(&1.into()).await.unwrap();
     assert_eq!(sweep.collect().await.unwrap().objects, 2);
     let audit = sweep.audit_seed(&listed).await.unwrap();
     assert_eq!((audit.runs, audit.problems), (1, Vec::new()));
@@ -246,18 +257,18 @@ async fn collection_never_loses_a_finished_seed() {
 async fn deleted_in_a_stale_view(fixture: &Fixture, random: &mut fastrand::Rng) -> Vec<String> {
     let store = Store::over(
         "stale",
-        vec![Endpoint::plain(Arc::new(fixture.objects.fork()))],
+        vec![Endpoint::plain(Arc::new(fixture.objects.objects.fork()))],
         Duration::ZERO,
     );
     let mut seen = Vec::new();
-    for object in store.list("seeds").await.unwrap() {
+    for object in store.list("").await.unwrap() {
         match random.usize(..4) {
             0 => store.delete(&object.key).await.unwrap(),
             _ => seen.push(object.key),
         }
     }
     Sweep { store: store.clone(), ..fixture.sweep.clone() }.collect().await.unwrap();
-    let left = store.list("seeds").await.unwrap();
+    let left = store.list("").await.unwrap();
     seen.retain(|key| left.iter().all(|object| object.key != *key));
     seen
 }

@@ -1,5 +1,7 @@
-//! Which seeds a worker offers to idle ones. Time is virtual.
+//! Slow stores and slow workers: what is offered to idle workers, run by them, or set aside. Time is virtual.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -9,15 +11,19 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::time::timeout;
 
 use super::{Fake, Fixture, POLICY, steady};
-use crate::queue::{Claim, Job, News, Purpose};
+use crate::note::{AttemptId, Event};
+use crate::queue::{Claim, Claims, Holder, Job, Lane, News, WorkerId};
+use crate::runner::Done;
 use crate::store::Endpoint;
-use crate::{MemoryQueue, Policy, Queue, Result, Store, Worker};
+use crate::{MemoryQueue, Policy, Queue, Result, Runner, State, Store, Worker};
 
 /// Passes for a shared queue, and holds back what the worker sends.
 #[derive(Default)]
 struct Watched {
     jobs: MemoryQueue,
     offered: Mutex<Vec<u64>>,
+    /// Those that answer a roll call, with their claims.
+    alive: Mutex<BTreeMap<WorkerId, BTreeSet<u64>>>,
 }
 
 #[async_trait]
@@ -26,8 +32,8 @@ impl Queue for Watched {
         true
     }
 
-    async fn send(&self, jobs: &[Job]) -> Result<()> {
-        self.offered.lock().unwrap().extend(jobs.iter().map(|job| job.seed));
+    async fn send(&self, jobs: &[Job], _lane: Lane) -> Result<()> {
+        self.offered.lock().unwrap().extend(jobs.iter().map(Job::first_seed));
         Ok(())
     }
 
@@ -47,10 +53,18 @@ impl Queue for Watched {
         self.jobs.close().await
     }
 
-    async fn announce(&self, _news: News) {}
+    async fn announce(&self, _topic: u64, _news: News) {}
 
-    async fn listen(&self) -> Result<BoxStream<'static, News>> {
-        self.jobs.listen().await
+    async fn listen(&self, topic: Option<u64>) -> Result<BoxStream<'static, News>> {
+        self.jobs.listen(topic).await
+    }
+
+    async fn call_roll(&self, worker: WorkerId) -> Option<BTreeSet<u64>> {
+        self.alive.lock().unwrap().get(&worker).cloned()
+    }
+
+    async fn answer_roll_calls(&self, worker: WorkerId, claims: &Claims) -> Infallible {
+        self.jobs.answer_roll_calls(worker, claims).await
     }
 }
 
@@ -65,12 +79,69 @@ async fn a_store_that_is_slow_for_every_seed_makes_none_a_straggler() {
     let queue = Arc::new(Watched::default());
     queue.reset(policy.lease).await.unwrap();
     let runner = fixture.runner(Fake(steady)).await.unwrap();
-    let mut serving = Box::pin(Worker { runner, queue: queue.clone() }.serve());
+    let mut serving = Box::pin(Worker::new(runner, queue.clone()).serve());
     for (seed, write_s) in [(1, 2), (2, 2), (3, 3), (4, 10)] {
         objects.config_mut(|delays| delays.wait_put_per_call = Duration::from_secs(write_s));
-        queue.jobs.send(&[Job::new(seed, Purpose::Run, policy)]).await.unwrap();
+        queue.jobs.send(&[Job::run(seed.into(), policy)], Lane::Back).await.unwrap();
         timeout(Duration::from_secs(60), &mut serving).await.unwrap_err();
     }
     // Before the first, nothing was known of the store.
     assert_eq!(*queue.offered.lock().unwrap(), [1, 4]);
+}
+
+async fn attempt(runner: &Runner, job: &Job, abandonments: u64, queue: &Watched) -> Done {
+    let (place, mut done) = (runner.room.enter().await, Done::default());
+    runner.attempt(job, abandonments, place, queue, &mut done).await.unwrap();
+    done
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_runs_only_while_it_is_needed_and_the_store_has_room() {
+    let mut fixture = Fixture::current().await;
+    let objects = Arc::new(ThrottledStore::new(fixture.objects.clone(), ThrottleConfig::default()));
+    fixture.sweep.store =
+        Store::over("slow", vec![Endpoint::plain(objects.clone())], Duration::ZERO);
+    let policy = Policy { keeps_passing: false, lease: Duration::from_secs(10), ..POLICY };
+    let (runner, queue) = (fixture.runner(Fake(steady)).await.unwrap(), Watched::default());
+    queue.alive.lock().unwrap().insert(7, [1].into());
+    let backup = |claim| {
+        let backs_up = Some(Holder { worker: 7, claim, since_ms: 0 });
+        Job { backs_up, ..Job::run(2.into(), policy) }
+    };
+    objects.config_mut(|delays| delays.wait_put_per_call = Duration::from_secs(5));
+    attempt(&runner, &Job::run(1.into(), policy), 0, &queue).await;
+
+    let requests = || fixture.objects.writes() + fixture.objects.listings();
+    let before = requests();
+    assert!(attempt(&runner, &backup(1), 0, &queue).await.is_deferred);
+    assert!(attempt(&runner, &backup(2), 0, &queue).await.next.is_empty());
+    assert_eq!(requests(), before);
+
+    objects.config_mut(|delays| delays.wait_put_per_call = Duration::ZERO);
+    tokio::time::sleep(2 * policy.lease).await;
+    assert_eq!(attempt(&runner, &backup(1), 0, &queue).await.records.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_that_lost_their_leases_and_are_alive_get_no_seed_set_aside() {
+    let fixture = Fixture::current().await;
+    let (runner, queue) = (fixture.runner(Fake(steady)).await.unwrap(), Watched::default());
+    let policy = Policy { keeps_passing: false, ..POLICY };
+    // The last case is a queue that carries no roll call at all.
+    let cases = [(vec![runner.id], true), (vec![runner.id, 2], false), (vec![], false)];
+    for (seed, (alive, is_set_aside)) in (1..).zip(cases) {
+        let name = seed.into();
+        for worker in 1..=3 {
+            fixture
+                .sweep
+                .add_note(&name, AttemptId::new(), Event::TookOver { worker })
+                .await
+                .unwrap();
+        }
+        *queue.alive.lock().unwrap() = alive.into_iter().map(|it| (it, BTreeSet::new())).collect();
+        attempt(&runner, &Job::run(name.clone(), policy), 4, &queue).await;
+        let history = fixture.sweep.history(&name).await.unwrap();
+        assert_eq!(matches!(history.state(), State::SetAside(_)), is_set_aside);
+        assert_eq!(history.answers().count(), usize::from(!is_set_aside));
+    }
 }

@@ -57,7 +57,7 @@ impl Results {
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
             note(format_args!(
                 "error: NONDETERMINISM: seed {} gave different results",
-                history.seed
+                history.name
             ));
             exit = Exit::Failed;
         }

@@ -1,15 +1,18 @@
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelock_scenario::{Course, Scenario};
 use tidelock_sweep::{
-    ChildProcess, History, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner, Scrutiny,
-    Seeds, Setup, State, Store, Submitter, Worker,
+    Bottleneck, ChildProcess, History, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner,
+    Scrutiny, Seeds, Setup, State, Store, Submitter, Worker,
 };
+use tokio::sync::watch;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -136,18 +139,19 @@ impl Sweep {
         let mut submitter = self.attach(&sweep, queue.clone(), runner().await?).await?;
 
         let mut progress = Progress::new(submitter.survey.len(), self.stop_at_first_failure);
+        let reporting = report(progress.bar.clone(), submitter.bottleneck());
         let watcher = &mut |history: &History| progress.show(history);
         if self.detach {
             let _never_stopped = submitter.submit(watcher).await?;
             let totals = findings::totals(&submitter.survey);
             return conclude(Exit::Passed, format_args!("queued; {totals}"));
-        } else if queue.is_shared() {
-            submitter.complete(watcher).await?;
-        } else {
-            tokio::select! {
-                done = submitter.complete(watcher) => done?,
-                error = Worker { runner: runner().await?, queue }.serve() => return Err(error.into()),
-            }
+        }
+        let local =
+            if queue.is_shared() { None } else { Some(Worker::new(runner().await?, queue)) };
+        tokio::select! {
+            done = submitter.complete(watcher) => done?,
+            Some(error) = OptionFuture::from(local.map(Worker::serve)) => return Err(error.into()),
+            never = reporting => match never {},
         }
         drop(progress);
         conclude(findings::exit(&submitter.survey), findings::summary(&sweep, &submitter.survey))
@@ -177,31 +181,40 @@ impl Sweep {
     }
 }
 
-/// A bar on a terminal, and elsewhere a line now and then. Each new cause is told at once.
+/// Names the bottleneck beside the bar, or in a line now and then, even while no seed is finished.
+async fn report(bar: ProgressBar, bottleneck: watch::Receiver<Option<Bottleneck>>) -> Infallible {
+    const LINE_PERIOD_S: u32 = 5;
+    loop {
+        for _ in 0..LINE_PERIOD_S {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            bar.set_prefix(
+                bottleneck.borrow().map_or(String::new(), |it| format!("; bottleneck: {it}")),
+            );
+        }
+        if bar.is_hidden() {
+            let (done, all) = (bar.position(), bar.length().unwrap_or_default());
+            note(format_args!("{done} of {all} seeds{}{}", bar.message(), bar.prefix()));
+        }
+    }
+}
+
+/// A bar on a terminal. Each new cause is told at once.
 struct Progress {
     bar: ProgressBar,
     stops_at_failure: bool,
     failures: usize,
     causes: BTreeSet<String>,
-    last_line: Instant,
 }
 
 impl Progress {
-    const LINE_PERIOD: Duration = Duration::from_secs(5);
-
     fn new(seeds: usize, stops_at_failure: bool) -> Self {
-        let style =
-            ProgressStyle::with_template("{wide_bar} {pos} of {len} seeds{msg}, {eta} left");
+        let style = ProgressStyle::with_template(
+            "{wide_bar} {pos} of {len} seeds{msg}, {eta} left{prefix}",
+        );
         let bar = ProgressBar::new(seeds as u64).with_style(style.expect("the template is valid"));
         bar.enable_steady_tick(Duration::from_millis(200));
         let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
-        Self {
-            bar,
-            stops_at_failure,
-            failures: 0,
-            causes: BTreeSet::new(),
-            last_line: Instant::now(),
-        }
+        Self { bar, stops_at_failure, failures: 0, causes: BTreeSet::new() }
     }
 
     fn show(&mut self, history: &History) -> ControlFlow<()> {
@@ -211,16 +224,11 @@ impl Progress {
             findings::causes(&state).into_iter().filter(|it| self.causes.insert(it.clone()))
         {
             let status = findings::status(&state);
-            bar.suspend(|| note(format_args!("seed {} {status}: {cause}", history.seed)));
+            bar.suspend(|| note(format_args!("seed {} {status}: {cause}", history.name)));
         }
         if history.has_failed() {
             self.failures += 1;
             bar.set_message(format!(", {} failed", self.failures));
-        }
-        if bar.is_hidden() && self.last_line.elapsed() > Self::LINE_PERIOD {
-            let (done, all) = (bar.position(), bar.length().unwrap_or_default());
-            note(format_args!("{done} of {all} seeds{}", bar.message()));
-            self.last_line = Instant::now();
         }
         let stops = self.stops_at_failure && history.has_failed();
         if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -2,11 +2,11 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
-use tidelock_sweep::{Audit, Store};
+use tidelock_sweep::{Audit, NatsQueue, QueueAddress, Store};
 use tidelock_trace::Verification;
 use tidelock_untrusted::Escaped;
 
-use crate::error::{Exit, Result};
+use crate::error::{Error, Exit, Result};
 use crate::output;
 use crate::sweeping::with_sweep;
 
@@ -17,29 +17,47 @@ const LISTED_PROBLEMS: usize = 20;
 #[command(after_help = "\
 Exits with 1 if any byte was changed, lost or added, or a link promise was broken.
 
-Example:
-  tidelock verify run41")]
+Examples:
+  tidelock verify run41
+  tidelock verify s3://tidelock/relay --queue nats://queue:4222")]
 pub struct Verify {
     /// A run's folder, or a sweep's store
     #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
+    /// Have the store's `tidelock worker`s check its runs
+    #[arg(long, value_name = "nats://…")]
+    queue: Option<String>,
+    /// Use a queue that is not on loopback though it asks for no credentials
+    #[arg(long, requires = "queue")]
+    allow_unauthenticated: bool,
 }
 
 impl Verify {
     pub fn execute(self) -> Result<Exit> {
+        let address = |queue| QueueAddress::new(queue, self.allow_unauthenticated);
+        let address = self.queue.as_deref().map(address).transpose()?;
         match self.path.to_str().filter(|location| Store::is_at(location)) {
-            Some(location) => verify_store(location),
+            Some(location) => verify_store(location, address),
+            None if address.is_some() => {
+                Err(Error::new(Exit::BadInput, "--queue is for a sweep's store, and this is none"))
+            }
             None => verify_run(&self.path),
         }
     }
 }
 
-fn verify_store(location: &str) -> Result<Exit> {
+fn verify_store(location: &str, address: Option<QueueAddress>) -> Result<Exit> {
     let bar = ProgressBar::no_length();
     let progress = |done, all| (bar.set_length(all as u64), bar.set_position(done as u64)).1;
-    let audit = with_sweep(location, async |sweep| Ok(sweep.audit(&progress).await?));
+    let audit = with_sweep(location, async |sweep| {
+        let Some(address) = &address else { return Ok(sweep.audit(None, &progress).await?) };
+        Ok(sweep.audit(Some(&NatsQueue::connect(address, &sweep).await?), &progress).await?)
+    });
     bar.finish_and_clear();
-    let Audit { inputs, runs, packets, problems, .. } = audit?;
+    let Audit { inputs, runs, runs_by_workers, packets, problems, .. } = audit?;
+    if address.is_some() {
+        output::note(format_args!("workers checked {runs_by_workers} runs"));
+    }
     if !problems.is_empty() {
         return report_problems(location, &problems);
     }

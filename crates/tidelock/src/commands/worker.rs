@@ -14,7 +14,8 @@ use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::sweeping::{VARIABLES, Working, until_signal};
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Up to a thousand workers may wait for a sweep, so each asks ever less often, down to this.
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(3);
 const BUCKETS_S: [f64; 10] = [0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 10.0, 60.0, 600.0, 3600.0];
 
 /// Run seeds from a queue, and put the results in a store, until stopped
@@ -73,8 +74,9 @@ impl Worker {
         }
         let store = Store::create(&self.store)?;
         info!(%store, version = tidelock_runner::VERSION, "waiting for a sweep");
+        let mut pause = MAX_RETRY_PAUSE / 10;
         loop {
-            let joined = match Sweep::find(&store).await {
+            let joined = match Sweep::find_cheaply(&store).await {
                 Ok(Some(sweep)) => {
                     self.checkers.admit(&sweep.definition.text)?;
                     self.join(&sweep, address).await.map(Some)
@@ -87,7 +89,8 @@ impl Worker {
                 Err(error) if error.may_pass() => warn!(%error, "can't join the sweep yet"),
                 Err(error) => return Err(error.into()),
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            tokio::time::sleep(pause).await;
+            pause = MAX_RETRY_PAUSE.min(pause.mul_f64(1.1));
         }
     }
 
@@ -103,7 +106,7 @@ impl Worker {
         let runner = Runner::new(sweep, setup).await?;
         let queue = Arc::new(NatsQueue::connect(address, sweep).await?);
         info!(sweep = %sweep.id, jobs, "joined");
-        Ok(tidelock_sweep::Worker { runner, queue })
+        Ok(tidelock_sweep::Worker::new(runner, queue))
     }
 }
 

@@ -61,12 +61,19 @@ pub fn answers<'a>(state: &State<'a>) -> Vec<&'a Answer> {
 
 /// The command that looks into it, if it has a trace.
 pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
-    let (seed, store) = (history.seed, sweep.store.to_string());
+    let (seed, store) = (history.name.seed, sweep.store.to_string());
     let store = shlex::try_quote(&store).ok()?;
     let stem = sweep.definition.path.file_stem().unwrap_or_default().to_string_lossy();
     let stem = stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
     let fetch = format!("tidelock fetch {store} --seed {seed}");
     match history.state() {
+        State::Finished(answer) if !history.name.branches.is_empty() => {
+            let run = format!("{stem}-{}.run", history.name);
+            Some(format!(
+                "{fetch} --digest {:.12} --out {run} && tidelock replay {run}",
+                answer.digest
+            ))
+        }
         State::Finished(_) => {
             Some(format!("{fetch} --out {stem}-{seed}.run && tidelock replay {stem}-{seed}.run"))
         }
@@ -80,9 +87,17 @@ pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
     }
 }
 
-/// Only a finished seed has an `outcome`.
+/// Only a finished seed has an `outcome`, and only a branch has `branches`.
 pub fn to_json(history: &History) -> serde_json::Value {
-    let (seed, state) = (history.seed, history.state());
+    let mut line = state_to_json(history);
+    if !history.name.branches.is_empty() {
+        line["branches"] = json!(history.name.branches);
+    }
+    line
+}
+
+fn state_to_json(history: &History) -> serde_json::Value {
+    let (seed, state) = (history.name.seed, history.state());
     let State::Finished(answer) = state else {
         let digests: Vec<_> = answers(&state).iter().map(|answer| answer.digest).collect();
         let name = status(&state).to_lowercase().replace(' ', "_");
@@ -105,7 +120,12 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
         _ => SeedOutcome::Unfinished,
     };
     let replay = replay_command(sweep, history).unwrap_or_default();
-    tidelock_report::Seed { seed: history.seed, outcome, signatures: raw_causes(&state), replay }
+    tidelock_report::Seed {
+        seed: history.name.seed,
+        outcome,
+        signatures: raw_causes(&state),
+        replay,
+    }
 }
 
 /// The seeds that have not passed, under each of their causes, and then the totals.
@@ -121,7 +141,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
     }
     let mut text = String::new();
     for ((status, cause), members) in groups {
-        let seeds = Seeds(members.iter().map(|history| history.seed).collect());
+        let seeds = Seeds(members.iter().map(|history| history.name.seed).collect());
         let noun = if members.len() == 1 { "seed" } else { "seeds" };
         writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
         for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {

@@ -1,0 +1,102 @@
+//! Many short runs in one object, which one write makes count: their notes as a JSON array, the
+//! *index*, and then each packed run. Readers take the index, or one run, by its range.
+
+use std::fmt;
+use std::ops::Range;
+
+use tidelock_inputs::Hash;
+
+use crate::note::{Note, Part};
+use crate::{Error, Result, Store};
+
+pub(crate) const BATCHES: &str = "batches";
+/// The seeds of a batch all lie in one block, so that a seed is found by listing one small folder.
+pub(crate) const BLOCK_SEEDS: u64 = 1000;
+/// A batch is closed once its runs are this large, and no larger run is put in one.
+pub(crate) const FULL_BYTES: u64 = 8 << 20;
+const MAX_INDEX_BYTES: u64 = 64 << 20;
+
+/// `batches/BLOCK/FIRST..LAST.INDEX_BYTES.HASH`. The hash is the index's, which has each run's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BatchKey {
+    pub first: u64,
+    pub last: u64,
+    index_bytes: u64,
+    hash: Hash,
+}
+
+/// Where in a batch a run begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Slot {
+    pub batch: BatchKey,
+    offset: u64,
+}
+
+pub(crate) fn folder_of(seed: u64) -> String {
+    format!("{BATCHES}/{}", seed / BLOCK_SEEDS * BLOCK_SEEDS)
+}
+
+impl BatchKey {
+    /// Takes only a key that we could have made.
+    pub fn parse(key: &str) -> Option<Self> {
+        let (first, rest) = key.rsplit('/').next()?.split_once("..")?;
+        let mut fields = rest.split('.');
+        let batch = Self {
+            first: first.parse().ok()?,
+            last: fields.next()?.parse().ok()?,
+            index_bytes: fields.next()?.parse().ok()?,
+            hash: fields.next()?.parse().ok()?,
+        };
+        let is_in_one_block = batch.first / BLOCK_SEEDS == batch.last / BLOCK_SEEDS;
+        let is_sound =
+            batch.first <= batch.last && (1..MAX_INDEX_BYTES).contains(&batch.index_bytes);
+        (is_in_one_block && is_sound && batch.to_string() == key).then_some(batch)
+    }
+
+    /// Each note with the place of its run. `bytes` is the object's size, which must fit the index.
+    pub async fn read_index(self, store: &Store, bytes: u64) -> Result<Vec<(Note, Slot)>> {
+        let damaged = || Error::Damaged(self.to_string());
+        if bytes < self.index_bytes {
+            return Err(damaged());
+        }
+        let index = store.get_range(&self.to_string(), 0..self.index_bytes).await?;
+        let notes = serde_json::from_slice::<Vec<Note>>(&index).ok();
+        let (mut offset, mut slots) = (self.index_bytes, Vec::new());
+        for note in notes.filter(|_| Hash::of(&index) == self.hash).ok_or_else(damaged)? {
+            let run_bytes = match note.answer().map(|answer| &answer.parts[..]) {
+                _ if !(self.first..=self.last).contains(&note.run.seed) => return Err(damaged()),
+                Some([]) => 0,
+                Some([part]) if part.bytes > 0 => part.bytes,
+                _ => return Err(damaged()),
+            };
+            slots.push((note, Slot { batch: self, offset }));
+            offset = offset.saturating_add(run_bytes);
+        }
+        if offset == bytes { Ok(slots) } else { Err(damaged()) }
+    }
+}
+
+impl Slot {
+    pub fn range(self, part: Part) -> Range<u64> {
+        self.offset..self.offset + part.bytes
+    }
+}
+
+impl fmt::Display for BatchKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { first, last, index_bytes, hash } = self;
+        write!(formatter, "{}/{first}..{last}.{index_bytes}.{hash}", folder_of(*first))
+    }
+}
+
+/// Stores answers, each with its packed run or with no bytes, and returns the key.
+pub(crate) async fn put(store: &Store, runs: &[(Note, Vec<u8>)]) -> Result<String> {
+    let notes: Vec<&Note> = runs.iter().map(|(note, _)| note).collect();
+    let mut bytes = serde_json::to_vec(&notes).expect("notes are plain data");
+    let seeds = || notes.iter().map(|note| note.run.seed);
+    let (first, last) = seeds().min().zip(seeds().max()).expect("a batch is never empty");
+    assert_eq!(folder_of(first), folder_of(last));
+    let key = BatchKey { first, last, index_bytes: bytes.len() as u64, hash: Hash::of(&bytes) };
+    runs.iter().for_each(|(_, packed)| bytes.extend(packed));
+    store.put(&key.to_string(), bytes.into()).await.map(|()| key.to_string())
+}

@@ -1,0 +1,163 @@
+//! Makes a job's runs count. Several short ones are stored as a batch, with one write. Any other run
+//! is stored part by part, and then gets its note.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use metrics::{counter, histogram};
+use tempfile::TempDir;
+use tidelock_inputs::Hash;
+use tidelock_trace::{Manifest, Outcome, Stored};
+use tracing::error;
+
+use crate::batch::{self, FULL_BYTES};
+use crate::error::cannot;
+use crate::note::{AttemptId, Event, Note, Part, calendar_ms};
+use crate::queue::{Job, Purpose, Task};
+use crate::runner::Done;
+use crate::{Answer, Result, Runner, blocking, pack, traces};
+
+/// The runs that a job has made so far.
+pub(crate) struct Harvest<'a> {
+    runner: &'a Runner,
+    job: &'a Job,
+    attempt: AttemptId,
+    batch: Vec<(Note, Vec<u8>)>,
+    /// A run that gets objects of its own, and so is the job's last.
+    single: Option<Single>,
+}
+
+struct Single {
+    note: Note,
+    /// Where the run is, if its trace is to be kept.
+    trace: Option<(PathBuf, Manifest)>,
+    folder: TempDir,
+}
+
+/// A run that the simulator has just left at `out`, which is in `folder`.
+pub(crate) struct Made {
+    pub task: Task,
+    pub is_rerun: bool,
+    pub took: Duration,
+    pub out: PathBuf,
+    pub folder: TempDir,
+}
+
+impl<'a> Harvest<'a> {
+    pub fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
+        Self { runner, job, attempt, batch: Vec::new(), single: None }
+    }
+
+    pub fn runs(&self) -> usize {
+        self.batch.len() + usize::from(self.single.is_some())
+    }
+
+    pub fn is_full(&self) -> bool {
+        let bytes: usize = self.batch.iter().map(|(_, packed)| packed.len()).sum();
+        self.single.is_some() || bytes as u64 >= FULL_BYTES
+    }
+
+    pub async fn add(&mut self, made: Made) -> Result<()> {
+        let (out, run) = (made.out.clone(), &made.task.run);
+        let manifest = blocking(move || Manifest::read(&out)).await?;
+        if let Some(origin) = &self.runner.origin {
+            let seen = traces::inputs_of(&manifest)?;
+            self.runner.bundle.add(run.seed, &seen, &origin.source).await?;
+        }
+        let (mut note, keeps_trace) = (self.note(&made, &manifest), self.keeps(&made, &manifest));
+        let Made { out, folder, .. } = made;
+        if self.job.tasks.len() == 1 || keeps_trace && size_of(&manifest) > FULL_BYTES {
+            self.single =
+                Some(Single { note, trace: keeps_trace.then_some((out, manifest)), folder });
+            return Ok(());
+        }
+        let pack = move || {
+            let packed = keeps_trace.then(|| pack::pack(&out, &manifest, Vec::new())).transpose();
+            drop(folder);
+            packed.map_err(cannot("pack", &out))
+        };
+        let packed = blocking(pack).await?;
+        let part = |bytes: &Vec<u8>| Part { hash: Hash::of(bytes), bytes: bytes.len() as u64 };
+        complete(&mut note, packed.iter().map(part).collect());
+        self.batch.push((note, packed.unwrap_or_default()));
+        Ok(())
+    }
+
+    /// Whether the run's trace is to be stored.
+    fn keeps(&self, made: &Made, manifest: &Manifest) -> bool {
+        let (Task { run, digest }, policy) = (&made.task, self.job.policy);
+        let differs = digest.is_some_and(|earlier| earlier != manifest.digest);
+        if differs {
+            counter!("tidelock_nondeterministic_seeds_total").increment(1);
+            let (seed, digest) = (run.seed, manifest.digest);
+            error!(seed, %digest, "NONDETERMINISM: an earlier run had another digest");
+        }
+        // The first run of a sampled seed is kept in case the second differs.
+        let has_failed = manifest.verdict.outcome != Outcome::Passed;
+        differs || !made.is_rerun && (policy.keeps_passing || has_failed || policy.samples(run))
+    }
+
+    fn note(&self, made: &Made, manifest: &Manifest) -> Note {
+        let answer = Answer {
+            digest: manifest.digest,
+            outcome: manifest.verdict.outcome,
+            failures: manifest.verdict.signatures(),
+            sometimes: manifest.verdict.sometimes.clone(),
+            worker: self.runner.name.clone(),
+            is_rerun: made.is_rerun,
+            started_ms: self.attempt.started_ms,
+            finished_ms: 0,
+            run_ms: made.took.as_millis() as u64,
+            parts: Vec::new(),
+        };
+        histogram!("tidelock_run_seconds").record(made.took);
+        let (sweep, run) = (self.runner.sweep.id, made.task.run.clone());
+        Note { sweep, run, attempt: self.attempt, event: Event::Ran(answer) }
+    }
+
+    /// Adds the records, and the reruns that are now due, to `done`.
+    pub async fn commit(self, done: &mut Done) -> Result<()> {
+        let (sweep, mut notes) = (&self.runner.sweep, Vec::new());
+        if !self.batch.is_empty() {
+            done.records.push(batch::put(&sweep.store, &self.batch).await?);
+            for (note, packed) in self.batch {
+                counter!("tidelock_stored_bytes_total").increment(packed.len() as u64);
+                note.log();
+                notes.push(note);
+            }
+        }
+        if let Some(Single { mut note, trace, folder }) = self.single {
+            let parts = match trace.zip(note.copy()) {
+                Some(((out, it), copy)) => traces::upload(&sweep.store, copy, out, it).await?,
+                None => Vec::new(),
+            };
+            complete(&mut note, parts);
+            done.records.push(sweep.add_note(&note.run, note.attempt, note.event.clone()).await?);
+            notes.push(note);
+            blocking(move || drop(folder)).await;
+        }
+        let policy = self.job.policy;
+        let rerun = |note: &Note| {
+            let answer = note.answer().filter(|it| !it.is_rerun && policy.samples(&note.run))?;
+            Some(Task { run: note.run.clone(), digest: Some(answer.digest) })
+        };
+        let reruns: Vec<Task> = notes.iter().filter_map(rerun).collect();
+        if !reruns.is_empty() {
+            let first_worker = self.runner.name.clone();
+            let purpose = Purpose::Rerun { first_worker, since_ms: calendar_ms() };
+            done.next.push(Job { is_fresh: true, ..Job::new(reruns, purpose, policy) });
+        }
+        Ok(())
+    }
+}
+
+fn complete(note: &mut Note, parts: Vec<Part>) {
+    if let Event::Ran(answer) = &mut note.event {
+        (answer.parts, answer.finished_ms) = (parts, calendar_ms());
+    }
+}
+
+fn size_of(manifest: &Manifest) -> u64 {
+    let size = |stored: &Stored| if let Stored::File { bytes, .. } = stored { *bytes } else { 0 };
+    manifest.files.values().map(size).sum()
+}

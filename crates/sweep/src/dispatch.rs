@@ -1,0 +1,48 @@
+//! How the runs that a sweep lacks are divided into jobs.
+
+use std::time::Duration;
+
+use crate::batch::{BLOCK_SEEDS, FULL_BYTES};
+use crate::queue::{Job, Policy, Purpose};
+use crate::{History, Survey};
+
+/// About how long the runs of one job should take together. A dead worker costs this much, and a
+/// result is reported this much later.
+pub(crate) const JOB_TIME: Duration = Duration::from_secs(4);
+const MAX_JOB_RUNS: u64 = 100;
+/// A sweep is cut into at least this many jobs, so that a small one still spreads over the workers.
+pub(crate) const MIN_JOBS: usize = 256;
+const SAMPLE_RUNS: usize = 100;
+
+/// How many runs go in a job, going by those that have been made. `None` if none has.
+pub(crate) fn job_size(survey: &Survey, outstanding: usize, policy: &Policy) -> Option<usize> {
+    let answers: Vec<_> = survey.values().flat_map(History::answers).take(SAMPLE_RUNS).collect();
+    let mean = |sum: u64| sum.checked_div(answers.len() as u64).map(|mean| mean.max(1));
+    let run_ms = mean(answers.iter().map(|it| it.run_ms).fold(0, u64::saturating_add))?;
+    let parts = answers.iter().flat_map(|it| &it.parts).filter(|_| policy.keeps_passing);
+    let run_bytes = mean(parts.map(|part| part.bytes).fold(0, u64::saturating_add))?;
+    let size = MAX_JOB_RUNS.min(JOB_TIME.as_millis() as u64 / run_ms).min(FULL_BYTES / run_bytes);
+    Some((size as usize).min(outstanding / MIN_JOBS).max(1))
+}
+
+/// Reruns come first. A run that has met a setback gets a job of its own.
+pub(crate) fn jobs<'a>(
+    histories: impl Iterator<Item = &'a History>,
+    size: usize,
+    policy: Policy,
+) -> Vec<Job> {
+    let (mut jobs, mut is_open) = (Vec::<Job>::new(), false);
+    for (history, job) in histories.filter_map(|it| Some((it, it.job(policy)?))) {
+        let is_plain = job.purpose == Purpose::Run && !history.has_setbacks();
+        let block = job.first_seed() / BLOCK_SEEDS;
+        match jobs.last_mut().filter(|_| is_open && is_plain) {
+            Some(last) if last.tasks.len() < size && last.first_seed() / BLOCK_SEEDS == block => {
+                last.tasks.extend(job.tasks);
+            }
+            _ => jobs.push(Job { is_fresh: !history.has_setbacks(), ..job }),
+        }
+        is_open = is_plain;
+    }
+    jobs.sort_by_key(|job| job.purpose == Purpose::Run);
+    jobs
+}

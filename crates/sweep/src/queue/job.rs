@@ -1,0 +1,129 @@
+//! What passes through the queue: jobs for workers, and their news.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelock_trace::Digest;
+
+use crate::RunName;
+use crate::batch::BLOCK_SEEDS;
+use crate::pace::Spent;
+use crate::remote_audit::Vouched;
+
+/// Drawn at random when a worker starts.
+pub type WorkerId = u64;
+
+/// Runs that one worker makes in turn, and stores with one write if there are several. Those must
+/// then lie in one block of seeds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub tasks: Vec<Task>,
+    pub purpose: Purpose,
+    pub policy: Policy,
+    /// Whether nobody can have worked on it since its sender learnt what the store has. The worker
+    /// then needn't ask the store again.
+    pub is_fresh: bool,
+    /// If it is only there to race a worker that has it already.
+    pub backs_up: Option<Holder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub run: RunName,
+    /// What an earlier run gave.
+    pub digest: Option<Digest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Run,
+    /// To see whether a second worker gets the same digest. The first leaves it to the others for a
+    /// lease from that time.
+    Rerun {
+        first_worker: String,
+        since_ms: u64,
+    },
+    /// To check the runs that a record holds. It has no tasks.
+    Verify {
+        record: String,
+        ticket: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub worker: WorkerId,
+    /// What that worker calls the job at a roll call.
+    pub claim: u64,
+    pub since_ms: u64,
+}
+
+/// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Policy {
+    pub keeps_passing: bool,
+    pub rerun_percent: f64,
+    pub lease: Duration,
+}
+
+/// Says that some worker has, or has just had, a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct News {
+    /// Records that the job has stored or found. They count only once they are read from the store.
+    pub records: Vec<String>,
+    /// Since the worker's last news.
+    pub spent: Spent,
+    pub vouched: Option<Vouched>,
+}
+
+impl Job {
+    pub(crate) fn new(tasks: Vec<Task>, purpose: Purpose, policy: Policy) -> Self {
+        Self { tasks, purpose, policy, is_fresh: false, backs_up: None }
+    }
+
+    pub(crate) fn run(run: RunName, policy: Policy) -> Self {
+        Self::new(vec![Task { run, digest: None }], Purpose::Run, policy)
+    }
+
+    /// Some of the tasks, to be done for the same purpose by whoever takes them.
+    pub(crate) fn part(&self, tasks: &[Task]) -> Self {
+        Self::new(tasks.to_vec(), self.purpose.clone(), self.policy)
+    }
+
+    /// Whether we could have sent it.
+    pub(crate) fn is_sound(&self) -> bool {
+        let block = self.first_seed() / BLOCK_SEEDS;
+        self.tasks.iter().all(|task| task.run.seed / BLOCK_SEEDS == block)
+    }
+
+    /// What its news is announced under.
+    pub(crate) fn topic(&self) -> u64 {
+        self.tasks.first().map_or(0, |task| task.run.number())
+    }
+
+    /// For logs.
+    pub(crate) fn first_seed(&self) -> u64 {
+        self.tasks.first().map_or(0, |task| task.run.seed)
+    }
+}
+
+impl Policy {
+    /// Whether `run` is to be made twice. Steps of the golden ratio spread the sample evenly over
+    /// any range of seeds, where a hash would leave some ranges without one.
+    pub(crate) fn samples(&self, run: &RunName) -> bool {
+        let position = run.number().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        (position as f64) < self.rerun_percent / 100.0 * (1_u64 << 32) as f64
+    }
+}
+
+#[test]
+fn the_sample_has_its_size_in_every_range() {
+    let sampled = |rerun_percent, first: u64| {
+        let policy = Policy { keeps_passing: true, rerun_percent, lease: Duration::ZERO };
+        (first..first + 1000).filter(|&seed| policy.samples(&seed.into())).count()
+    };
+    for first in [0, 1, 5000, 1 << 60] {
+        assert!((8..=12).contains(&sampled(1.0, first)));
+        assert_eq!((sampled(0.0, first), sampled(100.0, first)), (0, 1000));
+    }
+}

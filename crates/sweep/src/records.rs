@@ -1,0 +1,267 @@
+//! Reads histories from a store. A *record* is an object that holds notes: one note, or a batch.
+//!
+//! A listing is not atomic. While it goes on, a run may get a later copy under a key that the listing
+//! has passed, and lose the one under a key that it hasn't reached. So whoever deletes a record first
+//! changes the store's *stamp*, and a reader that sees the stamp change lists again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidelock_inputs::Hash;
+
+use crate::batch::{self, BATCHES, BatchKey};
+use crate::history::{Damage, Entry};
+use crate::note::{Note, SEEDS, folder_of};
+use crate::store::Object;
+use crate::sweep::PARALLEL_READS;
+use crate::{Error, History, Result, RunName, Scrutiny, Seeds, Sweep, traces};
+
+const STAMP: &str = "collected";
+
+/// What the store says of each run.
+pub type Survey = BTreeMap<RunName, History>;
+pub(crate) type Objects = BTreeMap<String, Object>;
+
+#[derive(Default)]
+pub(crate) struct Reading {
+    pub survey: Survey,
+    /// All that was listed.
+    pub objects: Objects,
+}
+
+pub(crate) fn merge(survey: &mut Survey, histories: impl IntoIterator<Item = History>) {
+    for history in histories {
+        let name = &history.name;
+        survey.entry(name.clone()).or_insert_with(|| History::of(name.clone())).merge(history);
+    }
+}
+
+/// The seeds that a record may speak of. `None` for any other object.
+fn seeds_of(key: &str) -> Option<RangeInclusive<u64>> {
+    let of_a_batch = || BatchKey::parse(key).map(|batch| batch.first..=batch.last);
+    Note::seed_of_key(key).map(|seed| seed..=seed).or_else(of_a_batch)
+}
+
+impl Sweep {
+    /// Covers the plain runs of `seeds`, or else every run that was requested or has left a sign.
+    pub async fn survey(&self, seeds: Option<&Seeds>, scrutiny: Scrutiny) -> Result<Survey> {
+        let listed = match seeds {
+            Some(seeds) => seeds,
+            None => &self.requested().await?,
+        };
+        let wants = |range| seeds.is_none_or(|seeds| seeds.0.range(range).next().is_some());
+        let folders = [SEEDS, BATCHES].map(String::from);
+        let mut survey = self.read_steadily(&folders, wants, scrutiny).await?.survey;
+        if seeds.is_some() {
+            survey.retain(|name, _| name.branches.is_empty() && listed.0.contains(&name.seed));
+        }
+        merge(&mut survey, listed.0.iter().map(|&seed| History::of(seed.into())));
+        Ok(survey)
+    }
+
+    pub(crate) async fn read_everything(&self) -> Result<Reading> {
+        self.read_steadily(&[SEEDS, BATCHES].map(String::from), |_| true, Scrutiny::Quick).await
+    }
+
+    /// The seed's plain run, and all its branches.
+    pub(crate) async fn survey_seed(&self, seed: u64) -> Result<Survey> {
+        let folders = [folder_of(seed, None), batch::folder_of(seed)];
+        let wants = |range: RangeInclusive<u64>| range.contains(&seed);
+        let mut survey = self.read_steadily(&folders, wants, Scrutiny::Quick).await?.survey;
+        survey.retain(|name, _| name.seed == seed);
+        Ok(survey)
+    }
+
+    pub async fn history(&self, name: &RunName) -> Result<History> {
+        let history = self.survey_seed(name.seed).await?.remove(name);
+        Ok(history.unwrap_or_else(|| History::of(name.clone())))
+    }
+
+    /// The histories of runs of one block, as cheaply as can be. They may lack a result, which costs
+    /// a worker only a needless run. Of several runs, only batches are looked for.
+    pub(crate) async fn glance(&self, names: &[&RunName]) -> Result<Vec<History>> {
+        let mut folders = Vec::from_iter(names.first().map(|name| batch::folder_of(name.seed)));
+        if let [only] = names {
+            folders.push(folder_of(only.seed, only.branch_id()));
+        }
+        let wants = |range: RangeInclusive<u64>| names.iter().any(|it| range.contains(&it.seed));
+        let mut reading = Reading::default();
+        self.read_more(&mut reading, &folders, wants, Scrutiny::Quick).await?;
+        let history = |&name: &&RunName| reading.survey.get(name).cloned().ok_or(name.clone());
+        Ok(names.iter().map(|name| history(name).unwrap_or_else(History::of)).collect())
+    }
+
+    /// Misses no run that was finished when it began.
+    async fn read_steadily(
+        &self,
+        folders: &[String],
+        wants: impl Fn(RangeInclusive<u64>) -> bool,
+        scrutiny: Scrutiny,
+    ) -> Result<Reading> {
+        let (mut reading, mut stamp) = (Reading::default(), self.store.find(STAMP, None).await?);
+        loop {
+            self.read_more(&mut reading, folders, &wants, scrutiny).await?;
+            let before = std::mem::replace(&mut stamp, self.store.find(STAMP, None).await?);
+            if before == stamp {
+                return Ok(reading);
+            }
+        }
+    }
+
+    /// Deletes records and parts whose runs have later copies. Those must have been stored already.
+    pub(crate) async fn delete_all(&self, objects: &[&Object]) -> Result<()> {
+        if !objects.is_empty() {
+            self.store.put(STAMP, format!("{:032x}\n", fastrand::u128(..)).into()).await?;
+        }
+        // Records go first, so that none is left naming a part that is gone.
+        for are_records in [true, false] {
+            let some = objects.iter().filter(|it| seeds_of(&it.key).is_some() == are_records);
+            let deletions = stream::iter(some).map(|object| self.store.delete(&object.key));
+            deletions.buffer_unordered(PARALLEL_READS / 8).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    /// Lists `folders`, and reads the records that `reading` hasn't seen.
+    async fn read_more(
+        &self,
+        reading: &mut Reading,
+        folders: &[String],
+        wants: impl Fn(RangeInclusive<u64>) -> bool,
+        scrutiny: Scrutiny,
+    ) -> Result<()> {
+        let listings = try_join_all(folders.iter().map(|folder| self.store.list(folder))).await?;
+        let mut new = BTreeSet::new();
+        for object in listings.into_iter().flatten() {
+            let key = object.key.clone();
+            let is_new = reading.objects.insert(key.clone(), object).is_none();
+            new.extend((is_new && seeds_of(&key).is_some_and(&wants)).then_some(key));
+        }
+        let Reading { survey, objects } = reading;
+        merge(survey, self.read_records(new, objects, scrutiny).await?.into_values());
+        Ok(())
+    }
+
+    /// Every one of `keys` must be in `listed`.
+    pub(crate) async fn read_records(
+        &self,
+        keys: BTreeSet<String>,
+        listed: &Objects,
+        scrutiny: Scrutiny,
+    ) -> Result<Survey> {
+        let parallel = PARALLEL_READS / if scrutiny == Scrutiny::Quick { 1 } else { 8 };
+        let reads = stream::iter(keys).map(|key| self.read_record(&listed[&key], listed, scrutiny));
+        let (mut reads, mut survey) = (reads.buffer_unordered(parallel), Survey::new());
+        while let Some(histories) = reads.try_next().await? {
+            merge(&mut survey, histories);
+        }
+        Ok(survey)
+    }
+
+    /// What one record adds to the histories of its runs, found without a listing.
+    pub(crate) async fn read_key(&self, key: &str) -> Result<Vec<History>> {
+        let object = if seeds_of(key).is_some() { self.store.head(key).await? } else { None };
+        let Some(object) = object else { return Ok(Vec::new()) };
+        self.read_record(&object, &Objects::new(), Scrutiny::Quick).await
+    }
+
+    async fn read_record(
+        &self,
+        object: &Object,
+        listed: &Objects,
+        scrutiny: Scrutiny,
+    ) -> Result<Vec<History>> {
+        let object = Arc::new(object.clone());
+        let read = match BatchKey::parse(&object.key) {
+            Some(batch) => self.read_batch(batch, &object, scrutiny).await,
+            None => self.read_note(&object, listed, scrutiny).await.map(Vec::from_iter),
+        };
+        match read {
+            // It has been collected since it was listed.
+            Err(Error::Missing(_)) => Ok(Vec::new()),
+            Err(error @ Error::Damaged(_)) => {
+                let seed = seeds_of(&object.key).map_or(0, |seeds| *seeds.start());
+                let damage = vec![Damage { problem: error.to_string(), incomplete: None }];
+                Ok(vec![History {
+                    damage,
+                    damaged_records: vec![object],
+                    ..History::of(seed.into())
+                }])
+            }
+            read => read,
+        }
+    }
+
+    async fn read_note(
+        &self,
+        object: &Arc<Object>,
+        listed: &Objects,
+        scrutiny: Scrutiny,
+    ) -> Result<Option<History>> {
+        let (hash, note) = self.store.get_json::<Note>(&object.key).await?;
+        if note.sweep != self.id || note.key(hash) != object.key {
+            return Ok(None);
+        }
+        let entry = Entry { object: object.clone(), note, slot: None, has_trace: false };
+        let trusted_ms = (scrutiny == Scrutiny::Quick).then_some(object.modified_ms);
+        match self.check_parts(&entry, listed, trusted_ms).await {
+            Err(error) if !error.is_damage() => Err(error),
+            checked => Ok(Some(History::of_entry(entry, checked))),
+        }
+    }
+
+    /// A part that has its size, and was not modified after `trusted_ms`, is taken on trust.
+    async fn check_parts(
+        &self,
+        entry: &Entry,
+        listed: &Objects,
+        trusted_ms: Option<i64>,
+    ) -> Result<()> {
+        let Some((copy, answer)) = entry.answer() else { return Ok(()) };
+        for &part in &answer.parts {
+            let key = copy.key(part.hash);
+            // A listing that began before the part was written may lack it, yet have its note.
+            let (bytes, modified_ms) = match listed.get(&key) {
+                Some(object) => (object.bytes, object.modified_ms),
+                None => match self.store.head(&key).await? {
+                    Some(object) => (object.bytes, object.modified_ms),
+                    None => return Err(Error::Missing(key)),
+                },
+            };
+            if bytes != part.bytes {
+                return Err(Error::Damaged(key));
+            } else if Some(modified_ms) > trusted_ms {
+                traces::get_part(&self.store, copy, part).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_batch(
+        &self,
+        batch: BatchKey,
+        object: &Arc<Object>,
+        scrutiny: Scrutiny,
+    ) -> Result<Vec<History>> {
+        let index = batch.read_index(&self.store, object.bytes).await?;
+        let whole = match scrutiny {
+            Scrutiny::Quick => None,
+            Scrutiny::Thorough => Some(self.store.get(&object.key).await?),
+        };
+        let ours = index.into_iter().filter(|(note, _)| note.sweep == self.id);
+        let histories = ours.map(|(note, slot)| {
+            let part = note.answer().and_then(|answer| answer.parts.first().copied());
+            let is_sound = whole.as_ref().zip(part).is_none_or(|(whole, part)| {
+                let range = slot.range(part);
+                whole.get(range.start as usize..range.end as usize).map(Hash::of) == Some(part.hash)
+            });
+            let checked = if is_sound { Ok(()) } else { Err(Error::Damaged(object.key.clone())) };
+            let entry = Entry { object: object.clone(), note, slot: Some(slot), has_trace: false };
+            History::of_entry(entry, checked)
+        });
+        Ok(histories.collect())
+    }
+}

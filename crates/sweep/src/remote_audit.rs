@@ -1,0 +1,107 @@
+//! Has workers check a store's runs. A worker only ever vouches for what it has found whole. All the
+//! rest, and all that no worker gets to, is checked by whoever asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, interval};
+use tracing::warn;
+
+use crate::queue::{Job, Lane, Policy, Purpose, Queue};
+use crate::{Result, RunName, Runner, Survey};
+
+const POLICY: Policy =
+    Policy { keeps_passing: true, rerun_percent: 0.0, lease: Duration::from_secs(10) };
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// Jobs or answers that are lost this often are not sent again.
+const MAX_ROUNDS: usize = 3;
+
+/// A worker's answer about one record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouched {
+    record: String,
+    /// Tells this audit's answers from those to an earlier one.
+    ticket: u64,
+    /// The runs that are whole, each with the number of its packets.
+    runs: Vec<(RunName, u64)>,
+}
+
+/// For each record, the runs that workers have vouched for.
+pub(crate) type Vouchers = BTreeMap<String, BTreeMap<RunName, u64>>;
+
+impl Runner {
+    pub(crate) async fn vouch(&self, record: &str, ticket: u64) -> Result<Vouched> {
+        let mut runs = Vec::new();
+        for history in self.sweep.read_key(record).await? {
+            let Ok(audit) = self.sweep.audit_listed(&history).await else { continue };
+            let agrees = matches!(self.bundle.disagreement(&audit.seen).await, Ok(None));
+            if agrees && audit.runs == 1 && audit.problems.is_empty() {
+                runs.push((history.name, audit.packets));
+            }
+        }
+        Ok(Vouched { record: record.into(), ticket, runs })
+    }
+}
+
+/// `progress` is told how many records have been checked, and of how many.
+pub(crate) async fn ask_workers(
+    queue: &dyn Queue,
+    survey: &Survey,
+    progress: &dyn Fn(usize, usize),
+) -> Vouchers {
+    let entries = survey.values().flat_map(|history| &history.entries);
+    let records = entries.filter(|entry| entry.has_trace).map(|entry| &*entry.object.key);
+    let mut vouchers = Vouchers::new();
+    if let Err(error) = gather(queue, records.collect(), &mut vouchers, progress).await {
+        warn!("{error}; checking the rest here");
+    }
+    vouchers
+}
+
+async fn gather(
+    queue: &dyn Queue,
+    mut unanswered: BTreeSet<&str>,
+    vouchers: &mut Vouchers,
+    progress: &dyn Fn(usize, usize),
+) -> Result<()> {
+    let (mut news, mut checks) = (queue.listen(None).await?, interval(CHECK_PERIOD));
+    let (ticket, all) = (fastrand::u64(..), unanswered.len());
+    let (mut heard, mut rounds, mut has_opened) = (Instant::now(), 0, false);
+    while !unanswered.is_empty() && heard.elapsed() < 2 * POLICY.lease {
+        tokio::select! {
+            biased;
+            Some(news) = news.next() => {
+                heard = Instant::now();
+                let Some(it) = news.vouched.filter(|it| it.ticket == ticket) else { continue };
+                if unanswered.remove(&*it.record) {
+                    vouchers.insert(it.record, it.runs.into_iter().collect());
+                    progress(vouchers.len(), all);
+                }
+            }
+            _ = checks.tick() => match queue.backlog().await {
+                Ok(Some(1..)) | Err(_) if rounds > 0 => {}
+                _ if rounds == MAX_ROUNDS => break,
+                backlog => {
+                    if backlog?.is_none() {
+                        queue.reset(POLICY.lease).await?;
+                        has_opened = true;
+                    }
+                    let verify = |&it: &&str| Purpose::Verify { record: it.into(), ticket };
+                    let jobs = unanswered.iter().map(|it| Job::new(Vec::new(), verify(it), POLICY));
+                    queue.send(&jobs.collect::<Vec<_>>(), Lane::Back).await?;
+                    (heard, rounds) = (Instant::now(), rounds + 1);
+                }
+            },
+        }
+    }
+    if !unanswered.is_empty() {
+        warn!("no worker has checked {} records; checking them here", unanswered.len());
+    }
+    // A sweep that was started meanwhile may have added jobs that nobody would send again.
+    if has_opened && queue.backlog().await? <= Some(unanswered.len() as u64) {
+        queue.close().await?;
+    }
+    Ok(())
+}

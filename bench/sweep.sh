@@ -1,6 +1,6 @@
 #!/bin/bash
 # Tiny seeds through a real queue and store on this machine: sweep.sh [WORKERS] [SEEDS]
-# For real machines, start the workers there, and end with the same last line.
+# For real machines, start the workers there, and give their logs to the last line.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 cargo build --release
@@ -15,4 +15,4 @@ read -ru "${cluster[0]}" command
 source "$variables"
 
 time tidelock sweep bench/tiny.yaml --seeds "1..${2:-100000}" --store s3://tidelock/sweep --queue "${command##* }"
-tidelock results s3://tidelock/sweep --json | bench/sweep_waits.py
+bench/sweep_waits.py "$folder"/worker*.log

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use crate::batch::{BLOCK_SEEDS, FULL_BYTES};
+use crate::batch::BLOCK_SEEDS;
 use crate::queue::{Job, Policy, Purpose};
 use crate::{History, Survey};
 
 /// About how long the runs of one job should take together. A dead worker costs this much, and a
 /// result is reported this much later.
 pub(crate) const JOB_TIME: Duration = Duration::from_secs(4);
+/// About how much one job should store. A busy store has a job of every worker in its line, so larger
+/// ones would only make each wait longer.
+const JOB_BYTES: u64 = 2 << 20;
 const MAX_JOB_RUNS: u64 = 100;
 /// A sweep is cut into at least this many jobs, so that a small one still spreads over the workers.
 pub(crate) const MIN_JOBS: usize = 256;
@@ -21,7 +24,7 @@ pub(crate) fn job_size(survey: &Survey, outstanding: usize, policy: &Policy) -> 
     let run_ms = mean(answers.iter().map(|it| it.run_ms).fold(0, u64::saturating_add))?;
     let parts = answers.iter().flat_map(|it| &it.parts).filter(|_| policy.keeps_passing);
     let run_bytes = mean(parts.map(|part| part.bytes).fold(0, u64::saturating_add))?;
-    let size = MAX_JOB_RUNS.min(JOB_TIME.as_millis() as u64 / run_ms).min(FULL_BYTES / run_bytes);
+    let size = MAX_JOB_RUNS.min(JOB_TIME.as_millis() as u64 / run_ms).min(JOB_BYTES / run_bytes);
     Some((size as usize).min(outstanding / MIN_JOBS).max(1))
 }
 

@@ -92,9 +92,6 @@ impl Store {
         let bytes = &bytes;
         let put = |endpoint, silence| async move {
             Endpoint::put(endpoint, key, bytes, silence).await?;
-            if std::env::var_os("READ_BACK").is_none() {
-                return Ok(());
-            }
             let is_whole = endpoint.get(key, None, silence).await?.is_some_and(|it| it == *bytes);
             if is_whole { Ok(()) } else { Err(Failure::Other(format!("{key} read back changed"))) }
         };

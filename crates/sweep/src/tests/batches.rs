@@ -93,14 +93,13 @@ async fn damage_anywhere_in_a_batch_is_found_costs_only_reruns_and_is_collected(
 #[tokio::test]
 async fn a_write_that_the_store_loses_is_no_result_and_is_made_again() {
     let fixture = Fixture::current().await;
-    let (objects, runs) = (fixture.objects.clone(), Mutex::new(0));
-    let losing = Fake(move |seed| {
-        let mut runs = runs.lock().unwrap();
-        *runs += 1;
-        objects.set_flaw((300..400).contains(&*runs).then_some(Flaw::LosesWrites));
-        steady(seed)
-    });
-    fixture.complete("1..1000", POLICY, losing).await;
+    fixture.objects.set_flaw(Some(Flaw::ForgetsBatches));
+    let runs = Arc::new(Mutex::new(0));
+    let counted = runs.clone();
+    let counting = Fake(move |seed| (*counted.lock().unwrap() += 1, steady(seed)).1);
+    fixture.complete("1..1000", POLICY, counting).await;
+    fixture.objects.set_flaw(None);
+    assert!(*runs.lock().unwrap() > 1000);
     assert!(finished(&fixture.sweep, Scrutiny::Thorough).await.into_iter().eq(1..=1000));
 }
 

@@ -13,6 +13,8 @@ use object_store::*;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
     LosesWrites,
+    /// Of batches, one in ten is gone once its writer has read it back.
+    ForgetsBatches,
     ChangesBytes,
     ListsNothing,
     IgnoresConditions,
@@ -62,7 +64,13 @@ impl ObjectStore for Flawed {
 
     async fn get_opts(&self, key: &Path, mut options: GetOptions) -> Result<GetResult> {
         options.range.take_if(|_| self.has(Flaw::IgnoresRanges));
-        self.objects.get_opts(key, options).await
+        let is_read_back =
+            key.as_ref().starts_with("batches") && options.range.is_none() && !options.head;
+        let found = self.objects.get_opts(key, options).await;
+        if self.has(Flaw::ForgetsBatches) && is_read_back && self.writes().is_multiple_of(10) {
+            self.objects.delete(key).await?;
+        }
+        found
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -101,3 +101,21 @@ fn thread_sanitizer_starts_and_finds_a_race() {
     assert!(bench.output("run", "host", "stderr").contains("ThreadSanitizer: data race"));
     bench.tidelock("replay run --no-fast-path").expect(0);
 }
+
+/// Other processes take the homes before theirs.
+#[test]
+fn sanitizers_work_in_the_last_homes() {
+    let bench = Bench::default();
+    let mut processes: Vec<_> =
+        (0..4092).map(|ms| format!("{{ path: /bin/true, start_time: {ms}ms }}")).collect();
+    for (name, runtime, status) in [("thread", "t", 66), ("address", "a", 0)] {
+        for linking in [format!("-static-lib{runtime}san"), "-pie".into()] {
+            bench.compile("programs/racer.c", &[&format!("-fsanitize={name}"), &linking]);
+            bench.copy("racer", &format!("{name}{linking}"));
+            let state = format!("expected_final_state: {{ exited: {status} }}");
+            processes.push(format!("{{ path: ./{name}{linking}, {state} }}"));
+        }
+    }
+    let hosts = format!("hosts: {{ host: {{ processes: [{}] }} }}", processes.join(","));
+    bench.run(&format!("general: {{ stop_time: 1 min }}\n{hosts}"), "run", "").expect(0);
+}

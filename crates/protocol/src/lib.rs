@@ -9,6 +9,7 @@ extern crate alloc;
 
 pub mod call;
 pub mod debug;
+pub mod home;
 pub mod layout;
 pub mod lower;
 pub mod mailbox;

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use tidelock_protocol::home::Home;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{
     ASSERTIONS_FILE, Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan,
@@ -64,7 +65,8 @@ pub fn resolve(
         let quiet = has_quiet_period.then(|| faults::quiet_start(document).instant());
         builder.postpone_faults(quiet.unwrap_or(Instant::NEVER));
     }
-    let mut resolver = Resolver { scenario, seed, look, programs: HashMap::new() };
+    let mut resolver =
+        Resolver { scenario, seed, look, programs: HashMap::new(), next_home: Home::FIRST };
     for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
         let HostEvents { timed, triggered, watches } = events;
         let mut plan =
@@ -114,6 +116,7 @@ struct Resolver<'a> {
     look: &'a mut dyn FnMut(&str) -> Found,
     /// The guest's path for each `path` that was looked for.
     programs: HashMap<String, String>,
+    next_home: Home,
 }
 
 impl<'a> Resolver<'a> {
@@ -243,11 +246,14 @@ impl<'a> Resolver<'a> {
             self.draw(host, &format!("start of process {place}"), range.value).instant()
         });
         let signal = process.shutdown_signal.unwrap_or(Signal::TERMINATE).0;
+        let home = self.next_home;
+        self.next_home = home.next();
         Ok(ProcessPlan {
             arguments: [path.clone()].into_iter().chain(arguments).collect(),
             path,
             environment,
             uid: process.user.map_or(host_uid, |user| user.0),
+            home,
             start,
             expected: process.expected().into(),
             lifecycle: lifecycle::of(process, probe),

@@ -1,8 +1,9 @@
 //! The half of `execve` that can't fail: filling an empty address space. The addresses are those
-//! that Linux picks when randomisation is off.
+//! that Linux picks when randomisation is off, but shifted to the process's home if it has one.
 
 use linux_raw_sys::general::RLIMIT_STACK;
-use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+use tidelock_protocol::home::Home;
+use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::elf::Segment;
 use super::map::install;
@@ -13,8 +14,6 @@ use super::{code, page_down, page_up, vdso};
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
 
-/// Where a position-independent program goes: two thirds of the way up.
-const PROGRAM_BASE: u64 = 0x5555_5555_4000;
 /// The stack is mapped whole, since untouched pages are free, but no more of it than this.
 const USUAL_STACK_BYTES: u64 = 8 << 20;
 const SMALLEST_STACK_BYTES: u64 = 128 << 10;
@@ -27,17 +26,21 @@ const INITIAL_FLAGS: u64 = 0x202;
 pub fn load(kernel: &mut Kernel, program: Program) {
     let stack_limit = page_down(kernel.process().limits.current(RLIMIT_STACK));
     let stack_room = stack_limit.clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
-    kernel.spaces.memory_here().ceiling = USER_END - stack_room;
+    let home = home_for(kernel, &program);
+    let layout = home.unwrap_or(Home::FIRST);
+    let (program_base, stack_top) = (layout.program_base(), layout.stack_top());
+    let space = kernel.spaces.memory_here();
+    (space.home, space.ceiling) = (home, stack_top - stack_room);
 
     let main = &program.main.image;
     let bias = match (main.movable, &program.linker) {
-        (true, Some(_)) => PROGRAM_BASE & !(main.alignment - 1),
+        (true, Some(_)) => program_base & !(main.alignment - 1),
         _ => find_bias(kernel, &program.main),
     };
     map_binary(kernel, &program.main, bias);
     // A program that sits among the libraries has no room after it for a heap.
     let heap = if main.movable && program.linker.is_none() {
-        PROGRAM_BASE
+        program_base
     } else {
         bias + main.extent.end
     };
@@ -54,7 +57,7 @@ pub fn load(kernel: &mut Kernel, program: Program) {
         }
         None => (0, bias + main.entry),
     };
-    let addresses = Addresses { bias, linker_bias, vdso: map_vdso(kernel) };
+    let addresses = Addresses { bias, linker_bias, vdso: map_vdso(kernel), stack_top };
     let contents = stack::build(kernel, &program, &addresses);
     let stack_bytes = stack_limit
         .min(USUAL_STACK_BYTES)
@@ -63,11 +66,17 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     protection.set(Protection::EXECUTE, main.executable_stack);
     let stack =
         Mapping::zeros(protection, Traits::MAIN_STACK | Traits::GROWS_DOWN | Traits::SPARSE);
-    install(kernel, USER_END - stack_bytes..USER_END, stack);
-    let rsp = USER_END - contents.len() as u64;
+    install(kernel, stack_top - stack_bytes..stack_top, stack);
+    let rsp = stack_top - contents.len() as u64;
     kernel.platform.write(rsp, &contents).expect("the stack was just mapped");
     kernel.context().registers =
         Registers { rsp, rip: start, flags: INITIAL_FLAGS, ..Registers::default() };
+}
+
+/// Only the scenario's own processes have one, and only for programs that may be moved.
+fn home_for(kernel: &Kernel, program: &Program) -> Option<Home> {
+    let place = kernel.supervisor.place_of(kernel.pid()).filter(|_| program.main.image.movable)?;
+    Some(kernel.plan.processes[place as usize].home)
 }
 
 /// What to add to a binary's addresses to put it among the libraries, if it may be moved.

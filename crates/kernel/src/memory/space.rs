@@ -4,6 +4,7 @@
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
+use tidelock_protocol::home::Home;
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::mapping::{Mapping, Traits};
@@ -28,6 +29,7 @@ pub struct AddressSpace {
     committed_bytes: u64,
     /// Mappings with no address of their own are placed downwards from here.
     pub(super) ceiling: u64,
+    pub(super) home: Option<Home>,
     /// From the start of the heap to the break.
     pub heap: Range<u64>,
     /// What `mlockall` asked of all later mappings.
@@ -57,6 +59,7 @@ impl Default for AddressSpace {
             mapped_bytes: 0,
             committed_bytes: 0,
             ceiling: USER_END,
+            home: None,
             heap: 0..0,
             future_traits: Traits::empty(),
             policy: 0,

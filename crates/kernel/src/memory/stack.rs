@@ -2,7 +2,7 @@
 //! platform, sixteen random bytes, and the table of arguments, environment and auxiliary vector.
 
 use linux_raw_sys::auxvec::*;
-use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::elf::ProgramHeader;
 use super::program::Program;
@@ -19,6 +19,7 @@ pub struct Addresses {
     pub bias: u64,
     pub linker_bias: u64,
     pub vdso: u64,
+    pub stack_top: u64,
 }
 
 /// Where things are on the stack.
@@ -28,7 +29,7 @@ struct Pointers {
     random: u64,
 }
 
-/// Returns the bytes from the first stack pointer up to the end of the address space.
+/// Returns the bytes from the first stack pointer up to the top of the stack.
 pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> Vec<u8> {
     let mut data = vec![0; RANDOM_BYTES];
     kernel.entropy.fill(&mut data);
@@ -41,7 +42,7 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     }
     data.extend_from_slice(&[0; 8]);
 
-    let random = USER_END - data.len() as u64;
+    let random = addresses.stack_top - data.len() as u64;
     let strings: Vec<u64> = offsets.iter().map(|offset| random + offset).collect();
     let (argument_count, path_index) = (program.arguments.len(), strings.len() - 1);
     let pointers =

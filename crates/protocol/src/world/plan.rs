@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::chaos::ChaosPlan;
 use super::lifecycle::{Barrier, Collection, Lifecycle, LineWatch};
 use super::strike::{Direction, Peers, TriggeredFault};
+use crate::home::Home;
 use crate::record::Status;
 use crate::{Instant, Span};
 
@@ -91,6 +92,7 @@ pub struct ProcessPlan {
     pub environment: Vec<String>,
     /// The group has the same number.
     pub uid: u32,
+    pub home: Home,
     pub start: Instant,
     pub shutdown: Option<Shutdown>,
     /// The state in which the scenario expects the process to be at the end of the run.

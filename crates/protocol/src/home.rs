@@ -1,0 +1,107 @@
+//! Each process that a scenario starts has a home: addresses that the processes near it in the
+//! scenario don't use, so that they can all be packed into one real address space.
+//!
+//! A home is Linux's usual layout, shifted as address-space randomisation might shift it. So the
+//! parts keep their order, and stay where the sanitizers expect them. Nothing confines a process
+//! to its home. One that leaves it just can't be packed.
+
+use core::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{PAGE_BYTES, USER_END};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home(u16);
+
+/// A part of the address space, in which all homes lie side by side.
+#[derive(Clone, Copy)]
+struct Zone {
+    start: u64,
+    /// Of each home.
+    bytes: u64,
+    /// Whether the first home is the highest.
+    descends: bool,
+}
+
+/// Where Linux puts a position-independent program: two thirds of the way up.
+const PROGRAM_BASE: u64 = 0x5555_5555_4000;
+
+/// The program, and then its heap.
+const PROGRAMS: Zone = Zone { start: 0x5555_5500_0000, bytes: 256 << 20, descends: false };
+/// The main stack, and below it the libraries and other mappings.
+const STACKS: Zone =
+    Zone { start: USER_END + PAGE_BYTES - (1 << 40), bytes: 256 << 20, descends: true };
+/// Large anonymous mappings, such as threads' stacks and `malloc`'s arenas. A sanitizer that can't
+/// shadow these addresses reserves them itself, and its process then does without.
+const ANNEXES: Zone = Zone { start: 0x4000_0000_0000, bytes: 4 << 30, descends: false };
+const ZONES: [Zone; 3] = [STACKS, PROGRAMS, ANNEXES];
+
+impl Zone {
+    /// Turns a home's number into its place in the zone, and back.
+    #[inline]
+    fn order(self, number: u64) -> u64 {
+        if self.descends { Home::COUNT as u64 - 1 - number } else { number }
+    }
+
+    /// Without the page at each end, which is never mapped in a packed process.
+    fn range_of(self, home: Home) -> Range<u64> {
+        let start = self.start + self.order(home.index() as u64) * self.bytes;
+        start + PAGE_BYTES..start + self.bytes - PAGE_BYTES
+    }
+}
+
+impl Home {
+    /// As many as fit the tebibyte over which Linux randomises programs' addresses.
+    pub const COUNT: usize = 4096;
+    /// Its program and stack are where Linux puts them when randomisation is off.
+    pub const FIRST: Self = Self(0);
+
+    /// The home of the scenario's next process.
+    pub fn next(self) -> Self {
+        Self(((self.index() + 1) % Self::COUNT) as u16)
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        usize::from(self.0) % Self::COUNT
+    }
+
+    #[inline]
+    pub fn containing(address: u64) -> Option<Self> {
+        ZONES.into_iter().find_map(|zone| {
+            let place = address.wrapping_sub(zone.start) / zone.bytes;
+            (place < Self::COUNT as u64).then(|| Self(zone.order(place) as u16))
+        })
+    }
+
+    pub fn program_base(self) -> u64 {
+        PROGRAM_BASE + self.index() as u64 * PROGRAMS.bytes
+    }
+
+    pub fn stack_top(self) -> u64 {
+        STACKS.range_of(self).end
+    }
+
+    pub fn annex(self) -> Range<u64> {
+        ANNEXES.range_of(self)
+    }
+
+    /// All that its process may map while it is packed.
+    pub fn ranges(self) -> [Range<u64>; 3] {
+        ZONES.map(|zone| zone.range_of(self))
+    }
+}
+
+#[test]
+fn homes_hold_their_own_parts_and_no_others() {
+    assert_eq!((Home::FIRST.program_base(), Home::FIRST.stack_top()), (PROGRAM_BASE, USER_END));
+    for home in core::iter::successors(Some(Home::FIRST), |it| Some(it.next())).take(Home::COUNT) {
+        let edges =
+            home.ranges().map(|range| [range.start - PAGE_BYTES, range.end + PAGE_BYTES - 1]);
+        for address in edges.into_iter().flatten().chain([home.program_base(), home.stack_top()]) {
+            assert_eq!(Home::containing(address), Some(home));
+            assert!(!crate::layout::SHIM.contains(&address));
+        }
+    }
+}

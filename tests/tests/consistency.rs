@@ -23,3 +23,21 @@ fn a_history_that_nobody_prints_is_no_pass() {
     let bench = Bench::default();
     bench.run(&scenario, "run", "").expect(1).says("no line such as");
 }
+
+#[test]
+fn a_wrong_read_is_not_hidden_by_how_its_line_begins_or_ends() {
+    let script = r#"say() { printf "history: {\"f\": \"read\", \"type\": $1}$2"; }
+        say '"invoke"' '\n'; say '"ok", "value": null' '\n'; say '"invoke"' '\n'
+        echo 'the history: {} so far'; "#;
+    for (last, code, phrase) in [
+        (r#"printf 'history: {"f": "re'"#, 0, "passed"),
+        (r#"say '"ok", "value": 7'"#, 1, "a read of 7"),
+        (r#"printf 'retrying...'; say '"ok", "value": 7' '\n'"#, 1, "other output comes before"),
+    ] {
+        let bench = Bench::default();
+        bench.write("client", script.to_owned() + last);
+        let scenario = tidelock_tests::alone("sh", "/scenario/client");
+        let checks = "checks: [{ history: linearizable }]";
+        bench.run(&(scenario + checks), "run", "").expect(code).says(phrase);
+    }
+}

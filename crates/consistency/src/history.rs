@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use tidelock_protocol::{HostId, Instant};
 
@@ -71,13 +71,57 @@ struct Line {
     process: Value,
     #[serde(default)]
     key: Value,
-    #[serde(default)]
-    value: Value,
+    /// `None` if the field is missing, which is not the same as `null`.
+    #[serde(default, deserialize_with = "present")]
+    value: Option<Value>,
+}
+
+fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Value>, D::Error> {
+    Value::deserialize(field).map(Some)
+}
+
+impl Line {
+    fn parse(line: &[u8]) -> Result<Self, String> {
+        let json = line.strip_prefix(PREFIX).ok_or("other output comes before `history:`")?;
+        let mut line: Self = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+        let states_value = if line.f == Function::Read { Type::Ok } else { Type::Invoke };
+        if line.kind == states_value && line.value.is_none() {
+            return Err("this needs a `value`, even if that is null".into());
+        }
+        [&mut line.key].into_iter().chain(&mut line.value).try_for_each(normalise_numbers)?;
+        Ok(line)
+    }
+}
+
+/// Makes 1.0 the same as 1, and refuses numbers that were rounded as they were read.
+fn normalise_numbers(value: &mut Value) -> Result<(), String> {
+    const LARGEST_EXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    match value {
+        Value::Array(items) => return items.iter_mut().try_for_each(normalise_numbers),
+        Value::Object(fields) => return fields.values_mut().try_for_each(normalise_numbers),
+        _ => {}
+    }
+    match value.as_f64().filter(|number| value.is_f64() && number.fract() == 0.0) {
+        Some(number) if number.abs() > LARGEST_EXACT => {
+            return Err("a number is too large to be compared exactly; print it as a string".into());
+        }
+        Some(number) => *value = (number as i64).into(),
+        None => {}
+    }
+    Ok(())
 }
 
 impl Printed {
+    /// Also true if an operation follows other output on the line. To pass over such a line could
+    /// hide the very read that was wrong.
     pub fn is_history(line: &[u8]) -> bool {
-        line.starts_with(PREFIX)
+        let last_start = || line.windows(PREFIX.len()).rposition(|window| window == PREFIX);
+        line.starts_with(PREFIX) || last_start().is_some_and(|at| Self::is_whole(&line[at..]))
+    }
+
+    /// Whether nothing is missing from a line of a history.
+    pub fn is_whole(line: &[u8]) -> bool {
+        line.strip_prefix(PREFIX).is_some_and(|json| serde_json::from_slice::<Line>(json).is_ok())
     }
 }
 
@@ -125,15 +169,15 @@ struct Pairing {
 
 impl Pairing {
     fn add(&mut self, printed: &Printed) -> Result<(), String> {
-        let json = printed.line.strip_prefix(PREFIX).unwrap_or_default();
-        let line: Line = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+        let line = Line::parse(&printed.line)?;
         let name = (printed.host, printed.pid, line.process.to_string());
         let latest = self.latest.get(&name).map(|&index| &mut self.operations[index]);
         if line.kind != Type::Invoke {
             let pending = latest.filter(|operation| operation.completed == Instant::NEVER);
             return pending.ok_or("this completes nothing")?.complete(line, printed.at);
         }
-        if line.f == Function::Cas && line.value.as_array().is_none_or(|pair| pair.len() != 2) {
+        let value = line.value.filter(|_| line.f != Function::Read).unwrap_or_default();
+        if line.f == Function::Cas && value.as_array().is_none_or(|pair| pair.len() != 2) {
             return Err("the value of a cas is [old, new]".into());
         }
         let client = match latest {
@@ -149,7 +193,7 @@ impl Pairing {
             client,
             function: line.f,
             key: line.key,
-            value: if line.f == Function::Read { Value::Null } else { line.value },
+            value,
             invoked: printed.at,
             completed: Instant::NEVER,
             outcome: Type::Info,
@@ -161,10 +205,10 @@ impl Pairing {
 impl Operation {
     fn complete(&mut self, line: Line, at: Instant) -> Result<(), String> {
         let agrees = |given: &Value, known: &Value| given.is_null() || given == known;
-        let is_read = line.f == Function::Read;
+        let (is_read, value) = (line.f == Function::Read, line.value.unwrap_or_default());
         if line.f != self.function
             || !agrees(&line.key, &self.key)
-            || !(is_read || agrees(&line.value, &self.value))
+            || !(is_read || agrees(&value, &self.value))
         {
             return Err(format!(
                 "the operation in progress is {self}; give each concurrent client its own `process`"
@@ -175,7 +219,7 @@ impl Operation {
             return Err("one write held the invocation and this; flush after each line".into());
         }
         if is_read && line.kind == Type::Ok {
-            self.value = line.value;
+            self.value = value;
         }
         (self.completed, self.outcome) = (at, line.kind);
         Ok(())

@@ -143,6 +143,9 @@ fn a_history_that_cannot_be_trusted_is_no_pass() {
         (2, r#"{"type": "ok", "f": "write", "value": 2}"#, "its own `process`"),
         (2, r#"{"type": "ok", "f": "write", "process": 1}"#, "completes nothing"),
         (2, r#"{"type": "invoke", "f": "cas", "value": 1}"#, "[old, new]"),
+        (2, r#"{"type": "invoke", "f": "write", "val": 1}"#, "needs a `value`"),
+        (2, r#"{"type": "ok", "f": "read", "result": 1}"#, "needs a `value`"),
+        (2, r#"{"type": "invoke", "f": "add", "value": [18446744073709551617]}"#, "as a string"),
         (2, r#"{"type": "ok", "f": "put"}"#, "expected one of"),
     ] {
         let anomaly = History::new(vec![invoke(), printed(at, line)]).unwrap_err();
@@ -170,4 +173,13 @@ fn a_client_with_an_unknown_outcome_is_exported_as_a_new_process() {
 {:index 2, :time 2000000000, :process 1, :type :ok, :f :read, :value ["x" 1]}
 "#
     );
+}
+
+#[test]
+fn a_whole_number_is_the_same_with_a_fraction_of_zero() {
+    let read = |value| [call("write", json!([1]), "ok", 1, 2), call("read", value, "ok", 3, 4)];
+    for check in [check_linearizable, check_no_lost_writes] {
+        assert_eq!(check(&history(&read(json!([1.0])))), []);
+        assert_eq!(kinds(check(&history(&read(json!([1.5]))))), [AnomalyKind::Violation]);
+    }
 }

@@ -8,7 +8,8 @@ use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
 
-/// A line with no newline is left out: its process may have been killed while it wrote that.
+/// A line with no newline counts only if it is whole: its process may have been killed while it
+/// wrote that.
 pub fn read<'a>(
     hosts: impl Iterator<Item = (HostId, Cursor<'a>)>,
 ) -> tidelock_trace::Result<std::result::Result<History, Anomaly>> {
@@ -29,6 +30,8 @@ pub fn read<'a>(
                 }));
             }
         }
+        let whole = lines.unfinished().into_iter().filter(|(.., line)| Printed::is_whole(line));
+        printed.extend(whole.map(|(at, (pid, _), line)| Printed { at, host, pid, line }));
     }
     Ok(History::new(printed))
 }

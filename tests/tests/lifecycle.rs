@@ -223,3 +223,75 @@ fn a_link_fault_waits_for_the_packets_that_were_queued_before_it_was_known() {
     }));
     ended.expect(0);
 }
+
+#[test]
+fn only_what_a_check_would_fail_ends_the_run_early() {
+    let assertion = json!({ "antithesis_assert": {
+        "assert_type": "always", "message": "sane", "hit": true, "must_hit": true, "condition": true,
+        "details": { "condition": false },
+    } });
+    let script = format!("echo ééé; echo '{assertion}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT");
+    for (pattern, code, end_s) in [("^.{4}", 0, 60), (r"^\W+$", 0, 60), ("^[éè]{3}$", 1, 0)] {
+        let (bench, ended) = run(json!({
+            "general": { "stop_at_first_failure": true },
+            "hosts": { "a": host([server(&script, json!({}))]) },
+            "checks": [{ "must_not_print": pattern }, { "assertions": "antithesis" }],
+        }));
+        ended.expect(code);
+        assert_eq!(ended_ms(&bench) / 1000, end_s, "{pattern}");
+    }
+}
+
+#[test]
+fn an_early_end_blames_no_restart_and_no_read_that_was_still_to_come() {
+    let client = r#"for line in '"invoke", "f": "read"' '"ok", "f": "read", "value": null' \
+        '"invoke", "f": "write", "value": 1' '"ok", "f": "write"'
+        do echo "history: {\"type\": $line}"; done"#;
+    let retried = shell("exit 1", json!({ "restart": "on_failure", "restart_delay": "9s" }));
+    let (bench, ended) = run(json!({
+        "general": { "stop_at_first_failure": true },
+        "hosts": { "a": host([server(client, json!({})), retried, shell("sleep 5; exit 3", json!({}))]) },
+        "checks": [{ "history": "no_lost_writes" }],
+    }));
+    ended.expect(1).says("skipped: check `no lost writes`");
+    let manifest = bench.json("run/manifest.json");
+    assert_eq!(manifest["signature"], "bash: exited with 3");
+    assert_eq!(manifest["failures"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_deadline_holds_for_what_a_restart_policy_starts_after_it() {
+    for (delay, code) in [("1s", 0), ("30s", 1)] {
+        let keys = json!({ "restart": "on_failure", "restart_delay": delay });
+        let process = shell("test -e old || { touch old; exit 1; }", keys);
+        let checks = json!([{ "deadline": "10s" }]);
+        run(json!({ "hosts": { "a": host([process]) }, "checks": checks })).1.expect(code);
+    }
+}
+
+#[test]
+fn a_start_time_that_has_not_come_is_not_held_against_those_who_wait_for_it() {
+    for (first, code) in [(json!({ "start_time": "30s" }), 0), (json!({ "after": "client" }), 1)] {
+        let waiting = |after| shell(":", json!({ "after": after }));
+        let (_, ended) = run(json!({
+            "general": { "stop_after": "client" },
+            "hosts": {
+                "a": host([waiting("./1"), waiting("late")]),
+                "client": host([shell("sleep 1", json!({}))]),
+                "late": host([shell("sleep 1", first)]),
+            },
+        }));
+        ended.expect(code);
+    }
+}
+
+#[test]
+fn a_line_that_could_never_be_printed_is_refused_as_a_sign_or_a_trigger() {
+    let ready =
+        json!({ "hosts": { "a": host([server(":", json!({ "ready": { "prints": "up\n" } }))]) } });
+    let faults = json!([{ "do": "kill", "on_output": "leader\n" }]);
+    for mut scenario in [ready, json!({ "hosts": { "a": host([]) }, "faults": faults })] {
+        scenario["general"] = json!({ "stop_time": 1 });
+        Bench::default().run(&scenario.to_string(), "run", "").expect(2).says("can never match");
+    }
+}

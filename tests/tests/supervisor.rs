@@ -213,6 +213,8 @@ fn leave_to_crash_covers_the_process_itself_only_if_it_is_started_again() {
     script(once, "", allowed).1.expect(1).says("killed by signal 11");
     script(once, "restart: on_failure", allowed).1.expect(0);
     script(once, "restart: on_failure", "").1.expect(1);
+    script(once, "restart: on_failure, restart_delay: 1h", allowed).1.expect(1);
+    script("kill -SEGV $$", "restart: on_failure, restart_delay: 7s", allowed).1.expect(1);
 }
 
 #[test]

@@ -1,21 +1,55 @@
 //! Whether a host's processes ended as the scenario expects. What a fault did to them is read from
 //! the trace, where their supervisor has said so.
 
-use tidelock_protocol::Instant;
+use std::collections::BTreeSet;
+
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::lifecycle::{Lifecycle, Readiness};
-use tidelock_protocol::world::{HostPlan, ProcessPlan};
+use tidelock_protocol::world::{HostPlan, ProcessPlan, World};
+use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::FinalState;
 use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::cause::Causes;
 
-/// `run_end` is when the run ended, which may be before its stop time.
+/// When and how the run ended.
+pub struct RunEnd {
+    pub at: Instant,
+    /// A failure or a named error ended it, so nobody is blamed for what was still to come.
+    pub is_interrupted: bool,
+    /// The processes, by host and place in its plan, whose time to start had not come.
+    pub not_due: BTreeSet<(HostId, u32)>,
+}
+
+/// The processes whose `start_time` is not before `end`, and those that start `after` one of them.
+pub fn not_due(world: &World<'_>, end: Instant) -> BTreeSet<(HostId, u32)> {
+    let (mut processes, mut barriers) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        let known = processes.len();
+        for host in world.hosts() {
+            for (place, planned) in (0..).zip(&world.plan(host).processes) {
+                let Lifecycle { after_own, after_barrier, when_ready, .. } = &planned.lifecycle;
+                if planned.start >= end
+                    || after_own.iter().any(|&other| processes.contains(&(host, other)))
+                    || after_barrier.is_some_and(|id| barriers.contains(&id))
+                {
+                    processes.insert((host, place));
+                    barriers.extend(when_ready.iter().map(|barrier| barrier.id));
+                }
+            }
+        }
+        if processes.len() == known {
+            return processes;
+        }
+    }
+}
+
 pub fn judge(
+    host: HostId,
     plan: &HostPlan,
     summary: &HostSummary,
-    run_end: Instant,
+    run_end: &RunEnd,
     causes: &Causes,
 ) -> Vec<Failure> {
     let mut failures = Vec::new();
@@ -28,12 +62,13 @@ pub fn judge(
                 unexpected_end(planned, process, is_last, run_end, summary.early_end.is_some());
             failures.extend(end.map(|end| wrong_state(planned, process, &end, causes)));
         }
-        if planned.start < run_end && !is_held_down {
+        let is_due = planned.start < run_end.at && !run_end.not_due.contains(&(host, place));
+        if is_due && !is_held_down {
             failures.extend(missed_step(
                 planned,
                 !starts.is_empty(),
                 summary.ready.contains(&place),
-                run_end,
+                run_end.at,
             ));
         }
     }
@@ -70,19 +105,21 @@ fn unexpected_end(
     planned: &ProcessPlan,
     process: &Process,
     is_last: bool,
-    run_end: Instant,
+    run_end: &RunEnd,
     is_cut_short: bool,
 ) -> Option<End> {
     let running =
-        End { at: run_end, status: Status::Running, backtrace: String::new(), excuse: None };
+        End { at: run_end.at, status: Status::Running, backtrace: String::new(), excuse: None };
     let end = process.end.clone().unwrap_or(running);
     let is_excused = match end.excuse {
         // Otherwise a process that does nothing but fail and restart would pass.
-        Some(Excuse::Restart) => !is_last || end.status == Status::Exited(0),
-        Some(Excuse::Fault | Excuse::Allowed) => true,
+        Some(Excuse::Restart | Excuse::Allowed) => {
+            !is_last || run_end.is_interrupted || end.status == Status::Exited(0)
+        }
+        Some(Excuse::Fault) => true,
         None => {
             let awaits_shutdown =
-                is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end);
+                is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end.at);
             end.status == Status::Running && (process.is_paused || awaits_shutdown)
         }
     };

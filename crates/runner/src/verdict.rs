@@ -3,13 +3,14 @@
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::notice::EndReason;
-use tidelock_scenario::Requirement;
+use tidelock_scenario::{Consistency, Requirement};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
 use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::cause::Causes;
 use crate::checks::{self, Evidence};
+use crate::endings::RunEnd;
 use crate::{Result, endings};
 
 pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
@@ -21,10 +22,13 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let has_failed_early = matches!(early_end, Some((_, EndReason::Failure)));
     let stops = world.hosts().zip(hosts).filter_map(|(id, it)| Some((it.stop.as_ref()?.at, id)));
     let stopped_by = stops.min().map(|(_, id)| id);
+    let is_interrupted = stopped_by.is_some() || has_failed_early;
+    let not_due = early_end.map(|_| endings::not_due(&world, run_end)).unwrap_or_default();
+    let end = RunEnd { at: run_end, is_interrupted, not_due };
     let (mut verdict, streams) = (Verdict::default(), evidence.draft.streams()?);
     for (host, summary) in world.hosts().zip(hosts) {
         let plan = world.plan(host);
-        let judge = |causes| endings::judge(&plan, summary, run_end, &causes);
+        let judge = |causes| endings::judge(host, &plan, summary, &end, &causes);
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
         if !judge(Causes::default()).is_empty() {
             let records = streams.records(host, world.name(host));
@@ -32,13 +36,16 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
         }
     }
     let scenario = evidence.scenario;
-    // A checker expects the files of a whole run.
-    let runs_checkers =
-        scenario.are_checkers_allowed() && stopped_by.is_none() && !has_failed_early;
     for check in scenario.checks() {
-        match check.requirement {
-            Requirement::Checker(_) if !runs_checkers => verdict.skipped.push(check.name.clone()),
-            _ => checks::evaluate(check, evidence, &mut verdict)?,
+        // These two need a whole run: its last files, or its last reads.
+        let is_skipped = match check.requirement {
+            Requirement::Checker(_) => is_interrupted || !scenario.are_checkers_allowed(),
+            Requirement::History(Consistency::NoLostWrites) => is_interrupted,
+            _ => false,
+        };
+        match is_skipped {
+            true => verdict.skipped.push(check.name.clone()),
+            false => checks::evaluate(check, evidence, &mut verdict)?,
         }
     }
     if let Some(host) = stopped_by {

@@ -5,13 +5,14 @@ pub mod checker;
 pub mod history;
 mod lines;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{Anomaly, AnomalyKind};
-use tidelock_protocol::record::Stream;
+use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
+use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, Failure, Verdict};
 
 use crate::Result;
@@ -97,11 +98,19 @@ pub fn excerpt(text: &str) -> String {
 
 fn late_process(evidence: &Evidence<'_>, host: HostId, deadline: Instant) -> Option<String> {
     let expected = &evidence.resolved.expected_final_states[host.index()];
-    let mut has_started = BTreeSet::new();
+    let is_retried = |end: &End| {
+        matches!(end.excuse, Some(Excuse::Restart | Excuse::Allowed))
+            && end.status != Status::Exited(0)
+    };
+    // For each place that has started, whether its next start is another try at this deadline.
+    let mut is_owed = BTreeMap::new();
     let late = evidence.draft.hosts[host.index()].processes.iter().find(|process| {
         // What a fault makes start after the deadline can't have met it.
-        let is_on_schedule = has_started.insert(process.planned) && !process.was_held_down;
+        let is_on_schedule =
+            is_owed.get(&process.planned) != Some(&false) && !process.was_held_down;
         let is_held_to_it = is_on_schedule || process.started <= deadline;
+        let will_retry = process.end.as_ref().is_some_and(is_retried);
+        is_owed.insert(process.planned, is_held_to_it && will_retry);
         let is_to_end = expected.get(process.planned as usize) != Some(&FinalState::Running);
         is_held_to_it && is_to_end && process.end.as_ref().is_none_or(|end| end.at > deadline)
     });

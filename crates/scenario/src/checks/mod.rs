@@ -7,7 +7,7 @@ mod pattern;
 use tidelock_protocol::{HostId, Instant};
 
 pub use self::checker::Checker;
-pub use self::pattern::Pattern;
+pub use self::pattern::{Pattern, refuse_impossible};
 use crate::ReadSideFile;
 use crate::document::{self, Consistency, Document, Located};
 use crate::error::Result;

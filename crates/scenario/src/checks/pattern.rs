@@ -20,10 +20,14 @@ pub fn compile(text: &Located<String>) -> Result<Pattern> {
         let cause = error.rsplit("error: ").next().unwrap_or_default();
         text.mistake(format!("bad regular expression: {cause}"), "put `\\` before a plain ( [ or {")
     })?;
+    refuse_impossible(text).map(|()| pattern)
+}
+
+pub fn refuse_impossible(text: &Located<String>) -> Result<()> {
     let syntax = ParserBuilder::new().utf8(false).build().parse(text);
     match syntax.ok().as_ref().and_then(obstacle) {
         Some(help) => Err(text.mistake("this pattern has a part that can never match", help)),
-        None => Ok(pattern),
+        None => Ok(()),
     }
 }
 

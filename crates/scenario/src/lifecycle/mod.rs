@@ -5,6 +5,8 @@ mod order;
 pub mod pattern;
 
 use std::collections::HashMap;
+use std::slice;
+use std::sync::LazyLock;
 
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::lifecycle::{
@@ -26,40 +28,51 @@ const PROBE_INTERVAL: Span = Span::from_millis(250);
 const PROBE_TIMEOUT: Span = Span::from_secs(10);
 
 // Lines of JSON from the Antithesis SDK, each as patterns that must all match.
-const SETUP_COMPLETE: &[&str] = &[r#""antithesis_setup": *\{"#, r#""status": *"complete""#];
-const BROKEN_ASSERTIONS: [&[&str]; 2] = [
-    &[r#""assert_type": *"always""#, r#""hit": *true"#, r#""condition": *false"#],
-    &[r#""assert_type": *"reachability""#, r#""hit": *true"#, r#""must_hit": *false"#],
-];
+static SETUP_COMPLETE: LazyLock<Vec<LinePattern>> =
+    LazyLock::new(|| of_sdk(&[r#""antithesis_setup": *\{"#, r#""status": *"complete""#], None));
+/// An assertion's details may have fields of the same names. A line that says both of two things
+/// ends no run, and is judged afterwards.
+static BROKEN_ASSERTIONS: LazyLock<[Vec<LinePattern>; 2]> = LazyLock::new(|| {
+    let (assertion, hit) = (r#""antithesis_assert": *\{"#, r#""hit": *true"#);
+    [
+        of_sdk(
+            &[assertion, hit, r#""assert_type": *"always""#, r#""condition": *false"#],
+            Some(r#""assert_type": *"[rs]|"hit": *false|"condition": *true"#),
+        ),
+        of_sdk(
+            &[assertion, hit, r#""assert_type": *"reachability""#, r#""must_hit": *false"#],
+            Some(r#""assert_type": *"[as]|"hit": *false|"must_hit": *true"#),
+        ),
+    ]
+});
+
+fn of_sdk(present: &[&str], absent: Option<&str>) -> Vec<LinePattern> {
+    let compile = |text: &str| pattern::compile(text).expect("it is valid");
+    present.iter().copied().map(compile).chain(absent.map(compile).map(pattern::negated)).collect()
+}
 
 pub struct Lifecycles {
     order: Order,
-    /// By their text.
-    patterns: HashMap<String, LinePattern>,
+    /// The patterns of `ready`, by their text.
+    signs: HashMap<String, LinePattern>,
+    /// The same for `must_not_print`, if the first failure ends the run.
+    offences: HashMap<String, Vec<LinePattern>>,
 }
 
 impl Lifecycles {
     pub fn read(document: &Document, hosts: &Hosts) -> Result<Self> {
         let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
         processes.clone().try_for_each(check_process)?;
-        let signs = processes.filter_map(|process| process.ready.as_ref()?.prints.as_ref());
-        let stops_early = document.general.stop_at_first_failure == Some(true);
-        let offences = document.checks.iter().filter_map(|check| check.must_not_print.as_ref());
-        let mut patterns = HashMap::new();
-        for text in signs.chain(offences.filter(|_| stops_early)) {
-            patterns.insert(text.value.clone(), pattern::for_hosts(text)?);
+        let (mut signs, mut offences) = (HashMap::new(), HashMap::new());
+        for text in processes.filter_map(|process| process.ready.as_ref()?.prints.as_ref()) {
+            signs.insert(text.value.clone(), pattern::for_hosts(text)?);
         }
-        let uses_sdk = |process: &Process| {
-            process.ready.as_ref().is_some_and(|it| it.setup_complete.is_some())
-        };
-        if stops_early
-            || document.hosts.0.iter().any(|(_, host)| host.processes.iter().any(uses_sdk))
-        {
-            for &text in BROKEN_ASSERTIONS.iter().chain([&SETUP_COMPLETE]).copied().flatten() {
-                patterns.insert(text.into(), pattern::compile(text).expect("it is valid"));
+        if document.general.stop_at_first_failure == Some(true) {
+            for text in document.checks.iter().filter_map(|check| check.must_not_print.as_ref()) {
+                offences.insert(text.value.clone(), pattern::for_check(text)?);
             }
         }
-        Ok(Self { order: Order::read(document, hosts)?, patterns })
+        Ok(Self { order: Order::read(document, hosts)?, signs, offences })
     }
 
     /// Adds what concerns more than one process. `processes` are the host's, as written.
@@ -74,30 +87,35 @@ impl Lifecycles {
         for (place, process) in (0..).zip(processes) {
             let Some(ready) = &process.ready else { continue };
             let meaning = Meaning::Ready(place);
-            plan.watches.extend(ready.prints.as_ref().map(|it| self.watch(&[it], false, meaning)));
+            let sign = ready.prints.as_ref().map(|text| slice::from_ref(&self.signs[&text.value]));
+            plan.watches.extend(sign.map(|sign| watch(sign, false, meaning)));
             let of_sdk = ready.setup_complete.as_ref();
-            plan.watches.extend(of_sdk.map(|_| self.watch(SETUP_COMPLETE, true, meaning)));
+            plan.watches.extend(of_sdk.map(|_| watch(&SETUP_COMPLETE, true, meaning)));
         }
         let stops_early = plan.when_failed.is_some();
         for check in checks.iter().filter(|it| stops_early && it.hosts.binary_search(&host).is_ok())
         {
             match &check.requirement {
                 Requirement::MustNotPrint { pattern } => {
-                    plan.watches.push(self.watch(&[pattern.as_str()], false, Meaning::Failure));
+                    plan.watches.push(watch(
+                        &self.offences[pattern.as_str()],
+                        false,
+                        Meaning::Failure,
+                    ));
                 }
                 Requirement::Assertions => {
-                    plan.watches
-                        .extend(BROKEN_ASSERTIONS.map(|it| self.watch(it, true, Meaning::Failure)));
+                    plan.watches.extend(
+                        BROKEN_ASSERTIONS.iter().map(|it| watch(it, true, Meaning::Failure)),
+                    );
                 }
                 _ => {}
             }
         }
     }
+}
 
-    fn watch(&self, texts: &[&str], reads_assertions: bool, meaning: Meaning) -> LineWatch {
-        let patterns = texts.iter().map(|&text| self.patterns[text].clone()).collect();
-        LineWatch { reads_assertions, patterns, meaning }
-    }
+fn watch(patterns: &[LinePattern], reads_assertions: bool, meaning: Meaning) -> LineWatch {
+    LineWatch { reads_assertions, patterns: patterns.to_vec(), meaning }
 }
 
 /// What concerns the process alone. `probe` is the command of its `ready`, with the program found.

@@ -7,6 +7,7 @@ use regex_automata::nfa::thompson;
 use regex_automata::util::{start, syntax};
 use tidelock_protocol::world::lifecycle::LinePattern;
 
+use crate::checks::refuse_impossible;
 use crate::document::Located;
 use crate::error::Result;
 
@@ -15,20 +16,39 @@ const MAX_BYTES: usize = 256 << 10;
 
 /// [`compile`] for a pattern that the scenario gives.
 pub fn for_hosts(text: &Located<String>) -> Result<LinePattern> {
+    refuse_impossible(text)?;
     compile(text).map_err(|cause| {
         let help = "put `\\` before a plain ( [ or {; keep classes to ASCII, and repeats short";
         text.mistake(format!("hosts can't watch for this regular expression: {cause}"), help)
     })
 }
 
+/// Patterns that all match a line only if the check's pattern `text` does, whose classes are those
+/// of Unicode. If its table would be too large, they watch only the lines that are all ASCII.
+pub fn for_check(text: &Located<String>) -> Result<Vec<LinePattern>> {
+    if let Ok(exact) = compile_with(text, true) {
+        return Ok(vec![exact]);
+    }
+    Ok(vec![for_hosts(text)?, compile(r"\A[\x00-\x7f]*\z").expect("it is valid")])
+}
+
+/// Matches the lines that `pattern` doesn't.
+pub fn negated(pattern: LinePattern) -> LinePattern {
+    LinePattern { accepts: pattern.accepts.iter().map(|accepts| !accepts).collect(), ..pattern }
+}
+
 /// Classes such as `\w` are those of ASCII, or the tables would be hundreds of times as large.
 pub fn compile(text: &str) -> Result<LinePattern, String> {
+    compile_with(text, false)
+}
+
+fn compile_with(text: &str, is_unicode: bool) -> Result<LinePattern, String> {
     let limits = dense::Config::new().dfa_size_limit(Some(MAX_BYTES));
     let automaton = dense::Builder::new()
         .configure(
             limits.determinize_size_limit(Some(64 * MAX_BYTES)).start_kind(StartKind::Unanchored),
         )
-        .syntax(syntax::Config::new().unicode(false).utf8(false).multi_line(true).crlf(true))
+        .syntax(syntax::Config::new().unicode(is_unicode).utf8(false).multi_line(true).crlf(true))
         .thompson(thompson::Config::new().utf8(false).nfa_size_limit(Some(4 * MAX_BYTES)))
         .build(text)
         .map_err(|error| innermost_cause(&error))?;

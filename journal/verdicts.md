@@ -61,3 +61,21 @@ pattern, only if the process ended with that runtime's status, and in a second p
 
 `fetch` first noted the run's store in the user's cache. The test that `fetch` changes nothing but its output caught that. A file in the
 run would fail `verify`, so it is now an extended attribute of the folder, and the cache is only for file systems that have none.
+
+## A second attack
+
+Somebody who had written none of this tried some forty scenarios and forgeries against the claims in the docs. Most finds were where two
+features meet.
+
+- **A host's watch and the check disagreed.** With `stop_at_first_failure`, hosts matched bytes while the check matched Unicode, so `ééé`
+  ended a correct run under `^.{5,}`. So did a true assertion with `"condition": false` among its details. A watch may miss a failure,
+  which only costs time, but must never invent one. It now has Unicode's table if that fits, and otherwise watches only ASCII lines.
+- **An early end blamed what was still to come:** a restart during its delay, and the final read of `no_lost_writes`. Both lay before the real
+  failure, and so took its place as the run's signature.
+- **Restarts excused too much.** A process that did nothing but crash passed under `may_crash`, and a retry after a `deadline` escaped it.
+- **A history could pass whatever was read.** With `val` for `value` everything was null. Numbers beyond 64 bits were rounded, and a read
+  was passed over if its line had no newline, or had other output before it.
+- **`replay` compared verdicts only if the same checks were skipped,** so one invented name under `skipped` made a forged pass "identical".
+  It never compared `hosts/` at all.
+- **`shrink` kept the contents of the user's files out of its result, but not the names in their folders.** The test for that could not
+  fail: its guest slept for longer than the trials last.

@@ -333,3 +333,21 @@ fn a_crash_can_be_left_backwards() {
     assert_eq!(ended.stdout.matches("received signal SIGSEGV").count(), 2, "{ended:?}");
     ended.says("Breakpoint 1, main").says(IDENTICAL);
 }
+
+#[test]
+fn a_script_in_a_program_is_not_run_even_if_gdbinit_allows_all() {
+    let bench = Bench::default();
+    bench.write(".gdbinit", "set auto-load safe-path /");
+    let section = r#".section .debug_gdb_scripts, "MS", @progbits, 1
+        .asciz "\4name\nopen('ran', 'w')\n""#;
+    bench.write("script.s", section);
+    bench.compile("programs/suspect.c", &[&bench.path("script.s").to_string_lossy()]);
+    bench.run(&tidelock_tests::alone("./suspect", "count"), "run", "").expect(0);
+    let debug = |more: &[&str]| {
+        let mut tidelock = bench.command("debug run --host host -- -batch".split(' '));
+        execute(tidelock.args(more).env("HOME", bench.path(""))).expect(0);
+        bench.path("ran").exists()
+    };
+    assert!(!debug(&[]));
+    assert!(debug(&["-iex", "set auto-load safe-path /"]));
+}

@@ -55,7 +55,11 @@ faults:
     );
     assert!(small.contains("ip_addr: 11.0.0.6") && small.contains("count.sh, 5]"), "{small}");
     let ended_s = bench.json("small/manifest.json")["ended_ns"].as_u64().unwrap() / 1_000_000_000;
-    assert!((22 * 60..=23 * 60 + 1).contains(&ended_s), "the faults keep their windows: {small}");
+    // Both have moved as far as the first one's window allows, and the run ends with the second.
+    let at_s = |fault: &str| fault.split(['s', ' ']).find_map(|word| word.parse::<u64>().ok());
+    let times_s = Vec::from_iter(faults(&small).into_iter().filter_map(at_s));
+    assert!(matches!(times_s[..], [1200, 1320..=1380]), "{small}");
+    assert_eq!(ended_s, times_s[1] + 1, "{small}");
 }
 
 const WAITING: &str = "general: { stop_time: 1h }
@@ -220,19 +224,44 @@ fn a_fetched_run_whose_inputs_have_changed_takes_them_from_its_store() {
     bench.tidelock("replay small").expect(0);
 }
 
-/// The run reads no secret, and would if its fault were left out.
+/// The run sees no secret, and would if its fault were left out.
 #[test]
 fn the_result_holds_no_file_that_the_original_did_not_read() {
-    let bench = Bench::default();
-    bench.write("secret", "canary");
-    bench.write(
-        "app.sh",
-        "test -e seen && exit 3; touch seen; sleep 5; cat /scenario/secret; exit 3",
-    );
-    let scenario = tidelock_tests::alone("sh", "/scenario/app.sh");
-    bench.run(&(scenario + "faults: [{ do: restart, at: 1s }]"), "large", "").expect(1);
-    bench.tidelock("shrink large --out small").expect(0).says("restart");
-    assert_eq!(bench.output("small", "host", "stdout"), "");
+    for look in ["cat /scenario/mine/key", "echo /scenario/mine/*", "readlink /scenario/mine/link"]
+    {
+        let bench = Bench::default();
+        bench.write("mine/key", "canary");
+        std::os::unix::fs::symlink("canary", bench.path("mine/link")).unwrap();
+        let script = format!("test -e seen && exit 3; touch seen; sleep 1.5; {look}; exit 3");
+        bench.write("app.sh", script);
+        let scenario = tidelock_tests::alone("sh", "/scenario/app.sh");
+        bench.run(&(scenario + "faults: [{ do: restart, at: 1s }]"), "large", "").expect(1);
+        bench.tidelock("shrink large --out small").expect(0).says("restart");
+        assert_eq!(bench.output("small", "host", "stdout"), "");
+        bench.tidelock("shrink large --out trusted --allow-checkers").expect(0);
+        assert_ne!(bench.output("trusted", "host", "stdout"), "");
+    }
+}
+
+/// The client fails in any case, and the control would need `spare` only for one value of the secret.
+#[test]
+fn a_secret_does_not_decide_which_hosts_the_result_keeps() {
+    let scenario = "general: { stop_time: 9s }
+hosts:
+  client: { processes: [{ path: bash, args: /scenario/app.sh }] }
+  spare: { processes: [] }
+faults: [{ do: restart, at: 1s, hosts: client }]";
+    let script = "test -e seen && exit 3; touch seen; sleep 2
+        read bit < /scenario/secret; ((bit)) || echo > /dev/udp/spare/9";
+    let kept = ["0", "1"].map(|secret| {
+        let bench = Bench::default();
+        bench.write("secret", secret);
+        bench.write("app.sh", script);
+        bench.run(scenario, "large", "").expect(1);
+        bench.tidelock("shrink large --out small").expect(0);
+        hosts(&bench)
+    });
+    assert_eq!(kept[0], kept[1]);
 }
 
 /// More than half of all seeds lose writes, so a change that reshuffles them all is harmless.

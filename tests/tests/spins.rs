@@ -147,6 +147,22 @@ fn a_loop_that_counts_ends_at_the_preemption_point_that_was_suggested() {
     ends_at_the_suggested_point(&Bench::with_program("spinner"), "spinner");
 }
 
+/// A file with a preemption point has no trampolines, which are what counts fences.
+#[test]
+fn a_fenced_loop_beside_a_preemption_point_is_named_and_ends_at_a_point_of_its_own() {
+    let bench = Bench::with_program("spinner");
+    let symbols = execute(Command::new("nm").arg(bench.path("spinner"))).expect(0).stdout;
+    let unused = symbols.lines().find_map(|line| line.strip_suffix(" t dawdle")).unwrap();
+    let first = format!("spinner+0x{}", unused.trim_start_matches('0'));
+    let scenario = with_preemption_point(&first).replace("counted", "fenced");
+    let hasty = scenario.replace("stop_time", "cpu_budget: 400ms, stop_time");
+    let advice = bench.run(&hasty, "stuck", "").expect(4).stderr;
+    let second = advice.split('"').find(|part| part.starts_with("/scenario/spinner+0x")).unwrap();
+    bench.run(&scenario.replace(&first, &format!("{first}\", \"{second}")), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "done at 50 ms\n");
+    bench.tidelock("replay run --disturb").expect(0);
+}
+
 #[test]
 fn a_preemption_point_may_be_in_a_library() {
     let bench = Bench::default();

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Stdio;
 
 use rayon::prelude::*;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidelock_tests::forgery::{Members, Originals};
 use tidelock_tests::{Bench, Ended, alone, binary, eventually};
 
@@ -172,4 +172,57 @@ fn a_run_from_which_anything_is_deleted_meanwhile_is_not_published() {
         ended.expect(4).says("something deleted");
         assert!(!bench.path("out/run").exists());
     }
+}
+
+#[test]
+fn a_replay_exposes_a_forged_verdict_or_output() {
+    type Forge = fn(&mut Value);
+    let forgeries: [(&str, Forge); 3] = [
+        ("exited with 3", |it| (it["outcome"], it["failures"]) = (json!("passed"), json!([]))),
+        ("exited with 3", |it| (it["failures"], it["skipped"]) = (json!([]), json!(["another"]))),
+        ("other assertions", |it| it["sometimes"] = json!({ "covered": true })),
+    ];
+    let failed_run = || {
+        let bench = Bench::default();
+        let scenario = alone("/bin/sh", "-c 'echo truth; exit 3'") + "checks: [{ run: 'false' }]";
+        bench.run(&scenario, "run", "").expect(1);
+        bench
+    };
+    for (phrase, forge) in forgeries {
+        let bench = failed_run();
+        bench.tidelock("replay run").expect(0);
+        doctor(&bench, forge);
+        bench.tidelock("replay run").expect(1).says("the same digest").says(phrase);
+        bench.tidelock("replay run --allow-checkers").expect(1).says(phrase);
+    }
+    let bench = failed_run();
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("hosts/host/sh.1000.stdout", &mut |_| b"lies\n".into());
+    run.write_folder(&bench.path("forged"));
+    bench.tidelock("replay forged").expect(1).says("sh.1000.stdout differs");
+}
+
+#[test]
+fn a_bundle_takes_little_memory_whatever_the_run_names() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+    let bundle = |run: &str| {
+        let limited = format!("ulimit -d 2000000; exec \"$0\" bundle {run}");
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
+        tidelock_tests::execute(command.env("RAYON_NUM_THREADS", "2"))
+    };
+    let mut run = Members::of_folder(&bench.path("run"));
+    let costly = json!({
+        "general": { "stop_time": 1 },
+        "hosts": { "host": { "count": 900_000, "processes": [] } },
+        "checks": vec![json!({ "must_print": r"\w{150}" }); 3000],
+    });
+    run.edit("trace/attachments/scenario.yaml", &mut |_| costly.to_string().into());
+    run.write_folder(&bench.path("costly"));
+    bundle("costly").expect(0);
+
+    let endless = json!({ "content": { "blake3": "0".repeat(64) } });
+    doctor(&bench, |it| it["inputs"]["/proc/self/pagemap"] = endless.clone());
+    bundle("run").expect(2).says("an input has changed");
 }

@@ -13,6 +13,8 @@ use crate::history::Destination;
 use crate::{Error, Moment, Result, Wish, bookmark, sysroot};
 
 const COMMANDS: &str = include_str!("commands.gdb");
+/// A program can hold a Python script for gdb, and many a `.gdbinit` lets any script run.
+const DEFAULT_SAFE_PATH: &str = "set auto-load safe-path $debugdir:$datadir/auto-load";
 
 /// `run` is where the original of `alone` is. `arguments` go to `gdb` after ours.
 pub fn run_gdb(
@@ -40,6 +42,10 @@ pub fn run_gdb(
     };
     let pid = destination.life.process.to_string();
     let mut command = Command::new(gdb);
+    // A wrapper such as rust-gdb has added to the safe path by then, for scripts of its own.
+    if gdb.ends_with("gdb") {
+        command.args(["-iex", DEFAULT_SAFE_PATH]);
+    }
     command.arg("--quiet").arg("-x").arg(script);
     command.arg("-ex").arg(format!("tidelock-connect {place} --process=\"$TIDELOCK_PROCESS\""));
     command.args(arguments);

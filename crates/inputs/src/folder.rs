@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -112,7 +112,7 @@ impl Folder {
         Ok(match (question, self.stat(real)?) {
             (Question::Stat, fact) => fact.into(),
             (Question::List, Fact::Directory) => self.list(real)?.into(),
-            (Question::Content, Fact::File { .. }) => Found::content(fs::read(real)?),
+            (Question::Content, Fact::File { size, .. }) => Found::content(read(real, size)?),
             _ => Fact::Missing.into(),
         })
     }
@@ -129,6 +129,13 @@ impl Tree for Folder {
 /// Unlike [`Path::join`], takes `rest` as relative and adds no trailing slash.
 fn join(base: &Path, rest: &Path) -> PathBuf {
     base.components().chain(rest.components().filter(|&part| part != Component::RootDir)).collect()
+}
+
+/// No more than the file's size: some files in `/proc` have none, and never end.
+fn read(path: &Path, size: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(size as usize)?;
+    File::open(path)?.take(size).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 fn is_hidden(name: &OsStr) -> bool {

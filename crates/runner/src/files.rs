@@ -3,20 +3,24 @@
 use std::path::Path;
 
 use tidelock_inputs::{Fact, Listing, Result, Source};
-use tidelock_scenario::{Found, Scenario};
+use tidelock_scenario::{Found, Places, Scenario};
 
 /// The scenario's root and mounts, as they are on this machine now.
 pub fn source_of(scenario: &Scenario) -> Result<Source> {
-    let root = scenario.root().map_or_else(|| Ok(Source::machine()), Source::root)?;
-    let mut mounts = Vec::from_iter(scenario.mounts());
-    for mount in scenario.neighbours().iter().filter(|mount| mount.real.exists()) {
+    source_in(scenario.places())
+}
+
+pub fn source_in(places: &Places) -> Result<Source> {
+    let root = places.root.as_deref().map_or_else(|| Ok(Source::machine()), Source::root)?;
+    let mut mounts = Vec::from_iter(&places.mounts);
+    for mount in places.neighbours.iter().filter(|mount| mount.real.exists()) {
         // A neighbour called `lib` must not take the place of the system's.
         if look(&root, &mut Listing::default(), mount.guest.as_ref())? == Found::Nothing {
             mounts.push(mount);
         }
     }
-    let wanted = scenario.included_folders().iter().map(Path::new).chain([scenario.folder()]);
-    let source = wanted.fold(root, Source::reveal).keep_times(scenario.kept_times());
+    let wanted = places.included.iter().map(Path::new).chain([&*places.folder]);
+    let source = wanted.fold(root, Source::reveal).keep_times(places.kept_times.clone());
     mounts.iter().try_fold(source, |source, mount| source.mount(&mount.guest, &mount.real))
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Listing;
-use tidelock_scenario::{Course, Scenario};
+use tidelock_scenario::{Course, Places, Scenario};
 use tidelock_trace::{Draft, Manifest, Run, layout};
 
 use crate::{Error, Result};
@@ -68,16 +68,42 @@ impl Recipe {
         manifest: &Manifest,
         attachment: &dyn Fn(&str) -> Result<Vec<u8>>,
     ) -> Result<Self> {
-        let malformed = |error: serde_json::Error| Error::Recipe(error.to_string());
-        let settings = Settings::deserialize(&manifest.settings).map_err(malformed)?;
-        let inputs = Listing::deserialize(&manifest.inputs).map_err(malformed)?;
-        let mut side_files = BTreeMap::new();
-        for (index, name) in settings.side_files.into_iter().enumerate() {
-            side_files.insert(name, attachment(&side_file(index))?);
-        }
-        let text = attachment(SCENARIO)?;
-        let scenario =
-            Scenario::parse(&String::from_utf8_lossy(&text), &settings.scenario, &side_files)?;
-        Ok(Self { scenario: scenario.on_course(settings.course)?, seed: manifest.seed, inputs })
+        let Written { settings, text, side_files } = Written::read(manifest, attachment)?;
+        let scenario = Scenario::parse(&text, &settings.scenario, &side_files)?;
+        let (scenario, inputs) = (scenario.on_course(settings.course)?, Self::inputs_of(manifest)?);
+        Ok(Self { scenario, seed: manifest.seed, inputs })
     }
+
+    /// What the guests looked at. This and [`Self::places_of`] are for commands that only read a run.
+    pub fn inputs_of(manifest: &Manifest) -> Result<Listing> {
+        Listing::deserialize(&manifest.inputs).map_err(malformed)
+    }
+
+    pub fn places_of(run: &Run) -> Result<Places> {
+        let written = Written::read(run.manifest(), &|name| Ok(run.attachment(name)?))?;
+        Ok(Places::parse(&written.text, &written.settings.scenario, &written.side_files)?)
+    }
+}
+
+/// A scenario as a run holds it.
+struct Written {
+    settings: Settings,
+    text: String,
+    side_files: BTreeMap<String, Vec<u8>>,
+}
+
+impl Written {
+    fn read(manifest: &Manifest, attachment: &dyn Fn(&str) -> Result<Vec<u8>>) -> Result<Self> {
+        let settings = Settings::deserialize(&manifest.settings).map_err(malformed)?;
+        let mut side_files = BTreeMap::new();
+        for (index, name) in settings.side_files.iter().enumerate() {
+            side_files.insert(name.clone(), attachment(&side_file(index))?);
+        }
+        let text = String::from_utf8_lossy(&attachment(SCENARIO)?).into_owned();
+        Ok(Self { settings, text, side_files })
+    }
+}
+
+fn malformed(error: serde_json::Error) -> Error {
+    Error::Recipe(error.to_string())
 }

@@ -32,8 +32,7 @@ use crate::error::Result;
 use crate::hosts::Hosts;
 use crate::lifecycle::Lifecycles;
 use crate::network::Network;
-use crate::places::Places;
-pub use crate::places::{Found, Mount};
+pub use crate::places::{Found, Mount, Places};
 pub use crate::resolve::Resolved;
 pub use crate::variant::{DrawnFault, Struck, Variant};
 
@@ -105,8 +104,7 @@ impl Scenario {
         let mut check = || -> Result<_> {
             let mut document = Document::parse(&text)?;
             course.apply_to(&mut document);
-            let given = document.general.folder.as_deref().unwrap_or(".");
-            let folder = places::real_path(&places::folder_of(path), given);
+            let folder = places::folder_for(&document, path);
             let mut read_and_keep = |name: &str| {
                 let bytes = read(&folder, name)?;
                 side_files.insert(name.to_owned(), bytes.clone());
@@ -178,29 +176,13 @@ impl Scenario {
         self.document.stop_time()
     }
 
-    /// The folder or OCI image archive that guests see as `/`, if it isn't the machine's own.
-    pub fn root(&self) -> Option<&Path> {
-        self.places.root.as_deref()
-    }
-
-    /// Real folders to lay over the root, outer ones first.
-    pub fn mounts(&self) -> &[Mount] {
-        &self.places.mounts
-    }
-
-    /// What arguments name by climbing out of the scenario's folder, and where `..` takes a guest.
-    pub fn neighbours(&self) -> &[Mount] {
-        &self.places.neighbours
+    pub fn places(&self) -> &Places {
+        &self.places
     }
 
     /// Folders, as guests see them, that a bundle holds whole.
     pub fn included_folders(&self) -> &[String] {
         &self.places.included
-    }
-
-    /// The files, as guests see them, that show when they were really modified.
-    pub fn kept_times(&self) -> Vec<glob::Pattern> {
-        self.document.general.keep_times.iter().map(|paths| paths.0.clone()).collect()
     }
 
     /// How much real CPU time a thread may use without making a call.

@@ -4,7 +4,7 @@
 //! `./a` is `/scenario/a`, `../../a` is `/outside/2/a` and `~/a` is `/outside/home/a`. The whole
 //! folder is mounted, not just the file, so that a program still finds its neighbours.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
@@ -41,18 +41,44 @@ pub enum Found {
     File { executable: bool },
 }
 
+/// The real files that a scenario's guests are shown.
 pub struct Places {
+    /// The real folder that relative paths start from, as an absolute path.
     pub folder: PathBuf,
+    /// The folder or OCI image archive that guests see as `/`, if it isn't the machine's own.
     pub root: Option<PathBuf>,
+    /// Real folders to lay over the root, outer ones first.
     pub mounts: Vec<Mount>,
+    /// What arguments name by climbing out of the scenario's folder, and where `..` takes a guest.
     pub neighbours: Vec<Mount>,
+    /// Folders, as guests see them, that a bundle holds whole.
     pub included: Vec<String>,
-    pub notice: Option<String>,
+    /// The files, as guests see them, that show when they were really modified.
+    pub kept_times: Vec<glob::Pattern>,
+    pub(crate) notice: Option<String>,
     has_template: bool,
 }
 
 impl Places {
-    pub fn of(document: &Document, folder: PathBuf, read: &mut ReadSideFile<'_>) -> Result<Self> {
+    /// As [`crate::Scenario::parse`] would find them. It builds no hosts, graph or checks, of which a
+    /// few bytes of a stranger's scenario can ask for gigabytes.
+    pub fn parse(
+        text: &str,
+        path: &Path,
+        side_files: &BTreeMap<String, Vec<u8>>,
+    ) -> Result<Self, crate::Error> {
+        let places = Document::parse(text).and_then(|document| {
+            let folder = folder_for(&document, path);
+            Self::of(&document, folder, &mut |name| crate::reader_of(side_files)(path, name))
+        });
+        places.map_err(|mistake| mistake.in_file(path, text))
+    }
+
+    pub(crate) fn of(
+        document: &Document,
+        folder: PathBuf,
+        read: &mut ReadSideFile<'_>,
+    ) -> Result<Self> {
         let general = &document.general;
         let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
         let named = processes.map(|process| &process.path.value).chain(&general.include);
@@ -70,6 +96,7 @@ impl Places {
             mounts: mounts.into_iter().collect(),
             neighbours: neighbours(document, &folder),
             included: general.include.iter().map(|path| guest_path(path)).collect(),
+            kept_times: general.keep_times.iter().map(|paths| paths.0.clone()).collect(),
             has_template: template.is_some(),
             notice,
             folder,
@@ -77,7 +104,7 @@ impl Places {
     }
 
     /// The lower folder that a working directory starts with, if there is one.
-    pub fn template_for(
+    pub(crate) fn template_for(
         &self,
         working_directory: &str,
         look: &mut dyn FnMut(&str) -> Found,
@@ -87,7 +114,7 @@ impl Places {
     }
 
     /// The guest's path of the program that a process's `path` names.
-    pub fn find_program(
+    pub(crate) fn find_program(
         &self,
         path: &Located<String>,
         look: &mut dyn FnMut(&str) -> Found,
@@ -207,6 +234,11 @@ fn guest_path(path: &str) -> String {
 pub fn real_path(folder: &Path, path: &str) -> PathBuf {
     let (base, parts) = Base::of(path);
     parts.iter().fold(base.real(folder), |path, part| path.join(part))
+}
+
+/// Where the relative paths of the scenario at `path` start.
+pub fn folder_for(document: &Document, path: &Path) -> PathBuf {
+    real_path(&folder_of(path), document.general.folder.as_deref().unwrap_or("."))
 }
 
 pub fn folder_of(scenario: &Path) -> PathBuf {

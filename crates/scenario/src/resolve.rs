@@ -178,7 +178,7 @@ impl<'a> Resolver<'a> {
             name: host.name.clone(),
             template: scenario.places.template_for(&working_directory, self.look),
             working_directory,
-            has_own_root: scenario.root().is_some(),
+            has_own_root: scenario.places.root.is_some(),
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
             uid,
             accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),

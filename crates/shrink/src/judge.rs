@@ -115,7 +115,8 @@ impl<'a> Judge<'a> {
         Ok(trial.is_some_and(|trial| trial.signatures.is_subset(&whole.signatures)))
     }
 
-    /// `None` unless it is free of the target.
+    /// `None` unless it is free of the target. A control decides what the result keeps, so one that
+    /// read a file that it shouldn't could spell that file out in hosts.
     fn run_control(
         &self,
         variant: &Variant<'_>,
@@ -125,7 +126,10 @@ impl<'a> Judge<'a> {
     ) -> Result<Option<Arc<Trial>>> {
         let mut control = variant.calm();
         (control.seed, control.stop_time) = (seed, stop_time);
-        Ok(self.trials.run(&control, is_needless)?.filter(|trial| trial.is_free_of_target()))
+        Ok(self
+            .trials
+            .run(&control, is_needless)?
+            .filter(|it| it.is_confined && it.is_free_of_target()))
     }
 }
 

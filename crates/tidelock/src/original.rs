@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
-use tidelock_inputs::{Change, Source};
-use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_of};
+use tidelock_inputs::{Change, Listing, Source};
+use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_in};
+use tidelock_scenario::Places;
 use tidelock_trace::{Durability, Manifest, Run};
 use tidelock_untrusted::parent_of;
 
@@ -64,15 +65,15 @@ pub fn require_recorded(manifest: &Manifest, wanted: Option<&str>) -> Result<()>
 /// The files that the run lists, if this machine still has them, and no others: its scenario may be
 /// a stranger's. A folder may have gained names that no guest asked for: Python lists its script's
 /// folder, where logs and reports tend to be put.
-pub fn unchanged_source(recipe: &Recipe) -> Result<Source> {
+pub fn unchanged_source(places: &Places, inputs: &Listing) -> Result<Source> {
     let help = "restore it, or replay a bundle that was made before the change";
-    let source = source_of(&recipe.scenario).map_err(|error| Error::from(error).help(help))?;
-    let changes = recipe.inputs.changes(&source)?;
+    let source = source_in(places).map_err(|error| Error::from(error).help(help))?;
+    let changes = inputs.changes(&source)?;
     if changes.iter().all(Change::is_growth) {
         for growth in &changes {
             note(format_args!("note: {growth}, which guests won't see"));
         }
-        return Ok(source.confined_to(&recipe.inputs));
+        return Ok(source.confined_to(inputs));
     }
     let listed: String = changes.iter().take(20).map(|change| format!("\n  {change}")).collect();
     Err(Error::new(Exit::BadInput, format_args!("an input has changed:{listed}")).help(help))

@@ -61,7 +61,7 @@ pub fn store_of(run: &Path, manifest: &Manifest) -> Option<String> {
 
 /// The files that a run saw: this machine's, or else those in the store that it was fetched from.
 pub fn source(run: &Path, manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
-    unchanged_source(recipe).or_else(|changed| {
+    unchanged_source(recipe.scenario.places(), &recipe.inputs).or_else(|changed| {
         let Some(store) = store_of(run, manifest) else { return Err(changed) };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
         let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()).await?))?;

@@ -20,7 +20,7 @@ fn resolve_in(top: &Path, program: &str) -> Result<Resolved, Error> {
     fs::write(folder.join("s.yaml"), format!("general: {{ stop_time: 1 }}\nhosts: {hosts}"))
         .unwrap();
     let scenario = Scenario::load(&folder.join("s.yaml"))?;
-    scenario.resolve(1, |path| look_in(scenario.mounts(), Path::new(path)))
+    scenario.resolve(1, |path| look_in(&scenario.places().mounts, Path::new(path)))
 }
 
 fn look_in(mounts: &[Mount], guest: &Path) -> Found {
@@ -66,10 +66,10 @@ fn an_image_is_searched_through_the_callback() {
 general: { stop_time: 1, root: image.tar, include: [/usr/lib/python3, ../data] }
 hosts: { a: { processes: [{ path: nginx }] } }";
     let scenario = crate::parse(text).unwrap();
-    assert_eq!(scenario.root(), Some(Path::new("/real/folder/image.tar")));
+    assert_eq!(scenario.places().root.as_deref(), Some(Path::new("/real/folder/image.tar")));
     assert_eq!(scenario.included_folders(), ["/usr/lib/python3", "/outside/1/data"]);
     let mounts =
-        scenario.mounts().iter().map(|mount| (&*mount.guest, mount.real.to_str().unwrap()));
+        scenario.places().mounts.iter().map(|mount| (&*mount.guest, mount.real.to_str().unwrap()));
     assert_eq!(Vec::from_iter(mounts), [("/outside/1", "/real"), ("/scenario", "/real/folder")]);
 
     let look = |path: &str| Found::File { executable: path == "/usr/sbin/nginx" };

@@ -32,9 +32,9 @@ impl Bundle {
             None => self.run.canonicalize()?.with_added_extension("bundle"),
         };
         require_vacant(&out)?;
-        let recipe = Recipe::of(&run)?;
-        Bundled::write(&out, &run, &recipe.inputs, &unchanged_source(&recipe)?)?;
-        note(format_args!("bundled {} files", recipe.inputs.contents().len()));
+        let (places, inputs) = (Recipe::places_of(&run)?, Recipe::inputs_of(run.manifest())?);
+        Bundled::write(&out, &run, &inputs, &unchanged_source(&places, &inputs)?)?;
+        note(format_args!("bundled {} files", inputs.contents().len()));
         conclude(Exit::Passed, out.display())
     }
 }

@@ -38,9 +38,9 @@ impl Fetch {
             provenance::note_fetched(&self.out, &Manifest::read(&self.out)?, &self.store);
             if let Some(bundle) = &self.bundle {
                 let run = Run::open(&self.out)?;
-                let recipe = Recipe::of(&run)?;
+                let inputs = Recipe::inputs_of(run.manifest())?;
                 let source = sweep.source(&default_cache()).await?;
-                Bundled::write(bundle, &run, &recipe.inputs, &source)?;
+                Bundled::write(bundle, &run, &inputs, &source)?;
             }
             Ok(digest)
         })?;

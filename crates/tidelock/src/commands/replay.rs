@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Error, Original};
+use tidelock_runner::{Attempt, Error, Original, false_claim};
 use tidelock_trace::{Durability, Run};
 
 use crate::attempt::{self, Computing};
@@ -93,18 +93,12 @@ impl Replay {
 
         let (first, second) = (original.manifest().digest, finished.manifest.digest);
         if first == second {
-            let [before, now] = [original.manifest(), &finished.manifest].map(|it| &it.verdict);
-            let is_comparable = before.skipped == now.skipped;
-            if is_comparable
-                && (before.outcome, before.signatures()) != (now.outcome, now.signatures())
-            {
-                let (first, second) = (before.signatures(), now.signatures());
-                let text = format_args!(
-                    "different: the same digest, but failures {first:?}, and now {second:?}"
-                );
-                return conclude(Exit::Failed, text);
-            }
-            return conclude(Exit::Passed, format_args!("identical: digest {first}"));
+            return match false_claim(&recipe.scenario, original.manifest(), &finished.manifest) {
+                Some(claim) => {
+                    conclude(Exit::Failed, format_args!("different: the same digest, but {claim}"))
+                }
+                None => conclude(Exit::Passed, format_args!("identical: digest {first}")),
+            };
         }
         if let Some(original) = original.trace() {
             match tidelock_trace::diff(original, &Run::open(&out)?, signature) {

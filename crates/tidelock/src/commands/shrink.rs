@@ -6,6 +6,7 @@ use std::process::Command;
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use tidelock_inputs::{Fact, Listing, Source};
+use tidelock_protocol::lower::REVEALED;
 use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of, strikes_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::{Launcher, Search};
@@ -258,14 +259,15 @@ fn run_variant(
     attempt::run(Attempt::new(&scenario, scenario.seed(), source)?, out, options)
 }
 
-/// Whether a trial read no file but the original's and installed software. A stranger's scenario
-/// could otherwise copy any file of the user's into the result.
+/// Whether a trial saw no file but the original's and installed software. A stranger's scenario
+/// could otherwise copy any file of the user's into the result, or the names in any folder.
 fn reads_only(recipe: &Recipe, trial: &Manifest) -> bool {
     // Under a root of the scenario's choosing, `/lib` may be any folder of the user's.
-    let installed = if recipe.scenario.root().is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
+    let installed = if recipe.scenario.places().root.is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
     Listing::deserialize(&trial.inputs).is_ok_and(|seen| {
         seen.beyond(&recipe.inputs).iter().all(|(_, path, fact)| {
-            !matches!(fact, Fact::Blake3(_))
+            matches!(fact, Fact::Missing | Fact::Directory)
+                || (matches!(fact, Fact::Entries(_)) && path.as_path().starts_with(REVEALED))
                 || installed.iter().any(|folder| path.as_path().starts_with(folder))
         })
     })

@@ -19,6 +19,9 @@ use crate::store::Object;
 use crate::sweep::PARALLEL_READS;
 use crate::{Error, History, Result, RunName, Scrutiny, Seeds, Sweep, traces};
 
+/// A batch that is newer than its last run by more than this may have been changed, and is read whole.
+const LONGEST_WRITE_MS: u64 = 60_000;
+
 const STAMP: &str = "collected";
 
 /// What the store says of each run.
@@ -247,9 +250,12 @@ impl Sweep {
         scrutiny: Scrutiny,
     ) -> Result<Vec<History>> {
         let index = batch.read_index(&self.store, object.bytes).await?;
+        let finished_ms = index.iter().filter_map(|(note, _)| Some(note.answer()?.finished_ms));
+        let written_by_ms = finished_ms.max().unwrap_or(0).saturating_add(LONGEST_WRITE_MS);
+        let is_modified = u64::try_from(object.modified_ms).is_ok_and(|ms| ms > written_by_ms);
         let whole = match scrutiny {
-            Scrutiny::Quick => None,
-            Scrutiny::Thorough => Some(self.store.get(&object.key).await?),
+            Scrutiny::Quick if !is_modified => None,
+            _ => Some(self.store.get(&object.key).await?),
         };
         let ours = index.into_iter().filter(|(note, _)| note.sweep == self.id);
         let histories = ours.map(|(note, slot)| {

@@ -187,3 +187,18 @@ async fn workers_vouch_for_whole_runs_and_leave_a_damaged_one_to_the_auditor() {
     assert_eq!((audit.runs, audit.runs_by_workers), (4, 4));
     assert!(matches!(&audit.problems[..], [it] if it.starts_with("seed 4")));
 }
+
+#[tokio::test]
+async fn even_a_quick_look_reads_a_batch_that_was_modified_after_its_runs() {
+    let fixture = Fixture::current().await;
+    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
+    let mut bytes = sweep.store.get(&key).await.unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    sweep.store.put(&key, bytes.into()).await.unwrap();
+    let mut object = sweep.store.head(&key).await.unwrap().unwrap();
+    object.modified_ms += 3_600_000;
+    let listed = [(key.clone(), object)].into();
+    let survey = sweep.read_records([key].into(), &listed, Scrutiny::Quick).await.unwrap();
+    let is_finished = |history: &crate::History| matches!(history.state(), State::Finished(_));
+    assert!(survey.values().map(is_finished).eq([true, true, true, false]));
+}

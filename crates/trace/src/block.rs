@@ -10,12 +10,21 @@ use zerocopy::{FromBytes, IntoBytes};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{CParameter, compress_bound};
 
-const LEVEL: i32 = 1;
 /// What a block has besides its chunks.
 pub(crate) const PREFIX_BYTES: usize = size_of::<u32>();
 
-/// A Zstandard frame has one table of frequencies, so a new frame begins after each of these columns.
-const FRAME_ENDS: [Column; 4] = [Column::Tags, Column::Values, Column::Noise, Column::Payloads];
+/// Zstandard's level, and its shortest match, or 0 for the level's own.
+type Effort = (i32, u32);
+
+/// A Zstandard frame has one table of frequencies, so a frame ends after each of these columns.
+/// Short matches among tags and values cost more time than they save room. A negative level looks
+/// only for repeats, and passes over noise several times as fast.
+const FRAMES: [(Column, Effort); 4] = [
+    (Column::Tags, (1, 7)),
+    (Column::Values, (1, 7)),
+    (Column::Noise, (-4, 0)),
+    (Column::Payloads, (1, 0)),
+];
 /// A frame with less than this isn't worth a table of its own.
 const MIN_FRAME_BYTES: usize = 256;
 
@@ -24,25 +33,26 @@ pub(crate) fn pack(chunks: &[Chunk<'_>]) -> io::Result<Vec<u8>> {
         Vec::with_capacity(PREFIX_BYTES + chunks.iter().map(Chunk::bytes).sum::<usize>());
     frame.extend((chunks.len() as u32).to_le_bytes());
     chunks.iter().for_each(|chunk| frame.extend_from_slice(chunk.header.as_bytes()));
-    let mut packed = Vec::new();
-    for column in 0..Column::STORED {
-        chunks.iter().for_each(|chunk| frame.extend_from_slice(chunk.columns[column]));
-        if frame.len() >= MIN_FRAME_BYTES && FRAME_ENDS.iter().any(|&end| end as usize == column) {
-            compress(&frame, &mut packed)?;
+    let (mut packed, mut first) = (Vec::new(), 0);
+    for (last, effort) in FRAMES {
+        for column in first..=last as usize {
+            chunks.iter().for_each(|chunk| frame.extend_from_slice(chunk.columns[column]));
+        }
+        first = last as usize + 1;
+        if frame.len() >= if first == Column::STORED { 1 } else { MIN_FRAME_BYTES } {
+            compress(&frame, effort, &mut packed)?;
             frame.clear();
         }
-    }
-    if !frame.is_empty() {
-        compress(&frame, &mut packed)?;
     }
     Ok(packed)
 }
 
 /// Appends a frame to `packed`.
-fn compress(bytes: &[u8], packed: &mut Vec<u8>) -> io::Result<()> {
+fn compress(bytes: &[u8], (level, min_match): Effort, packed: &mut Vec<u8>) -> io::Result<()> {
     thread_local!(static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default());
     COMPRESSOR.with_borrow_mut(|compressor| {
-        compressor.set_parameter(CParameter::CompressionLevel(LEVEL))?;
+        compressor.set_parameter(CParameter::CompressionLevel(level))?;
+        compressor.set_parameter(CParameter::MinMatch(min_match))?;
         // So that a reader notices damage without checking the whole run first.
         compressor.set_parameter(CParameter::ChecksumFlag(true))?;
         packed.reserve(compress_bound(bytes.len()));

@@ -1,6 +1,7 @@
 //! What the trace and the digest notice.
 
 use std::collections::BTreeSet;
+use std::fs;
 
 use tidelock_protocol::layout::HEAP;
 use tidelock_tests::{Bench, alone};
@@ -35,6 +36,49 @@ fn a_flipped_bit_changes_the_digest_and_diff_names_what_moved_it() {
         let difference = bench.tidelock(&format!("diff {way}0 {way}1")).expect(1).stdout;
         let is_named = |line: &str| line.starts_with("+ ") && line.contains(mover);
         assert!(difference.lines().any(is_named), "{difference}");
+    }
+}
+
+#[test]
+fn digest_only_gives_the_same_digest_and_verdict_but_no_run() {
+    const SCENARIO: &str = "
+general: { stop_time: 5s }
+hosts:
+  host: { processes: [{ path: sh, args: [-c, 'for n in $(seq 30000); do echo line $n; done; echo kept >file'] }] }
+checks:
+  - { must_print: '^line 1$' }
+  - { must_not_print: '^line 29999$' }
+";
+    let bench = Bench::default();
+    bench.run(SCENARIO, "full", "").expect(1);
+    bench.run(SCENARIO, "brief", "--digest-only").expect(1).says("not a finished run");
+    let (full, brief) = (bench.json("full/manifest.json"), bench.json("brief/digest-only.json"));
+    for field in ["digest", "hosts", "outcome", "failures"] {
+        assert_eq!(brief[field], full[field]);
+    }
+    assert_eq!(full["failures"].as_array().unwrap().len(), 1);
+    assert_eq!(bench.output("brief", "host", "stdout"), bench.output("full", "host", "stdout"));
+    assert!(bench.path("brief/hosts/host/file").exists());
+    assert!(
+        !bench.path("brief/manifest.json").exists() && !bench.path("brief/trace/blocks").exists()
+    );
+
+    bench.tidelock("replay brief").expect(0);
+    bench.tidelock("replay brief --host host").expect(0);
+    bench.tidelock("replay brief --out again").expect(0);
+    bench.tidelock("verify again").expect(0);
+    for is_disguised in [false, true] {
+        if is_disguised {
+            bench.write(
+                "brief/manifest.json",
+                fs::read(bench.path("brief/digest-only.json")).unwrap(),
+            );
+        }
+        for command in
+            ["verify", "diff full", "trace syscalls", "report --out r.html", "bundle --out b"]
+        {
+            bench.tidelock(&format!("{command} brief")).expect(2).says("--digest-only");
+        }
     }
 }
 

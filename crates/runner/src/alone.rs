@@ -30,7 +30,7 @@ pub struct Original {
 
 pub enum Kept {
     Folder(Run),
-    /// It has no trace, or none that this version can read.
+    /// A bundle, or a folder that has no trace or none that this version can read.
     Bundle(Manifest),
 }
 

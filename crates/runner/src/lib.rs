@@ -22,7 +22,7 @@ use serde_json::json;
 use tidelock_inputs::{Inputs, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_scenario::{Requirement, Resolved, Scenario};
-use tidelock_trace::{Durability, HostSummary, Manifest, Publication, Writer};
+use tidelock_trace::{Detail, Durability, HostSummary, Manifest, Publication, Writer};
 
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
@@ -83,6 +83,7 @@ pub struct Options {
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     pub is_disturbed: bool,
+    pub detail: Detail,
     pub durability: Durability,
 }
 
@@ -112,6 +113,7 @@ impl Default for Options {
             uses_cpuid_faulting: true,
             is_profiled: false,
             is_disturbed: false,
+            detail: Detail::Full,
             durability: Durability::Synced,
         }
     }
@@ -174,7 +176,7 @@ impl<'a> Attempt<'a> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
         let (table, world) = (&self.resolved.table, self.resolved.world());
-        let writer = Writer::create(out, table)?;
+        let writer = Writer::with_detail(out, table, options.detail)?;
         let fast_path = options.uses_fast_path;
         let inputs = Inputs::new(self.source, tidelock_inputs::Options { fast_path })?;
         let engine_options = options.for_engine(self.scenario, world.host_count());

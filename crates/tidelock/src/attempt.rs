@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use tidelock_protocol::Instant;
 use tidelock_runner::{Attempt, Finished, Options};
 use tidelock_trace::show::call_name;
-use tidelock_trace::{Durability, Failure, Outcome, Verdict};
+use tidelock_trace::{Detail, Durability, Failure, Outcome, Verdict};
 
 use crate::error::{Exit, Result};
 use crate::output::note;
@@ -57,6 +57,7 @@ impl Computing {
             uses_cpuid_faulting: !self.no_cpuid_faulting,
             is_profiled: self.profile,
             is_disturbed: self.disturb,
+            detail: Detail::Full,
             durability,
         }
     }

@@ -87,6 +87,10 @@ impl From<tidelock_trace::Error> for Error {
                 "give a run's folder; `tidelock replay --out` makes one of a bundle",
             ),
             Trace::NotARun(_) => (Exit::BadInput, "give the folder that holds manifest.json"),
+            Trace::DigestOnly => (
+                Exit::BadInput,
+                "`tidelock replay RUN --out RUN2` runs it again, and stores the trace",
+            ),
             Trace::Format(_) => (Exit::BadInput, "use the version that its manifest.json names"),
             Trace::Unknown { .. } => (Exit::BadInput, "its manifest.json lists hosts and files"),
         };

@@ -19,11 +19,11 @@ pub fn open(path: &Path) -> Result<Original> {
         let Bundled { manifest, recipe, source } = Bundled::open(path)?;
         Original { recipe, source, kept: Kept::Bundle(manifest) }
     } else {
-        let manifest = Manifest::read(path)?;
+        let manifest = Manifest::read_even_if_digest_only(path)?;
         let recipe = Recipe::in_folder(path, &manifest)?;
         let source = provenance::source(path, &manifest, &recipe)?;
         let kept = match Run::open(path) {
-            Err(_) if manifest.version != VERSION => Kept::Bundle(manifest),
+            Err(_) if manifest.digest_only || manifest.version != VERSION => Kept::Bundle(manifest),
             run => Kept::Folder(run?),
         };
         Original { source, recipe, kept }

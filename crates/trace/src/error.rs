@@ -11,6 +11,8 @@ pub enum Error {
     Exists(PathBuf),
     #[error("{} is not a finished run", .0.display())]
     NotARun(PathBuf),
+    #[error("the run was made with --digest-only, so it has no trace and is not a finished run")]
+    DigestOnly,
     #[error("the run is stored in format {0}, which this version can't read")]
     Format(u64),
     #[error("the run has no {kind} named {name}")]

@@ -7,6 +7,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 pub use tidelock_protocol::lower::MARKER;
 /// Written last.
 pub const MANIFEST: &str = "manifest.json";
+/// Takes the manifest's place in a folder that has no trace, so that nothing takes it for a run.
+pub const DIGEST_ONLY: &str = "digest-only.json";
 pub const STATS: &str = "stats.json";
 pub const HOSTS: &str = "hosts";
 
@@ -20,6 +22,8 @@ pub(crate) const INDEX: &str = "trace/index";
 pub(crate) const TALKS: &str = "trace/talks.zst";
 /// The table of [`tidelock_protocol::world`], compressed.
 pub(crate) const WORLD: &str = "trace/world.zst";
+/// What is left out of a folder with [`DIGEST_ONLY`].
+pub(crate) const STREAM_FILES: [&str; 4] = [BLOCKS, INDEX, TALKS, WORLD];
 pub const ATTACHMENTS: &str = "trace/attachments";
 
 /// What all hosts' unfinished blocks may take together, short of the least size of a block.

@@ -23,4 +23,4 @@ pub use read::{Connection, Cursor, Endpoint, Entry, Filter, Journey, Run, Stream
 pub use summary::HostSummary;
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
-pub use write::{Draft, Durability, Publication, Writer, commit};
+pub use write::{Detail, Draft, Durability, Publication, Writer, commit};

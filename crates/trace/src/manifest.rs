@@ -30,6 +30,9 @@ pub struct Manifest {
     /// Of the simulator.
     pub version: String,
     pub digest: Digest,
+    /// The trace was not kept, so this is not a finished run. See [`layout::DIGEST_ONLY`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub digest_only: bool,
     pub seed: u64,
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -130,9 +133,29 @@ impl Manifest {
         self.settings.get(Self::ONLY_HOST)?.as_str()
     }
 
+    pub(crate) fn file_name(&self) -> &'static str {
+        if self.digest_only { layout::DIGEST_ONLY } else { MANIFEST }
+    }
+
+    /// That of a finished run.
     pub fn read(folder: &Path) -> Result<Self> {
-        let bytes = read_beneath(folder, MANIFEST)?;
-        Self::from_bytes(&bytes.ok_or_else(|| Error::NotARun(folder.into()))?)
+        Self::read_even_if_digest_only(folder)?.if_finished()
+    }
+
+    /// For running it again, which needs no trace.
+    pub fn read_even_if_digest_only(folder: &Path) -> Result<Self> {
+        match read_beneath(folder, MANIFEST)? {
+            Some(bytes) => Self::from_bytes(&bytes),
+            None => {
+                let bytes = read_beneath(folder, layout::DIGEST_ONLY)?;
+                let manifest = bytes.map(|bytes| Self::parse(&bytes)).transpose()?;
+                manifest.filter(|it| it.digest_only).ok_or_else(|| Error::NotARun(folder.into()))
+            }
+        }
+    }
+
+    fn if_finished(self) -> Result<Self> {
+        if self.digest_only { Err(Error::DigestOnly) } else { Ok(self) }
     }
 
     /// What was given to [`crate::Draft::attach`], from the run in `folder`.
@@ -152,8 +175,13 @@ impl Manifest {
         }
     }
 
-    /// Checks the manifest's own checksum, and that no path in it leads out of a run's folder.
+    /// That of a finished run.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        Self::parse(bytes)?.if_finished()
+    }
+
+    /// Checks the manifest's own checksum, and that no path in it leads out of a run's folder.
+    fn parse(bytes: &[u8]) -> Result<Self> {
         #[derive(Deserialize)]
         struct Format {
             format: u64,

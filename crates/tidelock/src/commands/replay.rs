@@ -2,8 +2,8 @@ use std::path::PathBuf;
 
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Error, Original, false_claim};
-use tidelock_trace::{Durability, Run};
+use tidelock_runner::{Attempt, Error, Options, Original, false_claim};
+use tidelock_trace::{Detail, Durability, Run};
 
 use crate::attempt::{self, Computing};
 use crate::checkers::Checkers;
@@ -78,8 +78,12 @@ impl Replay {
             }
         };
         let attempt = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?;
+        // What was too large to store the first time is stored now only if the user asks.
+        let is_digest_only = original.manifest().digest_only && self.out.is_none();
+        let detail = if is_digest_only { Detail::DigestOnly } else { Detail::Full };
+        let options = Options { detail, ..self.computing.options(durability) };
         let ended = attempt::watched(attempt.resolved().world().stop_time(), |watch| {
-            Ok(attempt.run(&out, self.computing.options(durability), watch))
+            Ok(attempt.run(&out, options, watch))
         });
         let finished = match ended? {
             Err(Error::Input(Unrecorded { path, .. })) => {

@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 
-use tidelock_runner::{Attempt, source_of};
+use tidelock_runner::{Attempt, Options, source_of};
 use tidelock_scenario::{Branch, Course, Scenario, checker_commands};
-use tidelock_trace::Durability;
+use tidelock_trace::{Detail, Durability};
 
 use crate::attempt::{self, Computing};
 use crate::error::{Exit, Result};
@@ -31,6 +31,10 @@ pub struct Run {
     /// It can be given several times
     #[arg(long = "branch", value_name = "TIME:SEED")]
     branches: Vec<Branch>,
+    /// Keep the digest, the verdict and the hosts' files, but no trace. That is not a finished run:
+    /// it can't be verified, read or put in a store, only replayed
+    #[arg(long, conflicts_with = "payloads")]
+    digest_only: bool,
     #[command(flatten)]
     computing: Computing,
 }
@@ -46,7 +50,9 @@ impl Run {
 
         let attempt = Attempt::new(&scenario, seed, source_of(&scenario)?)?;
         require_vacant(&out)?;
-        let finished = attempt::run(attempt, &out, self.computing.options(Durability::Synced))?;
+        let detail = if self.digest_only { Detail::DigestOnly } else { Detail::Full };
+        let options = Options { detail, ..self.computing.options(Durability::Synced) };
+        let finished = attempt::run(attempt, &out, options)?;
         let exit = attempt::summarise(&finished);
         if exit != Exit::Passed && !checker_commands(scenario.text()).is_empty() {
             provenance::note_made(&finished.manifest, &scenario.absolute_path());
@@ -55,7 +61,15 @@ impl Run {
             let hints = hints::after_failure(&out, &finished.hosts, scenario.folder());
             hints.into_iter().flatten().for_each(note);
         }
-        note(format_args!("stored in {}", out.display()));
+        let out = out.display();
+        match detail {
+            Detail::Full => note(format_args!("stored in {out}")),
+            Detail::DigestOnly => {
+                note(format_args!(
+                    "not a finished run: {out} has the digest and the output, but no trace"
+                ));
+            }
+        }
         conclude(exit, format_args!("digest {}", finished.manifest.digest))
     }
 }

@@ -45,10 +45,12 @@ pub fn commit(
         let synced = File::open(path).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
         synced.trying_to("sync", path)?;
         // A new descriptor isn't told of writes that failed before it was opened; a file's is.
-        sync(&path.join(layout::BLOCKS))?;
+        if !manifest.digest_only {
+            sync(&path.join(layout::BLOCKS))?;
+        }
     }
 
-    let manifest_path = path.join(layout::MANIFEST);
+    let manifest_path = path.join(manifest.file_name());
     fs::write(&manifest_path, manifest.to_bytes()).trying_to("write", &manifest_path)?;
     sync(&manifest_path)?;
     sync(path)?;

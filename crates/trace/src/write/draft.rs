@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use tempfile::TempDir;
 use tidelock_protocol::Instant;
 
+use super::Detail;
 use super::commit::{Durability, commit};
 use super::written::Written;
 use crate::error::Context;
@@ -16,6 +17,7 @@ use crate::manifest::{self, HostDigest};
 use crate::{Counts, Digest, HostSummary, Manifest, Result, Stored, Verdict, layout};
 
 pub struct Draft {
+    pub(super) detail: Detail,
     pub(super) folder: TempDir,
     pub(super) destination: PathBuf,
     pub(super) seed: u64,
@@ -76,10 +78,13 @@ impl Draft {
         let Publication { version, verdict, caveats, ended, payloads, settings, inputs, .. } =
             publication;
         self.write_stats(publication.stats)?;
-        let manifest = Manifest {
+        let written = self.written.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let digest_only = self.detail == Detail::DigestOnly;
+        let mut manifest = Manifest {
             format: manifest::FORMAT,
             version,
-            digest: self.digest(),
+            digest: Digest::of_run(&self.digests),
+            digest_only,
             seed: self.seed,
             verdict,
             caveats,
@@ -90,8 +95,12 @@ impl Draft {
             files: manifest::survey(self.folder.path(), &self.files)?,
             hosts: self.digests,
         };
-        let written = self.written.into_inner().unwrap_or_else(PoisonError::into_inner);
         written.check(self.folder.path())?;
+        for name in layout::STREAM_FILES.into_iter().filter(|_| digest_only) {
+            let path = self.folder.path().join(name);
+            fs::remove_file(&path).trying_to("delete", &path)?;
+            manifest.files.remove(name);
+        }
         commit(self.folder, &manifest, &self.destination, publication.durability)?;
         Ok(manifest)
     }

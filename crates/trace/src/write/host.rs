@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::record::{Chunk, Frame, Label, Malformed};
+use tidelock_protocol::record::{Chunk, Encoder, Event, Frame, Label, Malformed, Record};
 
+use super::Detail;
 use super::blocks::BlockFile;
 use super::host_folder::HostFolder;
 use super::written::Written;
@@ -21,12 +22,14 @@ pub(super) struct HostWriter {
     block: Option<Block>,
     chunks: Vec<u8>,
     hasher: HostHasher,
+    /// With [`Detail::DigestOnly`], this makes the stream that is stored, of the events alone.
+    events: Option<Box<Encoder>>,
     summary: HostSummary,
     folder: HostFolder,
 }
 
 impl HostWriter {
-    pub fn new(host: HostId, name: &str, hosts_folder: &Path) -> Result<Self> {
+    pub fn new(host: HostId, name: &str, hosts_folder: &Path, detail: Detail) -> Result<Self> {
         if name.contains('/') || !layout::stays_below(name) {
             return Err(Error::damaged(
                 "the world",
@@ -40,6 +43,7 @@ impl HostWriter {
             block: None,
             chunks: Vec::new(),
             hasher: HostHasher::default(),
+            events: (detail == Detail::DigestOnly).then(|| Box::new(Encoder::new(false))),
             summary: HostSummary::default(),
             folder: HostFolder::new(hosts_folder.join(name)),
         })
@@ -52,28 +56,48 @@ impl HostWriter {
                 return Err(self.damaged(Malformed));
             }
             self.records = self.records.wrapping_add(frame.label.records);
-            self.observe(&frame)?;
-            self.add(&frame, blocks)?;
+            let events = self.observe(&frame)?;
+            if self.events.is_none() {
+                self.add(&frame, blocks)?;
+            } else {
+                self.hasher.add_chunks(&[frame.chunk]);
+                self.add_own(&events, blocks)?;
+            }
         }
         Ok(())
     }
 
     pub fn finish(mut self, blocks: &BlockFile) -> Result<(HostDigest, (HostSummary, Written))> {
+        let mut events = Vec::new();
+        self.events.iter_mut().for_each(|encoder| encoder.finish(&mut events));
+        self.add_own(&events, blocks)?;
         self.store_block(blocks)?;
         let Self { name, hasher, summary, folder, .. } = self;
         let written = folder.finish(&summary)?;
         Ok((HostDigest { name, digest: hasher.digest() }, (summary, written)))
     }
 
-    fn observe(&mut self, frame: &Frame<'_>) -> Result<()> {
+    /// Returns the frames that [`Self::events`] has made.
+    fn observe(&mut self, frame: &Frame<'_>) -> Result<Vec<u8>> {
+        let mut frames = Vec::new();
         self.summary.counts += frame.label.counts;
         self.summary.destinations.extend(frame.destinations());
         for event in frame.events() {
             let (at, event) = event.map_err(|problem| self.damaged(problem))?;
             self.summary.observe_event(at, &event);
             self.folder.observe(&event, &self.summary)?;
+            if let Some(encoder) = &mut self.events
+                && !matches!(event, Event::File { .. })
+            {
+                encoder.encode(at, &Record::Event(event), &mut frames);
+            }
         }
-        Ok(())
+        Ok(frames)
+    }
+
+    fn add_own(&mut self, mut frames: &[u8], blocks: &BlockFile) -> Result<()> {
+        std::iter::from_fn(|| Frame::take(&mut frames).ok())
+            .try_for_each(|it| self.add(&it, blocks))
     }
 
     /// A chunk that restarts the decoder begins a block, so that a reader can seek to it.
@@ -106,7 +130,9 @@ impl HostWriter {
         let Some(block) = self.block.take() else { return Ok(()) };
         let mut rest = &self.chunks[..];
         let chunks: Vec<_> = std::iter::from_fn(|| Chunk::take(&mut rest).ok()).collect();
-        self.hasher.add_chunks(&chunks);
+        if self.events.is_none() {
+            self.hasher.add_chunks(&chunks);
+        }
         blocks.add(block, &chunks)?;
         self.chunks.clear();
         self.folder.flush()

@@ -33,7 +33,18 @@ use crate::error::Context;
 use crate::manifest::HostDigest;
 use crate::{Error, HostSummary, Result, layout};
 
+/// How much of the hosts' streams is kept. The digest is the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Detail {
+    #[default]
+    Full,
+    /// The draft has only events, which are all that a verdict reads, and even those are deleted
+    /// when it is published. That makes no run, but a folder with [`layout::DIGEST_ONLY`].
+    DigestOnly,
+}
+
 pub struct Writer {
+    detail: Detail,
     folder: TempDir,
     destination: PathBuf,
     seed: u64,
@@ -46,6 +57,10 @@ impl Writer {
     /// Fails with [`Error::Exists`] if there is anything at `destination`. `world` is the table
     /// that the hosts are given.
     pub fn create(destination: &Path, world: &[u8]) -> Result<Self> {
+        Self::with_detail(destination, world, Detail::Full)
+    }
+
+    pub fn with_detail(destination: &Path, world: &[u8], detail: Detail) -> Result<Self> {
         let table =
             World::new(world).ok_or_else(|| Error::damaged("the world", "it is cut short"))?;
         let (folder, destination) = temporary_folder(destination)?;
@@ -59,9 +74,10 @@ impl Writer {
         write_packed(&mut written, path(layout::WORLD), world)?;
 
         let hosts = table.hosts().map(|host| {
-            HostWriter::new(host, table.name(host), &path(layout::HOSTS)).map(Mutex::new)
+            HostWriter::new(host, table.name(host), &path(layout::HOSTS), detail).map(Mutex::new)
         });
         Ok(Self {
+            detail,
             hosts: hosts.collect::<Result<_>>()?,
             blocks: BlockFile::create(folder.path(), block_bytes)?,
             written,
@@ -98,6 +114,7 @@ impl Writer {
         let files = self.blocks.finish(&mut written)?;
         written.check(&self.folder.path().join(layout::TRACE))?;
         Ok(Draft {
+            detail: self.detail,
             files,
             written: written.into(),
             folder: self.folder,

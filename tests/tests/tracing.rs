@@ -89,3 +89,42 @@ fn a_wild_write_into_the_records_leaves_no_run() {
     bench.run(&scenario, "run", "").expect(4).says("overwritten");
     assert!(!bench.path("run").exists());
 }
+
+const DIALING: &str = "
+general: { stop_time: 5s }
+hosts:
+  client: { ip_addr: 10.0.0.1, processes: [{ path: ./dialer }] }
+  server: { ip_addr: 10.0.0.2, processes: [{ path: ./dialer, args: serve }] }
+checks: [{ must_not_print: lost }]
+";
+
+#[test]
+fn a_replay_shows_addresses_flags_structures_and_data() {
+    let bench = Bench::with_program("dialer");
+    bench.run(DIALING, "run", "").expect(1);
+    let list = |options| bench.tidelock(&format!("trace syscalls run {options}")).expect(0).stdout;
+    let (plain, replayed) = (list("--host client"), list("--host client --replay"));
+    assert!(plain.contains("socket(AF_INET, SOCK_STREAM|SOCK_CLOEXEC, 0) = 3"), "{plain}");
+    assert_eq!(plain.lines().count(), replayed.lines().count());
+    for call in [
+        "clock_nanosleep(CLOCK_REALTIME, 0, {tv_sec=0, tv_nsec=5000000}, ",
+        "connect(3, {sa_family=AF_INET, sin_port=7000, sin_addr=10.0.0.2 /* server */}, 16) = 0",
+        r#"writev(3, [{iov_base="pi", iov_len=2}, {iov_base="ng\n", iov_len=3}], 2) = 5"#,
+        "poll([{fd=3, events=POLLIN, revents=POLLIN}], 1, -1) = 1",
+        r#"recvfrom(3, "ping\n", 200, MSG_PEEK, NULL, NULL) = 5"#,
+        r#"["true", "an argument"]"#,
+    ] {
+        assert!(replayed.contains(call), "no {call} in\n{replayed}");
+    }
+    let read = list("--host server --replay --call read --from 1ms --json");
+    let read: serde_json::Value = serde_json::from_str(&read).unwrap();
+    assert_eq!(read["pointees"], serde_json::json!([null, r#""ping\n""#, null]));
+    bench.tidelock("trace syscalls run --host client,server --replay").expect(2);
+}
+
+#[test]
+fn a_failure_names_the_hosts_behind_its_addresses() {
+    let bench = Bench::with_program("dialer");
+    bench.run(DIALING, "run", "").expect(1).says("\n  (10.0.0.2 is server)\n");
+    assert!(!bench.json("run/manifest.json")["signature"].to_string().contains("server"));
+}

@@ -44,6 +44,8 @@ pub struct Options {
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
     pub keeps_payloads: bool,
+    /// Hosts also record what calls read and write, which makes their streams no trace of the run.
+    pub shows_accesses: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.

@@ -68,6 +68,7 @@ impl Shared {
             first_host: HostId(hosts.start),
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
+            shows_accesses: options.shows_accesses,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,

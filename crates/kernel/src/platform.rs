@@ -53,9 +53,11 @@ pub trait Platform {
     fn outlook(&self) -> Outlook;
     fn take_arrival(&self, receive: &mut dyn FnMut(Envelope, &[u8]));
     fn send(&self, envelope: Envelope, packet: &[u8]);
-    /// Appends whole records to the host's trace.
-    fn record(&self, records: &[u8]);
+    /// Appends whole frames to the host's trace.
+    fn record(&self, frames: &[u8]);
     fn wants_payloads(&self) -> bool;
+    /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
+    fn wants_accesses(&self) -> bool;
 
     /// Ends the attempt with no result.
     fn give_up(&self, reason: &str) -> !;

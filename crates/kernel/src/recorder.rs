@@ -44,6 +44,15 @@ impl Recorder {
         self.write(at, record);
     }
 
+    /// It breaks no series of clock reads, so all other records are as they would be without it.
+    #[cold]
+    #[inline(never)]
+    pub fn record_accesses(&mut self, at: Instant, thread: Tid, accesses: &[u8]) {
+        if !accesses.is_empty() {
+            self.write(at, &Record::Event(Event::Accessed { thread: thread.0, accesses }));
+        }
+    }
+
     pub fn count_clock_reads(&mut self, thread: Tid, count: u64, last_at: Instant) {
         match &mut self.clock_reads {
             Some(reads) if reads.thread == thread => {

@@ -40,6 +40,7 @@ pub struct Setup {
     pub first_host: HostId,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
+    pub shows_accesses: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.

@@ -135,22 +135,46 @@ impl<'a> Alone<'a> {
 
     /// The host at time zero. Call [`Self::capture`] first.
     pub fn start(&self, inputs: Inputs) -> Result<Solo> {
+        self.start_with(inputs, self.engine_options())
+    }
+
+    fn start_with(&self, inputs: Inputs, options: tidelock_engine::Options) -> Result<Solo> {
         let arrivals = self.arrivals.as_ref().expect("the packets have been captured");
         let arrivals = arrivals.open().map_err(Error::Cache)?;
-        let options = tidelock_engine::Options { workers: 1, ..self.engine_options() };
+        let options = tidelock_engine::Options { workers: 1, ..options };
         Ok(Solo::start(&self.table, self.host, inputs, arrivals, options)?)
     }
 
     /// Runs the host to the end, and returns its digest.
     pub fn run(&self, listener: &mut Listener, watch: &mut Watch) -> Result<Digest> {
-        let (mut solo, mut hasher) = (self.start(self.inputs()?)?, HostHasher::default());
+        let (solo, mut hasher) = (self.start(self.inputs()?)?, HostHasher::default());
         let mut listener = |records: &[u8]| {
             hasher.add(records);
             listener(records)
         };
+        self.run_to_end(solo, &mut listener, watch)?;
+        Ok(hasher.digest())
+    }
+
+    /// Runs the host with what its calls read and write in its stream, until `take` has had enough.
+    pub fn run_showing_accesses(
+        &self,
+        take: &mut dyn FnMut(&[u8]) -> tidelock_trace::Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let options = tidelock_engine::Options { shows_accesses: true, ..self.engine_options() };
+        let (solo, mut last) = (self.start_with(self.inputs()?, options)?, None);
+        let mut listener = |frames: &[u8]| match last.insert(take(frames)) {
+            Ok(ControlFlow::Continue(())) => Ok(()),
+            _ => Err(tidelock_engine::Error::Interrupted),
+        };
+        let ran = self.run_to_end(solo, &mut listener, &mut |_| ControlFlow::Continue(()));
+        if last.transpose()?.is_some_and(|flow| flow.is_break()) { Ok(()) } else { ran }
+    }
+
+    fn run_to_end(&self, mut solo: Solo, listener: &mut Listener, watch: &mut Watch) -> Result<()> {
         let mut reached = Instant::ZERO;
         while reached < self.end() {
-            reached = match solo.run_until(self.end().min(reached + STRIDE), &mut listener)? {
+            reached = match solo.run_until(self.end().min(reached + STRIDE), listener)? {
                 Rest::Paused { next_event } => next_event,
                 _ => self.end(),
             };
@@ -158,8 +182,7 @@ impl<'a> Alone<'a> {
                 return Err(tidelock_engine::Error::Interrupted.into());
             }
         }
-        solo.finish(self.end(), &mut listener)?;
-        Ok(hasher.digest())
+        Ok(solo.finish(self.end(), listener)?)
     }
 
     /// The same, and leaves a run at `out` in which the other hosts have no records.

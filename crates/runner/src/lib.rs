@@ -1,6 +1,7 @@
 //! One attempt at a run: resolves a scenario for a seed, has the engine run it into a trace,
 //! judges the result, and publishes it with all that is needed to run it again.
 
+mod addresses;
 mod alone;
 mod arrivals;
 mod bundle;
@@ -94,6 +95,7 @@ impl Options {
             workers: self.workers.unwrap_or(processors.min(hosts).max(1)),
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
+            shows_accesses: false,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,

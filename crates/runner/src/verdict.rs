@@ -3,11 +3,13 @@
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::notice::EndReason;
+use tidelock_protocol::world::World;
 use tidelock_scenario::{Consistency, Requirement};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
 use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
+use crate::addresses::name_hosts_in;
 use crate::cause::Causes;
 use crate::checks::{self, Evidence};
 use crate::endings::RunEnd;
@@ -55,7 +57,7 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
             verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < stop.at));
             verdict.failures.push(named_error(world.name(host), summary, stop));
         }
-        return Ok(conclude(Outcome::Stopped, verdict));
+        return Ok(conclude(Outcome::Stopped, verdict, world));
     }
     if has_failed_early {
         verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < run_end));
@@ -72,14 +74,15 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
         (true, false) => Outcome::Unchecked,
         (true, true) => Outcome::Passed,
     };
-    Ok(conclude(outcome, verdict))
+    Ok(conclude(outcome, verdict, world))
 }
 
 fn of_the_run(text: &str) -> Failure {
     Failure { host: None, at_ns: None, text: text.into(), signature: text.into() }
 }
 
-fn conclude(outcome: Outcome, mut verdict: Verdict) -> Verdict {
+fn conclude(outcome: Outcome, mut verdict: Verdict, world: World<'_>) -> Verdict {
+    verdict.failures.iter_mut().for_each(|failure| name_hosts_in(&mut failure.text, world));
     verdict.failures.sort_by_key(|failure| failure.at_ns.unwrap_or(Instant::NEVER));
     let signature = verdict.failures.first().map(|first| first.signature.clone());
     Verdict { outcome, signature, ..verdict }

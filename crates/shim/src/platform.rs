@@ -213,6 +213,10 @@ impl Platform for Machine {
         bell::switchboard().setup.keeps_payloads
     }
 
+    fn wants_accesses(&self) -> bool {
+        bell::switchboard().setup.shows_accesses
+    }
+
     fn give_up(&self, reason: &str) -> ! {
         linux::fail(format_args!("{reason}"))
     }

@@ -21,7 +21,7 @@ use crate::output::note;
 /// Of failures, crashes and spinners, this many of each are shown.
 const LISTED: usize = 10;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 #[command(next_help_heading = "How to compute it (never changes the digest)")]
 pub struct Computing {
     /// Threads that run hosts [default: one for each processor]

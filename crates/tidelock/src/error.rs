@@ -80,7 +80,9 @@ impl From<tidelock_trace::Error> for Error {
         let (exit, help) = match error {
             Trace::Output(error) => return error.into(),
             Trace::Io { .. } => return Self::caused_by(Exit::NoResult, &error),
-            Trace::Damaged { .. } => return Self::caused_by(Exit::Failed, &error),
+            Trace::Damaged { .. } | Trace::Diverged { .. } => {
+                return Self::caused_by(Exit::Failed, &error);
+            }
             Trace::Exists(_) => (Exit::BadInput, "Tidelock never overwrites; choose another --out"),
             Trace::NotARun(ref path) if path.is_file() => (
                 Exit::BadInput,

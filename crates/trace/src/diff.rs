@@ -68,7 +68,9 @@ pub fn diff(first: &Run, second: &Run, signatures: Signatures) -> Result<Option<
         let (mut cursor, mut lines) = (run.records(host), Vec::new());
         while let Some(entry) = cursor.read()?.filter(|entry| entry.number < to) {
             if entry.number >= from {
-                lines.push(Line { run, signatures, host, entry: &entry }.to_string());
+                lines.push(
+                    Line { run, signatures, host, entry: &entry, accesses: None }.to_string(),
+                );
             }
         }
         Ok(lines)

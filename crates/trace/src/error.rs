@@ -15,6 +15,8 @@ pub enum Error {
     DigestOnly,
     #[error("the run is stored in format {0}, which this version can't read")]
     Format(u64),
+    #[error("at {at}, {host} didn't do what it did in the stored run")]
+    Diverged { host: String, at: tidelock_protocol::Instant },
     #[error("the run has no {kind} named {name}")]
     Unknown { kind: &'static str, name: String },
     #[error("{what} is damaged: {problem}")]

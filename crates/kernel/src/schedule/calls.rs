@@ -129,7 +129,13 @@ impl Kernel {
         self.scheduler.named.clear();
         self.scheduler.deadline = Instant::NEVER;
 
-        match self.run_handler(call) {
+        let outcome = self.run_handler(call);
+        if let Some(accesses) = self.user.take_accesses()
+            && !syscall::find(call.number).is_some_and(is_clock_read)
+        {
+            self.recorder.record_accesses(self.now, tid, &accesses);
+        }
+        match outcome {
             Ok(value) => self.end_call(call, Returned::Value(value)),
             Err(Error::Errno(errno)) => self.fail_call(call, errno),
             Err(Error::NoReturn) => self.end_call(call, Returned::Never),

@@ -8,8 +8,26 @@ use crate::filesystem::{self, Access, Attributes, Node, Stamp, Walk, inotify};
 use crate::prelude::*;
 
 syscalls![
-    stat, lstat, fstat, newfstatat, statx, statfs, fstatfs, chmod, fchmod, fchmodat, fchmodat2,
-    chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat, quotactl,
+    stat(_, Stat),
+    lstat(_, Stat),
+    fstat(_, Stat),
+    newfstatat(_, _, Stat, At),
+    statx(_, _, At, _, _),
+    statfs,
+    fstatfs,
+    chmod(_, Mode),
+    fchmod(_, Mode),
+    fchmodat(_, _, Mode),
+    fchmodat2,
+    chown,
+    lchown,
+    fchown,
+    fchownat,
+    utime,
+    utimes,
+    futimesat,
+    utimensat,
+    quotactl
 ];
 
 const LOOKUP_FLAGS: u32 = AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH;

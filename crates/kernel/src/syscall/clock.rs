@@ -7,16 +7,16 @@ use crate::signal;
 use crate::time::{Clock, Deadline, Timespec, Timeval, Timex, set_calendar, set_discipline};
 
 syscalls![
-    clock_gettime,
-    clock_getres,
+    clock_gettime(Clock, Timespec),
+    clock_getres(Clock, Timespec),
     gettimeofday,
     time,
-    clock_settime,
+    clock_settime(Clock, Timespec),
     settimeofday,
     adjtimex,
     clock_adjtime,
-    nanosleep,
-    clock_nanosleep,
+    nanosleep(Timespec, Timespec),
+    clock_nanosleep(Clock, _, Timespec, Timespec)
 ];
 
 fn clock_gettime(kernel: &mut Kernel, id: i32, into: UserPtr<Timespec>) -> Outcome {

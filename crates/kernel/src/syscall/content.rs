@@ -22,8 +22,8 @@ syscalls![
     sync_file_range,
     fadvise64,
     readahead,
-    flock,
-    memfd_create,
+    flock(_, Flock),
+    memfd_create
 ];
 
 fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> Outcome {

@@ -14,13 +14,21 @@ pub struct Syscall {
     pub run: fn(&mut Kernel, &[u64; 6]) -> Outcome,
 }
 
-/// Declares a family's handlers, as the constant `SYSCALLS`.
+/// Declares a family's handlers, as the constant `SYSCALLS`. Where an argument's type doesn't say
+/// enough for the trace to show it as strace does, one of [`tidelock_protocol::call::refinements`]
+/// does: `connect(_, Address, _)`.
 macro_rules! syscalls {
-    ($($name:ident),* $(,)?) => {
+    (@refinement _) => { None };
+    (@refinement $name:ident) => { Some(::tidelock_protocol::call::refinements::$name.kind()) };
+    (@kinds $name:ident) => { $crate::syscall::kinds_of(&$name) };
+    (@kinds $name:ident $($refinement:tt)+) => {
+        &$crate::syscall::refine(syscalls!(@kinds $name), [$(syscalls!(@refinement $refinement)),+])
+    };
+    ($($name:ident $(($($refinement:tt),+))?),* $(,)?) => {
         pub(super) const SYSCALLS: &[$crate::syscall::Syscall] = &[$(
             $crate::syscall::Syscall {
                 number: ::syscalls::Sysno::$name,
-                arguments: $crate::syscall::kinds_of(&$name),
+                arguments: syscalls!(@kinds $name $($($refinement)+)?),
                 run: |kernel, arguments| $crate::syscall::Handler::run(&$name, kernel, arguments),
             }
         ),*];
@@ -99,4 +107,23 @@ handlers! {
 
 pub const fn kinds_of<Arguments, H: Handler<Arguments>>(_: &H) -> &'static [Kind] {
     H::KINDS
+}
+
+/// A declaration that doesn't fit its handler fails to compile.
+pub const fn refine<const COUNT: usize>(
+    kinds: &[Kind],
+    refinements: [Option<Kind>; COUNT],
+) -> [Kind; COUNT] {
+    assert!(kinds.len() == COUNT, "a declaration lists all of its handler's arguments, or none");
+    let (mut refined, mut index) = ([Kind::Pointer; COUNT], 0);
+    while index < COUNT {
+        refined[index] = match (kinds[index], refinements[index]) {
+            (kind, None) => kind,
+            (Kind::Pointer, Some(kind @ Kind::To(_)))
+            | (Kind::Signed | Kind::Flags, Some(kind @ (Kind::Named(_) | Kind::Mode))) => kind,
+            _ => panic!("a refinement doesn't fit the type of its argument"),
+        };
+        index += 1;
+    }
+    refined
 }

@@ -12,7 +12,15 @@ use crate::prelude::*;
 use crate::signal::Signal;
 use crate::socket::Lingering;
 
-syscalls![close, close_range, dup, dup2, dup3, fcntl, ioctl];
+syscalls![
+    close,
+    close_range,
+    dup,
+    dup2,
+    dup3(_, _, DescriptorFlags),
+    fcntl(_, Fcntl, _),
+    ioctl(_, Ioctl, _)
+];
 
 const CLOSE_RANGE_UNSHARE: u32 = 2;
 const CLOSE_RANGE_CLOEXEC: u32 = 4;

@@ -8,7 +8,14 @@ use crate::prelude::*;
 use crate::signal::{self, SignalSet};
 use crate::time::{Deadline, Timespec};
 
-syscalls![epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait, epoll_pwait2];
+syscalls![
+    epoll_create,
+    epoll_create1(DescriptorFlags),
+    epoll_ctl(_, EpollOperation, _, EpollEvent),
+    epoll_wait(_, EpollReady, _, _),
+    epoll_pwait(_, EpollReady, _, _, SignalSet, _),
+    epoll_pwait2(_, EpollReady, _, Timespec, SignalSet, _)
+];
 
 /// What may be asked for together with `EPOLLEXCLUSIVE`.
 const EXCLUSIVE_EVENTS: u32 =

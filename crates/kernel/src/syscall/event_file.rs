@@ -6,7 +6,15 @@ use crate::file::{EventCounter, Pipe, TimerFile};
 use crate::prelude::*;
 use crate::time::{Clock, TimerSetting};
 
-syscalls![pipe, pipe2, eventfd, eventfd2, timerfd_create, timerfd_settime, timerfd_gettime];
+syscalls![
+    pipe(Descriptors),
+    pipe2(Descriptors, DescriptorFlags),
+    eventfd,
+    eventfd2(_, DescriptorFlags),
+    timerfd_create(Clock, DescriptorFlags),
+    timerfd_settime,
+    timerfd_gettime
+];
 
 const OPEN_FLAGS: u32 = O_CLOEXEC | O_NONBLOCK;
 /// `O_NOTIFICATION_PIPE`.

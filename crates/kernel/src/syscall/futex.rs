@@ -8,7 +8,7 @@ use crate::task::futex::robust::Head;
 use crate::task::futex::{self as queue, ANY_BITS, Word, inherit};
 use crate::time::{Clock, Deadline, Timespec};
 
-syscalls![futex, futex_waitv, set_robust_list, get_robust_list];
+syscalls![futex(_, Futex, _, _, _, _), futex_waitv, set_robust_list, get_robust_list];
 
 /// The arguments of `futex`, whose meaning depends on the operation.
 struct Request {

@@ -16,11 +16,11 @@ use crate::user::IoVec;
 
 syscalls![
     brk,
-    mmap,
+    mmap(_, _, Protection, Map, _, _),
     munmap,
-    mprotect,
+    mprotect(_, _, Protection),
     mremap,
-    madvise,
+    madvise(_, _, Advice),
     msync,
     mincore,
     mlock,
@@ -32,7 +32,7 @@ syscalls![
     pkey_alloc,
     pkey_free,
     process_vm_readv,
-    process_vm_writev,
+    process_vm_writev
 ];
 
 /// The flags that `MAP_SHARED_VALIDATE` lets through. The other types ignore what they don't know.

@@ -10,7 +10,14 @@ use crate::socket::{Address, Incoming, MessageFlags, Outgoing, Socket};
 use crate::time::{Deadline, Timespec};
 use crate::user::IoVec;
 
-syscalls![sendto, recvfrom, sendmsg, recvmsg, sendmmsg, recvmmsg];
+syscalls![
+    sendto(_, Data, _, MessageFlags, Address, _),
+    recvfrom(_, Data, _, MessageFlags, Address, Int),
+    sendmsg(_, Message, MessageFlags),
+    recvmsg(_, Message, MessageFlags),
+    sendmmsg(_, _, _, MessageFlags),
+    recvmmsg(_, _, _, MessageFlags, Timespec)
+];
 
 /// Linux's `UIO_MAXIOV`, which bounds the ranges of a message and the messages of a batch.
 const MOST_PARTS: usize = 1024;

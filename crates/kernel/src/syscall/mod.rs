@@ -50,7 +50,7 @@ use tidelock_protocol::call::{Kind, Signature};
 
 use crate::prelude::{Errno, Fd};
 
-pub(crate) use declare::{Handler, Syscall, kinds_of};
+pub(crate) use declare::{Handler, Syscall, kinds_of, refine};
 
 /// What the calls that take no folder pass to their `*at` forms.
 const HERE: Fd = Fd::WORKING_DIRECTORY;

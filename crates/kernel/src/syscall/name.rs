@@ -8,8 +8,20 @@ use crate::filesystem::{Last, Walk};
 use crate::prelude::*;
 
 syscalls![
-    mkdir, mkdirat, mknod, mknodat, symlink, symlinkat, link, linkat, unlink, rmdir, unlinkat,
-    rename, renameat, renameat2,
+    mkdir(_, Mode),
+    mkdirat(_, _, Mode),
+    mknod,
+    mknodat,
+    symlink,
+    symlinkat,
+    link,
+    linkat,
+    unlink,
+    rmdir,
+    unlinkat,
+    rename,
+    renameat,
+    renameat2
 ];
 
 fn last_of(kernel: &mut Kernel, fd: Fd, path: Text) -> Result<Last> {

@@ -7,23 +7,23 @@ use crate::filesystem::{self, Access, FolderHandle, Listed, Node, Opening, Walk}
 use crate::prelude::*;
 
 syscalls![
-    open,
-    creat,
-    openat,
+    open(_, Open, Mode),
+    creat(_, Mode),
+    openat(_, _, Open, Mode),
     openat2,
-    access,
-    faccessat,
-    faccessat2,
-    readlink,
-    readlinkat,
+    access(_, AccessMode),
+    faccessat(_, _, AccessMode),
+    faccessat2(_, _, AccessMode, _),
+    readlink(_, Data, _),
+    readlinkat(_, _, Data, _),
     getdents,
     getdents64,
-    getcwd,
+    getcwd(Data, _),
     chdir,
     fchdir,
     chroot,
-    umask,
-    name_to_handle_at,
+    umask(Mode),
+    name_to_handle_at
 ];
 
 const OPEN_FLAGS: u32 = O_ACCMODE

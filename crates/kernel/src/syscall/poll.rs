@@ -11,7 +11,12 @@ use crate::prelude::*;
 use crate::signal::{self, SignalSet};
 use crate::time::{Deadline, Timespec, Timeval};
 
-syscalls![poll, ppoll, select, pselect6];
+syscalls![
+    poll(PollFds, _, _),
+    ppoll(PollFds, _, Timespec, SignalSet, _),
+    select(_, _, _, _, Timeval),
+    pselect6(_, _, _, _, Timespec, _)
+];
 
 /// What makes a descriptor count in each of the three sets of `select`.
 const SET_EVENTS: [Events; 3] = [

@@ -9,7 +9,18 @@ use crate::signal::Signal;
 use crate::task::create::{Request, create};
 use crate::task::{self, Change};
 
-syscalls![clone, clone3, fork, vfork, unshare, execve, execveat, exit, exit_group, set_tid_address,];
+syscalls![
+    clone(CloneFlags, _, _, _, _),
+    clone3,
+    fork,
+    vfork,
+    unshare,
+    execve(_, Strings, _),
+    execveat(_, _, Strings, _, At),
+    exit,
+    exit_group,
+    set_tid_address
+];
 
 const NAMESPACES: u32 = linux::CLONE_NEWNS
     | linux::CLONE_NEWCGROUP

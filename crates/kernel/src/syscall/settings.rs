@@ -10,7 +10,14 @@ use crate::prelude::*;
 use crate::signal::Signal;
 use crate::task::{self, Credentials, Limit, Limits, Name};
 
-syscalls![prctl, arch_prctl, personality, getrlimit, setrlimit, prlimit64];
+syscalls![
+    prctl,
+    arch_prctl,
+    personality,
+    getrlimit(_, Limit),
+    setrlimit(_, Limit),
+    prlimit64(_, _, Limit, Limit)
+];
 
 fn prctl(kernel: &mut Kernel, which: i32, first: u64, second: u64) -> Outcome {
     let (which, into) = (which as u32, UserPtr::<u32>::new(first));

@@ -10,23 +10,23 @@ use crate::task::pidfd::PidFile;
 use crate::time::Timespec;
 
 syscalls![
-    rt_sigaction,
-    rt_sigprocmask,
-    rt_sigpending,
+    rt_sigaction(Signal, SignalAction, SignalAction, _),
+    rt_sigprocmask(SignalHow, SignalSet, SignalSet, _),
+    rt_sigpending(SignalSet, _),
     rt_sigreturn,
     sigaltstack,
-    kill,
-    tkill,
-    tgkill,
+    kill(_, Signal),
+    tkill(_, Signal),
+    tgkill(_, _, Signal),
     rt_sigqueueinfo,
     rt_tgsigqueueinfo,
     pidfd_send_signal,
     pause,
-    rt_sigsuspend,
-    rt_sigtimedwait,
+    rt_sigsuspend(SignalSet, _),
+    rt_sigtimedwait(SignalSet, _, Timespec, _),
     restart_syscall,
     signalfd,
-    signalfd4,
+    signalfd4
 ];
 
 /// Linux drops the others, so that a program can see which it knows.

@@ -8,18 +8,18 @@ use crate::socket::tuning::Knob;
 use crate::socket::{self, Address, MessageFlags, Shutdown, Socket, options};
 
 syscalls![
-    socket,
-    socketpair,
-    bind,
+    socket(Family, SocketType, _),
+    socketpair(Family, SocketType, _, Descriptors),
+    bind(_, Address, _),
     listen,
-    accept,
-    accept4,
-    connect,
-    shutdown,
-    getsockname,
-    getpeername,
-    getsockopt,
-    setsockopt,
+    accept(_, Address, Int),
+    accept4(_, Address, Int, SocketFlags),
+    connect(_, Address, _),
+    shutdown(_, Shutdown),
+    getsockname(_, Address, Int),
+    getpeername(_, Address, Int),
+    getsockopt(_, Level, SocketOption, Value, Int),
+    setsockopt(_, Level, SocketOption, Value, _)
 ];
 
 /// The size of `sockaddr_storage`.

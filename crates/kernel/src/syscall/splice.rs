@@ -11,7 +11,7 @@ use crate::signal;
 use crate::socket::Socket;
 use crate::user::IoVec;
 
-syscalls![sendfile, splice, tee, vmsplice, copy_file_range];
+syscalls![sendfile, splice, tee, vmsplice(_, IoVecs, _, _), copy_file_range];
 
 /// The two files of a call, where the caller keeps their offsets, and how much is to be moved.
 struct Sides {

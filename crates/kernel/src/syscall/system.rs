@@ -7,7 +7,7 @@ use crate::prelude::*;
 use crate::task::{RELEASE, VERSION};
 use crate::time::Clock;
 
-syscalls![uname, sethostname, setdomainname, sysinfo, getrandom, ioperm, iopl];
+syscalls![uname, sethostname, setdomainname, sysinfo, getrandom(Data, _, _), ioperm, iopl];
 
 const MOST_NAME_BYTES: usize = 64;
 

@@ -11,11 +11,11 @@ syscalls![
     alarm,
     getitimer,
     setitimer,
-    timer_create,
+    timer_create(Clock, _, _),
     timer_settime,
     timer_gettime,
     timer_getoverrun,
-    timer_delete,
+    timer_delete
 ];
 
 /// The key and the clock of one of the caller's interval timers, which is made on first use.

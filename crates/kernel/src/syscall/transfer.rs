@@ -6,7 +6,19 @@ use crate::file::Transfer;
 use crate::prelude::*;
 use crate::user::IoVec;
 
-syscalls![read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek];
+syscalls![
+    read(_, Data, _),
+    write(_, Data, _),
+    pread64(_, Data, _, _),
+    pwrite64(_, Data, _, _),
+    readv(_, IoVecs, _),
+    writev(_, IoVecs, _),
+    preadv(_, IoVecs, _, _),
+    pwritev(_, IoVecs, _, _),
+    preadv2(_, IoVecs, _, _, _, _),
+    pwritev2(_, IoVecs, _, _, _, _),
+    lseek(_, _, Whence)
+];
 
 const RWF_HIPRI: u32 = 1;
 const RWF_DSYNC: u32 = 2;

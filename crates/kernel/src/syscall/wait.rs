@@ -10,7 +10,7 @@ use crate::task::pidfd::PidFile;
 use crate::task::{self, Change, Life, Process, inspect};
 use crate::time::{self, Clock, Timeval};
 
-syscalls![wait4, waitid, getrusage, times];
+syscalls![wait4(_, Int, Wait, _), waitid, getrusage, times];
 
 const COMMON_OPTIONS: u32 = WNOHANG | WSTOPPED | WCONTINUED | __WNOTHREAD | __WCLONE | __WALL;
 

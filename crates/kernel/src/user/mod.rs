@@ -6,6 +6,7 @@ mod buffer;
 use core::cell::{Cell, RefCell};
 use core::marker::PhantomData;
 
+use tidelock_protocol::call::Access;
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::record::DataHash;
 
@@ -63,15 +64,21 @@ pub struct UserMemory {
     hash: Cell<u64>,
     /// The strings that it has read.
     text: RefCell<Vec<u8>>,
+    /// Each [`Access`] of the present attempt, in a replay that shows them.
+    accesses: Option<RefCell<Vec<u8>>>,
 }
 
 impl UserMemory {
     const PATH_BYTES: usize = 4096;
     /// A record shows this much of a call's strings. The hash covers them all.
     const RECORDED_TEXT_BYTES: usize = 2 * Self::PATH_BYTES;
+    /// A replay shows this much of one access, and of all that one attempt makes.
+    const SHOWN_ACCESS_BYTES: usize = 256;
+    const SHOWN_ATTEMPT_BYTES: usize = 16 << 10;
 
     pub fn new(platform: &'static dyn Platform) -> Self {
-        Self { platform, hash: Cell::new(0), text: RefCell::default() }
+        let accesses = platform.wants_accesses().then(RefCell::default);
+        Self { platform, hash: Cell::new(0), text: RefCell::default(), accesses }
     }
 
     pub fn read<T: FromBytes + IntoBytes>(&self, pointer: UserPtr<T>) -> Result<T, BadAddress> {
@@ -143,6 +150,7 @@ impl UserMemory {
     pub fn write_bytes(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
         check(address, from.len())?;
         self.platform.write(address, from)?;
+        self.note_access(address, from);
         self.absorb(from);
         Ok(())
     }
@@ -157,7 +165,9 @@ impl UserMemory {
     /// The same for instructions, and for what the kernel looks at of its own accord.
     pub fn peek_bytes(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
         check(address, into.len())?;
-        self.platform.read(address, into)
+        self.platform.read(address, into)?;
+        self.note_access(address, into);
+        Ok(())
     }
 
     pub fn read_path(&self, text: Text) -> Result<Vec<u8>> {
@@ -192,6 +202,27 @@ impl UserMemory {
         }
     }
 
+    #[inline]
+    fn note_access(&self, address: u64, bytes: &[u8]) {
+        #[cold]
+        #[inline(never)]
+        fn note(accesses: &mut Vec<u8>, address: u64, bytes: &[u8]) {
+            if accesses.len() < UserMemory::SHOWN_ATTEMPT_BYTES {
+                let bytes = &bytes[..bytes.len().min(UserMemory::SHOWN_ACCESS_BYTES)];
+                Access { address, bytes }.append_to(accesses);
+            }
+        }
+        if let Some(accesses) = &self.accesses {
+            note(&mut accesses.borrow_mut(), address, bytes);
+        }
+    }
+
+    /// Those since the attempt began. `None` unless the platform wants them.
+    #[inline]
+    pub fn take_accesses(&mut self) -> Option<Vec<u8>> {
+        self.accesses.as_ref().map(RefCell::take)
+    }
+
     fn absorb(&self, bytes: &[u8]) {
         self.hash.set(DataHash(self.hash.get()).then(DataHash::of(bytes)).0);
     }
@@ -200,6 +231,7 @@ impl UserMemory {
     pub fn begin_call(&mut self, hash: u64) {
         self.hash.set(hash);
         self.text.get_mut().clear();
+        self.take_accesses();
     }
 
     pub fn hash(&self) -> u64 {

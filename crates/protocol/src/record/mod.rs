@@ -205,6 +205,13 @@ pub enum Event<'a> {
         strike: Strike,
         thread: Option<u32>,
     },
+    /// Never stored. A replay that is asked to has this after each attempt at a call, with each
+    /// [`Access`](crate::call::Access) that the attempt made.
+    Accessed {
+        thread: u32,
+        #[serde(serialize_with = "in_bulk")]
+        accesses: &'a [u8],
+    },
 }
 
 /// What a supervisor tells the trace, so that a verdict needn't guess it from the scenario.

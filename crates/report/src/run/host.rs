@@ -108,7 +108,7 @@ impl Scan {
                     scan.faults.push((at, Described { run, strike, thread }.to_string()));
                 }
                 Record::Event(Event::Waiting { .. }) if scan.host.waiting.len() < MAX_WAITING => {
-                    let line = Line { run, signatures, host: id, entry: &entry };
+                    let line = Line { run, signatures, host: id, entry: &entry, accesses: None };
                     scan.host.waiting.push(format!("{line:#}"));
                 }
                 _ => {}
@@ -180,7 +180,11 @@ fn describe_records(
         && let Some(entry) = cursor.read()?
     {
         if wanted.pop_front_if(|&mut (_, number)| number == entry.number).is_some() {
-            lines.push(format!("{} {:#}", entry.at, Line { run, signatures, host, entry: &entry }));
+            lines.push(format!(
+                "{} {:#}",
+                entry.at,
+                Line { run, signatures, host, entry: &entry, accesses: None }
+            ));
         }
     }
     Ok(lines)

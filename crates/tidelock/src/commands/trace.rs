@@ -9,14 +9,16 @@ use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
 
+use crate::attempt::Computing;
 use crate::error::{Error, Exit, Result};
-use crate::{arguments, output};
+use crate::{arguments, original, output};
 
 /// Read a run's calls, packets, output or faults
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   tidelock trace syscalls run41 --host relay7 --from 12s --to 13s --call read,write
+  tidelock trace syscalls run41 --host relay7 --to 1s --replay
   tidelock trace packets run41 --connection client3,relay7:9001 --json
   tidelock trace packets run41 --host relay7 --pcap relay7.pcap
   tidelock trace output run41 --host 'relay*' --host client3
@@ -34,6 +36,9 @@ enum View {
         part: Part,
         #[command(flatten)]
         calls: Calls,
+        /// Show addresses, structures and data in place of pointers, by running the one --host again
+        #[arg(long, requires = "hosts")]
+        replay: bool,
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -130,9 +135,12 @@ struct Calls {
 impl Trace {
     pub fn execute(self) -> Result<Exit> {
         match self.view {
-            View::Syscalls { part, calls, json } => {
+            View::Syscalls { part, calls, replay, json } => {
                 let (run, filter) = part.open()?;
                 let filter = calls.narrow(filter);
+                if replay {
+                    return replay_syscalls(&run, &filter, style(json));
+                }
                 write_to(None, |out| show::syscalls(&run, &filter, signature, style(json), out))
             }
             View::Packets { part, connection, json, pcap } => {
@@ -156,7 +164,7 @@ impl Trace {
             }
             View::Scenario { run } => {
                 let run = Run::open(&run)?;
-                crate::original::require_recorded(run.manifest(), None)?;
+                original::require_recorded(run.manifest(), None)?;
                 let recipe = Recipe::of(&run)?;
                 let mut variant = Variant::whole(&recipe.scenario, recipe.seed)?;
                 if recipe.scenario.has_chaos() {
@@ -178,6 +186,17 @@ impl Trace {
             }
         }
     }
+}
+
+fn replay_syscalls(run: &Run, filter: &Filter, style: Style) -> Result<Exit> {
+    let [host] = filter.hosts[..] else {
+        return Err(Error::new(Exit::BadInput, "--replay runs one host, so name only one"));
+    };
+    let original = original::open(run.folder())?;
+    let alone = original::single_out(&original, run.name(host), &Computing::default())?;
+    let mut calls = show::Replayed::new(run, host, filter, signature, style);
+    output::print(|out| Ok(alone.run_showing_accesses(&mut |frames| calls.add(frames, out))?))?;
+    Ok(Exit::Passed)
 }
 
 fn write_to(

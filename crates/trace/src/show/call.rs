@@ -4,8 +4,11 @@ use std::borrow::Cow;
 use std::fmt;
 
 use ::syscalls::{Errno, Sysno};
-use tidelock_protocol::call::{Kind, Signature};
+use tidelock_protocol::call::{Kind, Pointee, Signature};
 use tidelock_protocol::record::{Arguments, Call, Returned};
+
+use super::names::Named;
+use super::structures::Memory;
 
 /// The kernel's declarations, by number.
 pub type Signatures = fn(u16) -> Option<Signature>;
@@ -42,7 +45,10 @@ pub(super) enum Argument<'a> {
     Unsigned(u64),
     Bits(u64),
     Descriptor(i32),
+    Named(Named),
+    Mode(u32),
     Pointer(u64),
+    To(Pointee, u64),
     Text(&'a [u8]),
 }
 
@@ -61,6 +67,12 @@ impl<'a> Invocation<'a> {
                 Argument::Signed((value as i32).into())
             }
             Some(Kind::Signed) => Argument::Signed(value as i64),
+            Some(&Kind::Named(names)) => {
+                let previous = self.arguments.as_slice()[place.saturating_sub(1)] as u32;
+                Argument::Named(Named { names, value: value as u32, previous })
+            }
+            Some(Kind::Mode) => Argument::Mode(value as u32),
+            Some(&Kind::To(pointee)) => Argument::To(pointee, value),
             Some(Kind::Unsigned) => Argument::Unsigned(value),
             Some(Kind::Descriptor) => Argument::Descriptor(value as i32),
             Some(Kind::Text)
@@ -75,13 +87,45 @@ impl<'a> Invocation<'a> {
     }
 }
 
-impl fmt::Display for Invocation<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Invocation<'_> {
+    /// Shows what pointers point to, as far as `memory` knows.
+    pub(super) fn write(
+        &self,
+        f: &mut fmt::Formatter<'_>,
+        memory: Option<Memory<'_>>,
+    ) -> fmt::Result {
         write!(f, "{}(", call_name(self.number))?;
         for (place, argument) in self.arguments().enumerate() {
-            write!(f, "{}{argument}", if place == 0 { "" } else { ", " })?;
+            f.write_str(if place == 0 { "" } else { ", " })?;
+            match memory.and_then(|memory| self.pointee(place, argument, memory)) {
+                Some(text) => f.write_str(&text)?,
+                None => write!(f, "{argument}")?,
+            }
         }
         f.write_str(")")
+    }
+
+    /// What the `argument` at `place` points to.
+    pub(super) fn pointee(
+        &self,
+        place: usize,
+        argument: Argument<'_>,
+        memory: Memory<'_>,
+    ) -> Option<String> {
+        let Argument::To(pointee, address @ 1..) = argument else { return None };
+        // These may be read and then overwritten, perhaps through a second argument.
+        use Pointee::{Limit, SignalAction, SignalSet, Strings, Timespec, Timeval};
+        let is_input =
+            matches!(pointee, Limit | SignalAction | SignalSet | Strings | Timespec | Timeval);
+        let (earlier, later) = self.arguments.as_slice().split_at(place);
+        let memory = Memory { is_as_given: is_input && !earlier.contains(&address), ..memory };
+        memory.show(pointee, address, later.get(1).copied().unwrap_or(0))
+    }
+}
+
+impl fmt::Display for Invocation<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write(f, None)
     }
 }
 
@@ -92,6 +136,10 @@ impl fmt::Display for Argument<'_> {
             Self::Unsigned(value) | Self::Bits(value @ 0) => write!(f, "{value}"),
             Self::Descriptor(AT_FDCWD) => f.write_str("AT_FDCWD"),
             Self::Descriptor(value) => write!(f, "{value}"),
+            Self::Named(named) => write!(f, "{named}"),
+            Self::Mode(0) => f.write_str("0"),
+            Self::Mode(mode) => write!(f, "0{mode:o}"),
+            Self::To(_, address) => write!(f, "{}", Self::Pointer(address)),
             Self::Pointer(0) => f.write_str("NULL"),
             Self::Bits(value) | Self::Pointer(value) => write!(f, "{value:#x}"),
             Self::Text(bytes) => write!(f, "\"{}\"", bytes.escape_ascii()),
@@ -104,7 +152,13 @@ impl serde::Serialize for Argument<'_> {
         match *self {
             Self::Signed(value) => serializer.serialize_i64(value),
             Self::Descriptor(value) => serializer.serialize_i32(value),
-            Self::Unsigned(it) | Self::Bits(it) | Self::Pointer(it) => serializer.serialize_u64(it),
+            Self::Named(Named { value: value @ 0xffff_0000.., .. }) => {
+                serializer.serialize_i32(value as i32)
+            }
+            Self::Named(Named { value, .. }) | Self::Mode(value) => serializer.serialize_u32(value),
+            Self::Unsigned(it) | Self::Bits(it) | Self::Pointer(it) | Self::To(_, it) => {
+                serializer.serialize_u64(it)
+            }
             Self::Text(bytes) => serializer.serialize_str(&String::from_utf8_lossy(bytes)),
         }
     }

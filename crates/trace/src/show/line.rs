@@ -3,10 +3,12 @@
 use std::fmt;
 
 use tidelock_protocol::HostId;
+use tidelock_protocol::call::Access;
 use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Call, Crossing, Dropped, Event, Received, Record, Sent};
 
 use super::call::{Answer, Invocation, Signatures, call_name};
+use super::structures::Memory;
 use crate::headers::Headers;
 use crate::{Digest, Entry, Run};
 
@@ -19,6 +21,8 @@ pub struct Line<'a> {
     pub signatures: Signatures,
     pub host: HostId,
     pub entry: &'a Entry<'a>,
+    /// What the call read and wrote, if a replay has shown that.
+    pub accesses: Option<&'a [Access<'a>]>,
 }
 
 impl fmt::Display for Line<'_> {
@@ -45,9 +49,20 @@ impl fmt::Display for Line<'_> {
 }
 
 impl Line<'_> {
+    pub(super) fn memory(&self, call: &Call<'_>) -> Option<Memory<'_>> {
+        Some(Memory {
+            run: self.run,
+            accesses: self.accesses?,
+            result: call.result,
+            is_as_given: false,
+        })
+    }
+
     fn call(&self, f: &mut fmt::Formatter<'_>, call: &Call<'_>) -> fmt::Result {
         let invocation = Invocation::of(self.signatures, call);
-        write!(f, "{} {invocation} = {}", Who(call.process, call.thread), Answer(call.result))?;
+        write!(f, "{} ", Who(call.process, call.thread))?;
+        invocation.write(f, self.memory(call))?;
+        write!(f, " = {}", Answer(call.result))?;
         if let Some(hash) = call.data_hash {
             write!(f, " #{hash}")?;
         }
@@ -96,6 +111,7 @@ impl Line<'_> {
             Event::Supervised { planned, process, action } => {
                 write!(f, "[{process}] +++ supervisor of process {planned}: it {action} +++")
             }
+            Event::Accessed { thread, .. } => write!(f, "[{thread}] --- memory accessed ---"),
             Event::PowerCut { lost_packets } => {
                 write!(f, "*** power cut: {lost_packets} packets lost on the downlink ***")
             }

@@ -3,11 +3,14 @@
 mod call;
 mod faults;
 mod line;
+mod names;
 mod output;
 mod packets;
 mod pcap;
 mod perfetto;
+mod replayed;
 mod strike;
+mod structures;
 mod syscalls;
 
 use std::io::Write;
@@ -21,6 +24,7 @@ pub use self::output::output;
 pub use self::packets::packets;
 pub use self::pcap::pcap;
 pub use self::perfetto::perfetto;
+pub use self::replayed::Replayed;
 pub use self::strike::Described;
 pub use self::syscalls::syscalls;
 

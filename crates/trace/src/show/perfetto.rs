@@ -52,7 +52,8 @@ pub fn perfetto(
                 ref record => is_wanted(filter, signatures, record),
             };
             if wanted && filter.covers(entry.at) {
-                timeline.add(&Line { run, signatures, host, entry: &entry }, &hosts)?;
+                timeline
+                    .add(&Line { run, signatures, host, entry: &entry, accesses: None }, &hosts)?;
             }
         }
     }

@@ -23,6 +23,9 @@ struct Row<'a> {
     name: Cow<'static, str>,
     number: u16,
     args: Vec<Argument<'a>>,
+    /// Only from a replay: what each argument points to, as in the text form.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pointees: Option<Vec<Option<String>>>,
     /// -1 with an errno, and null if the call never returned.
     result: Option<i64>,
     errno: Option<Cow<'static, str>>,
@@ -38,38 +41,54 @@ pub fn syscalls(
     style: Style,
     out: &mut dyn Write,
 ) -> Result<()> {
-    let lines = run.merged(filter, |host, entry| match (style, &entry.record) {
-        (_, record) if !is_wanted(filter, signatures, record) => None,
-        (Style::Text, _) => Some(Line { run, signatures, host, entry }.to_string()),
-        (Style::Json, Record::Call(call)) => {
-            let (result, errno) = match call.result {
-                Returned::Value(value) => (Some(value as i64), None),
-                Returned::Errno(errno) => (Some(-1), Some(errno_name(errno))),
-                Returned::Never => (None, None),
-            };
-            let row = Row {
-                time_ns: entry.at,
-                host: run.name(host),
-                record: entry.number,
-                pid: call.process,
-                tid: call.thread,
-                name: call_name(call.number),
-                number: call.number,
-                args: Invocation::of(signatures, call).arguments().collect(),
-                result,
-                errno,
-                started_ns: call.started,
-                blocked: call.blocked,
-                data_hash: call.data_hash.map(|hash| hash.to_string()),
-            };
-            Some(serde_json::to_string(&row).expect("a row is plain data"))
-        }
-        (Style::Json, _) => None,
+    let lines = run.merged(filter, |host, entry| {
+        line(&Line { run, signatures, host, entry, accesses: None }, filter, style)
     })?;
     for line in lines {
         writeln!(out, "{}", line?)?;
     }
     Ok(())
+}
+
+/// `None` if the list doesn't have the record.
+pub(super) fn line(line: &Line<'_>, filter: &Filter, style: Style) -> Option<String> {
+    match (style, &line.entry.record) {
+        (_, record) if !is_wanted(filter, line.signatures, record) => None,
+        (Style::Text, _) => Some(line.to_string()),
+        (Style::Json, Record::Call(call)) => {
+            Some(serde_json::to_string(&row(line, call)).expect("a row is plain data"))
+        }
+        (Style::Json, _) => None,
+    }
+}
+
+fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
+    let (result, errno) = match call.result {
+        Returned::Value(value) => (Some(value as i64), None),
+        Returned::Errno(errno) => (Some(-1), Some(errno_name(errno))),
+        Returned::Never => (None, None),
+    };
+    let invocation = Invocation::of(line.signatures, call);
+    let pointees = line.memory(call).map(|memory| {
+        let arguments = invocation.arguments().enumerate();
+        arguments.map(|(place, argument)| invocation.pointee(place, argument, memory)).collect()
+    });
+    Row {
+        time_ns: line.entry.at,
+        host: line.run.name(line.host),
+        record: line.entry.number,
+        pid: call.process,
+        tid: call.thread,
+        name: call_name(call.number),
+        number: call.number,
+        args: invocation.arguments().collect(),
+        pointees,
+        result,
+        errno,
+        started_ns: call.started,
+        blocked: call.blocked,
+        data_hash: call.data_hash.map(|hash| hash.to_string()),
+    }
 }
 
 /// Whether a list of calls shows `record`.
@@ -106,7 +125,12 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
         ) => shows_events,
         // These name only a thread, and a process's first thread has the process's number.
         Record::ClockReads { thread, .. } => shows_events && filter.has_process(thread),
-        Record::Event(Event::Output { .. } | Event::File { .. } | Event::PowerCut { .. })
+        Record::Event(
+            Event::Output { .. }
+            | Event::File { .. }
+            | Event::PowerCut { .. }
+            | Event::Accessed { .. },
+        )
         | Record::Sent(_)
         | Record::Received(_) => false,
     }

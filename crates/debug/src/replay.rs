@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use tidelock_engine::{Rest, Solo};
-use tidelock_inputs::Inputs;
 use tidelock_protocol::Instant;
 use tidelock_protocol::debug::{Cause, Halt, Request, Watched};
 use tidelock_protocol::layout::PAGE_BYTES;
@@ -140,8 +139,7 @@ impl<'a> Replay<'a> {
     /// Starts the host again, and runs it at full speed until `at`.
     pub fn restart(&mut self, at: Instant) -> Result<()> {
         *self = Self::new(self.alone, self.process);
-        let inputs = Inputs::for_debugging(self.alone.original.source.clone());
-        self.solo = Some(self.alone.start(inputs.map_err(tidelock_runner::Error::from)?)?);
+        self.solo = Some(self.alone.start_for_debugging()?);
         self.position.at = at;
         self.run_until(at).map(drop)
     }

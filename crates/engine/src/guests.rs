@@ -8,6 +8,7 @@ use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -97,15 +98,24 @@ impl Drop for KillOnDrop<'_> {
     }
 }
 
+/// The shim as a file that can be executed. It is made once, for all the runs of this process.
+fn shim_file() -> io::Result<&'static File> {
+    static FILE: OnceLock<File> = OnceLock::new();
+    if let Some(file) = FILE.get() {
+        return Ok(file);
+    }
+    let mut file = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
+    file.write_all(SHIM)?;
+    Ok(FILE.get_or_init(|| file))
+}
+
 fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid, PipeReader)> {
-    let mut writable = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
-    writable.write_all(SHIM)?;
     let (messages, messenger) = io::pipe()?;
     rustix::io::ioctl_fionbio(&messages, true)?;
     rustix::io::ioctl_fionbio(&messenger, true)?;
 
     const { assert!(RUN_FD == 0 && INPUTS_FD == 1) };
-    let mut command = Command::new(format!("/proc/self/fd/{}", writable.as_raw_fd()));
+    let mut command = Command::new(format!("/proc/self/fd/{}", shim_file()?.as_raw_fd()));
     command.arg0("tidelock-guest").env_clear().process_group(0).stderr(messenger);
     command
         .stdin(shared.file().try_clone_to_owned()?)

@@ -1,68 +1,40 @@
 //! Answers the guests' questions, each once, and writes the answers down.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
-use tidelock_patch::{Calls, Edit, Patch};
-use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::lower::{Answer, Content, Extent, Patched, Question, push_entry};
+use tidelock_protocol::lower::{Answer, Content, Question, push_entry};
 
-use crate::memory::Memory;
 use crate::source::Found;
-use crate::{Change, Error, Fact, Hash, Listing, Name, Result, Source};
-
-/// Choices that change speed, never a result.
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// Whether call sites jump straight into the shim. If not, every call traps.
-    pub fast_path: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { fast_path: true }
-    }
-}
+use crate::{Change, Fact, Hash, Listing, Name, Pool, Result, Source, lock};
 
 /// Locked while its answer is found, so that a big file holds up only those who want it.
 type Slot = Arc<Mutex<Option<Answer>>>;
 
+/// The inputs of one run.
 #[derive(Debug)]
 pub struct Inputs {
     source: Source,
-    calls: Calls,
-    memory: Memory,
+    pool: Arc<Pool>,
     slots: Mutex<BTreeMap<(Question, Name), Slot>>,
-    written: Mutex<BTreeMap<Hash, Slot>>,
     listing: Mutex<Listing>,
 }
 
 impl Inputs {
-    pub fn new(source: Source, options: Options) -> Result<Self> {
-        Self::with_calls(source, if options.fast_path { Calls::Direct } else { Calls::Trapped })
-    }
-
-    /// Leaves the code before each `syscall` where it is, for breakpoints and steps.
-    pub fn for_debugging(source: Source) -> Result<Self> {
-        Self::with_calls(source, Calls::InPlace)
-    }
-
-    fn with_calls(source: Source, calls: Calls) -> Result<Self> {
-        let memory = Memory::new().map_err(Error::Memory)?;
-        let (slots, written, listing) = Default::default();
-        Ok(Self { source, calls, memory, slots, written, listing })
+    pub fn new(source: Source, pool: Arc<Pool>) -> Self {
+        pool.begin_run();
+        Self { source, pool, slots: Mutex::default(), listing: Mutex::default() }
     }
 
     /// Says that so many more processes map the answers. That decides what is worth making fast.
     pub fn count_processes(&self, more: u64) {
-        self.memory.count_processes(more);
+        self.pool.memory.count_processes(more);
     }
 
     /// The memory in which the answers' extents lie: read-only, and closed on `exec`.
     pub fn descriptor(&self) -> BorrowedFd<'_> {
-        self.memory.read_only()
+        self.pool.memory.read_only()
     }
 
     pub fn answer(&self, question: Question, path: &[u8]) -> Result<Answer> {
@@ -72,22 +44,27 @@ impl Inputs {
         if let Some(answer) = *slot {
             return Ok(answer);
         }
+        if let Some((hash, content)) = self.find_without_reading(question, &path) {
+            self.record(question, &path, &Fact::Blake3(hash), content.original.length)?;
+            return Ok(*slot.insert(Answer::Content(content)));
+        }
         let found = self.source.look(question, &path)?;
-        self.record(question, &path, &found)?;
-        Ok(*slot.insert(self.publish(found).map_err(Error::Memory)?))
+        self.record(question, &path, &found.fact, found.bytes.len() as u64)?;
+        Ok(*slot.insert(self.publish(found)?))
+    }
+
+    /// Only a listing can give a file's hash unread. A real file is read and hashed by every run,
+    /// because it can change while its size and all its times stay the same.
+    fn find_without_reading(&self, question: Question, path: &Name) -> Option<(Hash, Content)> {
+        let hash = (question == Question::Content).then(|| self.source.recorded_hash(path))??;
+        Some((hash, self.pool.get(hash)?))
     }
 
     /// The patched copy of a program that a guest has written, or `Missing` if it needs none.
     /// It follows from the run itself, so it is no input and isn't recorded.
     pub fn patch_written(&self, program: Vec<u8>) -> Result<Answer> {
-        let slot = Arc::clone(lock(&self.written).entry(Hash::of(&program)).or_default());
-        let mut slot = lock(&slot);
-        if let Some(answer) = *slot {
-            return Ok(answer);
-        }
-        let patch = tidelock_patch::patch(&program, self.calls);
-        let content = patch.map(|patch| self.publish_file(program, Some(patch))).transpose();
-        Ok(*slot.insert(content.map_err(Error::Memory)?.map_or(Answer::Missing, Answer::Content)))
+        let content = self.pool.insert_if_patched(program)?;
+        Ok(content.map_or(Answer::Missing, Answer::Content))
     }
 
     /// Everything asked so far.
@@ -96,15 +73,15 @@ impl Inputs {
     }
 
     /// Fails if the files changed under the run in a way that no replay could repeat.
-    fn record(&self, question: Question, path: &Name, found: &Found) -> Result<()> {
+    fn record(&self, question: Question, path: &Name, fact: &Fact, bytes: u64) -> Result<()> {
         let mut listing = lock(&self.listing);
-        if let Some(change) = contradiction(&listing, question, path, found) {
+        if let Some(change) = contradiction(&listing, question, path, fact, bytes) {
             return Err(change.into());
         }
-        listing.insert(question, path, found.fact.clone())
+        listing.insert(question, path, fact.clone())
     }
 
-    fn publish(&self, found: Found) -> io::Result<Answer> {
+    fn publish(&self, found: Found) -> Result<Answer> {
         Ok(match found.fact {
             Fact::Missing => Answer::Missing,
             Fact::Denied => Answer::Denied,
@@ -113,69 +90,45 @@ impl Inputs {
             }
             Fact::Directory => Answer::Directory,
             Fact::Symlink(target) => {
-                Answer::Symlink { target: self.memory.append(target.as_bytes())? }
+                Answer::Symlink { target: self.intern(target.as_bytes().into())?.original }
             }
             Fact::Entries(entries) => {
                 let mut bytes = Vec::new();
                 for (name, kind) in entries {
                     push_entry(&mut bytes, name.as_bytes(), kind);
                 }
-                Answer::Listing { entries: self.memory.append(&bytes)? }
+                Answer::Listing { entries: self.intern(bytes)?.original }
             }
-            Fact::Blake3(_) => {
-                let patch = tidelock_patch::patch(&found.bytes, self.calls);
-                Answer::Content(self.publish_file(found.bytes, patch)?)
-            }
+            Fact::Blake3(hash) => Answer::Content(self.pool.insert(hash, found.bytes)?),
         })
     }
 
-    fn publish_file(&self, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
-        let original = self.memory.append(&bytes)?;
-        let Some(patch) = patch else {
-            return Ok(Content { original, patched: None });
-        };
-        let page = PAGE_BYTES as usize;
-        let code = patch.code.start / page * page..patch.code.end.next_multiple_of(page);
-        let mut edited = |edits: &[Edit], unedited| {
-            edits.iter().for_each(|edit| edit.apply(&mut bytes));
-            let copy = &bytes[code.start..code.end.min(bytes.len())];
-            io::Result::Ok(if edits.is_empty() {
-                unedited
-            } else {
-                self.memory.append(copy)?.offset
-            })
-        };
-        let standalone = edited(&patch.traps, original.offset + code.start as u64)?;
-        let patched = Patched {
-            code: Extent { offset: code.start as u64, length: code.len() as u64 },
-            standalone,
-            fast: edited(&patch.detours, standalone)?,
-            trampolines: self.memory.append(&patch.trampolines)?,
-            trampolines_address: patch.trampolines_address,
-        };
-        Ok(Content { original, patched: Some(patched) })
+    fn intern(&self, bytes: Vec<u8>) -> Result<Content> {
+        self.pool.insert(Hash::of(&bytes), bytes)
     }
 }
 
 /// A guest learns of one file by several questions, asked at different times. Finds an answer that
-/// no single state of the files could give together with the earlier ones.
+/// no single state of the files could give together with the earlier ones. If `fact` is a
+/// content, `bytes` is its size.
 fn contradiction(
     listing: &Listing,
     question: Question,
     path: &Name,
-    found: &Found,
+    fact: &Fact,
+    bytes: u64,
 ) -> Option<Change> {
     let change =
         |before: &Fact, now| Some(Change { path: path.clone(), before: before.clone(), now });
-    match (question, listing.get(Question::Stat, path), &found.fact) {
+    match (question, listing.get(Question::Stat, path), fact) {
         (Question::Content, Some(before @ Fact::File { .. }), Fact::Missing)
         | (Question::List, Some(before @ Fact::Directory), Fact::Missing) => {
             change(before, Fact::Missing)
         }
         (_, Some(before @ &Fact::File { size, executable, modified }), Fact::Blake3(_))
-            if size != found.bytes.len() as u64 =>
+            if size != bytes =>
         {
-            change(before, Fact::File { size: found.bytes.len() as u64, executable, modified })
+            change(before, Fact::File { size: bytes, executable, modified })
         }
         (Question::Stat, _, now) => listing.disagreement_with_parent(path, now),
         (Question::List, _, Fact::Entries(entries)) => {
@@ -183,9 +136,4 @@ fn contradiction(
         }
         _ => None,
     }
-}
-
-/// A thread that panicked under one of these locks left its value whole.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

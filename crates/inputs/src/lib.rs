@@ -1,7 +1,7 @@
 //! The files that guests see, recorded by content.
 //!
 //! A [`Source`] says what lies at a guest's path. [`Inputs`] answers guests from a source, keeps
-//! the bytes in shared memory, and writes down every answer in a [`Listing`]. An answer once given
+//! the bytes in a [`Pool`], and writes down every answer in a [`Listing`]. An answer once given
 //! never changes, so a listing and the contents that it names are a source again: that is what a
 //! bundle is, and what a sweep's workers run from.
 
@@ -16,15 +16,27 @@ mod linker;
 mod listing;
 mod memory;
 mod name;
+mod patch_cache;
+mod pool;
 mod recorded;
 mod source;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use bundle::Bundle;
 pub use error::{Error, Result};
 pub use hash::Hash;
-pub use inputs::{Inputs, Options};
+pub use inputs::Inputs;
 pub use listing::{Change, Fact, Listing};
 pub use name::Name;
+pub use patch_cache::PatchCache;
+pub use pool::Pool;
 pub use recorded::{ContentFolder, Contents};
 pub use source::Source;
+pub use tidelock_patch::Calls;
 pub use tidelock_protocol::lower::MARKER;
+
+/// A thread that panicked under one of our locks left its value whole.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -36,6 +36,13 @@ impl<C: Contents> Tree for Recorded<C> {
             Some(fact) => Ok(fact.clone().into()),
         }
     }
+
+    fn recorded_hash(&self, path: &Name) -> Option<Hash> {
+        match self.listing.get(Question::Content, path)? {
+            &Fact::Blake3(hash) => Some(hash),
+            _ => None,
+        }
+    }
 }
 
 /// A folder of files named by their hashes. Several processes may fill it at once.

@@ -35,6 +35,11 @@ impl From<Fact> for Found {
 /// A tree of files. Paths are absolute and normal, and start at the tree's own root.
 pub(crate) trait Tree: Send + Sync {
     fn look(&self, question: Question, path: &Path) -> Result<Found>;
+
+    /// The hash of the file at `path`, if a listing has fixed it.
+    fn recorded_hash(&self, _path: &Name) -> Option<Hash> {
+        None
+    }
 }
 
 #[derive(Clone)]
@@ -138,6 +143,12 @@ impl Source {
         }
     }
 
+    /// What [`Self::look`] would give as the file's hash, if that is known without reading it.
+    pub(crate) fn recorded_hash(&self, path: &Name) -> Option<Hash> {
+        let is_from_base = self.mounts.is_empty() && path.is_normal_path();
+        is_from_base.then(|| self.base.recorded_hash(path))?
+    }
+
     pub(crate) fn look(&self, question: Question, path: &Name) -> Result<Found> {
         require_normal(path)?;
         if let (Question::List, Some(entries)) = (question, self.given_entries.get(path)) {
@@ -201,6 +212,10 @@ impl Tree for Fallback {
             Err(Error::Unrecorded { .. }) => self.1.look(question, &path.into()),
             found => found,
         }
+    }
+
+    fn recorded_hash(&self, path: &Name) -> Option<Hash> {
+        self.0.recorded_hash(path)
     }
 }
 

@@ -22,6 +22,7 @@ mod trampoline;
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tidelock_protocol::layout::TRAP_OPCODE;
 
 use crate::detour::Detour;
@@ -41,14 +42,14 @@ pub enum Calls {
 }
 
 /// New bytes for one place in the file.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edit {
     pub offset: usize,
     pub address: u64,
     pub bytes: Vec<u8>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patch {
     /// The part of the file that holds all code, and so all edits.
     pub code: Range<usize>,

@@ -7,13 +7,15 @@ use std::sync::{Mutex, PoisonError};
 
 use serde_json::json;
 use tidelock_engine::{Listener, Rest, Solo, Tap};
-use tidelock_inputs::{Inputs, Source};
+use tidelock_inputs::{Calls, Inputs, Source};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
 
 use crate::arrivals::{Arrivals, Capture};
-use crate::{Attempt, Error, Options, Recipe, Result, VERSION, check_processor, recipe, stats_of};
+use crate::{
+    Attempt, Error, Options, Recipe, Result, VERSION, Warmth, check_processor, recipe, stats_of,
+};
 
 /// How far the host goes between two calls of a watcher.
 const STRIDE: Span = Span::from_millis(250);
@@ -56,6 +58,8 @@ pub struct Alone<'a> {
     table: Vec<u8>,
     options: Options,
     arrivals: Option<Arrivals>,
+    /// A debugger starts the host again each time that it goes back.
+    warmth: Mutex<Warmth>,
 }
 
 impl<'a> Alone<'a> {
@@ -69,7 +73,7 @@ impl<'a> Alone<'a> {
         let host =
             host.ok_or(tidelock_trace::Error::Unknown { kind: "host", name: name.into() })?;
         let arrivals = Arrivals::find(original.manifest(), host);
-        Ok(Self { original, host, table, options, arrivals })
+        Ok(Self { original, host, table, options, arrivals, warmth: Mutex::default() })
     }
 
     pub fn name(&self) -> &str {
@@ -108,24 +112,20 @@ impl<'a> Alone<'a> {
     }
 
     fn capture_by_running(&self, capture: &mut Capture, watch: &mut Watch) -> Result<()> {
-        fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-            mutex.lock().unwrap_or_else(PoisonError::into_inner)
-        }
         let (capture, hasher) = (Mutex::new(capture), Mutex::new(HostHasher::default()));
         let tap = Tap { host: self.host, sink: &|_, frames| Ok(lock(&capture).add(frames)?) };
         let sink = |host, records: &[u8]| {
             (host == self.host).then(|| lock(&hasher).add(records));
             Ok(())
         };
-        let (inputs, options) = (self.inputs()?, self.engine_options());
+        let (inputs, options) = (self.inputs(self.options.calls())?, self.engine_options());
         tidelock_engine::run(&self.table, &inputs, &sink, Some(tap), options, watch)?;
         let is_same = lock(&hasher).digest() == self.digest();
         if is_same { Ok(()) } else { Err(Error::Diverged(self.name().into())) }
     }
 
-    fn inputs(&self) -> Result<Inputs> {
-        let options = tidelock_inputs::Options { fast_path: self.options.uses_fast_path };
-        Ok(Inputs::new(self.original.source.clone(), options)?)
+    fn inputs(&self, calls: Calls) -> Result<Inputs> {
+        lock(&self.warmth).inputs(self.original.source.clone(), calls)
     }
 
     fn engine_options(&self) -> tidelock_engine::Options {
@@ -133,21 +133,23 @@ impl<'a> Alone<'a> {
         options.for_engine(&self.original.recipe.scenario, self.original.manifest().hosts.len())
     }
 
-    /// The host at time zero. Call [`Self::capture`] first.
-    pub fn start(&self, inputs: Inputs) -> Result<Solo> {
-        self.start_with(inputs, self.engine_options())
+    /// The host at time zero, with the code before each `syscall` left where it is, for breakpoints
+    /// and steps. Call [`Self::capture`] first.
+    pub fn start_for_debugging(&self) -> Result<Solo> {
+        self.start(Calls::InPlace, self.engine_options())
     }
 
-    fn start_with(&self, inputs: Inputs, options: tidelock_engine::Options) -> Result<Solo> {
+    fn start(&self, calls: Calls, options: tidelock_engine::Options) -> Result<Solo> {
         let arrivals = self.arrivals.as_ref().expect("the packets have been captured");
         let arrivals = arrivals.open().map_err(Error::Cache)?;
         let options = tidelock_engine::Options { workers: 1, ..options };
-        Ok(Solo::start(&self.table, self.host, inputs, arrivals, options)?)
+        Ok(Solo::start(&self.table, self.host, self.inputs(calls)?, arrivals, options)?)
     }
 
     /// Runs the host to the end, and returns its digest.
     pub fn run(&self, listener: &mut Listener, watch: &mut Watch) -> Result<Digest> {
-        let (solo, mut hasher) = (self.start(self.inputs()?)?, HostHasher::default());
+        let solo = self.start(self.options.calls(), self.engine_options())?;
+        let mut hasher = HostHasher::default();
         let mut listener = |records: &[u8]| {
             hasher.add(records);
             listener(records)
@@ -162,7 +164,7 @@ impl<'a> Alone<'a> {
         take: &mut dyn FnMut(&[u8]) -> tidelock_trace::Result<ControlFlow<()>>,
     ) -> Result<()> {
         let options = tidelock_engine::Options { shows_accesses: true, ..self.engine_options() };
-        let (solo, mut last) = (self.start_with(self.inputs()?, options)?, None);
+        let (solo, mut last) = (self.start(self.options.calls(), options)?, None);
         let mut listener = |frames: &[u8]| match last.insert(take(frames)) {
             Ok(ControlFlow::Continue(())) => Ok(()),
             _ => Err(tidelock_engine::Error::Interrupted),
@@ -209,4 +211,8 @@ impl<'a> Alone<'a> {
         })?;
         Ok(digest)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

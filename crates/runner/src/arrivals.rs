@@ -13,7 +13,7 @@ use tidelock_protocol::{Envelope, HostId, Instant, mailbox};
 use tidelock_trace::{Digest, Filter, Journey, Manifest, Run};
 use tidelock_untrusted::Directory;
 
-use crate::{Error, Result};
+use crate::{Error, Result, user_cache};
 
 /// A capture that hasn't been used for this long goes when another is made.
 const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 60 * 60);
@@ -29,11 +29,9 @@ pub struct Capture {
 
 /// The first that can be written to is used.
 fn cache_folders() -> impl Iterator<Item = PathBuf> {
-    let variable = |name| std::env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
-    let cache = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));
     let user = rustix::process::getuid().as_raw();
     let fallback = std::env::temp_dir().join(format!(".tidelock-arrivals-{user}"));
-    cache.map(|cache| cache.join("tidelock/arrivals")).into_iter().chain([fallback])
+    user_cache().map(|cache| cache.join("arrivals")).into_iter().chain([fallback])
 }
 
 /// Anybody can claim a run's digest for a forged run, but not its whole manifest.

@@ -5,6 +5,7 @@ mod addresses;
 mod alone;
 mod arrivals;
 mod bundle;
+mod cache;
 mod cause;
 mod checks;
 mod claims;
@@ -14,19 +15,21 @@ mod profile;
 mod recipe;
 mod strikes;
 mod verdict;
+mod warmth;
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::json;
-use tidelock_inputs::{Inputs, Listing, Source};
+use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_scenario::{Requirement, Resolved, Scenario};
 use tidelock_trace::{Detail, Durability, HostSummary, Manifest, Publication, Writer};
 
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
+pub use crate::cache::user_cache;
 pub use crate::checks::history::read as read_history;
 pub use crate::claims::false_claim;
 pub use crate::files::{source_in, source_of};
@@ -34,6 +37,7 @@ pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
 pub use crate::strikes::strikes_of;
+pub use crate::warmth::Warmth;
 
 /// Runs of different versions need not agree.
 pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SOURCES_HASH"));
@@ -89,6 +93,10 @@ pub struct Options {
 }
 
 impl Options {
+    fn calls(self) -> Calls {
+        if self.uses_fast_path { Calls::Direct } else { Calls::Trapped }
+    }
+
     fn for_engine(self, scenario: &Scenario, hosts: usize) -> tidelock_engine::Options {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
         tidelock_engine::Options {
@@ -175,12 +183,22 @@ impl<'a> Attempt<'a> {
         options: Options,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<Finished> {
+        self.run_warm(&mut Warmth::default(), out, options, watch)
+    }
+
+    /// The same, for one of many runs in a process.
+    pub fn run_warm(
+        self,
+        warmth: &mut Warmth,
+        out: &Path,
+        options: Options,
+        watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
+    ) -> Result<Finished> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
         let (table, world) = (&self.resolved.table, self.resolved.world());
         let writer = Writer::with_detail(out, table, options.detail)?;
-        let fast_path = options.uses_fast_path;
-        let inputs = Inputs::new(self.source, tidelock_inputs::Options { fast_path })?;
+        let inputs = warmth.inputs(self.source, options.calls())?;
         let engine_options = options.for_engine(self.scenario, world.host_count());
         let profiler = options.is_profiled.then(Profiler::start);
         let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);

@@ -1,6 +1,7 @@
 //! The command line. Each command is a module of `commands` that parses, calls and prints. Data
 //! goes to stdout; progress and diagnostics go to stderr.
 
+mod allocator;
 mod arguments;
 mod attempt;
 mod checkers;
@@ -19,10 +20,6 @@ use std::sync::LazyLock;
 use clap::{Parser, Subcommand};
 
 use crate::error::{Error, Exit, Result};
-
-/// Packets in flight are small blocks that one worker allocates and another frees, much later.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const AFTER_HELP: &str = "\
 Examples:
@@ -117,6 +114,7 @@ fn start_threads() -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    allocator::never_purge();
     let command = Arguments::parse().command;
     let exit = start_threads().and_then(|()| command.execute()).unwrap_or_else(Error::report);
     ExitCode::from(exit as u8)

@@ -3,6 +3,7 @@
 mod bundles;
 mod images;
 mod sources;
+mod warmth;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -10,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use proptest::prelude::{Strategy, any};
 use proptest::sample::Index;
 use tempfile::TempDir;
-use tidelock_inputs::{Inputs, Options, Source};
+use tidelock_inputs::{Calls, Inputs, Pool, Source};
 use tidelock_protocol::lower::{Answer, Entries, Extent, Question};
 
 /// A folder of files, given as paths and contents.
@@ -47,18 +48,22 @@ struct Guest(Inputs);
 
 impl Guest {
     fn new(source: Source) -> Self {
-        Self(Inputs::new(source, Options::default()).unwrap())
+        Self(Inputs::new(source, Pool::new(Calls::Direct, None).unwrap()))
     }
 
     fn ask(&self, question: Question, path: &str) -> Answer {
         self.0.answer(question, path.as_bytes()).unwrap()
     }
 
-    fn text(&self, extent: Extent) -> String {
+    fn bytes(&self, extent: Extent) -> Vec<u8> {
         let memory = File::from(self.0.descriptor().try_clone_to_owned().unwrap());
         let mut bytes = vec![0; extent.length as usize];
         memory.read_exact_at(&mut bytes, extent.offset).unwrap();
-        String::from_utf8(bytes).unwrap()
+        bytes
+    }
+
+    fn text(&self, extent: Extent) -> String {
+        String::from_utf8(self.bytes(extent)).unwrap()
     }
 
     /// A file's content, `-> target`, a folder's names in brackets, or `missing`.

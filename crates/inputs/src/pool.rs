@@ -1,0 +1,142 @@
+//! The contents that have been read, patched and put in shared memory, by their hash.
+//!
+//! Runs that follow each other in one process share a pool, so only the first pays for a file. A
+//! pool knows no paths and no times. Each run finds the hashes of its own files, and what a hash
+//! stands for can't change, so a run can't tell what was there before it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use tidelock_patch::{Calls, Edit, Patch};
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::lower::{Content, Extent, Patched};
+
+use crate::memory::Memory;
+use crate::{Error, Hash, PatchCache, Result, lock};
+
+/// Locked while it is filled, so that a big file holds up only those who want it.
+type Slot = Arc<Mutex<Option<Entry>>>;
+
+#[derive(Debug)]
+pub struct Pool {
+    pub(crate) memory: Memory,
+    calls: Calls,
+    patches: Option<PatchCache>,
+    slots: Mutex<BTreeMap<Hash, Slot>>,
+    /// The number of the latest run.
+    run: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Entry {
+    content: Content,
+    last_run: u64,
+}
+
+impl Pool {
+    pub fn new(calls: Calls, patches: Option<PatchCache>) -> Result<Arc<Self>> {
+        let memory = Memory::new().map_err(Error::Memory)?;
+        Ok(Arc::new(Self { memory, calls, patches, slots: Mutex::default(), run: 0.into() }))
+    }
+
+    pub(crate) fn begin_run(&self) {
+        self.run.fetch_add(1, Relaxed);
+    }
+
+    /// About how much memory the contents take that the latest run did not ask for.
+    pub fn unused_bytes(&self) -> u64 {
+        let unused = |entry: &Entry| entry.last_run != self.run.load(Relaxed);
+        let bytes = |Entry { content, .. }: &Entry| {
+            let copies = content.patched.map_or(0, |patched| 2 * patched.code.length);
+            content.original.length.next_multiple_of(PAGE_BYTES) + copies
+        };
+        let slots = lock(&self.slots);
+        slots
+            .values()
+            .filter_map(|slot| lock(slot).as_ref().filter(|it| unused(it)).map(bytes))
+            .sum()
+    }
+
+    pub(crate) fn get(&self, hash: Hash) -> Option<Content> {
+        let slot = Arc::clone(lock(&self.slots).get(&hash)?);
+        lock(&slot).as_mut().map(|entry| self.touch(entry))
+    }
+
+    /// `hash` must be that of `bytes`.
+    pub(crate) fn insert(&self, hash: Hash, bytes: Vec<u8>) -> Result<Content> {
+        let slot = self.slot(hash);
+        match &mut *lock(&slot) {
+            Some(entry) => Ok(self.touch(entry)),
+            empty => self.fill(empty, self.patch(hash, &bytes), bytes),
+        }
+    }
+
+    /// Takes no memory for a program that needs no patch.
+    pub(crate) fn insert_if_patched(&self, program: Vec<u8>) -> Result<Option<Content>> {
+        let hash = Hash::of(&program);
+        let slot = self.slot(hash);
+        match &mut *lock(&slot) {
+            Some(entry) => Ok(entry.content.patched.map(|_| self.touch(entry))),
+            empty => {
+                let patch = self.patch(hash, &program);
+                patch.map(|patch| self.fill(empty, Some(patch), program)).transpose()
+            }
+        }
+    }
+
+    fn slot(&self, hash: Hash) -> Slot {
+        Arc::clone(lock(&self.slots).entry(hash).or_default())
+    }
+
+    fn patch(&self, hash: Hash, bytes: &[u8]) -> Option<Patch> {
+        match &self.patches {
+            Some(cache) => cache.patch(hash, bytes, self.calls),
+            None => tidelock_patch::patch(bytes, self.calls),
+        }
+    }
+
+    fn fill(
+        &self,
+        slot: &mut Option<Entry>,
+        patch: Option<Patch>,
+        bytes: Vec<u8>,
+    ) -> Result<Content> {
+        let content = self.publish(bytes, patch).map_err(Error::Memory)?;
+        Ok(self.touch(slot.insert(Entry { content, last_run: 0 })))
+    }
+
+    fn touch(&self, entry: &mut Entry) -> Content {
+        entry.last_run = self.run.load(Relaxed);
+        entry.content
+    }
+
+    fn publish(&self, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
+        let original = self.memory.append(&bytes)?;
+        let Some(patch) = patch else {
+            return Ok(Content { original, patched: None });
+        };
+        let page = PAGE_BYTES as usize;
+        let code = patch.code.start / page * page..patch.code.end.next_multiple_of(page);
+        let mut edited = |edits: &[Edit], unedited| {
+            edits.iter().for_each(|edit| edit.apply(&mut bytes));
+            let copy = &bytes[code.start..code.end.min(bytes.len())];
+            io::Result::Ok(if edits.is_empty() {
+                unedited
+            } else {
+                self.memory.append(copy)?.offset
+            })
+        };
+        let standalone = edited(&patch.traps, original.offset + code.start as u64)?;
+        let patched = Patched {
+            code: Extent { offset: code.start as u64, length: code.len() as u64 },
+            standalone,
+            fast: edited(&patch.detours, standalone)?,
+            trampolines: self.memory.append(&patch.trampolines)?,
+            trampolines_address: patch.trampolines_address,
+        };
+        Ok(Content { original, patched: Some(patched) })
+    }
+}

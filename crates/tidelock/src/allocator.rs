@@ -1,0 +1,116 @@
+//! The allocator: mimalloc for small blocks, and mappings of their own for large ones.
+//!
+//! Packets in flight are small blocks that one worker allocates and another frees, much later,
+//! which mimalloc does well. But it reads the clock to decide when to give free pages back to Linux.
+//! That is an `rdtsc`, which workers trap (`engine/src/traps.rs`). So it is told to keep its pages,
+//! and large blocks, such as whole programs, are kept away from it.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::{c_int, c_long};
+use std::ptr::null_mut;
+
+use mimalloc::MiMalloc;
+use rustix::mm::{
+    Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap, munmap,
+};
+
+const LARGE_BYTES: usize = 8 << 20;
+const PAGE_BYTES: usize = 4096;
+/// `mi_option_purge_delay`, which the crate doesn't name.
+const PURGE_DELAY: c_int = 15;
+
+// SAFETY: they are declared as in `mimalloc.h`, and take any values.
+unsafe extern "C" {
+    safe fn mi_option_set(option: c_int, value: c_long);
+    #[cfg(test)]
+    safe fn mi_option_get(option: c_int) -> c_long;
+}
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+struct Allocator;
+
+/// To be called before there is a second thread.
+pub fn never_purge() {
+    mi_option_set(PURGE_DELAY, -1);
+}
+
+fn is_large(layout: Layout) -> bool {
+    layout.size() >= LARGE_BYTES && layout.align() <= PAGE_BYTES
+}
+
+fn map_zeros(bytes: usize) -> *mut u8 {
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: it makes a mapping at an address of Linux's choosing, and advises on only that.
+    unsafe {
+        mmap_anonymous(null_mut(), bytes, access, MapFlags::PRIVATE).map_or(null_mut(), |block| {
+            let _only_costs_speed = madvise(block, bytes, Advice::LinuxHugepage);
+            block.cast()
+        })
+    }
+}
+
+// SAFETY: a block's layout says which of the two made it, and it goes back to the same one.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        if is_large(layout) { map_zeros(layout.size()) } else { unsafe { MiMalloc.alloc(layout) } }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match is_large(layout) {
+            true => map_zeros(layout.size()),
+            // SAFETY: the caller's promises are passed on.
+            false => unsafe { MiMalloc.alloc_zeroed(layout) },
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller gives up the block.
+        unsafe {
+            match is_large(layout) {
+                true => _ = munmap(block.cast(), layout.size()),
+                false => MiMalloc.dealloc(block, layout),
+            }
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: the caller promises that the new layout is valid, and gives up the block if this
+        // succeeds. No more is copied than both blocks hold.
+        unsafe {
+            let new = Layout::from_size_align_unchecked(bytes, old.align());
+            match (is_large(old), is_large(new)) {
+                (false, false) => MiMalloc.realloc(block, old, bytes),
+                (true, true) => mremap(block.cast(), old.size(), bytes, MremapFlags::MAYMOVE)
+                    .map_or(null_mut(), <*mut _>::cast),
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, old.size().min(bytes));
+                        self.dealloc(block, old);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_option_with_that_number_is_still_a_delay_of_one_second() {
+    assert_eq!(mi_option_get(PURGE_DELAY), 1000);
+}
+
+#[test]
+fn a_block_keeps_its_bytes_across_the_boundary_in_both_directions() {
+    let mut numbers = Vec::new();
+    (0..LARGE_BYTES).for_each(|number| numbers.push(number as u32));
+    assert!(numbers.iter().copied().eq(0..LARGE_BYTES as u32));
+    numbers.truncate(1000);
+    numbers.shrink_to_fit();
+    assert!(numbers.into_iter().eq(0..1000));
+}

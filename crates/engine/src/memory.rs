@@ -51,7 +51,7 @@ impl Guard {
             "out of memory: the run takes {} MiB in {} processes, and {problem}; \
              look for a program that grows without end, or allow the run more",
             used_bytes >> 20,
-            children_of(std::process::id()).len(),
+            count_guests(std::process::id()),
         )))
     }
 }
@@ -71,6 +71,11 @@ pub fn footprint(engine: u32, sample: usize) -> u64 {
         }
     }
     own_bytes + files.values().sum::<u64>()
+}
+
+/// How many real processes the guests of the process `engine` have.
+pub fn count_guests(engine: u32) -> usize {
+    children_of(engine).len()
 }
 
 /// The inode and the size of each that the process has open. A host's files, pipes and sockets are

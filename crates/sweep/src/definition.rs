@@ -24,7 +24,8 @@ pub struct Definition {
     /// Such as a graph, and the files of checkers.
     pub(crate) side_files: BTreeMap<String, Hash>,
     pub(crate) keeps_payloads: bool,
-    pub(crate) hosts: u64,
+    /// How many the scenario starts, and one for each host that starts none.
+    pub(crate) processes: u64,
     /// The start of the bundle: the programs, and the folders that the scenario includes.
     pub(crate) inputs: Listing,
 }
@@ -42,7 +43,8 @@ impl Proposal {
     pub fn new(scenario: Scenario, seed: u64, keeps_payloads: bool) -> Result<Self> {
         let source = source_of(&scenario)?;
         let attempt = Attempt::new(&scenario, seed, source.clone())?;
-        let hosts = attempt.resolved().world().host_count() as u64;
+        let world = attempt.resolved().world();
+        let processes = world.hosts().map(|it| world.plan(it).processes.len().max(1) as u64).sum();
         let mut inputs = attempt.looked_at().clone();
         let files = inputs.iter().filter(|(.., fact)| matches!(fact, Fact::File { .. }));
         for program in files.map(|(_, path, _)| path.clone()).collect::<Vec<Name>>() {
@@ -66,7 +68,7 @@ impl Proposal {
             course: scenario.course().clone(),
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),
             keeps_payloads,
-            hosts,
+            processes,
             inputs,
         };
         let origin = Origin::new(definition.path.clone(), source);

@@ -1,28 +1,42 @@
-//! How many seeds a machine runs at once. What a seed needs is known only by running one, so the
-//! number rests on a guess until a run has ended. It falls as runs are seen to grow, and the youngest
-//! then give way.
+//! How many seeds a machine runs at once, by its memory and its process ids. What a seed needs is
+//! known only by running one, so the number rests on a guess until a run has ended. It falls as runs
+//! are seen to grow, and the youngest then give way.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
 use tokio::sync::watch;
 
 /// A run that is over before it can be measured is taken to need this much.
 const LEAST_BYTES_PER_RUN: u64 = 64 << 20;
-const GUESS_BYTES_PER_HOST: u64 = 1 << 20;
+const GUESS_BYTES_PER_PROCESS: u64 = 1 << 20;
+/// The ids that a run takes besides its guests': the simulator's threads, and a checker.
+const OWN_PROCESSES: u64 = 8;
+/// How soon to look again when other programs hold the process ids that a run needs.
+const CROWDED_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub memory_bytes: u64,
+    pub processes: u64,
+}
 
 pub(crate) struct Room {
     most_jobs: u64,
-    memory_bytes: u64,
+    /// For all runs together.
+    budget: Usage,
+    /// How many more process ids the machine has now.
+    spare_processes: fn() -> u64,
     occupancy: watch::Sender<Occupancy>,
 }
 
 struct Occupancy {
-    /// Numbered in the order of entry.
-    places: BTreeSet<u64>,
+    /// Numbered in the order of entry, each with the processes that its run was last seen to have.
+    places: BTreeMap<u64, u64>,
     /// The most that any run has been seen to take.
-    run_bytes: u64,
+    peak: Usage,
     guess_bytes: u64,
 }
 
@@ -33,47 +47,84 @@ pub struct Place {
 }
 
 impl Room {
-    /// A quarter of what is spare is left for runs to grow in between two looks at them.
-    pub fn on_this_machine(jobs: usize, hosts: u64) -> Arc<Self> {
-        // The number is the store's word.
-        let hosts = hosts.min(u32::MAX.into());
-        let jobs = (jobs as u64).min(spare_processes() / 4 * 3 / (hosts + 8));
-        let guess_bytes = LEAST_BYTES_PER_RUN + hosts * GUESS_BYTES_PER_HOST;
-        Self::new(jobs, spare_memory_bytes() / 4 * 3, guess_bytes)
+    /// For a scenario that starts so many `processes`. A quarter of what is spare is left for runs
+    /// to grow in between two looks at them.
+    pub fn on_this_machine(jobs: usize, processes: u64) -> Arc<Self> {
+        let guess_bytes = processes.saturating_mul(GUESS_BYTES_PER_PROCESS);
+        let memory_bytes = guess_bytes.saturating_add(LEAST_BYTES_PER_RUN);
+        let guess = Usage { memory_bytes, processes };
+        Self::new(jobs as u64, spare_memory_bytes() / 4 * 3, spare_processes, guess)
     }
 
-    fn new(most_jobs: u64, memory_bytes: u64, guess_bytes: u64) -> Arc<Self> {
-        let occupancy = Occupancy { places: BTreeSet::new(), run_bytes: 0, guess_bytes };
-        Arc::new(Self { most_jobs, memory_bytes, occupancy: watch::Sender::new(occupancy) })
+    fn new(
+        most_jobs: u64,
+        memory_bytes: u64,
+        spare_processes: fn() -> u64,
+        guess: Usage,
+    ) -> Arc<Self> {
+        let budget = Usage { memory_bytes, processes: spare_processes() / 4 * 3 };
+        let occupancy = watch::Sender::new(Occupancy {
+            places: BTreeMap::new(),
+            peak: Usage { memory_bytes: 0, ..guess },
+            guess_bytes: guess.memory_bytes,
+        });
+        Arc::new(Self { most_jobs, budget, spare_processes, occupancy })
     }
 
     fn capacity(&self, occupancy: &Occupancy) -> usize {
-        let run_bytes = occupancy.run_bytes.max(occupancy.guess_bytes);
-        (self.memory_bytes / run_bytes).min(self.most_jobs).max(1) as usize
+        let run_bytes = occupancy.peak.memory_bytes.max(occupancy.guess_bytes);
+        let by_processes = self.budget.processes / occupancy.processes_per_run();
+        (self.budget.memory_bytes / run_bytes).min(by_processes).min(self.most_jobs).max(1) as usize
+    }
+
+    /// Whether the ids that are free now suffice for one more run, and for the others to reach their
+    /// peak. Other programs, and other sweeps, may have taken some since the budget was set.
+    fn has_process_ids(&self) -> bool {
+        let occupancy = self.occupancy.borrow();
+        let needed = occupancy.processes_per_run();
+        let promised: u64 = occupancy.places.values().map(|&taken| needed - taken).sum();
+        occupancy.places.is_empty() || (self.spare_processes)() / 8 * 7 >= promised + needed
     }
 
     /// Only one task may wait here.
     pub async fn enter(self: &Arc<Self>) -> Place {
         let has_room = |occupancy: &Occupancy| occupancy.places.len() < self.capacity(occupancy);
-        self.occupancy.subscribe().wait_for(has_room).await.expect("the sender is here");
-        let number = self.occupancy.borrow().places.last().map_or(0, |last| last + 1);
-        self.occupancy.send_modify(|occupancy| _ = occupancy.places.insert(number));
+        loop {
+            self.occupancy.subscribe().wait_for(has_room).await.expect("the sender is here");
+            if self.has_process_ids() {
+                break;
+            }
+            tokio::time::timeout(CROWDED_WAIT, self.occupancy.subscribe().changed()).await.ok();
+        }
+        let number = self.occupancy.borrow().places.keys().last().map_or(0, |last| last + 1);
+        self.occupancy.send_modify(|occupancy| _ = occupancy.places.insert(number, 0));
         Place { room: self.clone(), number }
     }
 }
 
+impl Occupancy {
+    fn processes_per_run(&self) -> u64 {
+        self.peak.processes.saturating_add(OWN_PROCESSES)
+    }
+}
+
 impl Place {
-    /// Tells how much memory the run takes now. Returns whether it may go on.
-    pub fn may_use(&self, bytes: u64) -> bool {
-        self.room.occupancy.send_modify(|it| it.run_bytes = it.run_bytes.max(bytes));
+    /// Tells how much the run takes now. Returns whether it may go on.
+    pub fn may_use(&self, usage: Usage) -> bool {
+        self.room.occupancy.send_modify(|Occupancy { places, peak, .. }| {
+            peak.memory_bytes = peak.memory_bytes.max(usage.memory_bytes);
+            peak.processes = peak.processes.max(usage.processes);
+            places.insert(self.number, usage.processes);
+        });
         let occupancy = self.room.occupancy.borrow();
         occupancy.places.range(..self.number).count() < self.room.capacity(&occupancy)
     }
 
     pub fn saw_a_whole_run(&self) {
-        self.room
-            .occupancy
-            .send_modify(|it| it.guess_bytes = it.guess_bytes.min(LEAST_BYTES_PER_RUN));
+        self.room.occupancy.send_modify(|occupancy| {
+            occupancy.guess_bytes = occupancy.guess_bytes.min(LEAST_BYTES_PER_RUN);
+            occupancy.places.insert(self.number, 0);
+        });
     }
 }
 
@@ -83,34 +134,63 @@ impl Drop for Place {
     }
 }
 
-#[tokio::test]
-async fn the_youngest_runs_give_way_and_the_oldest_never() {
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
+
     use futures_util::FutureExt;
-    let room = Room::new(3, 100, 10);
-    let [first, second, third] = [room.enter().await, room.enter().await, room.enter().await];
-    assert!(room.enter().now_or_never().is_none());
-    assert!(first.may_use(40) && second.may_use(1) && !third.may_use(1));
-    drop(third);
-    assert!(room.enter().now_or_never().is_none());
-    assert!(first.may_use(1000) && !second.may_use(1));
-}
 
-#[tokio::test]
-async fn a_guess_that_was_too_high_ends_with_the_first_whole_run() {
-    let room = Room::new(8, 8 << 30, 4 << 30);
-    let capacity = || room.capacity(&room.occupancy.borrow());
-    let [first, second] = [room.enter().await, room.enter().await];
-    assert!(first.may_use(2 << 30));
-    drop(second);
-    assert_eq!(capacity(), 2);
-    first.saw_a_whole_run();
-    assert_eq!(capacity(), 4);
-}
+    use super::*;
 
-#[test]
-fn any_number_of_hosts_leaves_room_for_one_run() {
-    for hosts in [1 << 62, u64::MAX - 7, u64::MAX] {
-        let room = Room::on_this_machine(8, hosts);
-        assert_eq!(room.capacity(&room.occupancy.borrow()), 1);
+    fn bytes(memory_bytes: u64) -> Usage {
+        Usage { memory_bytes, processes: 1 }
+    }
+
+    fn processes(processes: u64) -> Usage {
+        Usage { memory_bytes: 1, processes }
+    }
+
+    #[tokio::test]
+    async fn the_youngest_runs_give_way_and_the_oldest_never() {
+        let room = Room::new(3, 100, || 1000, bytes(10));
+        let [first, second, third] = [room.enter().await, room.enter().await, room.enter().await];
+        assert!(room.enter().now_or_never().is_none());
+        assert!(first.may_use(bytes(40)) && second.may_use(bytes(1)) && !third.may_use(bytes(1)));
+        drop(third);
+        assert!(room.enter().now_or_never().is_none());
+        assert!(first.may_use(bytes(1000)) && !second.may_use(bytes(1)));
+    }
+
+    #[tokio::test]
+    async fn a_guess_that_was_too_high_ends_with_the_first_whole_run() {
+        let room = Room::new(8, 8 << 30, || 1000, bytes(4 << 30));
+        let capacity = || room.capacity(&room.occupancy.borrow());
+        let [first, second] = [room.enter().await, room.enter().await];
+        assert!(first.may_use(bytes(2 << 30)));
+        drop(second);
+        assert_eq!(capacity(), 2);
+        first.saw_a_whole_run();
+        assert_eq!(capacity(), 4);
+    }
+
+    #[tokio::test]
+    async fn runs_that_fork_leave_room_for_fewer() {
+        let room = Room::new(32, 100, || 32_000, processes(3900));
+        assert_eq!(room.capacity(&room.occupancy.borrow()), 6);
+        let [first, second] = [room.enter().await, room.enter().await];
+        assert!(first.may_use(processes(13_000)) && !second.may_use(processes(1)));
+    }
+
+    #[tokio::test]
+    async fn no_run_starts_while_other_programs_hold_the_ids_that_it_needs() {
+        static SPARE: AtomicU64 = AtomicU64::new(32_000);
+        let room = Room::new(32, 100, || SPARE.load(Relaxed), processes(3900));
+        let first = room.enter().await;
+        SPARE.store(6000, Relaxed);
+        assert!(room.enter().now_or_never().is_none(), "the first run has yet to take its own");
+        assert!(first.may_use(processes(3900)));
+        let _second = room.enter().await;
+        assert!(room.enter().now_or_never().is_none());
     }
 }

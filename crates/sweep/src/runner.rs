@@ -87,7 +87,7 @@ impl Runner {
             id: fastrand::u64(..),
             name: format!("{machine}/{}", std::process::id()),
             bundle: Bundle::open(&sweep, &cache, origin.clone()).await?,
-            room: Room::on_this_machine(setup.jobs, sweep.definition.hosts),
+            room: Room::on_this_machine(setup.jobs, sweep.definition.processes),
             uploads: Semaphore::new(setup.jobs),
             scratch: Scratch::create(&cache).map_err(unwritable)?,
             simulator: setup.simulator,
@@ -167,7 +167,9 @@ impl Runner {
             }
             let folder = self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))?;
             let out = folder.path().join("run");
-            match self.simulate(&task.run, &out, place).await? {
+            // A second run checks that warmth changes nothing. A second try must not fail by it.
+            let is_cold = is_rerun || tasks.len() == 1 && !job.is_fresh;
+            match self.simulate(&task.run, is_cold, &out, place).await? {
                 (Ending::Ran, took) => {
                     place.saw_a_whole_run();
                     self.failures_in_a_row.store(0, Relaxed);
@@ -225,12 +227,13 @@ impl Runner {
     async fn simulate(
         &self,
         run: &RunName,
+        is_cold: bool,
         out: &Path,
         place: &Place,
     ) -> Result<(Ending, Duration)> {
         loop {
             let order = self.order(run.clone(), self.bundle.listing().await?, out);
-            let started = Instant::now();
+            let (order, started) = (Order { is_cold, ..order }, Instant::now());
             match self.simulator.run(&order, place).await {
                 Ending::Unrecorded(look) if self.bundle.answers(&look).await? => {}
                 ending => return Ok((ending, started.elapsed())),
@@ -246,6 +249,7 @@ impl Runner {
             origin: self.origin.as_ref().map(|origin| origin.scenario.clone()),
             run,
             is_alone: self.is_alone,
+            is_cold: false,
             out: out.into(),
         }
     }

@@ -1,65 +1,177 @@
-//! Runs each seed in a process of its own, so that one which crashes, or is killed for its memory,
-//! takes no other with it. The order goes to the child's stdin, and the ending comes from its stdout.
+//! Runs seeds in child processes, so that one which crashes, or is killed for its memory, takes no
+//! other with it. A child makes one run at a time, and then waits for the next with its files still
+//! read and patched. A child whose run has failed is never used again.
 
-use std::io::{self, Read};
-use std::ops::ControlFlow;
-use std::process::{Output, Stdio};
+use std::io;
+use std::process::Stdio;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use rustix::process::{Signal, set_parent_process_death_signal};
-use tidelock_engine::memory::footprint;
-use tidelock_inputs::{ContentFolder, Source};
-use tidelock_runner::{Attempt, Options, source_of};
-use tidelock_trace::Durability;
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
+use tidelock_engine::memory::{count_guests, footprint};
+use tidelock_inputs::Listing;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
+use tokio::time::{Instant, sleep};
 
+use super::serve::Request;
 use super::{Ending, Order, Simulator};
-use crate::room::Place;
-use crate::{Definition, Error, Look, Result, blocking};
+use crate::room::{Place, Usage};
+use crate::{Definition, blocking};
 
-/// The subcommand of this program that calls [`serve_parent`].
+/// The subcommand of this program that calls [`super::serve_parent`].
 pub const CHILD_COMMAND: &str = "run-for-worker";
 
 const MEASURING_PERIOD: Duration = Duration::from_millis(250);
 const MEASURED_GUESTS: usize = 32;
+/// A child that has had no order for this long is ended, which frees its memory.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
+const LAST_WORDS_BYTES: u64 = 500;
 /// A checker's output goes into the manifest, so it must not be able to print these.
 const SECRET_PREFIXES: [&str; 2] = ["AWS_", "NATS_"];
 
-#[derive(Clone, Copy)]
 pub struct ChildProcess {
-    /// Whether the user lets the sweep's checkers run on this machine.
-    pub allows_checkers: bool,
+    allows_checkers: bool,
+    idle: Arc<Idle>,
+}
+
+/// The children that wait for an order, and since when. The latest is last.
+#[derive(Default)]
+struct Idle(Mutex<Vec<(Instant, Child)>>);
+
+/// It is killed when this is dropped.
+struct Child {
+    process: tokio::process::Child,
+    requests: ChildStdin,
+    endings: BufReader<ChildStdout>,
+    messages: ChildStderr,
+    is_alone: bool,
+    /// What it has been sent, and needn't be sent again.
+    definition: Option<Arc<Definition>>,
+    listing: Option<Arc<Listing>>,
 }
 
 #[async_trait]
 impl Simulator for ChildProcess {
     async fn run(&self, order: &Order, place: &Place) -> Ending {
-        let ending = supervise(*self, order, place).await;
+        let ending = self.supervise(order, place).await;
         ending.unwrap_or_else(|error| Ending::Failed(format!("can't start the run: {error}")))
     }
 }
 
-async fn supervise(child: ChildProcess, order: &Order, place: &Place) -> io::Result<Ending> {
-    let mut child =
-        command(order).args(child.allows_checkers.then_some("--allow-checkers")).spawn()?;
-    let (pid, mut stdin) = (child.id().unwrap_or_default(), child.stdin.take().expect("a pipe"));
-    // If the child has died already, its status says more than this error would.
-    stdin.write_all(&serde_json::to_vec(order)?).await.ok();
-    drop(stdin);
-    let crowded_out = async {
-        loop {
-            tokio::time::sleep(MEASURING_PERIOD).await;
-            if !place.may_use(blocking(move || footprint(pid, MEASURED_GUESTS)).await) {
-                break;
-            }
-        }
-    };
-    tokio::select! {
-        output = child.wait_with_output() => Ok(ending_of(&output?)),
-        () = crowded_out => Ok(Ending::GaveWay),
+impl ChildProcess {
+    /// `allows_checkers` is whether the user lets the sweep's checkers run on this machine.
+    pub fn new(allows_checkers: bool) -> Self {
+        Self { allows_checkers, idle: Arc::default() }
     }
+
+    async fn supervise(&self, order: &Order, place: &Place) -> io::Result<Ending> {
+        let waiting = self.idle.lock().pop().and_then(|(_, child)| child.if_fit_for(order));
+        let mut child = waiting.map_or_else(|| Child::spawn(order, self.allows_checkers), Ok)?;
+        let pid = child.process.id().unwrap_or_default();
+        let measure = move || Usage {
+            memory_bytes: footprint(pid, MEASURED_GUESTS),
+            processes: count_guests(pid) as u64,
+        };
+        let crowded_out = async {
+            loop {
+                sleep(MEASURING_PERIOD).await;
+                if !place.may_use(blocking(measure).await) {
+                    break;
+                }
+            }
+        };
+        let ending = tokio::select! {
+            ending = child.run(order) => ending?,
+            () = crowded_out => Ending::GaveWay,
+        };
+        match ending {
+            Ending::Ran | Ending::Unrecorded(_) => self.keep(child),
+            Ending::GaveWay => self.idle.lock().clear(),
+            Ending::Failed(_) => {}
+        }
+        Ok(ending)
+    }
+
+    fn keep(&self, child: Child) {
+        self.idle.lock().push((Instant::now(), child));
+        let idle = Arc::downgrade(&self.idle);
+        tokio::spawn(async move {
+            sleep(MAX_IDLE_TIME).await;
+            idle.upgrade()?.lock().retain(|(since, _)| since.elapsed() < MAX_IDLE_TIME);
+            Some(())
+        });
+    }
+}
+
+impl Idle {
+    fn lock(&self) -> MutexGuard<'_, Vec<(Instant, Child)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Child {
+    fn spawn(order: &Order, allows_checkers: bool) -> io::Result<Self> {
+        let mut process =
+            command(order).args(allows_checkers.then_some("--allow-checkers")).spawn()?;
+        Ok(Self {
+            requests: process.stdin.take().expect("a pipe"),
+            endings: BufReader::new(process.stdout.take().expect("a pipe")),
+            messages: process.stderr.take().expect("a pipe"),
+            process,
+            is_alone: order.is_alone,
+            definition: None,
+            listing: None,
+        })
+    }
+
+    fn if_fit_for(mut self, order: &Order) -> Option<Self> {
+        let is_alive = matches!(self.process.try_wait(), Ok(None));
+        (is_alive && self.is_alone == order.is_alone && !order.is_cold).then_some(self)
+    }
+
+    async fn run(&mut self, order: &Order) -> io::Result<Ending> {
+        let mut request = serde_json::to_vec(&Request {
+            definition: if_new(&mut self.definition, &order.definition),
+            listing: if_new(&mut self.listing, &order.listing),
+            order,
+        })?;
+        request.push(b'\n');
+        // If the child has died already, its status says more than this error would.
+        self.requests.write_all(&request).await.ok();
+
+        let (mut answer, mut said) = (Vec::new(), Vec::new());
+        let listen = async {
+            (&mut self.messages).take(LAST_WORDS_BYTES).read_to_end(&mut said).await?;
+            tokio::io::copy(&mut self.messages, &mut tokio::io::sink()).await?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            read = self.endings.read_until(b'\n', &mut answer) => read?,
+            failure = listen => return failure,
+        };
+        match serde_json::from_slice(&answer) {
+            Ok(ending) => Ok(ending),
+            Err(_) => self.death(said).await,
+        }
+    }
+
+    /// `said` is what has been read of its stderr during this run.
+    async fn death(&mut self, mut said: Vec<u8>) -> io::Result<Ending> {
+        // A child that closes its stdout is exiting already, and this doesn't change its status.
+        self.process.start_kill()?;
+        let status = self.process.wait().await?;
+        let room = LAST_WORDS_BYTES - said.len() as u64;
+        (&mut self.messages).take(room).read_to_end(&mut said).await?;
+        let said = String::from_utf8_lossy(&said);
+        Ok(Ending::Failed(format!("the run died with {status} {said}").trim_end().into()))
+    }
+}
+
+/// `wanted`, unless it is what was sent last.
+fn if_new<T>(sent: &mut Option<Arc<T>>, wanted: &Arc<T>) -> Option<Arc<T>> {
+    let is_known = sent.replace(wanted.clone()).is_some_and(|sent| Arc::ptr_eq(&sent, wanted));
+    (!is_known).then(|| wanted.clone())
 }
 
 fn command(order: &Order) -> Command {
@@ -78,57 +190,4 @@ fn command(order: &Order) -> Command {
         command.env("RAYON_NUM_THREADS", "1");
     }
     command
-}
-
-fn ending_of(output: &Output) -> Ending {
-    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
-        let said: String = String::from_utf8_lossy(&output.stderr).chars().take(500).collect();
-        Ending::Failed(format!("the run died with {} {said}", output.status).trim_end().into())
-    })
-}
-
-/// The child's side.
-pub fn serve_parent(allows_checkers: bool) -> io::Result<()> {
-    set_parent_process_death_signal(Some(Signal::KILL))?;
-    let mut order = Vec::new();
-    io::stdin().read_to_end(&mut order)?;
-    let ending = match run(&serde_json::from_slice(&order)?, allows_checkers) {
-        Ok(()) => Ending::Ran,
-        Err(Error::Runner(tidelock_runner::Error::Input(tidelock_inputs::Error::Unrecorded {
-            question,
-            path,
-        }))) => Ending::Unrecorded(Look { question, path }),
-        Err(error) => {
-            let first: &dyn std::error::Error = &error;
-            let causes = std::iter::successors(Some(first), |error| error.source());
-            Ending::Failed(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
-        }
-    };
-    Ok(serde_json::to_writer(io::stdout(), &ending)?)
-}
-
-fn run(order: &Order, allows_checkers: bool) -> Result<()> {
-    if !order.run.branches.is_empty() {
-        return Err(Error::refused("this version can't make a branch", "use the hunt's version"));
-    }
-    let contents = ContentFolder::create(&order.contents)?;
-    let path = order.origin.as_ref().unwrap_or(&order.definition.path).clone();
-    let definition = Definition { path, ..Definition::clone(&order.definition) };
-    let mut scenario = definition.scenario(&contents)?;
-    let mut source = Source::recorded((*order.listing).clone(), contents.clone());
-    if order.origin.is_some() {
-        source = source.or(source_of(&scenario)?);
-    }
-    if allows_checkers {
-        scenario.allow_checkers();
-    }
-    let options = Options {
-        workers: (!order.is_alone).then_some(1),
-        keeps_payloads: definition.keeps_payloads,
-        durability: Durability::Scratch,
-        ..Options::default()
-    };
-    let attempt = Attempt::new(&scenario, order.run.seed, source)?;
-    attempt.run(&order.out, options, &mut |_| ControlFlow::Continue(()))?;
-    Ok(())
 }

@@ -1,6 +1,7 @@
 //! What a worker needs in order to turn a seed into a run.
 
 mod child;
+mod serve;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Listing;
 
-pub use self::child::{CHILD_COMMAND, ChildProcess, serve_parent};
+pub use self::child::{CHILD_COMMAND, ChildProcess};
+pub use self::serve::serve_parent;
 use crate::room::Place;
 use crate::{Definition, Look, RunName};
 
@@ -21,7 +23,9 @@ pub trait Simulator: Send + Sync {
 
 #[derive(Serialize, Deserialize)]
 pub struct Order {
+    #[serde(skip)]
     pub definition: Arc<Definition>,
+    #[serde(skip)]
     pub listing: Arc<Listing>,
     /// A folder with all that those two name.
     pub contents: PathBuf,
@@ -30,6 +34,8 @@ pub struct Order {
     pub run: RunName,
     /// Whether it may use every processor.
     pub is_alone: bool,
+    /// Whether it must be the first run of its process, so that no earlier one can bear on it.
+    pub is_cold: bool,
     pub out: PathBuf,
 }
 
@@ -38,7 +44,7 @@ pub enum Ending {
     /// The run is at `out`.
     Ran,
     Unrecorded(Look),
-    /// Other runs needed its memory.
+    /// Other runs needed its memory or its process ids.
     GaveWay,
     Failed(String),
 }

@@ -129,7 +129,7 @@ impl Sweep {
         let cache = sweep.store.cache()?.unwrap_or_else(default_cache);
         let setup = || {
             let (jobs, simulator) =
-                (self.working.jobs(), Box::new(ChildProcess { allows_checkers }));
+                (self.working.jobs(), Box::new(ChildProcess::new(allows_checkers)));
             Setup { jobs, cache: &cache, simulator, proposal, has_peers: false }
         };
         let runner = || Runner::new(&sweep, setup());

@@ -101,7 +101,7 @@ impl Worker {
     ) -> tidelock_sweep::Result<tidelock_sweep::Worker> {
         let (jobs, cache) =
             (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
-        let simulator = Box::new(ChildProcess { allows_checkers: self.checkers.allow_checkers });
+        let simulator = Box::new(ChildProcess::new(self.checkers.allow_checkers));
         let setup = Setup { jobs, cache, simulator, proposal: None, has_peers: true };
         let runner = Runner::new(sweep, setup).await?;
         let queue = Arc::new(NatsQueue::connect(address, sweep).await?);

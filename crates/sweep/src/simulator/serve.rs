@@ -1,0 +1,129 @@
+//! The child's side: a line of JSON on stdin for each order, and one on stdout for its ending.
+//!
+//! What outlives a run is the parsed scenario and the listing, which are immutable, and a pool of
+//! files by their hash. Each run gets new guests, new workers and new shared memory.
+
+use std::io::{self, BufRead, Write};
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::{ContentFolder, Listing, Source};
+use tidelock_runner::{Attempt, Options, Warmth, source_of};
+use tidelock_scenario::Scenario;
+use tidelock_trace::Durability;
+
+use super::{Ending, Order};
+use crate::{Definition, Error, Look, Result};
+
+/// An order. Its two large parts are left out if they are the same as in the last one.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Request<O> {
+    pub definition: Option<Arc<Definition>>,
+    pub listing: Option<Arc<Listing>>,
+    pub order: O,
+}
+
+#[derive(Default)]
+struct Server {
+    allows_checkers: bool,
+    definition: Arc<Definition>,
+    listing: Arc<Listing>,
+    setting: Option<Setting>,
+    /// Made from the listing and the setting.
+    source: Option<Source>,
+    warmth: Warmth,
+}
+
+/// What follows from the definition, and from where the order says that its files are.
+struct Setting {
+    places: (PathBuf, Option<PathBuf>),
+    contents: ContentFolder,
+    scenario: Scenario,
+    /// This machine's files. For a container image, making it means unpacking that.
+    origin: Option<Source>,
+}
+
+pub fn serve_parent(allows_checkers: bool) -> io::Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let mut server = Server { allows_checkers, ..Server::default() };
+    for line in io::stdin().lock().lines() {
+        let order = server.accept(serde_json::from_str(&line?)?);
+        let mut answer = serde_json::to_vec(&ending_of(server.run(&order)))?;
+        answer.push(b'\n');
+        io::stdout().write_all(&answer)?;
+    }
+    Ok(())
+}
+
+impl Server {
+    fn accept(&mut self, Request { definition, listing, order }: Request<Order>) -> Order {
+        let places = (order.contents.clone(), order.origin.clone());
+        self.setting.take_if(|setting| definition.is_some() || setting.places != places);
+        self.source.take_if(|_| listing.is_some() || self.setting.is_none());
+        self.definition = definition.unwrap_or_else(|| self.definition.clone());
+        self.listing = listing.unwrap_or_else(|| self.listing.clone());
+        Order { definition: self.definition.clone(), listing: self.listing.clone(), ..order }
+    }
+
+    fn run(&mut self, order: &Order) -> Result<()> {
+        if !order.run.branches.is_empty() {
+            return Err(Error::refused(
+                "this version can't make a branch",
+                "use the hunt's version",
+            ));
+        }
+        let setting = match &self.setting {
+            Some(setting) => setting,
+            None => self.setting.insert(Setting::new(order, self.allows_checkers)?),
+        };
+        let source = self.source.get_or_insert_with(|| setting.source(&order.listing));
+        let options = Options {
+            workers: (!order.is_alone).then_some(1),
+            keeps_payloads: order.definition.keeps_payloads,
+            durability: Durability::Scratch,
+            ..Options::default()
+        };
+        let attempt = Attempt::new(&setting.scenario, order.run.seed, source.clone())?;
+        let mut go_on = |_| ControlFlow::Continue(());
+        attempt.run_warm(&mut self.warmth, &order.out, options, &mut go_on)?;
+        Ok(())
+    }
+}
+
+impl Setting {
+    fn new(order: &Order, allows_checkers: bool) -> Result<Self> {
+        let contents = ContentFolder::create(&order.contents)?;
+        let path = order.origin.as_ref().unwrap_or(&order.definition.path).clone();
+        let definition = Definition { path, ..Definition::clone(&order.definition) };
+        let mut scenario = definition.scenario(&contents)?;
+        let origin = order.origin.is_some().then(|| source_of(&scenario)).transpose()?;
+        if allows_checkers {
+            scenario.allow_checkers();
+        }
+        let places = (order.contents.clone(), order.origin.clone());
+        Ok(Self { places, contents, scenario, origin })
+    }
+
+    fn source(&self, listing: &Listing) -> Source {
+        let recorded = Source::recorded(listing.clone(), self.contents.clone());
+        self.origin.iter().cloned().fold(recorded, Source::or)
+    }
+}
+
+fn ending_of(result: Result<()>) -> Ending {
+    match result {
+        Ok(()) => Ending::Ran,
+        Err(Error::Runner(tidelock_runner::Error::Input(tidelock_inputs::Error::Unrecorded {
+            question,
+            path,
+        }))) => Ending::Unrecorded(Look { question, path }),
+        Err(error) => {
+            let first: &dyn std::error::Error = &error;
+            let causes = std::iter::successors(Some(first), |error| error.source());
+            Ending::Failed(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+        }
+    }
+}

@@ -148,3 +148,43 @@ fn what_the_store_lacks_for_now_is_no_failure_of_the_sweep() {
     fs::rename(bench.path("contents"), bench.path("store/contents")).unwrap();
     bench.tidelock("sweep --allow-checkers --store store --seeds 1..2").expect(0);
 }
+
+/// Each seed reads another file, leaves one of its own, and runs a program that it has written.
+const MESSY: &str = r#"
+general: { stop_time: 1 min }
+hosts:
+  a:
+    processes:
+      - path: /bin/sh
+        args:
+          - -c
+          - |
+            n=$(od -An -N1 -tu1 /dev/urandom)
+            ls . /tmp; cat ../../../$((n % 3)).txt; echo $n >> /tmp/left
+            cp /bin/dash own; echo $n >> own; ./own -c 'echo $$'
+"#;
+
+#[test]
+fn a_seed_is_the_same_after_others_as_in_a_new_process_with_no_cache() {
+    let bench = Bench::default();
+    bench.write("messy/scenario.yaml", MESSY);
+    (0..3).for_each(|number| bench.write(&format!("messy/{number}.txt"), number.to_string()));
+    let mut sweep = std::process::Command::new("strace");
+    sweep.args(["-f", "-e", "trace=execve", "-o", "starts"]).arg(binary("tidelock"));
+    sweep.args("sweep messy/scenario.yaml --store store --jobs 1 --seeds 1..12".split(' '));
+    sweep.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    execute(sweep.args(["--rerun-percent", "0"])).expect(0);
+    let starts = fs::read_to_string(bench.path("starts")).unwrap();
+    assert!((1..6).contains(&starts.matches("run-for-worker").count()), "{starts}");
+
+    for seed in 1..=12 {
+        fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+        bench
+            .tidelock(&format!("run messy/scenario.yaml --seed {seed} --out cold{seed}"))
+            .expect(0);
+        bench.tidelock(&format!("fetch store --seed {seed} --out warm{seed}")).expect(0);
+        let [warm, cold] =
+            ["warm", "cold"].map(|it| bench.json(&format!("{it}{seed}/manifest.json")));
+        assert_eq!((&warm["digest"], &warm["inputs"]), (&cold["digest"], &cold["inputs"]));
+    }
+}

@@ -109,14 +109,19 @@ impl Command {
 }
 
 /// Rayon would otherwise start them when they are first needed, and panic if it can't.
-fn start_threads() -> Result<()> {
-    rayon::ThreadPoolBuilder::new().build_global().map_err(Error::no_thread)
+fn start_threads(command: &Command) -> Result<()> {
+    let threads = rayon::ThreadPoolBuilder::new();
+    // A sweep's child mostly has one such thread. Handing it each small task costs more than the task.
+    let is_child = matches!(command, Command::RunForWorker(_));
+    let threads = if is_child { threads.use_current_thread() } else { threads };
+    threads.build_global().map_err(Error::no_thread)
 }
 
 fn main() -> ExitCode {
     allocator::never_purge();
     let command = Arguments::parse().command;
-    let exit = start_threads().and_then(|()| command.execute()).unwrap_or_else(Error::report);
+    let exit =
+        start_threads(&command).and_then(|()| command.execute()).unwrap_or_else(Error::report);
     ExitCode::from(exit as u8)
 }
 

@@ -5,5 +5,7 @@ fn main() {
     for argument in ["-nostartfiles", "-nostdlib", "-static", "-no-pie", "-Wl,-z,norelro", script] {
         println!("cargo::rustc-link-arg-bins={argument}");
     }
+    // The compiler leaves this out of a build with counters, which would then need a C library.
+    println!("cargo::rustc-link-arg-bins=-Wl,--gc-sections");
     println!("cargo::rerun-if-changed=shim.ld");
 }

@@ -2,18 +2,29 @@
 ENTRY(_start)
 
 PHDRS {
+    about PT_LOAD FLAGS(4);
     code PT_LOAD FLAGS(5);
+    counters PT_LOAD FLAGS(6);
     data PT_LOAD FLAGS(6);
     stack PT_GNU_STACK FLAGS(6);
 }
 
 SECTIONS {
+    /* Only the build for `cargo xtask pgo` has these and `.counters`. It uses just their addresses. */
+    . = 0x6effff000000;
+    __llvm_prf_names : { KEEP(*(__llvm_prf_names)) } :about
+    __llvm_prf_data : { KEEP(*(__llvm_prf_data)) } :about
+
     . = 0x6f0000000000;
-    .text : { KEEP(*(.text.entry)) *(.text .text.*) } :code
+    .text : { KEEP(*(.text.entry)) *(.text.hot.*) *(.text .text.*) } :code
     /* Addresses are final, so tables of pointers are read-only and shared like the code. */
     .rodata : { *(.rodata .rodata.* .data.rel.ro .data.rel.ro.* .got .got.*) } :code
 
     code_end = .;
+
+    .counters : ALIGN(4096) { *(call_targets) KEEP(*(__llvm_prf_cnts)) } :counters
+    PROVIDE(counters_start = ADDR(.counters));
+    PROVIDE(counters_end = ALIGN(4096));
 
     . = 0x6f0000400000;
     /* The stack comes first, so that running off its end faults, and its top page holds the rest. */

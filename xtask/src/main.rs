@@ -5,6 +5,7 @@ mod corpus;
 mod docs;
 mod fuzz;
 mod hunt;
+mod pgo;
 mod setup;
 mod soak;
 mod test;
@@ -26,6 +27,8 @@ enum Task {
     Bench(bench::Bench),
     /// Measure what it costs to find each bug of bench/corpus, and check their controls
     Corpus(corpus::Corpus),
+    /// Make the profile that guides the compiler in building the shim
+    Pgo,
     /// Run the examples in pairs under different circumstances, and compare their digests
     Soak(soak::Soak),
     /// Give every parser, TCP and the syscalls a million new cases of bad input each
@@ -33,6 +36,7 @@ enum Task {
 }
 
 fn main() -> Result<()> {
+    tidelock_shim_build::run_if_called_as_wrapper();
     let task = Task::parse();
     let shell = Shell::new()?;
     shell.change_dir(tidelock_tests::root());
@@ -42,6 +46,7 @@ fn main() -> Result<()> {
         Task::Docs => docs::write(&shell),
         Task::Bench(bench) => bench.run(&shell),
         Task::Corpus(corpus) => corpus.run(),
+        Task::Pgo => pgo::renew(&shell),
         Task::Soak(soak) => soak.run(),
         Task::Fuzz(fuzz) => fuzz.run(),
     }

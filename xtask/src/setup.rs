@@ -8,7 +8,10 @@ use xshell::{Shell, cmd};
 
 pub fn install_packages(shell: &Shell) -> Result<()> {
     let list = shell.read_file("tests/packages.txt")?;
-    let wanted = list.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    install(shell, list.lines().filter(|line| !line.is_empty() && !line.starts_with('#')))
+}
+
+pub fn install<'a>(shell: &Shell, wanted: impl Iterator<Item = &'a str>) -> Result<()> {
     let is_installed = |package: &&str| {
         let format = "${db:Status-Status}";
         let query = cmd!(shell, "dpkg-query --show --showformat {format} {package}");
@@ -19,7 +22,7 @@ pub fn install_packages(shell: &Shell) -> Result<()> {
         return Ok(());
     }
     let sudo = (cmd!(shell, "id -u").read()? != "0").then_some("sudo");
-    let advice = format!("the tests need these packages of Debian 12: {}", missing.join(" "));
+    let advice = format!("this needs these packages of Debian 12: {}", missing.join(" "));
     let apt: Vec<&str> =
         sudo.into_iter().chain(["env", "DEBIAN_FRONTEND=noninteractive", "apt-get"]).collect();
     let run = |arguments: &[&str]| shell.cmd(apt[0]).args(&apt[1..]).args(arguments).run();

@@ -23,6 +23,8 @@ use crate::shared::Shared;
 use crate::{Error, cannot};
 
 static SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim"));
+/// Names another build of the same sources to run in its place, such as the one with counters.
+const OTHER_SHIM: &str = "TIDELOCK_SHIM";
 
 pub struct Guests {
     group: Pid,
@@ -105,7 +107,10 @@ fn shim_file() -> io::Result<&'static File> {
         return Ok(file);
     }
     let mut file = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
-    file.write_all(SHIM)?;
+    match std::env::var_os(OTHER_SHIM) {
+        Some(path) => file.write_all(&std::fs::read(path)?)?,
+        None => file.write_all(SHIM)?,
+    }
     Ok(FILE.get_or_init(|| file))
 }
 

@@ -38,6 +38,9 @@ use crate::shared::Shared;
 pub use crate::solo::{Listener, Rest, Solo};
 pub use crate::traps::can_trap_cpuid;
 
+/// Whether the compiler had a profile of the shim, and how well that fitted.
+pub const SHIM_GUIDANCE: &str = env!("SHIM_GUIDANCE");
+
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     pub workers: usize,

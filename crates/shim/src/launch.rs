@@ -36,6 +36,8 @@ pub extern "C" fn launch() {
     assert_eq!(gate::syscall_entry as *const () as u64, SYSCALL_ENTRY);
     assert!(&raw const code_end as u64 <= SHIM.start + CODE_BYTES);
     assert_eq!(&raw const image_end as u64, SWITCHBOARD.address());
+    #[cfg(feature = "counting")]
+    crate::counters::share();
     leave_the_machine_behind();
     map(SWITCHBOARD, SWITCHBOARD.offset, PROT_READ | PROT_WRITE);
     map(CATALOG, CATALOG.offset, PROT_READ);
@@ -43,6 +45,7 @@ pub extern "C" fn launch() {
     linux::die_with_engine();
     let setup = switchboard().setup;
     // Even for one host, whose guests may fork thousands of times.
+    #[cfg(not(feature = "counting"))]
     use_huge_pages(SHIM.start..&raw const code_end as u64, PROT_READ | PROT_EXEC);
     if setup.hosts >= MANY_HOSTS {
         use_huge_pages(

@@ -13,6 +13,8 @@ extern crate alloc;
 mod bell;
 mod bytes;
 mod cause;
+#[cfg(feature = "counting")]
+mod counters;
 mod cycle;
 mod debug;
 mod disturb;

@@ -8,6 +8,9 @@
 #include "random_threads/spins.h"
 #include "random_threads/vectors.h"
 
+// A further argument forbids it, so that the host can stay packed.
+static int may_fork;
+
 static void start_a_child(void), spin_for_a_helper(void);
 
 // Signal frames and the dynamic linker's saved registers are left there.
@@ -73,12 +76,15 @@ static void spin_for_a_helper(void) {
     pthread_join(helper, &result), see((uint64_t)result);
 }
 
+// A further argument forbids it, so that the host can stay packed.
+static int may_fork;
+
 static void start_a_child(void) {
     if (shared->children_left-- <= 0) return;
     void *seed = (void *)draw(-1), *result;
     pthread_t thread;
     pid_t child = 0;
-    switch (draw(3)) {
+    switch (draw(3) * may_fork) {
     case 0: pthread_create(&thread, 0, act_briefly, seed), pthread_join(thread, &result), see((uint64_t)result); return;
     case 1: if (!(child = _Fork())) _exit((long)act_briefly(seed)); break;
     case 2: if (!(child = vfork())) execl("/proc/self/exe", "random_threads", NULL), _exit(1); break;
@@ -94,6 +100,7 @@ static _Noreturn void *act_for_ever(void *seed) {
 int main(int count, char **arguments) {
     if (count == 1) return now_ns();
     hosts = atoi(arguments[1]), has_avx512 = atoi(arguments[2]), has_preemption_point = atoi(arguments[3]);
+    may_fork = count == 5;
     MUST(getrandom(&state, sizeof state, 0));
     shared = (void *)MUST(mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     shared->spins_left = atoi(arguments[4]);
@@ -108,7 +115,7 @@ int main(int count, char **arguments) {
         struct sigaction action = {.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO | draw(2) * SA_RESTART};
         MUST(sigaction(handled[index], &action, 0));
     }
-    long is_crowded = draw(3) > 0, place = is_crowded * draw(3);
+    long is_crowded = draw(3) > 0, place = is_crowded * draw(3) * may_fork;
     while (place > 0 && MUST(fork()) > 0) place--, state = draw(-1);
     shared->processes[place] = getpid();
     for (long more = is_crowded * draw(3); more > 0; more--) pthread_create(&(pthread_t){0}, 0, act_for_ever, (void *)draw(-1));

@@ -39,6 +39,7 @@ pub const TWISTS: &[&[Twist]] = &[
     &[Options("--no-fast-path")],
     &[Options("--no-cpuid-faulting")],
     &[Options("--payloads")],
+    &[Options("--pack")],
     &[Out("here"), Out("../a folder with a long name and spaces in it")],
     &[Shell("find . -exec touch -h -d 1999-12-31 {} +")],
     &[Shell("cd /"), Shell("cd ..")],

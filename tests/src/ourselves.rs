@@ -24,6 +24,7 @@ const MODES: &[&[&str]] = &[
     &["", "", "", "--no-fast-path"],
     &["", "--no-cpuid-faulting"],
     &["", "", "", "--profile"],
+    &["", "--pack"],
 ];
 
 /// Options that do change it. Both runs take the same one from each row.
@@ -151,6 +152,7 @@ fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
         }
         fault
     }));
+    let forking = if seed.is_multiple_of(3) { "no-fork" } else { "" };
     json!({
         "general": { "stop_time": format!("{length_us}us"), "seed": seed, "cpu_budget": "20s" },
         "hosts": { "host": {
@@ -160,7 +162,7 @@ fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
             "latency": one_of(&["10us..50us", "20us..500us", "2ms"], random),
             "processes": [{
                 "path": "./random_threads",
-                "args": format!("{hosts} {has_avx512} {} {}", points.len(), random.u8(1..=3)),
+                "args": format!("{hosts} {has_avx512} {} {} {forking}", points.len(), random.u8(1..=3)),
                 "start_time": "0..100us",
                 "expected_final_state": "running",
             }],

@@ -1,5 +1,5 @@
 //! Every program in `guests/` must print the same on real Linux as inside Tidelock, and come to
-//! the same digest there whether or not its calls are patched.
+//! the same digest there whether or not its calls are patched, and whether or not it is packed.
 
 use std::process::Command;
 
@@ -32,5 +32,6 @@ fn agrees(name: &str) -> Result<(), Failed> {
         return Err(format!("{}{stderr}{}", diff.stdout, ended.stderr).into());
     }
     bench.tidelock("replay patched --no-fast-path --no-cpuid-faulting --strict-lockstep").expect(0);
+    bench.tidelock("replay patched --pack").expect(0);
     Ok(())
 }

@@ -1,5 +1,5 @@
 //! Every `examples/*/scenario.yaml` must pass its own checks, and come to the same digest on one
-//! worker, on eight, and on the slow path that serves as the reference.
+//! worker, on eight, packed, and on the slow path that serves as the reference.
 
 use libtest_mimic::{Arguments, Failed, Trial};
 use tidelock_tests::{Bench, examples};
@@ -15,6 +15,7 @@ fn passes(example: &str) -> Result<(), Failed> {
     bench.tidelock("run scenario.yaml --workers 1 --out first").expect(0);
     bench.tidelock("verify first").expect(0);
     bench.tidelock("replay first --workers 8").expect(0);
+    bench.tidelock("replay first --workers 1 --pack").expect(0);
     bench.tidelock("replay first --workers 8 --no-fast-path --strict-lockstep").expect(0);
     Ok(())
 }

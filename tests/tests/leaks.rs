@@ -115,6 +115,7 @@ hosts:
     bench.tidelock("run scenario.yaml --workers 1 --out run").expect(0);
     bench.tidelock("verify run").expect(0);
     bench.tidelock("replay run --workers 2 --strict-lockstep --no-fast-path").expect(0);
+    bench.tidelock("replay run --workers 1 --pack").expect(0);
     assert!(bench.json("run/stats.json")["syscalls"].as_u64() > Some(100_000));
 }
 
@@ -127,6 +128,7 @@ fn spoilt_calls_amid_real_work_break_nothing_and_come_out_the_same() {
         assert!(counts.split(", ").all(|count| !count.starts_with("0 ")), "{guest}: {counts}");
         // The fast path stays: a spoilt pointer may read the trampolines, which differ without it.
         bench.tidelock("replay run --strict-lockstep --no-cpuid-faulting").expect(0);
+        bench.tidelock("replay run --pack").expect(0);
     });
 }
 
@@ -137,6 +139,7 @@ fn damaged_programs_are_refused_or_crash_by_themselves() {
     let counts = bench.output("run", "host", "stdout");
     assert!(counts.split(", ").all(|count| !count.starts_with("0 ")), "{counts}");
     bench.tidelock("replay run").expect(0);
+    bench.tidelock("replay run --pack").expect(0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tidelock_tests::{Bench, alone, execute};
 fn spin(way: &str) -> String {
     let bench = Bench::with_program("spinner");
     bench.run(&alone("./spinner", way), "run", "").expect(0);
-    for options in ["", "", "--no-fast-path", "--strict-lockstep"] {
+    for options in ["", "", "--no-fast-path", "--strict-lockstep", "--pack"] {
         bench.tidelock(&format!("replay run {options}")).expect(0);
     }
     bench.output("run", "host", "stdout")
@@ -137,7 +137,7 @@ fn ends_at_the_suggested_point(bench: &Bench, file: &str) {
         .expect("a place");
     bench.run(&with_preemption_point(place), "run", "").expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), "done at 50 ms\n");
-    for options in ["", "--no-fast-path", "--strict-lockstep"] {
+    for options in ["", "--no-fast-path", "--strict-lockstep", "--pack"] {
         bench.tidelock(&format!("replay run {options}")).expect(0);
     }
 }

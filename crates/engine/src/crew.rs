@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use tidelock_inputs::Inputs;
-use tidelock_protocol::mailbox::Mailbox;
+use tidelock_protocol::mailbox::{Mailbox, Obstacle};
+use tidelock_protocol::profile::Activity;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
@@ -13,6 +14,7 @@ use crate::agenda::{Agenda, Latency};
 use crate::alarm::Alarm;
 use crate::cores::Cores;
 use crate::meter::Meter;
+use crate::roster::{self, PackFailure, Roster};
 use crate::shared::{Key, Shared};
 use crate::spares::Spares;
 use crate::transit::Transit;
@@ -26,12 +28,14 @@ pub struct Crew<'a> {
     pub sink: &'a Sink<'a>,
     pub tap: Option<Tap<'a>>,
     pub cores: &'a Cores,
+    pub roster: &'a Roster<'a>,
     pub hosts: Vec<Host>,
     pub agenda: Agenda,
     pub alarms: Vec<Alarm>,
     error: Mutex<Option<Error>>,
     is_aborted: AtomicBool,
     workers_left: AtomicUsize,
+    pub findings: Mutex<Findings>,
     pub wakeups: AtomicU64,
     pub on_inputs: Meter,
     pub in_sink: Meter,
@@ -46,13 +50,23 @@ pub struct Host {
 }
 
 pub struct Seat {
+    /// A packed host gets another for each turn.
     pub key: Key,
-    pub cpu: Option<usize>,
+    pub cpu: Option<u32>,
+}
+
+/// What the workers have learnt of the hosts, besides their records.
+#[derive(Default)]
+pub struct Findings {
+    /// By host, in a profiled run.
+    pub ticks: Vec<[u32; Activity::COUNT]>,
+    /// The unpacked hosts that could not have been packed.
+    pub unpackable: Vec<HostId>,
 }
 
 impl<'a> Crew<'a> {
     pub fn new(
-        world: World<'a>,
+        roster: &'a Roster<'a>,
         shared: &'a Shared,
         inputs: &'a Inputs,
         sink: &'a Sink<'a>,
@@ -60,15 +74,20 @@ impl<'a> Crew<'a> {
         options: Options,
         cores: &'a Cores,
     ) -> Self {
+        let world = roster.world;
         let latency = |host| Latency {
             out: world.least_latency_out(host),
             back: world.least_latency_in(host),
         };
         let latencies: Vec<_> = world.hosts().map(latency).collect();
-        let agenda =
-            Agenda::new(&latencies, world.stop_time(), options.workers, options.strict_lockstep);
-        let host =
-            |key| Host { seat: Mutex::new(Seat { key, cpu: None }), transit: Mutex::default() };
+        let pinned_to = |host| roster.pack_of(host).map(|pack| pack.worker);
+        let (end, workers) = (world.stop_time(), options.workers);
+        let agenda = Agenda::new(&latencies, end, workers, pinned_to, options.strict_lockstep);
+        let host = |host| Host {
+            seat: Mutex::new(Seat { key: Key::new(roster.bell_of(host)), cpu: None }),
+            transit: Mutex::default(),
+        };
+        let ticks = vec![[0; _]; if options.is_profiled { world.host_count() } else { 0 }];
         Self {
             world,
             shared,
@@ -76,12 +95,14 @@ impl<'a> Crew<'a> {
             sink,
             tap,
             cores,
-            hosts: shared.keys().map(host).collect(),
+            roster,
+            hosts: world.hosts().map(host).collect(),
             agenda,
             alarms: (0..options.workers).map(|_| Alarm::default()).collect(),
             error: Mutex::new(None),
             is_aborted: AtomicBool::new(false),
             workers_left: AtomicUsize::new(options.workers),
+            findings: Mutex::new(Findings { ticks, ..Findings::default() }),
             wakeups: AtomicU64::new(0),
             on_inputs: Meter::new(options.is_profiled),
             in_sink: Meter::new(options.is_profiled),
@@ -131,6 +152,15 @@ impl<'a> Crew<'a> {
 
     pub fn damaged(&self, host: HostId) -> Error {
         requests::damaged(self.world.name(host))
+    }
+
+    pub fn cannot_pack(&self, host: HostId, obstacle: u32) -> Error {
+        let Some((obstacle, pack)) = Obstacle::from_word(obstacle).zip(self.roster.pack_of(host))
+        else {
+            return self.damaged(host);
+        };
+        let kind = roster::kind_of(self.world, host);
+        Error::CannotPack(PackFailure { kind, obstacle, pack_processes: pack.processes() })
     }
 
     pub fn deliver(

@@ -39,7 +39,6 @@ pub struct KillOnDrop<'a>(&'a Guests);
 impl Guests {
     /// The calling thread must outlive the guests: they die with it.
     pub fn launch(shared: &Shared, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
-        inputs.count_processes(shared.switchboard().setup.hosts.into());
         let (group, messages) = spawn(shared, inputs, cores.all().to_vec())
             .map_err(cannot("start the shim (see `ulimit -u`)"))?;
         Ok(Self { group, messages, is_ending: Mutex::new(false) })

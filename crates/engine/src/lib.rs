@@ -1,4 +1,4 @@
-//! Runs a world: starts a real process for each host, gives the hosts their turns on parallel
+//! Runs a world: starts a real process for each host or pack of hosts, gives the hosts their turns on parallel
 //! workers, and carries packets between them. It never looks inside a packet or a call, and
 //! nothing that it decides can change what a host does.
 
@@ -11,6 +11,7 @@ pub mod machine;
 pub mod memory;
 mod meter;
 mod requests;
+mod roster;
 mod shared;
 mod solo;
 mod spares;
@@ -31,9 +32,11 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::cores::Cores;
-use crate::crew::Crew;
+use crate::crew::{Crew, Findings};
 use crate::guests::Guests;
 use crate::meter::Meter;
+use crate::roster::Roster;
+pub use crate::roster::{PackFailure, PackLimits};
 use crate::shared::Shared;
 pub use crate::solo::{Listener, Rest, Solo};
 pub use crate::traps::can_trap_cpuid;
@@ -77,6 +80,9 @@ pub struct Summary {
     pub end: Instant,
     pub caveats: Vec<Caveat>,
     pub wakeups: u64,
+    pub packed_hosts: usize,
+    /// If none were to be packed: how many could have been, if that is enough to be worth it.
+    pub packable_hosts: Option<usize>,
     pub guests_cpu: Duration,
     /// What the workers of a profiled run used on answering about files, in the sink, and idling.
     pub inputs_cpu: Duration,
@@ -95,6 +101,8 @@ pub enum Error {
     Machine(String),
     #[error("{0}")]
     Guest(String),
+    #[error("{0}")]
+    CannotPack(PackFailure),
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
     #[error("can't store the trace")]
@@ -113,25 +121,32 @@ fn world_in(table: &[u8]) -> Result<World<'_>, Error> {
 
 const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max)";
 
+/// With fewer hosts than this, packing gains little.
+const MANY_HOSTS: usize = 100;
+
 /// How often `watch` is called.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
 /// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
-/// reached, and may interrupt the run. No guest is left when this returns.
+/// reached, and may interrupt the run. Hosts are packed only if there are `limits` to keep to. No
+/// guest is left when this returns.
 pub fn run(
     table: &[u8],
     inputs: &Inputs,
     sink: &Sink<'_>,
     tap: Option<Tap<'_>>,
     options: Options,
+    limits: Option<&PackLimits>,
     watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
 ) -> Result<Summary, Error> {
     let world = world_in(table)?;
-    machine::make_room_for(world.host_count())?;
+    let roster = Roster::new(world, options, limits);
+    machine::make_room_for(world.host_count(), roster.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
-    let shared = Shared::new(table, 0..world.host_count() as u32, options)?;
+    let shared = Shared::new(table, roster.processes, options)?;
+    inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
-    let crew = Crew::new(world, &shared, inputs, sink, tap, options, &cores);
+    let crew = Crew::new(&roster, &shared, inputs, sink, tap, options, &cores);
 
     let guests_cpu = thread::scope(|scope| {
         // Whatever ends this closure, the reaper must then find no guest left.
@@ -166,8 +181,23 @@ pub fn run(
     let wakeups = crew.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&crew.on_inputs, &crew.in_sink, &crew.idling].map(Meter::total);
+    let Findings { ticks, unpackable } = std::mem::take(&mut *crew.findings.lock());
     let end = crew.into_result()?;
-    let ticks = if options.is_profiled { shared.ticks() } else { Vec::new() };
+    let packable_hosts = (limits.is_none() && world.host_count() >= MANY_HOSTS)
+        .then(|| PackLimits::packable(world, options, &unpackable))
+        .filter(|&hosts| hosts >= MANY_HOSTS);
+    let packed_hosts = roster.packed_hosts();
     let caveats = shared.switchboard().caveats().collect();
-    Ok(Summary { end, caveats, wakeups, guests_cpu, inputs_cpu, sink_cpu, idle_cpu, ticks })
+    Ok(Summary {
+        end,
+        caveats,
+        wakeups,
+        packed_hosts,
+        packable_hosts,
+        guests_cpu,
+        inputs_cpu,
+        sink_cpu,
+        idle_cpu,
+        ticks,
+    })
 }

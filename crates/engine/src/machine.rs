@@ -17,23 +17,24 @@ pub struct Need {
     pub problem: Option<String>,
 }
 
-pub fn needs(hosts: usize) -> Vec<Need> {
+/// For so many hosts, which start as so many real processes.
+pub fn needs(hosts: usize, real_processes: usize) -> Vec<Need> {
     let hosts = hosts as u64;
     vec![
         Need { what: "user-space thread switching", problem: segment_bases() },
         Need { what: "seccomp filters", problem: seccomp() },
-        Need { what: "processes", problem: processes(hosts) },
+        Need { what: "processes", problem: processes(hosts, real_processes as u64) },
         Need { what: "memory", problem: memory(hosts) },
     ]
 }
 
-pub(crate) fn make_room_for(hosts: usize) -> Result<(), Error> {
+pub(crate) fn make_room_for(hosts: usize, real_processes: usize) -> Result<(), Error> {
     use Resource::{As, Cpu, Data, Fsize, Nofile, Nproc};
     for resource in [As, Cpu, Data, Fsize, Nofile, Nproc] {
         let Rlimit { maximum, .. } = getrlimit(resource);
         let _named_if_it_matters = setrlimit(resource, Rlimit { current: maximum, maximum });
     }
-    let problem = needs(hosts).into_iter().find_map(|need| need.problem);
+    let problem = needs(hosts, real_processes).into_iter().find_map(|need| need.problem);
     problem.map_or(Ok(()), |problem| Err(Error::Machine(problem)))
 }
 
@@ -71,6 +72,12 @@ pub(crate) fn share_of_processes(hosts: usize) -> u32 {
     (hosts as u64 + beyond_hosts / 8 * 7) as u32
 }
 
+/// How many mappings one real process may have.
+pub(crate) fn max_mappings() -> u64 {
+    const LINUXS_DEFAULT: u64 = 65_530;
+    number("/proc/sys/vm/max_map_count").unwrap_or(LINUXS_DEFAULT)
+}
+
 /// What could be used now without swapping, or passing the cgroup's limit.
 pub fn spare_memory_bytes() -> u64 {
     let available = field("/proc/meminfo", "MemAvailable:").map(|kib| kib << 10);
@@ -94,12 +101,12 @@ pub(crate) fn memory_bytes() -> Option<u64> {
     Some(cgroup("memory.max").map_or(total, |limit| limit.min(total)))
 }
 
-fn processes(hosts: u64) -> Option<String> {
-    let needed = hosts + SPARE_PROCESSES.min(hosts + 8);
+fn processes(hosts: u64, real_processes: u64) -> Option<String> {
+    let needed = real_processes + SPARE_PROCESSES.min(real_processes + 8);
     process_limits().into_iter().find_map(|(name, room)| {
         let room = room.filter(|&room| room < needed)?;
         Some(format!(
-            "{hosts} hosts need {needed} processes, and {name} allows {room} more; raise it"
+            "{hosts} hosts need {needed} processes, and {name} allows {room} more; raise it, or try --pack"
         ))
     })
 }

@@ -1,10 +1,9 @@
-//! The run's memory file: the bells, the catalog, the world, and a mailbox for each host. It is
+//! The run's memory file: the bells, the catalog, the world, and the mailboxes. It is
 //! sparse, and costs the engine one descriptor and one mapping however many hosts there are.
 
 #![allow(unsafe_code)]
 
 use std::mem::offset_of;
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
@@ -14,10 +13,9 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::futex;
-use tidelock_protocol::HostId;
 use tidelock_protocol::layout::{CATALOG, MAILBOX, SWITCHBOARD, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
-use tidelock_protocol::mailbox::{Bell, Mailbox, Setup, Switchboard};
+use tidelock_protocol::mailbox::{Bell, Mailbox, Processes, Setup, Switchboard};
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
@@ -27,8 +25,7 @@ pub struct Shared {
     file: OwnedFd,
     start: NonNull<u8>,
     bytes: usize,
-    /// Those that run.
-    hosts: Range<u32>,
+    mailboxes: u32,
     catalog_writer: Mutex<()>,
 }
 
@@ -37,12 +34,21 @@ unsafe impl Sync for Shared {}
 // SAFETY: any thread may unmap it.
 unsafe impl Send for Shared {}
 
-/// The right to use a host's mailbox, and to give the host a turn. There is one for each host.
-pub struct Key(HostId);
+/// The right to use a mailbox, and to give its host a turn.
+pub struct Key(Bell);
+
+impl Key {
+    /// The caller sees to it that only one thread has a key to a mailbox: an unpacked host keeps its
+    /// key under a lock, and a pack's are only ever made by the pack's worker.
+    pub fn new(mailbox: Bell) -> Self {
+        Self(mailbox)
+    }
+}
 
 impl Shared {
-    pub fn new(world: &[u8], hosts: Range<u32>, options: Options) -> Result<Self, Error> {
-        if hosts.end as usize + options.workers > Switchboard::BELLS
+    pub fn new(world: &[u8], processes: Processes, options: Options) -> Result<Self, Error> {
+        let mailboxes = processes.mailboxes();
+        if mailboxes as usize + options.workers > Switchboard::BELLS
             || world.len() as u64 > WORLD.bytes
         {
             let (most, mib) = (Switchboard::BELLS, WORLD.bytes >> 20);
@@ -50,7 +56,7 @@ impl Shared {
                 format!("a run has at most {most} hosts and workers, and {mib} MiB of routes");
             return Err(Error::Machine(limit));
         }
-        let bytes = (MAILBOX.offset + u64::from(hosts.end) * MAILBOX.bytes) as usize;
+        let bytes = (MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes) as usize;
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
@@ -60,12 +66,10 @@ impl Shared {
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
         let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
         let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
-        let shared =
-            Self { file, start, bytes, hosts: hosts.clone(), catalog_writer: Mutex::new(()) };
+        let shared = Self { file, start, bytes, mailboxes, catalog_writer: Mutex::new(()) };
         let setup = Setup {
             world_bytes: world.len() as u64,
-            hosts: hosts.len() as u32,
-            first_host: HostId(hosts.start),
+            processes,
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
             shows_accesses: options.shows_accesses,
@@ -86,7 +90,7 @@ impl Shared {
         shared
             .switchboard()
             .spare_processes
-            .store(machine::share_of_processes(hosts.len()), Relaxed);
+            .store(machine::share_of_processes(processes.count() as usize), Relaxed);
         Ok(shared)
     }
 
@@ -94,9 +98,10 @@ impl Shared {
         self.start.as_ptr().wrapping_add(offset as usize).cast()
     }
 
-    /// So many bytes into a host's mailbox.
-    fn in_mailbox<T>(&self, host: HostId, offset: u64) -> *mut T {
-        self.at(MAILBOX.offset + u64::from(host.0) * MAILBOX.bytes + offset)
+    /// So many bytes into a mailbox.
+    fn in_mailbox<T>(&self, mailbox: Bell, offset: u64) -> *mut T {
+        assert!(mailbox.0 < self.mailboxes);
+        self.at(MAILBOX.offset + u64::from(mailbox.0) * MAILBOX.bytes + offset)
     }
 
     pub fn file(&self) -> BorrowedFd<'_> {
@@ -119,11 +124,6 @@ impl Shared {
         Catalog::new(unsafe { std::slice::from_raw_parts(self.at(CATALOG.offset), words) })
     }
 
-    /// Call it once.
-    pub fn keys(&self) -> impl Iterator<Item = Key> + use<> {
-        self.hosts.clone().map(|host| Key(HostId(host)))
-    }
-
     /// Only while it is not the host's turn, and to be let go of before any bell is rung.
     pub fn mailbox<'a>(&'a self, key: &'a mut Key) -> &'a mut Mailbox {
         // SAFETY: it is in the mapping, and any bytes are a mailbox. The key keeps other workers
@@ -132,27 +132,25 @@ impl Shared {
     }
 
     /// The start of each of the mailbox's parts that every turn uses.
-    pub fn prefetch_mailbox(&self, host: HostId) {
+    pub fn prefetch_mailbox(&self, mailbox: Bell) {
         for part in [0, offset_of!(Mailbox, outbox)] {
-            prefetch::bytes(self.in_mailbox::<u8>(host, part as u64), 2 * prefetch::LINE_BYTES);
+            prefetch::bytes(self.in_mailbox::<u8>(mailbox, part as u64), 2 * prefetch::LINE_BYTES);
         }
     }
 
-    pub fn prefetch_inbox(&self, host: HostId, bytes: usize) {
-        prefetch::bytes(self.in_mailbox::<u8>(host, 0), offset_of!(Mailbox, inbox) + bytes);
+    pub fn prefetch_inbox(&self, mailbox: Bell, bytes: usize) {
+        prefetch::bytes(self.in_mailbox::<u8>(mailbox, 0), offset_of!(Mailbox, inbox) + bytes);
     }
 
-    pub fn ticks(&self) -> Vec<[u32; Activity::COUNT]> {
-        let of = |host| {
-            let ticks = self.in_mailbox::<Ticks>(HostId(host), TICKS_AT);
-            // SAFETY: it is in the mapping, and all atomics.
-            unsafe { &*ticks }.each_ref().map(|count| count.load(Acquire))
-        };
-        self.hosts.clone().map(of).collect()
+    /// The ticks that have been counted there since the last call.
+    pub fn take_ticks(&self, mailbox: Bell) -> [u32; Activity::COUNT] {
+        // SAFETY: it is in the mapping, and all atomics.
+        let ticks = unsafe { &*self.in_mailbox::<Ticks>(mailbox, TICKS_AT) };
+        ticks.each_ref().map(|count| count.swap(0, AcqRel))
     }
 
     pub fn bell_of_worker(&self, worker: usize) -> Bell {
-        Bell(self.hosts.end + worker as u32)
+        Bell(self.mailboxes + worker as u32)
     }
 
     fn word(&self, bell: Bell) -> &AtomicU32 {

@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tidelock_inputs::Inputs;
 use tidelock_protocol::debug::{self, Halt, Request};
-use tidelock_protocol::mailbox::{Bell, INBOX_BYTES, Mailbox, Order, Report, split_packet};
+use tidelock_protocol::mailbox::{
+    Bell, INBOX_BYTES, Mailbox, Order, Processes, Report, split_packet,
+};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::cores::{self, Cores};
@@ -17,10 +19,11 @@ use crate::guests::Guests;
 use crate::shared::{Key, Shared};
 use crate::{Error, Options, START_A_THREAD, cannot, machine, requests};
 
+const OWN_BELL: Bell = Bell(0);
+
 /// The guests die with the thread that started them, or when this is dropped.
 pub struct Solo {
     name: String,
-    host: HostId,
     key: Key,
     shared: Arc<Shared>,
     guests: Arc<Guests>,
@@ -62,15 +65,14 @@ impl Solo {
         options: Options,
     ) -> Result<Self, Error> {
         let world = crate::world_in(table)?;
-        machine::make_room_for(1)?;
+        machine::make_room_for(1, 1)?;
         let cores = Cores::claim(1)?;
-        let shared = Arc::new(Shared::new(table, host.0..host.0 + 1, options)?);
+        let shared = Arc::new(Shared::new(table, Processes { unpacked: 1, packs: 0 }, options)?);
+        inputs.count_processes(1);
         let guests = Arc::new(Guests::launch(&shared, &inputs, &cores)?);
-        let key = shared.keys().next().expect("there is one host");
         let mut solo = Self {
             name: world.name(host).into(),
-            host,
-            key,
+            key: Key::new(OWN_BELL),
             shared,
             guests,
             reaper: None,
@@ -88,6 +90,7 @@ impl Solo {
             is_last: 0,
             has_more_packets: 1,
             has_request: 0,
+            host,
             next: bell,
             worker: bell,
             cpu,
@@ -148,7 +151,7 @@ impl Solo {
         let bell = self.shared.bell_of_worker(0);
         let mut program = Vec::new();
         loop {
-            self.shared.ring(Bell::of(self.host), bell);
+            self.shared.ring(OWN_BELL, bell);
             self.shared.wait(bell);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);

@@ -6,6 +6,7 @@
 use alloc::boxed::Box;
 use core::ops::Range;
 
+use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::xsave;
 use tidelock_protocol::{Envelope, Instant};
@@ -20,6 +21,9 @@ pub trait Platform {
     /// and in `protect`, the pages get [`Protection::in_effect`].
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing);
     fn unmap(&self, pages: Range<u64>);
+    fn unmap_all(&self);
+    /// A program is about to be loaded into this empty address space, with this home if any.
+    fn will_load(&self, home: Option<Home>);
     fn protect(&self, pages: Range<u64>, protection: Protection);
     /// Moves `pages`, which are all mapped, with their contents. Whatever was at the destination
     /// is replaced.

@@ -3,6 +3,7 @@
 use core::ops::Range;
 
 pub const PAGE_BYTES: u64 = 4096;
+pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 /// One past the highest address that Linux gives to programs.
 pub const USER_END: u64 = 0x7fff_ffff_f000;
@@ -56,18 +57,22 @@ pub const FENCE_SCRATCH: u64 = FENCE_COUNT + 8;
 pub const SWITCHBOARD: Region = Region { offset: 0, bytes: MIB / 2 };
 pub const CATALOG: Region = SWITCHBOARD.after(60 * MIB + MIB / 2);
 pub const WORLD: Region = CATALOG.after(896 * MIB);
-/// The file has one for each host from here on. A guest maps only its own, at this one's address.
+/// The file has all the mailboxes from here on. An unpacked host maps its own at this one's address.
 pub const MAILBOX: Region = WORLD.after(MIB);
 
-/// The kernel's heap, which is the start of the host's store.
+/// The kernel's heap, which is the start of the host's store. A pack has one private heap here for
+/// all its hosts.
 pub const HEAP: Range<u64> = {
     let start = MAILBOX.address() + MAILBOX.bytes;
     start..start + (1 << 36)
 };
 
+/// Where a pack maps its row of mailboxes.
+pub const PACK_MAILBOXES: u64 = HEAP.end;
+
 /// The descriptors with which the shim starts. It writes why it fails to the third.
 pub const RUN_FD: i32 = 0;
 pub const INPUTS_FD: i32 = 1;
 pub const MESSAGES_FD: i32 = 2;
-/// The shim closes all others, so this is the number that a host's store gets.
-pub const STORE_FD: i32 = 3;
+/// The shim closes all others, and opens only hosts' stores, which get the numbers from this one on.
+pub const FIRST_STORE_FD: i32 = 3;

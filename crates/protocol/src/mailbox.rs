@@ -4,6 +4,9 @@
 //! several hosts and rings the first. Each host rings the next when it has reached its horizon,
 //! and the last rings the worker. A mailbox belongs to its host from the ring of its bell until
 //! it rings another, and to the worker otherwise.
+//!
+//! Hosts that are packed into one real process share a bell and a row of mailboxes. The worker fills
+//! those from the first on, for whichever hosts are to run. So a mailbox keeps nothing between turns.
 
 use core::sync::atomic::AtomicU32;
 use core::sync::atomic::Ordering::Relaxed;
@@ -18,13 +21,13 @@ use crate::{Envelope, HostId, Instant, Span, prefetch};
 #[repr(C)]
 pub struct Switchboard {
     pub setup: Setup,
-    /// How many hosts have a process that waits for its bell. The last to start wakes the engine.
-    pub hosts_started: AtomicU32,
+    /// How many real processes wait for their first turn. The last to start wakes the engine.
+    pub processes_started: AtomicU32,
     /// How many more real processes the run may have. A fork takes one, and the engine gives it back.
     pub spare_processes: AtomicU32,
     /// A bit for each [`Caveat`] that some host has met.
     caveats: AtomicU32,
-    /// Those of the hosts, then those of the workers. Silent at zero, else [`Bell::ring`].
+    /// One for each mailbox, then those of the workers. Silent at zero, else [`Bell::ring`].
     pub bells: [AtomicU32; Switchboard::BELLS],
 }
 
@@ -35,9 +38,7 @@ pub struct Setup {
     pub world_bytes: u64,
     /// The real CPU time that a thread may use with no call.
     pub cpu_budget: Span,
-    /// The hosts that run are this many, from `first_host` on.
-    pub hosts: u32,
-    pub first_host: HostId,
+    pub processes: Processes,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
     pub shows_accesses: bool,
@@ -45,6 +46,64 @@ pub struct Setup {
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
+}
+
+/// The real processes with which a run starts. Those of the unpacked hosts are numbered first.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Processes {
+    pub unpacked: u32,
+    pub packs: u32,
+}
+
+impl Processes {
+    /// A worker runs at most this many hosts at a time, so that their mail stays in its cache.
+    pub const MAILBOXES_PER_PACK: u32 = 32;
+
+    pub fn count(self) -> u32 {
+        self.unpacked + self.packs
+    }
+
+    pub fn mailboxes(self) -> u32 {
+        self.bell(self.count()).0
+    }
+
+    /// The bell of the process with this number, which is that of its first mailbox.
+    pub fn bell(self, number: u32) -> Bell {
+        let packs_before = number.saturating_sub(self.unpacked);
+        Bell(number - packs_before + packs_before * Self::MAILBOXES_PER_PACK)
+    }
+
+    /// Which of the packs has the mailbox that goes with `bell`, if any does.
+    pub fn pack_at(self, bell: Bell) -> Option<usize> {
+        Some((bell.0.checked_sub(self.unpacked)? / Self::MAILBOXES_PER_PACK) as usize)
+    }
+}
+
+/// Why a host can't be packed. Like a [`Caveat`], it is no part of the digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    Forks = 1,
+    NoHome,
+    LeavesHome,
+    /// The real process may have no more mappings or descriptors. No one host is to blame.
+    PackIsFull,
+}
+
+impl Obstacle {
+    pub fn from_word(word: u32) -> Option<Self> {
+        let all = [Self::Forks, Self::NoHome, Self::LeavesHome, Self::PackIsFull];
+        all.into_iter().find(|&obstacle| obstacle as u32 == word)
+    }
+
+    pub const fn text(self) -> &'static str {
+        match self {
+            Self::Forks => "it forks",
+            Self::NoHome => "it starts another program, or isn't position-independent",
+            Self::LeavesHome => "it maps too much memory, or at addresses of its own choice",
+            Self::PackIsFull => "its pack has run out of mappings or descriptors",
+        }
+    }
 }
 
 impl Switchboard {
@@ -85,16 +144,13 @@ impl Caveat {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// It also names a mailbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(transparent)]
 pub struct Bell(pub u32);
 
 impl Bell {
-    pub const fn of(host: HostId) -> Self {
-        Self(host.0)
-    }
-
-    /// What this bell's owner puts into the bells that it rings.
+    /// What the holder of this mailbox puts into the bells that it rings.
     pub const fn ring(self) -> u32 {
         self.0 + 1
     }
@@ -132,6 +188,8 @@ pub struct Order {
     pub has_more_packets: u32,
     /// Nonzero if the host is only to answer the [`crate::debug::Request`] in `path`.
     pub has_request: u32,
+    pub host: HostId,
+    /// A pack's own bell means its next mailbox.
     pub next: Bell,
     pub worker: Bell,
     /// The processor on which all of the worker's hosts run.
@@ -148,6 +206,8 @@ pub struct Report {
     pub time: Instant,
     /// What is asked of the worker: a question about `path`, or a real process's id.
     pub question: u64,
+    /// Zero, or the first [`Obstacle`] that the host has met.
+    pub obstacle: u32,
     /// How many records the host made in its turn, which tells the engine what the turn cost.
     pub records: u32,
     /// Nonzero if `Mailbox::records` holds frames. In most turns it doesn't, and stays untouched.
@@ -174,6 +234,8 @@ impl Report {
     pub const SENDS_PROGRAM: u32 = 8;
     /// The worker is to move the process in `question` to the order's processor, and ring back.
     pub const NEEDS_MOVE: u32 = 9;
+    /// A packed host has met `obstacle`, and can't go on.
+    pub const CANNOT_BE_PACKED: u32 = 10;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

@@ -25,7 +25,7 @@ impl Activity {
 /// mailbox and not in it.
 pub type Ticks = [AtomicU32; Activity::COUNT];
 
-/// From the start of a host's mailbox.
+/// From the start of the mailbox that the host last used.
 pub const TICKS_AT: u64 = MAILBOX.bytes - size_of::<Ticks>() as u64;
 
 const _: () = assert!(size_of::<Mailbox>() as u64 <= TICKS_AT);

@@ -119,7 +119,7 @@ impl<'a> Alone<'a> {
             Ok(())
         };
         let (inputs, options) = (self.inputs(self.options.calls())?, self.engine_options());
-        tidelock_engine::run(&self.table, &inputs, &sink, Some(tap), options, watch)?;
+        tidelock_engine::run(&self.table, &inputs, &sink, Some(tap), options, None, watch)?;
         let is_same = lock(&hasher).digest() == self.digest();
         if is_same { Ok(()) } else { Err(Error::Diverged(self.name().into())) }
     }

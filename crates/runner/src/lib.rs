@@ -11,6 +11,7 @@ mod checks;
 mod claims;
 mod endings;
 mod files;
+mod packing;
 mod profile;
 mod recipe;
 mod strikes;
@@ -22,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::json;
+use tidelock_engine::Error::CannotPack;
 use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_scenario::{Requirement, Resolved, Scenario};
@@ -33,6 +35,7 @@ pub use crate::cache::user_cache;
 pub use crate::checks::history::read as read_history;
 pub use crate::claims::false_claim;
 pub use crate::files::{source_in, source_of};
+use crate::packing::Packer;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
@@ -83,6 +86,8 @@ pub struct Options {
     /// By default one for each processor, or for each host if those are fewer.
     pub workers: Option<usize>,
     pub strict_lockstep: bool,
+    /// Whether light hosts may share real processes.
+    pub packs: bool,
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
@@ -118,6 +123,7 @@ impl Default for Options {
         Self {
             workers: None,
             strict_lockstep: false,
+            packs: false,
             keeps_payloads: false,
             uses_fast_path: true,
             uses_cpuid_faulting: true,
@@ -143,6 +149,10 @@ pub struct Finished {
     pub hosts: Vec<HostSummary>,
     pub wall: Duration,
     pub profile: Option<Profile>,
+    /// Why it had to begin again with fewer hosts packed, each time.
+    pub restarts: Vec<String>,
+    /// How many hosts could have been packed, if none was and that would be worth it.
+    pub packable_hosts: Option<usize>,
 }
 
 impl<'a> Attempt<'a> {
@@ -197,13 +207,24 @@ impl<'a> Attempt<'a> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
         let (table, world) = (&self.resolved.table, self.resolved.world());
-        let writer = Writer::with_detail(out, table, options.detail)?;
         let inputs = warmth.inputs(self.source, options.calls())?;
         let engine_options = options.for_engine(self.scenario, world.host_count());
-        let profiler = options.is_profiled.then(Profiler::start);
-        let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
-        let summary = tidelock_engine::run(table, &inputs, &sink, None, engine_options, watch)?;
-        let profile = profiler.map(|profiler| profiler.finish(&summary, engine_options.workers));
+        let mut packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at));
+        let (writer, summary, profile) = loop {
+            let writer = Writer::with_detail(out, table, options.detail)?;
+            let profiler = options.is_profiled.then(Profiler::start);
+            let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
+            let limits = packer.as_ref().map(|packer| &packer.limits);
+            let result =
+                tidelock_engine::run(table, &inputs, &sink, None, engine_options, limits, watch);
+            if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut packer) {
+                packer.learn(failure);
+                continue;
+            }
+            let summary = result?;
+            let profile = profiler.map(|it| it.finish(&summary, engine_options.workers));
+            break (writer, summary, profile);
+        };
 
         let draft = writer.finish()?;
         let mut evidence = checks::Evidence {
@@ -224,6 +245,7 @@ impl<'a> Attempt<'a> {
         stats.insert("cpu_s".into(), json!(cpu.as_secs_f64()));
         stats.insert("wakeups".into(), json!(summary.wakeups));
         stats.insert("workers".into(), json!(engine_options.workers));
+        stats.insert("packed_hosts".into(), json!(summary.packed_hosts));
         let hosts = draft.hosts.clone();
         let manifest = draft.publish(Publication {
             version: VERSION.into(),
@@ -236,7 +258,9 @@ impl<'a> Attempt<'a> {
             stats,
             durability: options.durability,
         })?;
-        Ok(Finished { manifest, hosts, wall: started.elapsed(), profile })
+        let restarts = packer.map(|packer| packer.restarts).unwrap_or_default();
+        let (wall, packable_hosts) = (started.elapsed(), summary.packable_hosts);
+        Ok(Finished { manifest, hosts, wall, profile, restarts, packable_hosts })
     }
 }
 

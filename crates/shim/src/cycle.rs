@@ -13,7 +13,7 @@ use core::ops::Range;
 
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Protection, Registers};
-use tidelock_protocol::layout::{FENCE_COUNT, PAGE_BYTES};
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::xsave;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
@@ -103,15 +103,10 @@ fn snapshot(stepper: &mut Stepper, pages: &[u64]) -> Vec<u8> {
 }
 
 /// All that an instruction can change besides memory and the general registers. The stepper refuses
-/// those that load a segment selector.
+/// those that load a segment selector. A loop with a counted fence comes to the kernel by itself, so
+/// it must not be caught sooner.
 fn other_state(stepper: &mut Stepper) -> impl PartialEq + use<> {
-    (stepper.context().vectors(), gate::segment_bases(), fence_count())
-}
-
-/// A loop with a counted fence comes to the kernel by itself, so it must not be caught sooner.
-fn fence_count() -> u32 {
-    // SAFETY: the linker script reserves it, and the guest, which writes it, isn't running.
-    unsafe { (FENCE_COUNT as *const u32).read_volatile() }
+    (stepper.context().vectors(), gate::segment_bases(), gate::fence_count())
 }
 
 /// The place of the least fingerprint that occurs only once. One that occurs twice stands for two

@@ -11,8 +11,8 @@ use core::arch::x86_64::__cpuid_count;
 use tidelock_protocol::mailbox::Caveat;
 use tidelock_protocol::xsave::{AVX_AT, EXTRA_BYTES, IN_USE_AT};
 
-use crate::bell;
 use crate::process::this;
+use crate::{bell, parked};
 
 /// Opmask, ZMM_Hi256, Hi16_ZMM and APX. The others need the real kernel's permission, or are no registers.
 const WANTED: u32 = 0b111 << 5 | 1 << 19;
@@ -34,6 +34,7 @@ struct Area {
 pub fn detect() {
     const XSAVEC_AND_XGETBV1: u32 = 0b110;
     if __cpuid_count(0xd, 1).eax & XSAVEC_AND_XGETBV1 == XSAVEC_AND_XGETBV1 {
+        this().tracks_components.set(true);
         this().extra_components.set(xgetbv(ENABLED) & WANTED);
     }
 }
@@ -50,17 +51,18 @@ fn components() -> u32 {
 }
 
 /// The processor may say so of registers that are zero, and a real signal can change what it says.
-fn may_be_in_use() -> bool {
-    components() != 0 && xgetbv(IN_USE) & components() != 0
+pub fn may_be_in_use(components: u32) -> bool {
+    components != 0 && (!this().tracks_components.get() || xgetbv(IN_USE) & components != 0)
 }
 
 #[inline]
 pub fn save() -> Option<Box<[u8; EXTRA_BYTES]>> {
-    may_be_in_use().then(read).flatten()
+    may_be_in_use(components()).then(read).flatten()
 }
 
 /// For a process whose thread may never have been switched.
 pub fn note_use() {
+    parked::bring_back();
     save();
 }
 
@@ -78,7 +80,7 @@ fn read() -> Option<Box<[u8; EXTRA_BYTES]>> {
 /// It comes after the model's registers have been loaded, since `vzeroupper` clears some of these.
 #[inline]
 pub fn load(registers: Option<&[u8; EXTRA_BYTES]>) {
-    if components() != 0 && (registers.is_some() || may_be_in_use()) {
+    if components() != 0 && (registers.is_some() || may_be_in_use(components())) {
         write(registers);
     }
 }

@@ -6,18 +6,29 @@
 //! flags and operations each call may have. Anything else kills the process.
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::prctl::{PR_SET_NO_NEW_PRIVS, PR_SET_PDEATHSIG};
+use linux_raw_sys::prctl::{PR_SET_NO_NEW_PRIVS, PR_SET_PDEATHSIG, PR_SET_THP_DISABLE};
 use linux_raw_sys::ptrace::*;
 use syscalls::Sysno;
-use tidelock_protocol::layout::{INPUTS_FD, MESSAGES_FD, RUN_FD, STORE_FD};
+use tidelock_protocol::layout::{FIRST_STORE_FD, INPUTS_FD, MESSAGES_FD, RUN_FD};
 
+use self::Values::{AtLeast, OneOf};
 use crate::gate;
 use crate::linux::real;
 
 /// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
-type Condition = (u32, &'static [u32]);
+type Condition = (u32, Values<'static>);
 
-const STORE: Condition = (0, &[STORE_FD as u32]);
+#[derive(Clone, Copy)]
+enum Values<'a> {
+    OneOf(&'a [u32]),
+    AtLeast(u32),
+}
+
+/// No other descriptor is open from there on. It also lets the -1 of an anonymous mapping through.
+const STORES: Values = AtLeast(FIRST_STORE_FD as u32);
+const STORE: Condition = (0, STORES);
+const INPUTS: Values = OneOf(&[INPUTS_FD as u32]);
+const SHARED: Condition = (3, OneOf(&[PLACED | MAP_SHARED]));
 const PLACED: u32 = MAP_FIXED | MAP_NORESERVE;
 const PRIVATE_FLAGS: [u32; 3] = [
     PLACED | MAP_PRIVATE,
@@ -29,28 +40,32 @@ const PRIVATE_FLAGS: [u32; 3] = [
 const RULES: &[(Sysno, &[Condition])] = {
     use Sysno::*;
     &[
-        (futex, &[(1, &[FUTEX_WAKE, FUTEX_WAIT])]),
-        (pread64, &[(0, &[STORE_FD as u32, INPUTS_FD as u32])]),
+        (futex, &[(1, OneOf(&[FUTEX_WAKE, FUTEX_WAIT]))]),
+        (pread64, &[STORE]),
+        (pread64, &[(0, INPUTS)]),
         (pwrite64, &[STORE]),
-        (mmap, &[(3, &PRIVATE_FLAGS), (4, &[u32::MAX, INPUTS_FD as u32, STORE_FD as u32])]),
-        (mmap, &[(3, &[PLACED | MAP_SHARED]), (4, &[STORE_FD as u32, RUN_FD as u32])]),
+        (mmap, &[(3, OneOf(&PRIVATE_FLAGS)), (4, STORES)]),
+        (mmap, &[(3, OneOf(&PRIVATE_FLAGS)), (4, INPUTS)]),
+        (mmap, &[SHARED, (4, STORES)]),
+        (mmap, &[SHARED, (4, OneOf(&[RUN_FD as u32]))]),
         (munmap, &[]),
         (mprotect, &[]),
-        (madvise, &[(2, &[MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK])]),
-        (mremap, &[(3, &[MREMAP_MAYMOVE | MREMAP_FIXED])]),
-        (fallocate, &[STORE, (1, &[FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE])]),
+        (madvise, &[(2, OneOf(&[MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK, MADV_HUGEPAGE]))]),
+        (mremap, &[(3, OneOf(&[MREMAP_MAYMOVE | MREMAP_FIXED]))]),
+        (fallocate, &[STORE, (1, OneOf(&[FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE]))]),
         (rt_sigreturn, &[]),
-        (clone, &[(0, &[CLONE_PARENT])]),
-        (setitimer, &[(0, &[ITIMER_VIRTUAL])]),
-        (prctl, &[(0, &[PR_SET_PDEATHSIG]), (1, &[SIGKILL])]),
+        (clone, &[(0, OneOf(&[CLONE_PARENT]))]),
+        (setitimer, &[(0, OneOf(&[ITIMER_VIRTUAL]))]),
+        (prctl, &[(0, OneOf(&[PR_SET_PDEATHSIG])), (1, OneOf(&[SIGKILL]))]),
+        (prctl, &[(0, OneOf(&[PR_SET_THP_DISABLE]))]),
         (getppid, &[]),
         (getpid, &[]),
         (exit_group, &[]),
-        (write, &[(0, &[MESSAGES_FD as u32])]),
-        (memfd_create, &[(1, &[0])]),
+        (write, &[(0, OneOf(&[MESSAGES_FD as u32]))]),
+        (memfd_create, &[(1, OneOf(&[0]))]),
         (ftruncate, &[STORE]),
         (lseek, &[STORE]),
-        (timer_create, &[(0, &[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC])]),
+        (timer_create, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC]))]),
         (timer_settime, &[]),
     ]
 };
@@ -62,8 +77,18 @@ const ARGUMENTS: u32 = core::mem::offset_of!(seccomp_data, args) as u32;
 
 /// Not on the heap, which doesn't exist yet.
 struct Program {
-    steps: [sock_filter; 192],
+    steps: [sock_filter; 256],
     length: usize,
+}
+
+impl Values<'_> {
+    /// A kind of jump, and the constants of which one must pass it.
+    fn comparisons(&self) -> (u32, &[u32]) {
+        match self {
+            OneOf(values) => (BPF_JEQ, values),
+            AtLeast(least) => (BPF_JGE, core::slice::from_ref(least)),
+        }
+    }
 }
 
 impl Program {
@@ -77,14 +102,16 @@ impl Program {
     fn answer_if<'a>(
         &mut self,
         action: u32,
-        tests: impl Iterator<Item = (u32, &'a [u32])> + Clone,
+        tests: impl Iterator<Item = (u32, Values<'a>)> + Clone,
     ) {
-        let end = self.length + tests.clone().map(|(_, values)| 1 + values.len()).sum::<usize>();
+        let steps = tests.clone().map(|(_, values)| 1 + values.comparisons().1.len());
+        let end = self.length + steps.sum::<usize>();
         for (field, values) in tests {
+            let (comparison, values) = values.comparisons();
             self.push(BPF_LD | BPF_W | BPF_ABS, field, 0, 0);
             for (&value, others) in values.iter().zip((0..values.len()).rev()) {
                 let past_the_answer = if others == 0 { end - self.length } else { 0 };
-                self.push(BPF_JMP | BPF_JEQ | BPF_K, value, others, past_the_answer);
+                self.push(BPF_JMP | comparison | BPF_K, value, others, past_the_answer);
             }
         }
         self.push(BPF_RET | BPF_K, action, 0, 0);
@@ -108,7 +135,8 @@ pub fn install() {
     for &(call, conditions) in RULES {
         let number = [call as u32];
         let arguments = conditions.iter().map(|&(place, values)| (ARGUMENTS + 8 * place, values));
-        program.answer_if(SECCOMP_RET_ALLOW, [(NUMBER, &number[..])].into_iter().chain(arguments));
+        program
+            .answer_if(SECCOMP_RET_ALLOW, [(NUMBER, OneOf(&number))].into_iter().chain(arguments));
     }
     program.answer_if(SECCOMP_RET_KILL_PROCESS, [].into_iter());
 

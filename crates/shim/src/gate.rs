@@ -9,7 +9,7 @@ use core::arch::{asm, global_asm};
 use core::mem::{MaybeUninit, offset_of};
 
 use tidelock_kernel::platform::{CpuState, Registers};
-use tidelock_protocol::layout::{INSTRUCTION_ENTRY, SYSCALL_ENTRY};
+use tidelock_protocol::layout::{FENCE_COUNT, INSTRUCTION_ENTRY, SYSCALL_ENTRY};
 use tidelock_protocol::xsave::{self, X87_REGISTERS, XMM, YMM_HIGH};
 
 use crate::extra;
@@ -197,7 +197,8 @@ pub fn allow_unaligned_access() {
     }
 }
 
-fn xmm() -> *mut [u8; 256] {
+/// The guest's `xmm0` to `xmm15`, from going in until coming out.
+pub fn xmm() -> *mut [u8; 256] {
     // SAFETY: it only takes an address.
     unsafe { &raw mut STACK.frame.xmm }
 }
@@ -211,7 +212,7 @@ pub fn normal_flags(flags: u64) -> u64 {
 struct XsaveArea([u8; xsave::AREA_BYTES]);
 
 const X87_CONTROL: core::ops::Range<usize> = 0..5;
-const INITIAL_X87_CONTROL: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
+pub const INITIAL_X87_CONTROL: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
 
 pub fn save_cpu(state: &mut CpuState) {
     let mut area = MaybeUninit::<XsaveArea>::uninit();
@@ -279,6 +280,12 @@ pub fn segment_bases() -> [u64; 2] {
     [fs, gs]
 }
 
-fn is_zero(bytes: &[u8]) -> bool {
+/// The trampolines of fences count in it.
+pub fn fence_count() -> u32 {
+    // SAFETY: the linker script reserves it, and the guest, which writes it, isn't running.
+    unsafe { (FENCE_COUNT as *const u32).read_volatile() }
+}
+
+pub fn is_zero(bytes: &[u8]) -> bool {
     bytes.iter().fold(0, |all, byte| all | byte) == 0
 }

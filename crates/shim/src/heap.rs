@@ -1,16 +1,18 @@
 //! The kernel's heap. It is shared by all of a host's processes, so the allocator's own state
-//! lives at its start.
+//! lives at its start. A pack's hosts all use one heap, which is private and in huge pages.
 
 use core::alloc::{GlobalAlloc, Layout};
 use core::ptr::NonNull;
 
+use linux_raw_sys::prctl::PR_SET_THP_DISABLE;
 use talc::TalcCell;
 use talc::base::Talc;
 use talc::base::binning::Binning;
 use talc::source::Source;
-use tidelock_protocol::layout::{HEAP, PAGE_BYTES};
+use tidelock_protocol::layout::{HEAP, HUGE_PAGE_BYTES, PAGE_BYTES};
 
-use crate::linux;
+use crate::linux::{self, real};
+use crate::pack;
 
 const ALLOCATOR: *mut TalcCell<Growing> = HEAP.start as *mut _;
 
@@ -31,14 +33,23 @@ unsafe impl Source for Growing {
     fn acquire<B: Binning>(talc: &mut Talc<Self, B>, layout: Layout) -> Result<(), ()> {
         let start = ALLOCATOR.wrapping_add(1).cast::<u8>();
         let end = talc.source.end.map_or(start, NonNull::as_ptr) as u64;
-        let step = (layout.size() + layout.align()) as u64 + (end - HEAP.start) / 8;
-        let new_end = (end + step.max(PAGE_BYTES)).next_multiple_of(PAGE_BYTES);
+        let needed_end = end + (layout.size() + layout.align()) as u64;
+        let new_end = match pack::is_packed() {
+            true => (needed_end + PAGE_BYTES).next_multiple_of(HUGE_PAGE_BYTES),
+            false => {
+                let ample_end = needed_end + (end - HEAP.start) / 8;
+                ample_end.max(end + PAGE_BYTES).next_multiple_of(PAGE_BYTES)
+            }
+        };
         if new_end > HEAP.end {
             linux::fail(format_args!(
                 "out of memory: one host's pipes, sockets and names take {} GiB; \
                  look for a program that grows without end",
                 (HEAP.end - HEAP.start) >> 30
             ));
+        }
+        if pack::is_packed() {
+            touch_as_huge_page(new_end - HUGE_PAGE_BYTES);
         }
         // SAFETY: the range is mapped, and used for nothing else.
         talc.source.end = Some(unsafe {
@@ -51,8 +62,21 @@ unsafe impl Source for Growing {
     }
 }
 
+/// Huge pages are off for the process, or a machine that always uses them would give one to every
+/// guest's stack. The rest of a large block gets small pages, if it is ever touched.
+fn touch_as_huge_page(address: u64) {
+    if address > HEAP.start {
+        // SAFETY: the allocator has not been given that part of the heap yet.
+        unsafe {
+            real!(prctl, PR_SET_THP_DISABLE, 0);
+            ((address + HUGE_PAGE_BYTES - 1) as *mut u8).write_volatile(0);
+            real!(prctl, PR_SET_THP_DISABLE, 1);
+        }
+    }
+}
+
 /// # Safety
-/// Call it once for a host, when [`HEAP`] is mapped and before anything is allocated.
+/// Call it once for a host or a pack, when [`HEAP`] is mapped and before anything is allocated.
 pub unsafe fn create() {
     // SAFETY: the range is mapped, and used for nothing else.
     unsafe { ALLOCATOR.write(TalcCell::new(Growing { end: None })) };

@@ -5,26 +5,32 @@ use alloc::vec::Vec;
 use core::cell::{Cell, RefCell, RefMut};
 use core::fmt;
 
-use tidelock_kernel::{Kernel, Next, SpaceId, Trap};
+use tidelock_kernel::{Kernel, Next, Platform, SpaceId, Trap};
 use tidelock_protocol::debug::Cause;
-use tidelock_protocol::mailbox::Report;
+use tidelock_protocol::layout::FIRST_STORE_FD;
+use tidelock_protocol::mailbox::{Obstacle, Report};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::platform::Machine;
 use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
-use crate::{bell, debug, disturb, extra, gate, linux, post, profiler, watchdog};
+use crate::{bell, debug, disturb, extra, gate, linux, pack, parked, post, profiler, watchdog};
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
+#[repr(C)]
 pub struct Host {
     name: &'static str,
-    /// `None` while it boots.
-    kernel: RefCell<Option<Kernel>>,
-    spaces: Spaces,
-    visit: Cell<Option<Box<Visit>>>,
+    /// In a pack: the address space in which its next turn begins.
+    pub last_space: Cell<Option<&'static Space>>,
     /// A horizon that the host sets itself, in a disturbed run.
     pub cut: Cell<Instant>,
+    /// `None` while it boots.
+    kernel: RefCell<Option<Kernel>>,
+    pub spaces: Spaces,
+    /// The descriptor of its memory file. A packed host gets one only when it needs it.
+    pub store: Cell<Option<i32>>,
+    visit: Cell<Option<Box<Visit>>>,
 }
 
 /// Work that a debugger needs done in one process, while the host rests in another.
@@ -46,18 +52,27 @@ pub fn here() -> SpaceId {
     space().id.get()
 }
 
-pub fn boot(world: World<'static>, id: HostId) {
+/// Makes it this process's host.
+pub fn boot(world: World<'static>, id: HostId) -> &'static Host {
     let host: &Host = Box::leak(Box::new(Host {
         name: world.name(id),
         kernel: RefCell::new(None),
+        last_space: Cell::new(None),
         spaces: Spaces::default(),
+        store: Cell::new((!pack::is_packed()).then_some(FIRST_STORE_FD)),
         visit: Cell::new(None),
         cut: Cell::new(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER }),
     }));
     this().host.set(Some(host));
     this().space.set(Some(host.spaces.add(SpaceId::FIRST, post::order().cpu)));
-    space().pid.set(linux::own_pid());
+    host.last_space.set(Some(space()));
+    space().pid.set(post::listener());
     *host.kernel.borrow_mut() = Some(Kernel::boot(&Machine, world, id));
+    host
+}
+
+/// Takes the process's first order.
+pub fn begin() {
     start_timers();
     take_order();
     run(proceed());
@@ -90,8 +105,12 @@ fn proceed() -> Next {
 fn run(mut next: Next) {
     loop {
         match next {
-            Next::Run => return disturb::keep_ticking(),
+            Next::Run => {
+                parked::bring_back();
+                return disturb::keep_ticking();
+            }
             Next::Halt => return debug::halt(Cause::Watched),
+            Next::Switch(other) if pack::is_packed() => pack::enter_space(host().spaces.get(other)),
             Next::Switch(other) => {
                 // If the engine has moved the host, it has moved this process.
                 space().cpu.set(post::order().cpu);
@@ -99,15 +118,8 @@ fn run(mut next: Next) {
                 sleep();
                 post::listen_as(space().pid.get());
             }
-            Next::Fork { child, is_empty } => {
-                fork(host().spaces.add(child, post::order().cpu), is_empty);
-            }
-            Next::Exit { successor } => {
-                extra::note_use();
-                host().spaces.remove(here());
-                hand_over(successor);
-                linux::exit(0);
-            }
+            Next::Fork { child, is_empty } => fork(child, is_empty),
+            Next::Exit { successor } => exit(successor),
             Next::Pause { next_event } if next_event < post::order().horizon => {
                 disturb::cut_again(next_event);
             }
@@ -127,10 +139,12 @@ fn run(mut next: Next) {
     }
 }
 
-/// Ends the host's turn, and returns when there is a new order.
+/// Ends the host's turn, and returns when there is a new order. A pack then has that order's host.
 pub fn rest(status: u32, time: Instant) {
     post::end_turn(status, time);
-    if post::order().has_request != 0 {
+    if let Some(pack) = this().pack.get() {
+        pack.enter_host();
+    } else if post::order().has_request != 0 {
         debug::answer_requests();
     }
 }
@@ -156,16 +170,33 @@ pub fn visit(other: SpaceId, work: fn() -> Vec<u8>) -> Vec<u8> {
 }
 
 fn take_order() {
-    let order = post::order();
-    if order.is_last != 0 {
+    while let order = post::order()
+        && order.is_last != 0
+    {
         extra::note_use();
         kernel().finish(order.horizon);
         rest(Report::PAUSED, order.horizon);
-        unreachable!("an order after the last");
     }
 }
 
-fn fork(child: &'static Space, is_empty: bool) {
+fn exit(successor: SpaceId) {
+    extra::note_use();
+    host().spaces.remove(here());
+    if pack::is_packed() {
+        Machine.unmap_all();
+        return pack::enter_space(host().spaces.get(successor));
+    }
+    hand_over(successor);
+    linux::exit(0);
+}
+
+fn fork(child: SpaceId, is_empty: bool) {
+    let child = host().spaces.add(child, post::order().cpu);
+    if !is_empty {
+        pack::meet(Obstacle::Forks);
+    } else if pack::is_packed() {
+        return child.parked.inherit_fences();
+    }
     kernel().show_breakpoints(here(), false);
     match if is_empty { linux::fork_shim_alone() } else { linux::fork() } {
         Some(pid) => {

@@ -1,27 +1,27 @@
-//! From the one process that the engine starts to a process for each host.
+//! From the one process that the engine starts to a process for each host, or for each pack.
 //!
 //! The first process rids itself of all that the real kernel gave it, arms the traps, and forks
 //! as a binary tree. Forking is cheaper than `execve`, and keeps the traps and the filter.
 
+use alloc::boxed::Box;
 use core::ops::Range;
 use core::sync::atomic::Ordering::AcqRel;
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::prctl::{PR_SET_NAME, PR_SET_THP_DISABLE, PR_SET_TSC, PR_TSC_SIGSEGV};
-use tidelock_protocol::HostId;
 use tidelock_protocol::layout::*;
+use tidelock_protocol::mailbox::{Bell, Processes};
 use tidelock_protocol::world::World;
 
 use crate::bell::{self, switchboard};
 use crate::linux::{self, attempt, real};
+use crate::pack::Pack;
 use crate::process::this;
 use crate::{extra, filter, gate, heap, host, post, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
-const STORE_BYTES: u64 = 1 << 62;
-const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// Enough to repay the copy into huge pages.
-const MANY_HOSTS: u32 = 8;
+const MANY_PROCESSES: u32 = 8;
 /// What is looked up for every packet is at the start of the world.
 const HOT_WORLD_BYTES: u64 = 2 * HUGE_PAGE_BYTES;
 
@@ -39,15 +39,15 @@ pub extern "C" fn launch() {
     #[cfg(feature = "counting")]
     crate::counters::share();
     leave_the_machine_behind();
-    map(SWITCHBOARD, SWITCHBOARD.offset, PROT_READ | PROT_WRITE);
-    map(CATALOG, CATALOG.offset, PROT_READ);
-    map(WORLD, WORLD.offset, PROT_READ);
+    map(SWITCHBOARD, PROT_READ | PROT_WRITE);
+    map(CATALOG, PROT_READ);
+    map(WORLD, PROT_READ);
     linux::die_with_engine();
     let setup = switchboard().setup;
     // Even for one host, whose guests may fork thousands of times.
     #[cfg(not(feature = "counting"))]
     use_huge_pages(SHIM.start..&raw const code_end as u64, PROT_READ | PROT_EXEC);
-    if setup.hosts >= MANY_HOSTS {
+    if setup.processes.count() >= MANY_PROCESSES || setup.processes.packs > 0 {
         use_huge_pages(
             WORLD.address()..WORLD.address() + setup.world_bytes.min(HOT_WORLD_BYTES),
             PROT_READ,
@@ -56,20 +56,30 @@ pub extern "C" fn launch() {
     extra::detect();
     arm_traps();
 
-    let host = fork_for_each(setup.first_host.0..setup.first_host.0 + setup.hosts);
-    map(MAILBOX, MAILBOX.offset + u64::from(host.0) * MAILBOX.bytes, PROT_READ | PROT_WRITE);
-    post::introduce(host);
-    if switchboard().hosts_started.fetch_add(1, AcqRel) + 1 == setup.hosts {
-        bell::wake(&switchboard().hosts_started);
+    let bell = setup.processes.bell(fork_for_each(0..setup.processes.count()));
+    let is_pack = setup.processes.pack_at(bell).is_some();
+    open_mailboxes(bell, is_pack);
+    if switchboard().processes_started.fetch_add(1, AcqRel) + 1 == setup.processes.count() {
+        bell::wake(&switchboard().processes_started);
     }
     post::wait_for_turn();
 
-    create_store();
+    create_heap(is_pack);
     // SAFETY: the engine wrote the world before it started us, and never changes it.
     let world = unsafe {
         core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize)
     };
-    host::boot(World::new(world).expect("the engine has checked the world"), host);
+    let world = World::new(world).expect("the engine has checked the world");
+    if is_pack {
+        let pack = Box::leak(Box::new(Pack::new(world)));
+        this().pack.set(Some(pack));
+        // They are nobody's yet.
+        this().are_registers_parked.set(true);
+        pack.enter_host();
+    } else {
+        host::boot(world, post::order().host);
+    }
+    host::begin();
 }
 
 /// Afterwards nothing is mapped but the shim: no stack, no environment, no vDSO. Nor is any
@@ -119,13 +129,27 @@ fn arm_traps() {
     filter::install();
 }
 
-fn map(region: Region, offset: u64, protection: u32) {
+fn map(region: Region, protection: u32) {
     let pages = region.address()..region.address() + region.bytes;
     // SAFETY: each region has its own place, and is mapped once.
-    unsafe { linux::map(pages, protection, MAP_SHARED, RUN_FD, offset) };
+    unsafe { linux::map(pages, protection, MAP_SHARED, RUN_FD, region.offset) };
 }
 
-fn fork_for_each(mut share: Range<u32>) -> HostId {
+fn open_mailboxes(bell: Bell, is_pack: bool) {
+    let (address, count) = match is_pack {
+        true => (PACK_MAILBOXES, Processes::MAILBOXES_PER_PACK.into()),
+        false => (MAILBOX.address(), 1),
+    };
+    let pages = address..address + count * MAILBOX.bytes;
+    let offset = MAILBOX.offset + u64::from(bell.0) * MAILBOX.bytes;
+    // SAFETY: the range is free, and is mapped once.
+    unsafe {
+        linux::map(pages, PROT_READ | PROT_WRITE, MAP_SHARED, RUN_FD, offset);
+        post::introduce(bell, address);
+    }
+}
+
+fn fork_for_each(mut share: Range<u32>) -> u32 {
     while share.len() > 1 {
         let middle = share.start.midpoint(share.end);
         match linux::fork() {
@@ -133,15 +157,20 @@ fn fork_for_each(mut share: Range<u32>) -> HostId {
             None => share.start = middle,
         }
     }
-    HostId(share.start)
+    share.start
 }
 
-fn create_store() {
+fn create_heap(is_pack: bool) {
     // SAFETY: the heap's range is free, and nothing has been allocated yet.
     unsafe {
-        assert_eq!(real!(memfd_create, c"tidelock-store".as_ptr(), 0), STORE_FD as usize);
-        real!(ftruncate, STORE_FD, STORE_BYTES);
-        linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_SHARED, STORE_FD, 0);
+        if is_pack {
+            linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            let bytes = HEAP.end - HEAP.start;
+            let _only_costs_speed = attempt!(madvise, HEAP.start, bytes, MADV_HUGEPAGE);
+        } else {
+            assert_eq!(linux::create_store(), FIRST_STORE_FD);
+            linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_SHARED, FIRST_STORE_FD, 0);
+        }
         heap::create();
     }
 }

@@ -12,6 +12,7 @@ use linux_raw_sys::general::{
 use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
 use syscalls::{Errno, Sysno};
 use tidelock_protocol::layout::{MESSAGES_FD, SHIM, USER_END};
+use tidelock_protocol::mailbox::Obstacle;
 
 /// Makes a real syscall, and gives up if it fails. Unsafe, as the call may be.
 macro_rules! real {
@@ -49,6 +50,9 @@ pub unsafe fn call(number: Sysno, given: &[usize]) -> Result<usize, Errno> {
 
 pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
     result.unwrap_or_else(|errno| {
+        if crate::pack::is_packed() && matches!(errno, Errno::ENOMEM | Errno::EMFILE) {
+            crate::pack::meet(Obstacle::PackIsFull);
+        }
         let advice = match (number, errno) {
             (Sysno::clone, Errno::EAGAIN) => "; raise `ulimit -u` or kernel.pid_max",
             (_, Errno::ENOMEM) => "; free memory, or raise `ulimit -v` or vm.max_map_count",
@@ -93,6 +97,17 @@ pub unsafe fn map(pages: Range<u64>, protection: u32, flags: u32, fd: i32, offse
     let flags = flags | MAP_FIXED | MAP_NORESERVE;
     // SAFETY: the caller gives up the range.
     unsafe { real!(mmap, pages.start, pages.end - pages.start, protection, flags, fd, offset) };
+}
+
+/// A sparse memory file, for one host. Returns its descriptor.
+pub fn create_store() -> i32 {
+    const STORE_BYTES: u64 = 1 << 62;
+    // SAFETY: they read only the name.
+    unsafe {
+        let store = real!(memfd_create, c"tidelock-store".as_ptr(), 0);
+        real!(ftruncate, store, STORE_BYTES);
+        store as i32
+    }
 }
 
 /// Returns the child's pid, or `None` in the child. The child's parent is the engine, which thus

@@ -26,6 +26,8 @@ mod heap;
 mod host;
 mod launch;
 mod linux;
+mod pack;
+mod parked;
 mod platform;
 mod post;
 mod process;

@@ -7,15 +7,16 @@ use linux_raw_sys::general::*;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_protocol::Envelope;
-use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, STORE_FD};
+use tidelock_protocol::home::Home;
+use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
 use tidelock_protocol::mailbox::{Caveat, PATH_BYTES};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::guard;
 use crate::linux::{self, attempt, real};
-use crate::process::this;
-use crate::{bell, bytes, gate, post};
+use crate::process::{host, space, this};
+use crate::{bell, bytes, gate, pack, parked, post};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
@@ -29,9 +30,21 @@ fn guest_bytes(pages: &Range<u64>) -> u64 {
     pages.end - pages.start
 }
 
+fn store() -> i32 {
+    let store = host().store.get().unwrap_or_else(linux::create_store);
+    host().store.set(Some(store));
+    store
+}
+
+/// `address` is whichever of `to` and `from` the guest has given.
+///
 /// # Safety
 /// `to` must be the guest's memory, or the caller's own.
-unsafe fn copy(to: *mut u8, from: *const u8, bytes: usize) -> Result<(), BadAddress> {
+#[inline(always)]
+unsafe fn copy(address: u64, to: *mut u8, from: *const u8, bytes: usize) -> Result<(), BadAddress> {
+    if pack::is_neighbours(address) && bytes > 0 {
+        return Err(BadAddress);
+    }
     // SAFETY: the caller answers for what is written, and a fault on either side is caught.
     let is_done = bytes == 0 || !unsafe { bytes::guest_copy(to, from, bytes) }.is_null();
     if is_done { Ok(()) } else { Err(BadAddress) }
@@ -59,7 +72,7 @@ fn for_each_part(bytes: &Range<u64>, mut visit: impl FnMut(&[u8])) {
     let mut buffer = alloc::vec![0; PATH_BYTES];
     for start in bytes.clone().step_by(PATH_BYTES) {
         let part = &mut buffer[..PATH_BYTES.min((bytes.end - start) as usize)];
-        read_file(STORE_FD, start, part);
+        read_file(store(), start, part);
         visit(part);
     }
 }
@@ -68,12 +81,12 @@ impl Platform for Machine {
     fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
         // SAFETY: it writes only the slice. A source that a guest has aimed at the shim's memory
         // gives it bytes that its own loads could have had.
-        unsafe { copy(into.as_mut_ptr(), address as *const u8, into.len()) }
+        unsafe { copy(address, into.as_mut_ptr(), address as *const u8, into.len()) }
     }
 
     fn write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
         // SAFETY: the kernel writes only where it has found the address to be the guest's.
-        unsafe { copy(address as *mut u8, from.as_ptr(), from.len()) }
+        unsafe { copy(address, address as *mut u8, from.as_ptr(), from.len()) }
     }
 
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing) {
@@ -83,21 +96,34 @@ impl Platform for Machine {
             Backing::Input { offset } if is_data => (MAP_PRIVATE | MAP_POPULATE, INPUTS_FD, offset),
             Backing::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
             Backing::Input { offset } => (MAP_PRIVATE, INPUTS_FD, offset),
-            Backing::Store { offset, shared: false } => (MAP_PRIVATE, STORE_FD, offset),
-            Backing::Store { offset, shared: true } => (MAP_SHARED, STORE_FD, offset),
+            Backing::Store { offset, shared: false } => (MAP_PRIVATE, store(), offset),
+            Backing::Store { offset, shared: true } => (MAP_SHARED, store(), offset),
         };
         if guest_bytes(&pages) > 0 {
+            pack::admit(&pages);
             // SAFETY: the pages are the guest's.
             unsafe { linux::map(pages, protection.in_effect().bits(), flags, fd, offset) };
         }
     }
 
     fn unmap(&self, pages: Range<u64>) {
-        guard::lift_all();
-        if let bytes @ 1.. = guest_bytes(&pages) {
-            // SAFETY: the pages are the guest's.
-            unsafe { real!(munmap, pages.start, bytes) };
-        }
+        let unmap = |pages: Range<u64>| {
+            if let bytes @ 1.. = guest_bytes(&pages) {
+                // SAFETY: the pages are the guest's.
+                unsafe { real!(munmap, pages.start, bytes) };
+            }
+        };
+        if pack::is_packed() { pack::at_home(pages).for_each(unmap) } else { unmap(pages) }
+    }
+
+    fn unmap_all(&self) {
+        self.unmap(0..SHIM.start);
+        self.unmap(SHIM.end..USER_END);
+        space().home.set(None);
+    }
+
+    fn will_load(&self, home: Option<Home>) {
+        pack::move_into(home);
     }
 
     fn protect(&self, pages: Range<u64>, protection: Protection) {
@@ -109,6 +135,7 @@ impl Platform for Machine {
     fn move_pages(&self, pages: Range<u64>, to: u64) {
         guard::lift_all();
         let bytes = guest_bytes(&(to..to + guest_bytes(&pages)));
+        pack::admit(&(to..to + bytes));
         // SAFETY: both ranges are the guest's.
         let moved = unsafe {
             attempt!(mremap, pages.start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to)
@@ -143,7 +170,7 @@ impl Platform for Machine {
     }
 
     fn read_store(&self, offset: u64, into: &mut [u8]) {
-        read_file(STORE_FD, offset, into);
+        read_file(store(), offset, into);
     }
 
     fn write_store(&self, offset: u64, from: &[u8]) {
@@ -151,14 +178,14 @@ impl Platform for Machine {
         while let rest @ [_, ..] = &from[done..] {
             // SAFETY: it reads only the slice, and the kernel's extents lie beyond the heap.
             done += unsafe {
-                real!(pwrite64, STORE_FD, rest.as_ptr(), rest.len(), offset + done as u64)
+                real!(pwrite64, store(), rest.as_ptr(), rest.len(), offset + done as u64)
             };
         }
     }
 
     fn skip_store_hole(&self, offset: u64) -> u64 {
         // SAFETY: it touches no memory, and nothing uses the position that it moves.
-        match unsafe { attempt!(lseek, STORE_FD, offset, SEEK_DATA) } {
+        match unsafe { attempt!(lseek, store(), offset, SEEK_DATA) } {
             Ok(data) => data as u64,
             Err(syscalls::Errno::ENXIO) => u64::MAX,
             Err(_) => offset,
@@ -181,15 +208,17 @@ impl Platform for Machine {
         if !bytes.is_empty() {
             let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
             // SAFETY: the kernel's extents lie beyond the heap.
-            unsafe { real!(fallocate, STORE_FD, punch, bytes.start, bytes.end - bytes.start) };
+            unsafe { real!(fallocate, store(), punch, bytes.start, bytes.end - bytes.start) };
         }
     }
 
     fn save_cpu(&self, into: &mut CpuState) {
+        parked::bring_back();
         gate::save_cpu(into);
     }
 
     fn load_cpu(&self, from: &CpuState) {
+        parked::bring_back();
         gate::load_cpu(from);
     }
 

@@ -2,36 +2,49 @@
 
 use core::cell::Cell;
 use core::mem::offset_of;
+use core::ptr::null_mut;
 
 use tidelock_protocol::debug::{self, Request};
 use tidelock_protocol::layout::MAILBOX;
 use tidelock_protocol::lower::{Answer, Question};
-use tidelock_protocol::mailbox::{Bell, Mailbox, Order, PATH_BYTES, Report};
-use tidelock_protocol::{Envelope, HostId, Instant, prefetch};
+use tidelock_protocol::mailbox::{Bell, Mailbox, Obstacle, Order, PATH_BYTES, Processes, Report};
+use tidelock_protocol::{Envelope, Instant, prefetch};
 
 use crate::process::{host, this};
 use crate::{bell, linux, warm};
-
-const MAIL: *mut Mailbox = MAILBOX.address() as *mut Mailbox;
 
 /// Room for the next short message.
 const OUTBOX_AHEAD_BYTES: usize = 640;
 
 pub struct Post {
     bell: Cell<Bell>,
+    /// The mailbox of this turn, and which of the process's that is. Only a pack has several.
+    mailbox: Cell<*mut Mailbox>,
+    place: Cell<u32>,
 }
 
 impl Post {
     pub const fn new() -> Self {
-        Self { bell: Cell::new(Bell(0)) }
+        Self { bell: Cell::new(Bell(0)), mailbox: Cell::new(null_mut()), place: Cell::new(0) }
     }
+
+    fn move_to(&self, place: u32) {
+        assert!(place < Processes::MAILBOXES_PER_PACK, "a pack's last mailbox leads elsewhere");
+        let steps = place as isize - self.place.replace(place) as isize;
+        self.mailbox.set(self.mailbox.get().wrapping_byte_offset(steps * MAILBOX.bytes as isize));
+    }
+}
+
+#[inline(always)]
+pub fn mailbox() -> *mut Mailbox {
+    this().post.mailbox.get()
 }
 
 /// A part of the mailbox, to be let go of before any bell is rung.
 macro_rules! mail {
     ($part:ident) => {
         // SAFETY: the mailbox is the host's during its turn, and no two uses of a part overlap.
-        unsafe { &mut (*MAIL).$part }
+        unsafe { &mut (*mailbox()).$part }
     };
 }
 
@@ -39,14 +52,27 @@ fn own_bell() -> Bell {
     this().post.bell.get()
 }
 
-pub fn introduce(host: HostId) {
-    this().post.bell.set(Bell::of(host));
+/// Who is ringing, for the worker.
+fn ring() -> u32 {
+    Bell(own_bell().0 + this().post.place.get()).ring()
+}
+
+/// # Safety
+/// The mailboxes that go with `bell` are mapped at `address`, for good.
+pub unsafe fn introduce(bell: Bell, address: u64) {
+    this().post.bell.set(bell);
+    this().post.mailbox.set(address as *mut Mailbox);
     listen_as(linux::own_pid());
 }
 
 /// Tells the engine which real process to move when it wants the host on another processor.
 pub fn listen_as(pid: u32) {
     mail!(report).pid = pid;
+}
+
+/// The real process that the engine takes to be listening.
+pub fn listener() -> u32 {
+    mail!(report).pid
 }
 
 pub fn order() -> Order {
@@ -64,23 +90,31 @@ pub fn wait_for_turn() {
 
 fn pass_turn(to: Bell, status: u32) {
     mail!(report).status = status;
-    bell::ring(bell::shared(to), own_bell().ring());
+    bell::ring(bell::shared(to), ring());
     wait_for_turn();
 }
 
-/// Returns when there is a new order.
+/// Returns when there is a new order, which in a pack may be for another host.
 pub fn end_turn(status: u32, time: Instant) {
     mail!(report).time = time;
     mail!(report).status = status;
-    bell::ring(bell::shared(order().next), own_bell().ring());
+    let post = &this().post;
+    if order().next == own_bell() {
+        return post.move_to(post.place.get() + 1);
+    }
+    bell::ring(bell::shared(order().next), ring());
+    post.move_to(0);
     bell::wait_and(bell::shared(own_bell()), warm::after_waking);
 }
 
 /// What every turn uses of the mailbox.
 #[inline(always)]
 pub fn prefetch() {
-    prefetch::bytes(MAIL, 4 * prefetch::LINE_BYTES);
-    prefetch::bytes(MAIL.wrapping_byte_add(offset_of!(Mailbox, outbox)), 4 * prefetch::LINE_BYTES);
+    prefetch::bytes(mailbox(), 4 * prefetch::LINE_BYTES);
+    prefetch::bytes(
+        mailbox().wrapping_byte_add(offset_of!(Mailbox, outbox)),
+        4 * prefetch::LINE_BYTES,
+    );
 }
 
 pub fn with_inbox(read: impl FnOnce(&[u8])) {
@@ -119,6 +153,17 @@ pub fn end_program() -> Answer {
 pub fn fetch_process(pid: u32) {
     mail!(report).question = pid.into();
     pass_turn(order().worker, Report::NEEDS_MOVE);
+}
+
+/// If it `is_final`, the engine ends the attempt, and this doesn't return.
+pub fn report_obstacle(obstacle: Obstacle, is_final: bool) {
+    if mail!(report).obstacle == 0 {
+        mail!(report).obstacle = obstacle as u32;
+    }
+    if is_final {
+        pass_turn(order().worker, Report::CANNOT_BE_PACKED);
+        unreachable!("a turn for a host that can't go on");
+    }
 }
 
 /// Has the user told of something that is no part of the run.

@@ -4,6 +4,8 @@
 //! - a [`Host`], which all of that host's processes share;
 //! - a [`Space`] for each of the host's address spaces.
 //!
+//! A [`Pack`] is a process with many hosts, so what belongs to one guest must be in its [`Space`].
+//!
 //! A process has one real thread, and only one process of a host runs at a time, so cells are
 //! enough to share them. A signal handler that has interrupted the shim borrows nothing.
 
@@ -12,6 +14,7 @@ use core::cell::Cell;
 use tidelock_kernel::Trap;
 
 use crate::host::Host;
+use crate::pack::Pack;
 use crate::space::Space;
 use crate::{debug, disturb, guard, post, watchdog};
 
@@ -21,6 +24,10 @@ pub struct Process {
     /// The host whose turn it is, and the one of its address spaces that this process stands for.
     pub host: Cell<Option<&'static Host>>,
     pub space: Cell<Option<&'static Space>>,
+    /// `None` if the process belongs to one host.
+    pub pack: Cell<Option<&'static Pack>>,
+    /// Whether the processor lacks that address space's registers. See [`crate::parked`].
+    pub are_registers_parked: Cell<bool>,
     pub post: post::Post,
     pub disturbance: disturb::Disturbance,
     /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
@@ -28,6 +35,8 @@ pub struct Process {
     pub x87_is_initial: Cell<bool>,
     /// The `xsave` components beyond the model that this machine has.
     pub extra_components: Cell<u32>,
+    /// Whether the processor can say which components are in use.
+    pub tracks_components: Cell<bool>,
     pub traps_cpuid: Cell<bool>,
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
@@ -48,10 +57,13 @@ unsafe impl Sync for Process {}
 pub static PROCESS: Process = Process {
     host: Cell::new(None),
     space: Cell::new(None),
+    pack: Cell::new(None),
+    are_registers_parked: Cell::new(false),
     post: post::Post::new(),
     disturbance: disturb::Disturbance::new(),
     x87_is_initial: Cell::new(false),
     extra_components: Cell::new(0),
+    tracks_components: Cell::new(false),
     traps_cpuid: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     debugger_step: Cell::new(debug::Step::None),

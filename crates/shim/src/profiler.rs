@@ -6,11 +6,11 @@ use core::sync::atomic::Ordering::Relaxed;
 
 use linux_raw_sys::general::*;
 use tidelock_kernel::platform::Registers;
-use tidelock_protocol::layout::{MAILBOX, SHIM};
+use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{bell, linux, watchdog};
+use crate::{bell, linux, post, watchdog};
 
 const PERIOD_NS: i64 = 1_000;
 const SYSCALL_BYTES: u64 = 2;
@@ -31,7 +31,7 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {
         registers = unsafe { &(*(registers.rdx as *const SignalContext)).registers };
     }
     // SAFETY: the mailbox was mapped before the timer was started, and the counts are atomic.
-    let ticks = unsafe { &*((MAILBOX.address() + TICKS_AT) as *const Ticks) };
+    let ticks = unsafe { &*post::mailbox().byte_add(TICKS_AT as usize).cast::<Ticks>() };
     ticks[activity(registers) as usize].fetch_add(1, Relaxed);
 }
 

@@ -7,11 +7,17 @@ use core::cell::{Cell, RefCell};
 use core::sync::atomic::AtomicU32;
 
 use tidelock_kernel::SpaceId;
+use tidelock_protocol::home::Home;
 
+use crate::parked::Parked;
 use crate::watchdog;
 
+#[repr(C)]
 pub struct Space {
     pub id: Cell<SpaceId>,
+    /// `None` while it is empty, and for a program that has none.
+    pub home: Cell<Option<Home>>,
+    pub parked: Parked,
     /// The real process that stands for it sleeps on this while another of the host's runs.
     pub bell: AtomicU32,
     pub pid: Cell<u32>,
@@ -32,12 +38,17 @@ impl Spaces {
         self.live.borrow().get(&id).expect("the kernel names only live address spaces")
     }
 
+    pub fn any(&self, test: impl Fn(&Space) -> bool) -> bool {
+        self.live.borrow().values().any(|space| test(space))
+    }
+
     pub fn add(&self, id: SpaceId, cpu: u32) -> &'static Space {
         let space = self.unused.borrow_mut().pop().unwrap_or_else(|| {
-            let (bell, pid, cpu, watchdog) = Default::default();
-            Box::leak(Box::new(Space { id: Cell::new(id), bell, pid, cpu, watchdog }))
+            let (home, parked, bell, pid, cpu, watchdog) = Default::default();
+            Box::leak(Box::new(Space { id: Cell::new(id), home, parked, bell, pid, cpu, watchdog }))
         });
         space.id.set(id);
+        space.home.set(None);
         space.cpu.set(cpu);
         space.watchdog.take();
         self.live.borrow_mut().insert(id, space);

@@ -11,6 +11,9 @@ const STACK_BYTES: usize = 2048;
 
 #[inline(always)]
 pub fn after_waking() {
+    if crate::pack::is_packed() {
+        return;
+    }
     prefetch::bytes(gate::registers(), 512);
     post::prefetch();
     // The kernel's own fields lead to all the rest.

@@ -27,6 +27,9 @@ pub struct Computing {
     /// Threads that run hosts [default: one for each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     workers: Option<NonZeroUsize>,
+    /// Run many light hosts in one real process, which is quicker for large scenarios
+    #[arg(long)]
+    pack: bool,
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
     payloads: bool,
@@ -52,6 +55,7 @@ impl Computing {
         Options {
             workers: self.workers.map(usize::from),
             strict_lockstep: self.strict_lockstep,
+            packs: self.pack,
             keeps_payloads: self.payloads,
             uses_fast_path: !self.no_fast_path,
             uses_cpuid_faulting: !self.no_cpuid_faulting,
@@ -110,7 +114,9 @@ fn progress_bar(stop_time_ns: u64) -> ProgressBar {
 
 /// Tells stderr what happened, and returns the exit status for it.
 pub fn summarise(finished: &Finished) -> Exit {
-    let Finished { manifest, hosts, wall, profile } = finished;
+    let Finished { manifest, hosts, wall, profile, restarts, packable_hosts } = finished;
+    restarts.iter().for_each(|why| note(format_args!("note: the run began again, because {why}")));
+    packable_hosts.iter().for_each(|&hosts| suggest_packing(hosts));
     profile.iter().for_each(|profile| crate::profile::show(finished, profile));
     let named = || manifest.hosts.iter().map(|host| &host.name).zip(hosts);
     list(
@@ -157,6 +163,12 @@ pub fn summarise(finished: &Finished) -> Exit {
         Outcome::Failed | Outcome::Unchecked => Exit::Failed,
         Outcome::Stopped => Exit::Stopped,
     }
+}
+
+pub fn suggest_packing(hosts: usize) {
+    note(format_args!(
+        "note: with --pack, {hosts} hosts would share real processes, for less CPU and the same digest"
+    ));
 }
 
 /// The first failure of each signature comes first, so that many of one kind hide no other.

@@ -12,14 +12,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidelock_protocol::mailbox::Processes;
 use tidelock_protocol::{Instant, Span};
 
 use super::board::Board;
 use super::desk::Start;
 use crate::traps::wall_clock;
 
-/// A worker takes at most this many hosts at a time, so that their mail stays in its cache.
-const MOST_TURNS: usize = 32;
+const MOST_TURNS: usize = Processes::MAILBOXES_PER_PACK as usize;
 /// Less work than this isn't worth a second worker, or a return to the agenda.
 const LEAST_BATCH_NS: u64 = 120_000;
 /// While a host runs, the front can't pass where it started.
@@ -35,6 +35,8 @@ pub struct Balance {
     workers: usize,
     /// How many of them, from the first on, take hosts. Each more is one more to wait for.
     on_duty: AtomicUsize,
+    /// So many may have hosts that no other worker can run.
+    always_on_duty: usize,
     step: Span,
     /// Virtual nanoseconds for each real millisecond, were all workers busy.
     speed: AtomicU64,
@@ -66,10 +68,11 @@ pub struct Batch {
 }
 
 impl Balance {
-    pub fn new(workers: usize, step: Span) -> Self {
+    pub fn new(workers: usize, always_on_duty: usize, step: Span) -> Self {
         Self {
             workers,
             on_duty: AtomicUsize::new(workers),
+            always_on_duty,
             step,
             speed: AtomicU64::new(1_000_000),
             sample_start: Mutex::new((Instant::ZERO, wall_clock())),
@@ -119,7 +122,7 @@ impl Balance {
     }
 
     pub fn set_on_duty(&self, workers: usize) {
-        self.on_duty.store(workers.min(self.workers), Relaxed);
+        self.on_duty.store(workers.clamp(self.always_on_duty, self.workers), Relaxed);
     }
 
     /// Fills a batch for `worker`. `draw` offers it the ripe hosts of the worker that it is given.
@@ -165,7 +168,9 @@ fn stranded(board: &Board, worker: usize, before: Instant, on_duty: usize) -> Op
     let others = board
         .workers()
         .filter(|&other| is_urgent(other) && (other >= on_duty || !board.is_idle(other)));
-    others.min_by_key(|&other| board.read(other).waiting).filter(|_| !is_urgent(worker))
+    others
+        .min_by_key(|&other| board.read(other).waiting)
+        .filter(|_| board.read_all(worker).waiting >= before)
 }
 
 /// Whose hosts a worker should add to a batch that is still small: an idle worker's, which then
@@ -178,13 +183,14 @@ fn to_relieve(board: &Board, worker: usize, batch: &Batch) -> Option<usize> {
         .min_by_key(|&other| (board.is_idle(other), board.read(other).waiting))
 }
 
-/// Names the idle workers on duty that have ripe hosts, and one more if any other worker has.
+/// Names the idle workers on duty that have ripe hosts, and one more if any other worker has some
+/// that aren't pinned to it.
 pub fn rouse(board: &Board, reach: Instant, on_duty: usize, to_rouse: &mut Vec<usize>) {
     let mut needs_help = false;
-    for worker in board.workers().filter(|&worker| board.read(worker).has_ripe(reach)) {
+    for worker in board.workers().filter(|&worker| board.read_all(worker).has_ripe(reach)) {
         match worker < on_duty && board.set_idle(worker, false) {
             true => to_rouse.push(worker),
-            false => needs_help = true,
+            false => needs_help |= board.read(worker).has_ripe(reach),
         }
     }
     to_rouse.extend((0..on_duty).find(|&worker| needs_help && board.set_idle(worker, false)));

@@ -13,7 +13,9 @@ use tidelock_protocol::Instant;
 use super::desk::Summary;
 
 pub struct Board {
+    /// By desk. The first of them are also by worker.
     signs: Vec<Sign>,
+    workers: usize,
     lowerings: AtomicU64,
 }
 
@@ -27,7 +29,8 @@ struct Sign {
 }
 
 impl Board {
-    pub fn new(workers: usize) -> Self {
+    /// There are as many `desks` as workers, or twice as many.
+    pub fn new(workers: usize, desks: usize) -> Self {
         let never = || AtomicInstant::new(Instant::NEVER);
         let sign = |_| Sign {
             front: never(),
@@ -35,17 +38,17 @@ impl Board {
             ripens_at: never(),
             is_idle: false.into(),
         };
-        Self { signs: (0..workers).map(sign).collect(), lowerings: AtomicU64::new(0) }
+        Self { signs: (0..desks).map(sign).collect(), workers, lowerings: AtomicU64::new(0) }
     }
 
     pub fn front(&self) -> Instant {
         self.front_without(usize::MAX)
     }
 
-    pub fn front_without(&self, worker: usize) -> Instant {
+    pub fn front_without(&self, desk: usize) -> Instant {
         loop {
             let before = self.lowerings.load(SeqCst);
-            let others = self.signs.iter().enumerate().filter(|&(other, _)| other != worker);
+            let others = self.signs.iter().enumerate().filter(|&(other, _)| other != desk);
             let front = others.fold(Instant::NEVER, |front, (_, sign)| front.min(sign.front.get()));
             if self.lowerings.load(SeqCst) == before {
                 return front;
@@ -53,8 +56,8 @@ impl Board {
         }
     }
 
-    pub fn post(&self, worker: usize, summary: Summary) {
-        let sign = &self.signs[worker];
+    pub fn post(&self, desk: usize, summary: Summary) {
+        let sign = &self.signs[desk];
         let is_lower = summary.front < sign.front.get();
         sign.front.set(summary.front);
         sign.waiting.set(summary.waiting);
@@ -65,18 +68,29 @@ impl Board {
     }
 
     /// For a desk that has gained a waiting host, which `more` sums up.
-    pub fn add(&self, worker: usize, more: Summary) {
-        self.post(worker, self.read(worker).and(more));
+    pub fn add(&self, desk: usize, more: Summary) {
+        self.post(desk, self.read(desk).and(more));
     }
 
     /// Its parts may be of different moments, unless the caller holds the desk.
-    pub fn read(&self, worker: usize) -> Summary {
-        let Sign { front, waiting, ripens_at, .. } = &self.signs[worker];
+    pub fn read(&self, desk: usize) -> Summary {
+        let Sign { front, waiting, ripens_at, .. } = &self.signs[desk];
         Summary { front: front.get(), waiting: waiting.get(), ripens_at: ripens_at.get() }
     }
 
     pub fn workers(&self) -> std::ops::Range<usize> {
-        0..self.signs.len()
+        0..self.workers
+    }
+
+    /// The desk with the hosts that only `worker` can run, if any worker has such.
+    pub fn pinned_desk(&self, worker: usize) -> Option<usize> {
+        Some(self.workers + worker).filter(|&desk| desk < self.signs.len())
+    }
+
+    /// Of both of a worker's desks together.
+    pub fn read_all(&self, worker: usize) -> Summary {
+        let pinned = self.pinned_desk(worker).map(|desk| self.read(desk));
+        pinned.into_iter().fold(self.read(worker), Summary::and)
     }
 
     pub fn is_idle(&self, worker: usize) -> bool {
@@ -126,7 +140,7 @@ mod tests {
     fn a_front_that_moves_between_desks_is_never_missed() {
         const DESKS: usize = 64;
         let at = |front| Summary { front, waiting: front, ripens_at: front };
-        let (board, is_over) = (Board::new(DESKS), AtomicBool::new(false));
+        let (board, is_over) = (Board::new(DESKS, DESKS), AtomicBool::new(false));
         board.post(0, at(Instant::ZERO));
         let latest = std::thread::scope(|scope| {
             scope.spawn(|| {

@@ -16,6 +16,9 @@
 //! Nor do workers meet at a lock. Each keeps its hosts on its own [`desk`], and posts a summary on
 //! the [`board`], from which anyone can read the front. This file has what makes a schedule safe.
 //! What makes it quick is in [`balance`].
+//!
+//! Packed hosts are **pinned** to their worker. It keeps them on a second desk, from which no other
+//! worker takes any.
 
 mod balance;
 mod board;
@@ -51,9 +54,10 @@ pub struct Turn {
 }
 
 pub struct Agenda {
-    /// By worker. Nobody waits for one while holding another.
+    /// By worker, and then the same for pinned hosts. Nobody waits for one while holding another,
+    /// but for a worker that takes both of its own, in that order.
     desks: Vec<Mutex<Desk>>,
-    /// By host: whose desk it is on. It changes only while both desks are held.
+    /// By host: which desk it is on. It changes only while both desks are held.
     homes: Vec<AtomicU32>,
     board: Board,
     balance: Balance,
@@ -69,22 +73,54 @@ pub struct Agenda {
     stopping: Mutex<()>,
 }
 
+/// A desk, and its number.
+type HeldDesk<'a> = (usize, MutexGuard<'a, Desk>);
+
+struct OwnDesks<'a> {
+    movable: HeldDesk<'a>,
+    pinned: Option<HeldDesk<'a>>,
+}
+
+impl OwnDesks<'_> {
+    /// The desk whose hosts would hold the front up sooner comes first.
+    fn start(&mut self, batch: &mut Batch) {
+        let (movable, Some((_, pinned))) = (&mut self.movable.1, &mut self.pinned) else {
+            return self.movable.1.start(batch);
+        };
+        let is_urgent = movable.summary().waiting < pinned.summary().waiting;
+        let order = if is_urgent { [movable, pinned] } else { [pinned, movable] };
+        order.into_iter().for_each(|desk| desk.start(batch));
+    }
+}
+
 /// So that progress can be shown.
 const LONGEST_LONE_TURN: Span = Span::from_secs(1);
 
 impl Agenda {
-    pub fn new(latencies: &[Latency], end: Instant, workers: usize, is_strict: bool) -> Self {
+    pub fn new(
+        latencies: &[Latency],
+        end: Instant,
+        workers: usize,
+        pinned_to: impl Fn(HostId) -> Option<usize>,
+        is_strict: bool,
+    ) -> Self {
         let outs = || latencies.iter().map(|latency| latency.out);
         let backs = || latencies.iter().map(|latency| latency.back);
         let least = [outs().min(), backs().min()].map(Option::unwrap_or_default);
         let smallest_link = least.into_iter().filter(|&span| span > Span::ZERO).min();
         let step = if is_strict { smallest_link.unwrap_or_default() } else { least[0] + least[1] };
         assert!(step > Span::ZERO || latencies.is_empty(), "time could not pass");
+        // With one worker there is nobody to keep away.
+        let pinned_to = |host| pinned_to(HostId(host)).filter(|_| workers > 1);
+        let hosts = 0..latencies.len() as u32;
+        let last_pinned = hosts.clone().filter_map(pinned_to).max();
+        let desks = if last_pinned.is_some() { 2 * workers } else { workers };
+        let first_desk = |host| pinned_to(host).map_or(host as usize % workers, |it| workers + it);
         let agenda = Self {
-            desks: (0..workers).map(|_| Mutex::default()).collect(),
-            homes: (0..workers as u32).cycle().take(latencies.len()).map(AtomicU32::new).collect(),
-            board: Board::new(workers),
-            balance: Balance::new(workers, step),
+            desks: (0..desks).map(|_| Mutex::default()).collect(),
+            homes: hosts.map(|host| AtomicU32::new(first_desk(host) as u32)).collect(),
+            board: Board::new(workers, desks),
+            balance: Balance::new(workers, last_pinned.map_or(0, |worker| worker + 1), step),
             step,
             least_out: least[0],
             window_end: is_strict.then(|| AtomicInstant::new(Instant::ZERO)),
@@ -119,7 +155,7 @@ impl Agenda {
         }
     }
 
-    fn desk_of(&self, host: HostId) -> (usize, MutexGuard<'_, Desk>) {
+    fn desk_of(&self, host: HostId) -> HeldDesk<'_> {
         let home = || self.homes[host.index()].load(Relaxed) as usize;
         loop {
             let worker = home();
@@ -127,6 +163,23 @@ impl Agenda {
             if home() == worker {
                 return (worker, desk);
             }
+        }
+    }
+
+    fn desks_of(&self, worker: usize) -> OwnDesks<'_> {
+        let lock = |desk: usize| (desk, self.desks[desk].lock());
+        OwnDesks { movable: lock(worker), pinned: self.board.pinned_desk(worker).map(lock) }
+    }
+
+    /// The one that has `host` on it.
+    fn holding<'a, 'b>(&self, own: &'a mut OwnDesks<'b>, host: HostId) -> &'a mut HeldDesk<'b> {
+        let home = || self.homes[host.index()].load(Relaxed) as usize;
+        own.pinned.as_mut().filter(|(desk, _)| *desk == home()).unwrap_or(&mut own.movable)
+    }
+
+    fn post(&self, own: &mut OwnDesks<'_>) {
+        for (number, desk) in own.pinned.iter_mut().chain([&mut own.movable]) {
+            self.board.post(*number, desk.summary());
         }
     }
 
@@ -156,28 +209,30 @@ impl Agenda {
     /// The worker's turns are over, and it has said what to `expect` of them. Each comes with the
     /// real time that it took.
     pub fn release(&self, worker: usize, turns: impl IntoIterator<Item = (HostId, Duration)>) {
-        let (mut desk, mut total) = (self.desks[worker].lock(), Duration::ZERO);
+        let (mut own, mut total) = (self.desks_of(worker), Duration::ZERO);
         for (id, took) in turns {
-            desk.release(id, |gait, covered, span| self.balance.learn(gait, took, covered, span));
+            let learn = |gait, covered, span| self.balance.learn(gait, took, covered, span);
+            self.holding(&mut own, id).1.release(id, learn);
             total += took;
         }
-        self.board.post(worker, desk.summary());
+        self.post(&mut own);
         self.balance.measure_speed(total, || self.front());
     }
 
     /// Gives a worker some ripe hosts, if there are any that it should take, and names the idle
     /// workers that should now come for theirs. One that is given none counts as idle.
     pub fn claim(&self, worker: usize, turns: &mut Vec<Turn>, to_rouse: &mut Vec<usize>) {
-        let mut desk = self.desks[worker].lock();
+        let mut own = self.desks_of(worker);
         let reach = self.reach();
         let batch =
             self.balance.deal(&self.board, worker, reach, |from, batch| match from == worker {
-                true => desk.start(batch),
-                false => self.take_over(worker, &mut desk, from, batch),
+                true => own.start(batch),
+                false => self.take_over(worker, &mut own.movable.1, from, batch),
             });
         let lone_reach = match batch.starts[..] {
-            [_] if self.window_end.is_none() => {
-                let others = self.board.front_without(worker).min(desk.summary().waiting);
+            [Start { host, .. }] if self.window_end.is_none() => {
+                let (number, desk) = self.holding(&mut own, host);
+                let others = self.board.front_without(*number).min(desk.summary().waiting);
                 others.clamp(reach, reach + LONGEST_LONE_TURN)
             }
             _ => reach,
@@ -190,9 +245,9 @@ impl Agenda {
             lone_horizon: end.min(until).min(lone_reach + back),
             echo: self.least_out + back,
         }));
-        self.board.post(worker, desk.summary());
+        self.post(&mut own);
         self.board.set_idle(worker, turns.is_empty());
-        drop(desk);
+        drop(own);
         // The front is read again, because whoever has moved it meanwhile may not have seen us idle.
         balance::rouse(&self.board, self.reach(), self.balance.on_duty(), to_rouse);
     }

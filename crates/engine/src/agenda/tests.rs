@@ -28,9 +28,16 @@ struct World<'a> {
 }
 
 impl<'a> World<'a> {
-    fn new(latencies: &'a [Latency], failure: Instant, workers: usize, is_strict: bool) -> Self {
+    fn new(
+        latencies: &'a [Latency],
+        failure: Instant,
+        workers: usize,
+        pinned: u32,
+        is_strict: bool,
+    ) -> Self {
         let toy = |_| Mutex::new(Toy { due: [Instant::ZERO].into(), ..Toy::default() });
-        let agenda = Agenda::new(latencies, END, workers, is_strict);
+        let pinned_to = |host: HostId| (host.0 < pinned).then_some(host.index() * 3 % workers);
+        let agenda = Agenda::new(latencies, END, workers, pinned_to, is_strict);
         Self { latencies, failure, toys: latencies.iter().map(toy).collect(), agenda }
     }
 
@@ -86,7 +93,7 @@ impl<'a> World<'a> {
 
     /// One worker at a time, in any order.
     fn run_in_steps(self, mut luck: Random) -> Vec<Vec<Instant>> {
-        let mut turns = vec![Vec::new(); self.agenda.desks.len()];
+        let mut turns = vec![Vec::new(); self.agenda.board.workers().len()];
         let mut awake: Vec<usize> = (0..turns.len()).collect();
         while self.agenda.front() != Instant::NEVER {
             assert!(!awake.is_empty(), "every worker sleeps, with work left");
@@ -102,7 +109,7 @@ impl<'a> World<'a> {
 
     /// A wake-up that is lost hangs it.
     fn run_in_threads(self, luck: &Random) -> Vec<Vec<Instant>> {
-        let alarms: Vec<Alarm> = self.agenda.desks.iter().map(|_| Alarm::default()).collect();
+        let alarms: Vec<Alarm> = self.agenda.board.workers().map(|_| Alarm::default()).collect();
         let work = |worker: usize| {
             let (mut turns, mut luck) = (Vec::new(), luck.clone());
             while self.agenda.front() != Instant::NEVER {
@@ -135,13 +142,14 @@ proptest! {
         parts in prop::collection::vec((prop_oneof![0..3_u64, 0..200_u64], 1..200_u64), 1..24),
         failure in (0..6_000_u64).prop_map(Instant::from_nanos),
         workers in 1..9_usize,
+        pinned in prop_oneof![0..1_u32, 0..24_u32],
         is_strict: bool,
         luck: u64,
     ) {
         let latency = |&(out, back)| Latency { out: Span::from_nanos(out), back: Span::from_nanos(back) };
         let latencies: Vec<_> = parts.iter().map(latency).collect();
-        let (world, luck) = (|| World::new(&latencies, failure, workers, is_strict), Random::new(luck, "", ""));
-        let reference = World::new(&latencies, failure, 1, true).run_in_steps(luck.clone());
+        let (world, luck) = (|| World::new(&latencies, failure, workers, pinned, is_strict), Random::new(luck, "", ""));
+        let reference = World::new(&latencies, failure, 1, 0, true).run_in_steps(luck.clone());
         prop_assert_eq!(&world().run_in_threads(&luck), &reference);
         prop_assert_eq!(world().run_in_steps(luck), reference);
     }

@@ -27,6 +27,7 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     let stack_limit = page_down(kernel.process().limits.current(RLIMIT_STACK));
     let stack_room = stack_limit.clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
     let home = home_for(kernel, &program);
+    kernel.platform.will_load(home);
     let layout = home.unwrap_or(Home::FIRST);
     let (program_base, stack_top) = (layout.program_base(), layout.stack_top());
     let space = kernel.spaces.memory_here();

@@ -1,9 +1,9 @@
-//! Address spaces. Each is one real process, and the kernel runs in one of them at a time.
+//! Address spaces. Each is one real process, and the kernel runs in one of them at a time. The
+//! shim may pack many into one, which the kernel can't tell.
 //!
 //! Real processes are made and ended by the shim, never under a kernel frame: a handler only
 //! leaves a chore, which is done before any thread runs again.
 
-use tidelock_protocol::layout::{SHIM, USER_END};
 use tidelock_protocol::prefetch;
 
 use super::Next;
@@ -151,8 +151,7 @@ impl Spaces {
 impl Kernel {
     /// Unmaps everything in this address space.
     pub(crate) fn clear_space(&mut self) {
-        self.platform.unmap(0..SHIM.start);
-        self.platform.unmap(SHIM.end..USER_END);
+        self.platform.unmap_all();
         *self.spaces.memory_here() = AddressSpace::default();
         filesystem::release_unmapped(self);
     }

@@ -36,7 +36,7 @@ impl Doctor {
         }
         let processor = tidelock_runner::check_processor().err();
         findings.push(("processor".into(), processor.map(|error| error.to_string())));
-        let needs = tidelock_engine::machine::needs(hosts);
+        let needs = tidelock_engine::machine::needs(hosts, hosts);
         findings.extend(needs.into_iter().map(|need| (need.what.into(), need.problem)));
         findings.push(("a trial run".into(), trial().err().map(|error| error.to_string())));
         findings.push((format!("the shim, {}", tidelock_engine::SHIM_GUIDANCE), None));

@@ -1,0 +1,91 @@
+//! A pack: one real process that runs many hosts, each address space of which stays in its own
+//! [`Home`]. The kernel pauses with no frame on the stack, so passing the turn to another host or
+//! address space only changes a few pointers, and sets the [`parked`] registers aside.
+//!
+//! A host that does what a pack can't do ends the attempt, and the engine begins again with a real
+//! process for it. A host that isn't packed only reports that it couldn't have been.
+
+use alloc::boxed::Box;
+use core::cell::Cell;
+use core::ops::Range;
+
+use tidelock_protocol::home::Home;
+use tidelock_protocol::mailbox::Obstacle;
+use tidelock_protocol::world::World;
+
+use crate::host::{self, Host};
+use crate::process::{host, space, this};
+use crate::space::Space;
+use crate::{parked, post};
+
+pub struct Pack {
+    world: World<'static>,
+    /// By id. Only those that have had a turn here are set.
+    hosts: Box<[Cell<Option<&'static Host>>]>,
+}
+
+impl Pack {
+    pub fn new(world: World<'static>) -> Self {
+        Self { world, hosts: world.hosts().map(|_| Cell::new(None)).collect() }
+    }
+
+    /// Gives the process to the host that the order names.
+    pub fn enter_host(&self) {
+        let id = post::order().host;
+        parked::put_away();
+        match self.hosts[id.index()].get() {
+            Some(host) => {
+                this().host.set(Some(host));
+                this().space.set(host.last_space.get());
+            }
+            None => self.hosts[id.index()].set(Some(host::boot(self.world, id))),
+        }
+    }
+}
+
+/// Gives the process to another of the host's address spaces.
+pub fn enter_space(space: &'static Space) {
+    parked::put_away();
+    this().space.set(Some(space));
+    host().last_space.set(Some(space));
+}
+
+#[inline(always)]
+pub fn is_packed() -> bool {
+    this().pack.get().is_some()
+}
+
+/// Returns only if the host isn't packed.
+#[cold]
+pub fn meet(obstacle: Obstacle) {
+    post::report_obstacle(obstacle, is_packed());
+}
+
+/// A program is about to be loaded into this address space, which is empty.
+pub fn move_into(home: Option<Home>) {
+    if home.is_none() || host().spaces.any(|other| other.home.get() == home) {
+        meet(Obstacle::NoHome);
+    }
+    space().home.set(home);
+}
+
+/// To be called before anything is mapped at `pages`.
+pub fn admit(pages: &Range<u64>) {
+    if !at_home(pages.clone()).any(|part| part == *pages) {
+        meet(Obstacle::LeavesHome);
+    }
+}
+
+/// The parts of `pages` that are in this address space's home.
+pub fn at_home(pages: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let ranges = space().home.get().into_iter().flat_map(Home::ranges);
+    let parts = ranges.map(move |range| range.start.max(pages.start)..range.end.min(pages.end));
+    parts.filter(|part| !part.is_empty())
+}
+
+/// Whether a copy that starts at `address` could touch another address space's memory. One that
+/// starts anywhere else meets an unmapped page at the edge of a home first.
+#[inline(always)]
+pub fn is_neighbours(address: u64) -> bool {
+    is_packed() && Home::containing(address).is_some_and(|home| Some(home) != space().home.get())
+}

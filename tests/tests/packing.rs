@@ -1,0 +1,140 @@
+//! `--pack` changes no digest, keeps programs apart, and falls back to real processes by itself.
+
+use tidelock_tests::{Bench, Ended, driftnet};
+
+const RESTART: &str = "began again";
+
+fn lodger(actions: &str) -> String {
+    format!("{{ path: ./lodger, args: '{{index}} {actions}' }}")
+}
+
+fn scenario(hosts: &[(&str, usize, &str)]) -> String {
+    let host = |(name, count, processes): &(&str, usize, &str)| {
+        format!("  {name}: {{ count: {count}, processes: [{processes}] }}\n")
+    };
+    format!("general: {{ stop_time: 1 s }}\nhosts:\n{}", String::from_iter(hosts.iter().map(host)))
+}
+
+/// Runs it unpacked and packed, and returns how the second run ended.
+#[track_caller]
+fn agrees(bench: &Bench, scenario: &str, packed_hosts: u64) -> Ended {
+    let plain = bench.run(scenario, "plain", "--workers 1");
+    let packed = bench.run(scenario, "packed", "--workers 1 --pack");
+    assert_eq!((plain.code, bench.digest("plain")), (packed.code, bench.digest("packed")));
+    assert_eq!(bench.json("packed/stats.json")["packed_hosts"], packed_hosts, "{}", packed.stderr);
+    packed
+}
+
+#[test]
+fn no_call_reaches_a_neighbour() {
+    let bench = Bench::with_program("lodger");
+    agrees(&bench, &scenario(&[("host", 5, &lodger("trespass"))]), 5).expect(0);
+}
+
+#[test]
+fn each_process_keeps_its_registers_and_each_host_its_files() {
+    let bench = Bench::with_program("lodger");
+    let processes = [lodger("registers file exec"), lodger("registers registers")].join(",");
+    agrees(&bench, &scenario(&[("host", 40, &processes)]), 40).expect(0);
+    bench.tidelock("replay plain --pack --workers 3 --disturb --no-fast-path").expect(0);
+}
+
+#[test]
+fn a_crash_is_one_programs_alone() {
+    let bench = Bench::with_program("lodger");
+    let (deep, rash, sound) = (lodger("overflow"), lodger("abort"), lodger("file trespass"));
+    let hosts = [("a", 1, &*sound), ("b", 1, &deep), ("c", 1, &sound), ("d", 1, &rash)];
+    agrees(&bench, &scenario(&hosts), 4).expect(1).says("signal 11").says("signal 6");
+    for host in ["a0", "c0"] {
+        assert_eq!(bench.output("packed", host, "stdout"), "done\n");
+    }
+}
+
+#[test]
+fn the_watchdog_parks_those_that_spin_and_names_one_that_counts() {
+    let bench = Bench::with_program("lodger");
+    agrees(&bench, &scenario(&[("host", 6, &lodger("spin"))]), 6).expect(0);
+    let hosts = [("calm", 3, &*lodger("file")), ("endless", 1, &lodger("file count"))];
+    let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms");
+    bench.run(&scenario, "run", "--workers 1 --pack").expect(4).says("error: host endless0:");
+}
+
+#[test]
+fn kills_restarts_and_reboots_stay_packed() {
+    let bench = Bench::with_program("lodger");
+    let staying = lodger("stay").replace(" }", ", expected_final_state: running }");
+    let faults = "faults:
+- { do: kill, pick: 2, at: 10ms..200ms, for: 20ms }
+- { do: restart, pick: 2, at: 10ms..200ms }
+- { do: crash, pick: 3, at: 10ms..400ms, for: 50ms }";
+    let scenario = scenario(&[("host", 6, &[&*staying; 2].join(","))]) + faults;
+    agrees(&bench, &scenario, 6).expect(0);
+}
+
+#[test]
+fn a_program_that_needs_a_real_process_gets_one_and_is_remembered() {
+    let cases = [
+        ("fork", "-pie", "it forks"),
+        ("spawn", "-pie", "another program"),
+        ("reserve", "-pie", "too much memory"),
+        ("file", "-no-pie", "position-independent"),
+        ("file", "-fsanitize=address", "addresses of its own choice"),
+        ("file", "-fsanitize=thread", "addresses of its own choice"),
+    ];
+    for (action, flag, reason) in cases {
+        let bench = Bench::default();
+        bench.compile("programs/lodger.c", &[flag]);
+        bench.copy("lodger", "needy");
+        bench.compile("programs/lodger.c", &[]);
+        let needy = lodger(&format!("registers {action}")).replace("lodger", "needy");
+        let scenario = scenario(&[("light", 3, &lodger("file")), ("needy", 2, &needy)]);
+        agrees(&bench, &scenario, 3).expect(0).says(RESTART).says("/needy").says(reason);
+        let again = bench.run(&scenario, "again", "--workers 1 --pack --seed 2").expect(0);
+        assert!(!again.stderr.contains(RESTART), "{}", again.stderr);
+
+        bench.files(&format!("{}/tidelock/packing", Bench::CACHE)).iter().for_each(|file| {
+            std::fs::write(file, "damaged").expect("the cache is writable");
+        });
+        bench.run(&scenario, "forgotten", "--workers 1 --pack").expect(0).says(RESTART);
+    }
+}
+
+#[test]
+fn a_pack_that_runs_out_of_mappings_or_descriptors_is_split() {
+    let bench = Bench::with_program("lodger");
+    agrees(&bench, &scenario(&[("host", 4, &lodger("sprawl file"))]), 4).expect(0);
+
+    bench.write("many.yaml", scenario(&[("host", 300, &lodger("file file"))]));
+    let mut limited = std::process::Command::new("prlimit");
+    limited.arg("--nofile=200").arg(tidelock_tests::binary("tidelock"));
+    limited.args("run many.yaml --workers 1 --pack".split(' ')).current_dir(bench.path(""));
+    let ended = tidelock_tests::execute(limited.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
+    ended.expect(0).says("run out of mappings or descriptors");
+}
+
+#[test]
+fn several_workers_pack_only_the_common_kinds_of_host() {
+    let bench = Bench::with_program("lodger");
+    bench.copy("lodger", "server");
+    let server = lodger("file").replace("lodger", "server");
+    let scenario = scenario(&[("client", 200, &lodger("registers")), ("server", 20, &server)]);
+    agrees(&bench, &scenario, 220).expect(0);
+    bench.run(&scenario, "shared", "--workers 3 --pack --profile").expect(0);
+    assert_eq!(bench.digest("shared"), bench.digest("plain"));
+    assert_eq!(bench.json("shared/stats.json")["packed_hosts"], 200);
+}
+
+#[test]
+fn a_run_says_when_it_would_gain() {
+    let bench = Bench::with_program("lodger");
+    for (hosts, actions, gains) in [(200, "file", true), (200, "fork", false), (5, "file", false)] {
+        let scenario = scenario(&[("host", hosts, &lodger(actions))]);
+        let ended = bench.run(&scenario, &format!("{actions}{hosts}"), "--workers 1").expect(0);
+        assert_eq!(ended.stderr.contains("--pack"), gains, "{}", ended.stderr);
+    }
+}
+
+#[test]
+fn driftnet_is_packed_whole() {
+    agrees(&Bench::default(), &driftnet("small.yaml"), 15).expect(0);
+}

@@ -24,6 +24,8 @@ const RECOVERY: Span = Span::from_secs(1);
 /// host, however idle, a rule for delays may strike so often, and then once for so many calls.
 const FREE_STRIKES: u64 = 32;
 const CALLS_PER_STRIKE: u64 = 100;
+/// A short transfer needs no timer and no wake-up, so it costs less.
+const CALLS_PER_CUT: u64 = 25;
 
 #[derive(Default)]
 pub struct Rules {
@@ -39,7 +41,7 @@ struct Active {
     /// When it next strikes if it aims at times, and otherwise the earliest time at which it may.
     next: Instant,
     transfers: u32,
-    /// In calls. Each strike takes [`CALLS_PER_STRIKE`] of it.
+    /// In calls.
     budget: u64,
 }
 
@@ -103,9 +105,11 @@ impl Active {
     }
 
     fn pay(&mut self) {
-        if self.rule.harm != Harm::Failure {
-            self.budget = self.budget.saturating_sub(CALLS_PER_STRIKE);
-        }
+        self.budget = self.budget.saturating_sub(match (self.rule.harm, self.rule.aim) {
+            (Harm::Failure, _) => 0,
+            (_, Aim::Transfers) => CALLS_PER_CUT,
+            _ => CALLS_PER_STRIKE,
+        });
     }
 
     /// The host makes a call. Returns when the rule next strikes, if that has ended its wait for funds.

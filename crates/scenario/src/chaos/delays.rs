@@ -72,7 +72,7 @@ fn rule(
     // A delay lasts from a quarter of the scale to all of it, which is 0.55 of it on average.
     let gap = scale / 1000 * 550 / duty * (1000 - duty);
     let (harm, gap) = match (aim, fault) {
-        (Aim::Transfers, _) => (Harm::Nuisance, log_uniform(random, longest / GAP_SHARE, longest)),
+        (Aim::Transfers, _) => (Harm::Nuisance, log_uniform(random, longest / 1000, longest)),
         (_, HostFault::Starve) => (Harm::Nuisance, gap.max(longest / GAP_SHARE_IF_TIMED)),
         (Aim::Time, _) => (Harm::Delay, gap.max(longest / GAP_SHARE_IF_TIMED)),
         _ => (Harm::Delay, gap.max(longest / GAP_SHARE)),

@@ -19,13 +19,74 @@ use crate::error::Result;
 use crate::faults::{peer_ranges, usual_grace};
 
 /// A round gives its victims from this share of the run to that, to find something to aim at.
-const AIMING_SHARE: Range<u64> = 3..60;
+const AIMING_SHARE: Range<u64> = 6..100;
 const MIN_AIMING: Span = Span::from_micros(100);
 const SHORTEST_OUTAGE: Span = Span::from_millis(2);
-/// Half of the outages are longer than this share of the longest, so that peers give up waiting.
-const LONG_SHARE: u64 = 16;
+/// A long outage lasts more than this share of the longest, so that peers give up waiting.
+const LONG_SHARE: u64 = 8;
 /// In parts per billion. A bad crystal is off by 100 ppm, and a clock that is being slewed by 5%.
 const SKEW: Range<u64> = 100_000..50_000_000;
+
+/// How many failures a victim is to have in a round, if its outages leave the time.
+const FAILURES_PER_ROUND: Range<u64> = 2..32;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Kill,
+    PowerCut,
+    Partition,
+    Pause,
+    Clock,
+}
+
+/// Each with its weight in an average seed.
+const KINDS: [(Kind, u64); 5] = [
+    (Kind::Kill, 4),
+    (Kind::PowerCut, 4),
+    (Kind::Partition, 5),
+    (Kind::Pause, 2),
+    (Kind::Clock, 1),
+];
+const AIMS: [(Aim, u64); 4] = [(Aim::Time, 1), (Aim::Sites, 2), (Aim::Storage, 2), (Aim::Lines, 2)];
+
+/// What an epoch's failures are mostly like. A bug that needs many of one kind is found much sooner
+/// if some seeds have little else, than if all have an even mixture (Groce et al., "Swarm Testing").
+struct Mix<'a> {
+    bounds: &'a Bounds<'a>,
+    until: Instant,
+    kinds: [(Kind, u64); KINDS.len()],
+    aims: [(Aim, u64); AIMS.len()],
+    /// How many outages in eight are long.
+    long_in_eight: u64,
+    aiming: Span,
+    gap: Span,
+}
+
+impl<'a> Mix<'a> {
+    fn draw(bounds: &'a Bounds<'a>, epoch: &Epoch, random: &mut Random) -> Self {
+        let length = bounds.between.end - bounds.between.start;
+        let aiming = log_uniform(random, length / AIMING_SHARE.end, length / AIMING_SHARE.start);
+        let aiming = aiming.max(MIN_AIMING);
+        Self {
+            bounds,
+            until: epoch.time.end,
+            kinds: KINDS.map(|(kind, weight)| (kind, weight << random.below(6))),
+            aims: AIMS.map(|(aim, weight)| (aim, weight << random.below(6))),
+            long_in_eight: pick(random, &[0, 1, 4, 7]),
+            aiming,
+            gap: aiming / random.log_uniform(FAILURES_PER_ROUND.start, FAILURES_PER_ROUND.end),
+        }
+    }
+
+    fn outage(&self, random: &mut Random) -> Span {
+        let Bounds { longest_outage, between, .. } = self.bounds;
+        let longest = (*longest_outage).min((between.end - between.start) / 2);
+        match random.below(8) < self.long_in_eight {
+            true => log_uniform(random, longest / LONG_SHARE, longest),
+            false => log_uniform(random, SHORTEST_OUTAGE, longest / LONG_SHARE),
+        }
+    }
+}
 
 /// Hosts that share one `at_most`: those of a group, or all that are in none.
 pub(super) struct Pool {
@@ -35,6 +96,9 @@ pub(super) struct Pool {
     /// The latest round, in which a new epoch may begin.
     round: Option<Round>,
 }
+
+/// What a victim of a round does, and where.
+type Failure = (Vec<HostFault>, Aim);
 
 #[derive(Clone)]
 struct Round {
@@ -73,35 +137,31 @@ impl Pool {
     /// Adds the epoch's failures to the members' rules.
     pub(super) fn draw(&mut self, bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) {
         let random = &mut epoch.stream(&self.name, "failures");
+        let mix = &Mix::draw(bounds, epoch, random);
         // A branch keeps the victims of the round that it begins in, and draws what they do anew.
         if let Some(round) = self.round.as_ref().filter(|it| it.aiming.end > epoch.time.start) {
             let rest = Round { aiming: epoch.time.start..round.aiming.end, ..round.clone() };
-            self.add_rules(bounds, epoch, &rest, random, rules);
+            add_rules(&rest, mix, self.failures(mix, &rest.victims, random), random, rules);
         }
-        let length = bounds.between.end - bounds.between.start;
-        let aiming = log_uniform(random, length / AIMING_SHARE.end, length / AIMING_SHARE.start);
-        let aiming = aiming.max(MIN_AIMING);
         loop {
             let free = self.round.as_ref().map_or(Instant::ZERO, Round::end).max(epoch.time.start);
-            let start = free + Span::from_micros(random.below(aiming.as_micros() / 2));
+            let start = free + Span::from_micros(random.below(mix.aiming.as_micros() / 4));
             if start >= epoch.time.end {
                 return;
             }
-            let longest = bounds.longest_outage.min(length / 2);
-            let outage = match random.below(2) {
-                0 => log_uniform(random, SHORTEST_OUTAGE, longest / LONG_SHARE),
-                _ => log_uniform(random, longest / LONG_SHARE, longest),
-            };
-            let round =
-                Round { victims: self.victims(random), aiming: start..start + aiming, outage };
-            self.add_rules(bounds, epoch, &round, random, rules);
+            let (victims, outage) = (self.victims(random), mix.outage(random));
+            let failures = self.failures(mix, &victims, random);
+            let is_aimed = failures.iter().any(|&(_, aim)| aim != Aim::Once);
+            let aiming = if is_aimed { mix.aiming } else { Span::from_micros(1) };
+            let round = Round { victims, aiming: start..start + aiming, outage };
+            add_rules(&round, mix, failures, random, rules);
             self.round = Some(round);
         }
     }
 
     fn victims(&self, random: &mut Random) -> Vec<HostId> {
         let count =
-            if random.below(2) == 0 { self.at_most } else { random.log_uniform(1, self.at_most) };
+            if random.below(4) > 0 { self.at_most } else { random.log_uniform(1, self.at_most) };
         let mut others = self.members.clone();
         let mut next = || others.swap_remove(random.below(others.len() as u64) as usize);
         let mut victims = Vec::from_iter((0..count).map(|_| next()));
@@ -109,64 +169,32 @@ impl Pool {
         victims
     }
 
-    fn add_rules(
-        &self,
-        bounds: &Bounds<'_>,
-        epoch: &Epoch,
-        round: &Round,
-        random: &mut Random,
-        rules: &mut [Vec<Rule>],
-    ) {
-        let aiming = round.aiming.end - round.aiming.start;
-        let (faults, aim) = self.failure(bounds, round, random);
-        let rule = Rule {
-            harm: Harm::Failure,
-            aim,
-            faults,
-            gap: aiming / random.log_uniform(1, 4),
-            max_chance: Chance(Chance::ALWAYS.0 / 2),
-            shortest: round.outage / 4,
-            longest: round.outage,
-            from: round.aiming.start,
-            until: round.aiming.end.min(epoch.time.end),
-            over_by: round.end().min(bounds.between.end),
-            seed: 0,
-        };
-        // A process that comes back may go down again, in the middle of its recovery.
-        let restarts = matches!(rule.faults[..], [HostFault::Crash | HostFault::Kill { .. }]);
-        let relapse = (restarts && random.below(2) == 0).then(|| Rule {
-            aim: Aim::Recovery,
-            max_chance: Chance(Chance::ALWAYS.0 / random.log_uniform(2, 64) as u32),
-            ..rule.clone()
-        });
-        for victim in &round.victims {
-            let own = [&rule].into_iter().chain(&relapse);
-            rules[victim.index()].extend(own.map(|it| Rule { seed: random.draw(), ..it.clone() }));
+    /// One for each victim. In half of the rounds they are all the same.
+    fn failures(&self, mix: &Mix, victims: &[HostId], random: &mut Random) -> Vec<Failure> {
+        match random.below(2) {
+            0 => vec![self.failure(mix, victims, random); victims.len()],
+            _ => victims.iter().map(|_| self.failure(mix, victims, random)).collect(),
         }
     }
 
-    fn failure(
-        &self,
-        bounds: &Bounds<'_>,
-        round: &Round,
-        random: &mut Random,
-    ) -> (Vec<HostFault>, Aim) {
-        let process = HostFault::ANY_PROCESS;
-        let kill =
-            HostFault::Kill { process, signal: Signal::KILL.0, grace: usual_grace(Signal::KILL) };
-        let sign = pick(random, &[-1, 1]);
-        let anywhere = pick(random, &[Aim::Once, Aim::Sites, Aim::Sites, Aim::Lines, Aim::Lines]);
-        let at_files = pick(random, &[anywhere, anywhere, Aim::Storage]);
-        match random.below(16) {
-            0..4 => (vec![kill], at_files),
-            4..8 => (vec![HostFault::Crash], at_files),
-            8..13 => (self.partition(bounds, round, random), pick(random, &[Aim::Once, anywhere])),
-            13..15 => (vec![HostFault::Pause { process }], anywhere),
-            _ if random.below(2) == 0 => {
-                let by = log_uniform(random, SHORTEST_OUTAGE, bounds.longest_outage);
-                (vec![HostFault::ClockJump { by_ns: sign * by.as_nanos() as i64 }], anywhere)
+    fn failure(&self, mix: &Mix, victims: &[HostId], random: &mut Random) -> Failure {
+        let (process, signal) = (HostFault::ANY_PROCESS, Signal::KILL);
+        let (sign, aim) = (pick(random, &[-1, 1]), pick_by_weight(random, &mix.aims));
+        match pick_by_weight(random, &mix.kinds) {
+            Kind::Kill => (
+                vec![HostFault::Kill { process, signal: signal.0, grace: usual_grace(signal) }],
+                aim,
+            ),
+            Kind::PowerCut => (vec![HostFault::Crash], aim),
+            Kind::Partition => {
+                (self.partition(mix.bounds, victims, random), pick(random, &[Aim::Once, aim]))
             }
-            _ => {
+            Kind::Pause => (vec![HostFault::Pause { process }], pick(random, &[Aim::Once, aim])),
+            Kind::Clock if random.below(2) == 0 => {
+                let by = log_uniform(random, SHORTEST_OUTAGE, mix.bounds.longest_outage);
+                (vec![HostFault::ClockJump { by_ns: sign * by.as_nanos() as i64 }], aim)
+            }
+            Kind::Clock => {
                 let parts_per_billion = sign * random.log_uniform(SKEW.start, SKEW.end) as i64;
                 (vec![HostFault::ClockSkew { parts_per_billion }], Aim::Once)
             }
@@ -174,9 +202,14 @@ impl Pool {
     }
 
     /// Each victim's own firewall makes the partition, so it can be aimed like any other failure.
-    fn partition(&self, bounds: &Bounds<'_>, round: &Round, random: &mut Random) -> Vec<HostFault> {
+    fn partition(
+        &self,
+        bounds: &Bounds<'_>,
+        victims: &[HostId],
+        random: &mut Random,
+    ) -> Vec<HostFault> {
         let everyone = (0..bounds.hosts.all.len() as u32).map(HostId);
-        let is_spared = |host: &HostId| round.victims.binary_search(host).is_err();
+        let is_spared = |host: &HostId| victims.binary_search(host).is_err();
         let fellows = Vec::from_iter(self.members.iter().copied().filter(is_spared));
         let peers: Vec<HostId> = match random.below(8) {
             // The victims still reach each other.
@@ -199,6 +232,46 @@ impl Pool {
     }
 }
 
+fn add_rules(
+    round: &Round,
+    mix: &Mix,
+    failures: Vec<Failure>,
+    random: &mut Random,
+    rules: &mut [Vec<Rule>],
+) {
+    for (victim, (faults, aim)) in round.victims.iter().zip(failures) {
+        let rule = Rule {
+            harm: Harm::Failure,
+            aim,
+            faults,
+            gap: mix.gap,
+            max_chance: Chance(Chance::ALWAYS.0 / 2),
+            shortest: round.outage / 2,
+            longest: round.outage,
+            from: round.aiming.start,
+            until: round.aiming.end.min(mix.until),
+            over_by: round.end().min(mix.bounds.between.end),
+            seed: random.draw(),
+        };
+        // A process that comes back may go down again, in the middle of its recovery.
+        let restarts = matches!(rule.faults[..], [HostFault::Crash | HostFault::Kill { .. }]);
+        let relapse = (restarts && random.below(2) == 0).then(|| Rule {
+            aim: Aim::Recovery,
+            max_chance: Chance(Chance::ALWAYS.0 / random.log_uniform(2, 64) as u32),
+            seed: random.draw(),
+            ..rule.clone()
+        });
+        rules[victim.index()].extend([rule].into_iter().chain(relapse));
+    }
+}
+
 fn pick<T: Copy>(random: &mut Random, choices: &[T]) -> T {
     choices[random.below(choices.len() as u64) as usize]
+}
+
+fn pick_by_weight<T: Copy>(random: &mut Random, choices: &[(T, u64)]) -> T {
+    let mut left = random.below(choices.iter().map(|&(_, weight)| weight).sum());
+    let is_chosen =
+        |&&(_, weight): &&(T, u64)| left.checked_sub(weight).map(|it| left = it).is_none();
+    choices.iter().find(is_chosen).expect("the draw is less than the sum").0
 }

@@ -1,4 +1,5 @@
 # A bash script of pipelines, jobs and everyday tools.
+# The check on the time of waking is exact, so it may fail under --chaos.
 general: { stop_time: 2 h }
 hosts:
   shell:

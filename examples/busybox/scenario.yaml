@@ -1,4 +1,5 @@
 # Static busybox as a web server with a CGI script, and as its client.
+# The check on the round trip measures the link, so it may fail under --chaos.
 general: { stop_time: 1 min }
 host_option_defaults: { latency: 10ms, user: root }
 hosts:

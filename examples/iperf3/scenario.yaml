@@ -1,4 +1,5 @@
 # iperf3 measures a 100 Mbit/s link: TCP up, four TCP streams down, and UDP.
+# The checks are measurements, so they fail under --chaos.
 general: { stop_time: 1 min }
 hosts:
   server:

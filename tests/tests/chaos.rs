@@ -68,7 +68,7 @@ fn the_faults_that_a_chaotic_run_is_written_out_as_give_that_run_again() {
         bench.tidelock(&format!("verify {chaotic}")).expect(0);
         seen += &written;
     }
-    let kinds = "pause stall starve hold short_read short_write kill crash firewall";
+    let kinds = "pause stall starve hold short_read short_write kill crash torn_writes firewall";
     kinds.split(' ').for_each(|kind| assert!(seen.contains(&format!("do: {kind},")), "{kind}"));
     for trigger in ["at", "before_call", "woken_in", "after_call", "on_output"] {
         assert!(seen.contains(&format!(" {trigger}: ")), "{trigger}");
@@ -292,6 +292,26 @@ hosts: {{ h: {{ count: 4, processes: [{process}] }} }}"
         }
     }
     assert!(strikes[0] == 0 && strikes[1] > 0, "{strikes:?}");
+}
+
+#[test]
+fn a_program_that_gives_up_after_a_disk_error_is_started_again_and_not_blamed() {
+    let (bench, mut output) = (bench(), String::new());
+    let script =
+        "echo started; while sleep 0.01; do echo x > new && sync new && mv new old || exit 1; done";
+    let scenario = format!(
+        "general: {{ stop_time: 2s }}
+chaos: {{ may_fail: h, at_most: 2, longest_outage: 100ms, without: [kill, crash] }}
+hosts: {{ h: {{ count: 2, processes: [{{ path: sh, args: [-c, '{script}'], expected_final_state: running }}] }} }}"
+    );
+    for seed in 1..=8 {
+        let run = format!("run{seed}");
+        bench.run(&scenario, &run, &format!("--seed {seed}")).expect(0);
+        assert!(faults(&bench, &run).iter().all(|it| it.2 != "crash" && !it.2.starts_with("kill")));
+        output += &bench.tidelock(&format!("trace output {run}")).expect(0).stdout;
+    }
+    assert!(output.contains("No space left") && output.contains("Input/output error"), "{output}");
+    assert!(output.matches("started").count() > 16);
 }
 
 #[test]

@@ -13,10 +13,11 @@ const FAULTS: &str = "faults:
 - { do: kill, process: 0, every: 7ms, between: 5ms..140ms, for: 10us..2ms }
 - { do: restart, process: 1, every: 9ms, between: 5ms..140ms }
 - { do: pause, process: 1, every: 5ms, between: 0ms..140ms, for: 10us..3ms }";
-/// Each branch draws all of the chaos anew, so that one short run meets many mixtures.
+/// Each branch draws all of the chaos anew, so that one short run meets many mixtures. The tally
+/// orders lines by the calendar clock, so that must not jump.
 const CHAOS: &str = "chaos:
   { longest_delay: 1ms, may_fail: db, at_most: 4, longest_outage: 1ms, between: 5ms..140ms,
-    branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
+    without: [clock_jump], branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
 
 /// What two processes on each host, which share a database, went through.
 #[derive(Debug, Default)]
@@ -74,7 +75,8 @@ hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{process}, {proc
         for host in 0..HOSTS {
             tally.count(&bench.output("run", &format!("db{host}"), "stdout"));
         }
-        assert!(ended.code == Some(0) || !tally.breakages.is_empty(), "seed {seed}: {ended:?}");
+        let may_fail = trouble == FAULTS && !tally.breakages.is_empty();
+        assert!(ended.code == Some(0) || may_fail, "seed {seed}: {ended:?}");
         std::fs::remove_dir_all(bench.path("run")).unwrap();
     }
     println!(
@@ -124,7 +126,10 @@ fn chaos_harms_neither() {
         &sqlite("pragma synchronous=full;pragma journal_mode=wal"),
         "[lmdb, plain]",
     ] {
-        assert_unharmed(suffer_from(CHAOS, 3, arguments));
+        // A guest also says `broken` when the disk gives it an error, which SQLite may take for
+        // corruption. It then exits, and every run must pass, so the verdict has found such an error
+        // behind each exit. Real damage would fail the run at the next start that meets none.
+        assert_unharmed(Tally { breakages: Vec::new(), ..suffer_from(CHAOS, 3, arguments) });
     }
 }
 

@@ -17,8 +17,7 @@ pub fn try_seed(trial: &Trial, seed: u64) -> Finding {
     network.draw_flapping(random, flapping_from);
     network.populate("./stamped_traffic", "", 3);
     let workers = random.u64(1..=2);
-    // Chaos may set a failing host's clock, which is the witness here.
-    network.draw_chaos(random, 3, false);
+    network.draw_chaos(random, 3, true);
     trial.run(&network.scenario, workers)?;
     for host in network.hosts() {
         trial.output(host).lines().try_for_each(|line| check_datagram(&network, host, line))?;

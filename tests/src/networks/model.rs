@@ -188,6 +188,8 @@ impl Network {
             "between": format!("10ms..{end_s}s"),
             "longest_delay": (["10ms", "100ms", "1s"][random.usize(..3)]),
             "longest_outage": "1s",
+            // The guests' clocks are witnesses.
+            "without": ["clock_jump", "clock_skew"],
             "may_fail": Vec::from_iter(may_fail),
         });
         if random.bool() {

@@ -10,7 +10,7 @@ use std::ops::Range;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::chaos::{Aim, Harm, Rule};
 use tidelock_protocol::world::strike::Direction;
-use tidelock_protocol::world::{Chance, HostFault};
+use tidelock_protocol::world::{Chance, DiskFault, HostFault};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use super::{Bounds, Epoch, log_uniform};
@@ -37,15 +37,17 @@ enum Kind {
     Partition,
     Pause,
     Clock,
+    Disk,
 }
 
 /// Each with its weight in an average seed.
-const KINDS: [(Kind, u64); 5] = [
+const KINDS: [(Kind, u64); 6] = [
     (Kind::Kill, 4),
     (Kind::PowerCut, 4),
     (Kind::Partition, 5),
     (Kind::Pause, 2),
     (Kind::Clock, 1),
+    (Kind::Disk, 2),
 ];
 const AIMS: [(Aim, u64); 4] = [(Aim::Time, 1), (Aim::Sites, 2), (Aim::Storage, 2), (Aim::Lines, 2)];
 
@@ -185,7 +187,12 @@ impl Pool {
                 vec![HostFault::Kill { process, signal: signal.0, grace: usual_grace(signal) }],
                 aim,
             ),
-            Kind::PowerCut => (vec![HostFault::Crash], aim),
+            Kind::PowerCut if random.below(2) == 0 => (vec![HostFault::Crash], aim),
+            Kind::PowerCut => (vec![HostFault::Disk(DiskFault::TornWrites), HostFault::Crash], aim),
+            Kind::Disk => {
+                let error = [DiskFault::Full, DiskFault::IoError, DiskFault::FailedSync];
+                (vec![HostFault::Disk(pick(random, &error))], pick(random, &[Aim::Storage, aim]))
+            }
             Kind::Partition => {
                 (self.partition(mix.bounds, victims, random), pick(random, &[Aim::Once, aim]))
             }
@@ -254,7 +261,7 @@ fn add_rules(
             seed: random.draw(),
         };
         // A process that comes back may go down again, in the middle of its recovery.
-        let restarts = matches!(rule.faults[..], [HostFault::Crash | HostFault::Kill { .. }]);
+        let restarts = matches!(rule.faults[..], [.., HostFault::Crash | HostFault::Kill { .. }]);
         let relapse = (restarts && random.below(2) == 0).then(|| Rule {
             aim: Aim::Recovery,
             max_chance: Chance(Chance::ALWAYS.0 / random.log_uniform(2, 64) as u32),

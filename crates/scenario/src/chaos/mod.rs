@@ -15,9 +15,9 @@ use tidelock_protocol::world::chaos::{ChaosPlan, Rule};
 use tidelock_protocol::{Instant, Span};
 
 use crate::document::units::{Drawn, Time};
-use crate::document::{Branch, Chaos, Document, Located, Words};
+use crate::document::{Branch, Chaos, Document, FaultKind, Located, Words};
 use crate::error::{Mistake, Result};
-use crate::faults::quiet_start;
+use crate::faults::{kind_of, quiet_start};
 use crate::hosts::Hosts;
 
 const DEFAULT_LONGEST_DELAY: Span = Span::from_secs(1);
@@ -96,6 +96,10 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
         let help = format!("make `longest_delay` and `longest_outage` at least {MIN_LONGEST}");
         return Err(Mistake::new(0..0, "chaos has too little room", help));
     }
+    if chaos.without.contains(&FaultKind::Partition) {
+        let help = "chaos makes its partitions with each host's own `firewall`: name that";
+        return Err(Mistake::new(0..0, "`without` can't name `partition`", help));
+    }
     match (&chaos.between, quiet_start(document)) {
         (Some(between), _) if between.low == between.high => {
             Err(between.mistake("`between` needs two times", "write a range, such as `10s..60s`"))
@@ -135,6 +139,10 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
         pools.iter_mut().for_each(|pool| pool.draw(&bounds, &epoch, &mut rules));
     }
     let plan = |mut rules: Vec<Rule>| {
+        rules.retain_mut(|rule| {
+            rule.faults.retain(|&fault| !chaos.without.contains(&kind_of(fault)));
+            !rule.faults.is_empty()
+        });
         rules.sort_by_key(|rule| rule.from);
         ChaosPlan { since: bounds.between.start, longest_delay: bounds.longest_delay, rules }
     };

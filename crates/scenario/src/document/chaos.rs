@@ -13,7 +13,7 @@ use tidelock_protocol::Instant;
 
 use super::units::{Drawn, Time};
 use super::values::from_scalar;
-use super::{Located, Words};
+use super::{FaultKind, Located, Words};
 
 #[derive(Clone, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +28,9 @@ pub struct Chaos {
     pub at_most: Option<NonZeroU32>,
     /// By default from when the hosts are ready until the quiet period, or else the last fifth.
     pub between: Option<Located<Drawn<Time>>>,
+    /// Kinds of fault that chaos leaves out, by their names under `faults`.
+    #[serde(default)]
+    pub without: Vec<FaultKind>,
     /// From each of these times on, chaos is drawn from another seed, or there is none.
     #[serde(default)]
     pub branches: Vec<Branch>,

@@ -127,3 +127,24 @@ fn parts(fault: &Fault, processes: &[Process], peers: &[Peers]) -> Vec<HostFault
         }
     }
 }
+
+pub fn kind_of(fault: HostFault) -> FaultKind {
+    match fault {
+        HostFault::Kill { .. } => FaultKind::Kill,
+        HostFault::Pause { .. } => FaultKind::Pause,
+        HostFault::Restart { .. } => FaultKind::Restart,
+        HostFault::Crash => FaultKind::Crash,
+        HostFault::ClockJump { .. } => FaultKind::ClockJump,
+        HostFault::ClockSkew { .. } => FaultKind::ClockSkew,
+        HostFault::Firewall { .. } => FaultKind::Firewall,
+        HostFault::HoldIn | HostFault::HoldOut { .. } => FaultKind::Hold,
+        HostFault::Stall => FaultKind::Stall,
+        HostFault::Starve => FaultKind::Starve,
+        HostFault::ShortRead { .. } => FaultKind::ShortRead,
+        HostFault::ShortWrite { .. } => FaultKind::ShortWrite,
+        HostFault::Disk(DiskFault::Full) => FaultKind::DiskFull,
+        HostFault::Disk(DiskFault::IoError) => FaultKind::IoError,
+        HostFault::Disk(DiskFault::FailedSync) => FaultKind::FailedSync,
+        HostFault::Disk(DiskFault::TornWrites) => FaultKind::TornWrites,
+    }
+}

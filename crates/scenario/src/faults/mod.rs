@@ -13,7 +13,7 @@ use std::path::Path;
 use tidelock_protocol::{HostId, Instant};
 
 pub use self::draw::draw;
-pub use self::events::{HostEvents, host_events, peer_ranges, usual_grace};
+pub use self::events::{HostEvents, host_events, kind_of, peer_ranges, usual_grace};
 pub use self::timelines::Timelines;
 use crate::document::units::Time;
 use crate::document::{Direction, Document, Fault, FaultKind, Located, Process};

@@ -3,14 +3,13 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use syscalls::Sysno;
-use tidelock_protocol::world::DiskFault;
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::{self, Cue, Peers, Phase, Strike};
 use tidelock_protocol::{HostId, Instant};
 
 use super::{DrawnFault, Variant};
 use crate::document::units::{Drawn, Quantity, Signed, Time};
-use crate::document::{Direction, Fault, FaultKind, Located, Signal, Words};
+use crate::document::{Direction, Fault, Located, Signal, Words};
 use crate::faults;
 
 /// A strike as a run's trace has it.
@@ -85,51 +84,38 @@ impl Variant<'_> {
     /// The keys that say what a fault does.
     fn describe(&self, host: HostId, fault: HostFault) -> Fault {
         let has_several = self.host(host).written(&self.scenario.document).processes.len() > 1;
-        let on = |kind, process: u32| Fault {
-            process: has_several.then(|| unplaced(process.to_string())),
-            ..Fault::new(kind)
-        };
-        let towards = |kind, peers, direction| Fault {
-            peers: self.names_of(peers),
-            direction,
-            ..Fault::new(kind)
-        };
-        let cut = |kind, bytes| Fault { bytes: NonZeroU32::new(bytes), ..Fault::new(kind) };
+        let place = |process: u32| has_several.then(|| unplaced(process.to_string()));
+        let mut keys = Fault::new(faults::kind_of(fault));
         match fault {
-            HostFault::Kill { process, signal, grace } => Fault {
-                signal: Some(Signal(signal)).filter(|&signal| signal != Signal::KILL),
-                grace: (grace != faults::usual_grace(Signal(signal)))
-                    .then_some(Time(grace.as_nanos())),
-                ..on(FaultKind::Kill, process)
-            },
-            HostFault::Pause { process } => on(FaultKind::Pause, process),
-            HostFault::Restart { process } => on(FaultKind::Restart, process),
-            HostFault::Crash => Fault::new(FaultKind::Crash),
-            HostFault::ClockJump { by_ns } => {
-                Fault { by: signed(by_ns), ..Fault::new(FaultKind::ClockJump) }
+            HostFault::Kill { process, signal, grace } => {
+                let is_usual = grace == faults::usual_grace(Signal(signal));
+                keys.process = place(process);
+                keys.signal = Some(Signal(signal)).filter(|&signal| signal != Signal::KILL);
+                keys.grace = (!is_usual).then_some(Time(grace.as_nanos()));
             }
-            HostFault::ClockSkew { parts_per_billion } => {
-                Fault { rate: signed(parts_per_billion), ..Fault::new(FaultKind::ClockSkew) }
+            HostFault::Pause { process } | HostFault::Restart { process } => {
+                keys.process = place(process);
             }
+            HostFault::ClockJump { by_ns } => keys.by = signed(by_ns),
+            HostFault::ClockSkew { parts_per_billion } => keys.rate = signed(parts_per_billion),
             HostFault::Firewall { peers, direction } => {
-                let direction = match direction {
+                keys.peers = self.names_of(peers);
+                keys.direction = match direction {
                     strike::Direction::In => Some(Direction::In),
                     strike::Direction::Out => Some(Direction::Out),
                     strike::Direction::Both => None,
                 };
-                towards(FaultKind::Firewall, peers, direction)
             }
-            HostFault::HoldIn => towards(FaultKind::Hold, Peers::ALL, Some(Direction::In)),
-            HostFault::HoldOut { peers } => towards(FaultKind::Hold, peers, Some(Direction::Out)),
-            HostFault::Disk(DiskFault::Full) => Fault::new(FaultKind::DiskFull),
-            HostFault::Disk(DiskFault::IoError) => Fault::new(FaultKind::IoError),
-            HostFault::Disk(DiskFault::FailedSync) => Fault::new(FaultKind::FailedSync),
-            HostFault::Disk(DiskFault::TornWrites) => Fault::new(FaultKind::TornWrites),
-            HostFault::Stall => Fault::new(FaultKind::Stall),
-            HostFault::Starve => Fault::new(FaultKind::Starve),
-            HostFault::ShortRead { bytes } => cut(FaultKind::ShortRead, bytes),
-            HostFault::ShortWrite { bytes } => cut(FaultKind::ShortWrite, bytes),
+            HostFault::HoldIn => keys.direction = Some(Direction::In),
+            HostFault::HoldOut { peers } => {
+                (keys.peers, keys.direction) = (self.names_of(peers), Some(Direction::Out));
+            }
+            HostFault::ShortRead { bytes } | HostFault::ShortWrite { bytes } => {
+                keys.bytes = NonZeroU32::new(bytes);
+            }
+            HostFault::Crash | HostFault::Disk(_) | HostFault::Stall | HostFault::Starve => {}
         }
+        keys
     }
 
     /// A group that is among the peers as a whole goes by its own name.

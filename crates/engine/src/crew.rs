@@ -40,6 +40,8 @@ pub struct Crew<'a> {
     pub on_inputs: Meter,
     pub in_sink: Meter,
     pub idling: Meter,
+    /// The guests' own time before their first turns.
+    pub starting: Meter,
 }
 
 #[repr(align(64))]
@@ -106,6 +108,7 @@ impl<'a> Crew<'a> {
             wakeups: AtomicU64::new(0),
             on_inputs: Meter::new(options.is_profiled),
             in_sink: Meter::new(options.is_profiled),
+            starting: Meter::new(options.is_profiled),
             idling: Meter::new(options.is_profiled),
         }
     }

@@ -23,7 +23,7 @@ use crate::shared::Shared;
 use crate::{Error, cannot};
 
 static SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim"));
-/// Names another build of the same sources to run in its place, such as the one with counters.
+/// Names another build of the same sources to run in its place, such as one with counters or symbols.
 const OTHER_SHIM: &str = "TIDELOCK_SHIM";
 
 pub struct Guests {
@@ -32,6 +32,8 @@ pub struct Guests {
     messages: PipeReader,
     /// Set once deaths are expected, or the group is empty and its number may be reused.
     is_ending: Mutex<bool>,
+    /// All the processor time of those that were killed.
+    killed_cpu: Mutex<Duration>,
 }
 
 pub struct KillOnDrop<'a>(&'a Guests);
@@ -41,7 +43,7 @@ impl Guests {
     pub fn launch(shared: &Shared, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
         let (group, messages) = spawn(shared, inputs, cores.all().to_vec())
             .map_err(cannot("start the shim (see `ulimit -u`)"))?;
-        Ok(Self { group, messages, is_ending: Mutex::new(false) })
+        Ok(Self { group, messages, is_ending: Mutex::new(false), killed_cpu: Mutex::default() })
     }
 
     pub fn kill_on_drop(&self) -> KillOnDrop<'_> {
@@ -59,7 +61,9 @@ impl Guests {
                     shared.switchboard().spare_processes.fetch_add(1, Relaxed);
                     if status.success() {
                         ended();
-                    } else if !*self.is_ending.lock() {
+                    } else if *self.is_ending.lock() {
+                        *self.killed_cpu.lock() += used;
+                    } else {
                         abort(Error::Guest(self.cause_of(status)));
                     }
                 }
@@ -71,6 +75,10 @@ impl Guests {
             abort(Error::Guest("every guest process has gone".into()));
         }
         cpu
+    }
+
+    pub fn killed_cpu(&self) -> Duration {
+        *self.killed_cpu.lock()
     }
 
     fn cause_of(&self, status: ExitStatus) -> String {
@@ -105,11 +113,11 @@ fn shim_file() -> io::Result<&'static File> {
     if let Some(file) = FILE.get() {
         return Ok(file);
     }
-    let mut file = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
-    match std::env::var_os(OTHER_SHIM) {
-        Some(path) => file.write_all(&std::fs::read(path)?)?,
-        None => file.write_all(SHIM)?,
-    }
+    let embedded = || {
+        let mut file = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
+        file.write_all(SHIM).map(|()| file)
+    };
+    let file = std::env::var_os(OTHER_SHIM).map_or_else(embedded, File::open)?;
     Ok(FILE.get_or_init(|| file))
 }
 
@@ -145,6 +153,21 @@ fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid,
 fn volunteer_for_the_oom_killer() -> rustix::io::Result<usize> {
     let file = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())?;
     rustix::io::write(file, b"1000")
+}
+
+/// The processor time that the guests which are alive now have used.
+pub fn live_cpu() -> Duration {
+    let used = |pid: u32| {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: they write only to these two. For a process that has just gone, the time stays zero.
+        unsafe {
+            if libc::clock_getcpuclockid(pid as i32, &mut clock) == 0 {
+                libc::syscall(libc::SYS_clock_gettime, clock, &raw mut time);
+            }
+        }
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    };
+    crate::memory::children_of(std::process::id()).into_iter().map(used).sum()
 }
 
 fn wait_for_any(group: Pid) -> io::Result<(ExitStatus, Duration)> {

@@ -84,6 +84,8 @@ pub struct Summary {
     /// If none were to be packed: how many could have been, if that is enough to be worth it.
     pub packable_hosts: Option<usize>,
     pub guests_cpu: Duration,
+    /// The part of that before their first turns and after their last, in a profiled run.
+    pub life_cycle_cpu: Duration,
     /// What the workers of a profiled run used on answering about files, in the sink, and idling.
     pub inputs_cpu: Duration,
     pub sink_cpu: Duration,
@@ -148,6 +150,7 @@ pub fn run(
     let guests = Guests::launch(&shared, inputs, &cores)?;
     let crew = Crew::new(&roster, &shared, inputs, sink, tap, options, &cores);
 
+    let mut cpu_before_kill = Duration::ZERO;
     let guests_cpu = thread::scope(|scope| {
         // Whatever ends this closure, the reaper must then find no guest left.
         let _kill = guests.kill_on_drop();
@@ -175,6 +178,7 @@ pub fn run(
             }
             thread::park_timeout(WATCH_PERIOD);
         }
+        cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
@@ -182,6 +186,8 @@ pub fn run(
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&crew.on_inputs, &crew.in_sink, &crew.idling].map(Meter::total);
     let Findings { ticks, unpackable } = std::mem::take(&mut *crew.findings.lock());
+    let life_cycle_cpu =
+        crew.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = crew.into_result()?;
     let packable_hosts = (limits.is_none() && world.host_count() >= MANY_HOSTS)
         .then(|| PackLimits::packable(world, options, &unpackable))
@@ -195,6 +201,7 @@ pub fn run(
         packed_hosts,
         packable_hosts,
         guests_cpu,
+        life_cycle_cpu,
         inputs_cpu,
         sink_cpu,
         idle_cpu,

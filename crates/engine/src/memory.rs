@@ -90,7 +90,7 @@ fn memory_files(pid: u32) -> impl Iterator<Item = (u64, u64)> {
         .map(|file| (file.ino(), file.blocks() * 512))
 }
 
-fn children_of(pid: u32) -> Vec<u32> {
+pub(crate) fn children_of(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
     lists.collect::<String>().split_whitespace().filter_map(|it| it.parse().ok()).collect()

@@ -69,6 +69,9 @@ impl<'a> Worker<'a> {
     pub fn run(&mut self) -> Result<(), Error> {
         self.wait_for_processes_to_start()?;
         self.pin_packs();
+        if self.index == 0 {
+            self.crew.starting.add(crate::guests::live_cpu);
+        }
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
             self.take_turns(false)?;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use tidelock_protocol::lower::{Answer, Content, Question, push_entry};
 
 use crate::source::Found;
-use crate::{Change, Fact, Hash, Listing, Name, Pool, Result, Source, lock};
+use crate::{Change, Error, Fact, Hash, Listing, Name, Pool, Result, Source, lock};
 
 /// Locked while its answer is found, so that a big file holds up only those who want it.
 type Slot = Arc<Mutex<Option<Answer>>>;
@@ -65,6 +65,11 @@ impl Inputs {
     pub fn patch_written(&self, program: Vec<u8>) -> Result<Answer> {
         let content = self.pool.insert_if_patched(program)?;
         Ok(content.map_or(Answer::Missing, Answer::Content))
+    }
+
+    /// Completes the file of a [`Pool::with_symbols`]. It does nothing to any other pool.
+    pub fn write_symbols(&self) -> Result<()> {
+        self.pool.write_symbols(&lock(&self.listing)).map_err(Error::Memory)
     }
 
     /// Everything asked so far.

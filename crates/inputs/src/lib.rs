@@ -20,6 +20,7 @@ mod patch_cache;
 mod pool;
 mod recorded;
 mod source;
+mod symbols;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

@@ -35,7 +35,11 @@ struct Fill {
 
 impl Memory {
     pub fn new() -> io::Result<Self> {
-        let writable = File::from(memfd_create("tidelock-inputs", MemfdFlags::CLOEXEC)?);
+        Self::in_file(memfd_create("tidelock-inputs", MemfdFlags::CLOEXEC)?.into())
+    }
+
+    /// `writable` must be empty.
+    pub fn in_file(writable: File) -> io::Result<Self> {
         let read_only = File::open(format!("/proc/self/fd/{}", writable.as_raw_fd()))?;
         Ok(Self { writable, read_only, fill: Mutex::default() })
     }
@@ -56,6 +60,16 @@ impl Memory {
         let offset = self.reserve(length.next_multiple_of(PAGE_BYTES))?;
         self.writable.write_all_at(bytes, offset)?;
         Ok(Extent { offset, length })
+    }
+
+    pub fn read(&self, extent: Extent) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; extent.length as usize];
+        self.read_only.read_exact_at(&mut bytes, extent.offset).map(|()| bytes)
+    }
+
+    /// Replaces what was appended first, which no guest may have been given.
+    pub fn write_header(&self, bytes: &[u8]) -> io::Result<()> {
+        self.writable.write_all_at(bytes, 0)
     }
 
     fn reserve(&self, bytes: u64) -> io::Result<u64> {

@@ -5,6 +5,8 @@
 //! stands for can't change, so a run can't tell what was there before it.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,7 +17,8 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{Content, Extent, Patched};
 
 use crate::memory::Memory;
-use crate::{Error, Hash, PatchCache, Result, lock};
+use crate::symbols::{HEADER_BYTES, Symbols};
+use crate::{Error, Hash, Listing, PatchCache, Result, lock};
 
 /// Locked while it is filled, so that a big file holds up only those who want it.
 type Slot = Arc<Mutex<Option<Entry>>>;
@@ -28,6 +31,7 @@ pub struct Pool {
     slots: Mutex<BTreeMap<Hash, Slot>>,
     /// The number of the latest run.
     run: AtomicU64,
+    has_symbols: bool,
 }
 
 #[derive(Debug)]
@@ -38,8 +42,38 @@ struct Entry {
 
 impl Pool {
     pub fn new(calls: Calls, patches: Option<PatchCache>) -> Result<Arc<Self>> {
-        let memory = Memory::new().map_err(Error::Memory)?;
-        Ok(Arc::new(Self { memory, calls, patches, slots: Mutex::default(), run: 0.into() }))
+        Ok(Arc::new(Self::over(Memory::new().map_err(Error::Memory)?, calls, patches)))
+    }
+
+    /// A pool in an empty file, from which `perf` can name guests' functions once
+    /// [`crate::Inputs::write_symbols`] has been called.
+    pub fn with_symbols(
+        file: File,
+        calls: Calls,
+        patches: Option<PatchCache>,
+    ) -> Result<Arc<Self>> {
+        let memory = Memory::in_file(file).map_err(Error::Memory)?;
+        memory.append(&[0; HEADER_BYTES]).map_err(Error::Memory)?;
+        Ok(Arc::new(Self { has_symbols: true, ..Self::over(memory, calls, patches) }))
+    }
+
+    fn over(memory: Memory, calls: Calls, patches: Option<PatchCache>) -> Self {
+        Self { memory, calls, patches, slots: Mutex::default(), run: 0.into(), has_symbols: false }
+    }
+
+    /// `listing` has the files' names, but for those that guests wrote.
+    pub(crate) fn write_symbols(&self, listing: &Listing) -> io::Result<()> {
+        if !self.has_symbols {
+            return Ok(());
+        }
+        let (paths, mut symbols) = (listing.contents(), Symbols::new());
+        for (hash, slot) in lock(&self.slots).iter() {
+            let Some(Entry { content, .. }) = *lock(slot) else { continue };
+            let name = paths.get(hash).and_then(|path| path.as_path().file_name());
+            let name = name.map_or("written by a guest".into(), OsStr::to_string_lossy);
+            symbols.add_file(&name, &self.memory.read(content.original)?, content);
+        }
+        symbols.finish(&self.memory)
     }
 
     pub(crate) fn begin_run(&self) {

@@ -221,6 +221,8 @@ impl<'a> Attempt<'a> {
                 packer.learn(failure);
                 continue;
             }
+            // A long run is profiled for a while, and then interrupted.
+            inputs.write_symbols()?;
             let summary = result?;
             let profile = profiler.map(|it| it.finish(&summary, engine_options.workers));
             break (writer, summary, profile);

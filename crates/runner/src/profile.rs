@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_getres, clock_gettime};
+use rustix::time::{ClockId, clock_gettime};
 use tidelock_engine::Summary;
 pub use tidelock_protocol::profile::Activity;
 
@@ -15,7 +15,7 @@ pub struct Profile {
     pub workers: usize,
     /// By [`tidelock_protocol::HostId`].
     pub hosts: Vec<Times>,
-    /// What guests used when they could take no samples: being made, and ending.
+    /// What guests used when they could take no samples: the first being made, and the last ending.
     pub life_cycle: Duration,
     /// Routing packets, and the engine's side of switching.
     pub engine: Duration,
@@ -42,9 +42,8 @@ impl Profiler {
     pub fn finish(self, summary: &Summary, workers: usize) -> Profile {
         let (simulating, own) = (self.started.elapsed(), own_cpu() - self.cpu_before);
         let count = summary.ticks.iter().flatten().fold(0, |sum, &ticks| ticks.saturating_add(sum));
-        // The coarse clock moves once a tick. By chance there can be more ticks than time for them.
-        let tick: Duration = clock_getres(ClockId::MonotonicCoarse).try_into().unwrap_or_default();
-        let tick = tick.min(summary.guests_cpu / count.max(1));
+        // On a busy machine many turns fall between two ticks, so a sample stands for more than one.
+        let tick = summary.guests_cpu.saturating_sub(summary.life_cycle_cpu) / count.max(1);
         let working = own.saturating_sub(summary.idle_cpu);
         Profile {
             workers,

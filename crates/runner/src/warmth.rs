@@ -1,5 +1,6 @@
 //! What a process keeps from one run for the next: files that are read and patched already.
 
+use std::fs::File;
 use std::sync::Arc;
 
 use tidelock_inputs::{Calls, Inputs, PatchCache, Pool, Source};
@@ -11,18 +12,27 @@ use crate::{Result, VERSION, user_cache};
 const MAX_UNUSED_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
-pub struct Warmth(Option<(Calls, Arc<Pool>)>);
+pub struct Warmth {
+    pool: Option<(Calls, Arc<Pool>)>,
+    file_for_symbols: Option<File>,
+}
 
 impl Warmth {
+    /// Has the next run keep guests' code in this empty file, with symbols that `perf` can read.
+    pub fn with_symbols_in(file: File) -> Self {
+        Self { pool: None, file_for_symbols: Some(file) }
+    }
+
     pub(crate) fn inputs(&mut self, source: Source, calls: Calls) -> Result<Inputs> {
-        let kept = self.0.take().filter(|(kept_calls, pool)| {
+        let kept = self.pool.take().filter(|(kept_calls, pool)| {
             *kept_calls == calls && pool.unused_bytes() <= MAX_UNUSED_BYTES
         });
-        let pool = match kept {
-            Some((_, pool)) => pool,
-            None => Pool::new(calls, patch_cache())?,
+        let pool = match (kept, self.file_for_symbols.take()) {
+            (_, Some(file)) => Pool::with_symbols(file, calls, patch_cache())?,
+            (Some((_, pool)), None) => pool,
+            (None, None) => Pool::new(calls, patch_cache())?,
         };
-        self.0 = Some((calls, pool.clone()));
+        self.pool = Some((calls, pool.clone()));
         Ok(Inputs::new(source, pool))
     }
 }

@@ -187,6 +187,7 @@ fn exit(successor: SpaceId) {
         return pack::enter_space(host().spaces.get(successor));
     }
     hand_over(successor);
+    profiler::before_exit();
     linux::exit(0);
 }
 

@@ -24,6 +24,14 @@ pub fn start() {
     }
 }
 
+/// A process that exits takes no more samples, so the costly part of that is done beforehand.
+pub fn before_exit() {
+    if bell::switchboard().setup.is_profiled {
+        // SAFETY: only the guest's memory lies below the shim, and the guest has ended.
+        unsafe { linux::real!(munmap, 0, SHIM.start) };
+    }
+}
+
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {
     let mut registers = &context.registers;
     if registers.rip == watchdog::on_tick as *const () as u64 {

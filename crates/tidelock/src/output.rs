@@ -48,6 +48,11 @@ pub fn require_vacant(out: &Path) -> Result<()> {
     tried.map(drop).map_err(|error| cannot_create(out, &error))
 }
 
+/// A new file that has its name from the start, for others to find while it is written.
+pub fn create_in_place(path: &Path) -> Result<std::fs::File> {
+    std::fs::File::create_new(path).map_err(|error| cannot_create(path, &error))
+}
+
 fn cannot_create(path: &Path, error: &io::Error) -> Error {
     if error.kind() == ErrorKind::AlreadyExists && path.symlink_metadata().is_ok() {
         return tidelock_trace::Error::Exists(path.into()).into();

@@ -66,7 +66,8 @@ fn trainings() -> Vec<Training> {
         ("count: 3000", "count: 100"),
     ];
     let driftnets = [
-        of_text("Driftnet", edited(&driftnet("full.yaml"), &smaller), "", 8),
+        of_text("Driftnet", edited(&driftnet("full.yaml"), &smaller), "", 6),
+        of_text("Driftnet, packed", edited(&driftnet("full.yaml"), &smaller), "--pack", 6),
         of_text("the small Driftnet", driftnet("small.yaml"), "", 4),
         of_text("the small Driftnet with chaos", driftnet("small.yaml"), "--chaos", 2),
     ];

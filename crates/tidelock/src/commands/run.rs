@@ -1,13 +1,13 @@
 use std::path::PathBuf;
 
-use tidelock_runner::{Attempt, Options, source_of};
+use tidelock_runner::{Attempt, Options, Warmth, source_of};
 use tidelock_scenario::{Branch, Course, Scenario, checker_commands};
 use tidelock_trace::{Detail, Durability};
 
 use crate::attempt::{self, Computing};
 use crate::error::{Exit, Result};
 use crate::hints;
-use crate::output::{conclude, note, require_vacant};
+use crate::output::{conclude, create_in_place, note, require_vacant};
 use crate::provenance;
 
 /// Run a scenario with one seed, store its trace, and print its digest
@@ -35,6 +35,9 @@ pub struct Run {
     /// it can't be verified, read or put in a store, only replayed
     #[arg(long, conflicts_with = "payloads")]
     digest_only: bool,
+    /// Keep guests' code in this new file, so that `perf report` can name their functions
+    #[arg(long, value_name = "FILE")]
+    perf_symbols: Option<PathBuf>,
     #[command(flatten)]
     computing: Computing,
 }
@@ -52,7 +55,11 @@ impl Run {
         require_vacant(&out)?;
         let detail = if self.digest_only { Detail::DigestOnly } else { Detail::Full };
         let options = Options { detail, ..self.computing.options(Durability::Synced) };
-        let finished = attempt::run(attempt, &out, options)?;
+        let symbols = self.perf_symbols.as_deref().map(create_in_place).transpose()?;
+        let mut warmth = symbols.map(Warmth::with_symbols_in).unwrap_or_default();
+        let end = attempt.resolved().world().stop_time();
+        let finished =
+            attempt::watched(end, |watch| attempt.run_warm(&mut warmth, &out, options, watch))?;
         let exit = attempt::summarise(&finished);
         if exit != Exit::Passed && !checker_commands(scenario.text()).is_empty() {
             provenance::note_made(&finished.manifest, &scenario.absolute_path());

@@ -7,6 +7,7 @@ use std::ops::Range;
 use tidelock_inputs::Hash;
 
 use crate::note::{Note, Part};
+use crate::store::Object;
 use crate::{Error, Result, Store};
 
 pub(crate) const BATCHES: &str = "batches";
@@ -53,13 +54,10 @@ impl BatchKey {
         (is_in_one_block && is_sound && batch.to_string() == key).then_some(batch)
     }
 
-    /// Each note with the place of its run. `bytes` is the object's size, which must fit the index.
-    pub async fn read_index(self, store: &Store, bytes: u64) -> Result<Vec<(Note, Slot)>> {
+    /// The object, and each note with the place of its run. The object's size must fit the index.
+    pub async fn read_index(self, store: &Store) -> Result<(Object, Vec<(Note, Slot)>)> {
         let damaged = || Error::Damaged(self.to_string());
-        if bytes < self.index_bytes {
-            return Err(damaged());
-        }
-        let index = store.get_range(&self.to_string(), 0..self.index_bytes).await?;
+        let (object, index) = store.get_range(&self.to_string(), 0..self.index_bytes).await?;
         let notes = serde_json::from_slice::<Vec<Note>>(&index).ok();
         let (mut offset, mut slots) = (self.index_bytes, Vec::new());
         for note in notes.filter(|_| Hash::of(&index) == self.hash).ok_or_else(damaged)? {
@@ -72,7 +70,7 @@ impl BatchKey {
             slots.push((note, Slot { batch: self, offset }));
             offset = offset.saturating_add(run_bytes);
         }
-        if offset == bytes { Ok(slots) } else { Err(damaged()) }
+        if offset == object.bytes { Ok((object, slots)) } else { Err(damaged()) }
     }
 }
 

@@ -45,7 +45,7 @@ pub use collect::Collected;
 pub use definition::{Definition, Proposal};
 pub use error::{Error, Result};
 pub use history::{History, Scrutiny, State};
-pub use name::{Branch, RunName};
+pub use name::RunName;
 pub use note::Answer;
 pub use pace::{Activity, Bottleneck};
 pub use queue::{MemoryQueue, NatsQueue, Policy, Queue, QueueAddress};

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
+use tidelock_scenario::Branch;
 
 /// With the sweep's definition, this is all that it takes to make the run again from nothing. Two
 /// branches of one seed are two runs, so their digests may differ.
@@ -15,13 +16,6 @@ pub struct RunName {
     pub branches: Vec<Branch>,
 }
 
-/// The run is the same as without this point until `at_ns`, and draws from `seed` from then on.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Branch {
-    pub at_ns: u64,
-    pub seed: u64,
-}
-
 impl RunName {
     /// Stands for the branch points in keys.
     pub(crate) fn branch_id(&self) -> Option<Hash> {
@@ -31,8 +25,8 @@ impl RunName {
 
     /// The seed, or for a branch a number that is as good as random.
     pub(crate) fn number(&self) -> u64 {
-        let mix = |sum: u64, it: &Branch| sum.rotate_left(21).wrapping_add(it.at_ns) ^ it.seed;
-        self.branches.iter().fold(self.seed, mix)
+        let id = self.branch_id().map(|id| format!("{:.16}", id.to_string()));
+        self.seed ^ id.and_then(|id| u64::from_str_radix(&id, 16).ok()).unwrap_or(0)
     }
 }
 

@@ -14,6 +14,8 @@ use tokio::time::Instant;
 
 /// Simulation is called the bottleneck while it has at least this share of the workers' time.
 const SIMULATING_SHARE: f64 = 0.7;
+/// If storing takes this many times as long as running, to overlap them gains little and doubles waits.
+const MAX_OVERLAPPED: u32 = 4;
 const WINDOW: Duration = Duration::from_secs(10);
 
 /// What one of a worker's places is doing, or waiting for.
@@ -79,9 +81,11 @@ impl Pace {
     }
 
     /// How long after a job has begun to be stored the next should start, so that it doesn't end its
-    /// runs only to stand in line. Until then it is better left in the queue, for any worker.
-    pub fn head_start(&self) -> Duration {
-        self.latest().map_or(Duration::ZERO, |it| it.storing.saturating_sub(it.simulation))
+    /// runs only to stand in line. Until then it is better left in the queue, for any worker. `None`
+    /// if the store is so slow, or may be, that the next job should wait for this one's end.
+    pub fn head_start(&self) -> Option<Duration> {
+        let latest = self.latest().filter(|it| it.storing < MAX_OVERLAPPED * it.simulation)?;
+        Some(latest.storing.saturating_sub(latest.simulation))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

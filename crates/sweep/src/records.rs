@@ -14,7 +14,7 @@ use tidelock_inputs::Hash;
 
 use crate::batch::{self, BATCHES, BatchKey};
 use crate::history::{Damage, Entry};
-use crate::note::{Note, SEEDS, folder_of};
+use crate::note::{Note, Part, SEEDS, folder_of};
 use crate::store::Object;
 use crate::sweep::PARALLEL_READS;
 use crate::{Error, History, Result, RunName, Scrutiny, Seeds, Sweep, traces};
@@ -23,6 +23,7 @@ use crate::{Error, History, Result, RunName, Scrutiny, Seeds, Sweep, traces};
 const LONGEST_WRITE_MS: u64 = 60_000;
 
 const STAMP: &str = "collected";
+const PARALLEL_PARTS: usize = 2;
 
 /// What the store says of each run.
 pub type Survey = BTreeMap<RunName, History>;
@@ -166,8 +167,11 @@ impl Sweep {
 
     /// What one record adds to the histories of its runs, found without a listing.
     pub(crate) async fn read_key(&self, key: &str) -> Result<Vec<History>> {
+        if let Some(batch) = BatchKey::parse(key) {
+            return self.read_batch(batch, Scrutiny::Quick).await;
+        }
         let object = if seeds_of(key).is_some() { self.store.head(key).await? } else { None };
-        let Some(object) = object else { return Ok(Vec::new()) };
+        let object = object.ok_or_else(|| Error::Missing(key.into()))?;
         self.read_record(&object, &Objects::new(), Scrutiny::Quick).await
     }
 
@@ -179,7 +183,8 @@ impl Sweep {
     ) -> Result<Vec<History>> {
         let object = Arc::new(object.clone());
         let read = match BatchKey::parse(&object.key) {
-            Some(batch) => self.read_batch(batch, &object, scrutiny).await,
+            Some(_) if object.bytes == 0 => Err(Error::Damaged(object.key.clone())),
+            Some(batch) => self.read_batch(batch, scrutiny).await,
             None => self.read_note(&object, listed, scrutiny).await.map(Vec::from_iter),
         };
         match read {
@@ -224,32 +229,26 @@ impl Sweep {
         trusted_ms: Option<i64>,
     ) -> Result<()> {
         let Some((copy, answer)) = entry.answer() else { return Ok(()) };
-        for &part in &answer.parts {
+        let check = |part: Part| async move {
             let key = copy.key(part.hash);
             // A listing that began before the part was written may lack it, yet have its note.
-            let (bytes, modified_ms) = match listed.get(&key) {
-                Some(object) => (object.bytes, object.modified_ms),
-                None => match self.store.head(&key).await? {
-                    Some(object) => (object.bytes, object.modified_ms),
-                    None => return Err(Error::Missing(key)),
-                },
+            let object = match listed.get(&key) {
+                Some(object) => object.clone(),
+                None => self.store.head(&key).await?.ok_or(Error::Missing(key))?,
             };
-            if bytes != part.bytes {
-                return Err(Error::Damaged(key));
-            } else if Some(modified_ms) > trusted_ms {
+            if object.bytes != part.bytes {
+                return Err(Error::Damaged(object.key));
+            } else if Some(object.modified_ms) > trusted_ms {
                 traces::get_part(&self.store, copy, part).await?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        stream::iter(answer.parts.clone()).map(check).buffered(PARALLEL_PARTS).try_collect().await
     }
 
-    async fn read_batch(
-        &self,
-        batch: BatchKey,
-        object: &Arc<Object>,
-        scrutiny: Scrutiny,
-    ) -> Result<Vec<History>> {
-        let index = batch.read_index(&self.store, object.bytes).await?;
+    async fn read_batch(&self, batch: BatchKey, scrutiny: Scrutiny) -> Result<Vec<History>> {
+        let (object, index) = batch.read_index(&self.store).await?;
+        let object = Arc::new(object);
         let finished_ms = index.iter().filter_map(|(note, _)| Some(note.answer()?.finished_ms));
         let written_by_ms = finished_ms.max().unwrap_or(0).saturating_add(LONGEST_WRITE_MS);
         let is_modified = u64::try_from(object.modified_ms).is_ok_and(|ms| ms > written_by_ms);

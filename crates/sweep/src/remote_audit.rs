@@ -34,7 +34,7 @@ pub(crate) type Vouchers = BTreeMap<String, BTreeMap<RunName, u64>>;
 impl Runner {
     pub(crate) async fn vouch(&self, record: &str, ticket: u64) -> Result<Vouched> {
         let mut runs = Vec::new();
-        for history in self.sweep.read_key(record).await? {
+        for history in self.sweep.read_key(record).await.unwrap_or_default() {
             let Ok(audit) = self.sweep.audit_listed(&history).await else { continue };
             let agrees = matches!(self.bundle.disagreement(&audit.seen).await, Ok(None));
             if agrees && audit.runs == 1 && audit.problems.is_empty() {

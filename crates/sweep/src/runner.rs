@@ -213,7 +213,7 @@ impl Runner {
         let waiting = self.pace.doing(Activity::Store);
         let _upload = self.uploads.acquire().await.expect("it is never closed");
         let leave = async {
-            sleep(self.pace.head_start()).await;
+            sleep(self.pace.head_start().unwrap_or(Duration::MAX)).await;
             drop((waiting, place));
             std::future::pending().await
         };

@@ -24,6 +24,8 @@ use crate::{Bottleneck, History, Result, RunName, Runner, Scrutiny, Seeds, State
 
 /// Workers may hold the first jobs of a sweep that is under way, and so must ask the store about them.
 const MAX_HELD_JOBS: usize = 2000;
+/// A busy store serves its clients in turn, so to keep up with a thousand workers takes many turns.
+const MAX_NEWS_READS: usize = 400;
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Is shown each seed once it needs nothing more, and may stop the sweep.
@@ -154,7 +156,7 @@ impl Submitter {
         let [mut checks, mut reports] = [(); 2].map(|()| interval(CHECK_PERIOD));
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while flow.is_continue() && !self.outstanding.is_empty() {
-            while reads.len() < PARALLEL_READS
+            while reads.len() < MAX_NEWS_READS
                 && let Some(key) = to_read.pop_front()
             {
                 let sweep = self.sweep.clone();
@@ -168,6 +170,8 @@ impl Submitter {
                 }
                 Some(read) = reads.next() => match read {
                     Ok(additions) => self.add(additions, watcher).await,
+                    // It has been collected, or lost. The run is looked for when the queue is empty.
+                    Err(error) if error.is_damage() => continue,
                     Err(error) => Err(error),
                 },
                 Some(news) = news.next() => {

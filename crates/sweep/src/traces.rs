@@ -78,7 +78,7 @@ async fn read_with(
 pub(crate) async fn get_part(store: &Store, copy: RunCopy, part: Part) -> Result<Vec<u8>> {
     let key = copy.slot.map_or_else(|| copy.key(part.hash), |slot| slot.batch.to_string());
     let bytes = match copy.slot {
-        Some(slot) => store.get_range(&key, slot.range(part)).await?,
+        Some(slot) => store.get_range(&key, slot.range(part)).await?.1,
         None => store.get(&key).await?,
     };
     if Hash::of(&bytes) == part.hash { Ok(bytes) } else { Err(Error::Damaged(key)) }

@@ -268,6 +268,8 @@ fn claim(folder: &Path, identity: &str) -> io::Result<File> {
     let lock = File::open(folder)?;
     let refusal = |why| io::Error::other(format!("{} {why}", folder.display()));
     lock.try_lock().map_err(|_| refusal("is in use by a node that is running"))?;
+    // What has just been copied from a backup would not outlast a power cut.
+    rustix::fs::syncfs(&lock)?;
     let is_ours =
         |entry: fs::DirEntry| entry.file_name() == OWNER || entry.file_name() == "lost+found";
     if folder.read_dir()?.flatten().all(is_ours) {

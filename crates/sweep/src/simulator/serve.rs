@@ -69,12 +69,6 @@ impl Server {
     }
 
     fn run(&mut self, order: &Order) -> Result<()> {
-        if !order.run.branches.is_empty() {
-            return Err(Error::refused(
-                "this version can't make a branch",
-                "use the hunt's version",
-            ));
-        }
         let setting = match &self.setting {
             Some(setting) => setting,
             None => self.setting.insert(Setting::new(order, self.allows_checkers)?),
@@ -86,7 +80,16 @@ impl Server {
             durability: Durability::Scratch,
             ..Options::default()
         };
-        let attempt = Attempt::new(&setting.scenario, order.run.seed, source.clone())?;
+        let branched;
+        let scenario = if order.run.branches.is_empty() {
+            &setting.scenario
+        } else {
+            let mut course = setting.scenario.course().clone();
+            course.branches.extend(&order.run.branches);
+            branched = setting.scenario.clone().on_course(course)?;
+            &branched
+        };
+        let attempt = Attempt::new(scenario, order.run.seed, source.clone())?;
         let mut go_on = |_| ControlFlow::Continue(());
         attempt.run_warm(&mut self.warmth, &order.out, options, &mut go_on)?;
         Ok(())

@@ -92,12 +92,12 @@ impl Endpoint {
         key: &str,
         range: Option<Range<u64>>,
         silence: Duration,
-    ) -> Try<Option<Vec<u8>>> {
+    ) -> Try<Option<(Object, Vec<u8>)>> {
         let (path, options) = (self.path(key), GetOptions::new().with_range(range));
         let found = self.within(silence, 0, self.objects.get_opts(&path, options)).await?;
         let Some(found) = unless_absent(found)? else { return Ok(None) };
-        let size = found.range.end - found.range.start;
-        Ok(Some(self.within(silence, size, found.bytes()).await??.into()))
+        let (object, size) = (self.object(&found.meta), found.range.end - found.range.start);
+        Ok(Some((object, self.within(silence, size, found.bytes()).await??.into())))
     }
 
     pub async fn head(&self, key: &str, silence: Duration) -> Try<Option<Object>> {

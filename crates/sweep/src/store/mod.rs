@@ -92,7 +92,7 @@ impl Store {
         let bytes = &bytes;
         let put = |endpoint, silence| async move {
             Endpoint::put(endpoint, key, bytes, silence).await?;
-            let is_whole = endpoint.get(key, None, silence).await?.is_some_and(|it| it == *bytes);
+            let is_whole = endpoint.get(key, None, silence).await?.is_some_and(|it| it.1 == *bytes);
             if is_whole { Ok(()) } else { Err(Failure::Other(format!("{key} read back changed"))) }
         };
         self.ask(put).await
@@ -102,9 +102,14 @@ impl Store {
         self.find(key, None).await?.ok_or_else(|| Error::Missing(key.into()))
     }
 
-    /// The object must be long enough.
-    pub(crate) async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Vec<u8>> {
-        self.find(key, Some(range)).await?.ok_or_else(|| Error::Missing(key.into()))
+    /// The range must begin within the object.
+    pub(crate) async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<(Object, Vec<u8>)> {
+        let found = self.ask(|endpoint, silence| endpoint.get(key, Some(range.clone()), silence));
+        found.await?.ok_or_else(|| Error::Missing(key.into()))
     }
 
     pub(crate) async fn head(&self, key: &str) -> Result<Option<Object>> {
@@ -116,7 +121,8 @@ impl Store {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Vec<u8>>> {
-        self.ask(|endpoint, silence| endpoint.get(key, range.clone(), silence)).await
+        let found = self.ask(|endpoint, silence| endpoint.get(key, range.clone(), silence)).await?;
+        Ok(found.map(|(_, bytes)| bytes))
     }
 
     /// Everything below `folder`, in the order of the keys.

@@ -152,9 +152,8 @@ async fn a_reader_misses_no_run_that_moves_to_another_batch_while_it_reads() {
 #[tokio::test]
 async fn each_branch_of_a_seed_is_a_run_of_its_own() {
     let fixture = Fixture::current().await;
-    let branch = |at_ns, seed| RunName { seed: 7, branches: vec![Branch { at_ns, seed }] };
-    // The made-up simulator gives the last two one digest, as a branch that changes nothing has.
-    let names = [7.into(), branch(1, 0), branch(2, 0), branch(4, 0), branch(0, 4)];
+    let branch = |point: &str| RunName { seed: 7, branches: vec![point.parse().unwrap()] };
+    let names = [7.into(), branch("1s:1"), branch("1s:2"), branch("2s:calm"), branch("3s:calm")];
     fixture.attempt(&job(names[..3].to_vec())).await;
     for name in &names[2..] {
         fixture.attempt(&job([name.clone()])).await;

@@ -34,7 +34,10 @@ struct Fake<F>(F);
 #[async_trait]
 impl<F: Fn(u64) -> std::result::Result<String, Ending> + Send + Sync> Simulator for Fake<F> {
     async fn run(&self, order: &Order, _place: &Place) -> Ending {
-        self.0(order.run.number()).map_or_else(|ending| ending, |name| write_run(order, name))
+        // A calm branch changes nothing, and so has the digest of its seed.
+        let is_calm = order.run.branches.iter().all(|branch| branch.seed.is_none());
+        let number = if is_calm { order.run.seed } else { order.run.number() };
+        self.0(number).map_or_else(|ending| ending, |name| write_run(order, name))
     }
 }
 

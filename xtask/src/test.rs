@@ -18,7 +18,7 @@ use crate::setup;
 const PROCESSORS_PER_LANE: usize = 8;
 /// The longest by far, and light. It has a lane of its own.
 const HISTORY_CHECK: &str = "faults";
-/// Its nine clusters have leases of two seconds, so it waits until the heavy programs are done.
+/// Its clusters have leases of two seconds, so it waits until the heavy programs are done.
 const FLEET: &str = "fleet";
 /// These start first, so that the lanes end together.
 const SLOWEST: [&str; 7] = ["gate", "shrink", "suites", "examples", "java", "tutorial", "engine"];

@@ -78,6 +78,10 @@ osd_pool_default_pg_autoscale_mode = off
 osd_class_update_on_start = false
 bluestore_block_size = {disk_bytes}
 osd_memory_target = {memory_bytes}
+# Virtual disks pass for spinning ones, of which Ceph restores only ten objects a second.
+osd_recovery_sleep_hdd = 0
+osd_recovery_sleep_hybrid = 0
+osd_max_backfills = 4
 # Writes to a bucket stop while its index is split.
 rgw_dynamic_resharding = false
 {TIMEOUTS}{frugal}

@@ -110,6 +110,19 @@ fn another_scenario_or_program_never_mixes_in() {
 }
 
 #[test]
+fn short_seeds_share_objects_and_each_is_fetched_whole() {
+    let bench = flaky_bench();
+    bench.tidelock("sweep flaky.yaml --seeds 1..800 --store store --jobs 4").expect(1);
+    assert!(!bench.files("store/batches").is_empty());
+    let mut results = by_seed(&bench.tidelock("results store --json").expect(0));
+    assert!(results.keys().copied().eq(1..=800));
+    bench.tidelock("verify store").expect(0).says("800 runs");
+    bench.tidelock("fetch store --seed 799 --out run").expect(0);
+    bench.tidelock("replay run").expect(0).says("identical");
+    compare_with_plain_runs(&bench, "flaky.yaml", &results.split_off(&790));
+}
+
+#[test]
 fn a_store_with_no_credentials_is_refused_at_once() {
     let bench = Bench::default();
     let mut results = bench.command(["results", "s3://bucket/sweep"]);

@@ -99,7 +99,7 @@ impl Addresses {
             Some(other)
         };
         tokio::select! {
-            Ok(()) = self.endpoints[index].ping() => None,
+            Ok(()) | Err(Failure::Busy) = self.endpoints[index].ping() => None,
             better = rival => better,
         }
     }

@@ -52,9 +52,14 @@ impl<'a> Harvest<'a> {
         self.batch.len() + usize::from(self.single.is_some())
     }
 
+    pub fn bytes(&self) -> u64 {
+        let trace = self.single.as_ref().and_then(|single| single.trace.as_ref());
+        let packed = self.batch.iter().map(|(_, packed)| packed.len() as u64);
+        packed.chain(trace.map(|(_, manifest)| size_of(manifest))).sum()
+    }
+
     pub fn is_full(&self) -> bool {
-        let bytes: usize = self.batch.iter().map(|(_, packed)| packed.len()).sum();
-        self.single.is_some() || bytes as u64 >= FULL_BYTES
+        self.single.is_some() || self.bytes() >= FULL_BYTES
     }
 
     pub async fn add(&mut self, made: Made) -> Result<()> {

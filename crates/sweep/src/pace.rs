@@ -1,8 +1,8 @@
 //! Where a worker's time goes, and how it slows to the store's pace.
 //!
 //! Each place of a worker has at most one job being stored and one being run, and none asks the store
-//! twice for the same thing. So any number of workers only make the store's line longer, and never
-//! make it do more.
+//! twice for the same thing. So more workers never make the store do more for a job. But a store with
+//! a long line does less, so a worker that finds the line long also rests between its jobs.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -16,6 +16,9 @@ use tokio::time::Instant;
 const SIMULATING_SHARE: f64 = 0.7;
 /// If storing takes this many times as long as running, to overlap them gains little and doubles waits.
 const MAX_OVERLAPPED: u32 = 4;
+/// A store whose line is short takes a job in this time, and a quarter as long again for each MiB.
+const PROMPT_STORING: Duration = Duration::from_secs(2);
+const MAX_REST: Duration = Duration::from_secs(20);
 const WINDOW: Duration = Duration::from_secs(10);
 
 /// What one of a worker's places is doing, or waiting for.
@@ -38,6 +41,7 @@ struct State {
     counted: Instant,
     spent: [Duration; 3],
     latest: Option<Timing>,
+    rest: Duration,
 }
 
 /// How long a job took.
@@ -46,6 +50,7 @@ pub(crate) struct Timing {
     pub simulation: Duration,
     /// All the rest, which is nearly all waiting for the store.
     pub storing: Duration,
+    pub bytes: u64,
     pub ended: Instant,
 }
 
@@ -54,8 +59,8 @@ pub(crate) struct Doing<'a>(&'a Pace, Activity);
 
 impl Pace {
     pub fn new() -> Self {
-        let (places, spent) = Default::default();
-        Self(Mutex::new(State { places, counted: Instant::now(), spent, latest: None }))
+        let (places, spent, rest) = Default::default();
+        Self(Mutex::new(State { places, counted: Instant::now(), spent, latest: None, rest }))
     }
 
     pub fn doing(&self, activity: Activity) -> Doing<'_> {
@@ -72,8 +77,17 @@ impl Pace {
         Spent(std::mem::take(&mut self.state().spent).map(|time| time.as_millis() as u64))
     }
 
-    pub fn record(&self, timing: Timing) {
-        self.state().latest = Some(timing);
+    /// Returns how long to rest before the next job. A busy store takes jobs at a fixed rate, so each
+    /// second that all workers rest longer is a second less in its line. They correct half of the error
+    /// each time, and at random, so that they don't come back in waves.
+    pub fn record(&self, timing: Timing) -> Duration {
+        let prompt = PROMPT_STORING.mul_f64(1.0 + timing.bytes as f64 / f64::from(4 << 20));
+        let mut state = self.state();
+        // A store may be slow however little it is asked, and then resting is no use.
+        let longest = MAX_REST.min(4 * timing.storing);
+        state.rest = (state.rest + timing.storing / 2).saturating_sub(prompt / 2).min(longest);
+        state.latest = Some(timing);
+        state.rest.mul_f64(2.0 * fastrand::f64())
     }
 
     pub fn latest(&self) -> Option<Timing> {
@@ -84,7 +98,9 @@ impl Pace {
     /// runs only to stand in line. Until then it is better left in the queue, for any worker. `None`
     /// if the store is so slow, or may be, that the next job should wait for this one's end.
     pub fn head_start(&self) -> Option<Duration> {
-        let latest = self.latest().filter(|it| it.storing < MAX_OVERLAPPED * it.simulation)?;
+        let state = self.state();
+        let latest = state.latest.filter(|_| state.rest.is_zero())?;
+        let latest = Some(latest).filter(|it| it.storing < MAX_OVERLAPPED * it.simulation)?;
         Some(latest.storing.saturating_sub(latest.simulation))
     }
 
@@ -147,4 +163,36 @@ impl fmt::Display for Bottleneck {
             None => write!(formatter, "{name} (no worker has a job)"),
         }
     }
+}
+
+/// The store takes a hundred jobs a second, one at a time.
+#[tokio::test(start_paused = true)]
+async fn a_thousand_workers_keep_a_store_busy_and_its_line_short() {
+    use tokio::time::sleep;
+    let (store, waits, start) =
+        (tokio::sync::Mutex::new(()), Mutex::new(Vec::new()), Instant::now());
+    let work = async |pace: Pace| {
+        while start.elapsed() < Duration::from_secs(120) {
+            let simulation = Duration::from_secs(1);
+            sleep(simulation).await;
+            let began = Instant::now();
+            let turn = store.lock().await;
+            sleep(Duration::from_millis(10)).await;
+            drop(turn);
+            let storing = began.elapsed();
+            if (60..120).contains(&start.elapsed().as_secs()) {
+                waits.lock().unwrap().push(storing);
+            }
+            sleep(pace.record(Timing {
+                simulation,
+                storing,
+                bytes: 2 << 20,
+                ended: Instant::now(),
+            }))
+            .await;
+        }
+    };
+    futures_util::future::join_all((0..1000).map(|_| work(Pace::new()))).await;
+    let waits = waits.into_inner().unwrap();
+    assert!(waits.len() > 5700 && waits.iter().max() < Some(&Duration::from_secs(6)));
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use metrics::histogram;
 use rustix::io::Errno;
 use tidelock_inputs::Listing;
@@ -140,9 +141,15 @@ impl Runner {
         self.make_runs(job, &tasks, &place, &mut harvest, done).await?;
         let simulation = began.elapsed();
         if harvest.runs() > 0 {
-            self.store(harvest, place, done).await?;
+            let (bytes, mut place) = (harvest.bytes(), Some(place));
+            self.store(harvest, &mut place, done).await?;
             let storing = started.elapsed().saturating_sub(simulation);
-            self.pace.record(Timing { simulation, storing, ended: Instant::now() });
+            let rest =
+                self.pace.record(Timing { simulation, storing, bytes, ended: Instant::now() });
+            if let Some(place) = place.filter(|_| self.has_peers && !rest.is_zero()) {
+                self.pace.add(Activity::Store, rest);
+                tokio::spawn(sleep(rest).map(|()| drop(place)));
+            }
             histogram!("tidelock_coordination_seconds").record(storing);
         }
         Ok(())
@@ -208,13 +215,18 @@ impl Runner {
         Ok(())
     }
 
-    /// The next job runs in `place` while this one is stored.
-    async fn store(&self, harvest: Harvest<'_>, place: Place, done: &mut Done) -> Result<()> {
+    /// The next job may take `place` while this one is stored.
+    async fn store(
+        &self,
+        harvest: Harvest<'_>,
+        place: &mut Option<Place>,
+        done: &mut Done,
+    ) -> Result<()> {
         let waiting = self.pace.doing(Activity::Store);
         let _upload = self.uploads.acquire().await.expect("it is never closed");
         let leave = async {
             sleep(self.pace.head_start().unwrap_or(Duration::MAX)).await;
-            drop((waiting, place));
+            drop((waiting, place.take()));
             std::future::pending().await
         };
         tokio::select! {

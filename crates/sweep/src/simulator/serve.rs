@@ -12,7 +12,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Listing, Source};
 use tidelock_runner::{Attempt, Options, Warmth, source_of};
-use tidelock_scenario::Scenario;
+use tidelock_scenario::{Branch, Scenario};
 use tidelock_trace::Durability;
 
 use super::{Ending, Order};
@@ -40,6 +40,7 @@ struct Server {
 /// What follows from the definition, and from where the order says that its files are.
 struct Setting {
     places: (PathBuf, Option<PathBuf>),
+    branches: Vec<Branch>,
     contents: ContentFolder,
     scenario: Scenario,
     /// This machine's files. For a container image, making it means unpacking that.
@@ -69,6 +70,7 @@ impl Server {
     }
 
     fn run(&mut self, order: &Order) -> Result<()> {
+        self.setting.take_if(|setting| setting.branches != order.run.branches);
         let setting = match &self.setting {
             Some(setting) => setting,
             None => self.setting.insert(Setting::new(order, self.allows_checkers)?),
@@ -80,16 +82,7 @@ impl Server {
             durability: Durability::Scratch,
             ..Options::default()
         };
-        let branched;
-        let scenario = if order.run.branches.is_empty() {
-            &setting.scenario
-        } else {
-            let mut course = setting.scenario.course().clone();
-            course.branches.extend(&order.run.branches);
-            branched = setting.scenario.clone().on_course(course)?;
-            &branched
-        };
-        let attempt = Attempt::new(scenario, order.run.seed, source.clone())?;
+        let attempt = Attempt::new(&setting.scenario, order.run.seed, source.clone())?;
         let mut go_on = |_| ControlFlow::Continue(());
         attempt.run_warm(&mut self.warmth, &order.out, options, &mut go_on)?;
         Ok(())
@@ -100,14 +93,15 @@ impl Setting {
     fn new(order: &Order, allows_checkers: bool) -> Result<Self> {
         let contents = ContentFolder::create(&order.contents)?;
         let path = order.origin.as_ref().unwrap_or(&order.definition.path).clone();
-        let definition = Definition { path, ..Definition::clone(&order.definition) };
+        let mut definition = Definition { path, ..Definition::clone(&order.definition) };
+        definition.course.branches.extend(&order.run.branches);
         let mut scenario = definition.scenario(&contents)?;
         let origin = order.origin.is_some().then(|| source_of(&scenario)).transpose()?;
         if allows_checkers {
             scenario.allow_checkers();
         }
         let places = (order.contents.clone(), order.origin.clone());
-        Ok(Self { places, contents, scenario, origin })
+        Ok(Self { places, branches: order.run.branches.clone(), contents, scenario, origin })
     }
 
     fn source(&self, listing: &Listing) -> Source {

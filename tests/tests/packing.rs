@@ -1,5 +1,8 @@
 //! `--pack` changes no digest, keeps programs apart, and falls back to real processes by itself.
 
+use std::collections::BTreeSet;
+
+use tidelock_tests::sweeps::by_seed;
 use tidelock_tests::{Bench, Ended, driftnet};
 
 const RESTART: &str = "began again";
@@ -137,4 +140,39 @@ fn a_run_says_when_it_would_gain() {
 #[test]
 fn driftnet_is_packed_whole() {
     agrees(&Bench::default(), &driftnet("small.yaml"), 15).expect(0);
+}
+
+#[test]
+fn a_sweep_says_when_it_would_gain() {
+    let bench = Bench::with_program("lodger");
+    bench.write("many.yaml", scenario(&[("host", 120, &lodger("file"))]));
+    bench.tidelock("sweep many.yaml --seeds 1..2 --store plain").expect(0).says("--pack");
+    let packed = "sweep many.yaml --seeds 1..2 --store packed --pack --rerun-percent 100";
+    assert!(!bench.tidelock(packed).expect(0).stderr.contains("--pack"));
+    bench.tidelock("fetch packed --seed 1 --out run").expect(0);
+    assert_eq!(bench.json("run/stats.json")["packed_hosts"], 120);
+}
+
+#[test]
+fn a_packed_sweep_runs_the_first_seed_of_each_failure_again() {
+    let bench = Bench::with_program("lodger");
+    bench.write("flaky.yaml", scenario(&[("host", 1, &lodger("gamble"))]));
+    let sweep = "sweep flaky.yaml --seeds 1..30 --store store --jobs 1 --rerun-percent 0 --pack";
+    bench.tidelock(sweep).expect(1);
+    let mut seen = BTreeSet::new();
+    for (seed, result) in by_seed(&bench.tidelock("results store --json")) {
+        let is_first = result["outcome"] == "failed" && seen.insert(result["cause"].to_string());
+        assert_eq!(result["confirmed"] == true, is_first, "seed {seed}: {result}");
+    }
+    assert_eq!(seen.len(), 2);
+}
+
+/// The second host reads the first one's memory, which in a real process is a crash.
+#[test]
+fn a_sweep_finds_out_a_failure_that_only_a_pack_has() {
+    let bench = Bench::with_program("lodger");
+    let hosts = [("a", 1, &*lodger("spin spin")), ("b", 1, &lodger("file stray"))];
+    bench.write("stray.yaml", scenario(&hosts));
+    let sweep = "sweep stray.yaml --seeds 1..9 --store store --jobs 1 --rerun-percent 0 --pack";
+    bench.tidelock(&format!("{sweep} --stop-at-first-failure")).expect(1).says("NONDETERMINISTIC");
 }

@@ -248,6 +248,7 @@ impl<'a> Attempt<'a> {
         stats.insert("wakeups".into(), json!(summary.wakeups));
         stats.insert("workers".into(), json!(engine_options.workers));
         stats.insert("packed_hosts".into(), json!(summary.packed_hosts));
+        stats.extend(summary.packable_hosts.map(|hosts| ("packable_hosts".into(), json!(hosts))));
         let hosts = draft.hosts.clone();
         let manifest = draft.publish(Publication {
             version: VERSION.into(),

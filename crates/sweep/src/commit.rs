@@ -103,10 +103,12 @@ impl<'a> Harvest<'a> {
     }
 
     fn note(&self, made: &Made, manifest: &Manifest) -> Note {
+        let (failures, seed) = (manifest.verdict.signatures(), made.task.run.seed);
         let answer = Answer {
+            wants_rerun: !made.is_rerun && self.runner.packing.wants_rerun(seed, &failures),
             digest: manifest.digest,
             outcome: manifest.verdict.outcome,
-            failures: manifest.verdict.signatures(),
+            failures,
             sometimes: manifest.verdict.sometimes.clone(),
             worker: self.runner.name.clone(),
             is_rerun: made.is_rerun,
@@ -143,7 +145,8 @@ impl<'a> Harvest<'a> {
         }
         let policy = self.job.policy;
         let rerun = |note: &Note| {
-            let answer = note.answer().filter(|it| !it.is_rerun && policy.samples(&note.run))?;
+            let is_due = |it: &&Answer| it.wants_rerun || !it.is_rerun && policy.samples(&note.run);
+            let answer = note.answer().filter(is_due)?;
             Some(Task { run: note.run.clone(), digest: Some(answer.digest) })
         };
         let reruns: Vec<Task> = notes.iter().filter_map(rerun).collect();

@@ -137,7 +137,8 @@ impl History {
             State::Pending | State::Waiting(_) => Some(Need::Result),
             State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
             State::Finished(_) => {
-                (policy.samples(&self.name) && !self.was_rerun()).then_some(Need::Rerun)
+                let is_due = policy.samples(&self.name) || self.answers().any(|it| it.wants_rerun);
+                (is_due && !self.was_rerun()).then_some(Need::Rerun)
             }
         }
     }

@@ -22,6 +22,7 @@ mod name;
 mod note;
 mod pace;
 mod pack;
+mod packing;
 mod queue;
 mod records;
 mod remote_audit;

@@ -66,6 +66,9 @@ pub struct Answer {
     pub sometimes: BTreeMap<String, bool>,
     pub worker: String,
     pub is_rerun: bool,
+    /// Whether it was packed, and is to be checked by a rerun that isn't.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_rerun: bool,
     /// By the worker's calendar, from taking the job to just before the write that made it count.
     pub started_ms: u64,
     pub finished_ms: u64,

@@ -4,14 +4,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 /// A run that is over before it can be measured is taken to need this much.
 const LEAST_BYTES_PER_RUN: u64 = 64 << 20;
 const GUESS_BYTES_PER_PROCESS: u64 = 1 << 20;
+/// Starting more real processes than this takes long enough for a run to be measured.
+const MAX_UNSEEN_PROCESSES: u64 = 256;
 /// The ids that a run takes besides its guests': the simulator's threads, and a checker.
 const OWN_PROCESSES: u64 = 8;
 /// How soon to look again when other programs hold the process ids that a run needs.
@@ -29,6 +33,8 @@ pub(crate) struct Room {
     budget: Usage,
     /// How many more process ids the machine has now.
     spare_processes: fn() -> u64,
+    /// In a packed sweep, the few unpacked runs take their ids from the quarter that is left over.
+    unpacked_runs: Semaphore,
     occupancy: watch::Sender<Occupancy>,
 }
 
@@ -38,12 +44,20 @@ struct Occupancy {
     /// The most that any run has been seen to take.
     peak: Usage,
     guess_bytes: u64,
+    guess_processes: u64,
 }
 
 /// Leave to run one seed.
 pub struct Place {
     room: Arc<Room>,
     number: u64,
+    has_unpacked_run: AtomicBool,
+}
+
+/// Leave to make an unpacked run in a packed sweep.
+pub(crate) struct UnpackedRun<'a> {
+    place: &'a Place,
+    _permit: SemaphorePermit<'a>,
 }
 
 impl Room {
@@ -65,10 +79,13 @@ impl Room {
         let budget = Usage { memory_bytes, processes: spare_processes() / 4 * 3 };
         let occupancy = watch::Sender::new(Occupancy {
             places: BTreeMap::new(),
-            peak: Usage { memory_bytes: 0, ..guess },
+            peak: Usage { memory_bytes: 0, processes: 0 },
+            guess_processes: guess.processes,
             guess_bytes: guess.memory_bytes,
         });
-        Arc::new(Self { most_jobs, budget, spare_processes, occupancy })
+        let unpacked_runs = budget.processes / 3 / occupancy.borrow().processes_per_run();
+        let unpacked_runs = Semaphore::new(unpacked_runs.min(most_jobs).max(1) as usize);
+        Arc::new(Self { most_jobs, budget, spare_processes, unpacked_runs, occupancy })
     }
 
     fn capacity(&self, occupancy: &Occupancy) -> usize {
@@ -98,19 +115,22 @@ impl Room {
         }
         let number = self.occupancy.borrow().places.keys().last().map_or(0, |last| last + 1);
         self.occupancy.send_modify(|occupancy| _ = occupancy.places.insert(number, 0));
-        Place { room: self.clone(), number }
+        Place { room: self.clone(), number, has_unpacked_run: AtomicBool::new(false) }
     }
 }
 
 impl Occupancy {
     fn processes_per_run(&self) -> u64 {
-        self.peak.processes.saturating_add(OWN_PROCESSES)
+        self.peak.processes.max(self.guess_processes).saturating_add(OWN_PROCESSES)
     }
 }
 
 impl Place {
     /// Tells how much the run takes now. Returns whether it may go on.
-    pub fn may_use(&self, usage: Usage) -> bool {
+    pub fn may_use(&self, mut usage: Usage) -> bool {
+        if self.has_unpacked_run.load(Relaxed) {
+            usage.processes = 0;
+        }
         self.room.occupancy.send_modify(|Occupancy { places, peak, .. }| {
             peak.memory_bytes = peak.memory_bytes.max(usage.memory_bytes);
             peak.processes = peak.processes.max(usage.processes);
@@ -120,11 +140,30 @@ impl Place {
         occupancy.places.range(..self.number).count() < self.room.capacity(&occupancy)
     }
 
+    pub(crate) async fn for_unpacked_run(&self) -> UnpackedRun<'_> {
+        let _permit = self.room.unpacked_runs.acquire().await.expect("it is never closed");
+        self.has_unpacked_run.store(true, Relaxed);
+        UnpackedRun { place: self, _permit }
+    }
+
+    /// Only a whole run shows how many of the scenario's processes stay packed.
+    pub(crate) fn saw_a_packed_run(&self) {
+        self.room.occupancy.send_modify(|occupancy| {
+            occupancy.guess_processes = occupancy.guess_processes.min(MAX_UNSEEN_PROCESSES);
+        });
+    }
+
     pub fn saw_a_whole_run(&self) {
         self.room.occupancy.send_modify(|occupancy| {
             occupancy.guess_bytes = occupancy.guess_bytes.min(LEAST_BYTES_PER_RUN);
             occupancy.places.insert(self.number, 0);
         });
+    }
+}
+
+impl Drop for UnpackedRun<'_> {
+    fn drop(&mut self) {
+        self.place.has_unpacked_run.store(false, Relaxed);
     }
 }
 
@@ -137,7 +176,6 @@ impl Drop for Place {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::AtomicU64;
-    use std::sync::atomic::Ordering::Relaxed;
 
     use futures_util::FutureExt;
 
@@ -192,5 +230,19 @@ mod tests {
         assert!(first.may_use(processes(3900)));
         let _second = room.enter().await;
         assert!(room.enter().now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn packed_runs_fill_the_machine_and_its_unpacked_reruns_take_turns() {
+        let room = Room::new(32, 100, || 32_000, processes(3900));
+        let capacity = || room.capacity(&room.occupancy.borrow());
+        let [first, second, third] = [room.enter().await, room.enter().await, room.enter().await];
+        assert!(first.may_use(processes(3)) && capacity() == 6);
+        first.saw_a_packed_run();
+        let reruns = [first.for_unpacked_run().await, second.for_unpacked_run().await];
+        assert!(third.for_unpacked_run().now_or_never().is_none());
+        assert!(first.may_use(processes(3900)) && capacity() == 32);
+        drop(reruns);
+        assert!(first.may_use(processes(3900)) && capacity() == 6);
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use metrics::histogram;
 use rustix::io::Errno;
 use tidelock_inputs::Listing;
@@ -23,6 +24,7 @@ use crate::error::cannot;
 use crate::layers::Origin;
 use crate::note::{AttemptId, Event};
 use crate::pace::{Activity, Pace, Timing};
+use crate::packing::Packing;
 use crate::queue::{Job, Purpose, Queue, Task, WorkerId};
 use crate::remote_audit::Vouched;
 use crate::room::{Place, Room};
@@ -52,11 +54,13 @@ pub struct Runner {
     pub(crate) is_alone: bool,
     pub(crate) has_peers: bool,
     pub(crate) pace: Pace,
+    pub(crate) packing: Packing,
     failures_in_a_row: AtomicU32,
 }
 
 pub struct Setup<'a> {
     pub jobs: usize,
+    pub packs: bool,
     pub cache: &'a Path,
     pub simulator: Box<dyn Simulator>,
     pub proposal: Option<&'a Proposal>,
@@ -96,6 +100,7 @@ impl Runner {
             is_alone: false,
             has_peers: setup.has_peers,
             pace: Pace::new(),
+            packing: Packing::new(setup.packs),
             failures_in_a_row: AtomicU32::new(0),
             sweep,
         })
@@ -176,9 +181,11 @@ impl Runner {
             let out = folder.path().join("run");
             // A second run checks that warmth changes nothing. A second try must not fail by it.
             let is_cold = is_rerun || tasks.len() == 1 && !job.is_fresh;
-            match self.simulate(&task.run, is_cold, &out, place).await? {
+            let packs = self.packing.is_on && !is_rerun;
+            match self.simulate(&task.run, is_cold, packs, &out, place).await? {
                 (Ending::Ran, took) => {
                     place.saw_a_whole_run();
+                    self.packing.suggest(&out);
                     self.failures_in_a_row.store(0, Relaxed);
                     harvest.add(Made { task, is_rerun, took, out, folder }).await?;
                 }
@@ -235,19 +242,28 @@ impl Runner {
         }
     }
 
-    /// Starts again if the run looked outside the bundle, and the bundle has grown meanwhile.
+    /// Starts again if the run looked outside the bundle, and the bundle has grown meanwhile. A packed
+    /// run that gives no result is tried again unpacked.
     async fn simulate(
         &self,
         run: &RunName,
         is_cold: bool,
+        mut packs: bool,
         out: &Path,
         place: &Place,
     ) -> Result<(Ending, Duration)> {
         loop {
             let order = self.order(run.clone(), self.bundle.listing().await?, out);
-            let (order, started) = (Order { is_cold, ..order }, Instant::now());
+            let is_exception = self.packing.is_on && !packs;
+            let _leave = OptionFuture::from(is_exception.then(|| place.for_unpacked_run())).await;
+            let (order, started) = (Order { is_cold, packs, ..order }, Instant::now());
             match self.simulator.run(&order, place).await {
                 Ending::Unrecorded(look) if self.bundle.answers(&look).await? => {}
+                Ending::Failed(_) if packs => packs = false,
+                Ending::Ran if packs => {
+                    place.saw_a_packed_run();
+                    return Ok((Ending::Ran, started.elapsed()));
+                }
                 ending => return Ok((ending, started.elapsed())),
             }
         }
@@ -262,6 +278,7 @@ impl Runner {
             run,
             is_alone: self.is_alone,
             is_cold: false,
+            packs: self.packing.is_on,
             out: out.into(),
         }
     }

@@ -165,7 +165,7 @@ pub fn summarise(finished: &Finished) -> Exit {
     }
 }
 
-pub fn suggest_packing(hosts: usize) {
+fn suggest_packing(hosts: usize) {
     note(format_args!(
         "note: with --pack, {hosts} hosts would share real processes, for less CPU and the same digest"
     ));

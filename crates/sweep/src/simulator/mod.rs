@@ -36,6 +36,8 @@ pub struct Order {
     pub is_alone: bool,
     /// Whether it must be the first run of its process, so that no earlier one can bear on it.
     pub is_cold: bool,
+    /// Whether light hosts may share real processes.
+    pub packs: bool,
     pub out: PathBuf,
 }
 

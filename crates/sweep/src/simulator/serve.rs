@@ -79,6 +79,7 @@ impl Server {
         let options = Options {
             workers: (!order.is_alone).then_some(1),
             keeps_payloads: order.definition.keeps_payloads,
+            packs: order.packs,
             durability: Durability::Scratch,
             ..Options::default()
         };

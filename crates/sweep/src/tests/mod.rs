@@ -81,7 +81,8 @@ impl Fixture {
 
     async fn runner(&self, simulator: impl Simulator + 'static) -> Result<Runner> {
         let (cache, simulator) = (self.folder.path(), Box::new(simulator));
-        let setup = Setup { jobs: 4, cache, simulator, proposal: None, has_peers: false };
+        let setup =
+            Setup { jobs: 4, packs: false, cache, simulator, proposal: None, has_peers: false };
         Runner::new(&self.sweep, setup).await
     }
 

@@ -130,7 +130,14 @@ impl Sweep {
         let setup = || {
             let (jobs, simulator) =
                 (self.working.jobs(), Box::new(ChildProcess::new(allows_checkers)));
-            Setup { jobs, cache: &cache, simulator, proposal, has_peers: false }
+            Setup {
+                jobs,
+                packs: self.working.pack,
+                cache: &cache,
+                simulator,
+                proposal,
+                has_peers: false,
+            }
         };
         let runner = || Runner::new(&sweep, setup());
         if self.verify {

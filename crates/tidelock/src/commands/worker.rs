@@ -102,7 +102,8 @@ impl Worker {
         let (jobs, cache) =
             (self.working.jobs(), &self.cache.clone().unwrap_or_else(default_cache));
         let simulator = Box::new(ChildProcess::new(self.checkers.allow_checkers));
-        let setup = Setup { jobs, cache, simulator, proposal: None, has_peers: true };
+        let packs = self.working.pack;
+        let setup = Setup { jobs, packs, cache, simulator, proposal: None, has_peers: true };
         let runner = Runner::new(sweep, setup).await?;
         let queue = Arc::new(NatsQueue::connect(address, sweep).await?);
         info!(sweep = %sweep.id, jobs, "joined");

@@ -25,6 +25,9 @@ pub struct Working {
     /// each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
+    /// On this machine, run many light hosts in one real process, which is quicker for large scenarios
+    #[arg(long)]
+    pub pack: bool,
     /// Use a queue that is not on loopback though it asks for no credentials
     #[arg(long)]
     allow_unauthenticated: bool,

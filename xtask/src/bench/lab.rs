@@ -29,8 +29,8 @@ pub struct Lab {
     /// Where what is to run on one core runs. The first tends to get the interrupts.
     last_cpu: usize,
     round_trip_s: Option<f64>,
-    /// By scenario and workers.
-    steady_costs: BTreeMap<(String, usize), Cost>,
+    /// By scenario, workers and option.
+    steady_costs: BTreeMap<(String, usize, Option<&'static str>), Cost>,
     /// By scenario. Only their counts are used, which are the same in every round.
     warm_ups: BTreeMap<String, Cost>,
 }
@@ -72,6 +72,7 @@ impl Lab {
             cmd!(shell, "cargo build --quiet --locked --release"),
             cmd!(shell, "cc -O2 -o {out}/handoff_model bench/handoff_model.c"),
             cmd!(shell, "cc -O2 -o {out}/bulk bench/bulk.c"),
+            cmd!(shell, "cc -O2 -o {out}/gossip bench/gossip.c"),
             cmd!(shell, "cc -O2 -pthread -o {out}/calls-glibc bench/calls.c"),
             cmd!(shell, "musl-gcc -O2 -static -o {out}/calls-musl bench/calls.c"),
             cmd!(shell, "go build -o {out}/calls-go bench/calls.go"),
@@ -116,9 +117,9 @@ impl Lab {
 
     /// The counts are those of the whole run, less those of one that stops where the stretch begins.
     pub fn steady_cost(&mut self, scenario: &Steady, workers: usize) -> Result<Cost> {
-        let key = (scenario.whole(), workers);
+        let key = (scenario.whole(), workers, scenario.option);
         if !self.steady_costs.contains_key(&key) {
-            let mut run = self.marked_run(&key.0, workers, 2)?;
+            let mut run = self.marked_run(&key.0, workers, scenario.option, 2)?;
             run.next_stretch_s()?;
             let cpu_before_s = run.cpu_s()?;
             let wall_s = run.next_stretch_s()?;
@@ -139,8 +140,18 @@ impl Lab {
         Ok(self.warm_ups[&text])
     }
 
-    pub fn marked_run(&self, scenario: &str, workers: usize, marks: usize) -> Result<MarkedRun> {
-        MarkedRun::start(&mut self.run(&self.save(scenario)?, workers)?, self.folder(), marks)
+    pub fn marked_run(
+        &self,
+        scenario: &str,
+        workers: usize,
+        option: Option<&str>,
+        marks: usize,
+    ) -> Result<MarkedRun> {
+        MarkedRun::start(
+            self.run(&self.save(scenario)?, workers)?.args(option),
+            self.folder(),
+            marks,
+        )
     }
 
     /// On one core.

@@ -61,6 +61,18 @@ pub const ROWS: &[Row] = rows! {
     }
     "5ms" at_5_ms { "5ms" "every latency at 5 ms: CPU a syscall" "R" AtMost(0.6), }
     "regions" in_regions { "regions" "12 regions: CPU a syscall" "R" AtMost(0.6), }
+    "gossip" gossip { "gossip" "gossip in a data centre: CPU a syscall" "R", }
+    "pack" packed {
+        "pack-driftnet" "Driftnet with `--pack`: CPU" "x without",
+        "pack-5ms" "every latency at 5 ms, with `--pack`: CPU" "x without",
+        "pack-regions" "12 regions, with `--pack`: CPU" "x without",
+        "pack-gossip" "gossip, with `--pack`: CPU" "x without",
+    }
+    "lockstep" in_lockstep {
+        "lockstep-driftnet" "Driftnet with `--strict-lockstep`: CPU" "x without",
+        "lockstep-5ms" "every latency at 5 ms, with `--strict-lockstep`: CPU" "x without",
+        "lockstep-regions" "12 regions, with `--strict-lockstep`: CPU" "x without",
+    }
     "cores" cores {
         "8-cores" "Driftnet on 8 cores: speed" "x one worker" AtLeast(6.5),
         "32-cores" "Driftnet on 32 cores: speed" "x one worker" AtLeast(16.0),
@@ -122,6 +134,28 @@ fn in_regions(lab: &mut Lab) -> Result<Vec<f64>> {
     Ok(vec![round_trips_a_syscall(lab, &scenarios::driftnet_in_regions())?])
 }
 
+fn gossip(lab: &mut Lab) -> Result<Vec<f64>> {
+    Ok(vec![round_trips_a_syscall(lab, &scenarios::gossip())?])
+}
+
+fn driftnets() -> [Steady; 3] {
+    [scenarios::driftnet(), scenarios::driftnet_at_5_ms(), scenarios::driftnet_in_regions()]
+}
+
+fn cpu_ratio(lab: &mut Lab, scenario: Steady, option: &'static str) -> Result<f64> {
+    let without_s = lab.steady_cost(&scenario, 1)?.cpu_s;
+    Ok(lab.steady_cost(&scenario.with(option), 1)?.cpu_s / without_s)
+}
+
+fn packed(lab: &mut Lab) -> Result<Vec<f64>> {
+    let all = driftnets().into_iter().chain([scenarios::gossip()]);
+    all.map(|scenario| cpu_ratio(lab, scenario, "--pack")).collect()
+}
+
+fn in_lockstep(lab: &mut Lab) -> Result<Vec<f64>> {
+    driftnets().into_iter().map(|scenario| cpu_ratio(lab, scenario, "--strict-lockstep")).collect()
+}
+
 /// Many workers get a longer stretch, to last some seconds too.
 fn cores(lab: &mut Lab) -> Result<Vec<f64>> {
     let speed = |cost: Cost| cost.syscalls / cost.wall_s;
@@ -133,7 +167,7 @@ fn cores(lab: &mut Lab) -> Result<Vec<f64>> {
 /// Two runs differ by more than the bound, so one run has a spinner in every other stretch.
 fn spinner(lab: &mut Lab) -> Result<Vec<f64>> {
     let scenario = scenarios::driftnet_with_spinner_on_and_off();
-    let mut run = lab.marked_run(&scenario, 1, 2 * scenarios::SPINS + 1)?;
+    let mut run = lab.marked_run(&scenario, 1, None, 2 * scenarios::SPINS + 1)?;
     run.next_stretch_s()?;
     let (mut with_s, mut without_s) = (0.0, 0.0);
     for _ in 0..scenarios::SPINS {
@@ -177,7 +211,7 @@ fn bulk(lab: &mut Lab) -> Result<Vec<f64>> {
 }
 
 fn start(lab: &mut Lab) -> Result<Vec<f64>> {
-    let mut run = lab.marked_run(&scenarios::driftnet_starting(), 1, 1)?;
+    let mut run = lab.marked_run(&scenarios::driftnet_starting(), 1, None, 1)?;
     let (start_s, end_s) = (run.next_stretch_s()?, run.finish()?);
     Ok(vec![scaled(lab, start_s)?, scaled(lab, start_s + end_s)?])
 }

@@ -6,6 +6,7 @@ use super::marks;
 
 const FULL: &str = include_str!("../../../examples/driftnet/full.yaml");
 const SMALL: &str = include_str!("../../../examples/driftnet/small.yaml");
+const GOSSIP: &str = include_str!("../../../bench/gossip.yaml");
 const PYTHON: &str = include_str!("../../../examples/python-asyncio/scenario.yaml");
 
 pub const BULK: &str = include_str!("../../../bench/bulk.yaml");
@@ -19,9 +20,19 @@ pub struct Steady {
     text: String,
     from_s: u64,
     until_s: u64,
+    /// For `tidelock run`.
+    pub option: Option<&'static str>,
 }
 
 impl Steady {
+    fn new(text: String, from_s: u64, until_s: u64) -> Self {
+        Self { text, from_s, until_s, option: None }
+    }
+
+    pub fn with(self, option: &'static str) -> Self {
+        Self { option: Some(option), ..self }
+    }
+
     pub fn warm_up(&self) -> String {
         stop_at(&self.text, Duration::from_secs(self.from_s))
     }
@@ -34,7 +45,7 @@ impl Steady {
 }
 
 pub fn driftnet() -> Steady {
-    Steady { text: FULL.into(), from_s: 5, until_s: 12 }
+    Steady::new(FULL.into(), 5, 12)
 }
 
 pub fn long_driftnet() -> Steady {
@@ -42,19 +53,23 @@ pub fn long_driftnet() -> Steady {
 }
 
 pub fn driftnet_at_5_ms() -> Steady {
-    Steady { text: edit(FULL, &[("5ms..300ms", "5ms")]), from_s: 1, until_s: 3 }
+    Steady::new(edit(FULL, &[("5ms..300ms", "5ms")]), 1, 3)
 }
 
 pub fn driftnet_in_regions() -> Steady {
     let on_nodes = "    network_node_id: 0..11\n    processes:";
     let text = edit(FULL, &[("  latency: 5ms..300ms\n", ""), ("    processes:", on_nodes)]);
     let network = "network: { graph: { type: gml, file: { path: regions.gml } } }\n";
-    Steady { text: text + network, from_s: 2, until_s: 4 }
+    Steady::new(text + network, 2, 4)
+}
+
+pub fn gossip() -> Steady {
+    Steady::new(GOSSIP.into(), 1, 3)
 }
 
 pub fn driftnet_of_30_000() -> Steady {
     let sizes = [("count: 900", "count: 6923"), ("relays 900", "relays 6923"), ("3000", "23077")];
-    Steady { text: edit(FULL, &sizes), from_s: 5, until_s: 8 }
+    Steady::new(edit(FULL, &sizes), 5, 8)
 }
 
 /// The [`marks`] are where each of the spinner's [`SPINS`] begins and ends. Its latency is the

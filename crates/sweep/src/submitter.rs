@@ -39,6 +39,10 @@ pub struct Submitter {
     scout: Runner,
     pub survey: Survey,
     outstanding: BTreeSet<RunName>,
+    /// Packed runs that have failed, and await their unpacked reruns. Even a sweep that the watcher
+    /// has stopped waits for those.
+    unchecked: BTreeSet<RunName>,
+    is_stopping: bool,
     /// On one machine, the first run that is not queued until it is known how long runs take.
     held_back: Option<RunName>,
     recent_news: RecentNews,
@@ -72,6 +76,8 @@ impl Submitter {
         Ok(Self {
             survey: sweep.survey(Some(seeds), scrutiny).await?,
             outstanding: seeds.0.iter().map(|&seed| seed.into()).collect(),
+            unchecked: BTreeSet::new(),
+            is_stopping: false,
             held_back: None,
             recent_news: RecentNews::default(),
             bottleneck: watch::Sender::new(None),
@@ -236,13 +242,16 @@ impl Submitter {
             return Ok(ControlFlow::Continue(()));
         }
         let can_go_on = self.supply(&mut history).await?;
-        let mut flow = ControlFlow::Continue(());
         if !can_go_on || history.need(&self.policy).is_none() {
             self.outstanding.remove(&name);
-            flow = watcher(&history);
+            self.unchecked.remove(&name);
+            self.is_stopping |= watcher(&history).is_break();
+        } else if history.answers().any(|answer| answer.wants_rerun) {
+            self.unchecked.insert(name.clone());
         }
         self.survey.insert(name, history);
-        Ok(flow)
+        let stops = self.is_stopping && self.unchecked.is_empty();
+        Ok(if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
     /// Adds what a waiting seed lacks. Returns whether that could be done.

@@ -12,7 +12,14 @@ type Shim<'a> = ElfFile64<'a, Endianness>;
 fn main() {
     run_if_called_as_wrapper();
     let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    for input in ["crates/shim", "crates/kernel", "crates/net", "crates/protocol", "Cargo.toml"] {
+    for input in [
+        "crates/shim",
+        "crates/kernel",
+        "crates/net",
+        "crates/protocol",
+        "crates/translate",
+        "Cargo.toml",
+    ] {
         println!("cargo::rerun-if-changed={}", workspace.join(input).display());
     }
     QUICK_BUILD_VARIABLES.iter().for_each(|name| println!("cargo::rerun-if-env-changed={name}"));

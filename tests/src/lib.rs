@@ -245,6 +245,18 @@ impl Bench {
 /// A line for the scenario of a program that has its children crash on purpose.
 pub const MAY_CRASH: &str = "host_option_defaults: { may_crash: ['*'] }\n";
 
+/// The same scenario, in which a host's processes are counted unless it says otherwise.
+pub fn counted(scenario: &str) -> String {
+    const KEY: &str = "host_option_defaults:";
+    match scenario.split_once(KEY) {
+        None => format!("{scenario}\n{KEY} {{ execution: counted }}\n"),
+        Some((before, after)) => match after.trim_start_matches(' ').strip_prefix('{') {
+            Some(after) => format!("{before}{KEY} {{ execution: counted,{after}"),
+            None => format!("{before}{KEY}\n  execution: counted{after}"),
+        },
+    }
+}
+
 /// A scenario with one host, called `host`, that runs one program.
 pub fn alone(program: &str, arguments: &str) -> String {
     format!(

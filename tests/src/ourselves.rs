@@ -41,6 +41,7 @@ const FAULTS: &[&str] = &[
     r#"{ "do": "clock_skew", "rate": "5%" }"#,
     r#"{ "do": "firewall" }"#,
     r#"{ "do": "hold" }"#,
+    r#"{ "do": "throttle", "cpu_speed": "10MHz..1GHz" }"#,
 ];
 
 pub struct Fuzzer {
@@ -152,6 +153,7 @@ fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
         }
         fault
     }));
+    let is_counted = random.u8(..4) == 0 || faults.iter().any(|fault| fault["do"] == "throttle");
     let forking = if seed.is_multiple_of(3) { "no-fork" } else { "" };
     json!({
         "general": { "stop_time": format!("{length_us}us"), "seed": seed, "cpu_budget": "20s" },
@@ -159,6 +161,8 @@ fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
             "count": hosts,
             "cpus": random.u8(1..=4),
             "preemption_points": points,
+            "execution": if is_counted { "counted" } else { "native" },
+            "cpu_speed": one_of(&["2GHz", "200MHz..20GHz"], random),
             "latency": one_of(&["10us..50us", "20us..500us", "2ms"], random),
             "processes": [{
                 "path": "./random_threads",

@@ -1,10 +1,11 @@
 //! Every program in `guests/` must print the same on real Linux as inside Tidelock, and come to
 //! the same digest there whether or not its calls are patched, and whether or not it is packed.
+//! So must it when it is counted, however often its code cache is flushed.
 
 use std::process::Command;
 
 use libtest_mimic::{Arguments, Failed, Trial};
-use tidelock_tests::{Bench, MAY_CRASH, alone, execute, fuzzers};
+use tidelock_tests::{Bench, MAY_CRASH, alone, counted, execute, fuzzers};
 
 fn main() {
     let names = fuzzers::conformance_guests();
@@ -20,18 +21,25 @@ fn agrees(name: &str) -> Result<(), Failed> {
     let native = native.expect(0).stdout;
 
     let scenario = alone(&format!("./{name}"), "") + MAY_CRASH;
-    let ended = bench.run(&scenario, "patched", "");
-    let simulated = bench.output("patched", "host", "stdout");
+    prints(&bench, &scenario, "patched", &native)?;
+    bench.tidelock("replay patched --no-fast-path --no-cpuid-faulting --strict-lockstep").expect(0);
+    bench.tidelock("replay patched --pack").expect(0);
+    prints(&bench, &counted(&scenario), "counted", &native)?;
+    bench.tidelock("replay counted --no-cpuid-faulting --disturb").expect(0);
+    Ok(())
+}
+
+fn prints(bench: &Bench, scenario: &str, run: &str, native: &str) -> Result<(), Failed> {
+    let ended = bench.run(scenario, run, "");
+    let simulated = bench.output(run, "host", "stdout");
     if simulated != native || ended.code != Some(0) {
         bench.write("linux", native);
         bench.write("tidelock", simulated);
         let diff = execute(
             Command::new("diff").args(["-U1", "linux", "tidelock"]).current_dir(bench.path("")),
         );
-        let stderr = bench.output("patched", "host", "stderr");
-        return Err(format!("{}{stderr}{}", diff.stdout, ended.stderr).into());
+        let stderr = bench.output(run, "host", "stderr");
+        return Err(format!("{run}:\n{}{stderr}{}", diff.stdout, ended.stderr).into());
     }
-    bench.tidelock("replay patched --no-fast-path --no-cpuid-faulting --strict-lockstep").expect(0);
-    bench.tidelock("replay patched --pack").expect(0);
     Ok(())
 }

@@ -1,8 +1,9 @@
 //! Every `examples/*/scenario.yaml` must pass its own checks, and come to the same digest on one
 //! worker, on eight, packed, and on the slow path that serves as the reference.
+//! It must pass when it is counted too, with one digest.
 
 use libtest_mimic::{Arguments, Failed, Trial};
-use tidelock_tests::{Bench, examples};
+use tidelock_tests::{Bench, counted, examples};
 
 fn main() {
     let trials =
@@ -17,5 +18,9 @@ fn passes(example: &str) -> Result<(), Failed> {
     bench.tidelock("replay first --workers 8").expect(0);
     bench.tidelock("replay first --workers 1 --pack").expect(0);
     bench.tidelock("replay first --workers 8 --no-fast-path --strict-lockstep").expect(0);
+
+    let scenario = std::fs::read_to_string(bench.path("scenario.yaml"))?;
+    bench.run(&counted(&scenario), "counted", "--workers 8").expect(0);
+    bench.tidelock("replay counted --workers 3 --no-cpuid-faulting --pack").expect(0);
     Ok(())
 }

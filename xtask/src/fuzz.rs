@@ -15,8 +15,9 @@ use tidelock_tests::{Bench, Ended, cargo, execute, fuzzers, root};
 use crate::setup::run_cargo;
 
 const PACKAGES: &str = "-p tidelock -p tidelock-consistency -p tidelock-inputs -p tidelock-kernel -p tidelock-net \
-                        -p tidelock-patch -p tidelock-protocol -p tidelock-scenario -p tidelock-trace";
-const PROPERTIES: [&str; 19] = [
+                        -p tidelock-patch -p tidelock-protocol -p tidelock-scenario -p tidelock-trace \
+                        -p tidelock-translate";
+const PROPERTIES: [&str; 20] = [
     "damage::a_forged_run_causes_no_panic",
     "tampering::no_damaged_packet_breaks_a_stack_in_use",
     "hostile::no_segment_breaks_a_connection_in_use",
@@ -34,6 +35,7 @@ const PROPERTIES: [&str; 19] = [
     "memory::elf::tests::a_damaged_file_is_refused_or_stays_in_bounds",
     "any_edit_of_a_damaged_file_lies_within_it",
     "damage_causes_no_panic",
+    "translations_do_what_the_processor_does",
     "the_search_agrees_with_trying_every_order",
     "damage::no_working_directory_is_exported_outside_its_folder",
 ];

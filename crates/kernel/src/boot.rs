@@ -61,6 +61,7 @@ impl Kernel {
             now: Instant::ZERO,
             entropy: stream("entropy"),
             jitter: stream("clock jitter"),
+            preemption: stream("preemption"),
             user: crate::user::UserMemory::new(platform),
             store: store::Store::new(platform),
             recorder: recorder::Recorder::new(platform),

@@ -78,6 +78,8 @@ pub struct Kernel {
     entropy: Random,
     /// What varies the cost of reading the clock.
     jitter: Random,
+    /// Where counted threads are preempted.
+    preemption: Random,
 
     user: user::UserMemory,
     store: store::Store,

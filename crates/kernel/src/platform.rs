@@ -10,7 +10,8 @@ use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::xsave;
 use tidelock_protocol::{Envelope, Instant};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+pub use tidelock_protocol::registers::Registers;
 
 pub trait Platform {
     fn read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress>;
@@ -31,6 +32,9 @@ pub trait Platform {
     /// Drops private changes, so that the pages read as their backing again.
     fn discard(&self, pages: Range<u64>);
 
+    /// The address space is empty, and its next program is to be counted. That lasts until
+    /// [`Self::unmap_all`].
+    fn start_counting(&self);
     /// The guest may now run code that the patcher has not seen.
     fn note_unpatched_code(&self);
 
@@ -108,32 +112,6 @@ pub enum Backing {
         offset: u64,
         shared: bool,
     },
-}
-
-/// The general registers, in the order of Linux's `struct sigcontext`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-// Copied as they are into signal frames.
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
-pub struct Registers {
-    pub r8: u64,
-    pub r9: u64,
-    pub r10: u64,
-    pub r11: u64,
-    pub r12: u64,
-    pub r13: u64,
-    pub r14: u64,
-    pub r15: u64,
-    pub rdi: u64,
-    pub rsi: u64,
-    pub rbp: u64,
-    pub rbx: u64,
-    pub rdx: u64,
-    pub rax: u64,
-    pub rcx: u64,
-    pub rsp: u64,
-    pub rip: u64,
-    pub flags: u64,
 }
 
 /// The rest of a thread's processor state, which is only saved when threads switch.

@@ -32,11 +32,8 @@ impl Site {
             Rdtscp if instruction.len() == 3 => Some(Self::ReadTime),
             Xsave | Xsave64 => Some(Self::Xsave),
             Xrstor | Xrstor64 => Some(Self::Xrstor),
-            Cpuid | Xgetbv | Rdtsc | Rdtscp | Rdrand | Rdseed | Rdpid | Rdpru | Rdpkru | Wrpkru
-            | Sysenter | Vmcall | Vmmcall | Lsl | Sgdt | Sidt | Fxsave | Fxsave64 | Xsaveopt
-            | Xsaveopt64 | Xsavec | Xsavec64 => Some(Self::Revealing),
             Add | Or if is_fence(instruction) => Some(Self::Fence),
-            _ => None,
+            _ => tidelock_translate::is_emulated(instruction).then_some(Self::Revealing),
         }
     }
 }

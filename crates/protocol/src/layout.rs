@@ -69,6 +69,10 @@ pub const HEAP: Range<u64> = {
 
 /// Where a pack maps its row of mailboxes.
 pub const PACK_MAILBOXES: u64 = HEAP.end;
+/// The tables of the translator's decoder, in a run that has a counted process.
+pub const DECODER_TABLES: Range<u64> = CODE_CACHE - 2 * MIB..CODE_CACHE;
+/// Where a counted process has its translator's memory.
+pub const CODE_CACHE: u64 = SHIM.start + (1 << 38);
 
 /// The descriptors with which the shim starts. It writes why it fails to the third.
 pub const RUN_FD: i32 = 0;

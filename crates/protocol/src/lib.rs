@@ -8,6 +8,7 @@
 extern crate alloc;
 
 pub mod call;
+pub mod counted;
 pub mod debug;
 pub mod home;
 pub mod layout;
@@ -19,6 +20,7 @@ pub mod prefetch;
 pub mod profile;
 pub mod random;
 pub mod record;
+pub mod registers;
 pub mod time;
 pub mod world;
 pub mod xsave;

@@ -88,11 +88,12 @@ pub enum Obstacle {
     LeavesHome,
     /// The real process may have no more mappings or descriptors. No one host is to blame.
     PackIsFull,
+    Counted,
 }
 
 impl Obstacle {
     pub fn from_word(word: u32) -> Option<Self> {
-        let all = [Self::Forks, Self::NoHome, Self::LeavesHome, Self::PackIsFull];
+        let all = [Self::Forks, Self::NoHome, Self::LeavesHome, Self::PackIsFull, Self::Counted];
         all.into_iter().find(|&obstacle| obstacle as u32 == word)
     }
 
@@ -101,6 +102,7 @@ impl Obstacle {
             Self::Forks => "it forks",
             Self::NoHome => "it starts another program, or isn't position-independent",
             Self::LeavesHome => "it maps too much memory, or at addresses of its own choice",
+            Self::Counted => "its execution is counted",
             Self::PackIsFull => "its pack has run out of mappings or descriptors",
         }
     }

@@ -26,6 +26,7 @@ const DEFAULT_BANDWIDTH: Bandwidth = Bandwidth(1_000_000_000);
 /// Linux's `vm.dirty_expire_centisecs`.
 const DEFAULT_DIRTY_EXPIRE: Span = Span::from_secs(30);
 /// Not root, because many daemons refuse to run as root.
+const DEFAULT_CPU_SPEED: u64 = 2_000_000_000;
 const DEFAULT_UID: u32 = 1000;
 /// As in Shadow, where users' scripts expect it in the names of output files.
 const DEFAULT_FIRST_PID: u32 = 1000;
@@ -180,6 +181,9 @@ impl<'a> Resolver<'a> {
             working_directory,
             has_own_root: scenario.places.root.is_some(),
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
+            cpu_speed: self
+                .setting(host, |given| given.cpu_speed)
+                .map_or(DEFAULT_CPU_SPEED, |&range| self.draw(host, "CPU speed", range).0),
             uid,
             accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),
             dirty_expire: self
@@ -245,6 +249,7 @@ impl<'a> Resolver<'a> {
         let start = process.start_time.as_ref().map_or(Instant::ZERO, |range| {
             self.draw(host, &format!("start of process {place}"), range.value).instant()
         });
+        let document = &self.scenario.document;
         let signal = process.shutdown_signal.unwrap_or(Signal::TERMINATE).0;
         let home = self.next_home;
         self.next_home = home.next();
@@ -254,6 +259,7 @@ impl<'a> Resolver<'a> {
             environment,
             uid: process.user.map_or(host_uid, |user| user.0),
             home,
+            is_counted: document.is_counted(host.written(document), process),
             start,
             expected: process.expected().into(),
             lifecycle: lifecycle::of(process, probe),

@@ -46,6 +46,19 @@ pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
     }
 }
 
+/// The same for an instruction that the translator can't fetch from `address`.
+pub fn of_fetch(address: u64, registers: &mut Registers) -> Trap {
+    match address {
+        _ if is_in_vsyscall_page(address) => vsyscall(registers),
+        _ if BEYOND_48_BITS.contains(&address) => Trap::Exception(protection_fault()),
+        _ => Trap::Exception(fetch_fault(address)),
+    }
+}
+
+fn fetch_fault(address: u64) -> Exception {
+    segmentation_fault(SEGV_MAPERR, address, Exception::PAGE_FAULT, USER_FETCH)
+}
+
 fn is_in_vsyscall_page(address: u64) -> bool {
     address & !(PAGE_BYTES - 1) == VSYSCALL_PAGE
 }
@@ -59,12 +72,7 @@ fn vsyscall(registers: &mut Registers) -> Trap {
     };
     let mut caller = [0; 8];
     let Some(call) = call.filter(|_| Machine.read(registers.rsp, &mut caller).is_ok()) else {
-        return Trap::Exception(segmentation_fault(
-            SEGV_MAPERR,
-            registers.rip,
-            Exception::PAGE_FAULT,
-            USER_FETCH,
-        ));
+        return Trap::Exception(fetch_fault(registers.rip));
     };
     (registers.rax, registers.rip) = (call as u64, u64::from_le_bytes(caller));
     registers.rsp += 8;

@@ -28,11 +28,6 @@ const MOST_PAGES: usize = 64;
 /// enough, a cycle whose slowest instruction has the same registers twice would hardly ever be caught.
 const MAX_RETURNS: usize = 16;
 
-/// Leaves out the flags, some of which depend on the make of the processor.
-pub fn fingerprint(registers: &Registers, salt: u64) -> u64 {
-    xxh3_64_with_seed(Registers { flags: 0, ..*registers }.as_bytes(), salt)
-}
-
 /// Steps until the registers, which `visit` sees on the way, and everything else are back. If they
 /// came back, returns the pages that were written. `writable` is all that the guest may write.
 pub fn go_round(
@@ -85,7 +80,7 @@ pub fn full_fingerprints(
     let fingerprint_and_step = |_| {
         let bytes = snapshot(stepper, &pages).into_iter().zip(&changes);
         let changing = Vec::from_iter(bytes.filter_map(|(byte, changes)| changes.then_some(byte)));
-        let hash = fingerprint(&stepper.registers(), xxh3_64_with_seed(&changing, salt));
+        let hash = stepper.registers().fingerprint(xxh3_64_with_seed(&changing, salt));
         matches!(stepper.step(), Step::Done).then_some(hash)
     };
     (0..steps).map(fingerprint_and_step).collect()

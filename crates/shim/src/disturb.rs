@@ -2,7 +2,7 @@
 //!
 //! The host stops at horizons of its own, which may be a nanosecond apart. And a second timer
 //! interrupts each process some thousands of times a second, wherever it is, and often has the
-//! [`watchdog`] inspect whatever the guest is doing.
+//! [`watchdog`] inspect whatever the guest is doing. A counted process flushes its code cache now and then.
 
 use core::cell::Cell;
 use core::sync::atomic::AtomicBool;
@@ -22,6 +22,8 @@ const MIN_GAP_NS: u64 = 30_000;
 /// A gap is that plus up to 2¹⁹ ns, and a cut comes up to 2²⁰ ns after the next event.
 const GAP_BITS: u64 = 19;
 const CUT_BITS: u64 = 20;
+/// The first flush comes after up to 2¹⁰ entries to the cache.
+const FLUSH_BITS: u64 = 10;
 /// An inspection gets this many steps, and twice as many half as often.
 const MIN_STEPS: usize = 4;
 const MAX_DOUBLINGS: u32 = 10;
@@ -105,6 +107,30 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
 pub fn cut_again(next_event: Instant) {
     let gap_ns = 1 + of_any_magnitude(CUT_BITS, next_event.as_nanos());
     host().cut.set(next_event + Span::from_nanos(gap_ns));
+}
+
+/// When a counted process throws its translations away. The gaps double, or it might never get on.
+#[derive(Clone, Copy)]
+pub struct Flushes {
+    gap: u64,
+    entries_left: u64,
+}
+
+impl Flushes {
+    pub fn new() -> Self {
+        let gap = 1 + timer().map_or(0, |timer| of_any_magnitude(FLUSH_BITS, timer.draws));
+        Self { gap, entries_left: gap }
+    }
+
+    /// The cache is about to be entered.
+    pub fn is_due(flushes: &Cell<Self>) -> bool {
+        let Self { gap, entries_left } = flushes.get();
+        flushes.set(match entries_left {
+            0 => Self { gap: 2 * gap, entries_left: 2 * gap },
+            _ => Self { gap, entries_left: entries_left - 1 },
+        });
+        entries_left == 0
+    }
 }
 
 /// A number of up to `max_bits` bits. Short ones are as likely as long ones.

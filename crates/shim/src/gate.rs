@@ -52,7 +52,7 @@ global_asm!(
     ".set REGISTERS, FRAME + {registers}",
     ".section .text.entry, \"ax\"",
     ".globl syscall_entry, enter_from_signal, leave_to_guest, leave_for_one_instruction",
-    ".globl real_syscall, _start",
+    ".globl cache_entry, real_syscall, _start",
     //
     "syscall_entry:",
     "    mov [rip + FRAME + {guest_rsp}], rsp",
@@ -76,11 +76,13 @@ global_asm!(
     "    call rbx",
     "leave_to_guest:",
     "    lea rsp, [rip + FRAME]",
+    "    mov rax, [rip + REGISTERS + {rip_at}]",
+    "    cmp byte ptr [rip + {process} + {is_counted}], 0",
+    "    jne 7f",
+    "5:  mov [rip + FRAME + {target}], rax",
     "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
     "    movaps xmm\\n, [rsp + 16 * \\n]",
     "    .endr",
-    "    mov rax, [rip + REGISTERS + {rip_at}]",
-    "    mov [rip + FRAME + {target}], rax",
     "    mov rax, [rip + REGISTERS + {flags_at}]",
     "    test eax, {rare_flags}",
     "    jnz 4f",
@@ -96,6 +98,8 @@ global_asm!(
     "    push rax",
     "    popfq",
     "    jmp 3b",
+    "7:  call {resume_counted}",
+    "    jmp 5b",
     //
     // Takes the saved vector state and the function to call. It abandons the signal's frame,
     // which is cheaper than `sigreturn`, and sound because no signal was masked.
@@ -126,7 +130,8 @@ global_asm!(
     "    or qword ptr [rdi + {flags_at}], {trap_flag}",
     "    jmp {jump_to}",
     //
-    ".org {instruction_entry}",
+    // An entry that keeps all registers, and takes `rdx` for the guest's `rip`.
+    ".macro ENTRY handler",
     "    mov [rip + FRAME + {guest_rsp}], rsp",
     "    lea rsp, [rip + REGISTERS + {registers_bytes}]",
     "    pushfq",
@@ -135,12 +140,21 @@ global_asm!(
     "    .irp register, rcx, rax, rdx, rbx, rbp, rsi, rdi, r15, r14, r13, r12, r11, r10, r9, r8",
     "    push \\register",
     "    .endr",
-    "    lea rbx, [rip + {on_instruction}]",
+    "    lea rbx, [rip + \\handler]",
     "    test dword ptr [rip + REGISTERS + {flags_at}], {rare_flags}",
     "    jz 2b",
     "    push 0",
     "    popfq",
     "    jmp 2b",
+    ".endm",
+    ".org {instruction_entry}",
+    "    ENTRY {on_instruction}",
+    "cache_entry:",
+    "    ENTRY {on_cache_exit}",
+    on_cache_exit = sym crate::counted::on_exit,
+    resume_counted = sym crate::counted::resume,
+    process = sym crate::process::PROCESS,
+    is_counted = const offset_of!(crate::process::Process, is_counted),
     instruction_entry = const INSTRUCTION_ENTRY - SYSCALL_ENTRY,
     on_instruction = sym crate::trap::on_instruction,
     stack = sym STACK,
@@ -163,6 +177,8 @@ global_asm!(
 // SAFETY: the assembly above defines them, with these signatures.
 unsafe extern "C" {
     pub fn syscall_entry();
+    /// Where translated code leaves the cache.
+    pub fn cache_entry();
     /// The only `syscall` instruction that the filter lets through. Only assembly calls it.
     pub fn real_syscall();
     pub fn leave_for_one_instruction() -> !;

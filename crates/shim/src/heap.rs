@@ -2,8 +2,10 @@
 //! lives at its start. A pack's hosts all use one heap, which is private and in huge pages.
 
 use core::alloc::{GlobalAlloc, Layout};
+use core::ops::Range;
 use core::ptr::NonNull;
 
+use linux_raw_sys::general::{MAP_ANONYMOUS, MAP_PRIVATE, PROT_READ, PROT_WRITE};
 use linux_raw_sys::prctl::PR_SET_THP_DISABLE;
 use talc::TalcCell;
 use talc::base::Talc;
@@ -80,6 +82,23 @@ fn touch_as_huge_page(address: u64) {
 pub unsafe fn create() {
     // SAFETY: the range is mapped, and used for nothing else.
     unsafe { ALLOCATOR.write(TalcCell::new(Growing { end: None })) };
+}
+
+/// Gives `build` a heap of its own at `place`, before there is any other. What it allocates is then
+/// inherited by every process, and must never be freed.
+pub fn allocate_for_good(place: Range<u64>, build: fn()) {
+    let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+    let allocator = HEAP.start..(ALLOCATOR.wrapping_add(1) as u64).next_multiple_of(PAGE_BYTES);
+    let bytes = (place.end - place.start) as usize;
+    // SAFETY: neither range is in use yet. The host's heap is later mapped over the allocator.
+    unsafe {
+        linux::map(allocator, protection, flags, -1, 0);
+        linux::map(place.clone(), protection, flags, -1, 0);
+        let mut talc = TalcCell::new(Growing { end: None });
+        talc.get_mut().claim(place.start as *mut u8, bytes).expect("the place is large");
+        ALLOCATOR.write(talc);
+    }
+    build();
 }
 
 // SAFETY: it forwards to an allocator that `create` has made. Only the process whose turn it is

@@ -15,7 +15,9 @@ use tidelock_protocol::{HostId, Instant};
 use crate::platform::Machine;
 use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
-use crate::{bell, debug, disturb, extra, gate, linux, pack, parked, post, profiler, watchdog};
+use crate::{
+    bell, counted, debug, disturb, extra, gate, linux, pack, parked, post, profiler, watchdog,
+};
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
 #[repr(C)]
@@ -95,6 +97,12 @@ pub fn serve(trap: Trap) {
     if next != Next::Run {
         run(next);
     }
+}
+
+/// The same, for the callers that aren't worth a copy of the kernel's entry.
+#[inline(never)]
+pub fn serve_cold(trap: Trap) {
+    serve(trap);
 }
 
 fn proceed() -> Next {
@@ -206,6 +214,9 @@ fn fork(child: SpaceId, is_empty: bool) {
         }
         None => {
             this().space.set(Some(child));
+            if is_empty {
+                counted::stop();
+            }
             sleep();
             post::listen_as(child.pid.get());
             start_timers();

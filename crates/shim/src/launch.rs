@@ -17,7 +17,7 @@ use crate::bell::{self, switchboard};
 use crate::linux::{self, attempt, real};
 use crate::pack::Pack;
 use crate::process::this;
-use crate::{extra, filter, gate, heap, host, post, trap};
+use crate::{counted, extra, filter, gate, heap, host, post, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
 /// Enough to repay the copy into huge pages.
@@ -53,6 +53,14 @@ pub extern "C" fn launch() {
             PROT_READ,
         );
     }
+    // SAFETY: the engine wrote the world before it started us, and never changes it.
+    let world = unsafe {
+        core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize)
+    };
+    let world = World::new(world).expect("the engine has checked the world");
+    if world.has_counted_process() {
+        counted::prepare();
+    }
     extra::detect();
     arm_traps();
 
@@ -65,11 +73,6 @@ pub extern "C" fn launch() {
     post::wait_for_turn();
 
     create_heap(is_pack);
-    // SAFETY: the engine wrote the world before it started us, and never changes it.
-    let world = unsafe {
-        core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize)
-    };
-    let world = World::new(world).expect("the engine has checked the world");
     if is_pack {
         let pack = Box::leak(Box::new(Pack::new(world)));
         this().pack.set(Some(pack));

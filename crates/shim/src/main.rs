@@ -13,6 +13,7 @@ extern crate alloc;
 mod bell;
 mod bytes;
 mod cause;
+mod counted;
 #[cfg(feature = "counting")]
 mod counters;
 mod cycle;

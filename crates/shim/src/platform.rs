@@ -10,13 +10,13 @@ use tidelock_protocol::Envelope;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
-use tidelock_protocol::mailbox::{Caveat, PATH_BYTES};
+use tidelock_protocol::mailbox::{Caveat, Obstacle, PATH_BYTES};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::guard;
 use crate::linux::{self, attempt, real};
 use crate::process::{host, space, this};
-use crate::{bell, bytes, gate, pack, parked, post};
+use crate::{bell, bytes, counted, gate, pack, parked, post};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
@@ -24,9 +24,10 @@ const DATA_BYTES: u64 = 64 << 10;
 
 pub struct Machine;
 
-/// The length of a range that the shim has no use for, which makes it safe to change.
+/// The length of a range whose mapping is about to change. The shim must have no use for it.
 fn guest_bytes(pages: &Range<u64>) -> u64 {
     assert!(pages.end <= SHIM.start || pages.start >= SHIM.end, "{pages:x?} is the shim's");
+    counted::before_change(pages);
     pages.end - pages.start
 }
 
@@ -117,6 +118,7 @@ impl Platform for Machine {
     }
 
     fn unmap_all(&self) {
+        counted::stop();
         self.unmap(0..SHIM.start);
         self.unmap(SHIM.end..USER_END);
         space().home.set(None);
@@ -155,8 +157,13 @@ impl Platform for Machine {
         unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
     }
 
+    fn start_counting(&self) {
+        pack::meet(Obstacle::Counted);
+        counted::start();
+    }
+
     fn note_unpatched_code(&self) {
-        if !this().traps_cpuid.get() {
+        if !this().traps_cpuid.get() && !counted::is_on() {
             bell::switchboard().note(Caveat::UncaughtCpuid);
         }
     }

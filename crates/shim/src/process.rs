@@ -28,6 +28,8 @@ pub struct Process {
     pub pack: Cell<Option<&'static Pack>>,
     /// Whether the processor lacks that address space's registers. See [`crate::parked`].
     pub are_registers_parked: Cell<bool>,
+    /// Whether the guest runs from the code cache, where the rest of that state is.
+    pub is_counted: Cell<bool>,
     pub post: post::Post,
     pub disturbance: disturb::Disturbance,
     /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
@@ -59,6 +61,7 @@ pub static PROCESS: Process = Process {
     space: Cell::new(None),
     pack: Cell::new(None),
     are_registers_parked: Cell::new(false),
+    is_counted: Cell::new(false),
     post: post::Post::new(),
     disturbance: disturb::Disturbance::new(),
     x87_is_initial: Cell::new(false),

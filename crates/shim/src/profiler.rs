@@ -10,7 +10,7 @@ use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{bell, linux, post, watchdog};
+use crate::{bell, counted, linux, post, watchdog};
 
 const PERIOD_NS: i64 = 1_000;
 const SYSCALL_BYTES: u64 = 2;
@@ -47,7 +47,7 @@ pub fn activity(&Registers { rip, rcx, rdi, rsi, .. }: &Registers) -> Activity {
     // `syscall` leaves the address after it in `rcx`. A call that is to be restarted is backed up.
     let is_real_call = rcx == rip || rcx == rip.wrapping_add(SYSCALL_BYTES);
     let is_at_a_bell = SHIM.contains(&rdi) && rsi <= FUTEX_WAKE.into();
-    match (SHIM.contains(&rip), is_real_call, is_at_a_bell) {
+    match (SHIM.contains(&rip) && !counted::is_in_cache(rip), is_real_call, is_at_a_bell) {
         (false, ..) => Activity::Program,
         (true, false, _) => Activity::Kernel,
         (true, true, false) => Activity::Linux,

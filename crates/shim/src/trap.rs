@@ -12,7 +12,9 @@ use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
 use crate::process::this;
-use crate::{bytes, cause, debug, disturb, gate, guard, host, profiler, stepper, watchdog};
+use crate::{
+    bytes, cause, counted, debug, disturb, gate, guard, host, profiler, stepper, watchdog,
+};
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
 #[repr(C)]
@@ -85,7 +87,7 @@ extern "C" fn sigreturn() {
     core::arch::naked_asm!("mov eax, {}", "jmp {}", const __NR_rt_sigreturn, sym gate::real_syscall);
 }
 
-extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalContext) {
+extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
     if info.code <= 0 {
         fail(format_args!("a guest was sent signal {signal} from outside"));
@@ -95,6 +97,9 @@ extern "C" fn on_signal(signal: i32, info: &SignalInfo, context: &mut SignalCont
         && matches!(info.code as u32, BUS_ADRERR | BUS_MCEERR_AR | BUS_MCEERR_AO)
     {
         fail(format_args!("this machine could not provide a page of shared memory; free memory"));
+    }
+    if counted::is_on() && counted::on_signal(info, context) {
+        return;
     }
     let rip = context.registers.rip;
     if let Some(recovery) = bytes::recovery_from(rip) {
@@ -140,7 +145,10 @@ pub fn go_in(context: &SignalContext, handler: extern "C" fn()) -> ! {
 }
 
 extern "C" fn on_trap() {
-    host::serve(this().cause.get());
+    if counted::is_on() {
+        counted::end_slice();
+    }
+    host::serve_cold(this().cause.get());
 }
 
 /// A trampoline has spared an instruction its trap.

@@ -137,7 +137,7 @@ fn glimpse(registers: &Registers) -> u64 {
     const RED_ZONE_BYTES: u64 = 128;
     let mut frame = [0; 2 * RED_ZONE_BYTES as usize];
     let _only_a_hint = Machine.read(registers.rsp.wrapping_sub(RED_ZONE_BYTES), &mut frame);
-    cycle::fingerprint(registers, xxh3_64(&frame))
+    registers.fingerprint(xxh3_64(&frame))
 }
 
 /// `pause` is so slow that most ticks in a loop with it come just after it.
@@ -202,7 +202,7 @@ fn catch_cycle(stepper: &mut Stepper, most_steps: usize) -> Result<u64, usize> {
     let (mut glimpses, mut fingerprints) = (Vec::new(), Vec::new());
     let written = cycle::go_round(stepper, writable, most_steps, |registers| {
         glimpses.push(glimpse(registers));
-        fingerprints.push(cycle::fingerprint(registers, salt));
+        fingerprints.push(registers.fingerprint(salt));
     });
     let spent = glimpses.len();
     let written = written.ok_or(spent)?;

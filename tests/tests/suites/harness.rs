@@ -3,6 +3,8 @@
 //! A case that doesn't pass there is then run on real Linux, and if it passes it must be listed
 //! as an exception. Running only those natively keeps the test short, and keeps the suites' own
 //! races and timeouts out of it. Both sides run as an ordinary user.
+//!
+//! With `EXECUTION=counted`, the cases are counted inside.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -60,10 +62,18 @@ pub fn check(suite: &dyn Suite) {
     diagnostics.iter().for_each(|text| println!("{text}"));
     assert!(regressed.is_empty(), "these pass natively, but not inside: {regressed:#?}");
     let needless = exceptions.needless(&inside.keys().collect::<Vec<_>>());
-    assert!(needless.is_empty(), "these exceptions are no longer needed: {needless:#?}");
+    // Some are needed only by native execution.
+    assert!(
+        needless.is_empty() || execution() != "native",
+        "these exceptions are no longer needed: {needless:#?}"
+    );
     assert!(passed > 0, "the suite has no cases");
     let percent = 100 * passed / (passed + ours.len());
     assert!(percent >= LEAST_PERCENT, "only {percent}% of what passes natively passes inside");
+}
+
+fn execution() -> String {
+    std::env::var("EXECUTION").unwrap_or("native".into())
 }
 
 type Runner = fn(&dyn Suite, &[String]) -> Ended;
@@ -120,6 +130,7 @@ fn simulate(suite: &dyn Suite, cases: &[String]) -> Ended {
     let process = json!({ "path": command[0], "args": command[1..], "environment": environment });
     let scenario = json!({
         "general": { "stop_time": "1 h" },
+        "host_option_defaults": { "execution": execution() },
         "faults": [{ "do": "clock_jump", "at": 0, "by": YEARS_AHEAD }],
         "hosts": { "host": { "cpus": 4, "may_crash": ["*"], "absent": suite.absent(), "processes": [process] } },
     });

@@ -72,41 +72,17 @@ pub struct Register {
 impl Register {
     /// All 64 bits.
     pub fn get(self, registers: &Registers) -> u64 {
-        *slot(&mut { *registers }, self.number)
+        registers.get(self.number)
     }
 
     pub fn set(self, registers: &mut Registers, value: u64) {
-        let slot = slot(registers, self.number);
+        let slot = registers.get_mut(self.number);
         *slot = match self.bits {
             16 => *slot & !0xffff | value & 0xffff,
             32 => value & 0xffff_ffff,
             _ => value,
         };
     }
-}
-
-fn slot(registers: &mut Registers, number: u8) -> &mut u64 {
-    let Registers {
-        rax,
-        rcx,
-        rdx,
-        rbx,
-        rsp,
-        rbp,
-        rsi,
-        rdi,
-        r8,
-        r9,
-        r10,
-        r11,
-        r12,
-        r13,
-        r14,
-        r15,
-        ..
-    } = registers;
-    let slots = [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15];
-    slots.into_iter().nth(number.into()).expect("a register's number has four bits")
 }
 
 /// `bytes` are those at `registers.rip`. Addresses are worked out from `registers`.

@@ -23,7 +23,7 @@ pub(super) fn offsets_in(kernel: &mut Kernel, node: &Node) -> Vec<u64> {
         let (path, file) = (node.path(), point.file.as_bytes());
         path == file || path.rsplit(|&byte| byte == b'/').next() == Some(file)
     });
-    if points.is_empty() {
+    if points.is_empty() || kernel.spaces.memory_here().is_counted {
         return Vec::new();
     }
     let image = super::program::read_image(kernel, node).ok().and_then(Result::ok);

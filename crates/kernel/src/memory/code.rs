@@ -10,13 +10,14 @@
 
 use core::ops::Range;
 
+use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{Content, Patched};
 
 use super::elf::Image;
 use super::mapping::{Edition, Mapping, Source, Traits};
 use super::{AddressSpace, page_down};
-use crate::platform::{Platform, Protection};
+use crate::platform::Protection;
 use crate::prelude::*;
 
 /// Where the file's bytes and their patched copies are in the inputs.
@@ -46,8 +47,9 @@ pub fn room_below(mapping: &Mapping) -> u64 {
     from_the_start.flatten().map_or(0, |patched| patched.trampolines.length)
 }
 
-pub fn needs_patches(mapping: &Mapping) -> bool {
+pub fn needs_patches(kernel: &mut Kernel, mapping: &Mapping) -> bool {
     mapping.protection.contains(Protection::EXECUTE)
+        && !kernel.spaces.memory_here().is_counted
         && mapping.view.as_ref().is_some_and(|view| view.edition == Edition::Original)
         && patches(mapping).is_some()
 }
@@ -55,13 +57,15 @@ pub fn needs_patches(mapping: &Mapping) -> bool {
 /// Code that was writable before it became executable may hold the program's own changes, so no
 /// patched copy can take its place. Each instruction that must trap is changed where it is instead,
 /// unless the program has overwritten it.
-pub fn plant_traps(platform: &dyn Platform, mapping: &Mapping, pages: Range<u64>) {
+pub fn plant_traps(kernel: &mut Kernel, mapping: &Mapping, pages: Range<u64>) {
     /// The `0F`, the opcode and the byte after it say what an instruction is.
     const TELLING_BYTES: usize = 3;
-    let Some((content, patched)) = needs_patches(mapping).then(|| patches(mapping)).flatten()
+    let Some((content, patched)) =
+        needs_patches(kernel, mapping).then(|| patches(mapping)).flatten()
     else {
         return;
     };
+    let platform = kernel.platform;
     let code = patched.code.offset..patched.code.offset + patched.code.length;
     let [start, end] = [code.start, code.end].map(|offset| mapping.address_of(offset, &pages));
     let [mut original, mut trapped] = [(); 2].map(|()| vec![0; PAGE_BYTES as usize]);
@@ -81,7 +85,7 @@ pub fn plant_traps(platform: &dyn Platform, mapping: &Mapping, pages: Range<u64>
 
 /// Called just before `mapping` is made at `pages`.
 pub fn choose_edition(kernel: &mut Kernel, pages: &Range<u64>, mapping: &mut Mapping) {
-    if !needs_patches(mapping) {
+    if !needs_patches(kernel, mapping) {
         return;
     }
     // A trampoline would run its own copy of an instruction, and so pass a breakpoint by.
@@ -151,5 +155,32 @@ pub fn with_trampolines(space: &AddressSpace, pages: Range<u64>) -> Range<u64> {
             range.start..pages.end
         }
         _ => pages,
+    }
+}
+
+impl Kernel {
+    /// What the translator must know of `page`, if the guest may execute it, and whether the page
+    /// must first be made the process's own copy.
+    ///
+    /// Code from a file that guests can write is aliased, and slow to run. But a program that was
+    /// built or unpacked in the run should be quick. As in a native run, it doesn't follow later
+    /// writes to its file, which POSIX allows for a private mapping.
+    pub fn code_page(&mut self, page: u64) -> Option<(CodePage, bool)> {
+        let (pages, mapping) = self.spaces.memory_here().at(page)?;
+        if !mapping.protection.contains(Protection::EXECUTE) || page >= mapping.end_of_source(pages)
+        {
+            return None;
+        }
+        let needs_copy = match mapping.source() {
+            Some(Source::Written { node, extent, is_program, .. }) => {
+                let read = |offset, into: &mut [u8]| extent.read(offset, into);
+                !mapping.traits.contains(Traits::SHARED)
+                    && *is_program.get_or_init(|| Image::read(node.size(), read).is_ok())
+            }
+            _ => false,
+        };
+        let is_aliased = mapping.extent().is_some() && !needs_copy;
+        let is_writable = mapping.protection.contains(Protection::WRITE);
+        Some((CodePage { is_writable, is_aliased }, needs_copy))
     }
 }

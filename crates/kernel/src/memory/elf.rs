@@ -219,7 +219,7 @@ mod tests {
 
     #[test]
     fn the_vdso_is_a_shared_object_of_one_page() {
-        let image = read(&crate::memory::vdso::image()).unwrap();
+        let image = read(&crate::memory::vdso::image(false)).unwrap();
         assert!(image.movable);
         assert_eq!(image.extent, 0..PAGE_BYTES);
     }
@@ -230,7 +230,7 @@ mod tests {
             damage in prop::collection::vec((2..22_usize, any::<u64>(), 0..64_u32), 1..4),
             cut_bytes in 0..1000_usize,
         ) {
-            let mut file = crate::memory::vdso::image();
+            let mut file = crate::memory::vdso::image(false);
             for (word, value, shift) in damage {
                 file[word * 8..][..8].copy_from_slice(&(value >> shift).to_le_bytes());
             }

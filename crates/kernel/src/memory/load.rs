@@ -24,6 +24,11 @@ const INITIAL_FLAGS: u64 = 0x202;
 
 /// Loads `program` into the current thread's empty address space, and sets its registers.
 pub fn load(kernel: &mut Kernel, program: Program) {
+    let origin = kernel.process().origin as usize;
+    if kernel.plan.processes[origin].is_counted {
+        kernel.spaces.memory_here().is_counted = true;
+        kernel.platform.start_counting();
+    }
     let stack_limit = page_down(kernel.process().limits.current(RLIMIT_STACK));
     let stack_room = stack_limit.clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
     let home = home_for(kernel, &program);
@@ -133,7 +138,8 @@ fn map_vdso(kernel: &mut Kernel) -> u64 {
     let address = find_room(kernel, 0, PAGE_BYTES, PAGE_BYTES);
     let page = address..address + PAGE_BYTES;
     Mapping::zeros(Protection::WRITE, Traits::empty()).realise(kernel.platform, page.clone());
-    kernel.platform.write(address, &vdso::image()).expect("the page was just mapped");
+    let image = vdso::image(kernel.spaces.memory_here().is_counted);
+    kernel.platform.write(address, &image).expect("the page was just mapped");
     let mapping = Mapping::zeros(Protection::READ | Protection::EXECUTE, Traits::VDSO);
     mapping.realise_protection(kernel.platform, page.clone());
     kernel.spaces.memory_here().set(page, mapping);

@@ -185,11 +185,11 @@ pub fn protect(
         let is_unchanged = !old.traits.contains(Traits::WAS_WRITABLE);
         let new = old.with_protection(protection);
         admit(kernel, part.clone(), &new)?;
-        if is_unchanged && code::needs_patches(&new) {
+        if is_unchanged && code::needs_patches(kernel, &new) {
             install(kernel, part, new);
         } else {
             new.realise_protection(kernel.platform, part.clone());
-            code::plant_traps(kernel.platform, &new, part.clone());
+            code::plant_traps(kernel, &new, part.clone());
             kernel.spaces.memory_here().set(part, new);
         }
     }

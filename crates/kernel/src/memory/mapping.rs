@@ -64,6 +64,8 @@ pub(super) enum Source {
         extent: Rc<Extent>,
         /// A patched copy of the file as it was when it was first mapped as code.
         code: OnceCell<Option<Content>>,
+        /// Whether it was an ELF file when a counted process first ran it.
+        is_program: OnceCell<bool>,
     },
     Shared {
         name: Vec<u8>,
@@ -157,7 +159,9 @@ impl Mapping {
         let breakpoints = super::breakpoints::offsets_in(kernel, &node);
         let source = match node.pages(kernel, writes_through)? {
             Pages::Input(content) => Source::Input { node, content },
-            Pages::Store(extent) => Source::Written { node, extent, code: OnceCell::new() },
+            Pages::Store(extent) => {
+                Source::Written { node, extent, code: OnceCell::new(), is_program: OnceCell::new() }
+            }
         };
         let mut mapping = Self::of(source, offset, protection, traits);
         if let Some(view) = mapping.view.as_mut().filter(|_| !traits.contains(Traits::SHARED)) {

@@ -30,6 +30,8 @@ pub struct AddressSpace {
     /// Mappings with no address of their own are placed downwards from here.
     pub(super) ceiling: u64,
     pub(super) home: Option<Home>,
+    /// Whether its code runs from translations. Then no file is patched.
+    pub(super) is_counted: bool,
     /// From the start of the heap to the break.
     pub heap: Range<u64>,
     /// What `mlockall` asked of all later mappings.
@@ -60,6 +62,7 @@ impl Default for AddressSpace {
             committed_bytes: 0,
             ceiling: USER_END,
             home: None,
+            is_counted: false,
             heap: 0..0,
             future_traits: Traits::empty(),
             policy: 0,

@@ -1,7 +1,8 @@
 //! The vDSO: a shared object of one page, made here so that it is the same on every machine.
 //!
 //! Runtimes find its functions by symbol and version. Each function is a patched syscall site:
-//! it loads the call's number and jumps to the shim, which spares every clock read a trap.
+//! it loads the call's number and jumps to the shim, which spares every clock read a trap. In a
+//! counted process it is a plain one, since the translator needs no help.
 
 use alloc::vec::Vec;
 use core::mem::offset_of;
@@ -103,11 +104,11 @@ impl Strings {
     }
 }
 
-pub fn image() -> Vec<u8> {
+pub fn image(is_counted: bool) -> Vec<u8> {
     let mut library = Library::new_zeroed();
     let mut strings = Strings(alloc::vec![0]);
     for (index, (name, number)) in FUNCTIONS.into_iter().enumerate() {
-        library.code[index] = code(number);
+        library.code[index] = code(number, is_counted);
         library.symbols[index + 1] = Symbol {
             name: strings.add(name),
             kind: GLOBAL_FUNCTION,
@@ -135,17 +136,16 @@ pub fn image() -> Vec<u8> {
     [library.as_bytes(), &strings.0].concat()
 }
 
-fn code(number: u32) -> [u8; FUNCTION_BYTES] {
-    let instructions: [&[u8]; 7] = [
-        &[0xb8], // mov eax, number
-        &number.to_le_bytes(),
+fn code(number: u32, is_counted: bool) -> [u8; FUNCTION_BYTES] {
+    let jump: [&[u8]; 4] = [
         &[0x49, 0xbb], // mov r11, SYSCALL_ENTRY
         &SYSCALL_ENTRY.to_le_bytes(),
         &[0x48, 0x8d, 0x0d, 3, 0, 0, 0], // lea rcx, [the ret]
         &[0x41, 0xff, 0xe3],             // jmp r11
-        &[0xc3],                         // ret
     ];
-    let mut bytes = instructions.into_iter().flatten().copied();
+    let call = if is_counted { alloc::vec![0x0f, 0x05] } else { jump.concat() };
+    // mov eax, number; the call; ret
+    let mut bytes = [0xb8].into_iter().chain(number.to_le_bytes()).chain(call).chain([0xc3]);
     core::array::from_fn(|_| bytes.next().unwrap_or(0xcc))
 }
 

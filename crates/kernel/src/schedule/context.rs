@@ -5,6 +5,7 @@ use super::held::Held;
 use super::pace::Pace;
 use super::park::Parking;
 use super::stall::Slowdown;
+use super::work::Work;
 use super::{SpaceId, TimerId};
 use crate::chaos;
 use crate::platform::{CpuState, Registers};
@@ -26,10 +27,14 @@ pub struct Context {
     pub(super) held: Held,
     pub(super) is_blocked: bool,
     pub(super) is_suspended: bool,
+    /// One of several processors is busy with work that the thread has done.
+    pub(super) is_working: bool,
     pub(super) slowdown: Slowdown,
     pub chaos: chaos::ThreadState,
     pub(super) pace: Pace,
     pub(super) parking: Parking,
+    /// Only a counted thread has one.
+    pub(super) work: Option<Box<Work>>,
     /// Last, because only a switch between threads touches it.
     pub(super) cpu: CpuState,
 }
@@ -68,10 +73,12 @@ impl Context {
             held: Held::default(),
             is_blocked: false,
             is_suspended: false,
+            is_working: false,
             slowdown: Slowdown::default(),
             chaos: chaos::ThreadState::default(),
             pace: Pace::default(),
             parking: Parking::default(),
+            work: None,
         }
     }
 
@@ -107,13 +114,13 @@ impl Context {
         self.call.is_some_and(|it| it.has_blocked && it.interruption != Interruption::Killable)
     }
 
-    /// The virtual time that the thread's calls have cost, which stands in for its CPU time.
+    /// The virtual time that the thread's calls and counted work have cost, which is its CPU time.
     pub fn cpu_time(&self, now: Instant) -> Span {
-        self.pace.total() + self.parking.unpaid(now)
+        self.pace.total() + self.counted_time() + self.parking.unpaid(now)
     }
 
     pub(super) fn can_run(&self) -> bool {
-        !self.is_blocked && !self.is_suspended && !self.is_stalled()
+        !self.is_blocked && !self.is_suspended && !self.is_working && !self.is_stalled()
     }
 }
 

@@ -17,6 +17,9 @@ mod stall;
 mod threads;
 mod timers;
 mod wait;
+mod work;
+
+use tidelock_protocol::counted::Update;
 
 use crate::memory::{self, Fault};
 use crate::platform::{Exception, Outlook, Registers};
@@ -43,6 +46,14 @@ pub enum Trap {
     Cycle {
         identity: u64,
     },
+    /// It is counted, and its slice is over. Its next instruction may be an unlocked update.
+    SliceOver {
+        update: Option<Update>,
+    },
+    /// It is counted, and must pay for its work before it can make its call.
+    Working,
+    /// It is counted, and has used this feature of the processor, which the translator lacks.
+    Untranslatable(&'static str),
     /// It has come to a preemption point, and has been stepped past it unless that is impossible.
     PreemptionPoint {
         is_past: bool,
@@ -77,6 +88,9 @@ impl Kernel {
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Cycle { identity } => self.park(registers, identity),
+            Trap::SliceOver { update } => self.preempt(registers, update),
+            Trap::Working => self.wait_for_work(registers),
+            Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
             Trap::PreemptionPoint { is_past } => self.pass_preemption_point(registers, is_past),
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }

@@ -112,6 +112,14 @@ impl Pace {
         self.rest(is_fresh);
     }
 
+    /// A counted thread has computed for this long. If that is more than a call costs, its calls
+    /// needn't get dearer for time to pass.
+    pub fn note_computation(&mut self, time: Span) {
+        if time >= CALL_COST {
+            self.rest(true);
+        }
+    }
+
     /// The thread blocks in `call`, until `deadline` at the latest. A `connect` may be refused at
     /// once, and counts as work if it isn't.
     pub fn note_wait(&mut self, call: u64, now: Instant, deadline: Instant) {

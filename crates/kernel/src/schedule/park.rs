@@ -46,6 +46,7 @@ impl Kernel {
     pub(super) fn park(&mut self, registers: &Registers, circle: u64) {
         let (tid, now, cpu_time) = (self.tid(), self.now, self.context().pace.total());
         self.charge(CALL_COST, None);
+        self.note_cycle();
         let context = self.context();
         let parking = &mut context.parking;
         let is_same_wait = !parking.circles.insert(circle) && cpu_time == parking.cpu_time;

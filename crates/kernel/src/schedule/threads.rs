@@ -31,6 +31,8 @@ pub struct Scheduler {
     random: Random,
     /// When the cost of the last call has been paid.
     pub(super) busy_until: Instant,
+    /// When each processor that is doing counted work will be free, if there are several.
+    pub(super) working_until: Vec<Instant>,
     /// While a guest runs: nothing else is due before this, nor is the horizon.
     pub(super) quiet_until: Instant,
     pub(super) is_stopped: bool,
@@ -55,6 +57,7 @@ impl Scheduler {
             calls_left_in_turn: 0,
             random,
             busy_until: Instant::ZERO,
+            working_until: Vec::new(),
             quiet_until: Instant::ZERO,
             is_stopped: false,
             watched: Watched::Nobody,
@@ -224,10 +227,10 @@ impl Kernel {
             self.spaces.here()
         };
         self.spaces.join(space);
-        let pace = core::mem::take(&mut self.context().pace);
+        let (pace, work) = (core::mem::take(&mut self.context().pace), self.context().work.take());
         self.remove_context(self.tid());
         let context = Context::new(self.pid(), space, Default::default(), CpuState::default());
-        self.add_context(tid, Context { pace, ..context.with_errand(errand) });
+        self.add_context(tid, Context { pace, work, ..context.with_errand(errand) });
         self.spaces.leave(space, tid);
     }
 
@@ -236,6 +239,7 @@ impl Kernel {
         self.scheduler.change(tid, |context| {
             context.errand = Some(Box::new(errand));
             (context.is_blocked, context.is_suspended) = (false, false);
+            context.is_working = false;
             context.end_stall();
         });
     }

@@ -55,6 +55,15 @@ impl Faults {
         Some(self.in_force.remove(place).0)
     }
 
+    /// Of the throttles that overlap, the slowest counts.
+    pub fn throttled_speed(&self) -> Option<u64> {
+        let speed = |&(fault, _): &_| match fault {
+            HostFault::Throttle { cpu_speed } => Some(cpu_speed),
+            _ => None,
+        };
+        self.in_force.iter().filter_map(speed).min()
+    }
+
     /// Of the skews that overlap, the one that began last counts.
     fn skew(&self) -> i64 {
         let rate = |&(fault, _): &_| match fault {
@@ -143,6 +152,10 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             kernel.supervisor.faults.keep(fault, until);
             follow_skews(kernel);
         }
+        HostFault::Throttle { cpu_speed } => {
+            kernel.supervisor.faults.keep(fault, until);
+            record(kernel, &format!("throttle to {cpu_speed} Hz begins"));
+        }
         HostFault::Firewall { peers, direction } => {
             kernel.network.add_firewall(kernel.now, peers, direction, until);
         }
@@ -176,6 +189,9 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
         }
         HostFault::ClockJump { by_ns } => jump(kernel, by_ns.saturating_neg()),
         HostFault::ClockSkew { .. } => follow_skews(kernel),
+        HostFault::Throttle { cpu_speed } => {
+            record(kernel, &format!("throttle to {cpu_speed} Hz ends"))
+        }
         HostFault::Disk(kind) if kernel.supervisor.faults.until(fault).is_none() => {
             record(kernel, &format!("{} ends", kind.name()));
         }

@@ -49,6 +49,10 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
+    pub fn throttled_speed(&self) -> Option<u64> {
+        self.faults.throttled_speed()
+    }
+
     pub fn new(plan: &HostPlan) -> Self {
         Self {
             services: plan.processes.iter().map(|_| Service::default()).collect(),

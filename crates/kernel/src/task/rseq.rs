@@ -1,5 +1,5 @@
-//! Restartable sequences. Threads switch only in calls, which a sequence may not make, so the one
-//! thing that can interrupt a sequence is a handler for its own fault.
+//! Restartable sequences. A sequence may make no call, so all that can interrupt one is a handler
+//! for its own fault, or the end of a counted thread's slice.
 
 use crate::platform::BadAddress;
 use crate::prelude::*;

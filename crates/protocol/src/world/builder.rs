@@ -43,6 +43,7 @@ impl<'a> WorldBuilder<'a> {
                 hosts: 0,
                 nodes: 1,
                 conditions: 0,
+                counted_hosts: 0,
             },
             routes: &[Route { latency: Span::ZERO, loss: Chance::NEVER, jitter_us: 0 }],
             hosts: Vec::new(),
@@ -72,6 +73,7 @@ impl<'a> WorldBuilder<'a> {
         assert_eq!(host.timeline.first().map(|first| first.since), Some(Instant::ZERO));
         let least = host.timeline.iter().map(|change| change.latency).min().unwrap_or_default();
         let plan = postcard::to_allocvec(host.plan).expect("a plan is plain data");
+        self.header.counted_hosts += u32::from(host.plan.has_counted_process());
         self.hosts.push(HostRow {
             least_latency_out: least,
             least_latency_in: least,
@@ -88,7 +90,7 @@ impl<'a> WorldBuilder<'a> {
     pub fn build(mut self) -> Vec<u8> {
         self.share_out_routes();
         self.header.hosts = self.hosts.len() as u32;
-        self.header.conditions = self.conditions.len() as u64;
+        self.header.conditions = self.conditions.len() as u32;
 
         let name = |host: &HostId| {
             let bytes = self.hosts[host.index()].name.of(&self.blobs);

@@ -51,7 +51,9 @@ struct Header {
     calm_from: Instant,
     hosts: u32,
     nodes: u32,
-    conditions: u64,
+    conditions: u32,
+    /// How many of the hosts have a counted process.
+    counted_hosts: u32,
 }
 
 /// A part of one of the table's slices.
@@ -123,7 +125,7 @@ impl<'a> World<'a> {
             by_name: take(&mut rest, header.hosts.into())?,
             by_address: take(&mut rest, address_slots(header.hosts) as u64)?,
             routes: take(&mut rest, u64::from(header.nodes).pow(2))?,
-            conditions: take(&mut rest, header.conditions)?,
+            conditions: take(&mut rest, header.conditions.into())?,
             blobs: rest,
         })
     }
@@ -173,6 +175,10 @@ impl<'a> World<'a> {
 
     pub fn host_count(&self) -> usize {
         self.hosts.len()
+    }
+
+    pub fn has_counted_process(&self) -> bool {
+        self.header.counted_hosts > 0
     }
 
     pub fn hosts(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {

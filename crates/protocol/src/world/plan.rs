@@ -21,6 +21,8 @@ pub struct HostPlan {
     /// The scenario names a root folder or an image, whose accounts are no part of the machine.
     pub has_own_root: bool,
     pub cpus: u32,
+    /// The units of counted work that each of them does in a second. Not zero.
+    pub cpu_speed: u64,
     /// Who owns the working directory.
     pub uid: u32,
     /// Further users, each with a group of its name.
@@ -60,6 +62,10 @@ pub struct SocketBuffer {
 }
 
 impl HostPlan {
+    pub fn has_counted_process(&self) -> bool {
+        self.processes.iter().any(|process| process.is_counted)
+    }
+
     /// Whether a fault may cut the host's power. If none may, it needn't track unsynced writes.
     pub fn may_lose_power(&self) -> bool {
         self.possible_faults().any(|fault| fault == HostFault::Crash)
@@ -93,6 +99,8 @@ pub struct ProcessPlan {
     /// The group has the same number.
     pub uid: u32,
     pub home: Home,
+    /// Whether it and its descendants run from translations that count their work.
+    pub is_counted: bool,
     pub start: Instant,
     pub shutdown: Option<Shutdown>,
     /// The state in which the scenario expects the process to be at the end of the run.
@@ -130,6 +138,8 @@ pub enum HostFault {
     ClockJump { by_ns: i64 },
     /// The host's clocks run this much fast, or slow.
     ClockSkew { parts_per_billion: i64 },
+    /// The host's processors have this speed in place of [`HostPlan::cpu_speed`].
+    Throttle { cpu_speed: u64 },
     /// The host itself drops packets that it exchanges with some peers.
     Firewall { peers: Peers, direction: Direction },
     /// Packets cross the downlink, but the host sees none of them until the fault ends.

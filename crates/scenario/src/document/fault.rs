@@ -7,7 +7,7 @@ use std::num::{NonZeroU32, NonZeroU64};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::units::{Bandwidth, Count, Drawn, Fraction, Signed, Time};
+use super::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Signed, Time};
 use super::values::Signal;
 use super::{Located, Words};
 
@@ -32,6 +32,8 @@ pub enum FaultKind {
     ClockJump,
     /// Makes clocks run fast or slow.
     ClockSkew,
+    /// Changes the speed at which counted processes compute.
+    Throttle,
     /// Makes writes that need room on the disk fail with ENOSPC.
     DiskFull,
     /// Makes writes to the disk fail with EIO, and reads of what was written.
@@ -134,6 +136,8 @@ fault! {
     by: Drawn<Signed<Time>>,
     /// How much too fast the clock runs: `-200ppm`.
     rate: Drawn<Signed<Fraction>>,
+    /// The speed of a throttled host: `200 MHz`.
+    cpu_speed: Drawn<Frequency>,
 }
 
 impl Fault {

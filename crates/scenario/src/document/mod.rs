@@ -25,7 +25,7 @@ pub use self::lifecycle::{Ready, RestartPolicy, Runs};
 use self::located::Entries;
 pub use self::located::Located;
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
-use self::units::{Bandwidth, Count, Drawn, Fraction, Size, Time};
+use self::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Size, Time};
 use self::values::{Account, Address, Feature, Ignored, Instruction, Nodes, Paths, User};
 pub use self::values::{FinalState, Signal};
 pub use self::words::Words;
@@ -71,6 +71,11 @@ impl Document {
         pick: impl Fn(Settings<'a>) -> Option<T>,
     ) -> Option<T> {
         self.layers(host).find_map(pick)
+    }
+
+    pub fn is_counted(&self, host: &Host, process: &Process) -> bool {
+        let of_host = || self.setting(host, |given| given.execution.copied());
+        process.execution.or_else(of_host) == Some(Execution::Counted)
     }
 
     /// All the settings that apply to a host, its own first.
@@ -211,6 +216,10 @@ with_settings! {
         jitter: Drawn<Time>,
         /// How many CPUs the host reports.
         cpus: Located<NonZeroU32>,
+        /// How the host's processes are run. `native` by default.
+        execution: Execution,
+        /// The instructions a second of each CPU, for counted processes. A value, or a range. 2 GHz by default.
+        cpu_speed: Drawn<Frequency>,
         /// Who runs the host's processes: `root`, `nobody` or a number.
         user: User,
         /// Users to add, each with a group of its name, for daemons that drop their privileges.
@@ -267,6 +276,8 @@ pub struct Process {
     pub expected_final_state: Option<FinalState>,
     /// `root`, `nobody` or a number.
     pub user: Option<User>,
+    /// How it and its descendants are run, in place of the host's setting.
+    pub execution: Option<Execution>,
     /// What shows that it is ready. By default its start or, if it is expected to exit, its end.
     pub ready: Option<Located<Ready>>,
     /// It starts when these are ready: `HOSTS`, `HOSTS/PROCESS`, or `./PROCESS` on its own host.
@@ -277,6 +288,15 @@ pub struct Process {
     pub restart_delay: Option<Located<Time>>,
     /// For a step that is expected to exit.
     pub runs: Option<Located<Runs>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Execution {
+    /// Directly on the processor. Computation takes no virtual time, and threads switch only at calls.
+    Native,
+    /// From translations that count their work, which takes virtual time and can be preempted anywhere.
+    Counted,
 }
 
 impl Process {

@@ -48,6 +48,10 @@ pub struct Time(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bandwidth(pub u64);
 
+/// Hertz, at least a thousand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frequency(pub u64);
+
 /// Bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Size(pub u64);
@@ -84,7 +88,7 @@ macro_rules! quantity {
     )*};
 }
 
-quantity!(Time: "250 ms", Bandwidth: "100 Mbit", Fraction: "0.5%");
+quantity!(Time: "250 ms", Bandwidth: "100 Mbit", Frequency: "2 GHz", Fraction: "0.5%");
 
 impl Quantity for Count {
     const EXAMPLE: &str = "3";
@@ -140,6 +144,18 @@ impl FromStr for Bandwidth {
                 "`{text}` is not a bandwidth; write a number and bit, Kbit, Mbit or Gbit: `100 Mbit`"
             )),
         }
+    }
+}
+
+impl FromStr for Frequency {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (number, unit) = split_unit(text);
+        let hertz = unit.strip_suffix("Hz").and_then(|prefix| scale(number, prefix, PREFIXES));
+        hertz.filter(|&hertz| hertz >= 1000).map(Self).ok_or_else(|| {
+            format!("`{text}` is not a speed; write at least 1 kHz, in kHz, MHz or GHz: `500 MHz`")
+        })
     }
 }
 
@@ -226,6 +242,13 @@ impl fmt::Display for Bandwidth {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write_in(f, self.0, PREFIXES)?;
         f.write_str("bit")
+    }
+}
+
+impl fmt::Display for Frequency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_in(f, self.0, PREFIXES)?;
+        f.write_str("Hz")
     }
 }
 

@@ -109,6 +109,7 @@ fn narrow(fault: &Fault, at: Time, quiet: Time, random: &mut Random) -> Fault {
         reordering: one(fault.reordering, random),
         by: one(fault.by, random),
         rate: one(fault.rate, random),
+        cpu_speed: one(fault.cpu_speed, random),
         delay: one(fault.delay, random),
         ..fault.clone()
     }

@@ -121,6 +121,9 @@ fn parts(fault: &Fault, processes: &[Process], peers: &[Peers]) -> Vec<HostFault
         FaultKind::ClockJump => {
             vec![ClockJump { by_ns: fault.by.map_or(0, |by| by.low.number() as i64) }]
         }
+        FaultKind::Throttle => {
+            Vec::from_iter(fault.cpu_speed.map(|speed| Throttle { cpu_speed: speed.low.0 }))
+        }
         FaultKind::ClockSkew => {
             let parts_per_billion = fault.rate.map_or(0, |rate| rate.low.number() as i64);
             vec![ClockSkew { parts_per_billion }]
@@ -136,6 +139,7 @@ pub fn kind_of(fault: HostFault) -> FaultKind {
         HostFault::Crash => FaultKind::Crash,
         HostFault::ClockJump { .. } => FaultKind::ClockJump,
         HostFault::ClockSkew { .. } => FaultKind::ClockSkew,
+        HostFault::Throttle { .. } => FaultKind::Throttle,
         HostFault::Firewall { .. } => FaultKind::Firewall,
         HostFault::HoldIn | HostFault::HoldOut { .. } => FaultKind::Hold,
         HostFault::Stall => FaultKind::Stall,

@@ -43,6 +43,7 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         FaultKind::Restart => (&["process"], &[]),
         FaultKind::ClockJump => (&["for", "by"], &["by"]),
         FaultKind::ClockSkew => (&["for", "rate"], &["rate"]),
+        FaultKind::Throttle => (&["for", "cpu_speed"], &["cpu_speed"]),
         FaultKind::Firewall => (&["for", "peers", "direction"], &[]),
         FaultKind::Hold => (&["for", "peers", "direction"], &["for"]),
         FaultKind::Stall | FaultKind::Starve => (&["for"], &["for"]),
@@ -64,6 +65,14 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
         }
         if fault.latency.is_some_and(|latency| latency.low.0 == 0) && document.network.is_none() {
             return Err(fault.mistake("a latency can't be zero", "use at least `1us`"));
+        }
+        let is_counted = |host: &crate::document::Host| {
+            host.processes.iter().any(|process| document.is_counted(host, process))
+        };
+        if fault.kind == FaultKind::Throttle && !document.hosts.0.iter().any(|it| is_counted(&it.1))
+        {
+            let help = "add `execution: counted` to the hosts";
+            return Err(fault.mistake("only counted processes can be throttled", help));
         }
         let is_of_network =
             matches!(fault.kind, FaultKind::Partition | FaultKind::Link | FaultKind::DnsFailure);

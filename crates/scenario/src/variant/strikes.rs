@@ -8,7 +8,7 @@ use tidelock_protocol::world::strike::{self, Cue, Peers, Phase, Strike};
 use tidelock_protocol::{HostId, Instant};
 
 use super::{DrawnFault, Variant};
-use crate::document::units::{Drawn, Quantity, Signed, Time};
+use crate::document::units::{Drawn, Frequency, Quantity, Signed, Time};
 use crate::document::{Direction, Fault, Located, Signal, Words};
 use crate::faults;
 
@@ -98,6 +98,9 @@ impl Variant<'_> {
             }
             HostFault::ClockJump { by_ns } => keys.by = signed(by_ns),
             HostFault::ClockSkew { parts_per_billion } => keys.rate = signed(parts_per_billion),
+            HostFault::Throttle { cpu_speed } => {
+                keys.cpu_speed = Some(Drawn::exactly(Frequency(cpu_speed)));
+            }
             HostFault::Firewall { peers, direction } => {
                 keys.peers = self.names_of(peers);
                 keys.direction = match direction {

@@ -57,6 +57,7 @@ impl Described<'_> {
             HostFault::ClockSkew { parts_per_billion } => {
                 write!(f, "skew the clock by {parts_per_billion} ppb")
             }
+            HostFault::Throttle { cpu_speed } => write!(f, "throttle the CPUs to {cpu_speed} Hz"),
             HostFault::Firewall { peers, direction } => {
                 let way = match direction {
                     Direction::In => "from",

@@ -1,0 +1,210 @@
+//! Counted execution: this process's guest runs from the translator's code cache.
+//!
+//! The frame always holds the guest's own registers while the shim runs, and every way back is
+//! through [`resume`]. So the kernel never sees an address in the cache.
+
+use core::cell::{Cell, RefCell, RefMut};
+use core::ops::Range;
+
+use linux_raw_sys::general::*;
+use tidelock_kernel::platform::{CpuState, Exception, Registers};
+use tidelock_kernel::{Platform, Trap};
+use tidelock_protocol::counted::CodePage;
+use tidelock_protocol::layout::{CODE_CACHE, DECODER_TABLES, PAGE_BYTES};
+use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::linux::{self, real};
+use crate::platform::Machine;
+use crate::process::this;
+use crate::trap::{self, SignalContext, SignalInfo};
+use crate::{cause, disturb, gate, heap, host};
+
+/// The page after the translator's region holds this. Like the region it is private, so that a
+/// forked child has its own.
+struct State {
+    translator: RefCell<Translator>,
+    flushes: Cell<disturb::Flushes>,
+}
+
+const STATE: *mut State = (CODE_CACHE + REGION_BYTES) as *mut State;
+const MAPPING: Range<u64> = CODE_CACHE..CODE_CACHE + REGION_BYTES + PAGE_BYTES;
+const _: () = assert!(size_of::<State>() <= PAGE_BYTES as usize);
+
+#[inline(always)]
+pub fn is_on() -> bool {
+    this().is_counted.get()
+}
+
+pub fn is_in_cache(address: u64) -> bool {
+    MAPPING.contains(&address)
+}
+
+fn state() -> &'static State {
+    assert!(is_on());
+    // SAFETY: `start` has written it, and no reference is kept across a visit to the kernel.
+    unsafe { &*STATE }
+}
+
+fn translator() -> RefMut<'static, Translator> {
+    state().translator.borrow_mut()
+}
+
+/// Called before the hosts are forked, so that they all share one copy of the decoder's tables.
+pub fn prepare() {
+    heap::allocate_for_good(DECODER_TABLES, tidelock_translate::build_decoder_tables);
+}
+
+/// The address space is empty, and is about to get a program.
+pub fn start() {
+    let protection = PROT_READ | PROT_WRITE | PROT_EXEC;
+    // SAFETY: nothing else uses these addresses, and they are aligned far beyond what is needed.
+    unsafe {
+        linux::map(MAPPING, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        let translator = Translator::new(CODE_CACHE, gate::cache_entry as *const () as u64);
+        let flushes = Cell::new(disturb::Flushes::new());
+        STATE.write(State { translator: RefCell::new(translator), flushes });
+    }
+    this().is_counted.set(true);
+}
+
+/// The address space is empty, or is about to be.
+pub fn stop() {
+    if this().is_counted.take() {
+        // SAFETY: no thread is in the cache, and nothing refers to it.
+        unsafe { real!(munmap, MAPPING.start, MAPPING.end - MAPPING.start) };
+    }
+}
+
+/// The kernel is about to change the mapping of these pages.
+#[inline]
+pub fn before_change(pages: &Range<u64>) {
+    if is_on() {
+        translator().invalidate(pages.clone(), &mut Machine);
+    }
+}
+
+fn registers() -> Registers {
+    // SAFETY: the frame is ours until we return to the gate.
+    unsafe { *gate::registers() }
+}
+
+fn set_registers(registers: Registers) {
+    // SAFETY: as above.
+    unsafe { gate::registers().write(registers) };
+}
+
+/// The gate calls this when the cache has been left.
+pub extern "C" fn on_exit() {
+    let mut registers = registers();
+    registers.flags = gate::normal_flags(registers.flags);
+    let stop = translator().leave(&mut registers, &mut Machine);
+    set_registers(registers);
+    stop.into_iter().for_each(serve);
+}
+
+/// The gate calls this to learn where the guest in the frame goes on.
+pub extern "C" fn resume() -> u64 {
+    // While the kernel is served, this real process may be given to a program that isn't counted.
+    while is_on() {
+        if !translator().is_in_slice() {
+            let slice = host::kernel().start_slice();
+            translator().start_slice(slice);
+        }
+        if disturb::is_on() && disturb::Flushes::is_due(&state().flushes) {
+            translator().flush();
+        }
+        let entry = translator().enter(&registers(), &mut Machine);
+        match entry {
+            Ok(address) => return address,
+            Err(stop) => serve(stop),
+        }
+    }
+    registers().rip
+}
+
+/// Tells the kernel of the work that the thread in the frame has done.
+pub fn end_slice() {
+    let work = translator().end_slice(&registers());
+    host::kernel().add_work(work);
+}
+
+fn serve(stop: Stop) {
+    end_slice();
+    let mut registers = registers();
+    let trap = match stop {
+        Stop::Syscall { .. } | Stop::Emulated if !host::kernel().catch_up() => Trap::Working,
+        Stop::Syscall { next } => {
+            (registers.rip, registers.rcx, registers.r11) = (next, next, registers.flags);
+            Trap::Syscall
+        }
+        Stop::Emulated | Stop::BadTarget => Trap::Exception(cause::protection_fault()),
+        Stop::FarBranch => Trap::Untranslatable("far branch"),
+        Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
+        Stop::SliceOver { update } => Trap::SliceOver { update },
+        Stop::Cycle { identity } => Trap::Cycle { identity },
+    };
+    set_registers(registers);
+    host::serve_cold(trap);
+}
+
+/// Makes a signal from the cache the guest's own. Returns true if the signal was the shim's write to
+/// a page that the translator watches, which will now work. Doesn't return if it was the guest's.
+pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
+    let is_write = info.signal as u32 == SIGSEGV
+        && context.trap_number == Exception::PAGE_FAULT
+        && context.error_code & Exception::WRITE != 0;
+    let rip = context.registers.rip;
+    if !is_in_cache(rip) {
+        let place = info.address..info.address.saturating_add(1);
+        return is_write && translator().invalidate(place, &mut Machine);
+    }
+    if info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE {
+        trap::enter(Trap::Untranslatable("trap flag"), context);
+    }
+    translator().recover(&mut context.registers);
+    if info.address == rip {
+        info.address = context.registers.rip;
+    }
+    if is_write && translator().let_write(info.address, &mut Machine) {
+        extern "C" fn go_straight_on() {}
+        trap::go_in(context, go_straight_on);
+    }
+    false
+}
+
+// SAFETY: the kernel answers only for pages that are really mapped, and changes their mapping only
+// through `Platform`, whose methods call `before_change`.
+unsafe impl Process for Machine {
+    fn code_page(&mut self, page: u64) -> Option<CodePage> {
+        let (kind, needs_copy) = host::kernel().code_page(page)?;
+        if needs_copy {
+            self.set_writable(page, true);
+            // SAFETY: the page is the guest's, and its byte stays as it was.
+            unsafe { (page as *mut u8).write_volatile((page as *const u8).read_volatile()) };
+            self.set_writable(page, kind.is_writable);
+        }
+        Some(kind)
+    }
+
+    fn set_writable(&mut self, page: u64, is_writable: bool) {
+        let protection = PROT_READ | PROT_EXEC | if is_writable { PROT_WRITE } else { 0 };
+        // SAFETY: the page is the guest's.
+        unsafe { real!(mprotect, page, PAGE_BYTES, protection) };
+    }
+
+    fn read(&mut self, address: u64, into: &mut [u8]) -> bool {
+        Platform::read(self, address, into).is_ok()
+    }
+
+    fn segment_bases(&mut self) -> [u64; 2] {
+        gate::segment_bases()
+    }
+
+    fn hash_of_vectors(&mut self) -> u64 {
+        let mut state = CpuState::default();
+        gate::save_cpu(&mut state);
+        gate::load_cpu(&state);
+        xxh3_64(&state.xsave) ^ state.extra.map_or(0, |extra| xxh3_64(&*extra))
+    }
+}

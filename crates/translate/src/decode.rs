@@ -1,0 +1,211 @@
+//! What the guest's instructions are, where a block of them ends, and what they weigh.
+//!
+//! A block runs on through forward conditional branches, and never past the end of a page. An
+//! instruction that lies across two pages is a block by itself.
+
+use iced_x86::{
+    Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind,
+    Register, RflagsBits,
+};
+use tidelock_protocol::counted::Update;
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::registers::Registers;
+
+use crate::Process;
+use crate::region::Table;
+
+pub const MAX_INSTRUCTION_BYTES: u64 = 15;
+const MAX_SIDE_EXITS: usize = 8;
+
+// Roughly how many plain instructions a processor could have run in the same time.
+const PAUSE_WEIGHT: u32 = 128;
+const LOCKED_WEIGHT: u32 = 20;
+const STRING_START_WEIGHT: u32 = 32;
+/// A repeated string instruction also weighs one for every so many bytes.
+pub const STRING_BYTES_PER_UNIT: u64 = 8;
+
+#[derive(Clone, Copy)]
+pub struct Decoded {
+    pub instruction: Instruction,
+    /// Where in its bytes the displacement is, if its operand is relative to `rip`.
+    pub displacement_at: u8,
+}
+
+/// The decoder builds half a megabyte of tables on the heap when it is first used. This uses it.
+pub fn build_decoder_tables() {
+    core::hint::black_box(Decoder::new(64, &[0x90], DecoderOptions::NONE).decode());
+}
+
+pub fn page_of(address: u64) -> u64 {
+    address & !(PAGE_BYTES - 1)
+}
+
+/// The guest's code. Its pages must be watched, and the slice must not be kept.
+pub fn code<'a>(address: u64, bytes: usize) -> &'a [u8] {
+    // SAFETY: `Process` promises that a watched page can be read.
+    unsafe { core::slice::from_raw_parts(address as *const u8, bytes) }
+}
+
+/// Decodes up to `max_count` instructions of the block at `start`. `watch` is called for each page
+/// before it is read, and fails with an address that can't be executed.
+pub fn decode_block(
+    start: u64,
+    max_count: usize,
+    into: &mut Table<Decoded>,
+    mut watch: impl FnMut(u64) -> Result<(), u64>,
+) -> Result<(), u64> {
+    watch(start)?;
+    into.truncate(0);
+    let page_end = page_of(start) + PAGE_BYTES;
+    let decoder_up_to = |end: u64| {
+        Decoder::with_ip(64, code(start, (end - start) as usize), start, DecoderOptions::NONE)
+    };
+    let (mut decoder, mut side_exits) = (decoder_up_to(page_end), 0);
+    while into.len() < max_count && decoder.can_decode() {
+        let mut instruction = decoder.decode();
+        let is_across = decoder.last_error() == DecoderError::NoMoreBytes;
+        if is_across && !into.is_empty() {
+            break;
+        } else if is_across {
+            watch(page_end)?;
+            decoder = decoder_up_to(page_end + MAX_INSTRUCTION_BYTES);
+            instruction = decoder.decode();
+        }
+        let displacement_at = match instruction.is_ip_rel_memory_operand() {
+            true => decoder.get_constant_offsets(&instruction).displacement_offset() as u8,
+            false => 0,
+        };
+        into.push(Decoded { instruction, displacement_at });
+        let goes_on = match instruction.flow_control() {
+            FlowControl::Next => true,
+            FlowControl::ConditionalBranch => {
+                side_exits += 1;
+                !is_backward(&instruction) && side_exits < MAX_SIDE_EXITS
+            }
+            _ => false,
+        };
+        if is_across || !goes_on {
+            break;
+        }
+    }
+    Ok(())
+}
+
+pub fn is_backward(branch: &Instruction) -> bool {
+    branch.near_branch_target() <= branch.ip()
+}
+
+/// Whether its result would depend on the real processor, so that the kernel carries it out.
+pub fn is_emulated(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    let mnemonic = instruction.mnemonic();
+    matches!(mnemonic, Cpuid | Xgetbv | Rdtsc | Rdtscp | Rdrand | Rdseed | Rdpid | Rdpru)
+        || matches!(mnemonic, Rdpkru | Wrpkru | Sysenter | Vmcall | Vmmcall | Lsl | Sgdt | Sidt)
+        || matches!(mnemonic, Fxsave | Fxsave64 | Xsave | Xsave64 | Xsaveopt | Xsaveopt64)
+        || matches!(mnemonic, Xsavec | Xsavec64 | Xrstor | Xrstor64)
+}
+
+pub fn is_far_branch(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    matches!(instruction.mnemonic(), Retf | Iret | Iretd | Iretq)
+        || instruction.is_jmp_far_indirect()
+        || instruction.is_call_far_indirect()
+}
+
+/// The size of an element, if it is a string instruction that repeats.
+pub fn repeated_bytes(instruction: &Instruction) -> Option<u8> {
+    let repeats = instruction.has_rep_prefix() || instruction.has_repne_prefix();
+    (repeats && instruction.is_string_instruction()).then(|| instruction.memory_size().size() as u8)
+}
+
+/// Whether a repeated string instruction runs exactly `rcx` times, unless it faults.
+pub fn repeats_rcx_times(instruction: &Instruction) -> bool {
+    instruction.op0_kind() == OpKind::MemoryESRDI && instruction.rflags_modified() == 0
+}
+
+/// The offset in its operand at which it stores the address of the last x87 instruction, which is
+/// an address in the cache.
+pub fn x87_pointer_offset(instruction: &Instruction) -> Option<u64> {
+    match instruction.code() {
+        Code::Fnstenv_m28byte | Code::Fnsave_m108byte => Some(12),
+        Code::Fnstenv_m14byte | Code::Fnsave_m94byte => Some(6),
+        _ => None,
+    }
+}
+
+/// Errs on the side of yes.
+pub fn may_store(instruction: &Instruction) -> bool {
+    let is_memory_first = !matches!(instruction.op0_kind(), OpKind::Register);
+    is_memory_first || instruction.is_stack_instruction() || stores_implicitly(instruction)
+}
+
+pub fn stores_implicitly(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    matches!(instruction.mnemonic(), Clzero | Movdir64b | Enqcmd | Enter)
+}
+
+pub fn weight(block: &[Decoded]) -> u32 {
+    let weight_of = |Decoded { instruction, .. }: &Decoded| match instruction.mnemonic() {
+        Mnemonic::Pause => PAUSE_WEIGHT,
+        Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => LOCKED_WEIGHT,
+        _ if instruction.has_lock_prefix() => LOCKED_WEIGHT,
+        _ if repeated_bytes(instruction).is_some() => STRING_START_WEIGHT,
+        _ => 1,
+    };
+    block.iter().map(weight_of).sum()
+}
+
+/// Whether the block sets all the arithmetic flags before it reads any, and before it can branch.
+pub fn are_flags_dead(block: &[Decoded]) -> bool {
+    use Mnemonic::*;
+    use RflagsBits as Flag;
+    let mut unset = Flag::OF | Flag::SF | Flag::ZF | Flag::AF | Flag::CF | Flag::PF;
+    for Decoded { instruction, .. } in block {
+        if instruction.rflags_read() & unset != 0 || instruction.flow_control() != FlowControl::Next
+        {
+            return false;
+        }
+        // Others may leave a flag alone that they are said to change, as a shift by zero does.
+        if matches!(
+            instruction.mnemonic(),
+            Add | Sub | Cmp | Neg | Inc | Dec | And | Or | Xor | Test
+        ) {
+            unset &= !instruction.rflags_modified();
+        }
+        if unset == 0 {
+            return true;
+        }
+    }
+    false
+}
+
+/// The address of the first operand, unless it takes a vector register to work that out.
+pub fn destination(
+    instruction: &Instruction,
+    registers: &Registers,
+    process: &mut impl Process,
+) -> Option<u64> {
+    instruction.virtual_address(0, 0, |register, _, _| match register {
+        Register::FS => Some(process.segment_bases()[0]),
+        Register::GS => Some(process.segment_bases()[1]),
+        _ if register.is_segment_register() => Some(0),
+        _ => register.is_gpr().then(|| registers.get(register.full_register().number() as u8)),
+    })
+}
+
+/// What the instruction loads, changes and stores, if another processor could get in between.
+pub fn unlocked_update(
+    instruction: &Instruction,
+    registers: &Registers,
+    process: &mut impl Process,
+) -> Option<Update> {
+    use Mnemonic::*;
+    let mnemonic = instruction.mnemonic();
+    let is_update = matches!(mnemonic, Add | Adc | Sub | Sbb | Inc | Dec | Neg | Xadd)
+        || matches!(mnemonic, And | Or | Xor | Not | Cmpxchg);
+    if !is_update || instruction.op0_kind() != OpKind::Memory || instruction.has_lock_prefix() {
+        return None;
+    }
+    let address = destination(instruction, registers, process)?;
+    Some(Update { address, bytes: instruction.memory_size().size() as u8 })
+}

@@ -1,0 +1,248 @@
+//! Writes machine code into the region, and keeps what explains that code afterwards: the exits by
+//! which it leaves, and the marks that lead from a fault back to the guest's instruction.
+
+use crate::region::*;
+
+pub const RCX: u8 = 1;
+pub const R11: u8 = 11;
+pub const JMP: &[u8] = &[0xe9];
+pub const SHORT_JMP: u8 = 0xeb;
+pub const JRCXZ: u8 = 0xe3;
+
+/// More than the translation of any block takes: bytes of code or of stubs, and items of a table.
+const RESERVE_BYTES: u32 = 1 << 20;
+pub const RESERVE_ITEMS: usize = 1 << 14;
+
+/// How control comes to an address. It depends on the guest's instructions alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Edge {
+    /// By a forward branch, from the instruction before, or from the kernel. Nothing is charged.
+    Plain,
+    Counted,
+    /// Counted too, and looked up in the jump table.
+    Indirect,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reason {
+    Goto(Edge),
+    /// The code at the target has changed behind an alias.
+    Stale(Edge),
+    Syscall {
+        bytes: u8,
+    },
+    Emulated,
+    FarBranch,
+    /// The instruction at the target is to be run as a step.
+    Step,
+    SliceOver,
+}
+
+#[derive(Clone, Copy)]
+pub struct Exit {
+    pub target: u64,
+    pub reason: Reason,
+    /// It stays within a page, whose blocks live and die together, so it is never unlinked.
+    pub is_local: bool,
+    /// The offset of the displacement that leads to the stub, or zero if it may not be linked.
+    pub site: u32,
+    pub stub: u32,
+    /// The next exit that is linked to the same block.
+    pub next_incoming: Option<core::num::NonZeroU32>,
+}
+
+/// What a fault means in the code from `offset` up to the next mark.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub guest: u64,
+    pub offset: u32,
+    pub kind: MarkKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MarkKind {
+    /// Instructions that were copied as they are.
+    Copies,
+    /// One instruction, with the guest's registers.
+    Rewritten,
+    /// One instruction. The guest's value of this register is in [`SAVED_BASE`].
+    Borrowed(u8),
+    /// An indirect branch. The guest's `rcx` and `r11` are in their slots.
+    Branch,
+}
+
+pub struct Emitter {
+    pub region: Region,
+    code_end: u32,
+    stubs_end: u32,
+    /// The first is where an indirect branch goes whose target isn't in the jump table.
+    pub exits: Table<Exit>,
+    marks: Table<Mark>,
+    /// Return addresses, for `push` to read.
+    constants: Table<u64>,
+    /// The jump table has two to this power entries.
+    pub jump_table_bits: u32,
+}
+
+/// How much an [`Emitter`] had written at some time.
+#[derive(Clone, Copy)]
+pub struct Checkpoint {
+    code_end: u32,
+    stubs_end: u32,
+    lengths: [usize; 3],
+}
+
+impl Emitter {
+    /// The stub of the first exit.
+    pub const MISS: u32 = STUBS;
+
+    /// It must be [reset](Self::reset) before it is used.
+    pub fn new(region: Region, allotment: &mut Allotment) -> Self {
+        Self {
+            region,
+            code_end: CODE,
+            stubs_end: STUBS,
+            exits: allotment.table(1 << 23),
+            marks: allotment.table(1 << 23),
+            constants: allotment.table(1 << 21),
+            jump_table_bits: 0,
+        }
+    }
+
+    pub fn reset(&mut self, jump_table_bits: u32) {
+        // No block starts at zero, which stands for "none".
+        self.roll_back(Checkpoint { code_end: CODE + 64, stubs_end: STUBS, lengths: [0; 3] });
+        self.jump_table_bits = jump_table_bits;
+        self.stub(Reason::Goto(Edge::Indirect), 0, 0, false);
+        (0..1 << jump_table_bits).for_each(|guest| self.set_jump_target(guest, Self::MISS));
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.code_end > STUBS - RESERVE_BYTES
+            || self.stubs_end > JUMP_TABLE - RESERVE_BYTES
+            || self.exits.room().min(self.marks.room()).min(self.constants.room()) < RESERVE_ITEMS
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        let lengths = [self.exits.len(), self.marks.len(), self.constants.len()];
+        Checkpoint { code_end: self.code_end, stubs_end: self.stubs_end, lengths }
+    }
+
+    pub fn roll_back(&mut self, Checkpoint { code_end, stubs_end, lengths }: Checkpoint) {
+        (self.code_end, self.stubs_end) = (code_end, stubs_end);
+        self.exits.truncate(lengths[0]);
+        self.marks.truncate(lengths[1]);
+        self.constants.truncate(lengths[2]);
+    }
+
+    pub fn set_jump_target(&mut self, guest: u64, entry: u32) {
+        let index = guest as u32 % (1 << self.jump_table_bits);
+        self.region.set_word(JUMP_TABLE + 8 * index, self.region.address(entry));
+    }
+
+    /// Points the displacement at `site` to `target`.
+    pub fn aim(&mut self, site: u32, target: u32) {
+        self.region.write(site, &target.wrapping_sub(site + 4).to_le_bytes());
+    }
+
+    pub fn here(&self) -> u32 {
+        self.code_end
+    }
+
+    #[inline]
+    pub fn put(&mut self, bytes: &[u8]) {
+        self.region.write(self.code_end, bytes);
+        self.code_end += bytes.len() as u32;
+    }
+
+    /// An instruction with a displacement to `target`, and then `immediate`.
+    #[inline]
+    pub fn relative(&mut self, head: &[u8], target: u32, immediate: &[u8]) {
+        self.put(head);
+        self.put(&target.wrapping_sub(self.here() + 4 + immediate.len() as u32).to_le_bytes());
+        self.put(immediate);
+    }
+
+    /// A branch with a displacement of one byte, over what `skipped` writes.
+    pub fn skip<T>(&mut self, opcode: u8, skipped: impl FnOnce(&mut Self) -> T) -> T {
+        self.put(&[opcode, 0]);
+        let start = self.here();
+        let result = skipped(self);
+        let distance = i8::try_from(self.here() - start).expect("only a little is skipped");
+        self.region.write(start - 1, &distance.to_le_bytes());
+        result
+    }
+
+    /// The same kind of branch, back to `target`.
+    pub fn branch_back(&mut self, opcode: u8, target: u32) {
+        let distance = target.wrapping_sub(self.here() + 2) as i32;
+        self.put(&[opcode, i8::try_from(distance).expect("the target is near") as u8]);
+    }
+
+    /// `mov [slot], register`
+    pub fn save(&mut self, register: u8, slot: u32) {
+        self.relative(&[0x48 | register >> 3 << 2, 0x89, (register & 7) << 3 | 5], slot, &[]);
+    }
+
+    /// `mov register, [slot]`
+    pub fn restore(&mut self, register: u8, slot: u32) {
+        self.relative(&[0x48 | register >> 3 << 2, 0x8b, (register & 7) << 3 | 5], slot, &[]);
+    }
+
+    /// `mov register, value`
+    pub fn load_constant(&mut self, register: u8, value: u64) {
+        self.put(&[0x48 | register >> 3, 0xb8 | register & 7]);
+        self.put(&value.to_le_bytes());
+    }
+
+    /// `push value`, as one store, so that a fault leaves nothing half done.
+    pub fn push_constant(&mut self, value: u64) {
+        if let Ok(small) = i32::try_from(value) {
+            self.put(&[0x68]);
+            self.put(&small.to_le_bytes());
+        } else {
+            let index = self.constants.push(value) as usize;
+            let offset = &raw const self.constants[index] as u64 - self.region.address(0);
+            self.relative(&[0xff, 0x35], offset as u32, &[]);
+        }
+    }
+
+    pub fn mark(&mut self, guest: u64, kind: MarkKind) {
+        let offset = self.here();
+        let is_implied = self.marks.last().is_some_and(|last| {
+            [last.kind, kind] == [MarkKind::Copies; 2]
+                && last.guest + u64::from(offset - last.offset) == guest
+        });
+        if !is_implied {
+            self.marks.push(Mark { guest, offset, kind });
+        }
+    }
+
+    pub fn mark_at(&self, offset: u32) -> Mark {
+        self.marks[self.marks.partition_point(|mark| mark.offset <= offset) - 1]
+    }
+
+    /// A branch that leaves the cache for good.
+    pub fn exit(&mut self, opcode: &[u8], reason: Reason, target: u64) {
+        let stub = self.stub(reason, target, 0, false);
+        self.relative(opcode, stub, &[]);
+    }
+
+    /// A branch that leaves the cache until it is linked to its target's block.
+    pub fn linkable_exit(&mut self, opcode: &[u8], edge: Edge, target: u64, is_local: bool) {
+        let site = self.here() + opcode.len() as u32;
+        let stub = self.stub(Reason::Goto(edge), target, site, is_local);
+        self.relative(opcode, stub, &[]);
+    }
+
+    fn stub(&mut self, reason: Reason, target: u64, site: u32, is_local: bool) -> u32 {
+        let stub = self.stubs_end;
+        let exit = Exit { target, reason, is_local, site, stub, next_incoming: None };
+        let number = self.exits.push(exit);
+        core::mem::swap(&mut self.code_end, &mut self.stubs_end);
+        self.relative(&[0xc7, 0x05], EXIT_NUMBER, &number.to_le_bytes()); // mov [exit], number
+        self.relative(&[0xff, 0x25], GATE, &[]); // jmp [gate]
+        core::mem::swap(&mut self.code_end, &mut self.stubs_end);
+        stub
+    }
+}

@@ -1,0 +1,65 @@
+//! A dynamic binary translator from x86-64 to x86-64, whose translations count the work they do.
+//!
+//! The guest keeps its own addresses, stack and registers; only its instruction pointer is in the
+//! code cache. Its caller runs a loop: [`Translator::enter`] says where to jump, the code there
+//! leaves by the caller's gate, and [`Translator::leave`] makes the registers the guest's again. So
+//! no thread is ever inside the cache while the cache changes.
+//!
+//! **The count is a function of the guest's instructions alone,** never of what the cache holds.
+//! Backward branches, calls, returns, indirect branches and running into the next page each charge
+//! the weight of the block that they lead to. Every loop has one of those.
+
+#![no_std]
+#![allow(unsafe_code)]
+
+mod cache;
+mod decode;
+mod emit;
+mod pages;
+mod probe;
+mod region;
+mod rewrite;
+mod run;
+
+use tidelock_protocol::counted::{CodePage, Update};
+
+pub use decode::{build_decoder_tables, is_emulated};
+pub use region::REGION_BYTES;
+pub use run::Translator;
+
+/// The real process in which the guest and the translator run.
+///
+/// # Safety
+/// A page for which `code_page` answers must be readable, and must stay as it was described until
+/// [`Translator::invalidate`] is called for it.
+pub unsafe trait Process {
+    /// `None` if the guest may not execute the page that starts at this address.
+    fn code_page(&mut self, page: u64) -> Option<CodePage>;
+    /// Takes the right to write a writable code page away, or gives it back.
+    fn set_writable(&mut self, page: u64, is_writable: bool);
+    /// Returns false if the memory can't be read.
+    fn read(&mut self, address: u64, into: &mut [u8]) -> bool;
+    /// The bases of `fs` and `gs`.
+    fn segment_bases(&mut self) -> [u64; 2];
+    /// A hash of the running thread's x87 and vector registers.
+    fn hash_of_vectors(&mut self) -> u64;
+}
+
+/// Why the guest can't go on without its kernel. Its `rip` is at an instruction that has not run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The instruction is `syscall`, and the one after it is at `next`.
+    Syscall { next: u64 },
+    /// The instruction would show the real processor.
+    Emulated,
+    /// The instruction is a far branch, which would leave the cache.
+    FarBranch,
+    /// The instruction branches to an address that isn't canonical.
+    BadTarget,
+    /// The instruction can't be fetched from this address.
+    NotExecutable { address: u64 },
+    /// The slice is over. The instruction may be an unlocked update.
+    SliceOver { update: Option<Update> },
+    /// The thread goes round in a cycle that changes nothing. `identity` is the same anywhere on it.
+    Cycle { identity: u64 },
+}

@@ -1,0 +1,115 @@
+//! Code that changes. A page with translations is *watched*: if it is writable, it is made read-only.
+//!
+//! A write, or any change of its mapping, only makes its blocks suspect. When one is next wanted,
+//! the page is watched again and their bytes are compared. Most writes are to data or to new code,
+//! and cost no block. An aliased page can't be watched in this way, so its blocks compare their own
+//! bytes each time that they run.
+
+use core::ops::Range;
+
+use tidelock_protocol::counted::CodePage;
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use crate::Process;
+use crate::cache::{BlockId, Cache, Health};
+use crate::decode::page_of;
+
+#[derive(Clone, Copy)]
+pub struct Page {
+    address: u64,
+    /// As it was when it was last watched.
+    kind: CodePage,
+    is_watched: bool,
+    first_block: Option<BlockId>,
+}
+
+impl Page {
+    fn is_protected(&self) -> bool {
+        self.is_watched && self.kind.is_writable && !self.kind.is_aliased
+    }
+}
+
+impl Cache {
+    fn page_index(&self, address: u64) -> Result<usize, usize> {
+        self.pages.binary_search_by_key(&page_of(address), |page| page.address)
+    }
+
+    /// Visits the blocks of `page` that aren't dead.
+    fn for_blocks(&mut self, page: Page, mut visit: impl FnMut(&mut Self, BlockId)) {
+        let mut next = page.first_block;
+        while let Some(id) = next {
+            let block = &self.blocks[id.index()];
+            next = block.next_in_page[usize::from(block.guest < page.address)];
+            if block.health != Health::Dead {
+                visit(self, id);
+            }
+        }
+    }
+
+    pub fn add_to_pages(&mut self, id: BlockId) {
+        let block = &self.blocks[id.index()];
+        let first = self.page_index(block.guest).expect("the page is watched");
+        for place in 0..=usize::from(block.is_in_two_pages()) {
+            let next = self.pages[first + place].first_block.replace(id);
+            self.blocks[id.index()].next_in_page[place] = next;
+        }
+    }
+
+    /// Fails with `address` if the guest may not execute there.
+    pub fn watch(&mut self, address: u64, process: &mut impl Process) -> Result<CodePage, u64> {
+        let found = self.page_index(address);
+        if let Ok(index) = found
+            && self.pages[index].is_watched
+        {
+            return Ok(self.pages[index].kind);
+        }
+        let kind = process.code_page(page_of(address)).ok_or(address)?;
+        let page = Page { address: page_of(address), kind, is_watched: true, first_block: None };
+        if page.is_protected() {
+            process.set_writable(page.address, false);
+        }
+        match found {
+            Err(index) => self.pages.insert(index, page),
+            Ok(index) => {
+                let old = self.pages[index];
+                let mut has_changed = old.kind.is_aliased || kind.is_aliased;
+                self.for_blocks(old, |cache, id| {
+                    has_changed = has_changed || cache.blocks[id.index()].has_changed();
+                });
+                let health = if has_changed { Health::Dead } else { Health::Live };
+                self.for_blocks(old, |cache, id| cache.blocks[id.index()].health = health);
+                let first_block = old.first_block.filter(|_| !has_changed);
+                self.pages[index] = Page { first_block, ..page };
+            }
+        }
+        Ok(kind)
+    }
+
+    /// Stops watching the pages that `range` touches. Returns whether any had been made read-only.
+    pub fn suspect(&mut self, range: Range<u64>, process: &mut impl Process) -> bool {
+        let (Ok(first) | Err(first)) = self.page_index(range.start);
+        let mut was_protected = false;
+        for index in first..self.pages.partition_point(|page| page.address < range.end) {
+            let page = self.pages[index];
+            if page.is_protected() {
+                process.set_writable(page.address, true);
+                was_protected = true;
+            }
+            if core::mem::take(&mut self.pages[index].is_watched) {
+                self.for_blocks(page, |cache, id| {
+                    cache.unlink(id);
+                    let block = &mut cache.blocks[id.index()];
+                    // Watching one of its pages again would say nothing of the other.
+                    block.health =
+                        if block.is_in_two_pages() { Health::Dead } else { Health::Suspect };
+                });
+            }
+        }
+        was_protected
+    }
+
+    /// A block that starts at `guest` has found that its bytes have changed.
+    pub fn drop_stale(&mut self, guest: u64, process: &mut impl Process) {
+        self.suspect(guest..page_of(guest) + PAGE_BYTES, process);
+    }
+}

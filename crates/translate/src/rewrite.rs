@@ -1,0 +1,396 @@
+//! Turns the guest's instructions into a translation. Most are copied. Branches and operands that
+//! are relative to `rip` are rewritten by editing their bytes, so no encoder is needed.
+//!
+//! What is added never touches the guest's stack, and leaves its flags alone. The one exception is
+//! the count at the start of a block that sets all the flags before it reads any.
+
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+
+use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
+use crate::emit::*;
+use crate::region::*;
+
+const JNS: &[u8] = &[0x0f, 0x89];
+const UD2: &[u8] = &[0x0f, 0x0b];
+const HLT: &[u8] = &[0xf4];
+
+/// Where the translation of a block is entered, for each kind of [`Edge`].
+#[derive(Clone, Copy)]
+pub struct Entries {
+    pub plain: u32,
+    pub counted: u32,
+    /// Zero until one is needed.
+    pub indirect: u32,
+}
+
+/// Translates a block that was first reached by `edge`.
+pub fn block(out: &mut Emitter, block: &[Decoded], edge: Edge, is_aliased: bool) -> Entries {
+    let start = block[0].instruction.ip();
+    let keeps_flags = !decode::are_flags_dead(block);
+    // The count that keeps the flags can only branch a short way.
+    let near_exit = |out: &mut Emitter| {
+        let exit = out.here();
+        out.restore(RCX, SAVED_RCX);
+        out.exit(JMP, Reason::SliceOver, start);
+        exit
+    };
+    let (mut counted, mut indirect) = (out.here(), 0);
+    let mut exit = None;
+    if is_aliased {
+        compare(out, block, Edge::Counted);
+        exit = keeps_flags.then(|| out.skip(SHORT_JMP, near_exit));
+    } else if keeps_flags {
+        exit = Some(near_exit(out));
+        counted = out.here();
+    }
+    if keeps_flags {
+        out.save(RCX, SAVED_RCX);
+    }
+    if edge == Edge::Indirect && !is_aliased {
+        if keeps_flags {
+            indirect = out.skip(SHORT_JMP, |out| landing_pad(out, start));
+        } else {
+            indirect = landing_pad(out, start);
+            out.restore(RCX, SAVED_RCX);
+            counted = out.here();
+        }
+    }
+    count(out, block, exit);
+    let plain = out.here();
+
+    let end = block[block.len() - 1].instruction.next_ip();
+    let page = Some(page_of(start)).filter(|&page| page == page_of(end - 1));
+    let mut body = Body { out, page, is_step: false };
+    // A store may change the very next instruction, so aliased code is compared after each.
+    let runs = block.split_inclusive(|it| is_aliased && decode::may_store(&it.instruction));
+    for run in runs {
+        if is_aliased {
+            compare(body.out, run, Edge::Plain);
+        }
+        if !run.iter().all(|decoded| body.instruction(decoded)) {
+            return Entries { plain, counted, indirect };
+        }
+    }
+    body.fall_through(&block[block.len() - 1].instruction);
+    Entries { plain, counted, indirect }
+}
+
+/// Translates one instruction, to be run once. Nothing is counted, and all its ways out leave the cache.
+pub fn step(out: &mut Emitter, decoded: &Decoded) -> u32 {
+    let entry = out.here();
+    let mut body = Body { out, page: None, is_step: true };
+    if body.instruction(decoded) {
+        body.fall_through(&decoded.instruction);
+    }
+    entry
+}
+
+/// The indirect entry of a block that was translated without one.
+pub fn indirect_entry(out: &mut Emitter, guest: u64, counted_entry: u32) -> u32 {
+    let entry = landing_pad(out, guest);
+    out.restore(RCX, SAVED_RCX);
+    out.relative(JMP, counted_entry, &[]);
+    entry
+}
+
+/// Checks that an indirect branch, whose target is in `r11`, was meant for `guest`. It must keep the
+/// flags even if this block doesn't need them, since another may. `rcx` is left in its slot.
+fn landing_pad(out: &mut Emitter, guest: u64) -> u32 {
+    const LOOP: u8 = 0xe2;
+    let miss = out.here();
+    out.relative(JMP, Emitter::MISS, &[]);
+    let entry = out.here();
+    out.load_constant(RCX, 1_u64.wrapping_sub(guest));
+    out.put(&[0x4a, 0x8d, 0x0c, 0x19]); // lea rcx, [rcx + r11]
+    out.branch_back(LOOP, miss);
+    out.restore(R11, SAVED_R11);
+    entry
+}
+
+/// Charges the block's weight, and ends the slice when the counter is no longer negative. With a
+/// `near_exit`, it keeps the flags, and `rcx` is in its slot.
+fn count(out: &mut Emitter, block: &[Decoded], near_exit: Option<u32>) {
+    let (start, weight) = (block[0].instruction.ip(), decode::weight(block));
+    let index = (start.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize % COUNTER_COUNT;
+    let counter = COUNTERS + 4 * index as u32;
+    let Some(near_exit) = near_exit else {
+        match i8::try_from(weight) {
+            Ok(small) => out.relative(&[0x83, 0x05], counter, &small.to_le_bytes()),
+            Err(_) => out.relative(&[0x81, 0x05], counter, &weight.to_le_bytes()),
+        }
+        return out.exit(JNS, Reason::SliceOver, start);
+    };
+    out.relative(&[0x8b, 0x0d], counter, &[]); // mov ecx, [counter]
+    out.put(&[0x8d, 0x89]); // lea ecx, [rcx + weight]
+    out.put(&weight.to_le_bytes());
+    out.relative(&[0x89, 0x0d], counter, &[]); // mov [counter], ecx
+    out.put(&[0x0f, 0xc9, 0x0f, 0xb6, 0xc9]); // bswap ecx; movzx ecx, cl
+    out.branch_back(JRCXZ, near_exit);
+    out.restore(RCX, SAVED_RCX);
+}
+
+/// Leaves the cache unless the guest's bytes are still those that were translated. It reads aligned
+/// words, which stay within the page and pass an alignment check.
+fn compare(out: &mut Emitter, run: &[Decoded], edge: Edge) {
+    let (start, end) = (run[0].instruction.ip(), run[run.len() - 1].instruction.next_ip());
+    let restore = |out: &mut Emitter| {
+        out.restore(RCX, SAVED_RCX);
+        out.restore(R11, SAVED_R11);
+    };
+    let stale = out.skip(SHORT_JMP, |out| {
+        let stale = out.here();
+        restore(out);
+        out.exit(JMP, Reason::Stale(edge), start);
+        stale
+    });
+    out.save(RCX, SAVED_RCX);
+    out.save(R11, SAVED_R11);
+    let first = start & !3;
+    out.load_constant(R11, first);
+    let words = code(first, (end.next_multiple_of(4) - first) as usize).as_chunks::<4>().0;
+    for (offset, &word) in (0_u32..).step_by(4).zip(words) {
+        out.put(&[0x41, 0x8b, 0x8b]); // mov ecx, [r11 + offset]
+        out.put(&offset.to_le_bytes());
+        out.put(&[0x8d, 0x89]); // lea ecx, [rcx - word]
+        out.put(&u32::from_le_bytes(word).wrapping_neg().to_le_bytes());
+        out.skip(JRCXZ, |out| out.relative(JMP, stale, &[]));
+    }
+    restore(out);
+}
+
+struct Body<'a> {
+    out: &'a mut Emitter,
+    /// The page of the block, if it has only one.
+    page: Option<u64>,
+    is_step: bool,
+}
+
+impl Body<'_> {
+    fn goto(&mut self, opcode: &[u8], edge: Edge, target: u64) {
+        match self.is_step {
+            true => self.out.exit(opcode, Reason::Goto(edge), target),
+            false => {
+                self.out.linkable_exit(opcode, edge, target, self.page == Some(page_of(target)))
+            }
+        }
+    }
+
+    fn fall_through(&mut self, last: &Instruction) {
+        let is_new_page = page_of(last.next_ip()) != page_of(last.ip());
+        self.goto(JMP, if is_new_page { Edge::Counted } else { Edge::Plain }, last.next_ip());
+    }
+
+    /// Returns whether control may go on to the next instruction.
+    fn instruction(&mut self, decoded: &Decoded) -> bool {
+        let instruction = &decoded.instruction;
+        let ip = instruction.ip();
+        match instruction.flow_control() {
+            _ if decode::is_emulated(instruction) => self.out.exit(JMP, Reason::Emulated, ip),
+            FlowControl::Next | FlowControl::Interrupt => return self.straight(decoded),
+            FlowControl::ConditionalBranch => {
+                self.direct_jump(instruction);
+                return true;
+            }
+            _ if decode::is_far_branch(instruction) => self.out.exit(JMP, Reason::FarBranch, ip),
+            _ => self.branch(instruction),
+        }
+        false
+    }
+
+    fn straight(&mut self, decoded: &Decoded) -> bool {
+        let instruction = &decoded.instruction;
+        let ip = instruction.ip();
+        let repeated_bytes = decode::repeated_bytes(instruction);
+        if !self.is_step {
+            match repeated_bytes {
+                Some(bytes) if decode::repeats_rcx_times(instruction) => {
+                    self.count_string(ip, bytes)
+                }
+                None if decode::x87_pointer_offset(instruction).is_none() => {}
+                _ => {
+                    self.out.exit(JMP, Reason::Step, ip);
+                    return false;
+                }
+            }
+        }
+        if instruction.is_ip_rel_memory_operand() {
+            self.far_operand(decoded);
+        } else if instruction.code() != Code::Pause {
+            self.out.mark(ip, MarkKind::Copies);
+            self.out.put(code(ip, instruction.len()));
+        }
+        true
+    }
+
+    /// Charges for the elements that `rcx` asks for. A long string is run as a step instead, so that
+    /// it can end the slice, and so that one that faults is charged only for what it did.
+    fn count_string(&mut self, ip: u64, element_bytes: u8) {
+        let out = &mut *self.out;
+        out.save(RCX, SAVED_RCX);
+        out.put(&[0x66, 0xb9, 0, 0]); // mov cx, 0
+        out.skip(JRCXZ, |out| {
+            out.restore(RCX, SAVED_RCX);
+            out.exit(JMP, Reason::Step, ip);
+        });
+        out.restore(RCX, SAVED_RCX);
+        out.save(R11, SAVED_R11);
+        out.restore(R11, STRING_BYTES);
+        let scale = element_bytes.ilog2() as u8;
+        out.put(&[0x4d, 0x8d, 0x1c, scale << 6 | 0x0b]); // lea r11, [r11 + bytes * rcx]
+        out.save(R11, STRING_BYTES);
+        out.restore(R11, SAVED_R11);
+    }
+
+    /// The cache is out of the reach of an operand that is relative to `rip`, so a register is
+    /// borrowed to hold its address.
+    fn far_operand(&mut self, &Decoded { ref instruction, displacement_at }: &Decoded) {
+        let (out, ip, address) =
+            (&mut *self.out, instruction.ip(), instruction.ip_rel_memory_address());
+        let first = instruction.op0_register().number() as u8;
+        const RSP: u8 = 4;
+        match instruction.code() {
+            Code::Lea_r64_m => return out.load_constant(first, address),
+            // A load can borrow its own destination, and needn't give it back.
+            code @ (Code::Mov_r64_rm64 | Code::Mov_r32_rm32)
+                if !instruction.has_segment_prefix() && first & 7 != RSP =>
+            {
+                out.save(first, SAVED_BASE);
+                out.mark(ip, MarkKind::Borrowed(first));
+                out.load_constant(first, address);
+                let wide = u8::from(code == Code::Mov_r64_rm64) << 3;
+                return out.put(&[
+                    0x40 | wide | ((first >> 3) * 5),
+                    0x8b,
+                    0x40 | ((first & 7) * 9),
+                    0,
+                ]);
+            }
+            _ => {}
+        }
+        let mut copy = [0; MAX_INSTRUCTION_BYTES as usize];
+        let copy = &mut copy[..instruction.len()];
+        copy.copy_from_slice(code(ip, copy.len()));
+        let modrm = usize::from(displacement_at) - 1;
+        copy[modrm + 1..][..4].fill(0);
+        // `rsi`, `rdi` and `rbx`, which a prefix may turn into others. The decoder knows.
+        let base = [6, 7, 3].into_iter().find_map(|field| {
+            copy[modrm] = copy[modrm] & 0x38 | 0x80 | field;
+            let base = Decoder::new(64, copy, DecoderOptions::NONE).decode().memory_base();
+            let base = base.full_register();
+            let mut operands = 0..instruction.op_count();
+            let is_named = operands.any(|it| instruction.op_register(it).full_register() == base);
+            (!is_named).then(|| base.number() as u8)
+        });
+        let base = base.expect("no instruction names three general registers and memory");
+        out.save(base, SAVED_BASE);
+        out.mark(ip, MarkKind::Borrowed(base));
+        out.load_constant(base, address);
+        out.put(copy);
+        out.restore(base, SAVED_BASE);
+    }
+
+    fn direct_jump(&mut self, instruction: &Instruction) {
+        let target = instruction.near_branch_target();
+        let edge = if decode::is_backward(instruction) { Edge::Counted } else { Edge::Plain };
+        if instruction.is_jcc_short_or_near() {
+            return self.goto(&[0x0f, 0x80 + instruction.condition_code() as u8 - 1], edge, target);
+        }
+        // `loop` and `jrcxz` have only a short form. It is aimed past a short jump, at a long one.
+        if instruction.flow_control() == FlowControl::ConditionalBranch {
+            self.out.put(code(instruction.ip(), instruction.len() - 1));
+            self.out.put(&[2, SHORT_JMP, 5]);
+        }
+        self.goto(JMP, edge, target);
+    }
+
+    /// No real `call` is made. Keeping the processor's stack of returns in step costs what it saves.
+    fn branch(&mut self, instruction: &Instruction) {
+        let ip = instruction.ip();
+        match instruction.code() {
+            Code::Syscall => {
+                self.out.exit(JMP, Reason::Syscall { bytes: instruction.len() as u8 }, ip)
+            }
+            Code::Jmp_rel8_64 | Code::Jmp_rel32_64 => self.direct_jump(instruction),
+            Code::Call_rel32_64 => {
+                self.out.mark(ip, MarkKind::Rewritten);
+                self.out.push_constant(instruction.next_ip());
+                self.goto(JMP, Edge::Counted, instruction.near_branch_target());
+            }
+            Code::Jmp_rm64 | Code::Call_rm64 | Code::Retnq | Code::Retnq_imm16 => {
+                self.indirect_branch(instruction)
+            }
+            // What is left faults: it is privileged, invalid, or part of a transaction.
+            _ => {
+                use Mnemonic::*;
+                let is_privileged =
+                    matches!(instruction.mnemonic(), Sysret | Sysretq | Sysexit | Sysexitq);
+                self.out.mark(ip, MarkKind::Rewritten);
+                self.out.put(if is_privileged { HLT } else { UD2 });
+            }
+        }
+    }
+
+    fn indirect_branch(&mut self, instruction: &Instruction) {
+        self.out.save(R11, SAVED_R11);
+        self.out.save(RCX, SAVED_RCX);
+        self.out.mark(instruction.ip(), MarkKind::Branch);
+        self.out.relative(&[0xc7, 0x05], LAST_BRANCH, &self.out.here().to_le_bytes());
+        match instruction.flow_control() {
+            FlowControl::Return => self.out.put(&[0x41, 0x5b]), // pop r11
+            _ => self.load_target(instruction),
+        }
+        match instruction.code() {
+            Code::Call_rm64 => self.out.push_constant(instruction.next_ip()),
+            Code::Retnq_imm16 => {
+                self.out.put(&[0x48, 0x8d, 0xa4, 0x24]); // lea rsp, [rsp + immediate]
+                self.out.put(&u32::from(instruction.immediate16()).to_le_bytes());
+            }
+            _ => {}
+        }
+        self.look_up();
+    }
+
+    /// Turns `jmp` or `call` into `mov r11` from the same operand.
+    fn load_target(&mut self, instruction: &Instruction) {
+        let bytes = code(instruction.ip(), instruction.len());
+        let opcode = bytes.iter().position(|&byte| byte == 0xff).expect("no prefix is that byte");
+        let is_far = instruction.is_ip_rel_memory_operand();
+        if is_far {
+            self.out.load_constant(R11, instruction.ip_rel_memory_address());
+        }
+        match instruction.segment_prefix() {
+            iced_x86::Register::FS => self.out.put(&[0x64]),
+            iced_x86::Register::GS => self.out.put(&[0x65]),
+            _ => {}
+        }
+        if is_far {
+            return self.out.put(&[0x4d, 0x8b, 0x1b]); // mov r11, [r11]
+        }
+        let prefixes = &bytes[..opcode];
+        if prefixes.contains(&0x67) {
+            self.out.put(&[0x67]);
+        }
+        // REX counts only as the last prefix. Its bits for the base and the index are kept.
+        let rex = prefixes.last().filter(|&last| last & 0xf0 == 0x40).map_or(0, |rex| rex & 3);
+        self.out.put(&[0x4c | rex, 0x8b, bytes[opcode + 1] & 0xc7 | (R11 & 7) << 3]);
+        self.out.put(&bytes[opcode + 2..]);
+    }
+
+    /// Jumps by the table. Writing only the low 16 bits of `rcx` puts the index beside the table's
+    /// address, with no third register and no change to the flags.
+    fn look_up(&mut self) {
+        let (table, out) = (self.out.region.address(JUMP_TABLE), &mut *self.out);
+        if self.is_step {
+            out.relative(JMP, Emitter::MISS, &[]);
+        } else if out.jump_table_bits == 16 {
+            out.load_constant(RCX, table / 8);
+            out.put(&[0x66, 0x44, 0x89, 0xd9]); // mov cx, r11w
+            out.put(&[0xff, 0x24, 0xcd, 0, 0, 0, 0]); // jmp [8 * rcx]
+        } else {
+            assert_eq!(out.jump_table_bits, 13);
+            out.load_constant(RCX, table);
+            out.put(&[0x66, 0x42, 0x8d, 0x0c, 0xdd, 0, 0, 0, 0]); // lea cx, [8 * r11]
+            out.put(&[0xff, 0x21]); // jmp [rcx]
+        }
+    }
+}

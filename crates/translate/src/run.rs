@@ -1,0 +1,312 @@
+//! Running a guest: into the cache, out of it, and one instruction at a time where blocks won't do.
+//!
+//! A *step* is one instruction, translated to be run once. Steps end a slice between any two
+//! instructions, follow a thread that may be in a cycle, and get an instruction past a write to its
+//! own page. Whether that last kind is needed depends on the cache, so it never changes the count.
+
+use core::num::NonZeroU32;
+use core::ops::Range;
+
+use iced_x86::Instruction;
+use tidelock_protocol::counted::Slice;
+use tidelock_protocol::registers::Registers;
+
+use crate::cache::Cache;
+use crate::decode::{self, Decoded, STRING_BYTES_PER_UNIT};
+use crate::emit::{Checkpoint, Edge, MarkKind, Reason};
+use crate::probe::{Finding, Probe};
+use crate::region::*;
+use crate::{Process, Stop, rewrite};
+
+pub struct Translator {
+    region: Region,
+    cache: Cache,
+    decoded: Table<Decoded>,
+    probe: Probe,
+    slice: Option<Slice>,
+    phase: Phase,
+    /// How the guest has come to its `rip`, and by which exit if that may be linked.
+    arrival: (Edge, Option<NonZeroU32>),
+    step: Option<Step>,
+    /// What the cache held before the last step was translated.
+    before_step: Option<Checkpoint>,
+    /// The work in this slice that no counter has.
+    stepped_work: u64,
+    is_flush_wanted: bool,
+}
+
+/// How far the slice has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Blocks,
+    Cutting { steps_left: u32 },
+    Probing,
+}
+
+/// The step that is under way. It may be tried several times, as it faults on pages that we watch.
+#[derive(Default)]
+struct Step {
+    /// For a string instruction that isn't yet paid for: `rcx` before it, and an element's size.
+    string: Option<(u64, u8)>,
+    /// Where it will have stored an address in the cache.
+    x87_pointer: Option<u64>,
+    /// It writes to watched pages within this range.
+    written: Option<Range<u64>>,
+}
+
+impl Translator {
+    /// Translations leave by jumping to `gate`, with the guest's stack pointer and flags.
+    ///
+    /// # Safety
+    /// `base` is a multiple of 2¹⁹, and [`REGION_BYTES`] from there are mapped as that describes, for
+    /// this translator alone.
+    pub unsafe fn new(base: u64, gate: u64) -> Self {
+        // SAFETY: the caller answers for it.
+        let region = unsafe { Region::new(base) };
+        let allotment = &mut Allotment::new(region);
+        region.set_word(GATE, gate);
+        Self {
+            region,
+            probe: Probe::new(allotment),
+            decoded: allotment.table(tidelock_protocol::layout::PAGE_BYTES as usize),
+            cache: Cache::new(region, allotment),
+            slice: None,
+            phase: Phase::Blocks,
+            arrival: (Edge::Plain, None),
+            step: None,
+            before_step: None,
+            stepped_work: 0,
+            is_flush_wanted: false,
+        }
+    }
+
+    pub fn is_in_slice(&self) -> bool {
+        self.slice.is_some()
+    }
+
+    /// A thread starts to run, at any instruction.
+    pub fn start_slice(&mut self, slice: Slice) {
+        let counter = slice.work.wrapping_neg().to_le_bytes();
+        self.region.write(COUNTERS, [counter; COUNTER_COUNT].as_flattened());
+        self.region.set_word(STRING_BYTES, 0);
+        (self.slice, self.phase, self.stepped_work) = (Some(slice), Phase::Blocks, 0);
+        (self.arrival, self.step) = ((Edge::Plain, None), None);
+    }
+
+    /// The thread has stopped or faulted, with these registers. Returns the work that it has done.
+    pub fn end_slice(&mut self, registers: &Registers) -> u64 {
+        if let Some(step) = self.step.take() {
+            self.charge_string(&step, registers);
+        }
+        let Some(Slice { work: start, .. }) = self.slice.take() else { return 0 };
+        let counters = self.region.read::<{ 4 * COUNTER_COUNT }>(COUNTERS);
+        let counted = |&bytes| u64::from(u32::from_le_bytes(bytes).wrapping_add(start));
+        let in_blocks: u64 = counters.as_chunks().0.iter().map(counted).sum();
+        in_blocks + self.region.word(STRING_BYTES) / STRING_BYTES_PER_UNIT + self.stepped_work
+    }
+
+    /// The guest's pages in `range` are about to be written, or their mapping is about to change.
+    /// Returns whether any of them was read-only only because we made it so.
+    pub fn invalidate(&mut self, range: Range<u64>, process: &mut impl Process) -> bool {
+        self.cache.suspect(range, process)
+    }
+
+    /// Has all translations thrown away before the guest next runs. No guest can tell.
+    pub fn flush(&mut self) {
+        self.is_flush_wanted = true;
+    }
+
+    /// The address to jump to, with `registers`, for the guest to go on.
+    pub fn enter(
+        &mut self,
+        registers: &Registers,
+        process: &mut impl Process,
+    ) -> Result<u64, Stop> {
+        if let Some(checkpoint) = self.before_step.take() {
+            self.cache.out.roll_back(checkpoint);
+        }
+        if core::mem::take(&mut self.is_flush_wanted) || self.cache.needs_flush() {
+            self.cache.flush(process);
+            self.arrival.1 = None;
+        }
+        let (edge, exit) = core::mem::replace(&mut self.arrival, (Edge::Plain, None));
+        if self.step.is_none() && self.phase != Phase::Blocks {
+            self.go_on_stepping(registers, process)?;
+        }
+        let entry = match self.step {
+            Some(_) => self.translate_step(registers.rip, process),
+            None => self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process),
+        };
+        entry
+            .map(|entry| self.region.address(entry))
+            .map_err(|address| Stop::NotExecutable { address })
+    }
+
+    /// The cache has been left by the gate, with `registers`, which this makes the guest's. Unless it
+    /// returns why the guest has stopped, [`Self::enter`] comes next.
+    pub fn leave(&mut self, registers: &mut Registers, process: &mut impl Process) -> Option<Stop> {
+        let number = self.region.word(EXIT_NUMBER) as u32;
+        let exit = self.cache.out.exits[number as usize];
+        registers.rip = exit.target;
+        match exit.reason {
+            Reason::Goto(edge) => {
+                if edge == Edge::Indirect && !self.take_indirect_target(registers, process) {
+                    return Some(Stop::BadTarget);
+                }
+                self.arrival = (edge, NonZeroU32::new(number).filter(|_| exit.site != 0));
+                if let Some(step) = self.step.take() {
+                    self.finish_step(&step, registers);
+                }
+            }
+            Reason::Stale(edge) => {
+                self.cache.drop_stale(exit.target, process);
+                self.arrival = (edge, None);
+            }
+            Reason::Step => {
+                let instruction = self.instruction_at(registers.rip, process);
+                self.step = instruction.ok().map(|it| Step::of(&it, registers, process));
+            }
+            Reason::SliceOver => self.start_ending(),
+            Reason::Syscall { bytes } => {
+                return Some(Stop::Syscall { next: exit.target + u64::from(bytes) });
+            }
+            Reason::Emulated => return Some(Stop::Emulated),
+            Reason::FarBranch => return Some(Stop::FarBranch),
+        }
+        None
+    }
+
+    /// Makes the registers of a fault or a trap the guest's. Returns false if it wasn't in the cache.
+    pub fn recover(&self, registers: &mut Registers) -> bool {
+        let Some(offset) = self.region.offset_in_code(registers.rip) else { return false };
+        let mark = self.cache.out.mark_at(offset);
+        registers.rip = mark.guest;
+        match mark.kind {
+            MarkKind::Copies => registers.rip += u64::from(offset - mark.offset),
+            MarkKind::Rewritten => {}
+            MarkKind::Borrowed(number) => *registers.get_mut(number) = self.region.word(SAVED_BASE),
+            MarkKind::Branch => self.restore_after_branch(registers),
+        }
+        true
+    }
+
+    /// The guest's instruction has faulted on a write to `address`. Returns true if only our watch
+    /// on that page was in the way. [`Self::enter`] then comes next.
+    pub fn let_write(&mut self, address: u64, process: &mut impl Process) -> bool {
+        let place = address..address.saturating_add(1);
+        if !self.cache.suspect(place.clone(), process) {
+            return false;
+        }
+        let written = self.step.get_or_insert_default().written.get_or_insert(place.clone());
+        *written = written.start.min(place.start)..written.end.max(place.end);
+        true
+    }
+
+    fn restore_after_branch(&self, registers: &mut Registers) {
+        (registers.rcx, registers.r11) = (self.region.word(SAVED_RCX), self.region.word(SAVED_R11));
+    }
+
+    /// A processor faults before a branch to an address that isn't canonical, so that one is undone.
+    fn take_indirect_target(
+        &mut self,
+        registers: &mut Registers,
+        process: &mut impl Process,
+    ) -> bool {
+        registers.rip = registers.r11;
+        self.restore_after_branch(registers);
+        if (registers.rip << 16).cast_signed() >> 16 == registers.rip.cast_signed() {
+            return true;
+        }
+        registers.rip = self.cache.out.mark_at(self.region.word(LAST_BRANCH) as u32).guest;
+        let branch = self.instruction_at(registers.rip, process);
+        let popped = branch.map_or(0, |branch| branch.stack_pointer_increment());
+        registers.rsp = registers.rsp.wrapping_add_signed((-popped).into());
+        false
+    }
+
+    fn instruction_at(
+        &mut self,
+        guest: u64,
+        process: &mut impl Process,
+    ) -> Result<Instruction, u64> {
+        let watch = |address| self.cache.watch(address, process).map(drop);
+        decode::decode_block(guest, 1, &mut self.decoded, watch)?;
+        Ok(self.decoded[0].instruction)
+    }
+
+    fn start_ending(&mut self) {
+        self.phase = Phase::Cutting { steps_left: self.slice.map_or(0, |slice| slice.cut) };
+    }
+
+    /// Starts the next step of a slice's ending, unless the slice is over.
+    fn go_on_stepping(
+        &mut self,
+        registers: &Registers,
+        process: &mut impl Process,
+    ) -> Result<(), Stop> {
+        let instruction = (self.instruction_at(registers.rip, process))
+            .map_err(|address| Stop::NotExecutable { address })?;
+        if self.phase == (Phase::Cutting { steps_left: 0 })
+            && self.slice.is_some_and(|it| it.is_probed)
+        {
+            self.phase = Phase::Probing;
+            self.probe.start();
+        }
+        match &mut self.phase {
+            Phase::Cutting { steps_left: 0 } => {
+                let update = decode::unlocked_update(&instruction, registers, process);
+                return Err(Stop::SliceOver { update });
+            }
+            Phase::Cutting { steps_left } => *steps_left -= 1,
+            _ => match self.probe.visit(&instruction, registers, process) {
+                Finding::NotYet => {}
+                Finding::Cycle { identity } => return Err(Stop::Cycle { identity }),
+                Finding::NoCycle => return Err(Stop::SliceOver { update: None }),
+            },
+        }
+        self.stepped_work += u64::from(decode::weight(&self.decoded));
+        self.step = Some(Step::of(&instruction, registers, process));
+        Ok(())
+    }
+
+    fn translate_step(&mut self, guest: u64, process: &mut impl Process) -> Result<u32, u64> {
+        self.instruction_at(guest, process)?;
+        self.before_step = Some(self.cache.out.checkpoint());
+        let entry = rewrite::step(&mut self.cache.out, &self.decoded[0]);
+        // Decoding has watched the instruction's own pages, which may be those that it writes.
+        if let Some(written) = self.step.as_ref().and_then(|step| step.written.clone()) {
+            self.cache.suspect(written, process);
+        }
+        Ok(entry)
+    }
+
+    fn finish_step(&mut self, step: &Step, registers: &Registers) {
+        if let Some(address) = step.x87_pointer {
+            // SAFETY: the guest has just written there. Four bytes hold the pointer in either format.
+            unsafe { (address as *mut u32).write_unaligned(0) };
+        }
+        self.charge_string(step, registers);
+        let is_spent = self.slice.is_some_and(|slice| self.stepped_work >= slice.work.into());
+        if step.string.is_some() && is_spent && self.phase == Phase::Blocks {
+            self.start_ending();
+        }
+    }
+
+    fn charge_string(&mut self, step: &Step, registers: &Registers) {
+        if let Some((count, element_bytes)) = step.string {
+            // With a short address size only the low half of `rcx` counts, and the rest is cleared.
+            let elements = u64::from(count.wrapping_sub(registers.rcx) as u32);
+            self.stepped_work += elements * u64::from(element_bytes) / STRING_BYTES_PER_UNIT;
+        }
+    }
+}
+
+impl Step {
+    fn of(instruction: &Instruction, registers: &Registers, process: &mut impl Process) -> Self {
+        let x87_pointer = decode::x87_pointer_offset(instruction).and_then(|offset| {
+            Some(decode::destination(instruction, registers, process)?.wrapping_add(offset))
+        });
+        let string = decode::repeated_bytes(instruction).map(|bytes| (registers.rcx, bytes));
+        Self { string, x87_pointer, written: None }
+    }
+}

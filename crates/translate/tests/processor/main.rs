@@ -1,0 +1,121 @@
+//! The translator against the real processor. A random program is run directly, and then twice from
+//! translations, in slices that end anywhere. All three must end with the same fault, registers and
+//! memory. The second translated run loses its cache at random, and must count the same as the first.
+
+#![allow(unsafe_code)]
+
+mod machine;
+mod program;
+
+use fastrand::Rng;
+use proptest::prelude::*;
+use tidelock_protocol::counted::Slice;
+use tidelock_protocol::registers::Registers;
+use tidelock_translate::{Stop, Translator};
+
+use self::machine::{Fault, GATE, Machine};
+use self::program::Program;
+
+const ARITHMETIC_FLAGS: u64 = 0x8d5;
+
+#[derive(Debug, PartialEq)]
+struct Outcome {
+    fault: Fault,
+    registers: Registers,
+    hash_of_vectors: u64,
+    hash_of_memory: u64,
+}
+
+impl Outcome {
+    fn of(machine: &mut Machine, program: &Program, fault: Fault) -> Self {
+        let mut registers = machine.registers;
+        // Flags that the program is about to overwrite may show the count.
+        if registers.rip != program.end {
+            registers.flags &= !ARITHMETIC_FLAGS;
+        }
+        let (hash_of_vectors, hash_of_memory) = (machine.hash_vectors(), machine.hash_memory());
+        Self { fault, registers, hash_of_vectors, hash_of_memory }
+    }
+}
+
+/// Also returns where each slice ended, and its work.
+fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome, Vec<(u64, u64)>) {
+    let machine = &mut Machine::load(program);
+    // SAFETY: the machine has mapped the region for this.
+    let translator = &mut unsafe { Translator::new(machine::REGION, GATE) };
+    let (mut schedule, mut disturbance) = (Rng::with_seed(seed), Rng::with_seed(!seed));
+    let mut slices = Vec::new();
+    loop {
+        let magnitude = schedule.u32(1..12);
+        translator.start_slice(Slice {
+            work: schedule.u32(1..1 << magnitude),
+            cut: schedule.u32(..4),
+            is_probed: schedule.u8(..32) == 0,
+        });
+        let fault =
+            run_slice(machine, translator, &mut || is_disturbed && disturbance.u8(..24) == 0);
+        slices.push((machine.registers.rip, translator.end_slice(&machine.registers)));
+        if let Some(fault) = fault {
+            return (Outcome::of(machine, program, fault), slices);
+        }
+    }
+}
+
+fn run_slice(
+    machine: &mut Machine,
+    translator: &mut Translator,
+    wants_flush: &mut dyn FnMut() -> bool,
+) -> Option<Fault> {
+    let stop = loop {
+        if wants_flush() {
+            translator.flush();
+        }
+        match translator.enter(&{ machine.registers }, machine) {
+            Ok(entry) => machine.registers.rip = entry,
+            Err(stop) => break stop,
+        }
+        let mut fault = machine.run();
+        let (rip, mut registers) = (machine.registers.rip, machine.registers);
+        if rip == GATE {
+            let stop = translator.leave(&mut registers, machine);
+            machine.registers = registers;
+            let Some(stop) = stop else { continue };
+            break stop;
+        }
+        assert!(translator.recover(&mut machine.registers), "{fault:x?} outside the cache");
+        if fault.address == rip {
+            fault.address = machine.registers.rip;
+        }
+        if !(fault.is_write && translator.let_write(fault.address, machine)) {
+            return Some(fault);
+        }
+    };
+    let segmentation_fault = |address| Fault { signal: libc::SIGSEGV, address, is_write: false };
+    match stop {
+        Stop::SliceOver { .. } => None,
+        Stop::NotExecutable { address } => Some(segmentation_fault(address)),
+        Stop::BadTarget => Some(segmentation_fault(0)),
+        _ => panic!("no program should come to {stop:x?}"),
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
+
+    #[test]
+    fn translations_do_what_the_processor_does(first_seed: u64) {
+        for seed in (0..8).map(|index| first_seed ^ index) {
+            let program = Program::random(&mut Rng::with_seed(seed));
+            let expected = {
+                let machine = &mut Machine::load(&program);
+                let fault = machine.run();
+                Outcome::of(machine, &program, fault)
+            };
+            let (calm, calm_slices) = run_translated(&program, seed, false);
+            assert_eq!(calm, expected, "seed {seed}: {program}");
+            let (disturbed, disturbed_slices) = run_translated(&program, seed, true);
+            assert_eq!(disturbed, expected, "seed {seed}, with flushes: {program}");
+            assert_eq!(disturbed_slices, calm_slices, "seed {seed}: {program}");
+        }
+    }
+}

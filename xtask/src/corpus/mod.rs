@@ -4,7 +4,8 @@ mod bug;
 mod search;
 mod table;
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -34,7 +35,7 @@ pub struct Corpus {
     /// How many trials run at once [default: one for each processor]
     #[arg(long)]
     jobs: Option<usize>,
-    /// Add the trials to those in this file, a line of JSON each, and report on all of them
+    /// Keep each trial in this file as it ends, and go on from those that are there
     #[arg(long)]
     log: Option<PathBuf>,
 }
@@ -47,9 +48,18 @@ impl Corpus {
         let variants = bugs.iter().flat_map(|bug| [(bug, Variant::Buggy), (bug, Variant::Control)]);
         variants.clone().par_bridge().try_for_each(|(bug, variant)| bug.set_up(variant))?;
 
-        let searches = variants.flat_map(|(bug, variant)| self.searches(bug, variant));
-        let trials = searches.par_bridge().map(|search| search.run()).collect::<Result<_>>()?;
-        let trials = self.with_logged(trials)?;
+        let (mut trials, log) = self.open_log()?;
+        let mut searches: Vec<_> =
+            variants.flat_map(|(bug, variant)| self.searches(bug, variant)).collect();
+        searches.retain(|search| !trials.iter().any(|trial| search.gave(trial)));
+        // A measurement that is cut short then has some trials of every bug.
+        searches.sort_by_key(|search| search.trial);
+        let run = |search: Search| {
+            let trial = search.run()?;
+            (&log).write_all((serde_json::to_string(&trial)? + "\n").as_bytes())?;
+            Ok(trial)
+        };
+        trials.extend(searches.into_iter().par_bridge().map(run).collect::<Result<Vec<_>>>()?);
         print!("{}", Table { bugs: &bugs, methods: &self.methods, trials: &trials });
         let is_blamed = |trial: &Trial| trial.is_control && !trial.others.is_empty();
         ensure!(!trials.iter().any(is_blamed), "a control has failed");
@@ -78,14 +88,15 @@ impl Corpus {
         self.methods.iter().filter(is_wanted).flat_map(search).collect()
     }
 
-    fn with_logged(&self, new: Vec<Trial>) -> Result<Vec<Trial>> {
-        let Some(path) = &self.log else { return Ok(new) };
-        let mut log = if path.exists() { fs::read_to_string(path)? } else { String::new() };
-        for trial in new {
-            log += &(serde_json::to_string(&trial)? + "\n");
-        }
-        fs::write(path, &log)?;
-        Ok(log.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+    /// The trials that the log has already, and the file for further ones.
+    fn open_log(&self) -> Result<(Vec<Trial>, File)> {
+        let Some(path) = &self.log else { return Ok((Vec::new(), tempfile::tempfile()?)) };
+        let log = File::options().create(true).append(true).open(path)?;
+        let trials = fs::read_to_string(path)?
+            .lines()
+            .map(serde_json::from_str)
+            .collect::<Result<_, _>>()?;
+        Ok((trials, log))
     }
 }
 

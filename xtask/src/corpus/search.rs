@@ -1,14 +1,15 @@
 //! The ways to look for a bug, and one trial of one of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
 use std::path::Path;
-use std::process::Command;
-use std::time::Instant;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidelock_tests::root;
+use wait4::Wait4;
 
 use super::bug::{Bug, Variant};
 
@@ -50,6 +51,7 @@ pub struct Trial {
     pub bug: String,
     pub is_control: bool,
     pub method: String,
+    pub index: u64,
     pub runs: u64,
     pub core_s: f64,
     /// The seed that showed the bug. Without one, the trial reached its cap.
@@ -59,11 +61,18 @@ pub struct Trial {
 }
 
 impl Search<'_> {
+    pub fn gave(&self, trial: &Trial) -> bool {
+        let is_control = self.variant == Variant::Control;
+        (&*trial.bug, trial.is_control, &*trial.method, trial.index)
+            == (&*self.bug.name, is_control, self.method.name(), self.trial)
+    }
+
     pub fn run(&self) -> Result<Trial> {
         let mut trial = Trial {
             bug: self.bug.name.clone(),
             is_control: self.variant == Variant::Control,
             method: self.method.name().into(),
+            index: self.trial,
             ..Trial::default()
         };
         match self.method {
@@ -98,28 +107,20 @@ impl Search<'_> {
 }
 
 /// Its cost in core-seconds, and the signatures of its failures.
-fn run_seed(scenario: &Path, seed: u64) -> Result<(f64, Vec<String>)> {
+fn run_seed(scenario: &Path, seed: u64) -> Result<(f64, BTreeSet<String>)> {
     let scratch = tempfile::tempdir()?;
-    let run = scratch.path().join("run");
+    let (run, stderr) = (scratch.path().join("run"), scratch.path().join("stderr"));
     let mut command = Command::new(root().join("target/release/tidelock"));
     command.arg("run").arg(scenario).args(["--workers", "1", "--seed", &seed.to_string()]);
-    let started = Instant::now();
-    let output = command.arg("--out").arg(&run).output()?;
-    let said = String::from_utf8_lossy(&output.stderr);
-    match output.status.code() {
+    command.arg("--out").arg(&run).stdout(Stdio::null()).stderr(File::create(&stderr)?);
+    let ended = command.spawn()?.wait4()?;
+    let core_s = (ended.rusage.utime + ended.rusage.stime).as_secs_f64();
+    match ended.status.code() {
         Some(0 | 1 | 3) => {}
-        // A run that gave no result has no statistics, but it was paid for all the same.
-        Some(4) => return Ok((started.elapsed().as_secs_f64(), vec!["no result".into()])),
-        _ => bail!("{said}"),
+        Some(2) => bail!("{}", fs::read_to_string(stderr)?),
+        _ => return Ok((core_s, ["no result".into()].into())),
     }
-    let read =
-        |name| Ok::<Value, anyhow::Error>(serde_json::from_slice(&std::fs::read(run.join(name))?)?);
-    let core_s = read("stats.json")?["cpu_s"].as_f64().context("the run has no cost")?;
-    let manifest = read("manifest.json")?;
+    let manifest: Value = serde_json::from_slice(&fs::read(run.join("manifest.json"))?)?;
     let failures = manifest["failures"].as_array().into_iter().flatten().chain([&manifest]);
-    let mut signatures: Vec<_> =
-        failures.filter_map(|failure| Some(failure["signature"].as_str()?.to_owned())).collect();
-    signatures.sort();
-    signatures.dedup();
-    Ok((core_s, signatures))
+    Ok((core_s, failures.filter_map(|it| Some(it["signature"].as_str()?.into())).collect()))
 }

@@ -2,5 +2,5 @@
 # predecessor has been compacted into a snapshot (canonical/raft#250 and #323, fixed by #354).
 # Control: the same version with no membership changes, because Debian 12 has no other. That version has rarer bugs too.
 origin: real
-signature: 'SIG(SEGV|ABRT)'
+signature: 'a rollback works'
 may_fail: [node]

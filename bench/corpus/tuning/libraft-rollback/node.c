@@ -67,6 +67,16 @@ static void tick(uv_timer_t *) {
     if (!FIXED && drand48() < 0.05) change_membership();
 }
 
+// The library has other crashes. The linker sends its calls through here, so that this one can be told from them.
+static void on_crash(int) { BUG("crashed while rolling back a membership change\n"); }
+int __real_membershipRollback(struct raft *);
+int __wrap_membershipRollback(struct raft *raft) {
+    signal(SIGSEGV, on_crash);
+    int error = __real_membershipRollback(raft);
+    signal(SIGSEGV, SIG_DFL);
+    return error;
+}
+
 int main(int, char **argv) {
     static struct raft_io io;
     static struct raft_uv_transport transport;

@@ -6,3 +6,5 @@ hosts:
     latency: 1ms..10ms
     processes:
       - { path: ./node, args: "{index} 5", restart: on_failure, expected_final_state: running }
+checks:
+  - { must_not_print: '^BUG', name: a rollback works }

@@ -16,3 +16,4 @@ checks:
   - { must_not_print: '^BUG reused', name: a sequence number is acknowledged once }
   - { must_not_print: '^BUG lost', name: no acknowledged message is lost }
   - { must_not_print: '^BUG stream', name: the stream survives }
+  - { must_not_print: '^BUG unavailable', name: the stream answers in the end }

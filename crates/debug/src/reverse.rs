@@ -10,7 +10,7 @@ use crate::{Error, Result};
 /// A search first looks this far back, and then so many times further each time. Halts cost far more
 /// than the replay up to them, so a breakpoint that is often hit must not be on from the start.
 const FIRST_WINDOW: Span = Span::from_millis(20);
-const WINDOW_GROWTH: u64 = 32;
+const WINDOW_GROWTH: u64 = 3;
 
 /// A position that was found by stepping ends in this many single steps, so that the reverse steps
 /// which follow it need no search.

@@ -46,3 +46,16 @@ they still show the stall and not some other reason for a client to give up. The
 **Wrong guesses.** We expected the smallest Redis case to be a writer that is cut off together with the primary, for longer
 than Sentinel's 3 s. It is a partition of 2 s that has healed before the failover starts, and all three writers lose writes.
 We also expected Driftnet's stall, which is a race, to survive the loss of hardly any host. About half or more go.
+
+## At full size
+
+On the full Driftnet the exact search removed none of 3,900 hosts in 115 core-minutes. Any host that goes changes the timing of all the
+rest, and the clients were still told of 900 relays.
+
+So a large run is not made smaller at all. Its failure is found again in a small scenario. Under chaos a race among a few hosts is about
+as likely for each host-second at any size, so each size gets the budget of four whole runs, and the smallest goes first. For the full
+Driftnet with chaos, seed 1, the 20th seed of 12 hosts stalled. The exact search then took its 1,202 strikes down to 2 and its hosts to 5.
+All that cost 64 core-seconds on a machine with a load of 150, and the result passes with `--fix-stall`.
+
+Arguments follow a count by being equal to it. A placeholder would be exact, but no scenario that exists has one. A number that is equal
+by chance can only make the small scenario fail in some other way, which its control run shows.

@@ -107,7 +107,8 @@ fn a_run_that_passed_or_a_folder_that_exists_is_refused() {
     bench.tidelock("shrink passed --out small").expect(2).says("no failure to keep");
     bench.run(&tidelock_tests::alone("false", ""), "failed", "").expect(1);
     bench.tidelock("shrink failed --out passed").expect(2).says("never overwrites");
-    assert_eq!(std::fs::read_dir(bench.path("")).unwrap().count(), 3);
+    let names = std::fs::read_dir(bench.path("")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.filter(|name| name != Bench::CACHE).count(), 3);
 }
 
 /// Shrinks the first seed that fails. The result must pass once `# the bug` is gone from `program`.

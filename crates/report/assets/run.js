@@ -115,4 +115,4 @@ function hostsSection() {
 }
 
 document.title = `Seed ${data.seed} ${data.outcome}`;
-document.body.append(verdictSection(), timelineSection(), connectionsSection(), linksSection(), hostsSection());
+document.body.append(verdictSection(), data.explanation ? explanationSection(data.explanation) : "", timelineSection(), connectionsSection(), linksSection(), hostsSection());

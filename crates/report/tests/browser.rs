@@ -80,7 +80,7 @@ fn failed_run_report() -> String {
     let scratch = tempfile::tempdir().unwrap();
     let path = scratch.path().join("run");
     script.draft(&path, 1).publish(publication).unwrap();
-    run_report(&Run::open(&path).unwrap(), signatures).unwrap()
+    run_report(&Run::open(&path).unwrap(), signatures, None).unwrap()
 }
 
 #[test]

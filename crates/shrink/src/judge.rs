@@ -25,6 +25,8 @@ pub enum Proof {
     Signature,
     /// That the failure comes sooner.
     Sooner,
+    /// That its seed, which is a new one, doesn't fail without the faults.
+    FaultMatters,
     /// That taking hosts away causes no failure.
     EnoughHosts,
     /// That the earlier end causes no failure: the control gets by with half the time.
@@ -69,10 +71,15 @@ impl<'a> Judge<'a> {
     ) -> Result<Option<(usize, Arc<Trial>)>> {
         race::first(variants, self.trials.launcher.jobs, |variant, is_needless| {
             let trial = self.trials.run(variant, is_needless)?;
-            let Some(trial) = trial.filter(|trial| self.reproduces(trial)) else { return Ok(None) };
+            let Some(trial) = trial.filter(|trial| trial.reproduces(&self.original)) else {
+                return Ok(None);
+            };
             let is_proven = match proof {
                 Proof::Signature => true,
                 Proof::Sooner => trial.failed_at() < best.failed_at(),
+                Proof::FaultMatters => self
+                    .run_control(variant, variant.seed, variant.stop_time, is_needless)?
+                    .is_some(),
                 Proof::EnoughHosts => {
                     let is_known =
                         |it| self.original.signatures.contains(it) || best.signatures.contains(it);
@@ -96,13 +103,6 @@ impl<'a> Judge<'a> {
         !variant.lacks_a_stand_in(&self.talkers)
     }
 
-    /// A new failure before the target may be its cause.
-    fn reproduces(&self, trial: &Trial) -> bool {
-        trial.is_confined
-            && trial.target.is_some()
-            && trial.earlier.is_subset(&self.original.earlier)
-    }
-
     /// Also true if there is no control.
     fn control_holds(
         &self,
@@ -115,8 +115,7 @@ impl<'a> Judge<'a> {
         Ok(trial.is_some_and(|trial| trial.signatures.is_subset(&whole.signatures)))
     }
 
-    /// `None` unless it is free of the target. A control decides what the result keeps, so one that
-    /// read a file that it shouldn't could spell that file out in hosts.
+    /// `None` unless it is free of the target.
     fn run_control(
         &self,
         variant: &Variant<'_>,
@@ -126,10 +125,7 @@ impl<'a> Judge<'a> {
     ) -> Result<Option<Arc<Trial>>> {
         let mut control = variant.calm();
         (control.seed, control.stop_time) = (seed, stop_time);
-        Ok(self
-            .trials
-            .run(&control, is_needless)?
-            .filter(|it| it.is_confined && it.is_free_of_target()))
+        Ok(self.trials.run(&control, is_needless)?.filter(|it| it.is_control()))
     }
 }
 

@@ -1,9 +1,12 @@
-//! From a failing run to a smaller scenario that fails in the same way.
+//! From a failing run to a smaller scenario that fails in the same way, or to the moment at which it
+//! went wrong ([`Explainer`]). Both work by running variants of the scenario again.
 //!
 //! The search is greedy. Each step makes a list of smaller variants and moves to the first that
 //! still fails. Several of the list run at once, but the first *in the list* wins, so the result
 //! doesn't depend on how many do.
 
+mod downsize;
+mod explain;
 mod judge;
 mod race;
 mod search;
@@ -11,6 +14,8 @@ mod trials;
 
 use std::io;
 
+pub use crate::downsize::downsize;
+pub use crate::explain::{Explainer, Explanation, Odds, Place, Step};
 pub use crate::search::{Progress, Search};
 pub use crate::trials::Launcher;
 
@@ -25,6 +30,8 @@ pub enum Error {
     NoResult { status: std::process::ExitStatus, said: String },
     #[error("can't read the run of a smaller scenario")]
     Trace(#[from] tidelock_trace::Error),
+    #[error(transparent)]
+    Scenario(#[from] Box<tidelock_scenario::Error>),
     #[error("the run no longer fails with `{0}`")]
     NotReproduced(String),
 }

@@ -1,5 +1,6 @@
 //! Finds the first item of a list that passes a slow test, testing several at once.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
@@ -33,6 +34,20 @@ pub fn first<T: Sync, Found: Send, Error: Send>(
         answers.chain(own).min_by_key(|(place, _)| *place)
     });
     first.map(|(place, answer)| Ok((place, answer?))).transpose()
+}
+
+/// What `test` gives for every item, in order.
+pub fn all<T: Sync, Found: Send, Error: Send>(
+    items: &[T],
+    jobs: usize,
+    test: impl Fn(&T) -> Result<Found, Error> + Sync,
+) -> Result<Vec<Found>, Error> {
+    let places = Vec::from_iter(items.iter().map(|item| (item, Mutex::new(None))));
+    first(&places, jobs, |(item, place), _| {
+        *place.lock().expect("no holder panics") = Some(test(item)?);
+        Ok(None::<()>)
+    })?;
+    Ok(places.into_iter().filter_map(|(_, place)| place.into_inner().ok()?).collect())
 }
 
 #[test]

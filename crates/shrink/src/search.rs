@@ -14,6 +14,12 @@ use crate::{Error, Result};
 /// A list of variants is made this many at a time: each is a copy of the hosts and the faults.
 const BATCH: usize = 256;
 
+const RESEEDED_FAULTS: usize = 8;
+const RESEEDED_TRIES: usize = 96;
+const MAX_RESEEDED_HOSTS: usize = 64;
+/// Under another seed, the failure may come this much later.
+const PATIENCE_WITH_NEW_SEED: Span = Span::from_secs(5);
+
 /// Told of the best variant so far, and how many have been tried.
 pub type Progress<'a> = &'a dyn Fn(&Variant<'_>, usize);
 
@@ -83,7 +89,7 @@ impl<'a, 'b> Search<'a, 'b> {
             self.bring_faults_forward()?;
             self.leave_out(|variant| &mut variant.hosts, Proof::EnoughHosts)?;
             self.simplify_faults()?;
-            if self.gains == gains {
+            if self.gains == gains && !self.reseed()? {
                 break;
             }
         }
@@ -196,6 +202,25 @@ impl<'a, 'b> Search<'a, 'b> {
         let variants = shifts_s.iter().filter(|&&shift_s| shift_s > 0).map(earlier);
         self.adopt_first(variants.collect(), Proof::Sooner)?;
         self.cut_time()
+    }
+
+    /// A fault often stays only because leaving it out would change the timing of the one that
+    /// matters. So when nothing else gains, each of the last few is tried alone under other seeds.
+    fn reseed(&mut self) -> Result<bool> {
+        let count = self.best.faults.len();
+        if count < 2 || self.best.hosts.len() > MAX_RESEEDED_HOSTS {
+            return Ok(false);
+        }
+        let stop_time = self.whole.stop_time.min(self.best.stop_time + PATIENCE_WITH_NEW_SEED);
+        let alone = |attempt: usize| {
+            let places = count.min(RESEEDED_FAULTS);
+            let mut variant = self.best.with_seed(1 + (attempt / places) as u64);
+            variant.faults = vec![variant.faults.swap_remove(count - 1 - attempt % places)];
+            variant.stop_time = stop_time;
+            variant
+        };
+        let variants = (0..RESEEDED_TRIES).map(alone).collect();
+        Ok(self.adopt_first(variants, Proof::FaultMatters)?.is_some())
     }
 
     fn simplify_faults(&mut self) -> Result<()> {

@@ -21,6 +21,7 @@ const POLL: Duration = Duration::from_millis(2);
 const BAD_INPUT: i32 = 2;
 
 /// How variants are run.
+#[derive(Clone, Copy)]
 pub struct Launcher<'a> {
     /// The command that runs the scenario file at the first path into a folder at the second.
     pub command: &'a (dyn Fn(&Path, &Path) -> Command + Sync),
@@ -53,9 +54,17 @@ impl Trial {
         self.target.as_ref().and_then(|failure| failure.at_ns).unwrap_or(Instant::NEVER)
     }
 
-    /// A run that was stopped, or that skipped a check, shows nothing.
-    pub fn is_free_of_target(&self) -> bool {
-        matches!(self.outcome, Outcome::Passed | Outcome::Failed) && self.target.is_none()
+    /// A new failure before the target may be its cause.
+    pub fn reproduces(&self, original: &Self) -> bool {
+        self.is_confined && self.target.is_some() && self.earlier.is_subset(&original.earlier)
+    }
+
+    /// Whether it shows that the target needn't happen. A run that was stopped, or that skipped a
+    /// check, shows nothing. A control decides what the result keeps, so one that read a file that it
+    /// shouldn't could spell that file out in hosts.
+    pub fn is_control(&self) -> bool {
+        let is_judged = matches!(self.outcome, Outcome::Passed | Outcome::Failed);
+        self.is_confined && is_judged && self.target.is_none()
     }
 }
 
@@ -75,19 +84,24 @@ fn hash_outputs(manifest: &Manifest, only: Option<&str>) -> BTreeSet<u64> {
 pub(crate) struct Trials<'a> {
     pub launcher: Launcher<'a>,
     pub signature: String,
+    /// Only a failure on this host counts, if there is one.
+    pub host: Option<String>,
     /// By the hash of the scenario's text.
     known: Mutex<HashMap<Digest, Option<Arc<Trial>>>>,
 }
 
 impl<'a> Trials<'a> {
     pub fn new(launcher: Launcher<'a>, signature: String) -> Self {
-        Self { launcher, signature, known: Mutex::default() }
+        Self { launcher, signature, host: None, known: Mutex::default() }
     }
 
     pub fn read(&self, run: &Run) -> Result<Trial> {
         let manifest = run.manifest();
         let failures = &manifest.verdict.failures;
-        let place = failures.iter().position(|failure| failure.signature == self.signature);
+        let place = failures.iter().position(|failure| {
+            failure.signature == self.signature
+                && (self.host.is_none() || failure.host == self.host)
+        });
         let signatures = |all: &[Failure]| all.iter().map(|it| it.signature.clone()).collect();
         let target = place.map(|place| failures[place].clone());
         let outputs = target.as_ref().map(|it| hash_outputs(manifest, it.host.as_deref()));

@@ -13,6 +13,7 @@ mod output;
 mod profile;
 mod provenance;
 mod sweeping;
+mod variants;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -62,6 +63,7 @@ enum Command {
     Results(commands::results::Results),
     Fetch(commands::fetch::Fetch),
     Collect(commands::collect::Collect),
+    Explain(commands::explain::Explain),
     Shrink(commands::shrink::Shrink),
     Verify(commands::verify::Verify),
     Diff(commands::diff::Diff),
@@ -73,8 +75,8 @@ enum Command {
 
     #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
     RunForWorker(checkers::Checkers),
-    #[command(name = commands::shrink::CHILD_COMMAND, hide = true)]
-    RunForShrink(commands::shrink::Child),
+    #[command(name = variants::CHILD_COMMAND, hide = true)]
+    RunForShrink(variants::Child),
 }
 
 impl Command {
@@ -96,6 +98,7 @@ impl Command {
                 Ok(tidelock_sweep::serve_parent(checkers.allow_checkers).map(|()| Exit::Passed)?)
             }
             Self::RunForShrink(command) => command.execute(),
+            Self::Explain(command) => command.execute(),
             Self::Shrink(command) => command.execute(),
             Self::Verify(command) => command.execute(),
             Self::Diff(command) => command.execute(),

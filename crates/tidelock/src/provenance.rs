@@ -17,6 +17,7 @@ use crate::sweeping::with_sweep;
 
 /// In the user's cache, this holds the path of the scenario file that the user named to make the run.
 const MADE: &str = "made";
+const EXPLAINED: &str = "explained";
 /// An extended attribute of the run's folder: the location of the store that has its inputs.
 const STORE_ATTRIBUTE: &str = "user.tidelock.store";
 /// Holds that location where the file system has no extended attributes.
@@ -31,6 +32,15 @@ fn write(kind: &str, manifest: &Manifest, text: &str) {
     let path = record(kind, manifest);
     path.parent().map(fs::create_dir_all);
     fs::write(path, text).ok();
+}
+
+/// Keeps what `explain` has found, for `report`.
+pub fn note_explanation(manifest: &Manifest, json: &str) {
+    write(EXPLAINED, manifest, json);
+}
+
+pub fn explanation(manifest: &Manifest) -> Option<serde_json::Value> {
+    serde_json::from_slice(&fs::read(record(EXPLAINED, manifest)).ok()?).ok()
 }
 
 pub fn note_made(manifest: &Manifest, scenario: &Path) {

@@ -34,6 +34,7 @@ struct Data<'a> {
     #[serde(flatten)]
     verdict: &'a Verdict,
     ended_ns: Instant,
+    explanation: Option<serde_json::Value>,
     counts: Counts,
     traffic: Traffic,
     marks: Vec<Mark>,
@@ -41,7 +42,12 @@ struct Data<'a> {
     hosts: Vec<Host>,
 }
 
-pub fn run_report(run: &Run, signatures: Signatures) -> Result<String> {
+/// `explanation` is what `tidelock explain --json` has printed for the run, if anything.
+pub fn run_report(
+    run: &Run,
+    signatures: Signatures,
+    explanation: Option<serde_json::Value>,
+) -> Result<String> {
     let manifest = run.manifest();
     let suspects = suspects(run);
     let share = (OUTPUT_BYTES / manifest.hosts.len().max(1)).clamp(256, 256 << 10);
@@ -64,6 +70,7 @@ pub fn run_report(run: &Run, signatures: Signatures) -> Result<String> {
         version: &manifest.version,
         verdict: &manifest.verdict,
         ended_ns: manifest.ended_ns,
+        explanation,
         counts,
         traffic,
         marks: timeline::marks(&scans),
@@ -73,6 +80,7 @@ pub fn run_report(run: &Run, signatures: Signatures) -> Result<String> {
     let scripts = [
         include_str!("../../assets/timeline.js"),
         include_str!("../../assets/connections.js"),
+        include_str!("../../assets/explanation.js"),
         include_str!("../../assets/run.js"),
     ];
     Ok(page(&data, &scripts))

@@ -122,6 +122,17 @@ pub fn between(document: &Document, chaos: &Chaos) -> Range<Instant> {
     Instant::ZERO + Span::from_micros(TIME_TO_START.min(length / 20).as_micros())..end
 }
 
+/// With `between` written out, since its default would move with the stop time.
+pub fn with_fixed_window(document: &Document, chaos: Chaos) -> Chaos {
+    let window = between(document, &chaos);
+    let [low, high] =
+        [window.start, window.end].map(|it| crate::document::units::Time(it.as_nanos()));
+    Chaos {
+        between: Some(crate::document::Located { value: Drawn { low, high }, bytes: 0..0 }),
+        ..chaos
+    }
+}
+
 /// For each host.
 pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosPlan>> {
     let mut rules = vec![Vec::<Rule>::new(); hosts.all.len()];

@@ -4,6 +4,8 @@
 //! names, from which all their own draws follow, and their addresses. The file names the
 //! original's folder, so it finds the same programs wherever it is put.
 
+mod futures;
+mod scale;
 mod simplify;
 mod stand_ins;
 mod strikes;
@@ -15,7 +17,7 @@ use serde_json::{Map, Value, json};
 use tidelock_protocol::{HostId, Instant, Span};
 
 pub use self::strikes::Struck;
-use crate::document::units::{Drawn, Time};
+use crate::document::units::Time;
 use crate::document::{Chaos, Fault, FaultKind, Located, Words};
 use crate::hosts::Host;
 use crate::lifecycle::split_reference;
@@ -34,6 +36,9 @@ pub struct Variant<'a> {
     pub faults: Vec<DrawnFault>,
     /// Until it is [written out](Self::with_strikes) as faults.
     chaos: Option<Chaos>,
+    pub stops_at_first_failure: bool,
+    /// Whether arguments [follow](Self::scaled_to) the counts of groups.
+    follows_counts: bool,
 }
 
 #[derive(Clone)]
@@ -74,13 +79,9 @@ impl<'a> Variant<'a> {
             quiet_period: document.general.quiet_period.span(),
             hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
             faults: drawn.into_iter().map(with_window).collect(),
-            // The default would move with the stop time.
-            chaos: document.chaos.clone().map(|chaos| {
-                let between = chaos::between(document, &chaos);
-                let [low, high] = [between.start, between.end].map(|it| Time(it.as_nanos()));
-                let between = Some(Located { value: Drawn { low, high }, bytes: 0..0 });
-                Chaos { between, ..chaos }
-            }),
+            chaos: document.chaos.clone().map(|chaos| chaos::with_fixed_window(document, chaos)),
+            stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
+            follows_counts: false,
         })
     }
 
@@ -88,6 +89,10 @@ impl<'a> Variant<'a> {
     pub fn calm(&self) -> Self {
         let hosts = self.hosts.clone();
         Self { hosts, faults: Vec::new(), chaos: None, quiet_period: Span::ZERO, ..*self }
+    }
+
+    pub fn with_seed(&self, seed: u64) -> Self {
+        Self { seed, ..self.clone() }
     }
 
     pub fn scenario(&self) -> &'a Scenario {
@@ -130,6 +135,7 @@ impl<'a> Variant<'a> {
         if document.general.bootstrap_end_time.0 == 0 {
             general["bootstrap_end_time"] = Value::Null;
         }
+        general["stop_at_first_failure"] = json!(self.stops_at_first_failure.then_some(true));
         general["faults_after"] = self.references(document.general.faults_after.as_ref());
         general["stop_after"] = self.references(document.general.stop_after.as_ref());
         let faults = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
@@ -229,6 +235,9 @@ impl<'a> Variant<'a> {
         let written = &host.written(&self.scenario.document).processes;
         for (place, process) in written.iter().enumerate() {
             entry["processes"][place]["after"] = self.references(process.after.as_ref());
+            if self.follows_counts {
+                self.follow_counts(&mut entry["processes"][place]);
+            }
         }
         let processes = entry["processes"].as_array_mut();
         // Only from the end, because draws and faults go by a process's place in the list.

@@ -7,6 +7,7 @@ pub mod completions;
 pub mod debug;
 pub mod diff;
 pub mod doctor;
+pub mod explain;
 pub mod fetch;
 pub mod init;
 pub mod replay;

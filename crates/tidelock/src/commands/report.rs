@@ -5,8 +5,8 @@ use tidelock_sweep::{Scrutiny, Store, Sweep};
 use tidelock_trace::Run;
 
 use crate::error::{Exit, Result};
-use crate::output;
 use crate::sweeping::{findings, with_sweep};
+use crate::{output, provenance};
 
 /// Write a web page that shows what happened in a run or a sweep
 #[derive(clap::Args)]
@@ -30,7 +30,11 @@ impl Report {
             |page: String| output::write_file(&self.out, |out| Ok(out.write_all(page.as_bytes())?));
         match self.path.to_str().filter(|location| Store::is_at(location)) {
             Some(location) => write(with_sweep(location, async |sweep| sweep_page(&sweep).await)?)?,
-            None => write(tidelock_report::run_report(&Run::open(&self.path)?, signature)?)?,
+            None => {
+                let run = Run::open(&self.path)?;
+                let explanation = provenance::explanation(run.manifest());
+                write(tidelock_report::run_report(&run, signature, explanation)?)?;
+            }
         }
         Ok(Exit::Passed)
     }

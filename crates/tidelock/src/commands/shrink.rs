@@ -1,36 +1,23 @@
 use std::fmt;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::PathBuf;
 
-use indicatif::ProgressBar;
-use serde::Deserialize;
-use tidelock_inputs::{Fact, Listing, Source};
-use tidelock_protocol::lower::REVEALED;
-use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of, strikes_of};
-use tidelock_scenario::{Scenario, Variant};
-use tidelock_shrink::{Launcher, Search};
-use tidelock_trace::{Durability, Manifest, Run};
-use tidelock_untrusted::Escaped;
+use tidelock_runner::{Recipe, strikes_of};
+use tidelock_scenario::Variant;
+use tidelock_shrink::{Launcher, Search, downsize};
+use tidelock_trace::Run;
 
-use crate::attempt;
-use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
-use crate::original::{require_recorded, scratch_folder};
+use crate::original::scratch_folder;
 use crate::output::{conclude, note, require_vacant};
-use crate::provenance;
+use crate::variants::{Progress, Subject};
+use crate::{attempt, provenance};
 
-/// The subcommand of this program that is [`Child`].
-pub const CHILD_COMMAND: &str = "run-for-shrink";
-/// With fewer faults a program takes other paths, and may load more of what is installed here.
-const SYSTEM_FOLDERS: [&str; 5] = ["/usr", "/lib", "/lib64", "/bin", "/sbin"];
+/// About how many hosts the scenarios have in which a large one's failure is looked for.
+const FEW_HOSTS: usize = 64;
 /// Chaos is written out as faults if it made no more strikes than this. Otherwise it stays chaos.
 const MAX_STRIKES: usize = 20_000;
 const LISTED_HOSTS: usize = 20;
-/// By default, the runs that are going at once have at most this many hosts between them.
-const MOST_HOSTS: usize = 8000;
-/// A run gets another worker for this many hosts, if there are processors to spare.
-const HOSTS_PER_WORKER: usize = 64;
 
 /// Turn a failing run into a smaller scenario that fails in the same way
 #[derive(clap::Args)]
@@ -43,22 +30,14 @@ Examples:
   tidelock shrink run41 --out small41 > small.yaml
   tidelock shrink run41 --out small41 --failure 'no write is lost'")]
 pub struct Shrink {
-    /// The folder of a run that failed or was stopped
-    run: PathBuf,
+    #[command(flatten)]
+    subject: Subject,
     /// The folder for the smaller scenario's run, which must not exist
     #[arg(long, value_name = "RUN2")]
     out: PathBuf,
-    /// The failure to keep: its signature, or a part that no other has [default: the earliest]
-    #[arg(long, value_name = "TEXT")]
-    failure: Option<String>,
-    /// Scenarios to try at once [default: one for each processor, or fewer if they are large]
-    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
-    jobs: Option<NonZeroUsize>,
     /// Stop after trying this many
     #[arg(long, value_name = "N", default_value = "1000")]
     tries: NonZeroUsize,
-    #[command(flatten)]
-    checkers: Checkers,
 }
 
 /// What the search found.
@@ -69,32 +48,49 @@ struct Found<'a> {
 }
 
 impl Shrink {
-    pub fn execute(mut self) -> Result<Exit> {
-        let original = Run::open(&self.run)?;
-        let manifest = original.manifest();
-        let recipe = Recipe::of(&original)?;
-        require_recorded(manifest, None)?;
+    pub fn execute(self) -> Result<Exit> {
         require_vacant(&self.out)?;
-        self.checkers.allow_checkers |= provenance::is_users_own(manifest, &recipe);
-        self.checkers.admit(recipe.scenario.text())?;
-        let signature = self.target(manifest)?;
-        Attempt::new(
-            &recipe.scenario,
-            recipe.seed,
-            provenance::source(&self.run, manifest, &recipe)?,
-        )?;
+        let case = self.subject.open()?;
+        let (scratch, signature) = (scratch_folder(&self.out)?, case.failure.signature.clone());
+        let original = case.whole()?;
+        let progress = Progress::new();
+        let report =
+            |best: &Variant<'_>, tries| progress.set(format!("{} after {tries} tries", Size(best)));
+
+        let small = case.launch(scratch.path(), FEW_HOSTS, |launcher| {
+            downsize(&original, &case.run, &signature, launcher, &report)
+        })?;
+        let small = match small.map_err(|error| Error::caused_by(Exit::NoResult, &error))? {
+            Some(small) => {
+                let folder = scratch.path().join("small");
+                case.run_variant(&small.text(), &folder)?;
+                let run = Run::open(&folder)?;
+                note(format_args!(
+                    "seed {} fails in the same way with {} of the {} hosts",
+                    small.seed,
+                    small.hosts.len(),
+                    original.hosts.len()
+                ));
+                Some((Recipe::of(&run)?, run))
+            }
+            None => None,
+        };
+        let (recipe, run) = small.as_ref().map_or((&case.recipe, &case.run), |it| (&it.0, &it.1));
         let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?;
         if recipe.scenario.has_chaos() {
-            let strikes = strikes_of(&original)?;
+            let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
                 whole = whole.with_strikes(strikes);
             }
         }
-        let found = self.search(&whole, &original, &recipe, &signature)?;
+        let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {
+            self.search(&whole, run, &signature, launcher, &report)
+        })??;
+        drop(progress);
 
         let text = found.best.text();
-        let finished = run_variant(&original, &text, self.checkers, &self.out, Options::default())?;
-        if let Some(store) = provenance::store_of(&self.run, manifest) {
+        let finished = case.run_variant(&text, &self.out)?;
+        if let Some(store) = provenance::store_of(case.run.folder(), case.run.manifest()) {
             provenance::note_fetched(&self.out, &finished.manifest, &store);
         }
         attempt::summarise(&finished);
@@ -104,33 +100,6 @@ impl Shrink {
             return Err(Error::new(Exit::Failed, problem).help("is a checker not deterministic?"));
         }
         conclude(Exit::Passed, text.trim_end())
-    }
-
-    /// The signature to keep.
-    fn target(&self, manifest: &Manifest) -> Result<String> {
-        let (run, all) = (self.run.display(), manifest.verdict.signatures());
-        let Some(earliest) = all.first() else {
-            let outcome = manifest.verdict.outcome;
-            let problem = format_args!("{run} has no failure to keep: its outcome is `{outcome}`");
-            let help = "`tidelock sweep` finds seeds that fail";
-            return Err(Error::new(Exit::BadInput, problem).help(help));
-        };
-        let listed: String =
-            all.iter().map(|signature| format!("\n  {}", Escaped::field(signature))).collect();
-        let Some(wanted) = &self.failure else {
-            if all.len() > 1 {
-                note(format_args!("note: keeping the first of these; see --failure:{listed}"));
-            }
-            return Ok(earliest.clone());
-        };
-        match Vec::from_iter(all.iter().filter(|it| it.contains(wanted)))[..] {
-            _ if all.contains(wanted) => Ok(wanted.clone()),
-            [only] => Ok(only.clone()),
-            _ => {
-                let problem = format_args!("{wanted:?} doesn't pick one failure of {run}:{listed}");
-                Err(Error::new(Exit::BadInput, problem).help("give more of one of those"))
-            }
-        }
     }
 
     fn describe(&self, whole: &Variant<'_>, Found { best, tries, has_control }: &Found<'_>) {
@@ -164,36 +133,14 @@ impl Shrink {
         &self,
         whole: &Variant<'a>,
         original: &Run,
-        recipe: &Recipe,
         signature: &str,
+        launcher: Launcher<'_>,
+        progress: tidelock_shrink::Progress<'_>,
     ) -> Result<Found<'a>> {
-        let (jobs, workers) = self.share_processors(whole.hosts.len());
-        let is_trusted = self.checkers.allow_checkers;
-        let command = |scenario: &Path, out: &Path| {
-            let mut command = Command::new("/proc/self/exe");
-            command.args([CHILD_COMMAND, "--workers", &workers.to_string()]);
-            command.args(is_trusted.then_some("--allow-checkers"));
-            command.arg("--").args([&self.run, scenario, out]);
-            command
-        };
-        let (scratch, is_interrupted) = (scratch_folder(&self.out)?, attempt::interruption()?);
-        let launcher = Launcher {
-            command: &command,
-            is_confined: &|trial| is_trusted || reads_only(recipe, trial),
-            scratch: scratch.path(),
-            jobs,
-            is_interrupted: &is_interrupted,
-        };
-        let bar = ProgressBar::new_spinner();
-        let progress = |best: &Variant<'_>, tries| {
-            bar.set_message(format!("{} after {tries} tries", Size(best)));
-        };
         let mut search =
-            Search::new(whole.clone(), original, signature, launcher, self.tries.get(), &progress)
+            Search::new(whole.clone(), original, signature, launcher, self.tries.get(), progress)
                 .map_err(|error| Error::caused_by(Exit::NoResult, &error))?;
-        let searched = search.run();
-        bar.finish_and_clear();
-        match searched {
+        match search.run() {
             Ok(()) => Ok(Found {
                 best: search.best(),
                 tries: search.tries(),
@@ -211,66 +158,6 @@ impl Shrink {
             }
         }
     }
-
-    /// How many runs go at once, and how many workers each has.
-    fn share_processors(&self, hosts: usize) -> (usize, usize) {
-        let processors = std::thread::available_parallelism().map_or(1, usize::from);
-        let jobs = self.jobs.map_or((MOST_HOSTS / hosts).clamp(1, processors), usize::from);
-        (jobs, (processors / jobs).min(hosts / HOSTS_PER_WORKER).max(1))
-    }
-}
-
-/// Runs one of the scenarios that `shrink` tries, into a folder that will be thrown away.
-#[derive(clap::Args)]
-pub struct Child {
-    original: PathBuf,
-    scenario: PathBuf,
-    out: PathBuf,
-    #[arg(long)]
-    workers: usize,
-    #[command(flatten)]
-    checkers: Checkers,
-}
-
-impl Child {
-    pub fn execute(self) -> Result<Exit> {
-        let (original, text) =
-            (Run::open(&self.original)?, std::fs::read_to_string(&self.scenario)?);
-        let (workers, durability) = (Some(self.workers), Durability::Scratch);
-        let options = Options { workers, durability, ..Options::default() };
-        run_variant(&original, &text, self.checkers, &self.out, options).map(|_| Exit::Passed)
-    }
-}
-
-/// Runs the scenario `text` with the original's checkers and inputs, and this machine's other files.
-fn run_variant(
-    original: &Run,
-    text: &str,
-    checkers: Checkers,
-    out: &Path,
-    options: Options,
-) -> Result<Finished> {
-    let recipe = Recipe::of(original)?;
-    let path = recipe.scenario.folder().join("shrunk.yaml");
-    let mut scenario = Scenario::parse(text, &path, recipe.scenario.side_files())?;
-    checkers.apply_to(&mut scenario);
-    let pinned = provenance::source(original.folder(), original.manifest(), &recipe)?;
-    let source = source_of(&recipe.scenario).into_iter().fold(pinned, Source::or);
-    attempt::run(Attempt::new(&scenario, scenario.seed(), source)?, out, options)
-}
-
-/// Whether a trial saw no file but the original's and installed software. A stranger's scenario
-/// could otherwise copy any file of the user's into the result, or the names in any folder.
-fn reads_only(recipe: &Recipe, trial: &Manifest) -> bool {
-    // Under a root of the scenario's choosing, `/lib` may be any folder of the user's.
-    let installed = if recipe.scenario.places().root.is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
-    Listing::deserialize(&trial.inputs).is_ok_and(|seen| {
-        seen.beyond(&recipe.inputs).iter().all(|(_, path, fact)| {
-            matches!(fact, Fact::Missing | Fact::Directory)
-                || (matches!(fact, Fact::Entries(_)) && path.as_path().starts_with(REVEALED))
-                || installed.iter().any(|folder| path.as_path().starts_with(folder))
-        })
-    })
 }
 
 struct Size<'a>(&'a Variant<'a>);

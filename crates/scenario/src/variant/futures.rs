@@ -1,0 +1,67 @@
+//! Variants that are the same run until some time, and then go another way.
+//!
+//! `origin` is the time of the run from which the scenario's faults count.
+
+use tidelock_protocol::{Instant, Span};
+
+use super::{DrawnFault, Variant};
+use crate::document::units::{Drawn, Time};
+use crate::document::{Branch, Direction, Fault, FaultKind};
+use crate::{Error, chaos};
+
+impl Variant<'_> {
+    /// No fault and no strike of chaos begins from `at` on.
+    pub fn calm_from(&self, at: Instant, origin: Instant) -> Self {
+        let (mut variant, since_origin) = (self.clone(), Instant::ZERO + (at.max(origin) - origin));
+        variant.faults.retain(|drawn| drawn.fault.start() < since_origin);
+        for DrawnFault { fault, .. } in
+            variant.faults.iter_mut().filter(|it| it.fault.is_triggered())
+        {
+            let end = fault.between.map_or(since_origin, |it| it.high.instant().min(since_origin));
+            let [low, high] = [fault.start(), end].map(|time| Time(time.as_nanos()));
+            fault.between = Some(Drawn { low, high });
+        }
+        variant.branch(Branch { at, seed: None });
+        variant
+    }
+
+    /// From `at` on, faults and chaos are drawn from `seed`. A scenario that draws neither gets
+    /// chaos's delays, or its future could not differ.
+    pub fn redrawn_from(&self, at: Instant, origin: Instant, seed: u64) -> Result<Self, Error> {
+        let (mut variant, since_origin) = (self.clone(), Instant::ZERO + (at.max(origin) - origin));
+        let is_past =
+            |drawn: &DrawnFault| drawn.fault.is_triggered() || drawn.start() < since_origin;
+        variant.faults.retain(is_past);
+        let redrawn = Self::whole(self.scenario, seed)?.faults;
+        let text = |drawn: &DrawnFault| drawn.fault.to_string();
+        let is_fixed = redrawn.iter().map(text).eq(self.faults.iter().map(text));
+        variant.faults.extend(redrawn.into_iter().filter(|drawn| !is_past(drawn)));
+        if variant.chaos.is_none() && is_fixed {
+            let calm = vec![Branch { at: Instant::ZERO, seed: None }];
+            let delays = crate::document::Chaos { branches: calm, ..Default::default() };
+            variant.chaos = Some(chaos::with_fixed_window(&self.scenario.document, delays));
+        }
+        variant.branch(Branch { at, seed: Some(seed) });
+        Ok(variant)
+    }
+
+    /// Every host keeps what it sends from `at` on, for so long.
+    pub fn holding_packets(mut self, at: Instant, origin: Instant, lasts: Span) -> Self {
+        let begins = Instant::ZERO + (at.max(origin) - origin);
+        let fault = Fault {
+            at: Some(Drawn::exactly(Time(begins.as_nanos()))),
+            lasts: Some(Drawn::exactly(Time(lasts.as_nanos()))),
+            direction: Some(Direction::Out),
+            ..Fault::new(FaultKind::Hold)
+        };
+        self.faults.push(DrawnFault { fault, begins, window: begins..=begins });
+        self
+    }
+
+    fn branch(&mut self, branch: Branch) {
+        if let Some(chaos) = &mut self.chaos {
+            chaos.branches.retain(|earlier| earlier.at < branch.at);
+            chaos.branches.push(branch);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! What `shrink` and `explain` share: one failure of a stored run, and a way to run variants of its
+//! scenario in child processes.
+
+use std::cell::Cell;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use indicatif::ProgressBar;
+use serde::Deserialize;
+use tidelock_inputs::{Fact, Listing, Source};
+use tidelock_protocol::lower::REVEALED;
+use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of};
+use tidelock_scenario::{Scenario, Variant};
+use tidelock_shrink::Launcher;
+use tidelock_trace::{Durability, Failure, Manifest, Run};
+use tidelock_untrusted::Escaped;
+
+use crate::checkers::Checkers;
+use crate::error::{Error, Exit, Result};
+use crate::original::require_recorded;
+use crate::output::note;
+use crate::{attempt, provenance};
+
+/// The subcommand of this program that is [`Child`].
+pub const CHILD_COMMAND: &str = "run-for-shrink";
+/// With fewer faults a program takes other paths, and may load more of what is installed here.
+const SYSTEM_FOLDERS: [&str; 5] = ["/usr", "/lib", "/lib64", "/bin", "/sbin"];
+/// By default, the runs that are going at once have at most this many hosts between them.
+const MOST_HOSTS: usize = 8000;
+/// The variants of a run with this many hosts are packed, which leaves their digests as they are.
+const MIN_PACKED_HOSTS: usize = 256;
+/// How often progress is printed where there is no terminal to keep it on.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Subject {
+    /// The folder of a run that failed or was stopped
+    run: PathBuf,
+    /// The failure: its signature, or a part that no other has [default: the earliest]
+    #[arg(long, value_name = "TEXT")]
+    failure: Option<String>,
+    /// Scenarios to try at once [default: one for each processor, or fewer if they are large]
+    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
+    jobs: Option<NonZeroUsize>,
+    #[command(flatten)]
+    checkers: Checkers,
+}
+
+/// A [`Subject`] that has been opened, and whose inputs are still what they were.
+pub struct Case {
+    pub run: Run,
+    pub recipe: Recipe,
+    /// The earliest with its signature.
+    pub failure: Failure,
+    jobs: Option<NonZeroUsize>,
+    checkers: Checkers,
+}
+
+impl Subject {
+    pub fn open(&self) -> Result<Case> {
+        let run = Run::open(&self.run)?;
+        let (manifest, recipe, mut checkers) = (run.manifest(), Recipe::of(&run)?, self.checkers);
+        require_recorded(manifest, None)?;
+        checkers.allow_checkers |= provenance::is_users_own(manifest, &recipe);
+        checkers.admit(recipe.scenario.text())?;
+        let signature = self.target(manifest)?;
+        let failure =
+            manifest.verdict.failures.iter().find(|it| it.signature == signature).cloned();
+        let failure = failure.expect("the signature is one of theirs");
+        let source = provenance::source(&self.run, manifest, &recipe)?;
+        Attempt::new(&recipe.scenario, recipe.seed, source)?;
+        Ok(Case { run, recipe, failure, jobs: self.jobs, checkers })
+    }
+
+    fn target(&self, manifest: &Manifest) -> Result<String> {
+        let (run, all) = (self.run.display(), manifest.verdict.signatures());
+        let Some(earliest) = all.first() else {
+            let outcome = manifest.verdict.outcome;
+            let problem =
+                format_args!("{run} has no failure to keep or explain: its outcome is `{outcome}`");
+            let help = "`tidelock sweep` finds seeds that fail";
+            return Err(Error::new(Exit::BadInput, problem).help(help));
+        };
+        let listed: String =
+            all.iter().map(|signature| format!("\n  {}", Escaped::field(signature))).collect();
+        let Some(wanted) = &self.failure else {
+            if all.len() > 1 {
+                note(format_args!("note: taking the first of these; see --failure:{listed}"));
+            }
+            return Ok(earliest.clone());
+        };
+        match Vec::from_iter(all.iter().filter(|it| it.contains(wanted)))[..] {
+            _ if all.contains(wanted) => Ok(wanted.clone()),
+            [only] => Ok(only.clone()),
+            _ => {
+                let problem = format_args!("{wanted:?} doesn't pick one failure of {run}:{listed}");
+                Err(Error::new(Exit::BadInput, problem).help("give more of one of those"))
+            }
+        }
+    }
+}
+
+impl Case {
+    pub fn whole(&self) -> Result<Variant<'_>> {
+        Ok(Variant::whole(&self.recipe.scenario, self.recipe.seed)?)
+    }
+
+    pub fn run_variant(&self, text: &str, out: &Path) -> Result<Finished> {
+        run_variant(&self.run, text, self.checkers, out, Options::default())
+    }
+
+    /// Gives `work` a way to run variants of about so many `hosts`.
+    pub fn launch<T>(
+        &self,
+        scratch: &Path,
+        hosts: usize,
+        work: impl FnOnce(Launcher<'_>) -> T,
+    ) -> Result<T> {
+        let processors = std::thread::available_parallelism().map_or(1, usize::from);
+        let jobs = self.jobs.map_or((MOST_HOSTS / hosts).clamp(1, processors), usize::from);
+        let (original, recipe, is_trusted) =
+            (self.run.folder(), &self.recipe, self.checkers.allow_checkers);
+        let command = |scenario: &Path, out: &Path| {
+            let mut command = Command::new("/proc/self/exe");
+            command.arg(CHILD_COMMAND);
+            command.args((hosts >= MIN_PACKED_HOSTS).then_some("--pack"));
+            command.args(is_trusted.then_some("--allow-checkers"));
+            command.arg("--").args([original, scenario, out]);
+            command
+        };
+        let is_confined = &|trial: &Manifest| is_trusted || reads_only(recipe, trial);
+        let is_interrupted = &*attempt::interruption()?;
+        Ok(work(Launcher { command: &command, is_confined, scratch, jobs, is_interrupted }))
+    }
+}
+
+/// A spinner on a terminal, and a line now and then in a log.
+pub struct Progress {
+    bar: ProgressBar,
+    printed: Cell<Instant>,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self { bar: ProgressBar::new_spinner(), printed: Cell::new(Instant::now()) }
+    }
+
+    pub fn set(&self, text: String) {
+        if self.bar.is_hidden() && self.printed.get().elapsed() >= PROGRESS_INTERVAL {
+            self.printed.set(Instant::now());
+            note(&text);
+        }
+        self.bar.set_message(text);
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
+
+/// Runs one of the scenarios that `shrink` or `explain` tries, into a folder that will be thrown away.
+#[derive(clap::Args)]
+pub struct Child {
+    original: PathBuf,
+    scenario: PathBuf,
+    out: PathBuf,
+    #[arg(long)]
+    pack: bool,
+    #[command(flatten)]
+    checkers: Checkers,
+}
+
+impl Child {
+    pub fn execute(self) -> Result<Exit> {
+        let (original, text) =
+            (Run::open(&self.original)?, std::fs::read_to_string(&self.scenario)?);
+        // More workers would make a run quicker, but dearer.
+        let (workers, durability) = (Some(1), Durability::Scratch);
+        let options = Options { workers, durability, packs: self.pack, ..Options::default() };
+        run_variant(&original, &text, self.checkers, &self.out, options).map(|_| Exit::Passed)
+    }
+}
+
+/// Runs the scenario `text` with the original's checkers and inputs, and this machine's other files.
+fn run_variant(
+    original: &Run,
+    text: &str,
+    checkers: Checkers,
+    out: &Path,
+    options: Options,
+) -> Result<Finished> {
+    let recipe = Recipe::of(original)?;
+    let path = recipe.scenario.folder().join("shrunk.yaml");
+    let mut scenario = Scenario::parse(text, &path, recipe.scenario.side_files())?;
+    checkers.apply_to(&mut scenario);
+    let pinned = provenance::source(original.folder(), original.manifest(), &recipe)?;
+    let source = source_of(&recipe.scenario).into_iter().fold(pinned, Source::or);
+    attempt::run(Attempt::new(&scenario, scenario.seed(), source)?, out, options)
+}
+
+/// Whether a trial saw no file but the original's and installed software. A stranger's scenario
+/// could otherwise copy any file of the user's into the result, or the names in any folder.
+fn reads_only(recipe: &Recipe, trial: &Manifest) -> bool {
+    // Under a root of the scenario's choosing, `/lib` may be any folder of the user's.
+    let installed = if recipe.scenario.places().root.is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
+    Listing::deserialize(&trial.inputs).is_ok_and(|seen| {
+        seen.beyond(&recipe.inputs).iter().all(|(_, path, fact)| {
+            matches!(fact, Fact::Missing | Fact::Directory)
+                || (matches!(fact, Fact::Entries(_)) && path.as_path().starts_with(REVEALED))
+                || installed.iter().any(|folder| path.as_path().starts_with(folder))
+        })
+    })
+}

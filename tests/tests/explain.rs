@@ -1,0 +1,71 @@
+//! From a chaotic failure to its cause: `explain`, and `shrink` on a scenario that is too large to
+//! shrink host by host. gdb, which knows where Driftnet's bug is, judges the answers.
+
+use tidelock_tests::{Bench, driftnet, edited, execute};
+
+/// The first seed of Driftnet with chaos that stalls, in the folder `stall`.
+fn stall(relays: u32, clients: u32) -> Bench {
+    let changes = [
+        ("count: 900", format!("count: {relays}")),
+        ("--relays 900", format!("--relays {relays}")),
+        ("count: 3000", format!("count: {clients}")),
+    ];
+    let changes = changes.each_ref().map(|(old, new)| (*old, new.as_str()));
+    let (bench, scenario) = (Bench::default(), edited(&driftnet("chaos.yaml"), &changes));
+    let fails = |seed: &u32| {
+        bench.run(&scenario, &format!("{seed}"), &format!("--seed {seed}")).code == Some(1)
+    };
+    let seed = (1..300).find(fails).expect("chaos finds the stall");
+    std::fs::rename(bench.path(seed.to_string()), bench.path("stall")).unwrap();
+    bench
+}
+
+#[test]
+fn explain_points_at_the_relay_and_the_moment_of_the_race() {
+    let bench = stall(5, 20);
+    let explained = bench.tidelock("explain stall --json --core-time 1h").expect(0);
+    let found: serde_json::Value = serde_json::from_str(&explained.stdout).unwrap();
+    let (host, at_ns) =
+        (found["place"]["host"].as_str().unwrap(), found["place"]["at_ns"].as_u64().unwrap());
+
+    // A relay frees a circuit's slot while it holds credit for that circuit.
+    let before = format!("{}ns", at_ns - 100_000_000);
+    let mut gdb =
+        bench.command(["debug", "stall", "--host", host, "--at", &before, "--", "-batch"]);
+    for command in ["break router.rs:160 if self.held.length > 0", "continue", "when"] {
+        gdb.args(["-ex", command]);
+    }
+    let stopped = execute(&mut gdb).expect(0).says("Breakpoint 1");
+    let when = stopped.stderr.lines().find_map(|line| line.strip_suffix('s')?.parse::<f64>().ok());
+    assert!((when.unwrap() - at_ns as f64 / 1e9).abs() <= 0.1, "{found}\n{stopped:?}");
+
+    let odds = found["odds"].as_array().unwrap();
+    let share = |odds: &serde_json::Value| {
+        odds["failures"].as_f64().unwrap() / odds["runs"].as_f64().unwrap()
+    };
+    assert!(share(&odds[0]) < 0.2 && share(odds.last().unwrap()) > 0.8, "{found}");
+    bench.tidelock("report stall --out -").expect(0).says(&format!(r#""at_ns":{at_ns}"#));
+}
+
+#[test]
+fn explain_says_when_nothing_decides_or_time_runs_out() {
+    let bench = Bench::default();
+    bench.run(&tidelock_tests::alone("/bin/sh", "-c 'sleep 2; exit 1'"), "run", "").expect(1);
+    bench.tidelock("explain run").expect(0).says("No one fault or packet decides it");
+    bench.tidelock("explain run --core-time 1ms").expect(0).says("Raise --core-time");
+}
+
+#[test]
+fn a_large_chaotic_run_shrinks_to_a_few_hosts_and_faults_that_pass_once_fixed() {
+    let bench = stall(30, 100);
+    let shrunk =
+        bench.tidelock("shrink stall --out small").expect(0).says("of the 130 hosts").stdout;
+    let hosts = bench.json("small/manifest.json")["hosts"].as_array().unwrap().len();
+    assert!(
+        hosts <= 30 && !shrunk.contains("chaos") && !shrunk.contains("--relays, 30"),
+        "{shrunk}"
+    );
+    bench.run(&shrunk, "again", "").expect(1).says("stalled:");
+    let fixed = edited(&shrunk, &[("--credit-delay-us", "--fix-stall, --credit-delay-us")]);
+    bench.run(&fixed, "fixed", "").expect(0);
+}

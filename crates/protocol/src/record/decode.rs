@@ -68,16 +68,16 @@ fn call<'a>(model: &mut Model, input: &mut Input<'a>, slot: usize) -> Timed<'a> 
     input.row(mask, &mut last.row)?;
     last.learn(model.readable);
     let [time, result, a, b, c, start, d, e, f, shape, thread, process] = last.row;
+    let result = if shape & shape::WHOLE != 0 { c } else { result };
     let data_hash = hash(input, source, last.data, model.last_moved.hash)?;
     if let Some(hash) = data_hash {
         (last.data, model.last_moved) = (hash, Moved { hash, bytes: result, descriptor: a as u16 });
     }
 
     let blocked = shape & shape::BLOCKED != 0;
-    let blocked_since = after(*model.thread_time(thread as u32), start);
+    let blocked_since = after(model.thread_time(thread as u32), start);
     let at = model.unpack_time(shape >> shape::ANCHOR_SHIFT, time, blocked_since);
-    model.now = at;
-    *model.thread_time(thread as u32) = at;
+    model.note_thread(at, thread as u32);
     let count = (shape >> shape::COUNT_SHIFT & 7) as u8;
     let text_bytes = if shape & shape::TEXT != 0 { input.number(Values)? } else { 0 };
     let call = Call {
@@ -101,10 +101,9 @@ fn call<'a>(model: &mut Model, input: &mut Input<'a>, slot: usize) -> Timed<'a> 
 fn clock_reads(model: &mut Model, input: &mut Input<'_>) -> Timed<'static> {
     let (mask, _) = input.mask(0)?;
     input.row(mask, &mut model.clock_reads)?;
-    let [elapsed_ns, count, thread] = model.clock_reads;
-    let at = after(model.now, elapsed_ns);
-    model.now = at;
-    *model.thread_time(thread as u32) = at;
+    let [count, extra_ns, thread] = model.clock_reads;
+    let at = after(after(model.now, count.wrapping_mul(model::CLOCK_READ_NS)), unzigzag(extra_ns));
+    model.note_thread(at, thread as u32);
     Ok((at, Record::ClockReads { thread: thread as u32, count }))
 }
 

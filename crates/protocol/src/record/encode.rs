@@ -37,7 +37,6 @@ pub struct Encoder {
     flows: Slots,
     /// The slots of the kinds of call that are likely to come next.
     latest_calls: [u8; 8],
-    latest_thread: u32,
     /// In finished chunks. Payloads are not counted, so that keeping them changes no other byte.
     bytes_since_restart: usize,
     keeps_payloads: bool,
@@ -54,7 +53,6 @@ impl Encoder {
             calls: Slots::default(),
             flows: Slots::default(),
             latest_calls: [0; 8],
-            latest_thread: 0,
             bytes_since_restart: 0,
             keeps_payloads,
             model: Model::default(),
@@ -68,7 +66,7 @@ impl Encoder {
 
     pub fn prefetch(&self, appetite: Appetite) {
         self.out.prefetch();
-        self.model.prefetch_thread(self.latest_thread);
+        self.model.prefetch_thread();
         prefetch::value(self.model.templates.commonest());
         // Every event leads to several kinds of call.
         prefetch::value(self.calls.places());
@@ -144,13 +142,15 @@ impl Encoder {
     #[inline(never)]
     fn call(&mut self, at: Instant, call: &Call<'_>) {
         let model = &mut self.model;
-        let thread_time = core::mem::replace(model.thread_time(call.thread), at);
+        let thread_time = model.thread_time(call.thread);
         let ((anchor, time), start) = match call.blocked {
             true => (model.pack_time(at, call.started), between(thread_time, call.started)),
             false => ((anchor::LAST_RECORD, between(model.now, at)), between(call.started, at)),
         };
-        model.now = at;
+        model.note_thread(at, call.thread);
+        let [a, b, c, d, e, f] = call.arguments.values;
         let (result, kind) = match call.result {
+            Returned::Value(value) if value == c && c != 0 => (value, shape::WHOLE),
             Returned::Value(value) => (value, 0),
             Returned::Errno(errno) => (errno.into(), shape::ERRNO),
             Returned::Never => (0, shape::NEVER),
@@ -161,13 +161,14 @@ impl Encoder {
             | if call.blocked { shape::BLOCKED } else { 0 }
             | if call.text.is_empty() { 0 } else { shape::TEXT }
             | anchor << shape::ANCHOR_SHIFT;
-        let [a, b, c, d, e, f] = call.arguments.values;
+        let stored_result = if kind == shape::WHOLE { 0 } else { result };
         let (thread, process) = (call.thread.into(), call.process.into());
-        let row = [time, result, a, b, c, start, d, e, f, shape, thread, process];
+        let row = [time, stored_result, a, b, c, start, d, e, f, shape, thread, process];
 
-        let slot = self.calls.find(shape as u32 | call.thread << 25, model::MAX_CALLS);
+        let slot =
+            self.calls.find(shape as u32 ^ call.thread.wrapping_mul(0x9e37_79b1), model::MAX_CALLS);
         extend_to(&mut model.calls, slot);
-        (self.latest_calls[slot % 8], self.latest_thread) = (slot as u8, call.thread);
+        self.latest_calls[slot % 8] = slot as u8;
         let last = &mut model.calls[slot];
         let source = call.data_hash.map_or(data::NONE, |hash| {
             self.data_hash = self.data_hash.then(hash);
@@ -189,11 +190,12 @@ impl Encoder {
     #[inline(never)]
     fn clock_reads(&mut self, at: Instant, thread: u32, count: u64) {
         let model = &mut self.model;
-        let row = [between(model.now, at), count, thread.into()];
+        let usual_ns = count.wrapping_mul(model::CLOCK_READ_NS);
+        let row = [count, zigzag(between(model.now, at).wrapping_sub(usual_ns)), thread.into()];
         self.out.fixed(Tags, tag::CLOCK_READS.into(), 1);
         self.out.row::<0, _>(0, &model.clock_reads, &row);
-        (model.now, model.clock_reads) = (at, row);
-        *model.thread_time(thread) = at;
+        model.clock_reads = row;
+        model.note_thread(at, thread);
     }
 
     /// Starts a packet's record, and returns the slot of its flow.

@@ -17,6 +17,8 @@ pub(super) const MAX_FLOWS: usize = 4096;
 /// Threads share so many places in the model.
 const THREADS: usize = 32;
 pub(super) const MILLISECOND_NS: u64 = 1_000_000;
+/// What a read of the clock usually takes.
+pub(super) const CLOCK_READ_NS: u64 = 50;
 /// So many low bytes of the time since the last record are taken to be random, for an arrival.
 pub(super) const NOISY_TIME_BYTES: usize = 2;
 
@@ -40,7 +42,8 @@ pub(super) struct Model {
     pub last_payload: DataHash,
     /// How long after an arrival the last packet that a timer sent was sent.
     pub ack_delay_ms: u64,
-    /// The row: time since the last record, count, thread.
+    /// The row: count, time since the last record less what so many reads usually take, thread.
+    /// The thread is expected to be that of the last call.
     pub clock_reads: [u64; 3],
     pub calls: Vec<LastCall>,
     pub flows: Vec<Flow>,
@@ -94,7 +97,9 @@ pub(super) mod shape {
     pub const ERRNO: u64 = 1 << 20;
     pub const NEVER: u64 = 1 << 21;
     pub const TEXT: u64 = 1 << 22;
-    pub const ANCHOR_SHIFT: u32 = 23;
+    /// The result is the third argument, as when all of a buffer is written. The row has 0 for it.
+    pub const WHOLE: u64 = 1 << 23;
+    pub const ANCHOR_SHIFT: u32 = 24;
 }
 
 /// What a record's time is counted from, in two bits.
@@ -163,12 +168,19 @@ impl Model {
     }
 
     #[inline]
-    pub fn thread_time(&mut self, thread: u32) -> &mut Instant {
-        &mut self.threads[thread as usize % THREADS]
+    pub fn thread_time(&self, thread: u32) -> Instant {
+        self.threads[thread as usize % THREADS]
     }
 
-    pub fn prefetch_thread(&self, thread: u32) {
-        prefetch::value(&self.threads[thread as usize % THREADS]);
+    /// A call has returned, or a series of clock reads has ended.
+    #[inline]
+    pub fn note_thread(&mut self, at: Instant, thread: u32) {
+        (self.now, self.clock_reads[2]) = (at, thread.into());
+        self.threads[thread as usize % THREADS] = at;
+    }
+
+    pub fn prefetch_thread(&self) {
+        prefetch::value(&self.threads[self.clock_reads[2] as usize % THREADS]);
     }
 
     /// The row: time, payload length, layout; wait, error of the duration, skipped numbers,

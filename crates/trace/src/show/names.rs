@@ -178,7 +178,8 @@ impl fmt::Display for Named {
         }
         match rest {
             0 if !parts.is_empty() => {}
-            _ if flags.is_empty() || rest == 0 => parts.push((rest as i32).to_string()),
+            0 | 0xffff_0000.. => parts.push((rest as i32).to_string()),
+            1..0x1000 if flags.is_empty() => parts.push(rest.to_string()),
             _ => parts.push(format!("{rest:#x}")),
         }
         f.write_str(&parts.join("|"))

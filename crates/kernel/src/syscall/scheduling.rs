@@ -13,7 +13,7 @@ syscalls![
     sched_yield,
     sched_getaffinity,
     sched_setaffinity,
-    getcpu,
+    getcpu(Int, Int),
     rseq,
     membarrier,
     getpriority,

@@ -39,3 +39,5 @@ bytes, so a jump fits over it with no neighbour moved, and it sets all the flags
 
 The price: the watchdog must not park a circle that has a fence, or it would race the count. Such a loop is paced like one
 of calls. `pause` would be the better sign of waiting, but it is two bytes, and to trap each would slow every adaptive lock.
+
+Preemption points were deleted when [counted execution](counted-execution.md) came, which ends any such loop with no place to name.

@@ -45,6 +45,12 @@ int main(int count, char **arguments) {
             for (int call = 0; call < 200; call++) sched_yield();
             has_rung = microseconds() >= due;
         }
+        // A benchmark that runs for a fixed time, and grows its heap every round or every hundredth.
+        if (!strcmp(way, "benchmark") || !strcmp(way, "frugal-benchmark")) {
+            if (way[0] == 'b' || turn % 100 == 0) sbrk(4096);
+            has_rung = microseconds() >= due;
+            if (turn > 500000) return puts("too many rounds"), 1;
+        }
         if (!strcmp(way, "traffic")) write(pair[0], "ping", 4), read(pair[1], bytes, 4);
     }
     printf("%ld\n", microseconds() - due);

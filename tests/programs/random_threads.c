@@ -1,6 +1,6 @@
 // Does random things, drawn from the run's seed, in several threads and processes, and never ends.
 // What each thread does next depends on all that it has seen, so that any difference grows.
-//   random_threads HOSTS HAS_AVX512 HAS_PREEMPTION_POINT SPINS
+//   random_threads HOSTS HAS_AVX512 IS_COUNTED SPINS
 #include <sys/random.h>
 #include <ucontext.h>
 
@@ -99,7 +99,7 @@ static _Noreturn void *act_for_ever(void *seed) {
 
 int main(int count, char **arguments) {
     if (count == 1) return now_ns();
-    hosts = atoi(arguments[1]), has_avx512 = atoi(arguments[2]), has_preemption_point = atoi(arguments[3]);
+    hosts = atoi(arguments[1]), has_avx512 = atoi(arguments[2]), is_counted = atoi(arguments[3]);
     may_fork = count == 5;
     MUST(getrandom(&state, sizeof state, 0));
     shared = (void *)MUST(mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));

@@ -46,29 +46,18 @@ const FAULTS: &[&str] = &[
 
 pub struct Fuzzer {
     tidelock: PathBuf,
-    builds: [Build; 2],
-}
-
-/// The guest, linked in one way.
-struct Build {
-    bench: Bench,
-    preemption_point: String,
-}
-
-impl Build {
-    fn new(linking: &str) -> Self {
-        let bench = Bench::default();
-        bench.compile("programs/random_threads.c", &[linking]);
-        let symbols = execute(Command::new("nm").arg(bench.path("random_threads"))).stdout;
-        let address = symbols.lines().find_map(|line| line.strip_suffix(" T preemption_point"));
-        let address = address.expect("the guest has that function").trim_start_matches('0');
-        Self { bench, preemption_point: format!("random_threads+0x{address}") }
-    }
+    /// The guest, linked in two ways.
+    builds: [Bench; 2],
 }
 
 impl Fuzzer {
     pub fn new(tidelock: &Path) -> Self {
-        Self { tidelock: tidelock.into(), builds: ["-static-pie", "-pie"].map(Build::new) }
+        let build = |linking| {
+            let bench = Bench::default();
+            bench.compile("programs/random_threads.c", &[linking]);
+            bench
+        };
+        Self { tidelock: tidelock.into(), builds: ["-static-pie", "-pie"].map(build) }
     }
 
     /// After a failure, both runs are kept, and the error says where.
@@ -81,9 +70,9 @@ impl Fuzzer {
     fn compare(&self, bench: &Bench, seed: u64) -> Result<(), String> {
         let mut random = Rng::with_seed(seed);
         let build = &self.builds[random.usize(..self.builds.len())];
-        fs::hard_link(build.bench.path("random_threads"), bench.path("random_threads"))
+        fs::hard_link(build.path("random_threads"), bench.path("random_threads"))
             .expect("both are temporary folders");
-        let mut scenario = scenario(seed, build, &mut random);
+        let mut scenario = scenario(seed, &mut random);
         if seed.is_multiple_of(2) {
             scenario["chaos"] = chaos(&mut Rng::with_seed(seed));
         }
@@ -140,10 +129,9 @@ fn chaos(random: &mut Rng) -> Value {
     })
 }
 
-fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
+fn scenario(seed: u64, random: &mut Rng) -> Value {
     let (hosts, length_us) = (random.u64(2..=3), random.u64(1_000..4_000));
     let has_avx512 = u8::from(is_x86_feature_detected!("avx512f") && random.bool());
-    let points = Vec::from_iter((random.u8(..4) == 0).then_some(&build.preemption_point));
     let faults = Vec::from_iter((0..random.u8(..4)).map(|_| {
         let mut fault: Value = one_of(FAULTS, random).parse().expect("JSON");
         fault["pick"] = 1.into();
@@ -160,13 +148,12 @@ fn scenario(seed: u64, build: &Build, random: &mut Rng) -> Value {
         "hosts": { "host": {
             "count": hosts,
             "cpus": random.u8(1..=4),
-            "preemption_points": points,
             "execution": if is_counted { "counted" } else { "native" },
             "cpu_speed": one_of(&["2GHz", "200MHz..20GHz"], random),
             "latency": one_of(&["10us..50us", "20us..500us", "2ms"], random),
             "processes": [{
                 "path": "./random_threads",
-                "args": format!("{hosts} {has_avx512} {} {} {forking}", points.len(), random.u8(1..=3)),
+                "args": format!("{hosts} {has_avx512} {} {} {forking}", u8::from(is_counted), random.u8(1..=3)),
                 "start_time": "0..100us",
                 "expected_final_state": "running",
             }],

@@ -17,7 +17,7 @@ fn passes_on(cpus: u32) {
 }
 
 #[test]
-fn a_stock_jvm_on_one_processor_needs_no_option_and_no_preemption_point() {
+fn a_stock_jvm_on_one_processor_needs_no_option() {
     passes_on(1);
 }
 

@@ -42,6 +42,14 @@ fn a_loop_of_two_hundred_calls_slows_down_only_as_far_as_is_in_time() {
     }
 }
 
+/// The program fails if its three seconds take more than half a million rounds.
+#[test]
+fn a_loop_on_the_clock_slows_down_even_if_it_allocates() {
+    for way in ["benchmark", "frugal-benchmark"] {
+        assert!(poll(way).1, "{way} is not named");
+    }
+}
+
 #[test]
 fn the_same_message_again_and_again_is_work() {
     let (calls, is_named) = poll("traffic");

@@ -1,8 +1,6 @@
 //! Loops with no call in them end, and the same way however the real clock falls.
 
-use std::process::Command;
-
-use tidelock_tests::{Bench, alone, execute};
+use tidelock_tests::{Bench, alone};
 
 /// What the spinner printed. Each replay is interrupted at other points of its loop.
 fn spin(way: &str) -> String {
@@ -101,87 +99,18 @@ hosts: { host: { processes: [{ path: ./spinner, args: nothing, expected_final_st
 }
 
 #[test]
-fn a_loop_that_counts_its_turns_is_given_up_on() {
+fn a_loop_that_counts_its_turns_is_given_up_on_with_the_line_that_ends_it() {
+    let bench = Bench::with_program("spinner");
     let scenario = "
 general: { stop_time: 1s, cpu_budget: 400ms }
-hosts: { host: { processes: [{ path: ./spinner, args: counting }] } }
+hosts:
+  host:
+    processes: [{ path: ./spinner, args: counted }]
 ";
-    let ended = Bench::with_program("spinner").run(scenario, "run", "").expect(4);
-    ended
-        .says("warning: host host: thread 1000")
-        .says("preemption_points: [\"/scenario/spinner+0x");
-}
-
-#[test]
-fn a_loop_in_generated_code_is_followed_to_where_it_enters_a_file() {
-    let bench = Bench::with_program("generator");
-    let symbols = execute(Command::new("nm").arg(bench.path("generator"))).expect(0).stdout;
-    let entrance = symbols.lines().find_map(|line| line.strip_suffix(" T entrance")).unwrap();
-    let hasty = alone("./generator", "").replace("stop_time", "cpu_budget: 400ms, stop_time");
-    let place = format!("[\"/scenario/generator+0x{}\"]", entrance.trim_start_matches('0'));
-    bench.run(&hasty, "run", "").expect(4).says(&place);
-}
-
-fn with_preemption_point(place: &str) -> String {
-    alone("./spinner", "counted")
-        .replace("{ processes", &format!("{{ preemption_points: [{place:?}], processes"))
-}
-
-/// The loop is in `file`.
-fn ends_at_the_suggested_point(bench: &Bench, file: &str) {
-    let hasty = alone("./spinner", "counted").replace("stop_time", "cpu_budget: 400ms, stop_time");
-    let advice = bench.run(&hasty, "stuck", "").expect(4).stderr;
-    let place = advice
-        .split('"')
-        .find(|part| part.starts_with(&format!("/scenario/{file}+0x")))
-        .expect("a place");
-    bench.run(&with_preemption_point(place), "run", "").expect(0);
+    let said = bench.run(scenario, "stuck", "").expect(4).says("/scenario/spinner+0x").stderr;
+    let warning = said.lines().find(|line| line.starts_with("warning: host host: thread 1000"));
+    let line = warning.and_then(|warning| warning.split('`').nth(1)).expect("a line to add");
+    assert_eq!(said.matches(line).count(), 2, "the error gives it too:\n{said}");
+    bench.run(&format!("{scenario}    {line}\n"), "run", "").expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), "done at 50 ms\n");
-    for options in ["", "--no-fast-path", "--strict-lockstep", "--pack"] {
-        bench.tidelock(&format!("replay run {options}")).expect(0);
-    }
-}
-
-#[test]
-fn a_loop_that_counts_ends_at_the_preemption_point_that_was_suggested() {
-    ends_at_the_suggested_point(&Bench::with_program("spinner"), "spinner");
-}
-
-/// A file with a preemption point has no trampolines, which are what counts fences.
-#[test]
-fn a_fenced_loop_beside_a_preemption_point_is_named_and_ends_at_a_point_of_its_own() {
-    let bench = Bench::with_program("spinner");
-    let symbols = execute(Command::new("nm").arg(bench.path("spinner"))).expect(0).stdout;
-    let unused = symbols.lines().find_map(|line| line.strip_suffix(" t dawdle")).unwrap();
-    let first = format!("spinner+0x{}", unused.trim_start_matches('0'));
-    let scenario = with_preemption_point(&first).replace("counted", "fenced");
-    let hasty = scenario.replace("stop_time", "cpu_budget: 400ms, stop_time");
-    let advice = bench.run(&hasty, "stuck", "").expect(4).stderr;
-    let second = advice.split('"').find(|part| part.starts_with("/scenario/spinner+0x")).unwrap();
-    bench.run(&scenario.replace(&first, &format!("{first}\", \"{second}")), "run", "").expect(0);
-    assert_eq!(bench.output("run", "host", "stdout"), "done at 50 ms\n");
-    bench.tidelock("replay run --disturb").expect(0);
-}
-
-#[test]
-fn a_preemption_point_may_be_in_a_library() {
-    let bench = Bench::default();
-    bench.compile("programs/spinner.c", &["-shared", "-fPIC"]);
-    std::fs::rename(bench.path("spinner"), bench.path("libspinner.so")).unwrap();
-    let arguments = "-o spinner -L. -lspinner -Wl,-rpath,/scenario".split(' ');
-    execute(Command::new("cc").args(arguments).current_dir(bench.path(""))).expect(0);
-    ends_at_the_suggested_point(&bench, "libspinner.so");
-}
-
-#[test]
-fn a_preemption_point_must_be_a_place_in_code() {
-    let bench = Bench::with_program("spinner");
-    bench
-        .run(&with_preemption_point("spinner"), "unread", "")
-        .expect(2)
-        .says("not a place in code");
-    bench
-        .run(&with_preemption_point("spinner+0x0"), "run", "")
-        .expect(3)
-        .says("BadPreemptionPoint");
 }

@@ -32,7 +32,7 @@ struct Example {
 struct Tally {
     started: u32,
     equal: u32,
-    /// Both runs gave up, as on a loop that needs a preemption point.
+    /// Both runs gave up, as on a loop that needs to be counted.
     without_result: u32,
     different: u32,
     spent: Duration,

@@ -154,7 +154,6 @@ pub struct Exception {
 
 impl Exception {
     // Trap numbers.
-    pub const BREAKPOINT: u64 = 3;
     pub const INVALID_OPCODE: u64 = 6;
     pub const GENERAL_PROTECTION: u64 = 13;
     pub const PAGE_FAULT: u64 = 14;

@@ -192,10 +192,6 @@ impl<'a> Resolver<'a> {
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,
-            preemption_points: self
-                .all_of(host, |given| given.preemption_points)
-                .map(|it| it.0.clone())
-                .collect(),
             may_crash: self.all_of(host, |given| given.may_crash).cloned().collect(),
             first_pid: self
                 .setting(host, |given| given.first_pid)

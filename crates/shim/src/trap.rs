@@ -6,7 +6,7 @@ use core::ffi::c_void;
 
 use linux_raw_sys::general::*;
 use tidelock_kernel::Trap;
-use tidelock_kernel::platform::{Exception, Registers};
+use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
@@ -116,13 +116,6 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     // After a bad return, only the stack says that it was the shim that was running.
     if SHIM.contains(&rip) || gate::is_on_stack(context.registers.rsp) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
-    }
-    if context.trap_number == Exception::BREAKPOINT
-        && signal as u32 == SIGTRAP
-        && host::kernel().lift_breakpoint(rip - 1)
-    {
-        context.registers.rip -= 1;
-        stepper::take_over(context, watchdog::pass_preemption_point);
     }
     enter(cause::of(info, context), context)
 }

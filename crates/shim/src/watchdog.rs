@@ -28,8 +28,8 @@ const STEPS_A_TICK: usize = 2;
 const STEPS_A_TICK_AT_PAUSE: usize = 256;
 const FEWEST_STEPS: usize = 1 << 10;
 const MOST_STEPS: usize = 1 << 20;
-/// A loop that has no generated code spends a fraction of a second on these.
-const STEPS_TO_LEAVE_A_FILE: usize = 1 << 14;
+/// A thread that makes no call earns a warning after this long, or after a quarter of its budget.
+const MAX_SILENCE: Span = Span::from_millis(4_000);
 const LONGEST_PENALTY_TICKS: usize = 256;
 
 /// What ticks have seen of one address space, and how much stepping it has earned.
@@ -106,8 +106,9 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     if account.quiet > budget {
         stepper::take_over(context, give_up);
     }
-    if account.quiet > budget / 4 && account.quiet - TICK <= budget / 4 {
-        let warning = host::kernel().describe_silence(account.quiet);
+    let patience = MAX_SILENCE.min(budget / 4);
+    if account.quiet > patience && account.quiet - TICK <= patience {
+        let warning = host::kernel().describe_long_loop(account.quiet);
         crate::post::warn(&warning);
     }
     let seen = glimpse(&context.registers);
@@ -216,34 +217,8 @@ fn catch_cycle(stepper: &mut Stepper, most_steps: usize) -> Result<u64, usize> {
     glimpses.into_iter().min().filter(|_| is_there).ok_or(spent)
 }
 
-/// An instruction that faults is left to do so again, which brings the thread to the kernel too.
-pub fn pass_preemption_point(stepper: &mut Stepper) {
-    inspector().is_inspecting.set(true);
-    let step = stepper.step();
-    inspector().is_inspecting.set(false);
-    if !matches!(step, Step::Faulted { .. }) {
-        trap::enter(
-            Trap::PreemptionPoint { is_past: matches!(step, Step::Done) },
-            stepper.context(),
-        );
-    }
-}
-
-/// A preemption point must be in a file, so a loop with generated code in it is followed to where
-/// it next enters one. A loop has few such places, wherever the tick has found it.
 fn give_up(stepper: &mut Stepper) {
     inspector().is_inspecting.set(true);
-    // A step takes some 10 µs, so this adds a small share to a long wait.
-    let patience = (account().quiet.as_micros() as usize / 64).max(MOST_STEPS);
-    for (is_in_file, most_steps) in [(true, STEPS_TO_LEAVE_A_FILE), (false, patience)] {
-        for _ in 0..most_steps {
-            if host::kernel().is_in_file(stepper.registers().rip) != is_in_file
-                || !matches!(stepper.step(), Step::Done)
-            {
-                break;
-            }
-        }
-    }
     let report = host::kernel().describe_endless_loop(account().quiet, &stepper.registers());
     linux::fail(format_args!("{report}"));
 }

@@ -20,7 +20,7 @@ static struct Shared {
     atomic_int processes[4];
 } *shared;
 
-static int hosts, has_avx512, has_preemption_point;
+static int hosts, has_avx512, is_counted;
 static __thread uint64_t state, history;
 
 static uint64_t mix(uint64_t value) {

@@ -38,12 +38,11 @@ SPIN(spin_up_to_a_patch, "", "pause", "rdtsc")
 // It counts, and ends only because fences are counted too.
 SPIN(count_past_a_fence, "", "incq (%[scratch]); lock orq $0, (%%rsp)", "")
 
-// The scenario may name this place. Then the fences in this file are not counted.
-__attribute__((noinline)) void preemption_point(void) { __asm__ volatile("nop"); }
-
 static void spin_counting(void) {
-    if (!has_preemption_point) return count_past_a_fence();
-    for (int old = shared->epoch, left = draw(200); shared->epoch == old && left > 0; left--) preemption_point(), see(left);
+    if (!is_counted) return count_past_a_fence();
+    long turns = 0;
+    for (int old = shared->epoch; shared->epoch == old;) turns++;
+    see(turns);
 }
 
 static void spin_taking_a_lock(void) {

@@ -34,10 +34,6 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
                 if !mapping.traits.intersects(Traits::SHARED | Traits::VDSO) {
                     kernel.platform.discard(part.clone());
                     super::code::plant_traps(kernel, &mapping, part.clone());
-                    mapping.plant_breakpoints(
-                        kernel.platform,
-                        part.start..mapping.end_of_source(&part),
-                    );
                 }
             }
             Advice::Remove => {

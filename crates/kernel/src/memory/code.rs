@@ -88,9 +88,7 @@ pub fn choose_edition(kernel: &mut Kernel, pages: &Range<u64>, mapping: &mut Map
     if !needs_patches(kernel, mapping) {
         return;
     }
-    // A trampoline would run its own copy of an instruction, and so pass a breakpoint by.
-    let has_breakpoints = mapping.view.as_ref().is_some_and(|view| !view.breakpoints.is_empty());
-    let has_trampolines = !has_breakpoints && provide_trampolines(kernel, pages, mapping).is_some();
+    let has_trampolines = provide_trampolines(kernel, pages, mapping).is_some();
     if let Some(view) = &mut mapping.view {
         view.edition = if has_trampolines { Edition::Fast } else { Edition::Standalone };
     }

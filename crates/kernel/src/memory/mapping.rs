@@ -4,6 +4,7 @@
 use core::cell::OnceCell;
 use core::ops::Range;
 
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{Content, Patched};
 
 use super::{page_down, page_up};
@@ -50,8 +51,6 @@ pub(super) struct View {
     pub edition: Edition,
     /// Added (wrapping) to an address, gives the offset in the source.
     pub shift: u64,
-    /// The offsets of the scenario's preemption points in it.
-    pub breakpoints: Vec<u64>,
 }
 
 pub(super) enum Source {
@@ -135,13 +134,8 @@ impl Mapping {
 
     /// A view of `source` from `offset`, as it would be at address zero.
     pub(super) fn of(source: Source, offset: u64, protection: Protection, traits: Traits) -> Self {
-        let view = View {
-            source: Rc::new(source),
-            file: None,
-            edition: Edition::Original,
-            shift: offset,
-            breakpoints: Vec::new(),
-        };
+        let view =
+            View { source: Rc::new(source), file: None, edition: Edition::Original, shift: offset };
         Self { view: Some(view), ..Self::zeros(protection, traits) }.with_protection(protection)
     }
 
@@ -156,18 +150,13 @@ impl Mapping {
         use crate::filesystem::Pages;
         let writes_through =
             traits.contains(Traits::SHARED) && !traits.contains(Traits::NEVER_WRITABLE);
-        let breakpoints = super::breakpoints::offsets_in(kernel, &node);
         let source = match node.pages(kernel, writes_through)? {
             Pages::Input(content) => Source::Input { node, content },
             Pages::Store(extent) => {
                 Source::Written { node, extent, code: OnceCell::new(), is_program: OnceCell::new() }
             }
         };
-        let mut mapping = Self::of(source, offset, protection, traits);
-        if let Some(view) = mapping.view.as_mut().filter(|_| !traits.contains(Traits::SHARED)) {
-            view.breakpoints = breakpoints;
-        }
-        Ok(mapping)
+        Ok(Self::of(source, offset, protection, traits))
     }
 
     pub fn through(mut self, file: Option<MappedFile>) -> Self {
@@ -258,7 +247,6 @@ impl Mapping {
         if room_to_grow < pages.end {
             platform.map(room_to_grow..pages.end, Protection::empty(), Backing::Zero);
         }
-        self.plant_breakpoints(platform, pages.start..end);
     }
 
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
@@ -270,7 +258,14 @@ impl Mapping {
         if end < pages.end {
             platform.protect(end..pages.end, Protection::empty());
         }
-        self.plant_breakpoints(platform, pages.start..end);
+    }
+
+    /// Changes a byte, whatever the protection.
+    pub(crate) fn poke(&self, platform: &dyn Platform, address: u64, byte: u8) {
+        let page = page_down(address)..page_down(address) + PAGE_BYTES;
+        platform.protect(page.clone(), Protection::READ | Protection::WRITE);
+        platform.write(address, &[byte]).expect("the page is writable");
+        platform.protect(page, self.protection);
     }
 
     fn note_unpatched_code(&self, platform: &dyn Platform) {

@@ -5,7 +5,6 @@
 //! of the machine's layout, residency or limits can show.
 
 mod advice;
-mod breakpoints;
 mod code;
 mod elf;
 mod fault;
@@ -24,7 +23,6 @@ mod vdso;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 pub use advice::{Advice, advise, after_fork, set_traits};
-pub use breakpoints::INT3;
 pub use fault::{Fault, examine_fault};
 pub use follow::{file_resized, file_will_change};
 pub use listing::module_at;

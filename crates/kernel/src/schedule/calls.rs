@@ -247,11 +247,15 @@ impl Kernel {
         match result {
             Returned::Value(value) => {
                 context.registers.rax = value;
-                if syscall.is_some_and(|syscall| pace::is_work(syscall.number, value)) {
+                if let Some(syscall) = syscall.filter(|it| pace::is_work(it.number, value)) {
                     let fingerprint = call.subject() ^ value.rotate_left(40) ^ self.user.hash();
-                    context.pace.note_work(fingerprint, || {
+                    let is_traffic = || {
                         file.is_some_and(|file| self.files[file].object_as::<Socket>().is_some())
-                    });
+                    };
+                    match pace::is_allocation(syscall.number) {
+                        true => context.pace.note_allocation(fingerprint),
+                        false => context.pace.note_work(fingerprint, is_traffic),
+                    }
                 }
             }
             Returned::Errno(errno) => context.registers.rax = u64::from(errno).wrapping_neg(),

@@ -7,9 +7,11 @@ use tidelock_protocol::debug::{self, Cause, Halt, Process, Processor, Request, T
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::SpaceId;
-use crate::memory::{INT3, Traits, page_down};
+use crate::memory::{Traits, page_down};
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
+
+const INT3: u8 = 0xcc;
 
 /// By address, the space that each is in and the byte that it covers.
 #[derive(Default)]

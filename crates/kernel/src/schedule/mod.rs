@@ -54,10 +54,6 @@ pub enum Trap {
     Working,
     /// It is counted, and has used this feature of the processor, which the translator lacks.
     Untranslatable(&'static str),
-    /// It has come to a preemption point, and has been stepped past it unless that is impossible.
-    PreemptionPoint {
-        is_past: bool,
-    },
 }
 
 /// What the shim is to do. After all but `Run` and `Halt` it calls [`Kernel::proceed`] again.
@@ -91,7 +87,6 @@ impl Kernel {
             Trap::SliceOver { update } => self.preempt(registers, update),
             Trap::Working => self.wait_for_work(registers),
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
-            Trap::PreemptionPoint { is_past } => self.pass_preemption_point(registers, is_past),
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }
         self.proceed(self.spaces.here(), registers)

@@ -112,6 +112,15 @@ impl Pace {
         self.rest(is_fresh);
     }
 
+    /// The thread has asked for memory. That is work, unless it keeps doing so between reads of the
+    /// clock, as a benchmark does that runs for a fixed time. Such a loop must get dearer.
+    pub fn note_allocation(&mut self, fingerprint: u64) {
+        let is_fresh = self.work.insert(fingerprint);
+        if self.clock_reads == 0 || self.cheap_reads < CHEAP_JITTERED_READS {
+            self.rest(is_fresh && self.clock_reads == 0);
+        }
+    }
+
     /// A counted thread has computed for this long. If that is more than a call costs, its calls
     /// needn't get dearer for time to pass.
     pub fn note_computation(&mut self, time: Span) {
@@ -158,6 +167,10 @@ pub fn is_work(call: Sysno, value: u64) -> bool {
         | unlinkat | rmdir | rename | renameat | renameat2 => true,
         _ => false,
     }
+}
+
+pub fn is_allocation(call: Sysno) -> bool {
+    matches!(call, Sysno::mmap | Sysno::mprotect | Sysno::brk)
 }
 
 pub fn is_clock_read(call: Sysno) -> bool {

@@ -14,7 +14,10 @@ use super::pace::CALL_COST;
 use super::recent::Recent;
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
-use crate::{memory, task};
+use crate::task;
+
+const COUNTING_ADVICE: &str =
+    "If it is waiting in a loop that counts, add this line to its host: `execution: counted`";
 
 const FIRST_DELAY: Span = Span::from_micros(100);
 /// The delay grows by this share, so a spinner sees its event late by no more than this share of
@@ -66,18 +69,6 @@ impl Kernel {
         (parking.since, parking.cpu_time) = (None, pace.total());
     }
 
-    /// For a loop that isn't a circle, at a place that the scenario names: it counts as a call.
-    pub(super) fn pass_preemption_point(&mut self, registers: &Registers, is_past: bool) {
-        self.context().registers = *registers;
-        self.charge_call();
-        if !is_past {
-            self.stop(
-                "BadPreemptionPoint",
-                "its instruction can't be stepped over: name a neighbour",
-            );
-        }
-    }
-
     /// Ends the current thread's turn, unless its last call has done so: the turn would come back.
     pub(crate) fn give_way(&mut self) {
         if self.scheduler.running == Some(self.tid()) {
@@ -118,17 +109,18 @@ impl Kernel {
         self.spaces.memory_here().writable().collect()
     }
 
-    pub fn is_in_file(&mut self, address: u64) -> bool {
-        self.spaces.memory_here().at(address).is_some_and(|(_, mapping)| mapping.node().is_some())
-    }
-
-    pub fn describe_silence(&mut self, cpu_time: Span) -> String {
+    fn describe_silence(&mut self, cpu_time: Span) -> String {
         let (program, pid, tid) = (self.process().program.clone(), self.pid().0, self.tid().0);
         format!(
             "thread {tid} of {program} (process {pid}) has made no call since {}, in {} ms of real CPU time",
             self.now,
             cpu_time.as_millis()
         )
+    }
+
+    /// For the warning that comes long before the error.
+    pub fn describe_long_loop(&mut self, cpu_time: Span) -> String {
+        format!("{}. {COUNTING_ADVICE}", self.describe_silence(cpu_time))
     }
 
     /// For the error that ends the attempt.
@@ -138,18 +130,8 @@ impl Kernel {
             (self.describe_silence(cpu_time), task::backtrace::capture(self));
         let frames: String =
             backtrace.lines().take(12).map(|frame| format!("\n  {frame}")).collect();
-        let remedy = match backtrace
-            .lines()
-            .next()
-            .filter(|_| memory::module_at(self, registers.rip).is_some())
-        {
-            Some(place) => format!(
-                "If it is waiting for another thread, have it give way there:\n  host_option_defaults:\n    preemption_points: [\"{place}\"]"
-            ),
-            None => "It is in generated code, which can't have a preemption point.".into(),
-        };
         format!(
-            "{silence}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{remedy}"
+            "{silence}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{COUNTING_ADVICE}"
         )
     }
 }

@@ -21,7 +21,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Link, Path, Route};
 pub use self::plan::{
-    CodePlace, DiskFault, HostFault, HostPlan, ProcessPlan, Shutdown, SocketBuffer, TimedFault,
+    DiskFault, HostFault, HostPlan, ProcessPlan, Shutdown, SocketBuffer, TimedFault,
 };
 use crate::{HostId, Instant, Span, prefetch};
 

@@ -34,8 +34,6 @@ pub struct HostPlan {
     /// What the buffers of IP sockets start as, in place of Linux's defaults.
     pub send_buffer: Option<SocketBuffer>,
     pub receive_buffer: Option<SocketBuffer>,
-    /// Places in loops that make no call, at which a thread gives way to others.
-    pub preemption_points: Vec<CodePlace>,
     /// The file names of programs that may die of a fault signal or abort. `*` stands for all.
     pub may_crash: Vec<String>,
     /// The first process id of the first boot.
@@ -77,15 +75,6 @@ impl HostPlan {
         let timed = self.faults.iter().map(|timed| timed.fault);
         timed.chain(self.triggered.iter().map(|triggered| triggered.fault)).chain(drawn)
     }
-}
-
-/// An instruction, as backtraces name it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CodePlace {
-    /// A program's or library's path, or only its last part.
-    pub file: String,
-    /// As the file was linked.
-    pub address: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ use self::located::Entries;
 pub use self::located::Located;
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
 use self::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Size, Time};
-use self::values::{Account, Address, Feature, Ignored, Instruction, Nodes, Paths, User};
+use self::values::{Account, Address, Feature, Ignored, Nodes, Paths, User};
 pub use self::values::{FinalState, Signal};
 pub use self::words::Words;
 
@@ -228,8 +228,6 @@ with_settings! {
         dirty_expire: Time,
         /// Features to report as missing, as an older Linux would.
         absent: Vec<Feature>,
-        /// Places in loops that make no call, at which a thread gives way to others.
-        preemption_points: Vec<Instruction>,
         /// Programs, by file name, that may die of a fault signal or abort. `*` stands for all.
         may_crash: Vec<String>,
         /// The first process id. A value, or a range to draw from.

@@ -12,7 +12,6 @@ use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use syscalls::Sysno;
 use tidelock_protocol::record::Status;
-use tidelock_protocol::world::CodePlace;
 
 use super::units::{Size, Time};
 use crate::error::suggest;
@@ -51,7 +50,7 @@ macro_rules! scalars {
 }
 
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "11.0.0.1");
-scalars!(Instruction: "libexample.so+0x1f2e", Size: "4 GiB");
+scalars!(Size: "4 GiB");
 scalars!(Feature: "io_uring_setup", Account: "sshd", Paths: "/usr/lib/*.py");
 
 /// One of Shadow's tuning options, which may be anything.
@@ -206,30 +205,6 @@ impl FromStr for Account {
         match text.starts_with(may_begin) && text.chars().all(may_follow) {
             true => Ok(Self(text.to_owned())),
             false => Err(format!("`{text}` is not an account's name; write one such as `sshd`")),
-        }
-    }
-}
-
-/// A place in a program's code.
-#[derive(Clone)]
-pub struct Instruction(pub CodePlace);
-
-impl Serialize for Instruction {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&format_args!("{}+{:#x}", self.0.file, self.0.address))
-    }
-}
-
-impl FromStr for Instruction {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let parts = text.rsplit_once("+0x").filter(|(file, _)| !file.is_empty());
-        match parts.map(|(file, digits)| (file, u64::from_str_radix(digits, 16))) {
-            Some((file, Ok(address))) => Ok(Self(CodePlace { file: file.into(), address })),
-            _ => Err(format!(
-                "`{text}` is not a place in code; write a file and an address, as backtraces do: `app+0x1f2e`"
-            )),
         }
     }
 }

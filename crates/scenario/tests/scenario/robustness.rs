@@ -62,7 +62,8 @@ hosts:
     accounts: [sshd]
     dirty_expire: 10s
     absent: [io_uring_setup, "ioctl:*", syscall_999]
-    preemption_points: [app+0x1f2e]
+    execution: counted
+    cpu_speed: 500MHz..2GHz
     jitter: 1ms..2ms
     processes:
     - { path: ../bin/db, args: "{name} ../c", user: 12, start_time: 1s..2s, environment: { A: b } }

@@ -14,7 +14,7 @@ network:
     inline: |
       graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 latency "9 ms" ]
         edge [ source 0 target 0 latency "1 ms" ] edge [ source 1 target 1 latency "2 ms" ] ]
-host_option_defaults: { absent: [rseq], preemption_points: [a+0x10], user: root, cpus: 2 }
+host_option_defaults: { absent: [rseq], execution: counted, cpu_speed: 1GHz..3GHz, user: root, cpus: 2 }
 hosts:
   h:
     count: 4

@@ -48,7 +48,7 @@ pub(super) fn draw(bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) 
             (rule(bounds, epoch, aim, fault, random), Victims::draw(bounds, random));
         for (id, host) in (0..).zip(&bounds.hosts.all) {
             let own = &mut epoch.stream(&host.name, name);
-            let seed = own.draw();
+            let seed = own.draw() ^ epoch.luck.unwrap_or(0);
             if victims.include(id, own) {
                 rules[id as usize].push(Rule { seed, ..rule.clone() });
             }

@@ -140,6 +140,9 @@ impl Pool {
     pub(super) fn draw(&mut self, bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) {
         let random = &mut epoch.stream(&self.name, "failures");
         let mix = &Mix::draw(bounds, epoch, random);
+        if let Some(luck) = epoch.luck {
+            *random = Random::new(luck, &self.name, "failures");
+        }
         // A branch keeps the victims of the round that it begins in, and draws what they do anew.
         if let Some(round) = self.round.as_ref().filter(|it| it.aiming.end > epoch.time.start) {
             let rest = Round { aiming: epoch.time.start..round.aiming.end, ..round.clone() };

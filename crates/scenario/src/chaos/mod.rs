@@ -50,11 +50,16 @@ struct Epoch {
     seed: u64,
     /// Its own part of [`Bounds::between`].
     time: Range<Instant>,
+    /// The start of [`Bounds::between`].
+    since: Instant,
+    /// A seed chooses the same kinds, scales and rates in any epoch of any run. In a branch, the
+    /// strikes themselves are drawn from this, which differs with the time and with the run's seed.
+    luck: Option<u64>,
 }
 
 impl Epoch {
     fn stream(&self, owner: &str, purpose: &str) -> Random {
-        Random::new(self.seed, owner, &format!("chaos from {}: {purpose}", self.time.start))
+        Random::new(self.seed, owner, &format!("chaos from {}: {purpose}", self.since))
     }
 }
 
@@ -164,11 +169,13 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
 fn epochs(seed: u64, branches: &[Branch], between: &Range<Instant>) -> Vec<Epoch> {
     let root = Branch { at: Instant::ZERO, seed: Some(seed) };
     let ends = branches.iter().map(|branch| branch.at).chain([Instant::NEVER]);
-    let epoch = |(branch, end): (&Branch, Instant)| {
+    let epoch = |(place, (branch, end)): (usize, (&Branch, Instant))| {
         let time = branch.at.max(between.start)..end.min(between.end);
-        Some(Epoch { seed: branch.seed?, time }).filter(|epoch| !epoch.time.is_empty())
+        let luck = (place > 0).then(|| Random::new(seed, "", &format!("branch {branch}")).draw());
+        Some(Epoch { seed: branch.seed?, time, since: between.start, luck })
+            .filter(|epoch| !epoch.time.is_empty())
     };
-    [&root].into_iter().chain(branches).zip(ends).filter_map(epoch).collect()
+    [&root].into_iter().chain(branches).zip(ends).enumerate().filter_map(epoch).collect()
 }
 
 /// Each doubling of the range is about as likely as the next.

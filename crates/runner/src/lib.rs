@@ -11,6 +11,7 @@ mod checks;
 mod claims;
 mod endings;
 mod files;
+mod moments;
 mod packing;
 mod profile;
 mod recipe;
@@ -35,6 +36,7 @@ pub use crate::cache::user_cache;
 pub use crate::checks::history::read as read_history;
 pub use crate::claims::false_claim;
 pub use crate::files::{source_in, source_of};
+pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 use crate::packing::Packer;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
@@ -265,6 +267,13 @@ impl<'a> Attempt<'a> {
         let (wall, packable_hosts) = (started.elapsed(), summary.packable_hosts);
         Ok(Finished { manifest, hosts, wall, profile, restarts, packable_hosts })
     }
+}
+
+/// The processor time of a run that was just made on this machine, guests included.
+pub fn cost_of(run: &Path) -> Option<Duration> {
+    let stats = std::fs::read(run.join(tidelock_trace::layout::STATS)).ok()?;
+    let stats: serde_json::Value = serde_json::from_slice(&stats).ok()?;
+    Duration::try_from_secs_f64(stats["cpu_s"].as_f64()?).ok()
 }
 
 /// What every run's `stats.json` has, besides the trace's own counts.

@@ -93,6 +93,17 @@ impl Scenario {
         self.document.chaos.is_some()
     }
 
+    /// Whether there is chaos that no branch of the course has brought.
+    pub fn begins_with_chaos(&self) -> bool {
+        self.course.chaos || Document::parse(&self.text).is_ok_and(|it| it.chaos.is_some())
+    }
+
+    /// When chaos may strike.
+    pub fn time_of_chaos(&self) -> std::ops::Range<Instant> {
+        let between = |chaos| chaos::between(&self.document, chaos);
+        self.document.chaos.as_ref().map(between).unwrap_or_default()
+    }
+
     /// `read` is given the scenario's folder and a side file's name.
     fn build(
         text: String,

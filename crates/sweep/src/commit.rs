@@ -7,7 +7,8 @@ use std::time::Duration;
 use metrics::{counter, histogram};
 use tempfile::TempDir;
 use tidelock_inputs::Hash;
-use tidelock_trace::{Manifest, Outcome, Stored};
+use tidelock_runner::{Moment, cost_of, moments_of};
+use tidelock_trace::{Manifest, Outcome, Run, Stored};
 use tracing::error;
 
 use crate::batch::{self, FULL_BYTES};
@@ -69,7 +70,9 @@ impl<'a> Harvest<'a> {
             let seen = traces::inputs_of(&manifest)?;
             self.runner.bundle.add(run.seed, &seen, &origin.source).await?;
         }
-        let (mut note, keeps_trace) = (self.note(&made, &manifest), self.keeps(&made, &manifest));
+        let moments = self.moments(&made).await?;
+        let mut note = self.note(&made, &manifest, moments);
+        let keeps_trace = self.keeps(&made, &manifest);
         let Made { out, folder, .. } = made;
         if self.job.tasks.len() == 1 || keeps_trace && size_of(&manifest) > FULL_BYTES {
             self.single =
@@ -102,7 +105,16 @@ impl<'a> Harvest<'a> {
         differs || !made.is_rerun && (policy.keeps_passing || has_failed || policy.samples(run))
     }
 
-    fn note(&self, made: &Made, manifest: &Manifest) -> Note {
+    async fn moments(&self, made: &Made) -> Result<Vec<Moment>> {
+        if !self.job.policy.notes_moments {
+            return Ok(Vec::new());
+        }
+        let since = made.task.run.branches.last().map(|branch| branch.at).unwrap_or_default();
+        let out = made.out.clone();
+        Ok(blocking(move || moments_of(&Run::open(&out)?, since)).await?)
+    }
+
+    fn note(&self, made: &Made, manifest: &Manifest, moments: Vec<Moment>) -> Note {
         let (failures, seed) = (manifest.verdict.signatures(), made.task.run.seed);
         let answer = Answer {
             wants_rerun: !made.is_rerun && self.runner.packing.wants_rerun(seed, &failures),
@@ -115,6 +127,8 @@ impl<'a> Harvest<'a> {
             started_ms: self.attempt.started_ms,
             finished_ms: 0,
             run_ms: made.took.as_millis() as u64,
+            cpu_us: cost_of(&made.out).unwrap_or(made.took).as_micros() as u64,
+            moments,
             parts: Vec::new(),
         };
         histogram!("tidelock_run_seconds").record(made.took);

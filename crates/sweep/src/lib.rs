@@ -55,7 +55,7 @@ pub use runner::{Runner, Setup};
 pub use seeds::Seeds;
 pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
 pub use store::Store;
-pub use submitter::Submitter;
+pub use submitter::{Guide, Submitter};
 pub use sweep::Sweep;
 pub use worker::Worker;
 

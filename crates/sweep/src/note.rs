@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use metrics::counter;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
+use tidelock_runner::Moment;
 use tidelock_trace::{Digest, Outcome};
 use tracing::info;
 
@@ -74,6 +75,12 @@ pub struct Answer {
     pub finished_ms: u64,
     /// How much of that the simulator took.
     pub run_ms: u64,
+    /// The processor time of the run, guests included.
+    #[serde(default)]
+    pub cpu_us: u64,
+    /// Those after its last branch point, if a hunt asked for the run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moments: Vec<Moment>,
     /// Empty if the trace was not kept.
     pub(crate) parts: Vec<Part>,
 }

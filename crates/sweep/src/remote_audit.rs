@@ -12,8 +12,12 @@ use tracing::warn;
 use crate::queue::{Job, Lane, Policy, Purpose, Queue};
 use crate::{Result, RunName, Runner, Survey};
 
-const POLICY: Policy =
-    Policy { keeps_passing: true, rerun_percent: 0.0, lease: Duration::from_secs(10) };
+const POLICY: Policy = Policy {
+    keeps_passing: true,
+    rerun_percent: 0.0,
+    lease: Duration::from_secs(10),
+    notes_moments: false,
+};
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// Jobs or answers that are lost this often are not sent again.
 const MAX_ROUNDS: usize = 3;

@@ -25,6 +25,7 @@ use crate::error::{Error, Exit, Result};
 const AFTER_HELP: &str = "\
 Examples:
   tidelock init
+  tidelock hunt scenario.yaml --store hunt.store
   tidelock run scenario.yaml --seed 41 --out run41
   tidelock trace syscalls run41 --host relay7
   tidelock replay run41
@@ -51,6 +52,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     Init(commands::init::Init),
+    Hunt(commands::hunt::Hunt),
     Run(commands::run::Run),
     Replay(commands::replay::Replay),
     Debug(commands::debug::Debug),
@@ -83,6 +85,7 @@ impl Command {
     fn execute(self) -> Result<Exit> {
         match self {
             Self::Init(command) => command.execute(),
+            Self::Hunt(command) => command.execute(),
             Self::Run(command) => command.execute(),
             Self::Replay(command) => command.execute(),
             Self::Debug(command) => command.execute(),

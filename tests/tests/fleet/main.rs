@@ -58,6 +58,27 @@ fn workers_and_the_submitter_fail() {
 }
 
 #[test]
+fn a_hunt_branches_on_workers_and_outlives_one_of_them_and_its_submitter() {
+    let mut rig = Rig::start().with_workers();
+    rig.bench.compile("programs/lock_picking.c", &[]);
+    let process = "{ path: ./lock_picking, expected_final_state: running }";
+    let scenario =
+        format!("general: {{ stop_time: 10s }}\nhosts: {{ h: {{ processes: [{process}] }} }}");
+    rig.bench.write("lock.yaml", scenario);
+    let results = |rig: &Rig| rig.read(&format!("results {STORE} --json")).stdout;
+    rig.start_client(SUBMITTER, "hunt lock.yaml --jobs 4 --until never");
+    rig.wait("some results", |rig| results(rig).lines().count() > 20);
+    rig.kill_client(0);
+    rig.kill_client(SUBMITTER);
+    rig.start_client(SUBMITTER, "hunt lock.yaml --jobs 4 --runs 5000");
+    rig.finish(1);
+    let results = results(&rig);
+    let failure = results.lines().find(|line| line.contains(r#""outcome":"failed""#));
+    assert!(!failure.unwrap().contains(r#""branches":[]"#));
+    rig.read(&format!("verify {STORE}")).expect(0);
+}
+
+#[test]
 fn a_stalled_or_slow_worker_is_overtaken_and_its_late_answer_changes_nothing() {
     let mut rig = Rig::start().with_workers();
     rig.load();

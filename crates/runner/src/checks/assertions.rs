@@ -64,6 +64,13 @@ pub fn judge(host: &str, records: Cursor<'_>, verdict: &mut Verdict) -> Result<(
     Ok(())
 }
 
+/// The message and the condition of the assertion, if `line` says that one was evaluated.
+pub fn evaluated_in(line: &[u8]) -> Option<(String, bool)> {
+    let line = repair(&String::from_utf8_lossy(line));
+    let entry = serde_json::Deserializer::from_str(&line).into_iter::<Entry>().next()?.ok()?;
+    entry.antithesis_assert.filter(|it| it.hit).map(|it| (it.message, it.condition))
+}
+
 /// Python writes numbers and escapes that JSON doesn't have. `NaN` and `Infinity` become strings,
 /// and half of a surrogate pair becomes the replacement character.
 fn repair(line: &str) -> String {

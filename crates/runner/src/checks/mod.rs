@@ -1,6 +1,6 @@
 //! The scenario's `checks`, judged on a complete trace.
 
-mod assertions;
+pub mod assertions;
 pub mod checker;
 pub mod history;
 mod lines;

@@ -64,6 +64,8 @@ pub struct Policy {
     pub keeps_passing: bool,
     pub rerun_percent: f64,
     pub lease: Duration,
+    /// Whether each result is to list its run's moments, for a hunt.
+    pub notes_moments: bool,
 }
 
 /// Says that some worker has, or has just had, a job.
@@ -119,7 +121,12 @@ impl Policy {
 #[test]
 fn the_sample_has_its_size_in_every_range() {
     let sampled = |rerun_percent, first: u64| {
-        let policy = Policy { keeps_passing: true, rerun_percent, lease: Duration::ZERO };
+        let policy = Policy {
+            keeps_passing: true,
+            rerun_percent,
+            lease: Duration::ZERO,
+            notes_moments: false,
+        };
         (first..first + 1000).filter(|&seed| policy.samples(&seed.into())).count()
     };
     for first in [0, 1, 5000, 1 << 60] {

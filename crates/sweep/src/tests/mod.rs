@@ -25,8 +25,12 @@ use crate::simulator::{Ending, Order, Simulator};
 use crate::store::Endpoint;
 use crate::*;
 
-const POLICY: Policy =
-    Policy { keeps_passing: true, rerun_percent: 0.0, lease: Duration::from_secs(600) };
+const POLICY: Policy = Policy {
+    keeps_passing: true,
+    rerun_percent: 0.0,
+    lease: Duration::from_secs(600),
+    notes_moments: false,
+};
 
 /// Writes a run of one idle host. The digest follows from the name that the function gives it.
 struct Fake<F>(F);

@@ -23,7 +23,7 @@ pub struct Fetch {
     /// The run's folder, which must not exist
     #[arg(long, value_name = "RUN")]
     out: PathBuf,
-    /// Which run, of a seed that gave different digests. The first few characters are enough
+    /// Which of a seed's runs: a hunt's branches share a seed. The first few characters are enough
     #[arg(long)]
     digest: Option<String>,
     /// Also make a bundle, which replays on a machine that lacks the programs

@@ -9,6 +9,7 @@ pub mod diff;
 pub mod doctor;
 pub mod explain;
 pub mod fetch;
+pub mod hunt;
 pub mod init;
 pub mod replay;
 pub mod report;

@@ -13,14 +13,12 @@ use tidelock_sweep::{
     Scrutiny, Seeds, Setup, State, Store, Submitter, Worker,
 };
 use tokio::sync::watch;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
 use super::worker::default_cache;
 use crate::checkers::Checkers;
-use crate::error::{Error, Exit, Result};
+use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
-use crate::sweeping::{VARIABLES, Working, findings, until_signal};
+use crate::sweeping::{VARIABLES, Working, findings, log_warnings, until_interrupted};
 
 /// Run a scenario with many seeds, store each run, and group the failures by cause
 #[derive(clap::Args)]
@@ -93,12 +91,8 @@ fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
 impl Sweep {
     pub fn execute(self) -> Result<Exit> {
         let proposal = self.scenario.as_deref().map(|path| self.propose(path)).transpose()?;
-        let lines = tracing_subscriber::fmt::layer().without_time().with_target(false);
-        let ours = Targets::new().with_target("tidelock", LevelFilter::WARN);
-        tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
-        until_signal(self.sweep(proposal.as_ref()))?.ok_or_else(|| {
-            Error::new(Exit::NoResult, "interrupted").help("the same command goes on from here")
-        })
+        log_warnings();
+        until_interrupted(self.sweep(proposal.as_ref()))
     }
 
     fn propose(&self, path: &Path) -> Result<Proposal> {
@@ -175,7 +169,12 @@ impl Sweep {
             None => &sweep.requested().await?,
         };
         let (rerun_percent, lease) = (self.rerun_percent, self.lease);
-        let policy = Policy { keeps_passing: !self.keep_failing_only, rerun_percent, lease };
+        let policy = Policy {
+            keeps_passing: !self.keep_failing_only,
+            rerun_percent,
+            lease,
+            notes_moments: false,
+        };
         let scrutiny = if self.verify { Scrutiny::Thorough } else { Scrutiny::Quick };
         let mut submitter = Submitter::attach(sweep, queue, scout, seeds, policy, scrutiny).await?;
         if self.retry {

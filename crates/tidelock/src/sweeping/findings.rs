@@ -87,12 +87,10 @@ pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
     }
 }
 
-/// Only a finished seed has an `outcome`, and only a branch has `branches`.
+/// Only a finished seed has an `outcome`.
 pub fn to_json(history: &History) -> serde_json::Value {
     let mut line = state_to_json(history);
-    if !history.name.branches.is_empty() {
-        line["branches"] = json!(history.name.branches);
-    }
+    line["branches"] = json!(history.name.branches);
     line
 }
 
@@ -108,6 +106,7 @@ fn state_to_json(history: &History) -> serde_json::Value {
         "cause": answer.failures.first(), "failures": answer.failures,
         "confirmed": history.was_rerun(), "worker": answer.worker,
         "started_ms": answer.started_ms, "finished_ms": answer.finished_ms, "run_ms": answer.run_ms,
+        "cpu_s": answer.cpu_us as f64 / 1e6,
     })
 }
 
@@ -169,7 +168,8 @@ pub fn totals(survey: &Survey) -> String {
     survey.values().for_each(|history| *counts.entry(status(&history.state())).or_default() += 1);
     let counts: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {status}")).collect();
     let reruns = survey.values().filter(|history| history.was_rerun()).count();
-    format!("{} seeds: {}; {reruns} run twice to compare", survey.len(), counts.join(", "))
+    let noun = if survey.keys().all(|name| name.branches.is_empty()) { "seeds" } else { "runs" };
+    format!("{} {noun}: {}; {reruns} run twice to compare", survey.len(), counts.join(", "))
 }
 
 fn has_result(history: &History) -> bool {

@@ -7,6 +7,8 @@ use std::num::NonZeroUsize;
 
 use tidelock_sweep::{QueueAddress, Store, Sweep};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 use crate::error::{Error, Exit, Result};
 
@@ -63,6 +65,20 @@ pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T
     });
     runtime.shutdown_timeout(std::time::Duration::from_secs(2));
     ended
+}
+
+/// For work that the same command would go on with.
+pub fn until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    until_signal(task)?.ok_or_else(|| {
+        Error::new(Exit::NoResult, "interrupted").help("the same command goes on from here")
+    })
+}
+
+/// From now on, the warnings of the submitter and its worker go to stderr.
+pub fn log_warnings() {
+    let lines = tracing_subscriber::fmt::layer().without_time().with_target(false);
+    let ours = Targets::new().with_target("tidelock", LevelFilter::WARN);
+    tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
 }
 
 /// Does `task` with the sweep that is stored at `location`.

@@ -4,6 +4,8 @@
 //! records: every result that it reports was read from the store. It lists the store when it starts,
 //! and again only if the queue runs dry or gets stuck.
 
+mod guided;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -15,6 +17,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tracing::warn;
 
+pub use self::guided::Guide;
+use self::guided::More;
 use crate::dispatch::{self, MIN_JOBS};
 use crate::pace::RecentNews;
 use crate::queue::{Job, Lane, Policy, Queue};
@@ -64,7 +68,7 @@ impl Submitter {
     pub async fn attach(
         sweep: &Sweep,
         queue: Arc<dyn Queue>,
-        mut scout: Runner,
+        scout: Runner,
         seeds: &Seeds,
         policy: Policy,
         scrutiny: Scrutiny,
@@ -72,10 +76,26 @@ impl Submitter {
         let sweep = sweep.patient();
         let is_successor = sweep.requested().await?.0.is_superset(&seeds.0);
         sweep.request(seeds).await?;
-        scout.is_alone = true;
+        let survey = sweep.survey(Some(seeds), scrutiny).await?;
         Ok(Self {
-            survey: sweep.survey(Some(seeds), scrutiny).await?,
             outstanding: seeds.0.iter().map(|&seed| seed.into()).collect(),
+            is_under_way: is_successor,
+            is_successor,
+            ..Self::new(sweep, queue, scout, policy, survey)
+        })
+    }
+
+    fn new(
+        sweep: Sweep,
+        queue: Arc<dyn Queue>,
+        mut scout: Runner,
+        policy: Policy,
+        survey: Survey,
+    ) -> Self {
+        scout.is_alone = true;
+        Self {
+            survey,
+            outstanding: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             is_stopping: false,
             held_back: None,
@@ -85,13 +105,13 @@ impl Submitter {
             give_up: Instant::now(),
             resets_in_a_row: 0,
             has_sent: false,
-            is_under_way: is_successor,
-            is_successor,
+            is_under_way: false,
+            is_successor: false,
             sweep,
             queue,
             policy,
             scout,
-        })
+        }
     }
 
     /// What limits the sweep, while [`complete`](Self::complete) follows it.
@@ -156,12 +176,22 @@ impl Submitter {
 
     /// Submits, and then follows the workers to the end.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
+        self.follow(watcher, &mut |_| Vec::new()).await
+    }
+
+    async fn follow(&mut self, watcher: &mut Watcher<'_>, more: &mut More<'_>) -> Result<()> {
         let mut news = self.queue.listen(None).await?;
+        self.extend(more);
         let mut flow = self.fill_queue(watcher).await?;
         let (mut to_read, mut reads) = (VecDeque::<String>::new(), FuturesUnordered::new());
         let [mut checks, mut reports] = [(); 2].map(|()| interval(CHECK_PERIOD));
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while flow.is_continue() && !self.outstanding.is_empty() {
+        while flow.is_continue() {
+            let groups = self.extend(more);
+            self.send_groups(groups).await;
+            if self.outstanding.is_empty() {
+                break;
+            }
             while reads.len() < MAX_NEWS_READS
                 && let Some(key) = to_read.pop_front()
             {
@@ -338,7 +368,8 @@ impl Submitter {
 
     /// One listing gives a thousand objects, so many seeds are found quicker by listing them all.
     async fn read_outstanding(&self) -> Result<Vec<History>> {
-        if self.outstanding.len() > self.survey.len() / 100 {
+        let are_seeds = self.outstanding.iter().all(|name| name.branches.is_empty());
+        if are_seeds && self.outstanding.len() > self.survey.len() / 100 {
             let seeds = Seeds(self.outstanding.iter().map(|name| name.seed).collect());
             return Ok(self
                 .sweep

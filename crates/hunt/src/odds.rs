@@ -1,0 +1,124 @@
+//! What counts of failures before and after a fix do and don't show. All of it is exact: counts as
+//! small as these are too small for the normal approximation.
+
+use std::fmt;
+
+/// One minus the confidence of every bound and every claim.
+const DOUBT: f64 = 0.05;
+
+/// Failures among independent runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rate {
+    pub failures: u64,
+    pub runs: u64,
+}
+
+pub struct Comparison {
+    /// `None` if the old programs couldn't be run.
+    pub before: Option<Rate>,
+    pub now: Rate,
+}
+
+/// The logarithm of the number of ways to choose `k` of `n`.
+fn log_choose(n: u64, k: u64) -> f64 {
+    (0..k.min(n - k)).map(|i| ((n - i) as f64 / (i + 1) as f64).ln()).sum()
+}
+
+impl Rate {
+    /// The highest chance of failure that would still give so few (Clopper and Pearson, one-sided).
+    fn upper_bound(self) -> f64 {
+        let Self { failures, runs } = self;
+        let chance_of_so_few = |rate: f64| {
+            let mut log_term = runs as f64 * (-rate).ln_1p();
+            let term = |k| {
+                let term = log_term.exp();
+                log_term += ((runs - k) as f64 / (k + 1) as f64 * rate / (1.0 - rate)).ln();
+                term
+            };
+            (0..=failures).map(term).sum::<f64>()
+        };
+        let (mut low, mut high) = (0.0, 1.0);
+        for _ in 0..40 {
+            let middle = (low + high) / 2.0;
+            *(if chance_of_so_few(middle) > DOUBT { &mut low } else { &mut high }) = middle;
+        }
+        high
+    }
+
+    /// The chance of so few failures, if the rate were that of `before` (Fisher, one-sided).
+    fn chance_if_same_as(self, before: Self) -> f64 {
+        let failures = self.failures + before.failures;
+        let all = log_choose(self.runs + before.runs, failures);
+        let split =
+            |k| (log_choose(self.runs, k) + log_choose(before.runs, failures - k) - all).exp();
+        (failures.saturating_sub(before.runs)..=self.failures).map(split).sum::<f64>().min(1.0)
+    }
+}
+
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = 100.0 * self.failures as f64 / self.runs.max(1) as f64;
+        write!(f, "{} of {} runs failed in that way ({percent:.1}%)", self.failures, self.runs)
+    }
+}
+
+impl fmt::Display for Comparison {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { before, now } = *self;
+        match before {
+            Some(before) => writeln!(f, "before: {before}")?,
+            None => writeln!(f, "before: one run failed, and the rate is unknown")?,
+        }
+        writeln!(f, "now:    {now}")?;
+        let chance = before.map_or(1.0, |before| now.chance_if_same_as(before));
+        let luck = match chance {
+            ..1e-9 => "less than once in a billion times".into(),
+            _ => format!("once in {:.0} times", 1.0 / chance),
+        };
+        let unchanged = format!("an unchanged rate would give so few failures {luck}");
+        match (now.failures > 0, chance < DOUBT, before) {
+            (true, true, _) => return write!(f, "not fixed, only rarer: {unchanged}"),
+            (true, false, None) => return write!(f, "not fixed"),
+            (true, false, _) => return write!(f, "not fixed, and not shown to be any rarer"),
+            (false, true, _) => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
+            (false, false, None) => writeln!(f, "not shown: the old programs may pass as often")?,
+            (false, false, _) => writeln!(f, "not shown, so hunt for longer: {unchanged}")?,
+        }
+        let (confidence, runs) = (100.0 * (1.0 - DOUBT), (1.0 / now.upper_bound()).floor());
+        write!(f, "with {confidence}% confidence, at most 1 such run in {runs} still fails")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rate(failures: u64, runs: u64) -> Rate {
+        Rate { failures, runs }
+    }
+
+    #[test]
+    fn the_figures_are_those_of_the_textbooks() {
+        let is_near = |a: f64, b: f64| (a / b - 1.0).abs() < 1e-3;
+        assert!(is_near(rate(0, 100).upper_bound(), 1.0 - DOUBT.powf(0.01)));
+        assert!(is_near(rate(1, 10).upper_bound(), 0.3942));
+        assert_eq!([rate(5, 5), rate(0, 0)].map(Rate::upper_bound), [1.0; 2]);
+        // The lady tasting tea.
+        assert!(is_near(rate(0, 4).chance_if_same_as(rate(4, 4)), 1.0 / 70.0));
+        assert!(is_near(rate(1, 4).chance_if_same_as(rate(3, 4)), 17.0 / 70.0));
+    }
+
+    #[test]
+    fn too_few_runs_show_nothing() {
+        let says = |before, now, words| {
+            let text = Comparison { before, now }.to_string();
+            assert!(text.contains(words), "{text}");
+        };
+        says(Some(rate(1, 50)), rate(0, 100), "not shown");
+        says(Some(rate(0, 50)), rate(0, 10_000), "not shown");
+        says(None, rate(0, 10_000), "not shown");
+        says(Some(rate(20, 50)), rate(0, 100), "fixed, or at least rarer");
+        says(Some(rate(20, 50)), rate(1, 100), "not fixed, only rarer");
+        says(Some(rate(20, 50)), rate(20, 60), "not shown to be any rarer");
+    }
+}

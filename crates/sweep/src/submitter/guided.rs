@@ -1,0 +1,140 @@
+//! A submitter whose runs are not known in advance: a [`Guide`] chooses them from the results so far.
+
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::Submitter;
+use crate::queue::{Lane, Policy, Queue};
+use crate::{History, Result, RunName, Runner, Scrutiny, State, Sweep, dispatch};
+
+/// How many runs the workers hold at once is measured over at least this long.
+const MEASURING_PERIOD: Duration = Duration::from_secs(1);
+/// Workers' clocks are not to be trusted, so they can't have more runs than this queued.
+const MAX_OUTSTANDING: usize = 50_000;
+
+pub trait Guide {
+    /// Is shown each run once it needs nothing more.
+    fn learn(&mut self, history: &History);
+
+    /// Whether to stop now, without the runs that are outstanding.
+    fn is_satisfied(&self) -> bool;
+
+    fn job_size(&self) -> usize;
+
+    /// Further runs, or none if those that are outstanding may be enough.
+    fn propose(&mut self, outstanding: usize) -> Vec<RunName>;
+}
+
+/// How many runs the workers hold at once, by Little's law. A run that is chosen early can't learn
+/// from those before it, so the queue is kept no longer than it takes to keep all workers busy.
+struct Occupancy {
+    since: Instant,
+    /// For how long the runs that have finished since then were held, together.
+    held: Duration,
+    runs: usize,
+}
+
+impl Occupancy {
+    fn add(&mut self, history: &History) {
+        let held_ms =
+            history.answers().next().map(|it| it.finished_ms.saturating_sub(it.started_ms));
+        let held = Duration::from_millis(held_ms.unwrap_or(0));
+        self.held = self.held.saturating_add(held);
+        if self.since.elapsed() > MEASURING_PERIOD.max(held.min(60 * MEASURING_PERIOD)) {
+            let runs = self.held.div_duration_f64(self.since.elapsed()) as usize;
+            *self = Self { since: Instant::now(), held: Duration::ZERO, runs };
+        }
+    }
+}
+
+impl Submitter {
+    /// Shows `guide` all that the store has, in the order in which it was made.
+    pub async fn guided(
+        sweep: &Sweep,
+        queue: Arc<dyn Queue>,
+        scout: Runner,
+        policy: Policy,
+        guide: &RefCell<impl Guide>,
+    ) -> Result<Self> {
+        let sweep = sweep.patient();
+        let survey = sweep.survey(None, Scrutiny::Quick).await?;
+        let mut submitter = Self::new(sweep, queue, scout, policy, survey);
+        // The guide decides which of the others are still wanted. Those that were set aside stay so.
+        let has_result = |it: &History| it.answers().next().is_some() && it.need(&policy).is_none();
+        let mut known = Vec::from_iter(submitter.survey.values().filter(|it| has_result(it)));
+        known.sort_by_key(|history| history.answers().next().map(|it| it.finished_ms));
+        known.into_iter().for_each(|history| guide.borrow_mut().learn(history));
+        let is_unfinished = |it: &&History| {
+            it.need(&policy).is_some() && !(it.entries.is_empty() && it.damage.is_empty())
+        };
+        let unfinished = submitter.survey.values().filter(is_unfinished);
+        submitter.outstanding = unfinished.map(|history| history.name.clone()).collect();
+        submitter.is_under_way = !submitter.survey.is_empty();
+        Ok(submitter)
+    }
+
+    /// Follows `guide` until it wants no more. At least `jobs` jobs are outstanding meanwhile.
+    pub async fn explore(&mut self, guide: &RefCell<impl Guide>, jobs: usize) -> Result<()> {
+        if guide.borrow().is_satisfied() {
+            return Ok(());
+        }
+        let occupancy = Occupancy { since: Instant::now(), held: Duration::ZERO, runs: 0 };
+        let (occupancy, is_shared) = (RefCell::new(occupancy), self.queue.is_shared());
+        let watcher = &mut |history: &History| {
+            occupancy.borrow_mut().add(history);
+            guide.borrow_mut().learn(history);
+            if guide.borrow().is_satisfied() {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        };
+        let more = &mut |outstanding| {
+            let size = guide.borrow().job_size();
+            let wanted = match is_shared {
+                true => occupancy.borrow().runs.max(jobs * size).min(MAX_OUTSTANDING / 2) * 2,
+                false => (jobs + jobs / 2) * size,
+            };
+            if outstanding + size <= wanted {
+                guide.borrow_mut().propose(outstanding)
+            } else {
+                Vec::new()
+            }
+        };
+        self.follow(watcher, more).await
+    }
+
+    /// Makes outstanding what `more` asks for, and returns it as it was asked for.
+    pub(super) fn extend(&mut self, more: &mut More<'_>) -> Vec<Vec<RunName>> {
+        let mut groups = Vec::new();
+        while !self.is_stopping
+            && let mut names = more(self.outstanding.len())
+            && !names.is_empty()
+        {
+            names.retain(|name| {
+                let history = self.survey.entry(name.clone()).or_insert(History::of(name.clone()));
+                matches!(history.state(), State::Pending) && self.outstanding.insert(name.clone())
+            });
+            groups.push(names);
+        }
+        groups
+    }
+
+    /// If the queue can't take them now, a repair will send them.
+    pub(super) async fn send_groups(&self, groups: Vec<Vec<RunName>>) {
+        let jobs_of = |names: &Vec<RunName>| {
+            dispatch::jobs(names.iter().map(|name| &self.survey[name]), names.len(), self.policy)
+        };
+        let jobs = Vec::from_iter(groups.iter().flat_map(jobs_of));
+        if !jobs.is_empty() {
+            self.queue.send(&jobs, Lane::Back).await.ok();
+        }
+    }
+}
+
+/// Is told how many runs are outstanding, and may ask for some more.
+pub(super) type More<'a> = dyn FnMut(usize) -> Vec<RunName> + 'a;

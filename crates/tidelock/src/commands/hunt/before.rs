@@ -1,0 +1,105 @@
+//! For `--like`: how often the old programs fail with the run's kind of chaos. One failing run says
+//! nothing of that, so it is measured, if those programs can still be had.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use regex::Regex;
+use tidelock_hunt::{Like, Rate, Strategy};
+use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of};
+use tidelock_scenario::Course;
+use tidelock_sweep::RunName;
+use tidelock_trace::{Durability, Manifest};
+
+use super::tally::Goal;
+use crate::checkers::Checkers;
+use crate::error::{Error, Exit, Result};
+use crate::output::note;
+use crate::{attempt, original, provenance};
+
+/// The old programs get this share of the core time, on top of it.
+const SHARE: u32 = 3;
+/// A worker for fewer hosts than this would mostly wait.
+const HOSTS_PER_WORKER: usize = 64;
+
+/// How the failing run was made, and a pattern for its failures. This needs none of its programs.
+pub fn read(run: &Path) -> Result<(Recipe, Regex)> {
+    let (recipe, manifest) = if run.is_file() {
+        Bundled::open(run).map(|bundle| (bundle.recipe, bundle.manifest))?
+    } else {
+        let manifest = Manifest::read_even_if_digest_only(run)?;
+        (Recipe::in_folder(run, &manifest)?, manifest)
+    };
+    let signatures =
+        Vec::from_iter(manifest.verdict.signatures().iter().map(|it| regex::escape(it)));
+    if signatures.is_empty() {
+        let problem = format_args!("{} did not fail", run.display());
+        return Err(
+            Error::new(Exit::BadInput, problem).help("give --like a run that shows the bug")
+        );
+    }
+    let pattern = Regex::new(&format!("^(?:{})$", signatures.join("|")));
+    Ok((recipe, pattern.map_err(|error| Error::new(Exit::BadInput, error))?))
+}
+
+pub struct Trials<'a> {
+    pub run: &'a Path,
+    pub seed: u64,
+    pub goal: &'a Goal,
+    pub jobs: usize,
+    pub checkers: Checkers,
+}
+
+impl Trials<'_> {
+    /// The runs are not kept.
+    pub fn measure(&self) -> Result<Option<Rate>> {
+        let Ok(original) = original::open(self.run) else {
+            note("note: the run's programs are gone, so their rate of failure can't be measured");
+            note("help: give --like a run that was fetched from a store, or a bundle");
+            return Ok(None);
+        };
+        let is_own = provenance::is_users_own(original.manifest(), &original.recipe);
+        let checkers = Checkers { allow_checkers: self.checkers.allow_checkers || is_own };
+        checkers.admit(original.recipe.scenario.text())?;
+        let (mut like, Original { recipe, source, .. }) =
+            (Like::new(self.seed, &original.recipe), original);
+        let (chaos, mut scenario) = (recipe.scenario.course().chaos, recipe.scenario);
+        checkers.apply_to(&mut scenario);
+
+        note("measuring how often the old programs fail");
+        let is_interrupted = attempt::interruption()?;
+        let watch = &mut |_| match is_interrupted.load(Ordering::Relaxed) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        };
+        let (mut rate, mut spent, goal) = (Rate::default(), Duration::ZERO, self.goal);
+        while rate.failures < goal.failures
+            && rate.runs < goal.runs
+            && spent < goal.core_time / SHARE
+        {
+            let scratch = original::scratch_folder(self.run)?;
+            let out = scratch.path().join("run");
+            let RunName { seed, branches } = like.propose(1).remove(0);
+            scenario = scenario.on_course(Course { chaos, branches })?;
+            let attempt = Attempt::new(&scenario, seed, source.clone())?;
+            let hosts = attempt.resolved().world().host_count();
+            let workers = Some((hosts / HOSTS_PER_WORKER).clamp(1, self.jobs));
+            let options =
+                Options { workers, durability: Durability::Scratch, ..Options::default() };
+            let verdict = match attempt.run(&out, options, watch) {
+                Ok(finished) => finished.manifest.verdict,
+                Err(error) if is_interrupted.load(Ordering::Relaxed) => return Err(error.into()),
+                Err(error) => {
+                    note(format_args!("note: the old programs can't be run further: {error}"));
+                    break;
+                }
+            };
+            rate.runs += 1;
+            rate.failures += u64::from(goal.is_met_by(&verdict.signatures()));
+            spent += cost_of(&out).unwrap_or_default();
+        }
+        Ok((rate.runs > 0).then_some(rate))
+    }
+}

@@ -1,0 +1,189 @@
+mod before;
+mod tally;
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use regex::Regex;
+use tidelock_hunt::{Comparison, Like, Search, Strategy};
+use tidelock_scenario::{Course, Scenario};
+use tidelock_sweep::{
+    ChildProcess, MemoryQueue, NatsQueue, Policy, Proposal, Queue, Runner, Setup, Store, Submitter,
+    Sweep, Worker,
+};
+
+use self::before::Trials;
+use self::tally::{Goal, Tally};
+use super::worker::default_cache;
+use crate::checkers::Checkers;
+use crate::error::{Exit, Result};
+use crate::output::{conclude, note};
+use crate::sweeping::{VARIABLES, Working, log_warnings, until_interrupted};
+
+const POLICY: Policy = Policy {
+    keeps_passing: true,
+    rerun_percent: 1.0,
+    lease: Duration::from_secs(10),
+    notes_moments: true,
+};
+const STATUS_PERIOD: Duration = Duration::from_secs(5);
+/// This many failures give a rate to within about a half.
+const FAILURES_FOR_A_RATE: u64 = 20;
+
+/// Search for a failure, with chaos and with branches from rare moments; or check a fix
+#[derive(clap::Args)]
+#[command(after_long_help = format!("{EXAMPLES}\n\n{VARIABLES}"), after_help = EXAMPLES)]
+pub struct Hunt {
+    /// A YAML file
+    scenario: PathBuf,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "DIR|s3://…")]
+    store: String,
+    /// The processor time that all runs may take together, those in the store included
+    #[arg(long, value_name = "TIME", default_value = "10min", value_parser = humantime::parse_duration)]
+    core_time: Duration,
+    /// The most runs to make, those in the store included
+    #[arg(long, value_name = "N")]
+    runs: Option<NonZeroU64>,
+    /// Look only for failures whose signature matches. Others are listed, and the hunt goes on
+    #[arg(long, value_name = "REGEX")]
+    until: Option<Regex>,
+    /// Use up the core time, whatever is found
+    #[arg(long)]
+    keep_going: bool,
+    /// Check a fix: try this failing run's kind of chaos on the programs as they are now
+    #[arg(long, value_name = "RUN")]
+    like: Option<PathBuf>,
+    /// Of the search. Its fresh seeds are those after N million
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// Have `tidelock worker`s make the runs. Put commas between several servers
+    #[arg(long, value_name = "nats://…")]
+    queue: Option<String>,
+    #[command(flatten)]
+    working: Working,
+    #[command(flatten)]
+    checkers: Checkers,
+    /// Changes nothing: a hunt has chaos in any case
+    #[arg(long)]
+    chaos: bool,
+    /// Store packets' payloads, not only their hashes
+    #[arg(long)]
+    payloads: bool,
+}
+
+const EXAMPLES: &str = "\
+It stops at the first failure, and exits with 1. Stopped at any moment and started again, it goes on
+where it was.
+
+Examples:
+  tidelock hunt db.yaml --store db.store --core-time 1h
+  tidelock hunt db.yaml --like db-41.run --store fixed.store";
+
+impl Hunt {
+    pub fn execute(self) -> Result<Exit> {
+        let scenario = Scenario::load(&self.scenario)?;
+        scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        log_warnings();
+        match &self.like {
+            Some(run) => self.check_fix(scenario, run),
+            None => self.search(scenario),
+        }
+    }
+
+    fn search(&self, scenario: Scenario) -> Result<Exit> {
+        let scenario = scenario.on_course(Course { chaos: true, ..Course::default() })?;
+        let search = Search::new(self.seed, scenario.time_of_chaos());
+        let proposal = Proposal::new(scenario, self.seed, self.payloads)?;
+        let goal = self.goal(self.until.clone(), 1);
+        let tally = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
+        conclude(tally.exit(), tally.summary())
+    }
+
+    fn check_fix(&self, scenario: Scenario, run: &Path) -> Result<Exit> {
+        let (recipe, signatures) = before::read(run)?;
+        if recipe.scenario.text() != scenario.text() {
+            note(
+                "note: the scenario's text differs from the run's, which may itself change the rate",
+            );
+        }
+        let chaos = self.chaos || recipe.scenario.begins_with_chaos();
+        let scenario = scenario.on_course(Course { chaos, ..Course::default() })?;
+        let proposal = Proposal::new(scenario, self.seed, self.payloads)?;
+        let goal = self.goal(self.until.clone().or(Some(signatures)), FAILURES_FOR_A_RATE);
+        let (seed, jobs, checkers) = (self.seed, self.working.jobs(), self.checkers);
+        let before = Trials { run, seed, goal: &goal, jobs, checkers }.measure()?;
+
+        let like = Box::new(Like::new(self.seed, &recipe));
+        let tally = until_interrupted(self.hunt(&proposal, goal, like))?;
+        let mut text = format!("{}\n{}", tally.summary(), Comparison { before, now: tally.rate });
+        // A rebuilt program may show the same bug under another signature.
+        if tally.exit() != Exit::Failed && self.until.is_none() && tally.has_found_any() {
+            text += "\nbut runs failed in other ways, which may be the same bug";
+            return conclude(Exit::Failed, text);
+        }
+        conclude(tally.exit(), text)
+    }
+
+    fn goal(&self, signatures: Option<Regex>, failures: u64) -> Goal {
+        Goal {
+            core_time: self.core_time,
+            runs: self.runs.map_or(u64::MAX, u64::from),
+            signatures,
+            failures: if self.keep_going { u64::MAX } else { failures },
+        }
+    }
+
+    async fn hunt(&self, proposal: &Proposal, goal: Goal, how: Box<dyn Strategy>) -> Result<Tally> {
+        let address = self.queue.as_deref().map(|it| self.working.address(it)).transpose()?;
+        let store = Store::create(&self.store)?;
+        store.probe().await?;
+        let sweep = Sweep::propose(&store, proposal).await?;
+        let queue: Arc<dyn Queue> = match &address {
+            Some(address) => Arc::new(NatsQueue::connect(address, &sweep).await?),
+            None => Arc::new(MemoryQueue::default()),
+        };
+        let (jobs, cache) = (self.working.jobs(), &store.cache()?.unwrap_or_else(default_cache));
+        let runner = || {
+            // The store's checkers are the proposal's, which the user named.
+            let (simulator, proposal) = (Box::new(ChildProcess::new(true)), Some(proposal));
+            Runner::new(
+                &sweep,
+                Setup {
+                    jobs,
+                    packs: self.working.pack,
+                    cache,
+                    simulator,
+                    proposal,
+                    has_peers: false,
+                },
+            )
+        };
+        let tally = RefCell::new(Tally::new(goal, how, sweep.clone()));
+        let scout = runner().await?;
+        let mut submitter = Submitter::guided(&sweep, queue.clone(), scout, POLICY, &tally).await?;
+        if tally.borrow().rate.runs > 0 {
+            note(format_args!("resuming: {}", tally.borrow().status()));
+        }
+        let local =
+            if queue.is_shared() { None } else { Some(Worker::new(runner().await?, queue)) };
+        tokio::select! {
+            done = submitter.explore(&tally, jobs) => done?,
+            Some(error) = OptionFuture::from(local.map(Worker::serve)) => return Err(error.into()),
+            never = report(&tally) => match never {},
+        }
+        Ok(tally.into_inner())
+    }
+}
+
+async fn report(tally: &RefCell<Tally>) -> Infallible {
+    loop {
+        tokio::time::sleep(STATUS_PERIOD).await;
+        note(tally.borrow().status());
+    }
+}

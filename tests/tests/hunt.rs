@@ -1,0 +1,197 @@
+//! The search for a failure, and the check of a fix. Hunts are limited by runs, never by time.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tidelock_tests::forgery::Members;
+use tidelock_tests::{Bench, eventually};
+
+/// A fresh seed picks the lock less than once in 7,776 runs.
+const LOCK: &str = "\
+general: { stop_time: 10s }
+hosts: { h: { processes: [{ path: ./lock_picking, expected_final_state: running }] } }
+";
+const LEASE: &str = "\
+general: { stop_time: 3s }
+hosts: { h: { processes: [{ path: ./lease_holder, expected_final_state: running }] } }
+";
+
+fn bench(program: &str, scenario: &str) -> Bench {
+    let bench = Bench::with_program(program);
+    bench.write("s.yaml", scenario);
+    bench
+}
+
+fn hunt(options: &str) -> String {
+    format!("hunt s.yaml --store .tidelock-store --jobs 4 {options}")
+}
+
+fn results(bench: &Bench) -> Vec<Value> {
+    let lines = bench.tidelock("results .tidelock-store --json").stdout;
+    lines.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn branches(result: &Value) -> Vec<&str> {
+    result["branches"].as_array().unwrap().iter().map(|it| it.as_str().unwrap()).collect()
+}
+
+fn first_failure(bench: &Bench) -> Value {
+    results(bench).into_iter().find(|it| it["outcome"] == "failed").unwrap()
+}
+
+fn fetch(result: &Value, out: &str) -> String {
+    let (seed, digest) = (&result["seed"], result["digest"].as_str().unwrap());
+    format!("fetch .tidelock-store --seed {seed} --digest {digest} --out {out}")
+}
+
+#[test]
+fn branches_find_what_takes_five_rare_steps_and_the_run_replays_from_nothing() {
+    let bench = bench("lock_picking", LOCK);
+    bench.tidelock(&hunt("--runs 5000")).expect(1).says("--digest").says("kinds of line");
+    let failure = first_failure(&bench);
+    assert!(!branches(&failure).is_empty(), "{failure}");
+
+    bench.tidelock(&fetch(&failure, ".tidelock-found")).expect(0);
+    bench.tidelock("verify .tidelock-found").expect(0);
+    assert_ne!(bench.tidelock("replay .tidelock-found").says("digest").code, Some(2));
+    let points: String = branches(&failure).iter().map(|it| format!(" --branch {it}")).collect();
+    let again = format!("run s.yaml --chaos --seed {}{points} --out again", failure["seed"]);
+    bench.tidelock(&again).expect(1);
+    assert_eq!(bench.digest("again"), failure["digest"]);
+
+    bench.tidelock("verify .tidelock-store").expect(0);
+    let page = bench.tidelock("report .tidelock-store --out -").expect(0);
+    page.says(&failure["digest"].as_str().unwrap()[..12]);
+    let runs = results(&bench).len();
+    bench.tidelock(&hunt("")).expect(1).says("resuming");
+    assert_eq!(results(&bench).len(), runs);
+}
+
+#[test]
+fn assertions_guide_it_too() {
+    let scenario =
+        LOCK.replace("picking,", "picking, args: sdk,") + "checks: [{ assertions: antithesis }]";
+    let bench = bench("lock_picking", &scenario);
+    bench.tidelock(&hunt("--runs 5000")).expect(1);
+    assert!(!branches(&first_failure(&bench)).is_empty());
+}
+
+#[test]
+fn it_ends_at_the_failure_that_is_asked_for_or_with_its_budget() {
+    let bench = bench("lease_holder", LEASE);
+    bench.tidelock(&hunt("--until SIGSEGV --runs 40")).expect(0).says("failed: ");
+    assert_eq!(results(&bench).len(), 40);
+    bench.tidelock(&hunt("--until SIGSEGV --core-time 1ms")).expect(0);
+    bench.tidelock(&hunt("--until 7")).expect(1);
+    assert_eq!(results(&bench).len(), 40);
+    bench.tidelock(&hunt("--keep-going --runs 50")).expect(1);
+    assert_eq!(results(&bench).len(), 50);
+
+    let spent = || results(&bench).iter().map(|it| it["cpu_s"].as_f64().unwrap()).sum::<f64>();
+    let budget = spent() * 2.0;
+    bench.tidelock(&hunt(&format!("--keep-going --core-time {:.0}us", budget * 1e6))).expect(1);
+    assert!(spent() >= budget * 0.999);
+    bench.tidelock(&hunt("--until (")).expect(2);
+}
+
+#[test]
+fn it_goes_on_after_kill_9_and_keeps_every_result() {
+    let bench = bench("lock_picking", LOCK);
+    let mut known = BTreeSet::new();
+    for _ in 0..3 {
+        let mut command = bench.command(hunt("--until never").split_whitespace());
+        let mut hunt = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        eventually("more results", || results(&bench).len() > known.len() + 40);
+        hunt.kill().unwrap();
+        hunt.wait().unwrap();
+        let identity = |it: &Value| format!("{} {} {}", it["seed"], it["branches"], it["digest"]);
+        let now = BTreeSet::from_iter(results(&bench).iter().map(identity));
+        assert!(now.is_superset(&known));
+        known = now;
+    }
+    let runs = known.len() + 100;
+    bench.tidelock(&hunt(&format!("--until never --runs {runs}"))).expect(0).says("resuming");
+    assert_eq!(results(&bench).len(), runs);
+    assert!(results(&bench).iter().any(|it| !branches(it).is_empty()));
+    bench.tidelock("verify .tidelock-store").expect(0);
+}
+
+#[test]
+fn a_branch_whose_trace_is_lost_is_no_result_until_it_is_made_again() {
+    let bench = bench("lock_picking", LOCK);
+    bench.tidelock(&hunt("--until never --runs 200")).expect(0);
+    let mut records = bench.files(".tidelock-store/batches");
+    records.extend(bench.files(".tidelock-store/seeds"));
+    let before = results(&bench);
+    let branch = before.iter().find(|it| !branches(it).is_empty()).unwrap();
+    let digest = branch["digest"].as_str().unwrap();
+    for record in records {
+        let bytes = fs::read(&record).unwrap();
+        let is_batch = record.to_string_lossy().contains("/batches/");
+        let holds_it = is_batch && String::from_utf8_lossy(&bytes).contains(digest);
+        if holds_it || record.to_string_lossy().contains(digest) {
+            fs::write(&record, &bytes[..bytes.len() - 1]).unwrap();
+        }
+    }
+    assert!(results(&bench).iter().all(|it| it["digest"] != digest));
+    assert_ne!(bench.tidelock(&fetch(branch, ".tidelock-lost")).code, Some(0));
+    bench.tidelock("verify .tidelock-store").expect(1);
+    bench.tidelock(&hunt("--until never --runs 200")).expect(0);
+    assert_eq!(results(&bench).len(), 200);
+}
+
+#[test]
+fn a_true_fix_is_told_from_one_that_only_narrows_the_race() {
+    let bench = bench("lease_holder", LEASE);
+    bench.tidelock(&hunt("--keep-going --runs 8")).expect(1);
+    bench.tidelock(&fetch(&first_failure(&bench), ".tidelock-bug")).expect(0);
+    bench.tidelock(&format!(
+        "run s.yaml --chaos --seed {} --out .tidelock-own",
+        first_failure(&bench)["seed"]
+    ));
+    let check = |name: &str, run: &str| {
+        bench.compile("programs/lease_holder.c", &[&format!("-D{name}")]);
+        let options = format!("--like .tidelock-{run} --store .tidelock-{name}-{run} --runs 200");
+        bench.tidelock(&format!("hunt s.yaml --jobs 4 {options}"))
+    };
+    check("NARROWED", "bug").expect(1).says("before: 20 of").says("not fixed");
+    check("FIXED", "bug").expect(0).says("now:    0 of 200").says("fixed, or at least rarer");
+    check("FIXED", "own").expect(0).says("the rate is unknown").says("not shown");
+
+    bench.tidelock("run s.yaml --out .tidelock-passed").expect(0);
+    check("FIXED", "passed").expect(2).says("did not fail");
+}
+
+#[test]
+fn forged_results_neither_crash_it_nor_reach_the_terminal() {
+    let bench = bench("lock_picking", LOCK);
+    bench
+        .tidelock("hunt s.yaml --store .tidelock-honest --runs 3 --jobs 3 --until never")
+        .expect(0);
+    fs::remove_dir_all(bench.path(".tidelock-honest/cache")).unwrap();
+    let honest = Members::of_folder(&bench.path(".tidelock-honest"));
+    let note =
+        honest.0.keys().find(|it| it.starts_with("seeds/") && it.ends_with(".json")).unwrap();
+    let moment =
+        |kind: u64| json!({ "kind": kind, "at": u64::MAX >> (kind % 64), "host": u32::MAX });
+    let forgeries = [
+        ("cpu_us", json!(u64::MAX)),
+        ("finished_ms", json!(u64::MAX)),
+        ("moments", (0..10_000).map(|kind| moment(kind * 7)).collect()),
+        ("failures", json!(["\u{1b}[2J\nFORGED LINE"])),
+        ("sometimes", json!({ "\u{1b}[2J\nFORGED LINE": false })),
+    ];
+    for (field, value) in forgeries {
+        let (mut store, mut text) =
+            (honest.clone(), serde_json::from_slice::<Value>(&honest.0[note]).unwrap());
+        text["event"]["ran"][field] = value;
+        store.replace(note, text.to_string().into());
+        store.write_folder(&bench.path(format!(".tidelock-{field}")));
+        let command = format!("hunt s.yaml --store .tidelock-{field} --runs 40 --until never");
+        let ended = bench.tidelock(&command).expect(0).says("resuming: 3 runs");
+        let said = ended.stdout + &ended.stderr;
+        assert!(!said.contains('\u{1b}') && !said.contains("\nFORGED"), "{said}");
+    }
+}

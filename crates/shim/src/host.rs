@@ -16,7 +16,8 @@ use crate::platform::Machine;
 use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
-    bell, counted, debug, disturb, extra, gate, linux, pack, parked, post, profiler, watchdog,
+    bell, counted, debug, disturb, extra, footprint, gate, linux, pack, parked, post, profiler,
+    watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -87,6 +88,7 @@ fn start_timers() {
 }
 
 pub extern "C" fn on_syscall() {
+    footprint::at_call();
     serve(Trap::Syscall);
 }
 
@@ -114,6 +116,7 @@ fn run(mut next: Next) {
     loop {
         match next {
             Next::Run => {
+                footprint::before_running();
                 parked::bring_back();
                 return disturb::keep_ticking();
             }
@@ -150,6 +153,7 @@ fn run(mut next: Next) {
 /// Ends the host's turn, and returns when there is a new order. A pack then has that order's host.
 pub fn rest(status: u32, time: Instant) {
     post::end_turn(status, time);
+    this().is_guest_cold.set(true);
     if let Some(pack) = this().pack.get() {
         pack.enter_host();
     } else if post::order().has_request != 0 {

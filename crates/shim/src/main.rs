@@ -21,6 +21,7 @@ mod debug;
 mod disturb;
 mod extra;
 mod filter;
+mod footprint;
 mod gate;
 mod guard;
 mod heap;

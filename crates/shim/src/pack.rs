@@ -11,6 +11,7 @@ use core::ops::Range;
 
 use tidelock_protocol::home::Home;
 use tidelock_protocol::mailbox::Obstacle;
+use tidelock_protocol::prefetch;
 use tidelock_protocol::world::World;
 
 use crate::host::{self, Host};
@@ -36,7 +37,9 @@ impl Pack {
         match self.hosts[id.index()].get() {
             Some(host) => {
                 this().host.set(Some(host));
+                prefetch::value(host);
                 this().space.set(host.last_space.get());
+                prefetch::value(space());
             }
             None => self.hosts[id.index()].set(Some(host::boot(self.world, id))),
         }

@@ -9,7 +9,7 @@ use core::arch::asm;
 use core::cell::Cell;
 
 use tidelock_protocol::layout::FENCE_COUNT;
-use tidelock_protocol::xsave::{self, AVX_AT, IN_USE_AT, MXCSR_AT, X87_REGISTERS};
+use tidelock_protocol::xsave::{self, AVX_AT, MXCSR_AT, X87_REGISTERS};
 
 use crate::process::{space, this};
 use crate::{extra, gate};
@@ -84,13 +84,12 @@ fn save_rare(old: Option<Box<Area>>) -> Option<Box<Area>> {
         asm!("xsave64 [{}]", in(reg) &raw mut *area, in("eax") rare_components(), in("edx") 0);
     }
     load_rare(&INITIAL);
-    // After a real signal the x87 unit counts as being in use, even if it has never been.
-    let [first, others @ ..] = &area.0[IN_USE_AT..AVX_AT] else { unreachable!() };
-    let is_x87_initial = area.0[..2] == gate::INITIAL_X87_CONTROL[..2]
-        && gate::is_zero(&area.0[2..MXCSR_AT])
-        && gate::is_zero(&area.0[X87_REGISTERS]);
-    let is_initial =
-        (*first == 0 || *first == xsave::X87 && is_x87_initial) && gate::is_zero(others);
+    // After a real signal or the guest's own `xrstor`, components count as being in use even if
+    // they never have been. `xsave` has written all of them, in use or not.
+    let is_initial = area.0[..2] == gate::INITIAL_X87_CONTROL[..2]
+        && [2..MXCSR_AT, X87_REGISTERS, AVX_AT..AREA_BYTES]
+            .into_iter()
+            .all(|part| gate::is_zero(&area.0[part]));
     (!is_initial).then_some(area)
 }
 

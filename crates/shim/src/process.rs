@@ -30,6 +30,9 @@ pub struct Process {
     pub are_registers_parked: Cell<bool>,
     /// Whether the guest runs from the code cache, where the rest of that state is.
     pub is_counted: Cell<bool>,
+    /// Whether no guest has run yet in this turn, and how many more calls the footprint is to see.
+    pub is_guest_cold: Cell<bool>,
+    pub calls_to_look_at: Cell<u8>,
     pub post: post::Post,
     pub disturbance: disturb::Disturbance,
     /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
@@ -62,6 +65,8 @@ pub static PROCESS: Process = Process {
     pack: Cell::new(None),
     are_registers_parked: Cell::new(false),
     is_counted: Cell::new(false),
+    is_guest_cold: Cell::new(false),
+    calls_to_look_at: Cell::new(0),
     post: post::Post::new(),
     disturbance: disturb::Disturbance::new(),
     x87_is_initial: Cell::new(false),

@@ -9,6 +9,7 @@ use core::sync::atomic::AtomicU32;
 use tidelock_kernel::SpaceId;
 use tidelock_protocol::home::Home;
 
+use crate::footprint::Footprint;
 use crate::parked::Parked;
 use crate::watchdog;
 
@@ -17,6 +18,7 @@ pub struct Space {
     pub id: Cell<SpaceId>,
     /// `None` while it is empty, and for a program that has none.
     pub home: Cell<Option<Home>>,
+    pub footprint: Footprint,
     pub parked: Parked,
     /// The real process that stands for it sleeps on this while another of the host's runs.
     pub bell: AtomicU32,
@@ -44,8 +46,17 @@ impl Spaces {
 
     pub fn add(&self, id: SpaceId, cpu: u32) -> &'static Space {
         let space = self.unused.borrow_mut().pop().unwrap_or_else(|| {
-            let (home, parked, bell, pid, cpu, watchdog) = Default::default();
-            Box::leak(Box::new(Space { id: Cell::new(id), home, parked, bell, pid, cpu, watchdog }))
+            let (home, footprint, parked, bell, pid, cpu, watchdog) = Default::default();
+            Box::leak(Box::new(Space {
+                id: Cell::new(id),
+                home,
+                footprint,
+                parked,
+                bell,
+                pid,
+                cpu,
+                watchdog,
+            }))
         });
         space.id.set(id);
         space.home.set(None);

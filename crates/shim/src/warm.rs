@@ -11,6 +11,7 @@ const STACK_BYTES: usize = 2048;
 
 #[inline(always)]
 pub fn after_waking() {
+    // A pack doesn't know yet whose turn it is.
     if crate::pack::is_packed() {
         return;
     }

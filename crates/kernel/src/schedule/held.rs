@@ -8,6 +8,7 @@
 use core::any::{Any, TypeId};
 
 use smallvec::SmallVec;
+use tidelock_protocol::prefetch;
 
 use super::Scheduler;
 use crate::prelude::*;
@@ -31,6 +32,15 @@ pub(super) struct Held {
 struct Strings(Vec<u8>);
 
 impl Held {
+    /// For [`Self::prefetch_states`].
+    pub fn prefetch_list(&self) {
+        prefetch::value(self.states.as_slice());
+    }
+
+    pub fn prefetch_states(&self) {
+        self.states.iter().for_each(|state| prefetch::value(&**state));
+    }
+
     #[inline]
     fn take<State: 'static>(&mut self) -> Option<Box<State>> {
         if self.states.is_empty() {

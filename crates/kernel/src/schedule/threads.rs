@@ -260,10 +260,12 @@ impl Kernel {
     }
 
     pub(super) fn prefetch_awaited(&self) {
-        let context = self.scheduler.contexts.recent();
-        if let Some(&(channel, _)) = context.and_then(|context| context.wait.channels.first()) {
+        let Some(context) = self.scheduler.contexts.recent() else { return };
+        context.held.prefetch_list();
+        if let Some(&(channel, _)) = context.wait.channels.first() {
             self.waits.prefetch(channel);
         }
+        context.held.prefetch_states();
     }
 
     /// Takes a thread out of the queues in which it stays from one attempt at a call to the next.

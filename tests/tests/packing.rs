@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelock_tests::sweeps::by_seed;
-use tidelock_tests::{Bench, Ended, driftnet};
+use tidelock_tests::{Bench, Ended, driftnet, eventually};
 
 const RESTART: &str = "began again";
 
@@ -140,6 +140,26 @@ fn a_run_says_when_it_would_gain() {
 #[test]
 fn driftnet_is_packed_whole() {
     agrees(&Bench::default(), &driftnet("small.yaml"), 15).expect(0);
+}
+
+#[test]
+fn the_full_driftnet_takes_few_process_ids() {
+    let bench = Bench::default();
+    bench.write("full.yaml", driftnet("full.yaml"));
+    let mut command = bench.command("run full.yaml --workers 1 --pack".split(' '));
+    let mut engine = command.spawn().expect("it starts");
+    let (threads, mut ids) = (format!("/proc/{}/task", engine.id()), 0);
+    eventually("every pack runs", || {
+        let threads = std::fs::read_dir(&threads).expect("it runs").flatten().map(|it| it.path());
+        let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+        let lists = Vec::from_iter(threads.map(|thread| read(thread.join("children"))));
+        let guests = Vec::from_iter(lists.iter().flat_map(|list| list.split_whitespace()));
+        ids = lists.len() + guests.len();
+        // No guest is loaded until all the real processes have started.
+        guests.iter().any(|pid| read(format!("/proc/{pid}/maps").into()).contains("inputs"))
+    });
+    engine.kill().and_then(|()| engine.wait()).expect("it ends");
+    assert!(ids < 20, "{ids}");
 }
 
 #[test]

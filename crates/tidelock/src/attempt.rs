@@ -51,6 +51,14 @@ pub struct Computing {
 }
 
 impl Computing {
+    /// How many threads should read files and store the run, if not one for each processor. A packed
+    /// run on few workers is meant to share its machine, and threads take process ids too.
+    pub fn helper_threads(&self) -> Option<usize> {
+        const FEW_THREADS: usize = 8;
+        let wanted = self.workers.filter(|_| self.pack)?.get().max(FEW_THREADS);
+        Some(wanted.min(std::thread::available_parallelism().ok()?.get()))
+    }
+
     pub fn options(&self, durability: Durability) -> Options {
         Options {
             workers: self.workers.map(usize::from),

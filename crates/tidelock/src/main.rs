@@ -116,7 +116,13 @@ impl Command {
 
 /// Rayon would otherwise start them when they are first needed, and panic if it can't.
 fn start_threads(command: &Command) -> Result<()> {
-    let threads = rayon::ThreadPoolBuilder::new();
+    let count = match command {
+        Command::Run(run) => run.computing.helper_threads(),
+        Command::Replay(replay) => replay.computing.helper_threads(),
+        _ => None,
+    };
+    // Zero stands for Rayon's own choice.
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(count.unwrap_or(0));
     // A sweep's child mostly has one such thread. Handing it each small task costs more than the task.
     let is_child = matches!(command, Command::RunForWorker(_));
     let threads = if is_child { threads.use_current_thread() } else { threads };

@@ -32,7 +32,7 @@ pub struct Replay {
     #[command(flatten)]
     checkers: Checkers,
     #[command(flatten)]
-    computing: Computing,
+    pub computing: Computing,
 }
 
 impl Replay {

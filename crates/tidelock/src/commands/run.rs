@@ -39,7 +39,7 @@ pub struct Run {
     #[arg(long, value_name = "FILE")]
     perf_symbols: Option<PathBuf>,
     #[command(flatten)]
-    computing: Computing,
+    pub computing: Computing,
 }
 
 impl Run {

@@ -1,0 +1,80 @@
+# Packing many hosts into one real process
+
+**Problem.** With short latencies a host wakes for a handful of calls, and Linux's switch to its process, with the empty TLB that
+follows, was 28% of the run ([waking.md](waking.md)). A real process for each host also limits a machine to eight full Driftnets, by
+process ids alone. A throw-away prototype showed 0.73 of the CPU on the full Driftnet and 0.50 at 5 ms, with three packs of 1,301. It
+also showed that small packs are useless: 0.68 at 5 ms with 122 hosts in each, and 0.97 with 13.
+
+## Where a process lives
+
+The digest may not depend on packing, so a process must have the same addresses either way.
+
+| option | outcome |
+|---|---|
+| one range for each process, as in the prototype | The sanitizers abort there, so their programs would have to be recognised, statically linked ones too. `brk` and `mmap` would also meet within the range, which is a new limit for unpacked runs |
+| one range, with the stack between the mappings and the program | Nothing meets, but the heap is above the stack, which glibc's checked `longjmp` can tell |
+| a home chosen by a hash of the host's name | Other hosts couldn't shift it, but homes would collide, and a pack's page tables would be a sixth full |
+| **Linux's own layout, shifted by 256 MiB for each process** | chosen |
+
+The first three were weighed on paper. The last is what address-space randomisation does anyway, and 4,096 homes fill just the tebibyte
+over which Linux spreads programs. So no program has to be recognised: ThreadSanitizer and AddressSanitizer, static and shared, run in
+the last homes (`tests/tests/memory.rs`). A home is only where placement starts, so it limits nothing.
+
+One thread's stack and `malloc` arena take 72 MiB, which would leave no room for a second. So large anonymous mappings go to an annex
+elsewhere. ThreadSanitizer can't shadow it, but it reserves all such addresses when it starts, and placement then finds no room there.
+
+We had planned a home for each kernel heap too. That is needed only to move a host out of a pack in mid-run, which we don't do. So a
+pack has one private heap, in huge pages, and unpacked hosts keep the address that shares a page table with their mailbox.
+
+## A host that needs a real process
+
+Moving it out would mean copying its part of a private heap, and its mappings. Beginning again is ten lines, because the digest is the
+same. The worst case is a fork at the very end, which doubles the first run of a scenario. We blame the *kind* of host, by its programs'
+paths, since 3,000 clients with different arguments must not cost 3,000 restarts. An unpacked host makes the same checks and only
+reports the result, so the advice to use `--pack` is never given to a scenario that couldn't take it.
+
+## Registers
+
+The kernel believes that each address space has a processor of its own. The easy way was to have it unload the thread's state at every
+pause. But its `CpuState` leaves out the x87 unit's last pointers, so a guest could have told where the horizons were. A pack instead
+saves the registers as they are, with `xsave` only if something beyond SSE is in use, and brings them back only if a guest runs.
+
+*A wrong guess:* that the processor's "in use" bits would say so. In the gossip benchmark the slow path still took 2.4% of the run, for a
+program with no x87 or AVX code. It now looks at the values, and resets the registers if all are zero.
+
+## Prefetching
+
+CPU as a share of the first column's, with `--pack`, by variants that were woken in turn on a very busy machine. Equal builds
+differ by some 3% there. These shims were built without a profile.
+
+| | full | 5 ms | regions | gossip |
+|---|---|---|---|---|
+| the kernel's prefetching, for each host as its turn begins | 1 | 1 | 1 | 1 |
+| the same in rounds, for all of a batch's hosts at once | 1.03 | 1.01 | 1.03 | 0.97, 0.99 |
+| rounds, and pages that the stack points to when the turn ends | 1.00 | 0.97 to 0.99 | 0.99 to 1.03 | 0.91 to 0.97 |
+| rounds, and pages that registers and stack point to at each call | | 0.94 to 0.96 | | 0.91 to 0.95 |
+
+*Another wrong guess:* that the kernel's prefetching, at 11% of the run, was waiting for its own earlier rounds. Overlapping those
+gained nothing, so rounds were dropped. The guests' own code was 30% at 5 ms, spread over some 15 pages a program, at the first
+instructions that need each. The prototype learnt those pages from timer ticks, but a pack gets only some 25 such samples a second.
+Looking at calls learns them in two turns (`shim/src/footprint.rs`), and serves unpacked hosts too.
+
+## What the recent fixes had cost
+
+- A blocked call's state is on the heap, and nothing prefetched it: `poll` was 6% of the gossip benchmark. It is prefetched now.
+- The [linker's cache](linker-cache.md) makes each dynamic program try 18 paths that don't exist, so a Driftnet process starts with 90
+  calls in place of 72. All of the simulated kernel is 18% of starting and ending, so this is about 3%. It stays, because it is what
+  keeps a run independent of unrelated libraries.
+- TCP's assertions and the supervisor don't appear among the hottest functions of any row. The assertions are inlined, and were not
+  timed by themselves.
+
+## Several workers
+
+A pack can't change workers, since one address space has one gate. In the prototype, hosts that never moved took 1.2 times the wall
+time on six workers. Which hosts will be busy isn't known before the run, but servers are few: so a kind is packed only if each worker
+gets 64 of it. On 8 workers that packs all of Driftnet, and on 32 only its clients.
+
+## Sweeps
+
+The first version let `--stop-at-first-failure` stop at the second failing seed while the first one's unpacked rerun was still unread.
+The test that plants a wild read of a neighbour found that, and the submitter now waits for such reruns.

@@ -16,9 +16,11 @@ SECTIONS {
     __llvm_prf_data : { KEEP(*(__llvm_prf_data)) } :about
 
     . = 0x6f0000000000;
-    .text : { KEEP(*(.text.entry)) *(.text.hot.*) *(.text .text.*) } :code
-    /* Addresses are final, so tables of pointers are read-only and shared like the code. */
+    .text : { KEEP(*(.text.entry)) *(.text) *(.text.hot.*) } :code
+    /* Addresses are final, so tables of pointers are read-only and shared like the code. They come
+       before the code that seldom runs, so that a waking host needs only the first huge page. */
     .rodata : { *(.rodata .rodata.* .data.rel.ro .data.rel.ro.* .got .got.*) } :code
+    .text.rest : { *(.text.*) } :code
 
     code_end = .;
 
@@ -27,9 +29,9 @@ SECTIONS {
     PROVIDE(counters_end = ALIGN(4096));
 
     . = 0x6f0000400000;
-    /* The stack comes first, so that running off its end faults, and its top page holds the rest. */
-    .bss : { *(.bss.stack) *(.bss .bss.*) } :data
-    .data : { *(.data.process) *(.data .data.*) } :data
+    /* The stack comes first, so that running off its end faults. Its top page also holds the start
+       of the `Process`, which would otherwise cost every wake-up another miss in the TLB. */
+    .data : { *(.bss.stack) *(.data.process) *(.data .data.*) *(.bss .bss.*) } :data
     . = 0x6f00004ffff0;
     .fences (NOLOAD) : { . += 16; } :data
     image_end = .;

@@ -8,7 +8,10 @@ const IDENTICAL: &str = "identical: host has digest";
 fn stored(part: &str, flags: &[&str], code: i32) -> Bench {
     let bench = Bench::default();
     bench.compile("programs/suspect.c", &[&["-O0"], flags].concat());
-    bench.run(&tidelock_tests::alone("./suspect", part), "run", "").expect(code);
+    let scenario = tidelock_tests::alone("./suspect", part);
+    let is_counted = env!("CARGO_CRATE_NAME") == "debug_counted";
+    let scenario = if is_counted { tidelock_tests::counted(&scenario) } else { scenario };
+    bench.run(&scenario, "run", "").expect(code);
     bench
 }
 

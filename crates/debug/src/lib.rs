@@ -24,8 +24,6 @@ pub enum Error {
     /// The run has no such time, event or process.
     #[error("{0}")]
     Nowhere(String),
-    #[error("gdb can't yet be used on a host that has a process with `execution: counted`")]
-    Counted,
     #[error(transparent)]
     Runner(#[from] tidelock_runner::Error),
     #[error("the replay has left the path of the stored run")]

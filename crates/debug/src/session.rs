@@ -68,9 +68,6 @@ pub enum Stop {
 
 impl<'a> Session<'a> {
     pub fn arrive(alone: &'a Alone<'a>, destination: &Destination) -> Result<Self> {
-        if alone.has_counted_process() {
-            return Err(Error::Counted);
-        }
         let Destination { life, at, .. } = destination;
         let mut session = Self {
             alone,

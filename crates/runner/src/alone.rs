@@ -80,10 +80,6 @@ impl<'a> Alone<'a> {
         &self.original.manifest().hosts[self.host.index()].name
     }
 
-    pub fn has_counted_process(&self) -> bool {
-        World::new(&self.table).is_some_and(|world| world.plan(self.host).has_counted_process())
-    }
-
     /// What the host's digest was in the whole run.
     pub fn digest(&self) -> Digest {
         self.original.manifest().hosts[self.host.index()].digest

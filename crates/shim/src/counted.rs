@@ -10,6 +10,7 @@ use linux_raw_sys::general::*;
 use tidelock_kernel::platform::{CpuState, Exception, Registers};
 use tidelock_kernel::{Platform, Trap};
 use tidelock_protocol::counted::CodePage;
+use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::{CODE_CACHE, DECODER_TABLES, PAGE_BYTES};
 use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,7 +19,7 @@ use crate::linux::{self, real};
 use crate::platform::Machine;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, disturb, gate, heap, host};
+use crate::{cause, debug, disturb, gate, heap, host};
 
 /// The page after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -84,6 +85,17 @@ pub fn before_change(pages: &Range<u64>) {
     }
 }
 
+/// A debugger has set a breakpoint, or changed a page's protection behind the translator's back.
+pub fn flush() {
+    if is_on() {
+        translator().flush();
+    }
+}
+
+pub fn step_for_debugger() {
+    translator().step_for_debugger();
+}
+
 fn registers() -> Registers {
     // SAFETY: the frame is ours until we return to the gate.
     unsafe { *gate::registers() }
@@ -112,7 +124,7 @@ pub extern "C" fn resume() -> u64 {
             translator().start_slice(slice);
         }
         if disturb::is_on() && disturb::Flushes::is_due(&state().flushes) {
-            translator().flush();
+            flush();
         }
         let entry = translator().enter(&registers(), &mut Machine);
         match entry {
@@ -130,9 +142,13 @@ pub fn end_slice() {
 }
 
 fn serve(stop: Stop) {
-    end_slice();
+    if !matches!(stop, Stop::Breakpoint | Stop::Stepped) {
+        end_slice();
+    }
     let mut registers = registers();
     let trap = match stop {
+        Stop::Breakpoint => return debug::halt(Cause::Breakpoint),
+        Stop::Stepped => return debug::halt(Cause::Stepped),
         Stop::Syscall { .. } | Stop::Emulated if !host::kernel().catch_up() => Trap::Working,
         Stop::Syscall { next } => {
             (registers.rip, registers.rcx, registers.r11) = (next, next, registers.flags);
@@ -199,6 +215,10 @@ unsafe impl Process for Machine {
 
     fn segment_bases(&mut self) -> [u64; 2] {
         gate::segment_bases()
+    }
+
+    fn has_breakpoint(&mut self, address: u64) -> bool {
+        host::kernel().has_breakpoint(host::here(), address)
     }
 
     fn hash_of_vectors(&mut self) -> u64 {

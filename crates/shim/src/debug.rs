@@ -11,7 +11,7 @@ use tidelock_protocol::mailbox::Report;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{gate, guard, host, post};
+use crate::{counted, gate, guard, host, post};
 
 const PUSH_FLAGS: u8 = 0x9c;
 
@@ -52,6 +52,7 @@ fn answer() -> Vec<u8> {
             protection.into_iter().for_each(|protection| guard::set(page, protection));
         }
         Request::Unguard { .. } => guard::lift_all(),
+        Request::Plant { .. } => counted::flush(),
         _ => {}
     }
     host::kernel().answer(request, host::here())
@@ -73,6 +74,9 @@ pub fn halt(cause: Cause) {
 
 /// A step into the kernel ends when the thread comes back, which the debugger watches for.
 fn step(rip: u64) {
+    if counted::is_on() {
+        return counted::step_for_debugger();
+    }
     replace_step(match stepper::opcode_at(rip) {
         // These would hand the trap flag on in `r11`.
         [Some(0x0f), Some(0x05 | 0x34)] => return,

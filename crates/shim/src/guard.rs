@@ -3,11 +3,12 @@
 
 use core::cell::Cell;
 
-use linux_raw_sys::general::{PROT_WRITE, SIGSEGV};
+use linux_raw_sys::general::{PROT_EXEC, PROT_WRITE, SIGSEGV};
 use tidelock_kernel::platform::{Exception, Protection};
 use tidelock_protocol::debug::MAX_GUARDS;
 use tidelock_protocol::layout::PAGE_BYTES;
 
+use crate::counted;
 use crate::linux::real;
 use crate::process::this;
 use crate::trap::{SignalContext, SignalInfo};
@@ -45,6 +46,9 @@ pub fn lift_all() {
     for guard in pages[..count.take()].iter().map(Cell::get) {
         // SAFETY: the page is the guest's, and no mapping has changed since it was guarded.
         unsafe { real!(mprotect, guard - guard % PAGE_BYTES, PAGE_BYTES, guard % PAGE_BYTES) };
+        if guard & u64::from(PROT_EXEC) != 0 {
+            counted::flush();
+        }
     }
 }
 

@@ -185,7 +185,7 @@ impl Cache {
             hash: xxh3_64(code(guest, bytes)),
             bytes: bytes as u16,
             health: Health::Live,
-            entries: rewrite::block(&mut self.out, decoded, edge, is_aliased),
+            entries: rewrite::block(&mut self.out, decoded, edge, is_aliased, process),
             next_in_bucket: None,
             next_in_page: [None; 2],
             first_incoming: None,

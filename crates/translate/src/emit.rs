@@ -36,6 +36,7 @@ pub enum Reason {
     /// The instruction at the target is to be run as a step.
     Step,
     SliceOver,
+    Breakpoint,
 }
 
 #[derive(Clone, Copy)]

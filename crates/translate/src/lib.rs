@@ -43,13 +43,18 @@ pub unsafe trait Process {
     fn segment_bases(&mut self) -> [u64; 2];
     /// A hash of the running thread's x87 and vector registers.
     fn hash_of_vectors(&mut self) -> u64;
+    /// Whether a debugger wants to stop before the instruction at `address`. After a new breakpoint is
+    /// set, the caller must [flush](Translator::flush).
+    fn has_breakpoint(&mut self, address: u64) -> bool;
 }
 
 /// Why the guest can't go on without its kernel. Its `rip` is at an instruction that has not run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
     /// The instruction is `syscall`, and the one after it is at `next`.
-    Syscall { next: u64 },
+    Syscall {
+        next: u64,
+    },
     /// The instruction would show the real processor.
     Emulated,
     /// The instruction is a far branch, which would leave the cache.
@@ -57,9 +62,18 @@ pub enum Stop {
     /// The instruction branches to an address that isn't canonical.
     BadTarget,
     /// The instruction can't be fetched from this address.
-    NotExecutable { address: u64 },
+    NotExecutable {
+        address: u64,
+    },
     /// The slice is over. The instruction may be an unlocked update.
-    SliceOver { update: Option<Update> },
+    SliceOver {
+        update: Option<Update>,
+    },
     /// The thread goes round in a cycle that changes nothing. `identity` is the same anywhere on it.
-    Cycle { identity: u64 },
+    Cycle {
+        identity: u64,
+    },
+    /// These two are for a debugger. They don't end the slice, and they change nothing of the count.
+    Breakpoint,
+    Stepped,
 }

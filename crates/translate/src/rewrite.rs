@@ -6,6 +6,7 @@
 
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
 
+use crate::Process;
 use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
 use crate::region::*;
@@ -24,7 +25,33 @@ pub struct Entries {
 }
 
 /// Translates a block that was first reached by `edge`.
-pub fn block(out: &mut Emitter, block: &[Decoded], edge: Edge, is_aliased: bool) -> Entries {
+pub fn block(
+    out: &mut Emitter,
+    block: &[Decoded],
+    edge: Edge,
+    is_aliased: bool,
+    process: &mut impl Process,
+) -> Entries {
+    let entries = head(out, block, edge, is_aliased);
+    let (start, last) = (block[0].instruction.ip(), &block[block.len() - 1].instruction);
+    let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
+    let mut body = Body { out, page, is_step: false, runs_any_instruction: false };
+    // A store may change the very next instruction, so aliased code is compared after each.
+    let runs = block.split_inclusive(|it| is_aliased && decode::may_store(&it.instruction));
+    for run in runs {
+        if is_aliased {
+            compare(body.out, run, Edge::Plain);
+        }
+        if !run.iter().all(|decoded| body.instruction(decoded, process)) {
+            return entries;
+        }
+    }
+    body.fall_through(last);
+    entries
+}
+
+/// The entries of a block, which charge for it and then run on into what is written next.
+fn head(out: &mut Emitter, block: &[Decoded], edge: Edge, is_aliased: bool) -> Entries {
     let start = block[0].instruction.ip();
     let keeps_flags = !decode::are_flags_dead(block);
     // The count that keeps the flags can only branch a short way.
@@ -56,33 +83,30 @@ pub fn block(out: &mut Emitter, block: &[Decoded], edge: Edge, is_aliased: bool)
         }
     }
     count(out, block, exit);
-    let plain = out.here();
-
-    let end = block[block.len() - 1].instruction.next_ip();
-    let page = Some(page_of(start)).filter(|&page| page == page_of(end - 1));
-    let mut body = Body { out, page, is_step: false };
-    // A store may change the very next instruction, so aliased code is compared after each.
-    let runs = block.split_inclusive(|it| is_aliased && decode::may_store(&it.instruction));
-    for run in runs {
-        if is_aliased {
-            compare(body.out, run, Edge::Plain);
-        }
-        if !run.iter().all(|decoded| body.instruction(decoded)) {
-            return Entries { plain, counted, indirect };
-        }
-    }
-    body.fall_through(&block[block.len() - 1].instruction);
-    Entries { plain, counted, indirect }
+    Entries { plain: out.here(), counted, indirect }
 }
 
-/// Translates one instruction, to be run once. Nothing is counted, and all its ways out leave the cache.
-pub fn step(out: &mut Emitter, decoded: &Decoded) -> u32 {
+/// Translates one instruction, to be run once. All its ways out leave the cache. Unless it is to be
+/// `as_in_block`, it is simply run, even if it is one that a block would charge for or leave to a step.
+pub fn step(
+    out: &mut Emitter,
+    decoded: &Decoded,
+    as_in_block: bool,
+    process: &mut impl Process,
+) -> u32 {
     let entry = out.here();
-    let mut body = Body { out, page: None, is_step: true };
-    if body.instruction(decoded) {
+    let mut body = Body { out, page: None, is_step: true, runs_any_instruction: !as_in_block };
+    if body.instruction(decoded, process) {
         body.fall_through(&decoded.instruction);
     }
     entry
+}
+
+/// Only charges for a block, as its counted entry does, and leaves the cache. It is to be run once.
+pub fn charge(out: &mut Emitter, block: &[Decoded]) -> u32 {
+    let entries = head(out, block, Edge::Counted, false);
+    out.exit(JMP, Reason::Goto(Edge::Plain), block[0].instruction.ip());
+    entries.counted
 }
 
 /// The indirect entry of a block that was translated without one.
@@ -163,6 +187,7 @@ struct Body<'a> {
     /// The page of the block, if it has only one.
     page: Option<u64>,
     is_step: bool,
+    runs_any_instruction: bool,
 }
 
 impl Body<'_> {
@@ -181,10 +206,11 @@ impl Body<'_> {
     }
 
     /// Returns whether control may go on to the next instruction.
-    fn instruction(&mut self, decoded: &Decoded) -> bool {
+    fn instruction(&mut self, decoded: &Decoded, process: &mut impl Process) -> bool {
         let instruction = &decoded.instruction;
         let ip = instruction.ip();
         match instruction.flow_control() {
+            _ if process.has_breakpoint(ip) => self.out.exit(JMP, Reason::Breakpoint, ip),
             _ if decode::is_emulated(instruction) => self.out.exit(JMP, Reason::Emulated, ip),
             FlowControl::Next | FlowControl::Interrupt => return self.straight(decoded),
             FlowControl::ConditionalBranch => {
@@ -201,7 +227,7 @@ impl Body<'_> {
         let instruction = &decoded.instruction;
         let ip = instruction.ip();
         let repeated_bytes = decode::repeated_bytes(instruction);
-        if !self.is_step {
+        if !self.runs_any_instruction {
             match repeated_bytes {
                 Some(bytes) if decode::repeats_rcx_times(instruction) => {
                     self.count_string(ip, bytes)

@@ -3,6 +3,7 @@
 //! A *step* is one instruction, translated to be run once. Steps end a slice between any two
 //! instructions, follow a thread that may be in a cycle, and get an instruction past a write to its
 //! own page. Whether that last kind is needed depends on the cache, so it never changes the count.
+//! Nor do a debugger's steps.
 
 use core::num::NonZeroU32;
 use core::ops::Range;
@@ -33,6 +34,14 @@ pub struct Translator {
     /// The work in this slice that no counter has.
     stepped_work: u64,
     is_flush_wanted: bool,
+    debugger_step: DebuggerStep,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DebuggerStep {
+    None,
+    Wanted,
+    Taken,
 }
 
 /// How far the slice has got.
@@ -52,6 +61,8 @@ struct Step {
     x87_pointer: Option<u64>,
     /// It writes to watched pages within this range.
     written: Option<Range<u64>>,
+    /// It stands in for an instruction of a block, and has yet to charge what the block would have.
+    as_in_block: bool,
 }
 
 impl Translator {
@@ -77,6 +88,7 @@ impl Translator {
             before_step: None,
             stepped_work: 0,
             is_flush_wanted: false,
+            debugger_step: DebuggerStep::None,
         }
     }
 
@@ -98,6 +110,7 @@ impl Translator {
         if let Some(step) = self.step.take() {
             self.charge_string(&step, registers);
         }
+        self.debugger_step = DebuggerStep::None;
         let Some(Slice { work: start, .. }) = self.slice.take() else { return 0 };
         let counters = self.region.read::<{ 4 * COUNTER_COUNT }>(COUNTERS);
         let counted = |&bytes| u64::from(u32::from_le_bytes(bytes).wrapping_add(start));
@@ -116,6 +129,11 @@ impl Translator {
         self.is_flush_wanted = true;
     }
 
+    /// The guest is to stop with [`Stop::Stepped`] after one instruction, unless its slice ends first.
+    pub fn step_for_debugger(&mut self) {
+        self.debugger_step = DebuggerStep::Wanted;
+    }
+
     /// The address to jump to, with `registers`, for the guest to go on.
     pub fn enter(
         &mut self,
@@ -130,12 +148,16 @@ impl Translator {
             self.arrival.1 = None;
         }
         let (edge, exit) = core::mem::replace(&mut self.arrival, (Edge::Plain, None));
-        if self.step.is_none() && self.phase != Phase::Blocks {
-            self.go_on_stepping(registers, process)?;
-        }
-        let entry = match self.step {
-            Some(_) => self.translate_step(registers.rip, process),
-            None => self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process),
+        let entry = if self.debugger_step == DebuggerStep::Taken && self.step.is_none() {
+            if edge == Edge::Plain || self.phase != Phase::Blocks {
+                self.debugger_step = DebuggerStep::None;
+                return Err(Stop::Stepped);
+            }
+            self.translate_charge(registers.rip, process)
+        } else if self.prepare_step(registers, process)? {
+            self.translate_step(registers.rip, process)
+        } else {
+            self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process)
         };
         entry
             .map(|entry| self.region.address(entry))
@@ -170,6 +192,11 @@ impl Translator {
             Reason::Syscall { bytes } => {
                 return Some(Stop::Syscall { next: exit.target + u64::from(bytes) });
             }
+            Reason::Breakpoint if process.has_breakpoint(exit.target) => {
+                return Some(Stop::Breakpoint);
+            }
+            // It has been removed, or it belongs to the process that this one was forked from.
+            Reason::Breakpoint => _ = self.step.get_or_insert_with(Step::as_in_block),
             Reason::Emulated => return Some(Stop::Emulated),
             Reason::FarBranch => return Some(Stop::FarBranch),
         }
@@ -191,13 +218,14 @@ impl Translator {
     }
 
     /// The guest's instruction has faulted on a write to `address`. Returns true if only our watch
-    /// on that page was in the way. [`Self::enter`] then comes next.
+    /// on that page was in the way. In any case, [`Self::enter`] would try it again.
     pub fn let_write(&mut self, address: u64, process: &mut impl Process) -> bool {
-        let place = address..address.saturating_add(1);
+        let (place, step) = (address..address.saturating_add(1), self.step.get_or_insert_default());
+        step.as_in_block = false;
         if !self.cache.suspect(place.clone(), process) {
             return false;
         }
-        let written = self.step.get_or_insert_default().written.get_or_insert(place.clone());
+        let written = step.written.get_or_insert(place.clone());
         *written = written.start.min(place.start)..written.end.max(place.end);
         true
     }
@@ -238,6 +266,22 @@ impl Translator {
         self.phase = Phase::Cutting { steps_left: self.slice.map_or(0, |slice| slice.cut) };
     }
 
+    /// Returns whether the next instruction is to be run as a step.
+    fn prepare_step(
+        &mut self,
+        registers: &Registers,
+        process: &mut impl Process,
+    ) -> Result<bool, Stop> {
+        if self.step.is_none() && self.phase != Phase::Blocks {
+            self.go_on_stepping(registers, process)?;
+        }
+        if self.debugger_step == DebuggerStep::Wanted {
+            self.debugger_step = DebuggerStep::Taken;
+            self.step.get_or_insert_with(Step::as_in_block);
+        }
+        Ok(self.step.is_some())
+    }
+
     /// Starts the next step of a slice's ending, unless the slice is over.
     fn go_on_stepping(
         &mut self,
@@ -272,12 +316,20 @@ impl Translator {
     fn translate_step(&mut self, guest: u64, process: &mut impl Process) -> Result<u32, u64> {
         self.instruction_at(guest, process)?;
         self.before_step = Some(self.cache.out.checkpoint());
-        let entry = rewrite::step(&mut self.cache.out, &self.decoded[0]);
+        let as_in_block = self.step.as_ref().is_some_and(|step| step.as_in_block);
+        let entry = rewrite::step(&mut self.cache.out, &self.decoded[0], as_in_block, process);
         // Decoding has watched the instruction's own pages, which may be those that it writes.
         if let Some(written) = self.step.as_ref().and_then(|step| step.written.clone()) {
             self.cache.suspect(written, process);
         }
         Ok(entry)
+    }
+
+    fn translate_charge(&mut self, guest: u64, process: &mut impl Process) -> Result<u32, u64> {
+        let watch = |address| self.cache.watch(address, process).map(drop);
+        decode::decode_block(guest, usize::MAX, &mut self.decoded, watch)?;
+        self.before_step = Some(self.cache.out.checkpoint());
+        Ok(rewrite::charge(&mut self.cache.out, &self.decoded))
     }
 
     fn finish_step(&mut self, step: &Step, registers: &Registers) {
@@ -302,11 +354,15 @@ impl Translator {
 }
 
 impl Step {
+    fn as_in_block() -> Self {
+        Self { as_in_block: true, ..Self::default() }
+    }
+
     fn of(instruction: &Instruction, registers: &Registers, process: &mut impl Process) -> Self {
         let x87_pointer = decode::x87_pointer_offset(instruction).and_then(|offset| {
             Some(decode::destination(instruction, registers, process)?.wrapping_add(offset))
         });
         let string = decode::repeated_bytes(instruction).map(|bytes| (registers.rcx, bytes));
-        Self { string, x87_pointer, written: None }
+        Self { string, x87_pointer, ..Self::default() }
     }
 }

@@ -31,7 +31,7 @@ pub struct AddressSpace {
     pub(super) ceiling: u64,
     pub(super) home: Option<Home>,
     /// Whether its code runs from translations. Then no file is patched.
-    pub(super) is_counted: bool,
+    pub is_counted: bool,
     /// From the start of the heap to the break.
     pub heap: Range<u64>,
     /// What `mlockall` asked of all later mappings.

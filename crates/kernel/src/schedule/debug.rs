@@ -6,7 +6,7 @@
 use tidelock_protocol::debug::{self, Cause, Halt, Process, Processor, Request, Thread, Watched};
 use tidelock_protocol::layout::PAGE_BYTES;
 
-use super::SpaceId;
+use super::{Next, SpaceId};
 use crate::memory::{Traits, page_down};
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
@@ -74,6 +74,14 @@ impl Kernel {
             Watched::Thread(watched) => watched == tid.0,
             Watched::Everyone => true,
         }
+    }
+
+    /// A watched thread is about to run. If it only goes back to a call that it had to pay for first,
+    /// the debugger sees it when that call returns, which must then not be by the fast path.
+    #[cold]
+    pub(super) fn show_to_debugger(&mut self) -> Next {
+        self.scheduler.quiet_until = Instant::ZERO;
+        if self.context().is_back_at_call() { Next::Run } else { Next::Halt }
     }
 
     /// The protection of `page`, if `here` is the space of `process` and may write there.
@@ -183,7 +191,11 @@ impl Kernel {
         })?;
         let mut old = [0];
         self.platform.read(address, &mut old).ok()?;
-        mapping.poke(self.platform, address, change(old[0])?);
+        let new = change(old[0])?;
+        // A counted guest's bytes decide its count. Its translator asks where the breakpoints are.
+        if !self.spaces.memory(here).is_counted {
+            mapping.poke(self.platform, address, new);
+        }
         Some(old[0])
     }
 }

@@ -170,7 +170,7 @@ impl Kernel {
             self.scheduler.quiet_until = self.scheduler.quiet_until.min(self.timers.next());
             self.load_cpu(tid);
             *registers = self.context().registers;
-            return Some(if self.is_watched(tid) { Next::Halt } else { Next::Run });
+            return Some(if self.is_watched(tid) { self.show_to_debugger() } else { Next::Run });
         }
         None
     }

@@ -42,6 +42,8 @@ pub struct Work {
     paid: Span,
     /// It lasts until a call or its own end, however often the thread is seen in between.
     slice: Option<Slice>,
+    /// The address of the call that it has yet to make, because it had to pay first.
+    postponed_call: Option<u64>,
     early_load: Option<EarlyLoad>,
     /// The states in which slices have ended.
     seen: Recent,
@@ -59,6 +61,11 @@ struct EarlyLoad {
 impl Context {
     fn work(&mut self) -> &mut Work {
         self.work.get_or_insert_default()
+    }
+
+    /// Whether it is about to make the call that it had come to.
+    pub(super) fn is_back_at_call(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| work.postponed_call == Some(self.registers.rip))
     }
 
     /// The part of its CPU time that was counted.
@@ -117,12 +124,13 @@ impl Kernel {
             self.now += debt;
         }
         let work = self.context().work();
-        (work.slice, work.repeats) = (None, 0);
+        (work.slice, work.postponed_call, work.repeats) = (None, None, 0);
         true
     }
 
     pub(super) fn wait_for_work(&mut self, registers: &Registers) {
         self.context().registers = *registers;
+        self.context().work().postponed_call = Some(registers.rip);
         self.pay();
     }
 

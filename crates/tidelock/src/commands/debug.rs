@@ -82,7 +82,7 @@ impl From<tidelock_debug::Error> for Error {
         use tidelock_debug::Error as Debug;
         match error {
             Debug::Runner(error) => error.into(),
-            Debug::Nowhere(_) | Debug::Counted => Self::new(Exit::BadInput, error),
+            Debug::Nowhere(_) => Self::new(Exit::BadInput, error),
             Debug::System { ref cause, .. } if cause.kind() == ErrorKind::NotFound => {
                 Self::new(Exit::NoResult, error).help("install gdb, or name it with --gdb")
             }

@@ -46,6 +46,7 @@ pub struct Machine {
     vectors: Vec<u8>,
     fault: Fault,
     is_aliased: bool,
+    pub breakpoint: Option<u64>,
 }
 
 thread_local! {
@@ -86,8 +87,13 @@ fn prepare_thread() -> Vec<u8> {
         map(pages, PROT_READ | PROT_WRITE, private, -1);
     }
     let (registers, fault) = Default::default();
-    let mut blank =
-        Machine { registers, vectors: Vec::with_capacity(1 << 14), fault, is_aliased: false };
+    let mut blank = Machine {
+        registers,
+        vectors: Vec::with_capacity(1 << 14),
+        fault,
+        is_aliased: false,
+        breakpoint: None,
+    };
     blank.run();
     blank.vectors
 }
@@ -137,7 +143,13 @@ impl Machine {
                 .for_each(|it| it.copy_from_slice(&program.data));
         }
         let fault = Fault::default();
-        Self { registers: program.registers, vectors, fault, is_aliased: program.is_aliased }
+        Self {
+            registers: program.registers,
+            vectors,
+            fault,
+            is_aliased: program.is_aliased,
+            breakpoint: None,
+        }
     }
 
     /// Runs from `registers` until a fault.
@@ -179,6 +191,10 @@ unsafe impl Process for Machine {
 
     fn segment_bases(&mut self) -> [u64; 2] {
         [0; 2]
+    }
+
+    fn has_breakpoint(&mut self, address: u64) -> bool {
+        self.breakpoint == Some(address)
     }
 
     fn hash_of_vectors(&mut self) -> u64 {

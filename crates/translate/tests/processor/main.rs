@@ -1,6 +1,7 @@
 //! The translator against the real processor. A random program is run directly, and then twice from
 //! translations, in slices that end anywhere. All three must end with the same fault, registers and
-//! memory. The second translated run loses its cache at random, and must count the same as the first.
+//! memory. The second translated run is flushed, stepped and halted at random, and must
+//! count the same as the first.
 
 #![allow(unsafe_code)]
 
@@ -52,8 +53,7 @@ fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome,
             cut: schedule.u32(..4),
             is_probed: schedule.u8(..32) == 0,
         });
-        let fault =
-            run_slice(machine, translator, &mut || is_disturbed && disturbance.u8(..24) == 0);
+        let fault = run_slice(machine, translator, is_disturbed.then_some(&mut disturbance));
         slices.push((machine.registers.rip, translator.end_slice(&machine.registers)));
         if let Some(fault) = fault {
             return (Outcome::of(machine, program, fault), slices);
@@ -64,14 +64,19 @@ fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome,
 fn run_slice(
     machine: &mut Machine,
     translator: &mut Translator,
-    wants_flush: &mut dyn FnMut() -> bool,
+    mut disturbance: Option<&mut Rng>,
 ) -> Option<Fault> {
+    let mut is_halted = true;
     let stop = loop {
-        if wants_flush() {
-            translator.flush();
+        if let Some(random) = &mut disturbance {
+            disturb(machine, translator, random, core::mem::take(&mut is_halted));
         }
         match translator.enter(&{ machine.registers }, machine) {
             Ok(entry) => machine.registers.rip = entry,
+            Err(Stop::Stepped) => {
+                is_halted = true;
+                continue;
+            }
             Err(stop) => break stop,
         }
         let mut fault = machine.run();
@@ -79,8 +84,12 @@ fn run_slice(
         if rip == GATE {
             let stop = translator.leave(&mut registers, machine);
             machine.registers = registers;
-            let Some(stop) = stop else { continue };
-            break stop;
+            match stop {
+                Some(Stop::Breakpoint) => (is_halted, machine.breakpoint) = (true, None),
+                Some(stop) => break stop,
+                None => {}
+            }
+            continue;
         }
         assert!(translator.recover(&mut machine.registers), "{fault:x?} outside the cache");
         if fault.address == rip {
@@ -96,6 +105,17 @@ fn run_slice(
         Stop::NotExecutable { address } => Some(segmentation_fault(address)),
         Stop::BadTarget => Some(segmentation_fault(0)),
         _ => panic!("no program should come to {stop:x?}"),
+    }
+}
+
+/// Does what a debugger might, which can step only a guest that has halted.
+fn disturb(machine: &mut Machine, translator: &mut Translator, random: &mut Rng, is_halted: bool) {
+    if is_halted && random.bool() {
+        translator.step_for_debugger();
+    }
+    if random.u8(..24) == 0 {
+        machine.breakpoint = Some(machine.registers.rip + random.u64(..16));
+        translator.flush();
     }
 }
 

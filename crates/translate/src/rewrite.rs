@@ -120,13 +120,11 @@ pub fn indirect_entry(out: &mut Emitter, guest: u64, counted_entry: u32) -> u32 
 /// Checks that an indirect branch, whose target is in `r11`, was meant for `guest`. It must keep the
 /// flags even if this block doesn't need them, since another may. `rcx` is left in its slot.
 fn landing_pad(out: &mut Emitter, guest: u64) -> u32 {
-    const LOOP: u8 = 0xe2;
-    let miss = out.here();
-    out.relative(JMP, Emitter::MISS, &[]);
     let entry = out.here();
-    out.load_constant(RCX, 1_u64.wrapping_sub(guest));
+    out.load_constant(RCX, guest.wrapping_neg());
     out.put(&[0x4a, 0x8d, 0x0c, 0x19]); // lea rcx, [rcx + r11]
-    out.branch_back(LOOP, miss);
+    // With `loop` a hit would take no branch, but on Intel's processors that instruction is slow.
+    out.skip(JRCXZ, |out| out.relative(JMP, Emitter::MISS, &[]));
     out.restore(R11, SAVED_R11);
     entry
 }

@@ -93,6 +93,8 @@ impl Cluster {
             let node = Node::open(self.store(), index, &disk, options.clone(), log)?;
             std::thread::spawn(|| node.serve());
         }
+        // After a power cut NATS may never agree on its old logs, and a submitter can fill it again.
+        (0..NODES).for_each(|node| _ = fs::remove_dir_all(self.disk(Server::Queue(node))));
         let queue = (0..NODES).map(|node| nats::start(self, node));
         let mut queue: Vec<_> = queue.collect::<io::Result<_>>()?;
         self.wait_until_ready(&mut queue.iter_mut().collect::<Vec<_>>()).map(|()| queue)

@@ -45,3 +45,63 @@ from a store that is slow or stalled as a whole. The last resort is 60 s, and as
 
 **Reading each write back** costs 9%: 92 workers stored 218 small Driftnets a second without it, and 199 with it, in one run each. The
 signed checksum of a request would make it nearly needless. We kept it.
+
+## Batches
+
+A tiny seed cost two listings, two writes and two reads, and 1,000 workers made 158 a second.
+
+| option | why not, or what came of it |
+|---|---|
+| workers take single seeds, and commit what they have together | it adapts best, but the queue would hold 50,000 unacknowledged jobs. Not tried |
+| a job is a run of seeds, sized by the submitter from the runs so far | chosen. A worker that finds a job too long or too large gives the rest back |
+| a batch as a data object and a note | two writes, and orphans. One object, with its index first, has neither |
+| batches of 8 MiB | 1,000 workers would put 8 GiB in the store's line. We cut them to 2 MiB before trying |
+
+A seed is found by listing two small folders, its own and its block's. A run is named by a seed and its branch points, so a hunt's
+branches go in the same batches, and two branches are never taken for two results of one seed.
+
+Batches made a listing unsafe in a new way: `collect` may move a run to a key that the listing has passed. So a collector changes a stamp
+before it deletes, and a reader that sees that lists again.
+
+Reruns used to wait behind the whole sweep: none had run after 4,274 seeds. They now have a lane in front. And a seed was once set aside
+for "4 workers died" with two of them alive, since overloaded servers lose leases. A worker now counts as dead only if it misses two
+roll calls.
+
+## On real machines
+
+Servers had 8 cores, and the workers shared 44 to 46 machines of 6. Traffic went through tunnels that use those cores, and processors
+differ by up to 2x between machines. The figures are `bench/sweep_waits.py`'s: the rate over the whole run, and *steady*, without the
+first and last tenth of the seeds. These are all the runs that were made. The small Driftnet's trace shrank from 0.8 to 0.4 MB meanwhile.
+
+| three servers | workers | seeds a second | steady | slowest 1% of waits |
+|---|---|---|---|---|
+| 150,000 tiny seeds, not read back | 1,012 | 6,716 | 8,931 | 7.9 s |
+| 0.8 MB, not read back | 23, 92 | 86, 204 | 92, 218 | 0.8 s, 1.7 s |
+| 0.8 MB | 92 | 186 | 199 | 2.0 s |
+| 0.8 MB, three runs of 28 s | 1,012 | 139, 165, 127 | 161, 228, 157 | 21, 21, 23 s |
+| 0.4 MB | 46, 138, 276, 276 | 135, 331, 352, 298 | 172, 390, 434, 392 | 1.7, 3.2, 5.5, 6.5 s |
+| three runs of 34 s, with no overlap while the store is slow | 1,012 | 162, 282, 280 | 224, 304, 319 | 33, 24, 22 s |
+| the same; a server goes silent for 28 s, and returns | 1,012 | 187 | 213 | 56 s |
+| three runs of 26 s, with resting | 1,012 | 253, 184, 239 | 301, 212, 286 | 23, 24, 24 s |
+| the same; a server goes silent for 28 s, and returns | 1,012 | 130 | 131 | 55 s |
+| one run of 86 s, with resting | 1,012 | 332 | 364 | 49 s |
+
+**Two targets are missed.** We wanted 80% of the best rate from ten times the workers that saturate the store, and the median of those
+three short runs is 66%. The one longer run held 84%, though its slowest waits were long. And we wanted waits under 30 s when a server fails at that load. Workers that start together all send their first
+job at once, before any has learnt to rest, and the store then serves them side by side and finishes all after 20 s. The server failed
+within that wave. On one busy machine, with the servers held to two processors, 600 workers made 611 seeds in their first minute and 12
+made 1,345. A slow start for the first jobs is the next thing to try.
+
+**Wrong guess:** *patient clients are enough.* They stopped the collapse, but a store with a thousand uploads in progress does less than
+with 276. So workers now rest while its line is long.
+
+**Seven servers, with faults.** During 20,000 small Driftnets by 1,058 workers, one machine of workers was destroyed, two were paused and three
+cut off for 25 s, and a server was cut off and lost power. It took 49 s, and the slowest 1% of waits were 23 s; the logs of two machines
+are lost. 199 seeds were run twice. 88 workers then verified all 20,523 stored runs in 23 s.
+
+With the same kinds of fault, 46 full Driftnets took 100 to 178 s each, and 9 to 19 s to store their 180 MB. The longest wait was 50 s.
+One seed was set aside and needed `--retry`: with 23 workers on each machine, some machines took many jobs and ran out of process ids.
+
+**The history check** on five nodes failed at first, for two reasons. One is the unsynced backup above. The other was NATS 2.9: after a
+power cut on all three of its servers, it never again agreed on its own metadata, so no queue could be made. It now starts empty. The same
+faults then broke nothing.

@@ -1,5 +1,7 @@
 # Sweeps
 
+This is how sweeps were first built, on Garage. [The store](store.md) tells what replaced that, and why.
+
 **The problem.** One result for each seed, from a queue that may lose or repeat jobs, and a store that has no conditional write
 and may say "not found" for what it has confirmed.
 

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::layout::{INPUTS_FD, RUN_FD};
@@ -41,7 +41,7 @@ pub struct KillOnDrop<'a>(&'a Guests);
 impl Guests {
     /// The calling thread must outlive the guests: they die with it.
     pub fn launch(shared: &Shared, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
-        let (group, messages) = spawn(shared, inputs, cores.all().to_vec())
+        let (group, messages) = spawn(shared, inputs, cores.all())
             .map_err(cannot("start the shim (see `ulimit -u`)"))?;
         Ok(Self { group, messages, is_ending: Mutex::new(false), killed_cpu: Mutex::default() })
     }
@@ -121,7 +121,7 @@ fn shim_file() -> io::Result<&'static File> {
     Ok(FILE.get_or_init(|| file))
 }
 
-fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid, PipeReader)> {
+fn spawn(shared: &Shared, inputs: &Inputs, cpus: &[usize]) -> io::Result<(Pid, PipeReader)> {
     let (messages, messenger) = io::pipe()?;
     rustix::io::ioctl_fionbio(&messages, true)?;
     rustix::io::ioctl_fionbio(&messenger, true)?;
@@ -132,27 +132,18 @@ fn spawn(shared: &Shared, inputs: &Inputs, cpus: Vec<usize>) -> io::Result<(Pid,
     command
         .stdin(shared.file().try_clone_to_owned()?)
         .stdout(inputs.descriptor().try_clone_to_owned()?);
-    let prepare = move || {
-        cores::pin(None, &cpus);
-        let _not_in_every_container = volunteer_for_the_oom_killer();
-        // SAFETY: it touches no memory. An inherited personality would change what is executable.
-        unsafe { libc::personality(0) };
-        Ok(())
-    };
-    // SAFETY: these make only syscalls, which is safe after `fork`. Were SIGCHLD ignored, as it
-    // can be by inheritance, no death would be reported.
-    unsafe {
-        command.pre_exec(prepare);
+    // With no `pre_exec` this is a `vfork`, which doesn't copy the engine's page tables.
+    // SAFETY: they touch no memory. Were SIGCHLD ignored, as it can be by inheritance, no death would
+    // be reported. An inherited personality would change what is executable.
+    let first = unsafe {
         libc::signal(libc::SIGCHLD, libc::SIG_DFL);
-    }
-    Ok((Pid::from_child(&command.spawn()?), messages))
-}
-
-/// If guests fill the machine's memory, one of them is to be killed, which ends the attempt, and
-/// not whichever of the user's other programs is largest.
-fn volunteer_for_the_oom_killer() -> rustix::io::Result<usize> {
-    let file = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())?;
-    rustix::io::write(file, b"1000")
+        let own_personality = libc::personality(0);
+        let first = command.spawn();
+        libc::personality(own_personality as libc::c_ulong);
+        Pid::from_child(&first?)
+    };
+    cores::pin(Some(first), cpus);
+    Ok((first, messages))
 }
 
 /// The processor time that the guests which are alive now have used.

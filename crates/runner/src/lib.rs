@@ -21,6 +21,7 @@ mod warmth;
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::json;
@@ -283,9 +284,13 @@ fn stats_of(end: Instant, wall: Duration) -> serde_json::Map<String, serde_json:
 }
 
 pub fn check_processor() -> Result<()> {
-    let missing = tidelock_kernel::missing_features(|leaf| {
-        let answer = std::arch::x86_64::__cpuid_count(leaf, 0);
-        [answer.eax, answer.ebx, answer.ecx, answer.edx]
+    // In a virtual machine each `cpuid` is a trip to the hypervisor.
+    static MISSING: LazyLock<Vec<&str>> = LazyLock::new(|| {
+        tidelock_kernel::missing_features(|leaf| {
+            let answer = std::arch::x86_64::__cpuid_count(leaf, 0);
+            [answer.eax, answer.ebx, answer.ecx, answer.edx]
+        })
     });
+    let missing = MISSING.clone();
     if missing.is_empty() { Ok(()) } else { Err(Error::Processor(missing)) }
 }

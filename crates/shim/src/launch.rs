@@ -39,15 +39,20 @@ pub extern "C" fn launch() {
     #[cfg(feature = "counting")]
     crate::counters::share();
     leave_the_machine_behind();
+    volunteer_for_the_oom_killer();
     map(SWITCHBOARD, PROT_READ | PROT_WRITE);
     map(CATALOG, PROT_READ);
     map(WORLD, PROT_READ);
     linux::die_with_engine();
     let setup = switchboard().setup;
-    // Even for one host, whose guests may fork thousands of times.
-    #[cfg(not(feature = "counting"))]
-    use_huge_pages(SHIM.start..&raw const code_end as u64, PROT_READ | PROT_EXEC);
-    if setup.processes.count() >= MANY_PROCESSES || setup.processes.packs > 0 {
+    let is_large = setup.processes.count() >= MANY_PROCESSES || setup.processes.packs > 0;
+    // Even one host's guests may fork thousands of times. The code that they use most comes first.
+    let hot_end = if is_large { &raw const code_end as u64 } else { SHIM.start + HUGE_PAGE_BYTES };
+    // Counters lie right behind the code, and must stay shared.
+    if !cfg!(feature = "counting") {
+        use_huge_pages(SHIM.start..hot_end, PROT_READ | PROT_EXEC);
+    }
+    if is_large {
         use_huge_pages(
             WORLD.address()..WORLD.address() + setup.world_bytes.min(HOT_WORLD_BYTES),
             PROT_READ,
@@ -99,6 +104,18 @@ fn leave_the_machine_behind() {
         real!(prctl, PR_SET_NAME, c"tidelock-guest".as_ptr());
         // A process that is woken then waits for its waker, which is about to sleep.
         let _only_costs_speed = attempt!(sched_setscheduler, 0, SCHED_BATCH, &raw const priority);
+    }
+}
+
+/// If guests fill the machine's memory, one of them is to be killed, which ends the attempt, and
+/// not whichever of the user's other programs is largest. Not every container allows it.
+fn volunteer_for_the_oom_killer() {
+    // SAFETY: the calls read only their arguments.
+    unsafe {
+        if let Ok(file) = attempt!(open, c"/proc/self/oom_score_adj".as_ptr(), O_WRONLY) {
+            let _only_a_preference = attempt!(write, file, c"1000".as_ptr(), 4);
+            real!(close, file);
+        }
     }
 }
 

@@ -165,6 +165,13 @@ impl Bench {
         fs::write(path, contents).expect("the folder is writable");
     }
 
+    /// All that is directly in the folder, apart from the cache.
+    pub fn entries(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.path("")).expect("the folder is there");
+        let paths = entries.map(|entry| entry.expect("an entry").path());
+        paths.filter(|path| !path.ends_with(Self::CACHE)).collect()
+    }
+
     /// The regular files at or below `name`, in order.
     pub fn files(&self, name: &str) -> Vec<PathBuf> {
         let entries = walkdir::WalkDir::new(self.path(name)).sort_by_file_name().into_iter();

@@ -112,7 +112,7 @@ fn a_checker_that_is_missing_or_never_ends_gives_no_run() {
 
     let (bench, ended) = judge("", "checks: [{ run: 'yes', timeout: 100ms }]");
     ended.expect(4).says("had not ended after 100ms");
-    assert_eq!(std::fs::read_dir(bench.path("")).unwrap().count(), 1, "only the scenario is left");
+    assert_eq!(bench.entries().len(), 1, "only the scenario is left");
 }
 
 #[test]

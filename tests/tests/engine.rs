@@ -152,9 +152,7 @@ fn signal(name: &str, pid: u32) {
 
 #[track_caller]
 fn assert_no_run(bench: &Bench) {
-    let names =
-        fs::read_dir(bench.path("")).expect("the folder").map(|entry| entry.expect("an entry"));
-    let folders: Vec<_> = names.filter(|entry| entry.path().is_dir()).collect();
+    let folders: Vec<_> = bench.entries().into_iter().filter(|path| path.is_dir()).collect();
     assert!(folders.is_empty(), "{folders:?}");
 }
 

@@ -61,6 +61,10 @@ Looking at calls learns them in two turns (`shim/src/footprint.rs`), and serves 
 
 ## What the recent fixes had cost
 
+- The translator's decoder put 344 bytes between the shim's stack and its `Process`, which pushed that onto a page of its own. Its first
+  load was 6% of an unpacked gossip run. With the linker script mended, unpacked runs went from 1.04 to 1.00 of `5da14ae` at 5 ms, and
+  from 1.08 to 1.04 in the regions. What is left was not found. Homes are a suspect: they cost the prototype 2%, and programs no longer
+  share their code's addresses, and so the branch predictor's entries.
 - A blocked call's state is on the heap, and nothing prefetched it: `poll` was 6% of the gossip benchmark. It is prefetched now.
 - The [linker's cache](linker-cache.md) makes each dynamic program try 18 paths that don't exist, so a Driftnet process starts with 90
   calls in place of 72. All of the simulated kernel is 18% of starting and ending, so this is about 3%. It stays, because it is what
@@ -73,6 +77,23 @@ Looking at calls learns them in two turns (`shim/src/footprint.rs`), and serves 
 A pack can't change workers, since one address space has one gate. In the prototype, hosts that never moved took 1.2 times the wall
 time on six workers. Which hosts will be busy isn't known before the run, but servers are few: so a kind is packed only if each worker
 gets 64 of it. On 8 workers that packs all of Driftnet, and on 32 only its clients.
+
+That number is a guess, and the only test of it went badly. On a machine with a load of 80 to 140 for 32 processors, against `5da14ae`:
+
+| workers | full: CPU | full: wall time | 5 ms: CPU | 5 ms: wall time |
+|---|---|---|---|---|
+| 8, not packed | 0.91 | 0.91 | 1.00 | 0.97 |
+| 8, packed | 0.75 | 1.47 | 0.63 | 1.13 |
+| 32, packed | 0.89 | 1.25 | 0.90 | 1.27 |
+
+There every worker is often set aside by Linux, and its pinned hosts then hold up all the others. The prototype, on a calmer machine,
+had 0.96 and 0.69 on six workers. If a quiet machine agrees with the table, the next thing to try is to let idle workers take over whole packs.
+
+## Result
+
+[docs/performance.md](../docs/performance.md) has the table. We had aimed for 0.6 on the full Driftnet, 0.5 at 5 ms and 0.45 in the
+regions, and measured 0.72, 0.52 to 0.59, and 0.52 to 0.58, with a shim whose profile was partly stale. Packed, Linux is down to 6% of
+the full Driftnet. The rest is the simulated kernel (59%), the programs (20%) and the engine (16%), and no function has over 6%.
 
 ## Sweeps
 

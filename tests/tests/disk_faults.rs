@@ -40,6 +40,18 @@ fn each_fault_fails_the_calls_that_it_should() {
     }
 }
 
+/// Linux moves the position only if the whole call succeeds. It tells each open file description of
+/// an error once, whether the sync comes through a descriptor or a mapping.
+#[test]
+fn a_failed_sync_leaves_the_position_and_is_told_once_to_each_open_file() {
+    let bench = Bench::with_program("failed_syncs");
+    let scenario = "general: { stop_time: 10s }
+hosts: { db: { processes: [{ path: ./failed_syncs }] } }
+faults: [{ do: failed_sync, at: 500ms, for: 1s }]";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout"), " EIO at 0 EIO EIO | ok EIO ok");
+}
+
 #[test]
 fn pages_tear_between_sectors_only_under_that_fault() {
     let first_pages = |fault| {

@@ -25,10 +25,13 @@ pub struct RegularHandle {
     node: Node,
     holds_assertions: bool,
     /// See [`super::MappedFile`].
-    pub(super) mappings: Cell<Weak<()>>,
-    /// How many of the file's writeback errors came before it was opened, or have been reported.
-    errors_seen: Cell<u32>,
+    pub(super) mappings: Cell<Weak<Rc<ErrorsSeen>>>,
+    pub(super) errors_seen: Rc<ErrorsSeen>,
 }
+
+/// How many of a file's writeback errors came before an open file description was made, or have
+/// been reported through it. Its mappings share the count.
+pub struct ErrorsSeen(Cell<u32>);
 
 /// For `O_PATH`.
 pub struct PathHandle(pub Node);
@@ -87,28 +90,40 @@ fn writeback_errors(node: &Node) -> u32 {
     node.regular().map_or(0, |file| file.content.borrow().writeback_errors)
 }
 
+impl ErrorsSeen {
+    /// Also fails, once, if a sync through another open file has lost pages of this one.
+    pub(super) fn sync(
+        &self,
+        kernel: &mut Kernel,
+        node: &Node,
+        bytes: Range<u64>,
+        integrity: Integrity,
+    ) -> Result<(), Errno> {
+        let synced = disk::sync(kernel, node, bytes, integrity);
+        let errors = writeback_errors(node);
+        if self.0.replace(errors) == errors {
+            return synced;
+        }
+        crate::supervisor::note_disk_error(kernel, DiskFault::FailedSync);
+        Err(Errno::EIO)
+    }
+}
+
 impl RegularHandle {
     pub fn new(node: Node, flags: u32) -> Self {
         let holds_assertions =
             flags & O_ACCMODE != O_RDONLY && node.path().starts_with(ASSERTIONS_FILE.as_bytes());
-        let errors_seen = Cell::new(writeback_errors(&node));
+        let errors_seen = Rc::new(ErrorsSeen(Cell::new(writeback_errors(&node))));
         Self { node, holds_assertions, mappings: Cell::default(), errors_seen }
     }
 
-    /// Also fails, once, if a sync through another open file has lost pages of this one.
     pub fn sync(
         &self,
         kernel: &mut Kernel,
         bytes: Range<u64>,
         integrity: Integrity,
     ) -> Result<(), Errno> {
-        let synced = disk::sync(kernel, &self.node, bytes, integrity);
-        let errors = writeback_errors(&self.node);
-        if self.errors_seen.replace(errors) == errors {
-            return synced;
-        }
-        crate::supervisor::note_disk_error(kernel, DiskFault::FailedSync);
-        Err(Errno::EIO)
+        self.errors_seen.sync(kernel, &self.node, bytes, integrity)
     }
 
     /// `O_DIRECT` moves whole sectors, straight between the caller's memory and the device.
@@ -176,7 +191,6 @@ impl Object for RegularHandle {
             }
             Ok(taken)
         })?;
-        advance(kernel, file, transfer, start + done);
         self.regular().finish_change(kernel);
         if flags & O_DSYNC != 0 {
             let integrity =
@@ -185,6 +199,8 @@ impl Object for RegularHandle {
         } else if flags & O_DIRECT != 0 {
             disk::write_back(kernel, &self.node, start..start + done)?;
         }
+        // A write whose sync has failed leaves the position, so a retry goes to the same place.
+        advance(kernel, file, transfer, start + done);
         Ok(done)
     }
 

@@ -2,17 +2,21 @@
 //! it the description's locks, its lease, and the `IN_CLOSE` event.
 
 use alloc::rc::Weak;
+use core::ops::Range;
 
-use super::handle::RegularHandle;
+use super::disk::Integrity;
+use super::handle::{ErrorsSeen, RegularHandle};
+use super::node::Node;
 use crate::prelude::*;
 
-/// What the mappings that were made through one open file description have in common.
+/// What the mappings that were made through one open file description have in common. The
+/// outer `Rc` counts only them, and the inner one is shared with the description.
 #[derive(Clone)]
-pub struct MappedFile(Rc<()>);
+pub struct MappedFile(Rc<Rc<ErrorsSeen>>);
 
 /// The open files that only mappings keep open.
 #[derive(Default)]
-pub struct KeptOpen(Vec<(FileId, Weak<()>)>);
+pub struct KeptOpen(Vec<(FileId, Weak<Rc<ErrorsSeen>>)>);
 
 impl PartialEq for MappedFile {
     fn eq(&self, other: &Self) -> bool {
@@ -23,9 +27,15 @@ impl PartialEq for MappedFile {
 impl MappedFile {
     pub fn of(kernel: &Kernel, file: FileId) -> Option<Self> {
         let handle = kernel.files[file].object_as::<RegularHandle>()?;
-        let shared = handle.mappings.take().upgrade().unwrap_or_default();
+        let shared = handle.mappings.take().upgrade();
+        let shared = shared.unwrap_or_else(|| Rc::new(handle.errors_seen.clone()));
         handle.mappings.set(Rc::downgrade(&shared));
         Some(Self(shared))
+    }
+
+    /// `msync` is an `fdatasync` of a range, through the description that was mapped.
+    pub fn sync(&self, kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> Result<(), Errno> {
+        self.0.sync(kernel, node, bytes, Integrity::Data)
     }
 }
 

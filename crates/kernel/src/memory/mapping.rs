@@ -195,6 +195,10 @@ impl Mapping {
         self.source()?.node()
     }
 
+    pub fn file(&self) -> Option<&MappedFile> {
+        self.view.as_ref()?.file.as_ref()
+    }
+
     pub(super) fn extent(&self) -> Option<&Rc<Extent>> {
         self.source()?.extent()
     }

@@ -5,7 +5,6 @@ use core::ops::Range;
 use linux_raw_sys::general::*;
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
-use crate::filesystem::disk::{self, Integrity};
 use crate::filesystem::{self, MappedFile};
 use crate::memory::{
     self, Advice, Destination, HOST_BYTES, Mapping, Placement, Traits, page_down, page_up,
@@ -254,11 +253,12 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Outcom
         if flags & MS_INVALIDATE != 0 && mapping.traits.contains(Traits::LOCKED) {
             return Err(Errno::EBUSY.into());
         }
-        if let Some(node) =
-            mapping.node().filter(|_| flags & MS_SYNC != 0 && mapping.writes_through())
+        if flags & MS_SYNC != 0
+            && mapping.writes_through()
+            && let (Some(node), Some(file)) = (mapping.node(), mapping.file())
         {
             let offsets = mapping.offset_at(part.start)..mapping.offset_at(part.end);
-            disk::sync(kernel, node, offsets, Integrity::Data)?;
+            file.sync(kernel, node, offsets)?;
         }
     }
     kernel.spaces.memory_here().require_mapped(pages)?;

@@ -1,25 +1,18 @@
 // usage: databases sqlite PRAGMAS | databases lmdb FLAGS
 //
 // Checks a database, and then commits to it for ever. Transaction N sets a counter to N and rewrites
-// one of the rows, so the counter tells what every row must hold. Prints the time and the counter,
-// as `found` or `committed`, or else `broken` and why.
+// one of the rows, so the counter tells what every row must hold. Prints `looking` before the check,
+// and then the counter, as `found` or `committed`, or else `broken` and why.
 #include "guest.h"
 #include <lmdb.h>
 #include <sqlite3.h>
 #include <sys/file.h>
-#include <time.h>
 
 enum { ROWS = 23, MAX_ROW_BYTES = 9000 };
 static char row[MAX_ROW_BYTES];
 
-static long now(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_REALTIME, &time);
-    return time.tv_sec * 1000000000 + time.tv_nsec;
-}
-
 static void require(int holds, const char *otherwise) {
-    if (!holds) printf("%ld broken %s\n", now(), otherwise), exit(1);
+    if (!holds) printf("broken %s\n", otherwise), exit(1);
 }
 
 // Puts into `row` what transaction `number` writes, and returns its length.
@@ -56,7 +49,8 @@ static sqlite3_stmt *query(const char *text, long key, int row_bytes) {
 static long sqlite_counter(void) { return sqlite3_column_int64(query("select max(n) from counter", 0, 0), 0); }
 
 static long sqlite_check(char *pragmas) {
-    require(!sqlite3_open("db", &sqlite), "it can't be opened");
+    int opened = sqlite3_open("db", &sqlite);
+    require(opened == SQLITE_OK, sqlite3_errstr(opened));
     for (char *pragma = strtok(pragmas, ";"); pragma; pragma = strtok(0, ";")) query(pragma, 0, 0);
     query("begin immediate", 0, 0);
     query("create table if not exists counter (key integer primary key, n)", 0, 0);
@@ -135,12 +129,12 @@ static long lmdb_commit(void) {
 
 int main(int count, char **arguments) {
     int is_sqlite = !strcmp(arguments[1], "sqlite");
-    // A pause may come at any point, so a look is stamped before it begins and a commit after it ends.
-    long started = now(), found = is_sqlite ? sqlite_check(arguments[2]) : lmdb_check(arguments[2]);
-    printf("%ld found %ld\n", started, found);
+    // A pause may come at any point, so a look is announced before it begins and a commit after it ends.
+    printf("looking now\n");
+    printf("found %ld\n", is_sqlite ? sqlite_check(arguments[2]) : lmdb_check(arguments[2]));
     for (;;) {
         long number = is_sqlite ? sqlite_commit() : lmdb_commit();
-        printf("%ld committed %ld\n", now(), number);
+        printf("committed %ld\n", number);
         if (number % 4 == 0) usleep(100);
     }
 }

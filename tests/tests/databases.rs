@@ -3,7 +3,7 @@
 //!
 //! `SEEDS=200 cargo test -p tidelock-tests --test databases` is a longer round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_tests::Bench;
 
@@ -13,11 +13,10 @@ const FAULTS: &str = "faults:
 - { do: kill, process: 0, every: 7ms, between: 5ms..140ms, for: 10us..2ms }
 - { do: restart, process: 1, every: 9ms, between: 5ms..140ms }
 - { do: pause, process: 1, every: 5ms, between: 0ms..140ms, for: 10us..3ms }";
-/// Each branch draws all of the chaos anew, so that one short run meets many mixtures. The tally
-/// orders lines by the calendar clock, so that must not jump.
+/// Each branch draws all of the chaos anew, so that one short run meets many mixtures.
 const CHAOS: &str = "chaos:
   { longest_delay: 1ms, may_fail: db, at_most: 4, longest_outage: 1ms, between: 5ms..140ms,
-    without: [clock_jump], branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
+    without: [WITHOUT], branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
 
 /// What two processes on each host, which share a database, went through.
 #[derive(Debug, Default)]
@@ -32,12 +31,11 @@ struct Tally {
 
 impl Tally {
     fn count(&mut self, output: &str) {
-        let mut lines: Vec<Vec<&str>> =
-            output.lines().map(|it| it.splitn(3, ' ').collect()).collect();
-        lines.sort();
         let mut acknowledged = BTreeSet::new();
-        for line in lines {
-            match (line[1], line[2].parse::<u64>()) {
+        for line in in_order(output) {
+            let (word, rest) = line.split_once(' ').expect("two words");
+            match (word, rest.parse::<u64>()) {
+                ("looking", _) => {}
                 ("committed", Ok(number)) => {
                     self.commits += 1;
                     self.losses += u64::from(!acknowledged.insert(number));
@@ -47,10 +45,27 @@ impl Tally {
                     // After a loss the count starts again. To be found is not to be acknowledged.
                     self.losses += u64::from(!acknowledged.split_off(&(number + 1)).is_empty());
                 }
-                _ => self.breakages.push(line.join(" ")),
+                _ => self.breakages.push(rest.into()),
             }
         }
     }
+}
+
+/// A host's lines, from `trace output --json`, whose order no guest's clock can upset. What a start
+/// found takes the place of the line with which it began to look.
+fn in_order(output: &str) -> Vec<String> {
+    let (mut lines, mut looks) = (Vec::new(), BTreeMap::new());
+    for line in output.lines().map(|line| line.parse::<serde_json::Value>().unwrap()) {
+        let (pid, text) = (line["pid"].as_u64(), line["text"].as_str().unwrap().to_owned());
+        if text.starts_with("looking") {
+            looks.insert(pid, lines.len());
+        }
+        match text.starts_with("found") {
+            true => lines[looks[&pid]] = text,
+            false => lines.push(text),
+        }
+    }
+    lines
 }
 
 fn suffer(arguments: &str) -> Tally {
@@ -73,7 +88,8 @@ hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{process}, {proc
         let scenario = scenario.replace("SEED", &seed.to_string());
         let ended = bench.run(&scenario, "run", &format!("--seed {seed} --workers 2"));
         for host in 0..HOSTS {
-            tally.count(&bench.output("run", &format!("db{host}"), "stdout"));
+            let output = bench.tidelock(&format!("trace output run --host db{host} --json"));
+            tally.count(&output.expect(0).stdout);
         }
         let may_fail = trouble == FAULTS && !tally.breakages.is_empty();
         assert!(ended.code == Some(0) || may_fail, "seed {seed}: {ended:?}");
@@ -118,18 +134,39 @@ fn lmdb_loses_nothing() {
     assert_unharmed(suffer("[lmdb, writemap]"));
 }
 
-#[test]
-fn chaos_harms_neither() {
+fn under_chaos(without: &str) -> [Tally; 3] {
     let sqlite = |pragmas| format!("[sqlite, '{pragmas};pragma wal_autocheckpoint=30']");
-    for arguments in [
+    [
         &sqlite("pragma synchronous=extra;pragma journal_mode=delete"),
         &sqlite("pragma synchronous=full;pragma journal_mode=wal"),
         "[lmdb, plain]",
-    ] {
-        // A guest also says `broken` when the disk gives it an error, which SQLite may take for
-        // corruption. It then exits, and every run must pass, so the verdict has found such an error
-        // behind each exit. Real damage would fail the run at the next start that meets none.
-        assert_unharmed(Tally { breakages: Vec::new(), ..suffer_from(CHAOS, 3, arguments) });
+    ]
+    .map(|arguments| suffer_from(&CHAOS.replace("WITHOUT", without), 3, arguments))
+}
+
+#[test]
+fn chaos_harms_neither() {
+    under_chaos("disk_full, io_error, failed_sync").into_iter().for_each(assert_unharmed);
+}
+
+/// A guest may give up with what its library says of a disk error, which SQLite can take for
+/// corruption. Every run must pass, so the verdict has found such an error behind each exit. No
+/// error excuses a wrong row or a crash.
+#[test]
+fn disk_errors_stop_both_but_harm_neither() {
+    const ERRORS: [&str; 7] = [
+        "Input/output error",
+        "No space left on device",
+        "disk I/O error",
+        "database or disk is full",
+        "unable to open database file",
+        "database disk image is malformed",
+        "its integrity check fails",
+    ];
+    for mut tally in under_chaos("") {
+        assert!(!tally.breakages.is_empty(), "no disk error was met");
+        tally.breakages.retain(|why| !ERRORS.contains(&why.as_str()));
+        assert_unharmed(tally);
     }
 }
 

@@ -53,6 +53,17 @@ faults: [{ do: failed_sync, at: 500ms, for: 1s }]";
 }
 
 #[test]
+fn a_full_disk_takes_what_fits_the_last_block() {
+    let script =
+        "head -c 4000 /dev/zero > log; sleep 1; head -c 200 /dev/zero >> log; echo $?; wc -c < log";
+    let scenario = tidelock_tests::alone("sh", "/scenario/append.sh");
+    let bench = Bench::default();
+    bench.write("append.sh", script);
+    bench.run(&(scenario + "faults: [{ do: disk_full, at: 500ms }]"), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "1\n4096\n");
+}
+
+#[test]
 fn pages_tear_between_sectors_only_under_that_fault() {
     let first_pages = |fault| {
         let outputs = outputs(fault, 300, "OVERWRITE: '1'");

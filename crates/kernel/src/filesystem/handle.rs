@@ -178,7 +178,9 @@ impl Object for RegularHandle {
         check_end(start, &transfer.buffer)?;
         let room = Regular::limit(kernel, start.saturating_add(1))? - start;
         self.check_alignment(flags, start, &transfer.buffer)?;
-        let done = in_pieces(room.min(transfer.buffer.remaining() as u64), |at, piece| {
+        let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
+        let end = disk::faults::end_of_write(kernel, &self.node, wanted);
+        let done = in_pieces(end - start, |at, piece| {
             let taken = transfer
                 .buffer
                 .until_fault(piece.len(), |from, part| from.take(&kernel.user, &mut piece[part]))?;

@@ -6,11 +6,13 @@
 
 use core::ops::Range;
 
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::world::DiskFault;
 
 use super::blocks;
 use crate::filesystem::inode::Volume;
 use crate::filesystem::node::Node;
+use crate::memory::page_down;
 use crate::prelude::*;
 use crate::supervisor;
 
@@ -21,6 +23,21 @@ pub fn meet(kernel: &mut Kernel, node: &Node, fault: DiskFault) -> Result<(), Er
     }
     supervisor::note_disk_error(kernel, fault);
     Err(if fault == DiskFault::Full { Errno::ENOSPC } else { Errno::EIO })
+}
+
+/// Where a write of `bytes` ends. A full disk takes those that come before the first new block, and
+/// such a short write counts as its error. If there are none, the write goes on, and fails.
+pub fn end_of_write(kernel: &mut Kernel, node: &Node, bytes: Range<u64>) -> u64 {
+    let is_full = node.volume == Volume::Disk && supervisor::disk_has(kernel, DiskFault::Full);
+    let Some(file) = node.regular().filter(|_| is_full) else { return bytes.end };
+    let is_fresh = |&page: &u64| file.content.borrow().image.fresh_bytes_in(page..page + 1) > 0;
+    match (page_down(bytes.start)..bytes.end).step_by(PAGE_BYTES as usize).find(is_fresh) {
+        Some(page) if page > bytes.start => {
+            supervisor::note_disk_error(kernel, DiskFault::Full);
+            page
+        }
+        _ => bytes.end,
+    }
 }
 
 /// A file that is as it was installed stays readable, so that programs can still start.

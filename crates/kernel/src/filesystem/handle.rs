@@ -25,13 +25,14 @@ pub struct RegularHandle {
     node: Node,
     holds_assertions: bool,
     /// See [`super::MappedFile`].
-    pub(super) mappings: Cell<Weak<Rc<ErrorsSeen>>>,
-    pub(super) errors_seen: Rc<ErrorsSeen>,
+    pub(super) mappings: Cell<Weak<ErrorsSeen>>,
+    pub(super) errors_seen: ErrorsSeen,
 }
 
 /// How many of a file's writeback errors came before an open file description was made, or have
 /// been reported through it. Its mappings share the count.
-pub struct ErrorsSeen(Cell<u32>);
+#[derive(Clone)]
+pub struct ErrorsSeen(Rc<Cell<u32>>);
 
 /// For `O_PATH`.
 pub struct PathHandle(pub Node);
@@ -113,7 +114,7 @@ impl RegularHandle {
     pub fn new(node: Node, flags: u32) -> Self {
         let holds_assertions =
             flags & O_ACCMODE != O_RDONLY && node.path().starts_with(ASSERTIONS_FILE.as_bytes());
-        let errors_seen = Rc::new(ErrorsSeen(Cell::new(writeback_errors(&node))));
+        let errors_seen = ErrorsSeen(Rc::new(Cell::new(writeback_errors(&node))));
         Self { node, holds_assertions, mappings: Cell::default(), errors_seen }
     }
 

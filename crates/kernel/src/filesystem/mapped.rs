@@ -9,14 +9,13 @@ use super::handle::{ErrorsSeen, RegularHandle};
 use super::node::Node;
 use crate::prelude::*;
 
-/// What the mappings that were made through one open file description have in common. The
-/// outer `Rc` counts only them, and the inner one is shared with the description.
+/// What the mappings that were made through one open file description have in common.
 #[derive(Clone)]
-pub struct MappedFile(Rc<Rc<ErrorsSeen>>);
+pub struct MappedFile(Rc<ErrorsSeen>);
 
 /// The open files that only mappings keep open.
 #[derive(Default)]
-pub struct KeptOpen(Vec<(FileId, Weak<Rc<ErrorsSeen>>)>);
+pub struct KeptOpen(Vec<(FileId, Weak<ErrorsSeen>)>);
 
 impl PartialEq for MappedFile {
     fn eq(&self, other: &Self) -> bool {

@@ -79,3 +79,20 @@ features meet.
   It never compared `hosts/` at all.
 - **`shrink` kept the contents of the user's files out of its result, but not the names in their folders.** The test for that could not
   fail: its guest slept for longer than the trials last.
+
+## A server that a fault halts before it is ready
+
+Two scenarios looked alike and got opposite verdicts. A server that was not ready for 50 s passed if it was then killed for good, and a
+correct one that was paused for good at 2 s was blamed. The trace can't tell the two servers apart, so one verdict must serve for both.
+A pass hides a server that never worked, and blame sends its author after a bug that isn't there. So the run fails, with no host and with a
+signature of its own, as it does if its faults never begin. A process that a fault kept from starting at all is still not judged.
+
+A third attack found more of the kinds above.
+
+- **A probe's disk error excused its server,** because both belong to one service. A probe that wrote a file on a full disk hid any exit.
+- **`replay` and `diff` took the manifest's word for the stored trace.** With another seed's trace and checksums to match, a run was
+  "identical", and only `verify` objected. They now hash its chunks, which needs no decoding.
+- **`replay` compared failures only by their signatures,** so a forged run could blame another host, or another time.
+
+One is left. Readiness is required once, so a server that hangs after a reboot passes, even if a process of its host waits for it
+for ever. To require it at each boot would blame a reboot just before the end, so it needs a limit on the time that recovery may take.

@@ -104,6 +104,31 @@ fn what_never_gets_ready_fails_the_run() {
 }
 
 #[test]
+fn a_fault_that_halts_a_server_before_it_is_ready_fails_the_run_and_blames_nobody() {
+    let script = "sleep 5; echo x > file || exit 1; echo up";
+    let db = host([server(script, json!({ "ready": { "prints": "up" } }))]);
+    for kind in ["kill", "pause", "crash", "disk_full"] {
+        let with = |fault: Value| run(json!({ "hosts": { "db": db }, "faults": [fault] }));
+        let (bench, ended) = with(json!({ "do": kind, "at": "2s" }));
+        ended.expect(1).says("before it was ever ready, on db");
+        let failures = &bench.json("run/manifest.json")["failures"];
+        assert!(failures[0]["host"].is_null() && failures[1].is_null(), "{failures}");
+        with(json!({ "do": kind, "at": "2s", "for": "9s" })).1.expect(0);
+        with(json!({ "do": kind, "at": "9s" })).1.expect(0);
+    }
+}
+
+#[test]
+fn a_disk_error_of_the_probe_does_not_excuse_the_server() {
+    let ready = json!({ "run": ["sh", "-c", "touch probed; exit 0"], "every": "1s" });
+    let (_, ended) = run(json!({
+        "hosts": { "db": host([server("sleep 3; exit 3", json!({ "ready": ready }))]) },
+        "faults": [{ "do": "disk_full", "at": "0s" }],
+    }));
+    ended.expect(1).says("exited with 3");
+}
+
+#[test]
 fn steps_run_once_or_at_each_boot_and_in_order() {
     let processes = [
         server("mark serves$(cat data)", json!({ "after": "./1 ./2" })),

@@ -52,7 +52,7 @@ pub fn judge(
     run_end: &RunEnd,
     causes: &Causes,
 ) -> Vec<Failure> {
-    let mut failures = Vec::new();
+    let (mut failures, mut of_the_run) = (Vec::new(), Vec::new());
     for (place, planned) in (0..).zip(&plan.processes) {
         let starts = Vec::from_iter(summary.processes.iter().filter(|it| it.planned == place));
         let is_held_down = summary.held_down.contains(&place);
@@ -63,41 +63,50 @@ pub fn judge(
             failures.extend(end.map(|end| wrong_state(planned, process, &end, causes)));
         }
         let is_due = planned.start < run_end.at && !run_end.not_due.contains(&(host, place));
-        if is_due && !is_held_down {
-            failures.extend(missed_step(
-                planned,
-                !starts.is_empty(),
-                summary.ready.contains(&place),
-                run_end.at,
-            ));
+        let lacks_sign = !summary.ready.contains(&place)
+            && !matches!(planned.lifecycle.ready, Readiness::Started | Readiness::Finished);
+        match starts.last() {
+            None if is_due && !is_held_down => failures.push(never_started(planned)),
+            Some(last) if is_due && lacks_sign && (is_held_down || is_halted_by_fault(last)) => {
+                of_the_run.push(halted_before_ready(planned, &plan.name));
+            }
+            Some(_) if is_due && lacks_sign => {
+                let text = format!("{} was never ready", planned.path);
+                failures.push(failure(run_end.at, text.clone(), text));
+            }
+            _ => {}
         }
     }
     let crashes = summary.crashes.iter().filter(|(_, end)| end.excuse.is_none());
     failures.extend(crashes.map(|(id, end)| crash(summary, *id, end, causes)));
     failures.iter_mut().for_each(|failure| failure.host = Some(plan.name.clone()));
+    failures.extend(of_the_run);
     failures
 }
 
-/// A process that was due has not started, or has not got ready.
-fn missed_step(
-    planned: &ProcessPlan,
-    has_started: bool,
-    is_ready: bool,
-    run_end: Instant,
-) -> Option<Failure> {
-    let Lifecycle { ready, after_own, after_barrier, .. } = &planned.lifecycle;
-    let what = match has_started {
-        false if after_own.is_empty() && after_barrier.is_none() => "never started",
-        false => "never started, because what it comes after was never ready",
-        true if is_ready || matches!(ready, Readiness::Started | Readiness::Finished) => {
-            return None;
-        }
-        true => "was never ready",
-    };
-    let text = format!("{} {what}", planned.path);
-    // With no time, it is listed after its cause: the process that was never ready.
-    let at_ns = has_started.then_some(run_end);
-    Some(Failure { at_ns, ..failure(run_end, text.clone(), text) })
+/// With no time, it is listed after its cause: the process that was never ready.
+fn never_started(planned: &ProcessPlan) -> Failure {
+    let Lifecycle { after_own, after_barrier, .. } = &planned.lifecycle;
+    let has_waited = !after_own.is_empty() || after_barrier.is_some();
+    let why = if has_waited { ", because what it comes after was never ready" } else { "" };
+    let text = format!("{} never started{why}", planned.path);
+    Failure { host: None, at_ns: None, signature: text.clone(), text }
+}
+
+/// Whether a fault has ended the process, or keeps it paused at the end of the run.
+fn is_halted_by_fault(process: &Process) -> bool {
+    let end = process.end.as_ref().filter(|end| end.status != Status::Running);
+    end.map_or(process.is_paused, |end| end.excuse == Some(Excuse::Fault))
+}
+
+/// Nobody can say whether the process would have got ready. So no host is blamed, and yet the run
+/// can't pass.
+fn halted_before_ready(planned: &ProcessPlan, host: &str) -> Failure {
+    let signature = format!("a fault halted {} before it was ever ready", planned.path);
+    let text = format!(
+        "{signature}, on {host}, so the run shows nothing of it; `faults_after` makes faults wait"
+    );
+    Failure { host: None, at_ns: None, text, signature }
 }
 
 /// How one start of a process ended, if it is to be blamed for that.

@@ -93,9 +93,13 @@ pub fn disk_has(kernel: &Kernel, fault: DiskFault) -> bool {
     kernel.supervisor.faults.until(HostFault::Disk(fault)).is_some()
 }
 
-/// The calling process gets an error from `fault`, which it may answer by exiting.
+/// The calling process gets an error from `fault`, which it may answer by exiting. An error that
+/// a readiness probe gets is no excuse for the service that it probes.
 pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     let (at, place) = (kernel.now, kernel.process().origin);
+    if readiness::is_probing(kernel, place, kernel.pid()) {
+        return;
+    }
     let fault_ends = kernel.supervisor.faults.until(HostFault::Disk(fault)).unwrap_or(at);
     service::service(kernel, place).disk_error = Some(ending::DiskError { at, fault_ends });
 }

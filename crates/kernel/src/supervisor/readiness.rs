@@ -58,6 +58,13 @@ fn probe_of(kernel: &Kernel, place: u32) -> Option<&Probe> {
     }
 }
 
+/// Whether `pid` is the service's probe, or a descendant of that.
+pub fn is_probing(kernel: &Kernel, place: u32, pid: Pid) -> bool {
+    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid).filter(|_| pid != Pid::INIT)?.parent);
+    let probe = view(kernel, place).0.progress.probe_pid();
+    probe.is_some_and(|probe| core::iter::successors(Some(pid), parent).any(|it| it == probe))
+}
+
 /// Whether all that the service starts after is ready.
 pub fn may_start(kernel: &Kernel, place: u32) -> bool {
     let lifecycle = &view(kernel, place).1.lifecycle;

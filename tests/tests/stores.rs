@@ -175,6 +175,21 @@ fn a_file_that_guests_only_test_for_stays_here() {
 }
 
 #[test]
+fn a_record_that_has_grown_by_a_hole_is_damaged_and_not_merely_absent() {
+    let bench = swept();
+    let record = bench.files("store").into_iter().find(|file| {
+        let is_json = file.extension().is_some_and(|it| it == "json");
+        file.starts_with(bench.path("store/batches"))
+            || (file.starts_with(bench.path("store/seeds")) && is_json)
+    });
+    fs::File::options().write(true).open(record.unwrap()).unwrap().set_len(1 << 32).unwrap();
+    bench.tidelock("verify store").expect(1);
+    bench.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("2 runs");
+}
+
+#[test]
 fn holes_stay_holes() {
     let bench = Bench::default();
     let check = "checks: [{ run: [sh, -c, 'test $(du -sm . | cut -f1) -lt 10'] }]";

@@ -187,6 +187,12 @@ impl Sweep {
             Some(batch) => self.read_batch(batch, scrutiny).await,
             None => self.read_note(&object, listed, scrutiny).await.map(Vec::from_iter),
         };
+        let read = match read {
+            Err(Error::Missing(_)) if self.store.holds_unreadable(&object.key).await? => {
+                Err(Error::Damaged(object.key.clone()))
+            }
+            read => read,
+        };
         match read {
             // It has been collected since it was listed.
             Err(Error::Missing(_)) => Ok(Vec::new()),

@@ -132,6 +132,16 @@ impl Store {
         Ok(objects)
     }
 
+    /// Whether a folder lists `key` and yet won't give it, as with a large file of holes. A bucket's
+    /// listing may lag behind a deletion, so it shows no such thing.
+    pub(crate) async fn holds_unreadable(&self, key: &str) -> Result<bool> {
+        let Some((folder, _)) = key.rsplit_once('/').filter(|_| self.folder.is_some()) else {
+            return Ok(false);
+        };
+        let is_listed = self.list(folder).await?.iter().any(|object| object.key == key);
+        Ok(is_listed && self.head(key).await?.is_none())
+    }
+
     pub(crate) async fn delete(&self, key: &str) -> Result<()> {
         self.ask(|endpoint, silence| endpoint.delete(key, silence)).await
     }

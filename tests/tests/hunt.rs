@@ -195,3 +195,12 @@ fn forged_results_neither_crash_it_nor_reach_the_terminal() {
         assert!(!said.contains('\u{1b}') && !said.contains("\nFORGED"), "{said}");
     }
 }
+
+#[test]
+fn a_hunt_in_which_a_run_gave_no_result_does_not_pass() {
+    let bench = Bench::default();
+    let checks = "checks: [{ run: [sh, -c, 'test $TIDELOCK_SEED != 1 || kill -9 $$'] }]";
+    bench.write("s.yaml", tidelock_tests::alone("/bin/true", "") + checks);
+    let ended = bench.tidelock("hunt s.yaml --store store --runs 3 --jobs 1");
+    ended.expect(4).says("3 runs").says("1 more without a result");
+}

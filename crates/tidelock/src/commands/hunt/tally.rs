@@ -109,10 +109,11 @@ impl Tally {
         self.finds.keys().any(|&(status, _)| matches!(status, "failed" | "stopped"))
     }
 
+    /// A run that gave no result may be the very one that fails, so it keeps the hunt from passing.
     pub fn exit(&self) -> Exit {
         match self.rate {
             Rate { failures: 1.., .. } => Exit::Failed,
-            Rate { runs: 1.., .. } if self.lost_in_a_row < MAX_LOST_RUNS => Exit::Passed,
+            Rate { runs: 1.., .. } if self.lost == 0 => Exit::Passed,
             _ => Exit::NoResult,
         }
     }

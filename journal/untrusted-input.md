@@ -78,3 +78,12 @@ It now makes the table from the scenario, as it always did for a bundle.
 A replay used to refuse any other build, down to a comment. It now tries, even if it can't read the trace, and compares the digests.
 The commit in `--version` is found by the last crate's build script, so a new commit rebuilds only that crate. It is no part of
 what a store demands, which is the hash of the sources.
+
+## A scenario's memory
+
+`trace scenario` is a reader, but it builds a scenario, in which hosts multiply checks, faults and routes: 60 kB asked for gigabytes.
+A limit at each product would miss the next one to be added. So that command has the allocator count, and ends with bad input at the limit.
+Other commands pay one load for each allocation.
+
+The same attack found that `explain` used trials that `shrink` would have dropped for reading the user's files, and that captured packets
+were taken from a folder in `/tmp` whoever owned it.

@@ -177,7 +177,11 @@ fn a_run_from_which_anything_is_deleted_meanwhile_is_not_published() {
 #[test]
 fn a_replay_exposes_a_forged_verdict_or_output() {
     type Forge = fn(&mut Value);
-    let forgeries: [(&str, Forge); 3] = [
+    let forgeries: [(&str, Forge); 7] = [
+        ("other hosts", |it| it["failures"][0]["host"] = json!("innocent")),
+        ("other times", |it| it["failures"][0]["at_ns"] = json!(1)),
+        ("first failure", |it| it["signature"] = json!("another")),
+        ("it ended at", |it| it["ended_ns"] = json!(1)),
         ("exited with 3", |it| (it["outcome"], it["failures"]) = (json!("passed"), json!([]))),
         ("exited with 3", |it| (it["failures"], it["skipped"]) = (json!([]), json!(["another"]))),
         ("other assertions", |it| it["sometimes"] = json!({ "covered": true })),
@@ -203,11 +207,11 @@ fn a_replay_exposes_a_forged_verdict_or_output() {
 }
 
 #[test]
-fn a_bundle_takes_little_memory_whatever_the_run_names() {
+fn a_reader_takes_little_memory_whatever_the_run_names() {
     let bench = Bench::default();
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);
-    let bundle = |run: &str| {
-        let limited = format!("ulimit -d 2000000; exec \"$0\" bundle {run}");
+    let limited = |arguments: &str| {
+        let limited = format!("ulimit -d 3000000; exec \"$0\" {arguments}");
         let mut command = std::process::Command::new("sh");
         command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
         tidelock_tests::execute(command.env("RAYON_NUM_THREADS", "2"))
@@ -220,9 +224,75 @@ fn a_bundle_takes_little_memory_whatever_the_run_names() {
     });
     run.edit("trace/attachments/scenario.yaml", &mut |_| costly.to_string().into());
     run.write_folder(&bench.path("costly"));
-    bundle("costly").expect(0);
+    limited("bundle costly").expect(0);
+    limited("trace scenario costly").expect(2).says("out of all proportion");
 
     let endless = json!({ "content": { "blake3": "0".repeat(64) } });
     doctor(&bench, |it| it["inputs"]["/proc/self/pagemap"] = endless.clone());
-    bundle("run").expect(2).says("an input has changed");
+    limited("bundle run").expect(2).says("an input has changed");
+}
+
+#[test]
+fn a_run_with_the_trace_of_another_is_identical_to_nothing() {
+    let (bench, scenario) = (Bench::default(), alone("/usr/bin/od", "-N8 /dev/urandom"));
+    bench.run(&scenario, "run", "--seed 1 --payloads").expect(0);
+    bench.run(&scenario, "other", "--seed 2 --payloads").expect(0);
+    let [honest, mut forged] =
+        ["run", "other"].map(|it| bench.json(&format!("{it}/manifest.json")));
+    for key in ["digest", "seed", "hosts"] {
+        forged[key] = honest[key].clone();
+    }
+    let mut members = Members::of_folder(&bench.path("other"));
+    members.edit("manifest.json", &mut |_| format!("{forged:#}").into());
+    let stdout = "hosts/host/od.1000.stdout";
+    members.edit(stdout, &mut |_| fs::read(bench.path("run").join(stdout)).unwrap());
+    members.write_folder(&bench.path("forged"));
+    for command in [
+        "diff run forged",
+        "replay forged",
+        "replay forged --host host",
+        "trace syscalls forged --host host --replay",
+    ] {
+        let ended = bench.tidelock(command).says("the trace of host doesn't match its digest");
+        assert_ne!(ended.code, Some(0));
+    }
+}
+
+#[test]
+fn captures_are_not_kept_behind_a_link_that_anybody_could_have_made() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+    bench.write("victim/file", "");
+    bench.write("tmp/file", "");
+    let user = std::os::unix::fs::MetadataExt::uid(&bench.path("tmp").metadata().unwrap());
+    let fallback = bench.path(format!("tmp/.tidelock-arrivals-{user}"));
+    std::os::unix::fs::symlink(bench.path("victim"), &fallback).unwrap();
+    let replay = || {
+        let mut command = bench.command(["replay", "run", "--host", "host"]);
+        command.env_remove("XDG_CACHE_HOME").env_remove("HOME").env("TMPDIR", bench.path("tmp"));
+        tidelock_tests::execute(&mut command)
+    };
+    replay().says("is not your folder");
+    assert_eq!(bench.files("victim").len(), 1);
+    fs::remove_file(fallback).unwrap();
+    replay().expect(0);
+}
+
+#[test]
+fn an_explanation_does_not_depend_on_a_file_that_the_run_never_read() {
+    let explain = |secret: &str, options: &str| {
+        let bench = Bench::default();
+        // Only a future without the fault reads the file.
+        bench.write(
+            "app",
+            "sleep 2; echo > f || kill -9 $$; read bit < /scenario/key; $bit || kill -9 $$",
+        );
+        bench.write("key", secret);
+        let faults = "faults: [{ do: disk_full, at: 1s, for: 5s }]";
+        bench.run(&(alone("/bin/sh", "/scenario/app") + faults), "run", "").expect(1);
+        let ended = bench.tidelock(&format!("explain run --json --jobs 2 {options}")).expect(0);
+        serde_json::from_str::<Value>(&ended.stdout).unwrap()["turning_point"].clone()
+    };
+    assert_eq!(explain("true\n", ""), explain("false\n", ""));
+    assert_ne!(explain("true\n", "--allow-checkers"), explain("false\n", "--allow-checkers"));
 }

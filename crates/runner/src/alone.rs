@@ -103,7 +103,11 @@ impl<'a> Alone<'a> {
         if self.arrivals.is_none() {
             let mut capture = Capture::create(self.original.manifest(), self.host)?;
             match self.trace_with_payloads() {
-                Some(run) => capture.add_from(run, self.host)?,
+                Some(run) => {
+                    // The capture is kept under the manifest, which a copy with another trace shares.
+                    run.require_undamaged()?;
+                    capture.add_from(run, self.host)?;
+                }
                 None => self.capture_by_running(&mut capture, watch)?,
             }
             self.arrivals = Some(capture.keep()?);

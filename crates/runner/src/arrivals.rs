@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use tempfile::NamedTempFile;
@@ -34,6 +35,12 @@ fn cache_folders() -> impl Iterator<Item = PathBuf> {
     user_cache().map(|cache| cache.join("arrivals")).into_iter().chain([fallback])
 }
 
+/// Anybody may have made a folder of that name in `/tmp`, or a link, and put captures in it.
+fn is_users_own(folder: &Path) -> bool {
+    let user = rustix::process::geteuid().as_raw();
+    folder.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == user)
+}
+
 /// Anybody can claim a run's digest for a forged run, but not its whole manifest.
 fn file_name(run: &Manifest, host: HostId) -> String {
     format!("{}-{}.zst", Digest::of(&run.to_bytes()), host.0)
@@ -48,7 +55,9 @@ fn is_capture(name: &str) -> bool {
 impl Arrivals {
     /// A capture that is damaged counts as none.
     pub fn find(run: &Manifest, host: HostId) -> Option<Self> {
-        let mut candidates = cache_folders().map(|folder| Self(folder.join(file_name(run, host))));
+        let mut candidates = cache_folders()
+            .filter(|folder| is_users_own(folder))
+            .map(|folder| Self(folder.join(file_name(run, host))));
         let is_whole =
             |it: &Self| it.open().and_then(|mut all| io::copy(&mut all, &mut io::sink())).is_ok();
         let found = candidates.find(is_whole)?;
@@ -65,7 +74,10 @@ impl Arrivals {
 impl Capture {
     pub fn create(run: &Manifest, host: HostId) -> Result<Self> {
         let create = |folder: PathBuf| {
-            fs::create_dir_all(&folder)?;
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            if !is_users_own(&folder) {
+                return Err(io::Error::other(format!("{} is not your folder", folder.display())));
+            }
             forget_old(&Directory::open(&folder)?)?;
             let mut packer =
                 zstd::Encoder::new(NamedTempFile::with_prefix_in(DRAFT_PREFIX, &folder)?, 1)?;

@@ -16,10 +16,22 @@ pub fn false_claim(scenario: &Scenario, stored: &Manifest, replayed: &Manifest) 
             && (admits_it || now.skipped.contains(&check.name))
     };
     let unknown = scenario.checks().iter().filter(was_skipped).map(Check::signature).collect();
-    if without(before, &unknown) != without(now, &unknown) {
+    let ((said, claimed), (found, seen)) = (without(before, &unknown), without(now, &unknown));
+    if (said, signatures(&claimed)) != (found, signatures(&seen)) {
         let (first, second) = (before.signatures(), now.signatures());
         let (then, outcome) = (before.outcome, now.outcome);
         return Some(format!("failures {first:?} ({then}), and now {second:?} ({outcome})"));
+    }
+    let place =
+        |failure: &Failure| (failure.host.clone(), failure.at_ns, failure.signature.clone());
+    if !claimed.into_iter().map(place).eq(seen.into_iter().map(place)) {
+        return Some("the failures were on other hosts or at other times".into());
+    }
+    if before.signature.as_ref() != before.failures.first().map(|first| &first.signature) {
+        return Some("its signature is not that of its first failure".into());
+    }
+    if stored.ended_ns != replayed.ended_ns {
+        return Some(format!("it ended at {}, and now at {}", stored.ended_ns, replayed.ended_ns));
     }
     if before.sometimes != now.sometimes {
         return Some("other assertions were met".into());
@@ -30,11 +42,12 @@ pub fn false_claim(scenario: &Scenario, stored: &Manifest, replayed: &Manifest) 
     Some(format!("{changed} differs"))
 }
 
-/// The outcome and the signatures that a run would have without the checkers that have `signatures`.
-fn without<'a>(
-    verdict: &'a Verdict,
-    signatures: &BTreeSet<String>,
-) -> (Outcome, BTreeSet<&'a str>) {
+fn signatures<'a>(failures: &[&'a Failure]) -> BTreeSet<&'a str> {
+    failures.iter().map(|failure| failure.signature.as_str()).collect()
+}
+
+/// The outcome and the failures that a run would have without the checkers that have `signatures`.
+fn without<'a>(verdict: &'a Verdict, signatures: &BTreeSet<String>) -> (Outcome, Vec<&'a Failure>) {
     let is_theirs = |it: &&Failure| it.host.is_none() && signatures.contains(&it.signature);
     let (theirs, others): (Vec<_>, Vec<_>) = verdict.failures.iter().partition(is_theirs);
     let outcome = match verdict.outcome {
@@ -42,5 +55,5 @@ fn without<'a>(
         Outcome::Failed if others.is_empty() && !theirs.is_empty() => Outcome::Passed,
         outcome => outcome,
     };
-    (outcome, others.iter().map(|failure| failure.signature.as_str()).collect())
+    (outcome, others)
 }

@@ -5,6 +5,8 @@
 //! the failure needs, it doesn't. So bisection finds that event, which is a packet or a fault. It
 //! knows nothing of the programs, and costs one run a step.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::HostFault;
@@ -14,7 +16,7 @@ use tidelock_scenario::Variant;
 use tidelock_trace::show::Described;
 use tidelock_trace::{Failure, Filter, Journey, Run, Stored, layout};
 
-use crate::trials::{Launcher, Trials};
+use crate::trials::{Launcher, Trial, Trials};
 use crate::{Error, Result, race};
 
 /// Long enough to undo an order that chaos has made with its longest usual delay.
@@ -38,6 +40,8 @@ pub struct Explanation {
     pub place: Option<Place>,
     pub odds: Vec<Odds>,
     pub runs: u32,
+    /// So many of those read files that the run didn't list, and were counted as going well.
+    pub unconfined_runs: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -146,8 +150,16 @@ impl<'a, 'b> Explainer<'a, 'b> {
     }
 
     fn fails(&mut self, variant: &Variant<'_>) -> Result<bool> {
+        let trial = self.trials.run(variant, &|| false)?;
+        Ok(self.count(trial))
+    }
+
+    /// Returns whether the trial has the failure. How one came out that read a file that it shouldn't
+    /// is not used, or the explanation could spell that file out.
+    fn count(&mut self, trial: Option<Arc<Trial>>) -> bool {
         self.found.runs += 1;
-        Ok(self.trials.run(variant, &|| false)?.is_some_and(|trial| trial.target.is_some()))
+        self.found.unconfined_runs += u32::from(trial.as_ref().is_some_and(|it| !it.is_confined));
+        trial.is_some_and(|trial| trial.is_confined && trial.target.is_some())
     }
 
     fn runs_left(&self) -> u32 {
@@ -328,10 +340,11 @@ impl<'a, 'b> Explainer<'a, 'b> {
             let trials = race::all(&futures, self.trials.launcher.jobs, |it| {
                 self.trials.run(it, &|| false)
             })?;
-            for (odds, trial) in self.found.odds.iter_mut().zip(trials) {
+            for (place, trial) in trials.into_iter().enumerate() {
+                let has_failed = self.count(trial);
+                let odds = &mut self.found.odds[place];
                 odds.runs += 1;
-                odds.failures += u32::from(trial.is_some_and(|trial| trial.target.is_some()));
-                self.found.runs += 1;
+                odds.failures += u32::from(has_failed);
             }
         }
         Ok(())

@@ -9,12 +9,16 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};
+use std::io::Write;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use mimalloc::MiMalloc;
 use rustix::mm::{
     Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap, munmap,
 };
+
+use crate::error::Exit;
 
 const LARGE_BYTES: usize = 8 << 20;
 const PAGE_BYTES: usize = 4096;
@@ -38,6 +42,35 @@ pub fn never_purge() {
     mi_option_set(PURGE_DELAY, -1);
 }
 
+/// How much more may be allocated, or [`NO_LIMIT`], which is never written to.
+static LEFT_BYTES: AtomicI64 = AtomicI64::new(NO_LIMIT);
+const NO_LIMIT: i64 = i64::MAX;
+
+/// From now on, to hold more than `bytes` of new memory ends the command, as bad input does. It is for
+/// a command that writes no file, and gives a stranger's input to code that sets no limits.
+pub fn limit_to(bytes: u64) {
+    LEFT_BYTES.store(bytes.min(NO_LIMIT as u64 / 2) as i64, Ordering::Relaxed);
+}
+
+/// `bytes` is negative for memory that is given back.
+#[inline]
+fn charge(bytes: i64) {
+    if LEFT_BYTES.load(Ordering::Relaxed) != NO_LIMIT
+        && LEFT_BYTES.fetch_sub(bytes, Ordering::Relaxed) < bytes
+    {
+        give_up();
+    }
+}
+
+#[cold]
+fn give_up() -> ! {
+    // Whatever is allocated on the way out must not come here again.
+    LEFT_BYTES.store(NO_LIMIT / 2, Ordering::Relaxed);
+    let message = "error: this run asks for memory out of all proportion to its size\n";
+    std::io::stderr().write_all(message.as_bytes()).ok();
+    std::process::exit(Exit::BadInput as i32)
+}
+
 fn is_large(layout: Layout) -> bool {
     layout.size() >= LARGE_BYTES && layout.align() <= PAGE_BYTES
 }
@@ -56,11 +89,13 @@ fn map_zeros(bytes: usize) -> *mut u8 {
 // SAFETY: a block's layout says which of the two made it, and it goes back to the same one.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        charge(layout.size() as i64);
         // SAFETY: the caller's promises are passed on.
         if is_large(layout) { map_zeros(layout.size()) } else { unsafe { MiMalloc.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        charge(layout.size() as i64);
         match is_large(layout) {
             true => map_zeros(layout.size()),
             // SAFETY: the caller's promises are passed on.
@@ -69,6 +104,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        charge(-(layout.size() as i64));
         // SAFETY: the caller gives up the block.
         unsafe {
             match is_large(layout) {
@@ -83,6 +119,9 @@ unsafe impl GlobalAlloc for Allocator {
         // succeeds. No more is copied than both blocks hold.
         unsafe {
             let new = Layout::from_size_align_unchecked(bytes, old.align());
+            if is_large(old) == is_large(new) {
+                charge(bytes as i64 - old.size() as i64);
+            }
             match (is_large(old), is_large(new)) {
                 (false, false) => MiMalloc.realloc(block, old, bytes),
                 (true, true) => mremap(block.cast(), old.size(), bytes, MremapFlags::MAYMOVE)

@@ -51,6 +51,8 @@ const RUN_READERS: &[&str] = &[
     "trace packets input --pcap out/capture",
     "trace output input",
     "trace faults input",
+    "trace scenario input",
+    "trace syscalls input --host a --replay",
     "trace perfetto input --out out/perfetto",
 ];
 const BUNDLE_READERS: &[&str] = &["replay input --out out/run", "replay input --host b"];

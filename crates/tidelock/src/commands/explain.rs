@@ -7,7 +7,7 @@ use tidelock_trace::Failure;
 use tidelock_untrusted::Escaped;
 
 use crate::error::{Error, Exit, Result};
-use crate::output::conclude;
+use crate::output::{conclude, note};
 use crate::provenance;
 use crate::variants::{Case, Progress, Subject};
 
@@ -37,6 +37,12 @@ impl Explain {
     pub fn execute(self) -> Result<Exit> {
         let case = self.subject.open()?;
         let explanation = self.explain(&case)?;
+        if let runs @ 1.. = explanation.unconfined_runs {
+            note(format_args!(
+                "warning: {runs} runs read other files of yours than this one did, and count as \
+                 going well; if you trust the scenario, give --allow-checkers"
+            ));
+        }
         let mut json = json!(explanation);
         json["failure"] = json!(case.failure);
         provenance::note_explanation(case.run.manifest(), &json.to_string());

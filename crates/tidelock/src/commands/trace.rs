@@ -8,10 +8,15 @@ use tidelock_runner::{Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
+use tidelock_untrusted::budget;
 
 use crate::attempt::Computing;
 use crate::error::{Error, Exit, Result};
-use crate::{arguments, original, output};
+use crate::{allocator, arguments, original, output};
+
+/// What building a run's scenario may take, however small the run is. Its hosts, routes, checks and
+/// faults multiply each other, so a few lines can ask for any amount.
+const SCENARIO_FLOOR_BYTES: u64 = 1 << 30;
 
 /// Read a run's calls, packets, output or faults
 #[derive(clap::Args)]
@@ -36,7 +41,7 @@ enum View {
         part: Part,
         #[command(flatten)]
         calls: Calls,
-        /// Show addresses, structures and data in place of pointers, by running the one --host again
+        /// Show addresses, structures and data in place of pointers, by running the one --host's programs again
         #[arg(long, requires = "hosts")]
         replay: bool,
         /// Print a JSON object on each line
@@ -165,6 +170,7 @@ impl Trace {
             View::Scenario { run } => {
                 let run = Run::open(&run)?;
                 original::require_recorded(run.manifest(), None)?;
+                allocator::limit_to(budget::limit(SCENARIO_FLOOR_BYTES, run.stored_bytes()));
                 let recipe = Recipe::of(&run)?;
                 let mut variant = Variant::whole(&recipe.scenario, recipe.seed)?;
                 if recipe.scenario.has_chaos() {

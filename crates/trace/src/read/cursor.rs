@@ -50,6 +50,13 @@ impl<'run> Cursor<'run> {
         self.hasher.as_ref().map(|hasher| hasher.digest())
     }
 
+    /// The digest of all the cursor's chunks, which is quicker than reading their records.
+    pub(crate) fn into_digest(self) -> Result<Option<Digest>> {
+        let mut cursor = self.hashing();
+        while cursor.load_chunk().map_err(|error| damaged(cursor.name, error))? {}
+        Ok(cursor.digest())
+    }
+
     /// The next record, which borrows from the cursor.
     #[inline]
     pub fn read(&mut self) -> Result<Option<Entry<'_>>> {

@@ -6,6 +6,7 @@ mod journeys;
 mod merge;
 mod streams;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use tidelock_protocol::notice::Notice;
@@ -111,6 +112,11 @@ impl Run {
         let bytes = read_packed(&self.folder, &self.manifest, layout::TALKS)?;
         let pairs = bytes.chunks(size_of::<[HostId; 2]>());
         Ok(pairs.filter_map(|pair| FromBytes::read_from_bytes(pair).ok()).collect())
+    }
+
+    /// The room that the hosts' records take on disk, whatever the manifest says.
+    pub fn stored_bytes(&self) -> u64 {
+        self.streams.blocks.metadata().map_or(0, |it| it.blocks().saturating_mul(512))
     }
 
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {

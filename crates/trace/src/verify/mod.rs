@@ -68,15 +68,21 @@ pub fn verify(folder: &Path) -> Result<Verification> {
 }
 
 impl Run {
-    /// Fails if a file that the manifest lists is missing or has changed. Nothing may be called
-    /// identical to a run before this.
+    /// Fails if a file that the manifest lists is missing or has changed, or if the trace is not the
+    /// one that the digest stands for. Nothing may be called identical to a run before this.
     pub fn require_undamaged(&self) -> Result<()> {
         let mut present = manifest::survey(self.folder(), &BTreeMap::new())?;
         present.retain(|path, _| self.manifest().files.contains_key(path));
-        match compare_files(present, self.manifest()).first() {
-            Some(problem) => Err(Error::damaged(self.folder().display().to_string(), problem)),
-            None => Ok(()),
+        let damaged = |problem: &dyn fmt::Display| Error::damaged(self.folder().display(), problem);
+        if let Some(problem) = compare_files(present, self.manifest()).first() {
+            return Err(damaged(problem));
         }
+        self.hosts().into_par_iter().zip(&self.manifest().hosts).try_for_each(|(host, recorded)| {
+            let is_same = self.records(host).into_digest()? == Some(recorded.digest);
+            let name = &recorded.name;
+            let forged = || damaged(&format_args!("the trace of {name} doesn't match its digest"));
+            is_same.then_some(()).ok_or_else(forged)
+        })
     }
 }
 

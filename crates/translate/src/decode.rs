@@ -118,11 +118,6 @@ pub fn repeated_bytes(instruction: &Instruction) -> Option<u8> {
     (repeats && instruction.is_string_instruction()).then(|| instruction.memory_size().size() as u8)
 }
 
-/// Whether a repeated string instruction runs exactly `rcx` times, unless it faults.
-pub fn repeats_rcx_times(instruction: &Instruction) -> bool {
-    instruction.op0_kind() == OpKind::MemoryESRDI && instruction.rflags_modified() == 0
-}
-
 /// The offset in its operand at which it stores the address of the last x87 instruction, which is
 /// an address in the cache.
 pub fn x87_pointer_offset(instruction: &Instruction) -> Option<u64> {

@@ -224,17 +224,12 @@ impl Body<'_> {
     fn straight(&mut self, decoded: &Decoded) -> bool {
         let instruction = &decoded.instruction;
         let ip = instruction.ip();
-        let repeated_bytes = decode::repeated_bytes(instruction);
         if !self.runs_any_instruction {
-            match repeated_bytes {
-                Some(bytes) if decode::repeats_rcx_times(instruction) => {
-                    self.count_string(ip, bytes)
-                }
-                None if decode::x87_pointer_offset(instruction).is_none() => {}
-                _ => {
-                    self.out.exit(JMP, Reason::Step, ip);
-                    return false;
-                }
+            if decode::x87_pointer_offset(instruction).is_some() {
+                self.out.exit(JMP, Reason::Step, ip);
+                return false;
+            } else if let Some(element_bytes) = decode::repeated_bytes(instruction) {
+                self.count_string(ip, element_bytes);
             }
         }
         if instruction.is_ip_rel_memory_operand() {
@@ -247,7 +242,7 @@ impl Body<'_> {
     }
 
     /// Charges for the elements that `rcx` asks for. A long string is run as a step instead, so that
-    /// it can end the slice, and so that one that faults is charged only for what it did.
+    /// it can end the slice, and so that one that stops early is charged only for what it did.
     fn count_string(&mut self, ip: u64, element_bytes: u8) {
         let out = &mut *self.out;
         out.save(RCX, SAVED_RCX);

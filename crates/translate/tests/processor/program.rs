@@ -74,6 +74,10 @@ impl fmt::Display for Program {
 impl Builder<'_> {
     fn piece(&mut self) {
         let condition = self.random.u8(..16);
+        let to_next_page = (CODE.start + 4096).wrapping_sub(self.start + self.code.len() as u64);
+        if (1..16).contains(&to_next_page) && condition < 8 {
+            return self.changed_across_pages(to_next_page as usize);
+        }
         match self.random.u16(..400) {
             0..30 => self.forward(&[0x0f, 0x80 + condition], 4),
             30..50 => self.forward(&[0x70 + condition], 1),
@@ -95,6 +99,16 @@ impl Builder<'_> {
             165 => self.crash(),
             _ => self.instruction(),
         }
+    }
+
+    /// An instruction whose immediate is in the next page, and a loop that changes it.
+    fn changed_across_pages(&mut self, to_next_page: usize) {
+        self.code.extend(std::iter::repeat_n(0x90, to_next_page - 1));
+        self.code.extend([0x05, 1, 2, 3, 4]); // add eax, immediate
+        self.immediates.push(self.code.len() - 4);
+        self.code.extend([0xff, 0x05, 0, 0, 0, 0]); // inc [code]
+        self.patchers.push(self.code.len() - 4);
+        self.backward(5);
     }
 
     /// An instruction whose operand is relative to `rip`.
@@ -164,7 +178,11 @@ impl Builder<'_> {
     fn string(&mut self) {
         let count = if self.random.u8(..8) == 0 { 66_000 } else { self.random.u64(..300) };
         for register in [6, 7] {
-            let address = DATA.start + self.random.u64(2400..40_000);
+            // The first page of code has room before the program.
+            let address = match count < 300 && self.random.u8(..4) == 0 {
+                true => CODE.start,
+                false => DATA.start + self.random.u64(2400..40_000),
+            };
             self.load(0, register, address);
         }
         self.load(0, 1, count);

@@ -331,3 +331,16 @@ fn mistakes_are_refused_with_advice() {
         bench.run(&keepers(2, text), "run", "").expect(2).says(advice);
     }
 }
+
+/// The pause comes between the start of a call and the attempt at it.
+#[test]
+fn a_fault_that_is_never_set_off_changes_nothing() {
+    let bench = Bench::with_program("poller");
+    let scenario = tidelock_tests::alone("./poller", "yield") + "faults:\n";
+    let paused = scenario + "  - { do: pause, at: 1ms, for: 1ms }\n";
+    bench.run(&paused, "without", "").expect(0);
+    bench
+        .run(&(paused + "  - { do: stall, before_call: reboot, for: 1ms }\n"), "with", "")
+        .expect(0);
+    assert_eq!(bench.digest("with"), bench.digest("without"));
+}

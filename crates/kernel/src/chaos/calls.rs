@@ -28,7 +28,8 @@ pub fn before_attempt(kernel: &mut Kernel) -> bool {
     let call = *kernel.call();
     let Some(number) = counted(&call) else { return false };
     let thread = &mut kernel.context().chaos;
-    if !core::mem::take(&mut thread.is_put_off) {
+    let was_put_off = core::mem::take(&mut thread.is_put_off);
+    if !was_put_off {
         (thread.short, thread.awaits_supervisor) = Default::default();
         if call.has_waited() {
             pass(kernel, Phase::Woken, number);
@@ -42,7 +43,8 @@ pub fn before_attempt(kernel: &mut Kernel) -> bool {
         || kernel.context().is_stalled()
         || kernel.give_way_if_starved();
     kernel.context().chaos.is_put_off = must_wait;
-    if !must_wait && !call.has_waited() {
+    // A call that is late for another reason keeps its start, as it does on a host with no chaos.
+    if was_put_off && !must_wait && !call.has_waited() {
         kernel.call().started = kernel.now;
     }
     must_wait

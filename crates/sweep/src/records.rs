@@ -168,7 +168,7 @@ impl Sweep {
     /// What one record adds to the histories of its runs, found without a listing.
     pub(crate) async fn read_key(&self, key: &str) -> Result<Vec<History>> {
         if let Some(batch) = BatchKey::parse(key) {
-            return self.read_batch(batch, Scrutiny::Quick).await;
+            return self.read_batch(batch, None, Scrutiny::Quick).await;
         }
         let object = if seeds_of(key).is_some() { self.store.head(key).await? } else { None };
         let object = object.ok_or_else(|| Error::Missing(key.into()))?;
@@ -184,7 +184,7 @@ impl Sweep {
         let object = Arc::new(object.clone());
         let read = match BatchKey::parse(&object.key) {
             Some(_) if object.bytes == 0 => Err(Error::Damaged(object.key.clone())),
-            Some(batch) => self.read_batch(batch, scrutiny).await,
+            Some(batch) => self.read_batch(batch, Some(&object), scrutiny).await,
             None => self.read_note(&object, listed, scrutiny).await.map(Vec::from_iter),
         };
         let read = match read {
@@ -252,12 +252,18 @@ impl Sweep {
         stream::iter(answer.parts.clone()).map(check).buffered(PARALLEL_PARTS).try_collect().await
     }
 
-    async fn read_batch(&self, batch: BatchKey, scrutiny: Scrutiny) -> Result<Vec<History>> {
+    async fn read_batch(
+        &self,
+        batch: BatchKey,
+        listed: Option<&Object>,
+        scrutiny: Scrutiny,
+    ) -> Result<Vec<History>> {
         let (object, index) = batch.read_index(&self.store).await?;
         let object = Arc::new(object);
         let finished_ms = index.iter().filter_map(|(note, _)| Some(note.answer()?.finished_ms));
         let written_by_ms = finished_ms.max().unwrap_or(0).saturating_add(LONGEST_WRITE_MS);
-        let is_modified = u64::try_from(object.modified_ms).is_ok_and(|ms| ms > written_by_ms);
+        let modified_ms = object.modified_ms.max(listed.map_or(0, |it| it.modified_ms));
+        let is_modified = u64::try_from(modified_ms).is_ok_and(|ms| ms > written_by_ms);
         let whole = match scrutiny {
             Scrutiny::Quick if !is_modified => None,
             _ => Some(self.store.get(&object.key).await?),

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 use tidelock_tests::cargo;
 use xshell::{Shell, cmd};
 
@@ -17,16 +18,17 @@ pub fn hunt(shell: &Shell) -> Result<()> {
     let (store, run) = (format!("{FOLDER}/store"), format!("{FOLDER}/stall.run"));
 
     // One run has 3,900 processes, and keeps every processor busy.
-    let options = ["--seeds", "1..20", "--jobs", "1", "--store", &store, "--stop-at-first-failure"];
-    let sweep = cmd!(shell, "{tidelock} sweep examples/driftnet/chaos.yaml {options...}");
+    let options = ["--store", &store, "--runs", "20", "--jobs", "1"];
+    let hunt = cmd!(shell, "{tidelock} hunt examples/driftnet/chaos.yaml {options...}");
     // It exits with 1 when it finds what we are after.
-    sweep.ignore_status().run()?;
-    let results = cmd!(shell, "{tidelock} results {store}").ignore_stderr().read()?;
-    let mut lines = results.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
-    let failure = lines.find(|words| words.get(1) == Some(&"failed")).context("no seed stalled")?;
-    let seed = failure[0];
+    hunt.ignore_status().run()?;
+    let results = cmd!(shell, "{tidelock} results {store} --json").ignore_stderr().read()?;
+    let mut lines = results.lines().filter_map(|line| line.parse::<Value>().ok());
+    let failure = lines.find(|line| line["outcome"] == "failed").context("no run stalled")?;
+    let (seed, digest) =
+        (failure["seed"].to_string(), failure["digest"].as_str().unwrap_or_default());
 
-    cmd!(shell, "{tidelock} fetch {store} --seed {seed} --out {run}").run()?;
+    cmd!(shell, "{tidelock} fetch {store} --seed {seed} --digest {digest} --out {run}").run()?;
     cmd!(shell, "grep --recursive stalled: {run}/hosts").run()?;
     cmd!(shell, "{tidelock} replay {run}").run()?;
     println!("Seed {seed} stalls, and replays byte for byte. That took {:.1?}.", started.elapsed());

@@ -4,7 +4,7 @@
 //! each step shows in the output, a branch can begin just after it, and some hundreds of runs do.
 //! `journal/search.md` has the figures behind the constants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -30,6 +30,8 @@ pub struct Search {
     /// When chaos may strike.
     chaos: Range<Instant>,
     seeds: Box<dyn Iterator<Item = u64>>,
+    /// The fresh seeds that have results. A hunt that resumes passes over them.
+    tried: BTreeSet<u64>,
     random: Rng,
     kinds: BTreeMap<u32, Kind>,
     runs: u64,
@@ -51,7 +53,15 @@ struct Kind {
 impl Search {
     pub fn new(seed: u64, chaos: Range<Instant>) -> Self {
         let (seeds, random) = (Box::new(fresh_seeds(seed)), Rng::with_seed(seed));
-        Self { chaos, seeds, random, kinds: BTreeMap::new(), runs: 0, runs_at_last_find: 0 }
+        Self {
+            chaos,
+            seeds,
+            tried: BTreeSet::new(),
+            random,
+            kinds: BTreeMap::new(),
+            runs: 0,
+            runs_at_last_find: 0,
+        }
     }
 
     /// One of the rare kinds, if there are any. The rarer it is, the likelier.
@@ -91,6 +101,7 @@ impl Strategy for Search {
 
     fn learn(&mut self, run: &RunName, moments: &[Moment]) {
         self.runs += 1;
+        self.tried.extend(run.branches.is_empty().then_some(run.seed));
         if run.branches.len() >= MAX_BRANCHES {
             return;
         }
@@ -115,10 +126,13 @@ impl Strategy for Search {
     }
 
     fn propose(&mut self, count: usize) -> Vec<RunName> {
-        let branches = (self.random.f64() < BRANCH_SHARE).then(|| self.branch(count));
-        branches
-            .flatten()
-            .unwrap_or_else(|| self.seeds.by_ref().take(count).map(Into::into).collect())
+        if self.random.f64() < BRANCH_SHARE
+            && let Some(branches) = self.branch(count)
+        {
+            return branches;
+        }
+        let untried = self.seeds.by_ref().filter(|seed| !self.tried.contains(seed));
+        untried.take(count).map(Into::into).collect()
     }
 
     fn outlook(&self) -> Option<String> {
@@ -128,5 +142,44 @@ impl Strategy for Search {
             _ if last * 2 > self.runs => format!("{kinds} kinds of line, and still finding more"),
             _ => format!("{kinds} kinds of line, and none new since run {last}"),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelock_protocol::HostId;
+
+    use super::*;
+
+    /// A search that has seen seeds 1 to 1,000, all with kind 0, and seed 7 with `rare` too.
+    fn search(rare: Option<Instant>) -> Search {
+        let mut search = Search::new(0, Instant::ZERO..Instant::from_nanos(1_000_000));
+        let moment = |kind, at| Moment { kind, at, host: HostId(0) };
+        for seed in 1..=1000 {
+            let rare = rare.filter(|_| seed == 7).map(|at| moment(1, at));
+            search.learn(
+                &seed.into(),
+                &Vec::from_iter(rare.into_iter().chain([moment(0, Instant::ZERO)])),
+            );
+        }
+        search
+    }
+
+    #[test]
+    fn half_of_the_runs_branch_from_a_rare_moment_and_the_rest_are_untried_seeds() {
+        let at = Instant::from_nanos(500_000);
+        let mut search = search(Some(at));
+        let (seeds, branches): (Vec<_>, Vec<_>) =
+            (0..200).flat_map(|_| search.propose(1)).partition(|run| run.branches.is_empty());
+        assert!((80..120).contains(&seeds.len()));
+        assert!(seeds.iter().zip(1001..).all(|(run, seed)| run.seed == seed));
+        assert!(branches.iter().all(|run| run.seed == 7 && run.branches[0].at > at));
+    }
+
+    #[test]
+    fn nothing_branches_from_what_is_common_or_comes_after_the_chaos() {
+        for mut search in [search(None), search(Some(Instant::from_nanos(1_000_000)))] {
+            assert!((0..200).flat_map(|_| search.propose(1)).all(|run| run.branches.is_empty()));
+        }
     }
 }

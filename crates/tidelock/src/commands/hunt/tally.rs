@@ -15,7 +15,7 @@ use crate::sweeping::findings;
 /// Short runs are stored together, until they have cost about this much.
 const JOB_COST: Duration = Duration::from_millis(100);
 /// Runs of one job can't learn from each other.
-const MAX_JOB_RUNS: u32 = 8;
+const MAX_JOB_RUNS: usize = 8;
 /// After this many runs in a row without a result, more would only be lost as well.
 const MAX_LOST_RUNS: u64 = 8;
 
@@ -152,12 +152,14 @@ impl Guide for Tally {
     }
 
     fn is_satisfied(&self) -> bool {
-        self.rate.failures >= self.goal.failures || self.lost_in_a_row >= MAX_LOST_RUNS
+        self.rate.failures >= self.goal.failures
+            || self.spent >= self.goal.core_time
+            || self.lost_in_a_row >= MAX_LOST_RUNS
     }
 
     fn job_size(&self) -> usize {
         let size = self.mean_cost().map_or(1.0, |mean| JOB_COST.div_duration_f64(mean));
-        (size as usize).clamp(1, MAX_JOB_RUNS as usize)
+        (size as usize).clamp(1, MAX_JOB_RUNS)
     }
 
     fn propose(&mut self, outstanding: usize) -> Vec<RunName> {

@@ -25,7 +25,7 @@ fn bench(program: &str, scenario: &str) -> Bench {
 }
 
 fn hunt(options: &str) -> String {
-    format!("hunt s.yaml --store .tidelock-store --jobs 4 {options}")
+    format!("hunt s.yaml --store .tidelock-store --jobs 4 --branches {options}")
 }
 
 fn results(bench: &Bench) -> Vec<Value> {
@@ -67,6 +67,15 @@ fn branches_find_what_takes_five_rare_steps_and_the_run_replays_from_nothing() {
     let runs = results(&bench).len();
     bench.tidelock(&hunt("")).expect(1).says("resuming");
     assert_eq!(results(&bench).len(), runs);
+}
+
+#[test]
+fn it_is_fresh_seeds_unless_branches_are_asked_for() {
+    let bench = bench("lock_picking", LOCK);
+    bench.tidelock("hunt s.yaml --store .tidelock-store --runs 100 --until never").expect(0);
+    let results = results(&bench);
+    assert!(results.iter().map(|it| it["seed"].as_u64().unwrap()).eq(1..=100));
+    assert!(results.iter().all(|it| branches(it).is_empty()));
 }
 
 #[test]
@@ -189,7 +198,8 @@ fn forged_results_neither_crash_it_nor_reach_the_terminal() {
         text["event"]["ran"][field] = value;
         store.replace(note, text.to_string().into());
         store.write_folder(&bench.path(format!(".tidelock-{field}")));
-        let command = format!("hunt s.yaml --store .tidelock-{field} --runs 40 --until never");
+        let command =
+            format!("hunt s.yaml --store .tidelock-{field} --runs 40 --until never --branches");
         let ended = bench.tidelock(&command).expect(0).says("resuming: 3 runs");
         let said = ended.stdout + &ended.stderr;
         assert!(!said.contains('\u{1b}') && !said.contains("\nFORGED"), "{said}");

@@ -1,8 +1,8 @@
-//! Fresh seeds, mixed with branches from the moments that few runs have had.
+//! Fresh seeds, which may be mixed with branches from the moments that few runs have had.
 //!
 //! A failure that needs three steps, each with a chance of 1 in 100, takes a million fresh seeds. If
 //! each step shows in the output, a branch can begin just after it, and some hundreds of runs do.
-//! `journal/search.md` has the figures behind the constants.
+//! On the corpus that gained nothing (`journal/search.md`), so the user must ask for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -29,6 +29,7 @@ const MAX_BRANCHES: usize = 16;
 pub struct Search {
     /// When chaos may strike.
     chaos: Range<Instant>,
+    may_branch: bool,
     seeds: Box<dyn Iterator<Item = u64>>,
     /// The fresh seeds that have results. A hunt that resumes passes over them.
     tried: BTreeSet<u64>,
@@ -51,10 +52,11 @@ struct Kind {
 }
 
 impl Search {
-    pub fn new(seed: u64, chaos: Range<Instant>) -> Self {
+    pub fn new(seed: u64, chaos: Range<Instant>, may_branch: bool) -> Self {
         let (seeds, random) = (Box::new(fresh_seeds(seed)), Rng::with_seed(seed));
         Self {
             chaos,
+            may_branch,
             seeds,
             tried: BTreeSet::new(),
             random,
@@ -126,7 +128,8 @@ impl Strategy for Search {
     }
 
     fn propose(&mut self, count: usize) -> Vec<RunName> {
-        if self.random.f64() < BRANCH_SHARE
+        if self.may_branch
+            && self.random.f64() < BRANCH_SHARE
             && let Some(branches) = self.branch(count)
         {
             return branches;
@@ -153,7 +156,7 @@ mod tests {
 
     /// A search that has seen seeds 1 to 1,000, all with kind 0, and seed 7 with `rare` too.
     fn search(rare: Option<Instant>) -> Search {
-        let mut search = Search::new(0, Instant::ZERO..Instant::from_nanos(1_000_000));
+        let mut search = Search::new(0, Instant::ZERO..Instant::from_nanos(1_000_000), true);
         let moment = |kind, at| Moment { kind, at, host: HostId(0) };
         for seed in 1..=1000 {
             let rare = rare.filter(|_| seed == 7).map(|at| moment(1, at));

@@ -66,11 +66,11 @@ fn a_hunt_branches_on_workers_and_outlives_one_of_them_and_its_submitter() {
         format!("general: {{ stop_time: 10s }}\nhosts: {{ h: {{ processes: [{process}] }} }}");
     rig.bench.write("lock.yaml", scenario);
     let results = |rig: &Rig| rig.read(&format!("results {STORE} --json")).stdout;
-    rig.start_client(SUBMITTER, "hunt lock.yaml --jobs 4 --until never");
+    rig.start_client(SUBMITTER, "hunt lock.yaml --branches --jobs 4 --until never");
     rig.wait("some results", |rig| results(rig).lines().count() > 20);
     rig.kill_client(0);
     rig.kill_client(SUBMITTER);
-    rig.start_client(SUBMITTER, "hunt lock.yaml --jobs 4 --runs 5000");
+    rig.start_client(SUBMITTER, "hunt lock.yaml --branches --jobs 4 --runs 5000");
     rig.finish(1);
     let results = results(&rig);
     let failure = results.lines().find(|line| line.contains(r#""outcome":"failed""#));

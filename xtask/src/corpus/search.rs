@@ -27,7 +27,7 @@ pub enum Method {
     Chaos,
     /// The same seeds in a sweep, charged by their `cpu_s`, as a hunt's runs are
     Sweep,
-    /// `tidelock hunt`, on the same scenario and the same workers
+    /// `tidelock hunt --branches`, on the same scenario and the same workers
     Hunt,
 }
 
@@ -129,7 +129,9 @@ impl Search<'_> {
         let (seed, cap) = (self.trial.to_string(), format!("{:.0}ms", self.cap_s * 1e3));
         let options =
             ["--seed", &seed, "--core-time", &cap, "--until", self.bug.signature.as_str()];
-        self.runs_of("hunt", &options)?.into_iter().for_each(|run| self.count(trial, run));
+        self.runs_of("hunt", &[&options[..], &["--branches"]].concat())?
+            .into_iter()
+            .for_each(|run| self.count(trial, run));
         Ok(())
     }
 

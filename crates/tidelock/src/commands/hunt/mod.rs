@@ -35,7 +35,7 @@ const STATUS_PERIOD: Duration = Duration::from_secs(5);
 /// This many failures give a rate to within about a half.
 const FAILURES_FOR_A_RATE: u64 = 20;
 
-/// Search for a failure, with chaos and with branches from rare moments; or check a fix
+/// Search for a failure, with chaos; or check a fix
 #[derive(clap::Args)]
 #[command(after_long_help = format!("{EXAMPLES}\n\n{VARIABLES}"), after_help = EXAMPLES)]
 pub struct Hunt {
@@ -56,6 +56,9 @@ pub struct Hunt {
     /// Use up the core time, whatever is found
     #[arg(long)]
     keep_going: bool,
+    /// Also branch from rare lines and assertions, which pays if a failure takes several steps that show
+    #[arg(long, conflicts_with = "like")]
+    branches: bool,
     /// Check a fix: try this failing run's kind of chaos on the programs as they are now
     #[arg(long, value_name = "RUN")]
     like: Option<PathBuf>,
@@ -98,7 +101,7 @@ impl Hunt {
 
     fn search(&self, scenario: Scenario) -> Result<Exit> {
         let scenario = scenario.on_course(Course { chaos: true, ..Course::default() })?;
-        let search = Search::new(self.seed, scenario.time_of_chaos());
+        let search = Search::new(self.seed, scenario.time_of_chaos(), self.branches);
         let proposal = Proposal::new(scenario, self.seed, self.payloads)?;
         let goal = self.goal(self.until.clone(), 1);
         let tally = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;

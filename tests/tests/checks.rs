@@ -84,6 +84,15 @@ fn a_forbidden_line_fails_on_either_stream_even_with_no_newline() {
 }
 
 #[test]
+fn bytes_that_are_not_utf8_hide_no_line() {
+    let script = r"printf 'bad key \377\300 in block 7\n'";
+    assert_passes(script, "checks: [{ must_print: '^bad key \\S+ in' }]");
+    assert_passes(script, "checks: [{ must_not_print: 'bad.*page' }]");
+    let check = "checks: [{ must_not_print: 'bad.*block', name: whole }]";
+    assert_fails(script, check, "check `whole`", &[("h0", 0), ("h1", 0)]);
+}
+
+#[test]
 fn a_deadline_holds_for_all_but_what_a_fault_starts_later() {
     let check = "checks: [{ deadline: 10s }]";
     assert_fails("sleep $((9 + $0 * 2))", check, "check `must end by 10s`", &[("h1", 10)]);

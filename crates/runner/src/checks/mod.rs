@@ -5,6 +5,7 @@ pub mod checker;
 pub mod history;
 mod lines;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
@@ -61,7 +62,7 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
             Requirement::MustPrint { pattern, by } => {
                 let by = by.unwrap_or(Instant::NEVER).min(world.stop_time());
                 let found = lines::find(records, OUTPUT, |at, line| {
-                    (!lines::is_cut(line) && pattern.is_match(line)).then_some(at)
+                    (!lines::is_cut(line) && first_match(line, pattern).is_some()).then_some(at)
                 })?;
                 found.is_none_or(|at| at > by).then(|| (by, format!("no line matched `{pattern}`")))
             }
@@ -81,13 +82,24 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
     Ok(())
 }
 
+/// The line as `pattern` matched it, and where the match starts. No class of Unicode's, not even
+/// `.`, takes a byte that isn't UTF-8, so a line with such bytes is tried with U+FFFD for them too.
+fn first_match<'a>(line: &'a [u8], pattern: &Pattern) -> Option<(Cow<'a, [u8]>, usize)> {
+    if let Some(found) = pattern.find(line) {
+        return Some((line.into(), found.start()));
+    }
+    let Cow::Owned(mended) = String::from_utf8_lossy(line) else { return None };
+    let start = pattern.find(mended.as_bytes())?.start();
+    Some((mended.into_bytes().into(), start))
+}
+
 /// What `must_not_print` has against a line.
 fn offence(line: &[u8], pattern: &Pattern) -> Option<String> {
     const CONTEXT_BYTES: usize = 150;
-    let Some(found) = pattern.find(line) else {
+    let Some((line, start)) = first_match(line, pattern) else {
         return lines::is_cut(line).then(|| "printed a line that is too long to be checked".into());
     };
-    let shown = &line[found.start().saturating_sub(CONTEXT_BYTES)..];
+    let shown = &line[start.saturating_sub(CONTEXT_BYTES)..];
     Some(format!("printed {:?}", excerpt(&String::from_utf8_lossy(shown))))
 }
 

@@ -1,0 +1,27 @@
+# A corpus of bugs, half of it held out
+
+**The problem.** Chaos was tuned on bugs that we had planted, so its figures on them said little about anybody else's.
+[bench/corpus](../bench/corpus/README.md) has the results. On bugs that random faults find too, chaos costs 0.48 times as much on the half for
+tuning, and 1.05 times on the half held out. What carried over is reach: it found three held-out bugs that random faults never did.
+
+**Choosing bugs.** A setting that is documented as unsafe, such as etcd's serializable reads, is easy to find and is no bug, so we left
+those out. The exception is NATS's default for syncs, which has upstream reports. Where we could, the control is the release that has the fix.
+We remembered wrongly which release of filelock removes its file: 3.0.4 doesn't, and 3.0.0 does.
+
+**One recipe for the hand-written faults.** Whoever knows a bug writes faults that find it. So every `faults.yaml` has the same kinds, at
+rates that follow from the run's length.
+
+**A miss means nothing unless the bug can happen.** At first nothing found four of the held-out bugs, so we aimed at each with a preloaded
+library that sleeps or fails in the right call. SQLite's then showed in 4 of 40 seeds and the torn append in 16, and neither in its control.
+filelock's showed in none: two workers with 20 ms jobs hardly ever met. With three and 100 ms it showed in 17. LMDB's also needed a kill
+placed by hand, and showed in 1 of 20. After the first run with chaos, no held-out bug was changed.
+
+**A signature must be the bug's alone.** For libraft we began with any `SIGSEGV`, and two trials gave chaos a median of 1.6 core-seconds. Then the
+control crashed too, in three other places. With a signature for the rollback alone, the median of ten is 27. SQLite's signature has the same flaw, which we
+found only after measuring, and the README says how far it goes. Trying each find's seed on the control would catch this.
+
+**The cost is the process's.** `cpu_s` in `stats.json` leaves out some 30 ms of a run, which is nearly half of the cheapest bugs' cost. We use `wait4`.
+A sweep reuses its processes, so its seeds should cost less than these.
+
+**Lost: nearly four core-hours.** The first full measurement printed only at its end, and ran into a time limit. Now `--log` keeps each trial
+as it ends, and the trials go round the bugs in turn.

@@ -46,6 +46,9 @@ medians of ten trials in core-seconds, given up at 30, on a busy machine. Both c
 The geometric mean is 1.06. No bug is twice as dear, and none is near three times cheaper. The two hardest were found in 9 of 20 trials
 against 6, which luck can explain. Why the planted steps gained nothing was not examined, so that those bugs stay held out.
 
+The tuning half's real bugs, given up at 20, say the same: PySyncObj 1.3 against 1.3, canonical/raft 14 (6 found) against over 18 (5 found),
+and NATS one find in ten trials either way.
+
 So the default is fresh seeds. Branching is left behind `--branches`, on the evidence of planted bugs alone: the harder ladder above, and
 the lock of `tests/programs/lock_picking.c`, which took 145 runs in one try where fresh seeds should take 7,776. The corpus's `hunt`
 column measures that option. It should become the default only if it wins on new bugs that nobody has tuned on.

@@ -95,3 +95,26 @@ faults: [{{ do: io_error, at: 2500ms, for: 5s }}]"
         bench.tidelock("trace faults run").expect(0).says("io_error begins").says("io_error ends");
     }
 }
+
+#[test]
+fn chaos_restarts_a_program_that_refuses_all_work_after_a_disk_error() {
+    let script =
+        "echo up; while echo x >> log && sync log; do sleep 0.05; done; echo down; sleep 999";
+    let scenario = format!(
+        "general: {{ stop_time: 60s }}
+chaos: {{ may_fail: db, at_most: 1, longest_outage: 2s, without: [kill, crash, pause, firewall] }}
+hosts: {{ db: {{ count: 3, processes: [{{ path: /bin/sh, args: [-c, '{script}'], expected_final_state: running }}] }} }}"
+    );
+    let (bench, mut outages) = (Bench::default(), 0);
+    for seed in 1..=6 {
+        bench.run(&scenario, &format!("run{seed}"), &format!("--seed {seed}")).expect(0);
+        for host in ["db0", "db1", "db2"] {
+            let said =
+                bench.tidelock(&format!("trace output run{seed} --host {host}")).expect(0).stdout;
+            let last = said.lines().rfind(|line| line.contains("stdout: "));
+            assert!(last.is_some_and(|line| line.ends_with("up")), "{said}");
+            outages += said.matches("stdout: down").count();
+        }
+    }
+    assert!(outages > 0);
+}

@@ -163,6 +163,7 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             kernel.supervisor.faults.keep(fault, until);
             record(kernel, &format!("{} begins", kind.name()));
         }
+        HostFault::Repair => kernel.supervisor.faults.keep(fault, until),
         HostFault::HoldIn => kernel.network.hold_in(until),
         HostFault::HoldOut { peers } => kernel.network.hold_out(kernel.now, peers, until),
         // These strike the thread that sets them off, at once.
@@ -191,6 +192,14 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
         HostFault::ClockSkew { .. } => follow_skews(kernel),
         HostFault::Throttle { cpu_speed } => {
             record(kernel, &format!("throttle to {cpu_speed} Hz ends"))
+        }
+        HostFault::Repair => {
+            for process in kernel.supervisor.places() {
+                let service = service::view(kernel, process).0;
+                if service.disk_error.is_some() && !service.is_pending() {
+                    begin(kernel, HostFault::Restart { process }, kernel.now);
+                }
+            }
         }
         HostFault::Disk(kind) if kernel.supervisor.faults.until(fault).is_none() => {
             record(kernel, &format!("{} ends", kind.name()));

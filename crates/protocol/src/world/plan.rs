@@ -145,6 +145,8 @@ pub enum HostFault {
     ShortWrite { bytes: u32 },
     /// The host's disk misbehaves while the fault lasts.
     Disk(DiskFault),
+    /// When it ends, each process that has met an error of the disk since its start is restarted.
+    Repair,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

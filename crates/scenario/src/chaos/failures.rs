@@ -194,7 +194,11 @@ impl Pool {
             Kind::PowerCut => (vec![HostFault::Disk(DiskFault::TornWrites), HostFault::Crash], aim),
             Kind::Disk => {
                 let error = [DiskFault::Full, DiskFault::IoError, DiskFault::FailedSync];
-                (vec![HostFault::Disk(pick(random, &error))], pick(random, &[Aim::Storage, aim]))
+                // A program may answer by refusing all work for good, and would outlast its round.
+                (
+                    vec![HostFault::Disk(pick(random, &error)), HostFault::Repair],
+                    pick(random, &[Aim::Storage, aim]),
+                )
             }
             Kind::Partition => {
                 (self.partition(mix.bounds, victims, random), pick(random, &[Aim::Once, aim]))

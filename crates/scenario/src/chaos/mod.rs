@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::random::Random;
+use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::chaos::{ChaosPlan, Rule};
 use tidelock_protocol::{Instant, Span};
 
@@ -157,7 +158,7 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
     let plan = |mut rules: Vec<Rule>| {
         rules.retain_mut(|rule| {
             rule.faults.retain(|&fault| !chaos.without.contains(&kind_of(fault)));
-            !rule.faults.is_empty()
+            !matches!(rule.faults[..], [] | [HostFault::Repair])
         });
         rules.sort_by_key(|rule| rule.from);
         ChaosPlan { since: bounds.between.start, longest_delay: bounds.longest_delay, rules }

@@ -42,6 +42,8 @@ pub enum FaultKind {
     FailedSync,
     /// Lets a power cut leave pages half written.
     TornWrites,
+    /// When it ends, restarts the processes that have met an error of the disk.
+    Repair,
     /// Has the hosts themselves drop the packets that they exchange with `peers`.
     Firewall,
     /// Holds packets up in the hosts, and then lets them go in order.

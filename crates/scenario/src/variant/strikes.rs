@@ -116,7 +116,11 @@ impl Variant<'_> {
             HostFault::ShortRead { bytes } | HostFault::ShortWrite { bytes } => {
                 keys.bytes = NonZeroU32::new(bytes);
             }
-            HostFault::Crash | HostFault::Disk(_) | HostFault::Stall | HostFault::Starve => {}
+            HostFault::Crash
+            | HostFault::Disk(_)
+            | HostFault::Repair
+            | HostFault::Stall
+            | HostFault::Starve => {}
         }
         keys
     }

@@ -69,6 +69,7 @@ impl Described<'_> {
             HostFault::HoldIn => f.write_str("hold up packets from all hosts"),
             HostFault::HoldOut { peers } => write!(f, "hold up packets to {}", self.names(peers)),
             HostFault::Disk(fault) => write!(f, "give the disk the fault {}", fault.name()),
+            HostFault::Repair => f.write_str("repair the disk"),
             HostFault::Stall => write!(f, "stall thread {thread}"),
             HostFault::Starve => write!(f, "starve thread {thread}"),
             HostFault::ShortRead { bytes } => {

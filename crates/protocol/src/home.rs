@@ -57,9 +57,13 @@ impl Home {
     /// Its program and stack are where Linux puts them when randomisation is off.
     pub const FIRST: Self = Self(0);
 
+    pub fn numbered(number: usize) -> Self {
+        Self((number % Self::COUNT) as u16)
+    }
+
     /// The home of the scenario's next process.
     pub fn next(self) -> Self {
-        Self(((self.index() + 1) % Self::COUNT) as u16)
+        Self::numbered(self.index() + 1)
     }
 
     #[inline]

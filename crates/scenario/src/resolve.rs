@@ -171,6 +171,10 @@ impl<'a> Resolver<'a> {
     fn plan(&mut self, host: &Host) -> Result<HostPlan> {
         let scenario = self.scenario;
         let uid = self.setting(host, |given| given.user).map_or(DEFAULT_UID, |user| user.0);
+        if let (Some(number), None | Some(0)) = (host.written(&scenario.document).home, host.index)
+        {
+            self.next_home = Home::numbered(number.into());
+        }
         let working_directory = format!("{HOSTS_FOLDER}/{}", host.name);
         let processes = host.written(&scenario.document).processes.iter().enumerate();
         let processes = processes.map(|(place, process)| self.process(host, place, process, uid));

@@ -239,6 +239,8 @@ with_settings! {
         pub count: Option<u32>,
         /// With `count`, the first host's.
         pub ip_addr: Option<Located<Address>>,
+        /// The number of the range of memory addresses in which its first process lies. The next free one by default.
+        pub home: Option<u16>,
         /// The host's node in the graph. The hosts of a group take turns over a range.
         pub network_node_id: Option<Located<Nodes>>,
         host_options: Option<HostOptions>,

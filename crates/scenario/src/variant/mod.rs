@@ -1,7 +1,7 @@
 //! A scenario with parts left out, written as a file of its own.
 //!
 //! What is left must mean what it did. Faults are written as they were drawn. Hosts keep their
-//! names, from which all their own draws follow, and their addresses. The file names the
+//! names, from which all their own draws follow, and their addresses in the network and in memory. The file names the
 //! original's folder, so it finds the same programs wherever it is put.
 
 mod futures;
@@ -14,6 +14,7 @@ mod write;
 use std::ops::RangeInclusive;
 
 use serde_json::{Map, Value, json};
+use tidelock_protocol::home::Home;
 use tidelock_protocol::{HostId, Instant, Span};
 
 pub use self::strikes::Struck;
@@ -231,6 +232,7 @@ impl<'a> Variant<'a> {
         let has_moved_up = self.hosts.get(id.index()) != Some(&id);
         if has_moved_up {
             entry["ip_addr"] = json!(host.address.to_string());
+            entry["home"] = json!(self.home_of(id).index());
         }
         let written = &host.written(&self.scenario.document).processes;
         for (place, process) in written.iter().enumerate() {
@@ -248,6 +250,20 @@ impl<'a> Variant<'a> {
             .into_iter()
             .for_each(|all| all.truncate(last_to_start.map_or(0, |last| last + 1)));
         entry
+    }
+
+    /// That of the host's first process in the whole scenario.
+    fn home_of(&self, id: HostId) -> Home {
+        let mut number = 0;
+        for (key, written) in &self.scenario.document.hosts.0 {
+            let ids = self.scenario.hosts.named(key);
+            if ids.start <= id.0 && !ids.is_empty() {
+                let hosts_before = (ids.end.min(id.0) - ids.start) as usize;
+                number = written.home.map_or(number, usize::from)
+                    + hosts_before * written.processes.len();
+            }
+        }
+        Home::numbered(number)
     }
 
     /// A host of a group, with all that followed from its index spelt out.

@@ -46,6 +46,9 @@ pub struct Plan {
     /// How long to go on asking, even if the sweep is over sooner
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     at_least_s: u64,
+    /// Also go on asking for as long as this file exists. Remove it after the last fault
+    #[arg(long, value_name = "FILE")]
+    while_exists: Option<PathBuf>,
     #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     give_up_s: u64,
     /// Fetch and run only this many seeds in the last round, besides those that failed, and don't
@@ -84,7 +87,8 @@ impl Plan {
         let life = || around(self.submitter_life_s);
         let goes_on = || {
             let now = Instant::now();
-            now < client.give_up && (now < earliest_end || !is_over.load(Relaxed))
+            let is_held = now < earliest_end || self.while_exists.iter().any(|it| it.exists());
+            now < client.give_up && (is_held || !is_over.load(Relaxed))
         };
         let submit = |attaches| {
             if !is_over.load(Relaxed) && client.killed_after(life()).sweep(attaches)? {

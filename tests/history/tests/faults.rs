@@ -13,6 +13,8 @@ const WORKERS: usize = 4;
 const SEEDS: &str = "1500";
 /// Longer than the lease, so that seeds are taken over.
 const OUTAGE: Duration = Duration::from_secs(3);
+/// While this file exists the clients go on asking, so that no fault comes after their last round.
+const FAULTS_REMAIN: &str = "faults-remain";
 
 struct Rig {
     servers: Vec<(Server, Process)>,
@@ -24,6 +26,7 @@ struct Rig {
 #[test]
 fn clients_are_told_one_story_whatever_fails() {
     let mut rig = Rig::start();
+    rig.bench.write(FAULTS_REMAIN, "");
     let mut checker = rig.start_checker();
     for node in 0..NODES {
         rig.pause(&[&rig.workers[node], rig.process(Server::Queue(node))]);
@@ -38,6 +41,8 @@ fn clients_are_told_one_story_whatever_fails() {
     rig.wait_for_store();
     rig.return_with_empty_disks(&[0, 1, 2].map(Server::Queue));
     rig.crash(&[0, 1, 2].map(Server::Store), |_| ());
+    checker.check().expect("the checker outlasts the faults");
+    fs::remove_file(rig.bench.path(FAULTS_REMAIN)).unwrap();
 
     let has_passed = checker.child.wait().unwrap().success();
     let judgement = fs::read_to_string(&checker.log).unwrap();
@@ -72,6 +77,7 @@ impl Rig {
             "checker",
             |command| {
                 command.args(["record", "record.jsonl", "--scenario=scenario.yaml"]);
+                command.args(["--while-exists", FAULTS_REMAIN]);
                 command.arg("--tidelock").arg(binary("tidelock")).args(options)
             },
             &sweep_options,

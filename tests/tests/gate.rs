@@ -53,6 +53,28 @@ fn a_lagging_node_and_a_rolled_back_one_learn_from_the_third() {
     store.check();
 }
 
+/// The stale nodes never restart, so they pass the gate only once, and must not be let alone later.
+#[test]
+fn stale_nodes_and_the_only_fresh_one_are_silent_in_turn_while_they_compare_their_disks() {
+    /// Long enough for a silent node to be given up, and for the others to go on if they would.
+    const OUTAGE: Duration = Duration::from_secs(20);
+    let (mut store, fresh, stale) = (Rig::start(5), [2], [1, 3]);
+    store.leave_the_only_copy_on(fresh[0], stale);
+    stale.into_iter().for_each(|node| store.start_node(node));
+    eventually("both are past the gate", || {
+        let statuses = store.cluster.store().statuses();
+        stale.iter().all(|&node| statuses[node].is_some_and(|it| it.stage >= Stage::OsdPeering))
+    });
+    for silent in [&fresh[..], &stale, &fresh] {
+        silent.iter().for_each(|&node| store.node(node).pause().unwrap());
+        let others = (0..5).filter(|node| !silent.contains(node));
+        others.for_each(|node| store.node(node).resume().unwrap());
+        thread::sleep(OUTAGE);
+    }
+    store.node(fresh[0]).resume().unwrap();
+    store.check();
+}
+
 /// Left to itself, Ceph forms a quorum of the two, and breaks.
 #[test]
 fn two_stale_nodes_wait_for_the_third() {

@@ -36,11 +36,18 @@ pub fn admits_osd(nodes: &[Option<Status>]) -> bool {
 }
 
 /// The pools may do with fewer copies again once no OSD that could be stale is up, or about to be.
-pub fn releases_pools(nodes: &[Option<Status>], is_osd_up: impl Fn(usize) -> bool) -> bool {
+/// A silent node may have been cut off while it was peering, and its OSD would then come up again
+/// without passing the gate. Only an operator can say that such a node is gone.
+pub fn releases_pools(
+    nodes: &[Option<Status>],
+    are_silent_nodes_gone: bool,
+    is_osd_up: impl Fn(usize) -> bool,
+) -> bool {
     nodes.iter().enumerate().all(|(index, node)| match node.map(|node| node.stage) {
         Some(Stage::CaughtUp | Stage::Serving) => true,
-        Some(Stage::OsdPeering) => false,
-        _ => !is_osd_up(index),
+        Some(Stage::OsdAtGate | Stage::OsdPeering) => false,
+        Some(_) => !is_osd_up(index),
+        None => are_silent_nodes_gone && !is_osd_up(index),
     })
 }
 
@@ -99,8 +106,13 @@ mod tests {
     fn an_osd_waits_for_all_others_and_the_pools_wait_for_it() {
         let (serving, at_gate) = (at(Stage::Serving), at(Stage::OsdAtGate));
         assert!(admits_osd(&[serving, at_gate, at_gate]) && !admits_osd(&[serving, None, at_gate]));
-        assert!(!releases_pools(&[serving, serving, at(Stage::OsdPeering)], |index| index < 2));
-        assert!(!releases_pools(&[serving, serving, None], |_| true));
-        assert!(releases_pools(&[serving, serving, None], |index| index < 2));
+        let releases = |third, is_gone, is_up| {
+            releases_pools(&[serving, serving, third], is_gone, |index| index < 2 || is_up)
+        };
+        let (starting, peering) = (at(Stage::Starting), at(Stage::OsdPeering));
+        assert!(!releases(at_gate, true, false) && !releases(peering, true, false));
+        assert!(releases(starting, false, false) && !releases(starting, false, true));
+        assert!(!releases(None, false, false) && !releases(None, true, true));
+        assert!(releases(None, true, false));
     }
 }

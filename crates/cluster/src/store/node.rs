@@ -81,8 +81,9 @@ impl Node {
     fn live(&mut self) -> io::Result<Infallible> {
         self.start_monitor()?;
         self.start_osd()?;
-        self.options.is_trusted = false;
+        let is_trusted = std::mem::take(&mut self.options.is_trusted);
         self.enter(Stage::CaughtUp);
+        self.wait_until(|node| release_pools(&node.plan, &node.ceph, is_trusted).unwrap_or(false))?;
         self.start_gateway()?;
         self.enter(Stage::Serving);
         loop {
@@ -129,7 +130,12 @@ impl Node {
         self.enter(Stage::OsdPeering);
         self.insist(|ceph| ceph.demand_copies(COPIES))?;
         self.insist(|ceph| ceph.run(&format!("ceph osd unset-group noup {index}")))?;
-        self.wait_until(|node| node.has_peered().unwrap_or(false))
+        // A node that decided to release the pools, and then stalled, may do so late.
+        while !self.has_peered().unwrap_or(false) {
+            self.insist(|ceph| ceph.demand_copies(COPIES))?;
+            self.rest()?;
+        }
+        Ok(())
     }
 
     /// Whether every OSD is up, and ours has agreed with the others on each placement group since.
@@ -248,15 +254,16 @@ fn watch(plan: &Plan, ceph: &Ceph, status: &Mutex<Status>) -> ! {
         if nodes.iter().flatten().any(|node| node.stage == Stage::OsdPeering) {
             may_be_held = true;
         } else if may_be_held && is_in_quorum && stage >= Stage::CaughtUp {
-            may_be_held = !release_pools(plan, ceph).unwrap_or(false);
+            may_be_held = !release_pools(plan, ceph, false).unwrap_or(false);
         }
     }
 }
 
 /// Returns whether they are free now.
-fn release_pools(plan: &Plan, ceph: &Ceph) -> io::Result<bool> {
+fn release_pools(plan: &Plan, ceph: &Ceph, are_silent_nodes_gone: bool) -> io::Result<bool> {
     let map = ceph.osd_map()?;
-    if map.is_held() && gate::releases_pools(&plan.statuses(), |index| map.is_up(index)) {
+    let is_up = |index| map.is_up(index);
+    if map.is_held() && gate::releases_pools(&plan.statuses(), are_silent_nodes_gone, is_up) {
         return ceph.demand_copies(MIN_COPIES).map(|()| true);
     }
     Ok(!map.is_held())

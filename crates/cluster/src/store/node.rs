@@ -130,8 +130,9 @@ impl Node {
         self.enter(Stage::OsdPeering);
         self.insist(|ceph| ceph.demand_copies(COPIES))?;
         self.insist(|ceph| ceph.run(&format!("ceph osd unset-group noup {index}")))?;
-        // A node that decided to release the pools, and then stalled, may do so late.
-        while !self.has_peered().unwrap_or(false) {
+        // One look is not atomic: a peer may go down or come up between the map and the states.
+        while !(0..2).all(|_| self.has_peered().unwrap_or(false)) {
+            // A node that decided to release the pools, and then stalled, may do so late.
             self.insist(|ceph| ceph.demand_copies(COPIES))?;
             self.rest()?;
         }

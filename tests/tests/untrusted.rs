@@ -210,8 +210,8 @@ fn a_replay_exposes_a_forged_verdict_or_output() {
 fn a_reader_takes_little_memory_whatever_the_run_names() {
     let bench = Bench::default();
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);
-    let limited = |arguments: &str| {
-        let limited = format!("ulimit -d 3000000; exec \"$0\" {arguments}");
+    let limited = |gigabytes: u32, arguments: &str| {
+        let limited = format!("ulimit -d {gigabytes}000000; exec \"$0\" {arguments}");
         let mut command = std::process::Command::new("sh");
         command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
         tidelock_tests::execute(command.env("RAYON_NUM_THREADS", "2"))
@@ -224,12 +224,12 @@ fn a_reader_takes_little_memory_whatever_the_run_names() {
     });
     run.edit("trace/attachments/scenario.yaml", &mut |_| costly.to_string().into());
     run.write_folder(&bench.path("costly"));
-    limited("bundle costly").expect(0);
-    limited("trace scenario costly").expect(2).says("out of all proportion");
+    limited(2, "bundle costly").expect(0);
+    limited(3, "trace scenario costly").expect(2).says("out of all proportion");
 
     let endless = json!({ "content": { "blake3": "0".repeat(64) } });
     doctor(&bench, |it| it["inputs"]["/proc/self/pagemap"] = endless.clone());
-    limited("bundle run").expect(2).says("an input has changed");
+    limited(2, "bundle run").expect(2).says("an input has changed");
 }
 
 #[test]

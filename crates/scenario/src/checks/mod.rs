@@ -9,7 +9,7 @@ use tidelock_protocol::{HostId, Instant};
 pub use self::checker::Checker;
 pub use self::pattern::{Pattern, refuse_impossible};
 use crate::ReadSideFile;
-use crate::document::{self, Consistency, Document, Located};
+use crate::document::{self, Consistency, Document, FinalState, Located};
 use crate::error::Result;
 use crate::hosts::Hosts;
 use crate::places::Places;
@@ -47,6 +47,16 @@ impl Check {
     pub fn signature(&self) -> String {
         format!("check `{}`", self.name)
     }
+
+    /// Whether it could fail on such a host.
+    pub(crate) fn bears_on(&self, host: &document::Host) -> bool {
+        let mut processes = host.processes.iter();
+        match self.requirement {
+            Requirement::Deadline(_) => processes.any(|it| it.expected() != FinalState::Running),
+            Requirement::MustNotPrint { .. } | Requirement::Assertions => processes.len() > 0,
+            _ => true,
+        }
+    }
 }
 
 pub fn read(
@@ -55,6 +65,7 @@ pub fn read(
     places: &Places,
     read: &mut ReadSideFile<'_>,
 ) -> Result<Vec<Check>> {
+    let all = &hosts.all;
     let read_one = |check: &Located<document::Check>| {
         let (described, requirement) = requirement(check, places, read)?;
         let hosts = hosts.select(check.hosts.as_ref())?;
@@ -62,7 +73,12 @@ pub fn read(
             let help = "name a group whose `count` isn't 0, or remove the check";
             return Err(check.mistake("this check has no host, so it could never fail", help));
         }
-        Ok(Check { name: check.name.clone().unwrap_or(described), hosts, requirement })
+        let read = Check { name: check.name.clone().unwrap_or(described), hosts, requirement };
+        if !read.hosts.iter().any(|host| read.bears_on(all[host.index()].written(document))) {
+            let help = "name hosts that run something; a `deadline` needs a process that is expected to end";
+            return Err(check.mistake("this check fits no process, so it could never fail", help));
+        }
+        Ok(read)
     };
     document.checks.iter().map(read_one).collect()
 }

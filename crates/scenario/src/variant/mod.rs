@@ -140,8 +140,9 @@ impl<'a> Variant<'a> {
         general["faults_after"] = self.references(document.general.faults_after.as_ref());
         general["stop_after"] = self.references(document.general.stop_after.as_ref());
         let faults = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
-        let checks = (document.checks.iter())
-            .filter_map(|check| self.with_hosts(json!(check), "hosts", check.hosts.as_ref()));
+        let checks = (document.checks.iter().zip(self.scenario.checks()))
+            .filter(|(_, check)| self.could_fail(check))
+            .filter_map(|(check, _)| self.with_hosts(json!(check), "hosts", check.hosts.as_ref()));
         write::yaml(&json!({
             "general": general,
             "network": document.network,
@@ -155,6 +156,12 @@ impl<'a> Variant<'a> {
             }),
             "checks": Vec::from_iter(checks),
         }))
+    }
+
+    fn could_fail(&self, check: &crate::Check) -> bool {
+        let Scenario { hosts, document, .. } = self.scenario;
+        let mut left = check.hosts.iter().filter(|host| self.hosts.binary_search(host).is_ok());
+        left.any(|host| check.bears_on(hosts.all[host.index()].written(document)))
     }
 
     fn fault(&self, fault: &Fault) -> Option<Value> {

@@ -168,7 +168,8 @@ fn checks_are_read() {
   - { must_not_print: panic, name: calm }
   - deadline: 1 min
   - run: ../judge --strict";
-    let scenario = parse(&format!("{GROUPS}{checks}")).unwrap();
+    let hosts = GROUPS.replace("state: running", "state: { exited: 0 }");
+    let scenario = parse(&format!("{hosts}{checks}")).unwrap();
     let [first, second_check, third, fourth] = scenario.checks() else { panic!() };
     assert_eq!(first.hosts, [HostId(1), HostId(3)]);
     assert!(matches!(&first.requirement, Requirement::MustPrint { pattern, by }

@@ -85,3 +85,24 @@ hosts:
     );
     assert!(resolve(&smaller, 1).world().fault_origin().is_some());
 }
+
+#[test]
+fn a_check_that_fits_no_process_is_refused_and_so_is_left_out() {
+    let hosts = "
+general: { stop_time: 9s }
+hosts:
+  client: { processes: [{ path: ./a }] }
+  idle: { processes: [] }
+  server: { processes: [{ path: ./a, expected_final_state: running }] }";
+    for check in ["deadline: 1s, hosts: server", "must_not_print: a, hosts: idle"] {
+        let text = format!("{hosts}\nchecks: [{{ {check} }}]");
+        crate::mistakes::assert_reported(&text, 7, &["could never fail"]);
+    }
+    let text = format!("{hosts}\nchecks: [{{ deadline: 1s }}, {{ must_not_print: a }}]");
+    let scenario = parse(&text).unwrap();
+    let mut variant = Variant::whole(&scenario, 1).unwrap();
+    for checks in [2, 1, 0] {
+        assert_eq!(parse(&variant.text()).unwrap().checks().len(), checks);
+        variant.hosts = if checks == 2 { vec![HostId(1), HostId(2)] } else { vec![HostId(1)] };
+    }
+}

@@ -214,3 +214,23 @@ fn a_hunt_in_which_a_run_gave_no_result_does_not_pass() {
     let ended = bench.tidelock("hunt s.yaml --store store --runs 3 --jobs 1");
     ended.expect(4).says("3 runs").says("1 more without a result");
 }
+
+#[test]
+fn a_fix_that_fails_in_another_way_does_not_pass_whatever_is_looked_for() {
+    let bench = Bench::default();
+    bench.write("app", "exit 7");
+    bench.run(&tidelock_tests::alone("/bin/sh", "/scenario/app"), "bug", "").expect(1);
+    bench.write("app", "kill -SEGV $$");
+    for until in ["", "--until exited"] {
+        let hunt = format!("hunt scenario.yaml --like bug --store store --runs 2 {until}");
+        bench.tidelock(&hunt).expect(1).says("failed in other ways");
+    }
+}
+
+#[test]
+fn a_sweep_of_no_seeds_does_not_pass_for_a_hunt_that_failed() {
+    let bench = Bench::default();
+    bench.write("s.yaml", tidelock_tests::alone("/bin/false", ""));
+    bench.tidelock("hunt s.yaml --store store --runs 1").expect(1);
+    bench.tidelock("sweep --store store").expect(2).says("no seeds");
+}

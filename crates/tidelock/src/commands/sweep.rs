@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use super::worker::default_cache;
 use crate::checkers::Checkers;
-use crate::error::{Exit, Result};
+use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::{VARIABLES, Working, findings, log_warnings, until_interrupted};
 
@@ -168,6 +168,11 @@ impl Sweep {
             Some(seeds) => seeds,
             None => &sweep.requested().await?,
         };
+        if seeds.0.is_empty() {
+            let help = "give --seeds; or, if a hunt made this store, go on with `tidelock hunt`";
+            let problem = format_args!("no seeds have been asked of {}", self.store);
+            return Err(Error::new(Exit::BadInput, problem).help(help));
+        }
         let (rerun_percent, lease) = (self.rerun_percent, self.lease);
         let policy = Policy {
             keeps_passing: !self.keep_failing_only,

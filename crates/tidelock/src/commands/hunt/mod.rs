@@ -126,7 +126,7 @@ impl Hunt {
         let tally = until_interrupted(self.hunt(&proposal, goal, like))?;
         let mut text = format!("{}\n{}", tally.summary(), Comparison { before, now: tally.rate });
         // A rebuilt program may show the same bug under another signature.
-        if tally.exit() != Exit::Failed && self.until.is_none() && tally.has_found_any() {
+        if tally.exit() != Exit::Failed && tally.has_found_any() {
             text += "\nbut runs failed in other ways, which may be the same bug";
             return conclude(Exit::Failed, text);
         }

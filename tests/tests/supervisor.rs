@@ -252,6 +252,14 @@ fn a_jump_to_before_1970_is_undone_exactly() {
 }
 
 #[test]
+fn a_jump_stops_at_the_latest_date_that_linux_can_be_set_to() {
+    let faults = "faults: [{ do: clock_jump, at: 1s, by: 100000d }]";
+    let (bench, ended) = script("sleep 3; date +%s", "", faults);
+    ended.expect(0);
+    assert_eq!(output_of(&bench, "host", "sh"), "8277292038\n");
+}
+
+#[test]
 fn a_deadline_does_not_hold_for_a_start_that_a_fault_has_put_off() {
     let more = "faults: [{ do: crash, at: 1s, for: 10s }]\nchecks: [{ deadline: 5s }]";
     script("sleep 1", "start_time: 2s", more).1.expect(0);

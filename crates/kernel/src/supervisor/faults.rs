@@ -141,8 +141,10 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             }
         }
         HostFault::ClockJump { by_ns } => {
-            // The calendar stops at 1970, and only the step that was made is taken back.
-            let by_ns = by_ns.max(0_i64.saturating_sub_unsigned(kernel.calendar().as_nanos()));
+            // A step stops at 1970 or 2232, and only the step that was made is taken back.
+            let calendar = kernel.calendar().as_nanos();
+            let room = time::Clocks::LATEST_STEP.as_nanos().saturating_sub(calendar) as i64;
+            let by_ns = by_ns.clamp(0_i64.saturating_sub_unsigned(calendar), room);
             if until < Instant::NEVER {
                 kernel.supervisor.faults.keep(HostFault::ClockJump { by_ns }, until);
             }

@@ -4,7 +4,9 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_TIME, TIMER_ABSTIME};
 
 use crate::prelude::*;
 use crate::signal;
-use crate::time::{Clock, Deadline, Timespec, Timeval, Timex, set_calendar, set_discipline};
+use crate::time::{
+    Clock, Clocks, Deadline, Timespec, Timeval, Timex, set_calendar, set_discipline,
+};
 
 syscalls![
     clock_gettime(Clock, Timespec),
@@ -59,9 +61,7 @@ fn settimeofday(kernel: &mut Kernel, time: UserPtr<Timeval>, zone: UserPtr<[i32;
 }
 
 fn step(kernel: &mut Kernel, calendar: Span) -> Outcome {
-    /// Linux leaves thirty years of room before its count of nanoseconds overflows.
-    const LATEST: Span = Span::from_secs(8_277_292_036);
-    if calendar >= LATEST {
+    if calendar >= Clocks::LATEST_STEP {
         return Err(Errno::EINVAL.into());
     }
     kernel.credentials().require(CAP_SYS_TIME)?;

@@ -39,6 +39,9 @@ pub struct Clocks {
 }
 
 impl Clocks {
+    /// Linux can't be set past 2232, thirty years before its count of nanoseconds overflows.
+    pub const LATEST_STEP: Span = Span::from_secs(8_277_292_036);
+
     /// A host has been up for a while when its programs start, because many of them take a
     /// monotonic time of zero to mean "long ago".
     pub const UPTIME_AT_START: Span = Span::from_secs(24 * 60 * 60);

@@ -159,8 +159,38 @@ static void seals(void) {
     SHOW(fcntl(fd, F_ADD_SEALS, 0x20 /* F_SEAL_EXEC */) ?: fcntl(fd, F_GET_SEALS));
 }
 
+/* Prints the rows of /proc/locks for our file, without their numbers, which other programs move. */
+static void show_listed_locks(int fd) {
+    struct stat status;
+    MUST(fstat(fd, &status));
+    FILE *locks = fopen("/proc/locks", "r");
+    char row[200], class[20], access[20], range[60];
+    int pid;
+    unsigned long inode;
+    while (fgets(row, sizeof row, locks)) {
+        int fields = sscanf(row, "%*d: %19s ADVISORY %19s %d %*x:%*x:%lu %59[^\n]", class, access, &pid, &inode, range);
+        if (fields == 5 && inode == status.st_ino && (pid == getpid() || pid == -1))
+            printf("%s %s %d %s\n", class, access, pid == getpid(), range);
+    }
+    fclose(locks);
+}
+
+static void listed_locks(void) {
+    int fd = open("listed", O_RDWR | O_CREAT, 0600);
+    MUST(flock(fd, LOCK_SH));
+    show_listed_locks(fd);
+    MUST(flock(fd, LOCK_UN));
+    MUST(fcntl(fd, F_SETLK, &(struct flock){F_WRLCK, SEEK_SET, 5, 10}));
+    show_listed_locks(fd);
+    MUST(fcntl(fd, F_SETLK, &(struct flock){F_UNLCK}));
+    MUST(fcntl(fd, F_OFD_SETLK, &(struct flock){F_RDLCK, SEEK_SET, 7}));
+    show_listed_locks(fd);
+    close(fd);
+}
+
 int main(void) {
     become_ordinary_user();
     times(), allocation(), limits(), faults(), privileges(), extended(), locks(), directories();
     programs(), copies(), seals();
+    listed_locks();
 }

@@ -26,11 +26,31 @@ impl Locks {
     pub(super) fn are_held_on(&self, node: &super::Node) -> bool {
         self.held.contains_key(&node.number)
     }
+
+    /// The text of `/proc/locks`.
+    pub(super) fn listing(&self) -> String {
+        let row = |(lock, number): (&Lock, u32)| {
+            let Lock { inode, device, bytes: Range { start, end }, .. } = lock;
+            let (class, pid) = match lock.owner {
+                Owner::Process(pid) => ("POSIX ", pid.0 as i32),
+                Owner::Description(_) => ("OFDLCK", -1),
+                Owner::Flock(_) => ("FLOCK ", lock.taker.0 as i32),
+            };
+            let access = if lock.kind == F_WRLCK { "WRITE" } else { "READ" };
+            let file = format!("{:02x}:{:02x}:{inode}", device >> 8, device & 0xff);
+            let last = if *end == END { "EOF".into() } else { format!("{}", end - 1) };
+            format!("{number}: {class} ADVISORY  {access} {pid} {file} {start} {last}\n")
+        };
+        self.held.values().flatten().zip(1..).map(row).collect()
+    }
 }
 
 #[derive(Clone)]
 struct Lock {
     inode: u64,
+    device: u64,
+    /// The process that asked for it, which may since have ended.
+    taker: Pid,
     owner: Owner,
     bytes: Range<u64>,
     /// `F_RDLCK` or `F_WRLCK`; in a request, also `F_UNLCK`.
@@ -81,7 +101,7 @@ impl Locks {
 
     /// Replaces the owner's locks on those bytes, and merges what then lies side by side.
     fn apply(&mut self, mut request: Lock) {
-        let Lock { inode, owner, bytes: Range { start, end }, kind } = request;
+        let Lock { inode, owner, bytes: Range { start, end }, kind, .. } = request;
         let is_affected = |lock: &mut Lock| {
             lock.owner == owner && lock.bytes.start <= end && start <= lock.bytes.end
         };
@@ -119,8 +139,9 @@ impl Locks {
 
 /// `kind` is that of a record lock.
 pub fn flock(kernel: &mut Kernel, file: FileId, kind: u32, waits: bool) -> Outcome {
-    let request =
-        Lock { inode: inode_of(kernel, file), owner: Owner::Flock(file), bytes: 0..END, kind };
+    let (inode, taker) = (inode_of(kernel, file), kernel.pid());
+    let device = kernel.files[file].node.as_ref().map_or(0, |node| node.device());
+    let request = Lock { inode, device, taker, owner: Owner::Flock(file), bytes: 0..END, kind };
     // As on Linux, a lock that is being converted is lost first.
     release(kernel, file, |lock| lock.owner == request.owner && lock.kind != kind);
     acquire(kernel, request, waits)
@@ -163,8 +184,14 @@ fn decode(kernel: &mut Kernel, file: FileId, command: u32, record: Record) -> Re
         _ if record.pid != 0 => return Err(Errno::EINVAL.into()),
         _ => Owner::Description(file),
     };
-    let request =
-        Lock { inode: node.number, owner, bytes: record.bytes(base)?, kind: record.kind.into() };
+    let request = Lock {
+        inode: node.number,
+        device: node.device(),
+        taker: kernel.pid(),
+        owner,
+        bytes: record.bytes(base)?,
+        kind: record.kind.into(),
+    };
     let needed = match (request.kind, command) {
         (F_RDLCK | F_WRLCK, F_GETLK | F_OFD_GETLK) => Access::empty(),
         (F_RDLCK, _) => Access::READ,

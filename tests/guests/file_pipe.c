@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 static char buffer[1 << 18];
@@ -151,6 +152,25 @@ static void asynchronous(void) {
     SHOW(sigtimedwait(&set, &info, &(struct timespec){0}));
 }
 
+static void show_first_event(const char *what) {
+    sigset_t set;
+    siginfo_t info;
+    sigemptyset(&set), sigaddset(&set, SIGRTMIN);
+    MUST(sigwaitinfo(&set, &info));
+    printf("%s: code %d, band %ld\n", what, info.si_code, info.si_band);
+}
+
+static void asynchronous_socket(void) {
+    int pair[2];
+    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    MUST(fcntl(pair[0], F_SETOWN, getpid())), MUST(fcntl(pair[0], F_SETSIG, SIGRTMIN));
+    MUST(fcntl(pair[0], F_SETFL, O_ASYNC));
+    MUST(shutdown(pair[1], SHUT_WR));
+    show_first_event("shutdown");
+    MUST(close(pair[1]));
+    show_first_event("close");
+}
+
 int main(void) {
     capacity();
     ends_closing();
@@ -162,5 +182,6 @@ int main(void) {
     blocking();
     interrupted();
     asynchronous();
+    asynchronous_socket();
     return 0;
 }

@@ -45,7 +45,14 @@ pub fn set_asynchronous(kernel: &mut Kernel, file: FileId, is_on: bool) {
     }
 }
 
-pub(super) fn signal(kernel: &mut Kernel, file: FileId, events: Events) {
+pub(super) fn signal(kernel: &mut Kernel, file: FileId, mut events: Events) {
+    // A socket that changes state wakes its waiters with every event, so we ask which came about.
+    if events.contains(Events::ERR | Events::IN) {
+        events = kernel.files[file].object.clone().readiness(kernel, file) - Events::PRI;
+        if events.contains(Events::HUP) {
+            events -= Events::IN;
+        }
+    }
     let (code, band) = match events {
         _ if events.contains(Events::ERR) => (POLL_ERR, Events::ERR),
         _ if events.contains(Events::PRI) => (POLL_PRI, Events::PRI | Events::RDBAND),

@@ -9,7 +9,7 @@ use tidelock_tests::binary;
 use tidelock_tests::ourselves::Fuzzer;
 
 fn main() {
-    let seeds = env::var("SEEDS").unwrap_or("1..200".into());
+    let seeds = env::var("SEEDS").unwrap_or("1..300".into());
     let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
     let [first, last] = [first, last].map(|seed| seed.parse::<u64>().expect("a seed"));
     let tidelock = env::var_os("TIDELOCK").map_or_else(|| binary("tidelock"), Into::into);

@@ -87,12 +87,21 @@ That number is a guess, and the only test of it went badly. On a machine with a 
 | 32, packed | 0.89 | 1.25 | 0.90 | 1.27 |
 
 There every worker is often set aside by Linux, and its pinned hosts then hold up all the others. The prototype, on a calmer machine,
-had 0.96 and 0.69 on six workers. If a quiet machine agrees with the table, the next thing to try is to let idle workers take over whole packs.
+had 0.96 and 0.69 on six workers.
+
+*A wrong guess:* that the load was to blame. On an idle machine 8 packed workers took 1.70 of `5da14ae`'s wall time on the full Driftnet and
+1.17 at 5 ms, where unpacked ones took 0.66 and 0.83. With 32 workers, which leave the relays unpacked, it was 0.78 and 0.73, against 0.70
+and 0.72. That points at the packed relays, and so at the 64. We have tried neither a higher number nor letting idle workers take over whole packs.
 
 ## Result
 
 [docs/performance.md](../docs/performance.md) has the table. We had aimed for 0.6 on the full Driftnet, 0.5 at 5 ms and 0.45 in the
-regions, and measured 0.72, 0.52 to 0.59, and 0.52 to 0.58, with a shim whose profile was partly stale. Packed, Linux is down to 6% of
+regions, and missed all three. Three rounds on an idle AMD EPYC, with a fresh profile, gave 0.82 (0.70 to 0.94), 0.59 (0.52 to 0.69) and
+0.60 (0.51 to 0.74), and 0.47 (0.44 to 0.72) for gossip. Unpacked they gave 0.98, 0.92, 1.03 and 1.10, and strict lockstep 1.11 to 1.18.
+The rounds differed far more than we expected, perhaps because runs went six at a time. A loaded Intel Xeon, with a partly stale profile,
+had given 0.72, 0.52 to 0.59, and 0.52 to 0.58 packed. We have not found why the unpacked runs gained so little.
+
+Packed, Linux is down to 6% of
 the full Driftnet. The rest is the simulated kernel (59%), the programs (20%) and the engine (16%), and no function has over 6%.
 
 ## Sweeps

@@ -55,6 +55,10 @@ clock loops, made it 3 of 400. A helper thread for a spinner, and more hosts wit
 
 After those changes, seeds 1 to 20,000 all agreed, on one machine. They took 13 minutes on eight busy cores, and 0.25 s of CPU each.
 
+Once chaos, packing and counted execution had joined, seeds 14845 and 15778 failed: the guest died in libc, on a pointer read through `fs`.
+`tidelock debug` showed a signal handler running while `count_in_fs` had the base shifted by 38 and by 30 bytes, so that the handler's
+thread-local variable lay on libc's. Linux would allow the same, so the guest was wrong. It now counts from a base in memory of its own.
+
 ## Cycles that the general registers don't show
 
 `while (!flag) light = ~light`, done in memory, and a loop that negates an x87 register were both proved to be cycles, and then ran out

@@ -85,7 +85,11 @@ COMPUTATION(count_in_ymm, "vpxor %%ymm0, %%ymm0, %%ymm0; vpcmpeqd %%ymm1, %%ymm1
             "vpsubq %%ymm1, %%ymm0, %%ymm0; vextracti128 $1, %%ymm0, %%xmm2; vmovq %%xmm2, %%rax; vpxor %%xmm2, %%xmm2, %%xmm2", "vzeroupper")
 COMPUTATION(count_in_x87, "fldz", "fld1; faddp; fistl %[scratch]; mov %[scratch], %%rax; movq $0, %[scratch]", "fstp %%st")
 COMPUTATION(count_in_gs, "xor %%eax, %%eax; wrgsbase %%rax", "rdgsbase %%rax; inc %%rax; wrgsbase %%rax", "")
-COMPUTATION(count_in_fs, "rdfsbase %%rcx", "rdfsbase %%rax; inc %%rax; wrfsbase %%rax; sub %%rcx, %%rax", "wrfsbase %%rcx")
+// A signal handler that interrupts the count finds its thread-local variables in here. Counting up from
+// the thread's own base would have it write over libc's.
+__attribute__((used)) static char decoy[8192];
+COMPUTATION(count_in_fs, "rdfsbase %%rcx; movq %%rcx, %%xmm0; lea decoy+4096(%%rip), %%rcx; wrfsbase %%rcx",
+            "rdfsbase %%rax; inc %%rax; wrfsbase %%rax; sub %%rcx, %%rax", "movq %%xmm0, %%rcx; wrfsbase %%rcx")
 COMPUTATION(count_in_an_opmask, "kxorw %%k1, %%k1, %%k1", "kmovw %%k1, %%eax; inc %%eax; kmovw %%eax, %%k1", "")
 
 static void compute(void) {

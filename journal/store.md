@@ -34,6 +34,22 @@ Ceph took the virtual disk for a spinning one and restored ten objects a second.
 100 s later left files of it empty. The node refused the folder, and the other four waited at the gate until it was emptied by hand. A
 node now syncs its file system before it starts.
 
+**Wrong guess:** *a silent node whose OSD is down is harmless, since it will come back through the gate.* A node that is cut off or paused
+doesn't restart. A reviewer saw that in `releases_pools`, and it lost data at the first try on five machines. Node 1 had missed writes, node 3
+had been rolled back, and both had just passed the gate. Then node 2 was cut off, then nodes 1 and 3, and then node 2 again. During the second
+partition the others lowered `min_size`. During the third the two stale OSDs came up and served, and node 2's copies never came back.
+Of 3,843 objects that a probe had written, 128 were gone, and finished seeds were pending again. A submitter then ran those seeds
+again, so the store looked whole in the end: only a record of the answers showed the loss.
+
+| option | why not, or what came of it |
+|---|---|
+| whoever releases the pools first sets `noup` on silent nodes | a node that was only cut off would have to notice that, and the two race. Not tried |
+| release only while every node answers, and none is at the OSD's gate or peering | chosen. The same faults then lost nothing, and writes stopped for 67 s. A node that dies during a return now stalls its data until it is back |
+
+Two narrower races were found by reading, and never seen. A peer may go down between a node's look at the map and its look at its placement
+groups, so it now looks twice. And a node may decide to release the pools, stall, and do so during a later return. The returning node now
+raises `min_size` again at each look, which leaves a gap of about a second. We know of no way to make Ceph's command depend on the map's epoch.
+
 ## Patience
 
 A deadline of 4 s had made 1,000 workers eight times slower than 75: each write that overran was sent again. Now a slow request is left

@@ -57,9 +57,13 @@ fn a_lagging_node_and_a_rolled_back_one_learn_from_the_third() {
 #[test]
 fn stale_nodes_and_the_only_fresh_one_are_silent_in_turn_while_they_compare_their_disks() {
     /// Long enough for a silent node to be given up, and for the others to go on if they would.
-    const OUTAGE: Duration = Duration::from_secs(20);
+    const OUTAGE: Duration = Duration::from_secs(25);
     let (mut store, fresh, stale) = (Rig::start(5), [2], [1, 3]);
-    store.leave_the_only_copy_on(fresh[0], stale);
+    store.back_up(stale[1]);
+    store.kill(stale[0]);
+    // Only one object in ten lies on these three nodes.
+    (0..5).for_each(|_| store.write_more());
+    store.roll_back(stale[1]);
     stale.into_iter().for_each(|node| store.start_node(node));
     eventually("both are past the gate", || {
         let statuses = store.cluster.store().statuses();

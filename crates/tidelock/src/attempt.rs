@@ -175,7 +175,8 @@ pub fn summarise(finished: &Finished) -> Exit {
 
 fn suggest_packing(hosts: usize) {
     note(format_args!(
-        "note: with --pack, {hosts} hosts would share real processes, for less CPU and the same digest"
+        "note: with --pack, {hosts} hosts would share real processes, for less CPU and the same digest; \
+         on several workers it may take longer"
     ));
 }
 

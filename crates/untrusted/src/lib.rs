@@ -8,11 +8,13 @@
 //! | holes stay holes | [`Sparse`] |
 //! | text can't command a terminal, or forge a line | [`Escaped`] |
 //! | nothing is overwritten | [`NewFile`] |
+//! | other users can neither read nor change what is ours | [`private`] |
 
 mod allowance;
 pub mod budget;
 mod directory;
 mod new_file;
+pub mod private;
 mod sparse;
 mod text;
 

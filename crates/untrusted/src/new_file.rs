@@ -50,7 +50,7 @@ pub fn parent_of(path: &Path) -> &Path {
     path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref())
 }
 
-fn sync_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 

@@ -43,6 +43,8 @@ static inline long must(const char *text, long result) {
 #define TRY(...) report(#__VA_ARGS__, (long)(__VA_ARGS__), 0)
 // For set-up: prints nothing, unless the call fails, which ends the guest.
 #define MUST(...) must(#__VA_ARGS__, (long)(__VA_ARGS__))
+// On a Linux where this is false, the guest's `.linux` file stands in for its output.
+#define NEEDS(condition) ((condition) ? (void)0 : exit(77))
 
 // Runs statements in a child process, and prints how it ended.
 #define IN_CHILD(...) \

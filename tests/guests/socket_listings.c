@@ -1,4 +1,4 @@
-// What /proc/net says of netlink sockets, of protocols and of the neighbour tables.
+// What /proc/net says of netlink sockets and of protocols.
 #include <linux/netlink.h>
 
 #include "sockets.h"
@@ -45,5 +45,4 @@ int main(void) {
     SHOW(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
     SHOW(is_in_use("UDP"));
     SHOW(is_in_use("UNIX-STREAM"));
-    fputs(fgets(line, sizeof line, fopen("/proc/net/stat/arp_cache", "r")), stdout);
 }

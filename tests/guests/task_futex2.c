@@ -61,6 +61,7 @@ static void refusals(void) {
 }
 
 int main(void) {
+    NEEDS(futex_wake(&first, ANY, 1, PRIVATE) == 0);
     refusals();
 
     pthread_t threads[5];

@@ -13,8 +13,11 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::OnceLock;
+use std::sync::{OnceLock, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tempfile::TempDir;
 
 /// The root of the repository.
@@ -47,6 +50,26 @@ pub fn binary(name: &str) -> PathBuf {
         execute(cargo("build --release --quiet --target-dir").arg(&target)).expect(0);
     });
     target.join("release").join(name)
+}
+
+/// Debian 12's own kernel, fetched once. Its package is unpacked and not installed, so that this
+/// machine never boots from it. The lists of packages are our own, since the machine's may be stale.
+pub fn debians_kernel() -> PathBuf {
+    const SCRIPT: &str = r#"
+        mkdir -p lists/partial
+        own="-o Dir::State::Lists=$PWD/lists -o Dir::Cache=$PWD/cache"
+        apt-get $own update
+        name=$(apt-cache $own depends linux-image-cloud-amd64 | grep -o 'linux-image-[0-9].*')
+        apt-get $own download $name
+        dpkg-deb --fsys-tarfile $name*.deb | tar --extract --wildcards './boot/vmlinuz-*'
+        mv boot/vmlinuz-* "$0.new"; mv "$0.new" "$0""#;
+    let kernel = root().join("target/vmlinuz-debian");
+    if !kernel.exists() {
+        let (bench, mut shell) = (Bench::default(), Command::new("bash"));
+        shell.args(["-eo", "pipefail", "-c", SCRIPT]).arg(&kernel).current_dir(bench.path(""));
+        execute(&mut shell).expect(0);
+    }
+    kernel
 }
 
 /// The names of the folders in `examples/` that have a `scenario.yaml`.
@@ -110,10 +133,26 @@ impl From<std::process::Output> for Ended {
     }
 }
 
+/// The time limit is there only so that a hang ends.
 #[track_caller]
 pub fn execute(command: &mut Command) -> Ended {
-    let output = command.stdin(Stdio::null()).output();
-    output.unwrap_or_else(|error| panic!("can't run {command:?}: {error}")).into()
+    execute_within(Duration::from_mins(30), command)
+}
+
+/// Panics if the command hasn't ended and closed its outputs within `limit`.
+#[track_caller]
+pub fn execute_within(limit: Duration, command: &mut Command) -> Ended {
+    let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let child = child.unwrap_or_else(|error| panic!("can't run {command:?}: {error}"));
+    // Unlike an id, this can't come to mean another process.
+    let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).expect("a child");
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(child.wait_with_output()));
+    let Ok(output) = receiver.recv_timeout(limit) else {
+        pidfd_send_signal(process, Signal::KILL).ok();
+        panic!("this took more than {limit:?}: {command:?}");
+    };
+    output.expect("its outputs can be read").into()
 }
 
 /// A temporary folder to hold a scenario, its programs and its runs.
@@ -281,9 +320,15 @@ pub fn alone(program: &str, arguments: &str) -> String {
 /// Waits for something that must happen. The limit is there only so that a failure ends.
 #[track_caller]
 pub fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
-    let give_up = std::time::Instant::now() + std::time::Duration::from_secs(300);
+    let give_up = Instant::now() + Duration::from_secs(300);
     while !has_happened() {
-        assert!(std::time::Instant::now() < give_up, "it never happened: {what}");
-        std::thread::sleep(std::time::Duration::from_millis(50));
+        assert!(Instant::now() < give_up, "it never happened: {what}");
+        thread::sleep(Duration::from_millis(50));
     }
+}
+
+#[test]
+#[should_panic = "this took more than 10ms"]
+fn a_command_that_hangs_fails_its_test() {
+    execute_within(Duration::from_millis(10), Command::new("sleep").arg("600"));
 }

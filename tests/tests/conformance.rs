@@ -1,11 +1,15 @@
 //! Every program in `guests/` must print the same on real Linux as inside Tidelock, and come to
 //! the same digest there whether or not its calls are patched, and whether or not it is packed.
 //! So must it when it is counted, however often its code cache is flushed.
+//!
+//! A guest that `NEEDS` something that an older Linux or a container lacks has `NAME.linux` beside it,
+//! with what it prints on a Linux that has it. That stands in for the real one where it must.
 
+use std::fs;
 use std::process::Command;
 
 use libtest_mimic::{Arguments, Failed, Trial};
-use tidelock_tests::{Bench, MAY_CRASH, alone, counted, execute, fuzzers};
+use tidelock_tests::{Bench, MAY_CRASH, alone, counted, execute, fuzzers, root};
 
 fn main() {
     let names = fuzzers::conformance_guests();
@@ -16,9 +20,7 @@ fn main() {
 fn agrees(name: &str) -> Result<(), Failed> {
     let bench = Bench::default();
     bench.compile(&format!("guests/{name}.c"), &[]);
-    let empty = Bench::default();
-    let native = execute(Command::new(bench.path(name)).env_clear().current_dir(empty.path("")));
-    let native = native.expect(0).stdout;
+    let native = on_linux(&bench, name);
 
     let scenario = alone(&format!("./{name}"), "") + MAY_CRASH;
     prints(&bench, &scenario, "patched", &native)?;
@@ -27,6 +29,19 @@ fn agrees(name: &str) -> Result<(), Failed> {
     prints(&bench, &counted(&scenario), "counted", &native)?;
     bench.tidelock("replay counted --no-cpuid-faulting --disturb").expect(0);
     Ok(())
+}
+
+fn on_linux(bench: &Bench, name: &str) -> String {
+    const LACKS_SOMETHING: i32 = 77;
+    let empty = Bench::default();
+    let ended = execute(Command::new(bench.path(name)).env_clear().current_dir(empty.path("")));
+    let Ok(recorded) = fs::read_to_string(root().join(format!("tests/guests/{name}.linux"))) else {
+        return ended.expect(0).stdout;
+    };
+    if ended.code != Some(LACKS_SOMETHING) {
+        assert_eq!(ended.expect(0).stdout, recorded, "{name}.linux is out of date");
+    }
+    recorded
 }
 
 fn prints(bench: &Bench, scenario: &str, run: &str, native: &str) -> Result<(), Failed> {

@@ -3,10 +3,9 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
 use std::process::Command;
 
-use tidelock_tests::{Bench, Ended, binary, counted, driftnet, edited, execute, root};
+use tidelock_tests::{Bench, Ended, binary, counted, debians_kernel, driftnet, edited, execute};
 
 /// Each replays every bundle, in a folder that has them and the binary. It prints the last line
 /// only if all were identical.
@@ -117,24 +116,9 @@ fn linux_6_1_on_an_emulated_processor_gives_the_same_digests() {
         "mkdir bin proc sys dev tmp; cp /bin/busybox bin; chmod +x init
          cp --parents --dereference $(ldd tidelock | grep -o '/[^ ]*') .
          find . -not -name initrd | cpio --quiet --create --format newc > initrd
-         qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2G -nic none -nographic -no-reboot \
+         exec qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2G -nic none -nographic -no-reboot \
              -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1'",
         kernel.display()
     );
     shell(&bench, &script).expect(0).says("6.1.").says("all of them agree");
-}
-
-/// The package is unpacked and not installed, so that this machine never boots from it.
-fn debians_kernel() -> PathBuf {
-    let kernel = root().join("target/vmlinuz-debian");
-    if !kernel.exists() {
-        let bench = Bench::default();
-        let script = "
-            name=$(apt-cache depends linux-image-cloud-amd64 | grep -o 'linux-image-[0-9].*')
-            apt-get download $name
-            dpkg-deb --fsys-tarfile $name*.deb | tar --extract --wildcards './boot/vmlinuz-*'";
-        let keep = format!("mv boot/vmlinuz-* '{0}.new'; mv '{0}.new' '{0}'", kernel.display());
-        shell(&bench, &format!("{script}\n{keep}")).expect(0);
-    }
-    kernel
 }

@@ -3,14 +3,14 @@
 
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
 use rayon::prelude::*;
 use tidelock_tests::forgery::Originals;
 use tidelock_tests::networks::{self, EVERY_BYTE, LINK_AUDIT};
 use tidelock_tests::ourselves::Fuzzer;
-use tidelock_tests::{Bench, Ended, cargo, execute, fuzzers, root};
+use tidelock_tests::{Bench, Ended, cargo, execute_within, fuzzers, root};
 
 use crate::setup::run_cargo;
 
@@ -126,7 +126,7 @@ fn execute_patiently(command: &Command) -> Ended {
             None => limited.env_remove(name),
         };
     }
-    execute(limited.current_dir(command.get_current_dir().unwrap_or(root())))
+    execute_within(Duration::MAX, limited.current_dir(command.get_current_dir().unwrap_or(root())))
 }
 
 /// Proptest draws its own seed, and keeps that of a failure in a file beside the test.

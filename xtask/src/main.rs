@@ -8,6 +8,7 @@ mod docs;
 mod fuzz;
 mod hunt;
 mod pgo;
+mod promises;
 mod setup;
 mod soak;
 mod test;
@@ -37,6 +38,8 @@ enum Task {
     Pgo,
     /// Run the examples in pairs under different circumstances, and compare their digests
     Soak(soak::Soak),
+    /// Break a fleet of store nodes, queue servers and workers, and check what its clients were told
+    Promises(promises::Promises),
     /// Give every parser, TCP and the syscalls a million new cases of bad input each
     Fuzz(fuzz::Fuzz),
 }
@@ -56,6 +59,7 @@ fn main() -> Result<()> {
         Task::Corpus(corpus) => corpus.run(),
         Task::Pgo => pgo::renew(&shell),
         Task::Soak(soak) => soak.run(),
+        Task::Promises(promises) => promises.run(&shell),
         Task::Fuzz(fuzz) => fuzz.run(),
     }
 }

@@ -2,11 +2,12 @@
 //! them mostly wait, so this builds them with Cargo and then runs them side by side.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tidelock_tests::cargo;
@@ -16,6 +17,8 @@ use crate::setup;
 
 /// Each program runs its own tests in parallel, so it takes this many processors to add another.
 const PROCESSORS_PER_LANE: usize = 8;
+/// A program that takes longer has hung.
+const PATIENCE: Duration = Duration::from_mins(60);
 /// The longest by far, and light. It has a lane of its own.
 const HISTORY_CHECK: &str = "faults";
 /// Its clusters have leases of two seconds, so it waits until the heavy programs are done.
@@ -40,6 +43,7 @@ struct Job {
 pub fn test(shell: &Shell) -> Result<()> {
     let started = Instant::now();
     setup::install_packages(shell)?;
+    tidelock_tests::debians_kernel();
     let mut jobs = build()?;
     println!("Built after {:.0?}.", started.elapsed());
 
@@ -81,6 +85,8 @@ fn test_programs() -> Result<Vec<Job>> {
 fn test_program(artifact: &serde_json::Value) -> Option<Job> {
     let mut command = Command::new(artifact["executable"].as_str()?);
     command.current_dir(Path::new(artifact["manifest_path"].as_str()?).parent()?);
+    // One commit gets one answer. `cargo test` and `cargo xtask fuzz` draw new cases.
+    command.env("PROPTEST_RNG_SEED", "1");
     Some(Job { name: artifact["target"]["name"].as_str()?.into(), command })
 }
 
@@ -124,8 +130,15 @@ impl Job {
         let log = tempfile::NamedTempFile::new()?;
         let appending = || File::options().append(true).open(&log);
         let command = self.command.stdin(Stdio::null()).stdout(appending()?).stderr(appending()?);
-        let has_passed = command.status()?.success();
-        Ok((has_passed, String::from_utf8_lossy(&fs::read(&log)?).into_owned()))
+        let (mut child, give_up) = (command.spawn()?, Instant::now() + PATIENCE);
+        while child.try_wait()?.is_none() && Instant::now() < give_up {
+            thread::sleep(Duration::from_millis(50));
+        }
+        if child.try_wait()?.is_none() {
+            child.kill()?;
+            writeln!(appending()?, "\nIt was killed after {PATIENCE:?}.")?;
+        }
+        Ok((child.wait()?.success(), String::from_utf8_lossy(&fs::read(&log)?).into_owned()))
     }
 }
 

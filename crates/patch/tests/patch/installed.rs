@@ -1,6 +1,7 @@
 //! The patcher against `objdump` and `readelf`, on this machine's programs and libraries.
 //!
-//! The test takes a sample of the smaller files. With `ALL_FILES=1` it takes every one.
+//! The test takes a sample of the smaller files of some packages, so that installing others doesn't
+//! change it. With `ALL_FILES=1` it takes every file of `/usr`.
 //!
 //! `objdump` decodes straight through, so it also finds "instructions" in tables. We believe one
 //! unless `objdump` itself sees bytes that no program could run: anywhere in the same function, or
@@ -18,6 +19,9 @@ use walkdir::WalkDir;
 
 use crate::output;
 
+/// All come with `tests/packages.txt`.
+const SAMPLE_PACKAGES: &str = "libc6 coreutils util-linux libgcc-s1 libnettle8 libgmp10 zlib1g \
+    libzstd1 liblzma5 libpython3.11-stdlib postgresql-15 postfix iproute2 musl ceph-base";
 const SAMPLE_FILES: usize = 200;
 const SAMPLE_FILE_BYTES: u64 = 1 << 20;
 const NEARBY_INSTRUCTIONS: usize = 64;
@@ -123,10 +127,15 @@ fn is_linked_for_x86_64(path: &Path) -> bool {
 #[test]
 fn no_revealing_instruction_is_missed_and_nothing_else_is_changed() {
     let takes_all = env::var_os("ALL_FILES").is_some();
-    let entries = WalkDir::new("/usr").sort_by_file_name().into_iter().flatten();
+    let entries: Vec<_> = if takes_all {
+        WalkDir::new("/usr").sort_by_file_name().into_iter().flatten().collect()
+    } else {
+        let listed = output(Command::new("dpkg").arg("-L").args(SAMPLE_PACKAGES.split(' ')));
+        listed.lines().flat_map(|path| WalkDir::new(path).max_depth(0)).flatten().collect()
+    };
     let is_wanted =
         |file: fs::Metadata| file.is_file() && (takes_all || file.len() < SAMPLE_FILE_BYTES);
-    let entries = entries.filter(|entry| entry.metadata().is_ok_and(is_wanted));
+    let entries = entries.into_iter().filter(|entry| entry.metadata().is_ok_and(is_wanted));
     let mut files: Vec<PathBuf> = entries.map(|entry| entry.into_path()).collect();
     files.retain(|path| is_linked_for_x86_64(path) && !path.starts_with("/usr/lib/debug"));
     if !takes_all {

@@ -57,8 +57,11 @@ fn hosts_that_are_left_keep_their_plans_addresses_and_paths() {
 
 proptest! {
     #[test]
-    fn any_argument_is_written_so_that_it_reads_back(word in "[^\0]{0,12}|[ -~\n]{0,4}") {
-        let escaped: String = word.chars().map(|it| format!("\\U{:08x}", u32::from(it))).collect();
+    fn any_argument_is_written_so_that_it_reads_back(
+        word in r"[^\x00]{0,12}|[ -~\n]{0,4}|(\{|\}|\{a\}|\{name\}|[a:$.]){0,6}"
+    ) {
+        let braced = tidelock_scenario::escape_placeholders(&word);
+        let escaped: String = braced.chars().map(|it| format!("\\U{:08x}", u32::from(it))).collect();
         let text = format!(
             "general: {{ stop_time: 1s }}\nhosts: {{ h: {{ processes: [{{ path: a, args: [\"{escaped}\"] }}] }} }}"
         );

@@ -33,6 +33,8 @@ fn a_wrong_read_is_not_hidden_by_how_its_line_begins_or_ends() {
         (r#"printf 'history: {"f": "re'"#, 0, "passed"),
         (r#"say '"ok", "value": 7'"#, 1, "a read of 7"),
         (r#"printf 'retrying...'; say '"ok", "value": 7' '\n'"#, 1, "other output comes before"),
+        (r#"printf .; say '"ok", "value": 7' '.\n'"#, 1, "other output comes before"),
+        (r#"printf .; say '"ok", "value": 7' ."#, 1, "other output comes before"),
     ] {
         let bench = Bench::default();
         bench.write("client", script.to_owned() + last);
@@ -40,4 +42,39 @@ fn a_wrong_read_is_not_hidden_by_how_its_line_begins_or_ends() {
         let checks = "checks: [{ history: linearizable }]";
         bench.run(&(scenario + checks), "run", "").expect(code).says(phrase);
     }
+}
+
+const SAY: &str = r#"say() { $echo "history: {\"type\": \"$1\", \"f\": \"$2\", \"value\": ${3:-null}}"; }
+    echo=echo; "#;
+
+fn judge(client: &str, check: &str) -> tidelock_tests::Ended {
+    let bench = Bench::default();
+    bench.write("client", SAY.to_owned() + client);
+    let scenario = tidelock_tests::alone("sh", "/scenario/client");
+    let scenario = edited(&scenario, &[("processes:", "logs: [/tmp/log], processes:")]);
+    bench.run(&format!("{scenario}checks: [{{ history: {check} }}]"), "run", "")
+}
+
+#[test]
+fn a_final_read_that_fails_is_no_pass() {
+    let client = "say invoke add 1; say ok add; say invoke read; say ok read [1]
+        say invoke add 2; say ok add; say invoke read; say fail read";
+    judge(client, "no_lost_writes").expect(1).says("no successful read follows an add of 2");
+}
+
+#[test]
+fn operations_count_in_a_log_too() {
+    let first = "say invoke write 1; say ok write; say invoke read; say ok read 1";
+    let stale = format!("{first}; exec > /tmp/log; say invoke read; say ok read 0");
+    judge(&stale, "linearizable").expect(1).says("a read of 0");
+    let both = format!(r#"both() {{ echo "$1"; echo "$1" >> /tmp/log; }}; echo=both; {first}"#);
+    judge(&both, "linearizable").expect(0);
+}
+
+#[test]
+fn the_children_of_one_script_are_clients_of_their_own() {
+    let siblings = "(say invoke read; sleep 2; say ok read) &
+        (sleep 1; say invoke write 1; sleep 2; say ok write) & wait";
+    judge(siblings, "linearizable").expect(0);
+    judge("echo=/bin/echo; say invoke read; say ok read", "linearizable").expect(0);
 }

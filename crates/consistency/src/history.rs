@@ -16,7 +16,9 @@ const PREFIX: &[u8] = b"history:";
 pub struct Printed {
     pub at: Instant,
     pub host: HostId,
+    /// The process whose output it is, and the one that wrote it, which may be a descendant.
     pub pid: u32,
+    pub writer: u32,
     pub line: Vec<u8>,
 }
 
@@ -112,16 +114,26 @@ fn normalise_numbers(value: &mut Value) -> Result<(), String> {
 }
 
 impl Printed {
-    /// Also true if an operation follows other output on the line. To pass over such a line could
-    /// hide the very read that was wrong.
+    /// Also true if there is other output around an operation, or in it. To pass over such a line
+    /// could hide the very read that was wrong.
     pub fn is_history(line: &[u8]) -> bool {
-        let last_start = || line.windows(PREFIX.len()).rposition(|window| window == PREFIX);
-        line.starts_with(PREFIX) || last_start().is_some_and(|at| Self::is_whole(&line[at..]))
+        let places = |word: &'static [u8]| {
+            line.windows(word.len()).enumerate().filter(move |(_, it)| *it == word).map(|it| it.0)
+        };
+        let opens_object =
+            |at: &usize| line[at + PREFIX.len()..].trim_ascii_start().starts_with(b"{");
+        line.starts_with(PREFIX)
+            || places(PREFIX)
+                .find(opens_object)
+                .is_some_and(|start| places(b"\"f\"").any(|field| field > start))
     }
 
-    /// Whether nothing is missing from a line of a history.
+    /// Whether nothing is missing from the last operation on a line, whatever is around it.
     pub fn is_whole(line: &[u8]) -> bool {
-        line.strip_prefix(PREFIX).is_some_and(|json| serde_json::from_slice::<Line>(json).is_ok())
+        line.windows(PREFIX.len()).rposition(|window| window == PREFIX).is_some_and(|at| {
+            let mut json = serde_json::Deserializer::from_slice(&line[at + PREFIX.len()..]);
+            Line::deserialize(&mut json).is_ok()
+        })
     }
 }
 
@@ -140,8 +152,8 @@ impl History {
         Ok(Self { operations: pairing.operations })
     }
 
-    /// The operations that may have had an effect, or have seen one, for each key. An error if
-    /// nothing was ever read, since any store at all would then pass.
+    /// The operations of each key. An error if nothing was ever read, since any store at all would
+    /// then pass.
     pub(crate) fn by_key(&self) -> Result<Vec<Vec<&Operation>>, Anomaly> {
         if !self.operations.iter().any(Operation::is_successful_read) {
             let text =
@@ -150,10 +162,7 @@ impl History {
         }
         let mut keys = BTreeMap::<_, Vec<_>>::new();
         for operation in &self.operations {
-            let is_change = operation.function != Function::Read && operation.outcome != Type::Fail;
-            if is_change || operation.is_successful_read() {
-                keys.entry(operation.key.to_string()).or_default().push(operation);
-            }
+            keys.entry(operation.key.to_string()).or_default().push(operation);
         }
         Ok(keys.into_values().collect())
     }
@@ -162,32 +171,51 @@ impl History {
 #[derive(Default)]
 struct Pairing {
     operations: Vec<Operation>,
-    /// The latest operation of each client, by its host, process id and own name.
-    latest: BTreeMap<(HostId, u32, String), usize>,
+    /// By host, the process whose output it is, and the client's own name.
+    writers: BTreeMap<(HostId, u32, String), Writers>,
     clients: usize,
+}
+
+/// The clients that share an output and a name, and that only their writers tell apart.
+#[derive(Default)]
+struct Writers {
+    /// The operation that each writer has in progress.
+    pending: BTreeMap<u32, usize>,
+    /// The numbers of those clients that have learnt the outcome of their last operation.
+    idle: Vec<usize>,
+}
+
+impl Writers {
+    /// A script may have each line printed by another process, so a writer with nothing in progress
+    /// completes somebody else's operation, if there is no doubt which.
+    fn take_pending(&mut self, writer: u32) -> Result<usize, &'static str> {
+        if let Some(own) = self.pending.remove(&writer) {
+            return Ok(own);
+        }
+        let (_, other) = self.pending.pop_first().ok_or("this completes nothing")?;
+        let doubt =
+            "this could complete several operations; give each concurrent client its own `process`";
+        self.pending.is_empty().then_some(other).ok_or(doubt)
+    }
 }
 
 impl Pairing {
     fn add(&mut self, printed: &Printed) -> Result<(), String> {
         let line = Line::parse(&printed.line)?;
         let name = (printed.host, printed.pid, line.process.to_string());
-        let latest = self.latest.get(&name).map(|&index| &mut self.operations[index]);
+        let writers = self.writers.entry(name).or_default();
         if line.kind != Type::Invoke {
-            let pending = latest.filter(|operation| operation.completed == Instant::NEVER);
-            return pending.ok_or("this completes nothing")?.complete(line, printed.at);
+            let operation = &mut self.operations[writers.take_pending(printed.writer)?];
+            writers.idle.extend((line.kind != Type::Info).then_some(operation.client));
+            return operation.complete(line, printed.at);
         }
         let value = line.value.filter(|_| line.f != Function::Read).unwrap_or_default();
         if line.f == Function::Cas && value.as_array().is_none_or(|pair| pair.len() != 2) {
             return Err("the value of a cas is [old, new]".into());
         }
-        let client = match latest {
-            Some(last) if last.outcome != Type::Info => last.client,
-            _ => {
-                self.clients += 1;
-                self.clients - 1
-            }
-        };
-        self.latest.insert(name, self.operations.len());
+        let client = writers.idle.pop().unwrap_or(self.clients);
+        self.clients = self.clients.max(client + 1);
+        writers.pending.insert(printed.writer, self.operations.len());
         self.operations.push(Operation {
             host: printed.host,
             client,
@@ -223,6 +251,11 @@ impl Operation {
         }
         (self.completed, self.outcome) = (at, line.kind);
         Ok(())
+    }
+
+    /// Whether it may have had an effect.
+    pub fn is_change(&self) -> bool {
+        self.function != Function::Read && self.outcome != Type::Fail
     }
 
     pub fn is_successful_read(&self) -> bool {

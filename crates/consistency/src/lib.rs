@@ -4,6 +4,7 @@
 //! terms (`docs/checks.md` has the format). The caller stamps each line with its virtual time,
 //! which all hosts share exactly, whatever their own clocks say.
 
+mod budget;
 mod export;
 mod history;
 mod linearizable;
@@ -11,7 +12,7 @@ mod lost_writes;
 
 pub use export::{write_edn, write_json};
 pub use history::{History, Printed};
-pub use linearizable::check_linearizable;
+pub use linearizable::{check_linearizable, check_linearizable_while};
 pub use lost_writes::check_no_lost_writes;
 
 use tidelock_protocol::{HostId, Instant};

@@ -10,18 +10,23 @@
 //! explode. Three rules keep them few: one whose value nobody observes is dropped, equal ones are
 //! only counted, and a configuration is dropped if an equal one has used up fewer of them.
 //!
+//! Many concurrent writes would explode it too. But a value is *closed* once only reads that are in
+//! progress still expect it. A write of such a value loses nothing by taking effect, with those reads,
+//! just before any other write. So it always does, and its other places are tried only when it must.
+//!
 //! That isn't enough when the same few values are written again and again, so the ways to reach one
 //! position are bounded too. A search that drops the excess can only be too strict, so its success
 //! is a proof. One that merges the excess can only be too lenient, so its failure is a proof. The
 //! bound is raised until one of the two has decided.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::ControlFlow;
 
+use crate::budget::Budget;
 use crate::history::{Function, History, Operation, Type};
 use crate::{Anomaly, AnomalyKind};
 
-/// Of the search at one completion. Steps are counted and not timed, so that the verdict is the
-/// same on every machine.
+/// Of the search at one completion, which bounds its memory.
 const MAX_STEPS: usize = 5_000_000;
 
 const BOUNDS_ON_WAYS: [usize; 4] = [1, 4, 32, 256];
@@ -34,6 +39,24 @@ const NULL: State = 0;
 struct Effect {
     expected: Option<State>,
     result: State,
+}
+
+impl Effect {
+    fn read(state: State) -> Self {
+        Self { expected: Some(state), result: state }
+    }
+
+    fn is_read(self) -> bool {
+        self.expected == Some(self.result)
+    }
+}
+
+/// Of the operations that expect some state, how many there still are.
+#[derive(Clone, Copy, Default)]
+struct Observers {
+    unfinished: usize,
+    /// Those of them that are reads, and have been invoked.
+    reading: usize,
 }
 
 /// How many of each effect.
@@ -71,17 +94,34 @@ struct Search {
     configurations: Configurations,
     in_progress: BTreeMap<usize, Effect>,
     unknown: Multiset,
+    observers: BTreeMap<State, Observers>,
 }
 
 /// The earliest anomaly of each key.
 pub fn check_linearizable(history: &History) -> Vec<Anomaly> {
-    match history.by_key() {
-        Ok(keys) => keys.iter().filter_map(|key| check_register(key).err()).collect(),
-        Err(anomaly) => vec![anomaly],
-    }
+    let anomalies = check_linearizable_while(history, &mut || ControlFlow::Continue(()));
+    anomalies.expect("nothing interrupts it")
 }
 
-fn check_register(operations: &[&Operation]) -> Result<(), Anomaly> {
+/// The same, unless `watch`, which is asked now and then, interrupts the search.
+pub fn check_linearizable_while(
+    history: &History,
+    watch: &mut dyn FnMut() -> ControlFlow<()>,
+) -> Option<Vec<Anomaly>> {
+    let mut budget = Budget::new(watch);
+    let check = |mut operations: Vec<&Operation>| {
+        operations.retain(|it| it.is_change() || it.is_successful_read());
+        check_register(&operations, &mut budget).err()
+    };
+    let anomalies = match history.by_key() {
+        Ok(keys) => keys.into_iter().filter_map(check).collect(),
+        Err(anomaly) => vec![anomaly],
+    };
+    (!budget.is_interrupted).then_some(anomalies)
+}
+
+fn check_register(operations: &[&Operation], budget: &mut Budget<'_>) -> Result<(), Anomaly> {
+    budget.add_share(operations.len());
     if let Some(add) = operations.iter().find(|operation| operation.function == Function::Add) {
         let text = format!("{add} is for a set, and only `no_lost_writes` checks sets");
         return Err(add.anomaly(AnomalyKind::Undecided, text));
@@ -89,9 +129,11 @@ fn check_register(operations: &[&Operation]) -> Result<(), Anomaly> {
     let (effects, values) = number_values(operations);
     let mut hardest = 0;
     for ways in BOUNDS_ON_WAYS {
-        let Err(strict) = search(operations, &effects, Bound::Drop(ways)) else { return Ok(()) };
+        let Err(strict) = search(operations, &effects, Bound::Drop(ways), budget) else {
+            return Ok(());
+        };
         hardest = strict.operation;
-        match search(operations, &effects, Bound::Merge(ways)) {
+        match search(operations, &effects, Bound::Merge(ways), budget) {
             Err(DeadEnd { states, .. }) if states.is_empty() => break,
             Err(DeadEnd { operation, states }) => {
                 return Err(violation(operations[operation], &states, &values));
@@ -104,8 +146,12 @@ fn check_register(operations: &[&Operation]) -> Result<(), Anomaly> {
     Err(hardest.anomaly(AnomalyKind::Undecided, text))
 }
 
-fn search(operations: &[&Operation], effects: &[Effect], bound: Bound) -> Result<(), DeadEnd> {
-    let observed: BTreeSet<State> = effects.iter().filter_map(|effect| effect.expected).collect();
+fn search(
+    operations: &[&Operation],
+    effects: &[Effect],
+    bound: Bound,
+    budget: &mut Budget<'_>,
+) -> Result<(), DeadEnd> {
     // At one instant, invocations come first: the operations then overlap, which allows more.
     let mut events = Vec::new();
     for (index, operation) in operations.iter().enumerate() {
@@ -118,14 +164,19 @@ fn search(operations: &[&Operation], effects: &[Effect], bound: Bound) -> Result
     }
     events.sort_unstable();
 
-    let mut search = Search::new(bound);
+    let mut search = Search::new(bound, effects);
     for (_, is_completion, index) in events {
         let (operation, effect) = (operations[index], effects[index]);
         if is_completion {
-            search.complete(index)?;
+            search.complete(index, budget)?;
+            search.retire(index, effect);
         } else if operation.outcome == Type::Ok {
             search.in_progress.insert(index, effect);
-        } else if observed.contains(&effect.result) {
+            search
+                .observers
+                .entry(effect.result)
+                .and_modify(|it| it.reading += usize::from(effect.is_read()));
+        } else if search.observers.contains_key(&effect.result) {
             *search.unknown.entry(effect).or_default() += 1;
         }
     }
@@ -158,63 +209,121 @@ fn violation(
 }
 
 impl Search {
-    fn new(bound: Bound) -> Self {
+    fn new(bound: Bound, effects: &[Effect]) -> Self {
         let start = Position { state: NULL, applied: BTreeSet::new() };
         let configurations = Configurations([(start, vec![Multiset::new()])].into());
-        Self { bound, configurations, in_progress: BTreeMap::new(), unknown: Multiset::new() }
+        let mut observers = BTreeMap::<State, Observers>::new();
+        for state in effects.iter().filter_map(|effect| effect.expected) {
+            observers.entry(state).or_default().unfinished += 1;
+        }
+        let (in_progress, unknown) = Default::default();
+        Self { bound, configurations, in_progress, unknown, observers }
     }
 
-    fn complete(&mut self, operation: usize) -> Result<(), DeadEnd> {
+    fn complete(&mut self, operation: usize, budget: &mut Budget<'_>) -> Result<(), DeadEnd> {
         let (mut seen, mut next) = (Configurations::default(), Configurations::default());
         let mut queue = VecDeque::new();
         for (position, ways) in std::mem::take(&mut self.configurations.0) {
-            queue.extend(ways.into_iter().map(|used| (position.clone(), used)));
+            queue.extend(ways.into_iter().map(|mut used| {
+                used.retain(|effect, _| self.unknown.contains_key(effect));
+                (position.clone(), used)
+            }));
         }
+        let closed = self.closed_writes();
         let mut steps = 0;
         while let Some((mut position, used)) = queue.pop_front() {
             self.apply_reads(&mut position);
-            steps += 1 + seen.0.get(&position).map_or(0, Vec::len);
-            if steps + queue.len() > MAX_STEPS {
-                return Err(DeadEnd { operation, states: BTreeSet::new() });
-            }
+            let (mut cost, queued) = (1 + seen.0.get(&position).map_or(0, Vec::len), queue.len());
+            steps += cost;
             if position.applied.remove(&operation) {
                 next.insert(&position, used, self.bound);
             } else if let Some(used) = seen.insert(&position, used, self.bound) {
-                queue.extend(self.successors(&position, &used));
+                queue.extend(self.successors(&position, &used, operation, &closed));
+            }
+            // A step takes longer if its sets are large.
+            cost += (1 + queue.len() - queued) * (self.in_progress.len() / 16);
+            if steps + queue.len() > MAX_STEPS || !budget.spend(cost) {
+                return Err(DeadEnd { operation, states: BTreeSet::new() });
             }
         }
-        self.in_progress.remove(&operation);
         self.configurations = next;
         if self.configurations.0.is_empty() {
-            let states = seen.0.keys().map(|position| position.state).collect();
+            let untried = closed.keys().map(|write| self.in_progress[write].result);
+            let untried = untried.filter(|&it| Some(it) != self.in_progress[&operation].expected);
+            let states = seen.0.keys().map(|position| position.state).chain(untried).collect();
             return Err(DeadEnd { operation, states });
         }
         Ok(())
     }
 
-    /// A read changes nothing, so no order is lost by applying it as soon as it fits.
-    fn apply_reads(&self, position: &mut Position) {
-        let read = Effect { expected: Some(position.state), result: position.state };
-        let reads = self.in_progress.iter().filter(|&(_, &effect)| effect == read);
-        position.applied.extend(reads.map(|(&operation, _)| operation));
+    /// Forgets an operation that has completed, and those of unknown outcome that only it could see.
+    fn retire(&mut self, operation: usize, effect: Effect) {
+        self.in_progress.remove(&operation);
+        let Some(state) = effect.expected else { return };
+        let observers = self.observers.entry(state).or_default();
+        observers.unfinished -= 1;
+        observers.reading -= usize::from(effect.is_read());
+        if observers.unfinished == 0 {
+            self.observers.remove(&state);
+            self.unknown.retain(|effect, _| effect.result != state);
+        }
     }
 
-    fn successors(&self, position: &Position, used: &Multiset) -> Vec<(Position, Multiset)> {
+    /// The writes in progress whose values are closed, each with the reads of its value.
+    fn closed_writes(&self) -> BTreeMap<usize, Vec<usize>> {
+        let is_closed =
+            |state| self.observers.get(state).is_none_or(|it| it.unfinished == it.reading);
+        let writes = self.in_progress.iter().filter(|(_, it)| it.expected.is_none());
+        let closed = writes.filter(|(_, effect)| is_closed(&effect.result));
+        closed.map(|(&write, effect)| (write, self.reads_of(effect.result).collect())).collect()
+    }
+
+    fn reads_of(&self, state: State) -> impl Iterator<Item = usize> {
+        let reads = self.in_progress.iter().filter(move |&(_, &it)| it == Effect::read(state));
+        reads.map(|(&operation, _)| operation)
+    }
+
+    /// A read changes nothing, so no order is lost by applying it as soon as it fits.
+    fn apply_reads(&self, position: &mut Position) {
+        position.applied.extend(self.reads_of(position.state));
+    }
+
+    /// The next steps towards applying `goal`.
+    fn successors(
+        &self,
+        position: &Position,
+        used: &Multiset,
+        goal: usize,
+        closed: &BTreeMap<usize, Vec<usize>>,
+    ) -> Vec<(Position, Multiset)> {
+        let mut after_write = position.applied.clone();
+        for (&write, reads) in closed {
+            if after_write.insert(write) {
+                after_write.extend(reads);
+            }
+        }
         let fits = |effect: &Effect| effect.expected.is_none_or(|state| state == position.state);
-        let after = |effect: &Effect| Position { state: effect.result, ..position.clone() };
+        let after = |effect: &Effect| {
+            let applied = if effect.expected.is_none() { &after_write } else { &position.applied };
+            Position { state: effect.result, applied: applied.clone() }
+        };
         let mut successors = Vec::new();
         for (&operation, effect) in &self.in_progress {
-            if fits(effect) && !position.applied.contains(&operation) {
+            let can_wait = closed
+                .get(&operation)
+                .is_some_and(|reads| operation != goal && !reads.contains(&goal));
+            if fits(effect) && !can_wait && !position.applied.contains(&operation) {
                 let mut next = after(effect);
                 next.applied.insert(operation);
                 successors.push((next, used.clone()));
             }
         }
-        for (effect, count) in &self.unknown {
-            if fits(effect) && effect.result != position.state && used.get(effect) < Some(count) {
+        for (effect, count) in self.unknown.iter().filter(|(effect, _)| fits(effect)) {
+            let next = after(effect);
+            if next != *position && used.get(effect) < Some(count) {
                 let mut used = used.clone();
                 *used.entry(*effect).or_default() += 1;
-                successors.push((after(effect), used));
+                successors.push((next, used));
             }
         }
         successors

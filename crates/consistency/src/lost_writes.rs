@@ -1,5 +1,6 @@
 //! Whether acknowledged writes last. Only the final read of each key is judged, so a store that is
-//! merely eventually consistent passes, provided that it has settled by then.
+//! merely eventually consistent passes, provided that it has settled by then. If that read
+//! failed, or came too early to show every acknowledged write, the check is undecided.
 
 use std::collections::BTreeSet;
 
@@ -18,16 +19,23 @@ pub fn check_no_lost_writes(history: &History) -> Vec<Anomaly> {
 
 fn check_key(operations: &[&Operation]) -> Result<(), Anomaly> {
     let read = operations.iter().rfind(|operation| operation.is_successful_read());
-    let writes = operations.iter().copied().filter(|it| it.function != Function::Read);
-    let mut acknowledged = writes.clone().filter(|write| write.outcome == Type::Ok);
-    if let Some(first) = acknowledged.clone().min_by_key(|write| write.completed)
-        && read.is_none_or(|read| read.invoked <= first.completed)
-    {
-        let text = format!("no successful read follows {first}; end with a read of every key");
-        return Err(first.anomaly(AnomalyKind::Undecided, text));
+    let writes = operations.iter().copied().filter(|it| it.is_change());
+    let acknowledged = writes.clone().filter(|write| write.outcome == Type::Ok);
+    let (owed, later): (Vec<_>, Vec<_>) =
+        acknowledged.partition(|write| read.is_some_and(|read| write.completed < read.invoked));
+    if let Some(unseen) = later.iter().find(|write| read.is_none_or(|read| !shows(read, write))) {
+        let text = format!("no successful read follows {unseen}; end with a read of every key");
+        return Err(unseen.anomaly(AnomalyKind::Undecided, text));
     }
     let Some(read) = read else { return Ok(()) };
-    let owed = Vec::from_iter(acknowledged.by_ref().filter(|write| write.completed < read.invoked));
+    let is_later_read =
+        |it: &&&Operation| it.function == Function::Read && it.invoked > read.completed;
+    if let Some(failed) =
+        operations.iter().rfind(is_later_read).filter(|_| owed.len() + later.len() > 0)
+    {
+        let text = format!("the final read, {failed}, did not succeed; try it again until it does");
+        return Err(failed.anomaly(AnomalyKind::Undecided, text));
+    }
     let possible = Vec::from_iter(writes.filter(|write| write.invoked <= read.completed));
     let problem = if possible.iter().any(|write| write.function == Function::Add) {
         missing_from_set(read, &owed)
@@ -37,6 +45,15 @@ fn check_key(operations: &[&Operation]) -> Result<(), Anomaly> {
         overwritten_in_register(read, &owed, &possible)
     };
     problem.map_or(Ok(()), |text| Err(read.anomaly(AnomalyKind::Violation, text)))
+}
+
+/// Whether `read` has seen a write that was acknowledged only after it began.
+fn shows(read: &Operation, write: &Operation) -> bool {
+    write.invoked <= read.completed
+        && match write.function {
+            Function::Add => read.value.as_array().is_some_and(|set| set.contains(&write.value)),
+            _ => *write.result() == read.value,
+        }
 }
 
 fn missing_from_set(read: &Operation, owed: &[&Operation]) -> Option<String> {

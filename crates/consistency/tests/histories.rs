@@ -1,5 +1,7 @@
 //! The checks against histories written by hand, and against a search that tries every order.
 
+use std::ops::ControlFlow;
+
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use tidelock_consistency::*;
@@ -20,7 +22,7 @@ fn call(f: &'static str, value: Value, outcome: &'static str, start: u64, end: u
 
 fn printed(at_s: u64, json: impl std::fmt::Display) -> Printed {
     let (at, line) = (Instant::ZERO + Span::from_secs(at_s), format!("history: {json}").into());
-    Printed { at, host: HostId(0), pid: 1, line }
+    Printed { at, host: HostId(0), pid: 1, writer: 1, line }
 }
 
 fn history(calls: &[Call]) -> History {
@@ -130,7 +132,8 @@ fn a_set_must_keep_what_was_acknowledged_before_the_final_read() {
         let reads = reads.chain(read.map(|members| call("read", members, "ok", 5, 6)));
         kinds(check_no_lost_writes(&history(&Vec::from_iter(reads.chain(adds)))))
     };
-    assert_eq!(with_read(Some(json!([1, 4]))), []);
+    assert_eq!(with_read(Some(json!([1, 3, 4]))), []);
+    assert_eq!(with_read(Some(json!([1, 4]))), [AnomalyKind::Undecided], "nobody saw 3 again");
     assert_eq!(with_read(Some(json!([1, 2, 3]))), [AnomalyKind::Violation]);
     assert_eq!(with_read(None), [AnomalyKind::Undecided]);
 }
@@ -182,4 +185,66 @@ fn a_whole_number_is_the_same_with_a_fraction_of_zero() {
         assert_eq!(check(&history(&read(json!([1.0])))), []);
         assert_eq!(kinds(check(&history(&read(json!([1.5]))))), [AnomalyKind::Violation]);
     }
+}
+
+#[test]
+fn an_early_read_does_not_stand_in_for_the_final_one() {
+    let early = [call("add", json!(1), "ok", 1, 2), call("read", json!([1]), "ok", 3, 4)];
+    let then = |more: &[Call]| kinds(check_no_lost_writes(&history(&[&early, more].concat())));
+    assert_eq!(then(&[]), []);
+    assert_eq!(then(&[call("add", json!(2), "ok", 5, 6)]), [AnomalyKind::Undecided]);
+    for outcome in ["fail", "info"] {
+        let failed = call("read", Value::Null, outcome, 7, 8);
+        assert_eq!(then(std::slice::from_ref(&failed)), [AnomalyKind::Undecided]);
+        assert_eq!(then(&[failed, call("read", json!([1]), "ok", 9, 10)]), []);
+    }
+}
+
+/// A correct register, on which about `clients` reads and writes overlap.
+fn crowded_history(clients: u64, distinct_values: u64) -> Vec<Call> {
+    let mut random = tidelock_protocol::random::Random::new(clients, "", "");
+    let mut state = Value::Null;
+    let next = |step: u64| {
+        let f = if random.below(2) == 0 { "read" } else { "write" };
+        if f == "write" {
+            state = json!(random.below(distinct_values));
+        }
+        let at = clients + step;
+        call(f, state.clone(), "ok", at - random.below(clients), at + 1 + random.below(clients))
+    };
+    (0..2000).map(next).collect()
+}
+
+#[test]
+fn many_concurrent_clients_are_decided() {
+    let mut calls = crowded_history(24, 1 << 40);
+    assert_eq!(check_linearizable(&history(&calls)), []);
+    let stale = calls[1000].value.clone();
+    calls.push(call("read", stale, "ok", 1500, 1501));
+    assert_eq!(kinds(check_linearizable(&history(&calls))), [AnomalyKind::Violation]);
+}
+
+#[test]
+fn a_search_that_is_too_hard_can_be_interrupted_and_ends_undecided() {
+    let hard = history(&crowded_history(24, 8));
+    assert_eq!(check_linearizable_while(&hard, &mut || ControlFlow::Break(())), None);
+    assert_eq!(kinds(check_linearizable(&hard)), [AnomalyKind::Undecided]);
+}
+
+#[test]
+fn clients_with_no_name_are_told_apart_by_their_writers() {
+    let judge = |writers: [u32; 4]| {
+        let lines = [
+            r#"{"type": "invoke", "f": "read"}"#,
+            r#"{"type": "invoke", "f": "write", "value": 1}"#,
+            r#"{"type": "ok", "f": "read", "value": 1}"#,
+            r#"{"type": "ok", "f": "write"}"#,
+        ];
+        let lines = (0..).zip(lines).zip(writers);
+        let lines = lines.map(|((at, line), writer)| Printed { writer, ..printed(at, line) });
+        History::new(lines.collect()).map(|it| check_linearizable(&it)).map_err(|it| it.kind)
+    };
+    assert_eq!(judge([2, 3, 2, 3]), Ok(vec![]));
+    assert_eq!(judge([2, 3, 2, 4]), Ok(vec![]));
+    assert_eq!(judge([2, 3, 4, 5]), Err(AnomalyKind::Undecided));
 }

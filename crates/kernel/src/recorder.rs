@@ -104,7 +104,7 @@ impl Kernel {
     }
 
     pub(crate) fn record_event(&mut self, event: Event<'_>) {
-        if let Event::Output { process, stream, bytes } = event
+        if let Event::Output { process, stream, bytes, .. } = event
             && stream != tidelock_protocol::record::Stream::Assertions
         {
             self.platform.echo(self.now, process, stream, bytes);

@@ -54,7 +54,9 @@ fn record((kind, numbers, bytes): &Makings) -> (Instant, Record<'_>) {
             down: crossing,
             dropped,
         }),
-        _ => Record::Event(Event::Output { process, stream: Stream::Stderr, bytes }),
+        _ => {
+            Record::Event(Event::Output { process, writer: process, stream: Stream::Stderr, bytes })
+        }
     };
     (Instant::from_nanos(at), record)
 }

@@ -79,9 +79,12 @@ impl Causes {
         let mut reports = BTreeMap::new();
         while let Some(entry) = records.read()? {
             match entry.record {
-                Record::Event(Event::Output { process, stream: Stream::Stderr, bytes }) => {
-                    let (lines, tail) = lines.entry(process).or_default();
-                    lines.add((), entry.at, bytes).for_each(|line| append(tail, &line));
+                Record::Event(Event::Output { process, writer, stream: Stream::Stderr, bytes }) => {
+                    // A wrapper that passes on its child's status has the child's reason too.
+                    for id in [process].into_iter().chain((writer != process).then_some(writer)) {
+                        let (lines, tail) = lines.entry(id).or_default();
+                        lines.add((), entry.at, bytes).for_each(|line| append(tail, &line));
+                    }
                 }
                 Record::Event(Event::ProcessEnded { process, status, .. }) => {
                     let report = lines.remove(&process).and_then(|it| last_report(&it.1, status));

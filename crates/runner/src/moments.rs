@@ -36,7 +36,9 @@ pub fn moments_of(run: &Run, since: Instant) -> Result<Vec<Moment>> {
         let (mut records, mut lines) = (run.records_between(host, since, until), Lines::default());
         while let Some(entry) = records.read()? {
             let (at, record) = (entry.at, entry.record);
-            let Record::Event(Event::Output { process, stream, bytes }) = record else { continue };
+            let Record::Event(Event::Output { process, stream, bytes, .. }) = record else {
+                continue;
+            };
             let lines = lines.add((process, stream), at, bytes);
             for kind in lines.filter_map(|line| kind_of(stream, &line)) {
                 if since < at

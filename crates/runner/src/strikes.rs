@@ -49,7 +49,7 @@ fn name_lines(run: &Run, host: HostId, strikes: &mut [Struck]) -> Result<()> {
 fn lines_until(run: &Run, host: HostId, last: Instant) -> Result<Vec<(Instant, Vec<u8>)>> {
     let (mut records, mut pieces, mut lines) = (run.records(host), Lines::default(), Vec::new());
     while let Some(entry) = records.read()?.filter(|entry| entry.at <= last) {
-        if let Record::Event(Event::Output { process, stream, bytes }) = entry.record
+        if let Record::Event(Event::Output { process, stream, bytes, .. }) = entry.record
             && stream != Stream::Assertions
         {
             let completed = pieces.add((process, stream), entry.at, bytes);

@@ -47,6 +47,7 @@ impl Object for Output {
             }
             kernel.record_event(Event::Output {
                 process: self.process.0,
+                writer: kernel.pid().0,
                 stream: self.stream,
                 bytes: &bytes,
             });

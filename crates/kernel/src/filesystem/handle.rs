@@ -201,7 +201,12 @@ impl Object for RegularHandle {
             self.regular().write(kernel, start + at, piece)?;
             if self.holds_assertions {
                 let (process, stream) = (kernel.pid().0, Stream::Assertions);
-                kernel.record_event(Event::Output { process, stream, bytes: piece });
+                kernel.record_event(Event::Output {
+                    process,
+                    writer: process,
+                    stream,
+                    bytes: piece,
+                });
                 kernel.on_output(kernel.pid(), stream, piece);
             } else if kernel.filesystem.logs.has(&self.dentry) {
                 // One that appends can't tell that the log was rotated in the middle of its line.

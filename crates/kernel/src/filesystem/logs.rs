@@ -210,7 +210,7 @@ fn record(
     let long_lines = &mut kernel.filesystem.logs.long_lines;
     let breaks = long_lines.remove(&process).is_some_and(|other| other != file);
     long_lines.extend((!bytes.ends_with(b"\n")).then_some((process, file)));
-    let output = |bytes| Event::Output { process, stream: Stream::Log, bytes };
+    let output = |bytes| Event::Output { process, writer: process, stream: Stream::Log, bytes };
     let held_back = held_since.map(|since| Event::HeldBack { since });
     for event in
         [breaks.then(|| output(b"\n")), held_back, Some(output(bytes))].into_iter().flatten()

@@ -78,7 +78,7 @@ fn run_program(kernel: &mut Kernel, arguments: &[String], keeps_output: bool) {
     };
     let message = format!("tidelock: cannot run {program}: {reason}\n");
     let (process, bytes) = (kernel.pid().0, message.as_bytes());
-    kernel.record_event(Event::Output { process, stream: Stream::Stderr, bytes });
+    kernel.record_event(Event::Output { process, writer: process, stream: Stream::Stderr, bytes });
     super::end_process(kernel, Change::Exited(CANNOT_RUN));
 }
 

@@ -135,9 +135,11 @@ pub enum Event<'a> {
         thread: u32,
         number: u8,
     },
-    /// `process` is the one that the scenario started, whichever of its descendants wrote.
+    /// `process` is the one that the scenario started, whichever of its descendants is the `writer`.
+    /// Logs and assertions are files, and so are filed under a writer.
     Output {
         process: u32,
+        writer: u32,
         stream: Stream,
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],

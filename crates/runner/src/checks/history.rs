@@ -1,6 +1,11 @@
 //! Gathers the history that clients have printed, stamped with virtual time.
 
-use tidelock_consistency::{Anomaly, History, Printed, check_linearizable, check_no_lost_writes};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use tidelock_consistency::{
+    Anomaly, History, Printed, check_linearizable_while, check_no_lost_writes,
+};
 use tidelock_protocol::HostId;
 use tidelock_protocol::record::{Event, Record, Stream};
 use tidelock_scenario::Consistency;
@@ -8,40 +13,70 @@ use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
 
-/// A line with no newline counts only if it is whole: its process may have been killed while it
-/// wrote that.
 pub fn read<'a>(
     hosts: impl Iterator<Item = (HostId, Cursor<'a>)>,
 ) -> tidelock_trace::Result<std::result::Result<History, Anomaly>> {
     let mut printed = Vec::new();
-    for (host, mut records) in hosts {
-        let mut lines = Lines::default();
-        while let Some(entry) = records.read()? {
-            if let Record::Event(Event::Output { process, stream, bytes }) = entry.record
-                && matches!(stream, Stream::Stdout | Stream::Stderr)
-            {
-                let lines = lines.add((process, stream), entry.at, bytes);
-                let lines = lines.filter(|line| Printed::is_history(line));
-                printed.extend(lines.map(|line| Printed {
-                    at: entry.at,
-                    host,
-                    pid: process,
-                    line,
-                }));
-            }
+    for (host, records) in hosts {
+        let mut lines = lines_of(host, records)?;
+        if is_logged_twice(&lines) {
+            lines.retain(|(stream, _)| *stream != Stream::Log);
         }
-        let whole = lines.unfinished().into_iter().filter(|(.., line)| Printed::is_whole(line));
-        printed.extend(whole.map(|(at, (pid, _), line)| Printed { at, host, pid, line }));
+        printed.extend(lines.into_iter().map(|(_, line)| line));
     }
     Ok(History::new(printed))
+}
+
+/// A line with no newline counts only if it is whole: its process may have been killed while it
+/// wrote that.
+fn lines_of(
+    host: HostId,
+    mut records: Cursor<'_>,
+) -> tidelock_trace::Result<Vec<(Stream, Printed)>> {
+    let (mut lines, mut printed) = (Lines::default(), Vec::new());
+    let (mut held_since, mut last_writers) = (None, BTreeMap::new());
+    while let Some(entry) = records.read()? {
+        match entry.record {
+            Record::Event(Event::HeldBack { since }) => held_since = Some(since),
+            Record::Event(Event::Output { process: pid, writer, stream, bytes })
+                if stream != Stream::Assertions =>
+            {
+                let (at, counts): (_, fn(&[u8]) -> bool) = match held_since.take() {
+                    Some(since) => (since, Printed::is_whole),
+                    None => (entry.at, Printed::is_history),
+                };
+                last_writers.insert((pid, stream), writer);
+                let lines = lines.add((pid, stream), at, bytes).filter(|line| counts(line));
+                printed.extend(lines.map(|line| (stream, Printed { at, host, pid, writer, line })));
+            }
+            _ => {}
+        }
+    }
+    let whole = lines.unfinished().into_iter().filter(|(.., line)| Printed::is_whole(line));
+    printed.extend(whole.map(|(at, (pid, stream), line)| {
+        (stream, Printed { at, host, pid, writer: last_writers[&(pid, stream)], line })
+    }));
+    Ok(printed)
+}
+
+/// Whether the host's logs have the very same operations as its stdout and stderr, as `tee` leaves them.
+fn is_logged_twice(lines: &[(Stream, Printed)]) -> bool {
+    let mut balances = BTreeMap::<&[u8], isize>::new();
+    for (stream, printed) in lines {
+        *balances.entry(&printed.line).or_default() += if *stream == Stream::Log { -1 } else { 1 };
+    }
+    balances.values().all(|&balance| balance == 0)
 }
 
 pub fn judge<'a>(
     hosts: impl Iterator<Item = (HostId, Cursor<'a>)>,
     consistency: Consistency,
+    watch: &mut dyn FnMut() -> ControlFlow<()>,
 ) -> Result<Vec<Anomaly>> {
     Ok(match (read(hosts)?, consistency) {
-        (Ok(history), Consistency::Linearizable) => check_linearizable(&history),
+        (Ok(history), Consistency::Linearizable) => {
+            check_linearizable_while(&history, watch).ok_or(tidelock_engine::Error::Interrupted)?
+        }
         (Ok(history), Consistency::NoLostWrites) => check_no_lost_writes(&history),
         (Err(malformed), _) => vec![malformed],
     })

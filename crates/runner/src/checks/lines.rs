@@ -22,7 +22,7 @@ pub fn find<T>(
     while let Some(entry) = records.read()? {
         match entry.record {
             Record::Event(Event::HeldBack { since }) => held_since = Some(since),
-            Record::Event(Event::Output { process, stream, bytes }) => {
+            Record::Event(Event::Output { process, stream, bytes, .. }) => {
                 let at = held_since.take().unwrap_or(entry.at);
                 if streams.contains(&stream)
                     && let Some(found) =

@@ -48,7 +48,7 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
     let streams = evidence.draft.streams()?;
     if let Requirement::History(consistency) = check.requirement {
         let hosts = check.hosts.iter().map(|&host| (host, streams.records(host, world.name(host))));
-        for Anomaly { kind, place, text } in history::judge(hosts, consistency)? {
+        for Anomaly { kind, place, text } in history::judge(hosts, consistency, evidence.watch)? {
             let (host, at) = place.unzip();
             let mut failure = failure(host, at, excerpt(&text));
             if kind == AnomalyKind::Undecided {

@@ -100,7 +100,7 @@ impl Line<'_> {
             Event::Signal { process, thread, number } => {
                 write!(f, "{} --- signal {number} ---", ProcessAndThread(process, thread))
             }
-            Event::Output { process, stream, bytes } => {
+            Event::Output { process, stream, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] {}: \"{quoted}\" {}", stream.name(), Extent(bytes))
             }

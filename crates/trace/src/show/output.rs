@@ -30,7 +30,9 @@ pub fn output(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
             }
         };
     let pieces = run.merged(filter, |host, entry| match entry.record {
-        Record::Event(Event::Output { process, stream, bytes }) if filter.has_process(process) => {
+        Record::Event(Event::Output { process, stream, bytes, .. })
+            if filter.has_process(process) =>
+        {
             Some(((host, process, stream), entry.at, bytes.to_vec()))
         }
         _ => None,

@@ -44,7 +44,7 @@ impl HostFolder {
 
     pub fn observe(&mut self, event: &Event<'_>, summary: &HostSummary) -> Result<()> {
         match *event {
-            Event::Output { process, stream, bytes } => {
+            Event::Output { process, stream, bytes, .. } => {
                 self.output_of(&summary.label(process), stream).extend_from_slice(bytes);
             }
             Event::File { path, kind, mode, offset, bytes } => {

@@ -164,7 +164,11 @@ impl Script {
     }
 
     pub fn print(&mut self, host: HostId, at: Instant, bytes: &[u8]) {
-        self.event(host, at, Event::Output { process: PID, stream: Stream::Stdout, bytes });
+        self.event(
+            host,
+            at,
+            Event::Output { process: PID, writer: PID, stream: Stream::Stdout, bytes },
+        );
     }
 
     /// The packet crosses both links at a byte a microsecond.

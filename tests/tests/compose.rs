@@ -354,6 +354,67 @@ fn hosts_with_images_can_be_swept_and_debugged() {
     execute(&mut bench.command(words)).expect(0).says("Breakpoint 1, count ()").says("/libc.so.6");
 }
 
+#[test]
+fn volumes_and_binds_are_on_the_disk_wherever_they_lie() {
+    let bench = with_tools(
+        "services: { a: { image: tools, tmpfs: [/tmp, /var/run, /tmp/volume/memory],
+                          volumes: [/tmp/volume, /var/run/volume, ./folder:/run/deep/bound, ./file:/tmp/file],
+                          command: ['for f in /tmp/volume/x /run/volume/x /run/deep/bound/x /tmp/file /tmp/x /tmp/volume/memory/x;
+                                     do echo . >> $$f; echo $$(cat $$f); done; busybox sync; sleep 99'] } }",
+    );
+    ["folder/other", "file"].iter().for_each(|it| bench.write(it, ""));
+    bench.tidelock("import compose.yaml --out s.yaml").expect(0);
+    let cuts = "faults: [{ do: crash, at: 10s, for: 1s }, { do: crash, at: 20s, for: 1s }]\n";
+    bench.run(&(fs::read_to_string(bench.path("s.yaml")).unwrap() + cuts), "run", "").expect(0);
+    let boot = |kept: &str| format!("{kept}\n").repeat(4) + ".\n.\n";
+    assert_eq!(bench.output("run", "a", "stdout"), [".", ". .", ". . ."].map(boot).concat());
+}
+
+#[test]
+fn volumes_and_binds_are_mount_points_as_on_linux() {
+    const SCRIPT: &str = r#"
+        try() { busybox "$@" 2>&1 | busybox sed 's/.*: //'; }
+        : > new; : > data/inner; mkdir data/dir
+        try mv new app.conf; try rm app.conf; try rmdir data; try mv data moved; try rmdir 'a b'
+        try ln new data/link; try ln data/inner link; try ln app.conf link; try ln data/inner data/dir/link
+        busybox awk -v here=$PWD 'index($5, here "/") { print substr($5, length(here) + 1) }' /proc/self/mountinfo"#;
+    let bench = with_tools(
+        "services: { a: { image: tools, working_dir: /app, command: [. /script], tmpfs: [/app/a b],
+                          volumes: [./script:/script, ./script:/app/app.conf, /app/data] } }",
+    );
+    bench.write("script", SCRIPT);
+    import_and_run(&bench, "compose.yaml");
+    let mounts = "mkdir real empty; cd real; : > app.conf; mkdir data 'a b'; mount -t tmpfs x 'a b'
+                  mount --bind ../script app.conf; mount --bind ../empty data; . ../script";
+    let mut real = Command::new("unshare");
+    real.args(["--map-root-user", "--mount", "sh", "-c", mounts]).current_dir(bench.path(""));
+    let real = execute(&mut real).expect(0).says("busy").says("cross-device").stdout;
+    assert_eq!(bench.output("run", "a", "stdout"), real);
+}
+
+#[test]
+fn a_mount_that_is_named_through_a_link_hides_nothing_below_it() {
+    let bench = with_tools(
+        "services: { a: { image: tools, tmpfs: [/var/run], secrets: [key], command: [cat /run/secrets/key] } }\n\
+         secrets: { key: { file: key } }",
+    );
+    bench.write("key", "found\n");
+    import_and_run(&bench, "compose.yaml");
+    assert_eq!(bench.output("run", "a", "stdout"), "found\n");
+}
+
+#[test]
+fn a_user_can_write_only_where_a_container_lets_it() {
+    let bench = with_tools(
+        "services: { a: { image: tools, user: redis, volumes: [/data],
+                          command: ['touch /tmp/x /run/x /var/tmp/x /run/lock/x /data/x 2>&1; true'] } }",
+    );
+    import_and_run(&bench, "compose.yaml");
+    let expected = "touch: /run/x: Permission denied\ntouch: /var/tmp/x: No such file or directory
+touch: /run/lock/x: No such file or directory\ntouch: /data/x: Permission denied\n";
+    assert_eq!(bench.output("run", "a", "stdout"), expected);
+}
+
 /// As with `.:/app` and `/app/node_modules`.
 #[test]
 fn a_volume_inside_a_bind_shows_the_image() {

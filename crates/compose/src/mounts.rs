@@ -63,7 +63,7 @@ impl Translator<'_> {
         let mut files = Keys::new();
         let mut add = |target: &str, file| files.insert(absolute_in_image(target), file);
         for target in self.image.config.volumes.iter().flat_map(BTreeMap::keys) {
-            add(target, json!({ "type": "directory" }));
+            add(target, json!({ "type": "volume" }));
         }
         for volume in tree::list(self.keys.take("volumes")) {
             let mut volume = tree::mapping(volume)?;
@@ -117,8 +117,7 @@ impl Translator<'_> {
         })
     }
 
-    /// A new volume starts with what the image has at its place, and outlasts restarts. So does any
-    /// directory of a host.
+    /// A new volume starts with what the image has at its place, and outlasts restarts.
     fn named_volume(&mut self, name: &str) -> Result<Option<Value>> {
         let mut definition =
             tree::mapping(self.project.volumes.get(name).cloned().unwrap_or_default())?;
@@ -135,7 +134,7 @@ impl Translator<'_> {
         if is_foreign || definition.get("external").is_some_and(|it| it != "false") {
             self.omit("volumes", format!("`{name}` starts as a new volume would"));
         }
-        Ok(Some(json!({ "type": "directory" })))
+        Ok(Some(json!({ "type": "volume" })))
     }
 
     fn bind(&mut self, source: &str) -> Option<Value> {
@@ -148,7 +147,7 @@ impl Translator<'_> {
         }
         if !path.exists() {
             self.omit("volumes", format!("{source} doesn't exist, so a directory takes its place"));
-            return Some(json!({ "type": "directory" }));
+            return Some(json!({ "type": "volume" }));
         }
         Some(self.existing(path))
     }

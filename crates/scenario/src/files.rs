@@ -108,6 +108,7 @@ impl View {
                 }
                 (_, Some(text), _) => FileSource::Text(text),
                 (.., Some(DirectoryKind::Tmpfs)) => FileSource::Tmpfs,
+                (.., Some(DirectoryKind::Volume)) => FileSource::Volume,
                 _ => FileSource::Directory,
             };
             let owner = file.owner.as_ref().map(|it| owner_on(document, host, it)).transpose()?;
@@ -124,7 +125,8 @@ impl View {
         let below =
             |top: &str| path.strip_prefix(top).filter(|it| it.is_empty() || it.starts_with('/'));
         let covering = self.files.iter().rev().find_map(|file| Some((file, below(&file.path)?)));
-        let Some((file, rest)) = covering.filter(|it| it.0.source != FileSource::Directory) else {
+        let is_roots = |source| matches!(source, &FileSource::Directory | &FileSource::Volume);
+        let Some((file, rest)) = covering.filter(|it| !is_roots(&it.0.source)) else {
             let is_scenarios = below(SCENARIO_FOLDER).or(below("/outside")).is_some();
             return if is_scenarios { look(path) } else { look(&format!("{}{path}", self.image)) };
         };

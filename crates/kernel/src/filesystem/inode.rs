@@ -25,6 +25,8 @@ pub struct Inode {
     pub attributes: Cell<Attributes>,
     pub extended_attributes: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
     pub(super) transactions: Cell<Transactions>,
+    /// The id of the plan's mount whose root it is.
+    pub(super) planned_mount: Cell<Option<u32>>,
     /// How many dentries refer to it.
     pub(super) dentries: Cell<u32>,
     /// How many open files refer to it.
@@ -145,6 +147,7 @@ impl Inode {
             attributes,
             extended_attributes,
             transactions: Cell::default(),
+            planned_mount: Cell::new(None),
             dentries: Cell::new(0),
             opens,
             awaits_name,
@@ -246,7 +249,7 @@ impl Inode {
 }
 
 impl Volume {
-    /// Those that `/proc/mounts` lists, parents first.
+    /// What every host has mounted, parents first.
     pub const MOUNTED: [(Self, &str); 8] = [
         (Self::Disk, "/"),
         (Self::Proc, "/proc"),
@@ -263,7 +266,7 @@ impl Volume {
         if self == Self::Disk { 0x801 } else { 20 + self as u32 }
     }
 
-    pub fn mount_id(self) -> u32 {
+    pub(super) fn mount_id(self) -> u32 {
         self as u32 + 1
     }
 

@@ -30,14 +30,15 @@ pub enum Builtin {
     Absent,
 }
 
+/// The first three are not for images, which have what their layers give them.
 const ROOT: &[(&str, Builtin)] = &[
+    ("run", Builtin::Scratch(Volume::Run)),
+    ("tmp", Builtin::Scratch(Volume::Disk)),
+    ("var", Builtin::Dir),
     ("dev", Builtin::Devices),
     ("etc", Builtin::Dir),
     ("proc", Builtin::Pseudo(Volume::Proc)),
-    ("run", Builtin::Scratch(Volume::Run)),
     ("sys", Builtin::Pseudo(Volume::Sys)),
-    ("tmp", Builtin::Scratch(Volume::Disk)),
-    ("var", Builtin::Dir),
     // How programs tell that the machine is a container.
     (".dockerenv", Builtin::Absent),
 ];
@@ -71,12 +72,13 @@ const DEV: &[(&str, Builtin)] = &[
 pub fn builtins(path: &[u8]) -> &'static [(&'static str, Builtin)] {
     let (image, path) = split_image(path);
     match path {
-        b"" => ROOT,
+        b"" if image.is_empty() => ROOT,
+        b"" => &ROOT[3..],
         b"/dev" => &DEV[usize::from(!image.is_empty())..],
         b"/dev/net" => &[("tun", Builtin::Device(device::TUN))],
         b"/etc" => etc::ENTRIES,
-        b"/run" => &[("lock", Builtin::Scratch(Volume::Run))],
-        b"/var" => VAR,
+        b"/run" if image.is_empty() => &[("lock", Builtin::Scratch(Volume::Run))],
+        b"/var" if image.is_empty() => VAR,
         _ => &[],
     }
 }
@@ -131,10 +133,6 @@ impl Builtin {
                     user,
                     dir(if exists { LowerVisibility::All } else { LowerVisibility::Nothing }),
                 )
-            }
-            // What an image has there was put there on purpose.
-            Self::Scratch(volume) if origin.shows_image() => {
-                (volume, 0o1777, 0, dir(LowerVisibility::All))
             }
             Self::Scratch(volume) => (volume, 0o1777, 0, dir(LowerVisibility::Mentioned)),
             Self::Devices => (Volume::Dev, 0o755, user, dir(LowerVisibility::Nothing)),

@@ -47,6 +47,7 @@ pub use image::QUOTA_BYTES as DISK_BYTES;
 pub use inode::{Access, Attributes, Body, Timestamp, Volume};
 pub use logs::on_syslog;
 pub use mapped::{MappedFile, Mappings, keep_open, release_unmapped};
+pub use mounts::{Mounted, mount_table};
 pub use names::{SocketFile, bind_socket, find_socket};
 pub use open::{OpenHow, open_executable};
 pub use persistence::{crash, export, mount};
@@ -71,8 +72,7 @@ pub struct Filesystem {
     /// What was written to the files in `/proc` and `/sys` that only store their value, by inode
     /// number.
     settings: BTreeMap<u64, Vec<u8>>,
-    /// The places in the plan of the files that are in memory, and so are laid out again at each boot.
-    volatile_files: Vec<usize>,
+    mounts: mounts::Mounts,
     logs: logs::Logs,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,

@@ -1,5 +1,6 @@
 //! Puts a host's tree together before its first process starts: the root, the working directory, and
-//! the files that the plan lays over them.
+//! the files that the plan lays over them. Its binds, volumes and tmpfs are mounts: nothing can be
+//! renamed or linked across their edges, and they can't be removed or replaced.
 
 use linux_raw_sys::general::*;
 use tidelock_protocol::world::{FileOwner, FileSource, PlannedFile, SCENARIO_FOLDER};
@@ -18,12 +19,64 @@ use crate::prelude::*;
 /// Where the scenario's own files are, which a host with an image sees too.
 const SCENARIOS_OWN: [&str; 2] = [SCENARIO_FOLDER, "/outside"];
 
+/// The plan's mounts have ids from here on, by their places in it.
+const FIRST_MOUNT_ID: u32 = 100;
+
+/// What the plan has laid over the root. It outlasts a power cut.
+#[derive(Default)]
+pub struct Mounts {
+    /// The root of each mount, by its place in the plan.
+    roots: BTreeMap<usize, Dentry>,
+    /// The places of the files that are in memory or mounted there, in the order in which each boot lays them.
+    volatile: Vec<usize>,
+}
+
+/// A line of `/proc/self/mountinfo`.
+pub struct Mounted {
+    pub id: u32,
+    pub parent_id: u32,
+    pub volume: Volume,
+    pub path: Vec<u8>,
+}
+
+/// Parents first.
+pub fn mount_table(kernel: &Kernel) -> Vec<Mounted> {
+    let is_there = |it: &(Volume, &str)| it.0 != Volume::Run || kernel.plan.image.is_empty();
+    let standard = Volume::MOUNTED.into_iter().filter(is_there).map(|(volume, path)| {
+        let is_above = |it: &&(Volume, &str)| it.0 != volume && path.starts_with(it.1);
+        let parent_id = Volume::MOUNTED.iter().rfind(is_above).map_or(0, |it| it.0.mount_id());
+        Mounted { id: volume.mount_id(), parent_id, volume, path: path.into() }
+    });
+    let mut planned = Vec::from_iter(kernel.filesystem.mounts.roots.values().map(|root| Mounted {
+        id: root.mount_id(),
+        parent_id: root.parent().map_or(0, |parent| parent.mount_id()),
+        volume: root.volume,
+        path: root.path(),
+    }));
+    planned.sort_by(|first, second| first.path.cmp(&second.path));
+    standard.chain(planned).collect()
+}
+
+impl Dentry {
+    pub fn is_mount_root(&self) -> bool {
+        self.planned_mount.get().is_some()
+            || self.parent().map_or(self.is_dir(), |parent| parent.volume != self.volume)
+    }
+
+    pub fn mount_id(&self) -> u32 {
+        let root = self.ancestry().find(Dentry::is_mount_root);
+        root.and_then(|root| root.planned_mount.get()).unwrap_or(self.volume.mount_id())
+    }
+}
+
 /// Makes the root and the working directory.
 pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     kernel.filesystem.disk = Disk::if_power_may_fail(kernel);
     let root = root_at(kernel, &kernel.plan.image);
     if !kernel.plan.image.is_empty() {
-        SCENARIOS_OWN.iter().for_each(|path| _ = bind(kernel, "", path, &root, &path[1..]));
+        for path in SCENARIOS_OWN {
+            bind(kernel, "", path, &root, &path[1..], Volume::Disk);
+        }
     }
     let path = kernel.plan.working_directory.clone();
     let (above, name) = path.rsplit_once('/').unwrap_or_default();
@@ -31,20 +84,64 @@ pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     let working_directory =
         add(kernel, &parent, name, S_IFDIR | 0o755, Volume::Disk, Dir::body(template));
     make_runtime_directories(kernel, &root);
-    for place in 0..kernel.plan.files.len() {
-        if lay(kernel, &root, place).is_some_and(|file| file.volume != Volume::Disk) {
-            kernel.filesystem.volatile_files.push(place);
+    let mut pending = Vec::from_iter(0..kernel.plan.files.len());
+    while !pending.is_empty() {
+        let place = pending.remove(next_to_lay(kernel, &root, &pending));
+        let Some(file) = lay(kernel, &root, place) else { continue };
+        if file.volume != Volume::Disk || file.parent().is_some_and(|it| it.volume != Volume::Disk)
+        {
+            kernel.filesystem.mounts.volatile.push(place);
         }
     }
     (root, working_directory)
 }
 
-/// After a power cut, makes again those of the plan's files that were only in memory.
+/// The first of `pending`, unless links make another a mount above it, which would hide it.
+fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
+    let (mut next, mut path) = (0, resolved(kernel, root, pending[0]));
+    for (index, &place) in pending.iter().enumerate().skip(1) {
+        if is_mount(&kernel.plan.files[place].source) {
+            let above = resolved(kernel, root, place);
+            if path.strip_prefix(&above[..]).is_some_and(|rest| rest.starts_with(b"/")) {
+                (next, path) = (index, above);
+            }
+        }
+    }
+    next
+}
+
+fn is_mount(source: &FileSource) -> bool {
+    matches!(source, FileSource::Bind(_) | FileSource::Volume | FileSource::Tmpfs)
+}
+
+/// Where the file at `place` in the plan would lie now. As a mount would, it covers the directory
+/// that a link leads to, and not the link.
+fn resolved(kernel: &mut Kernel, root: &Dentry, place: usize) -> Vec<u8> {
+    let path = kernel.plan.files[place].path.clone().into_bytes();
+    let mut ends = (1..=path.len()).rev().filter(|&end| path.get(end).is_none_or(|&it| it == b'/'));
+    let found = ends.find_map(|end| {
+        let dir = Walk::unchecked(kernel, root).dentry(root.clone(), &path[..end], true).ok()?;
+        let above = if dir.is_same_file(root) { Vec::new() } else { dir.path() };
+        dir.is_dir().then(|| [&above, &path[end..]].concat())
+    });
+    found.unwrap_or(path)
+}
+
+/// After a power cut, makes again those of the plan's files that were only in memory, and mounts
+/// again what lay on them.
 pub fn remount(kernel: &mut Kernel) {
     let Some((root, _)) = kernel.filesystem.top.clone() else { return };
     make_runtime_directories(kernel, &root);
-    for place in kernel.filesystem.volatile_files.clone() {
-        lay(kernel, &root, place);
+    for place in kernel.filesystem.mounts.volatile.clone() {
+        match kernel.filesystem.mounts.roots.get(&place).cloned() {
+            Some(kept) if kept.volume == Volume::Disk => {
+                if let Some((dir, name)) = mount_point(kernel, &root, place) {
+                    kept.move_to(&dir, name.as_bytes());
+                    dir.cover_origin(name.as_bytes(), kept);
+                }
+            }
+            _ => drop(lay(kernel, &root, place)),
+        }
     }
 }
 
@@ -94,41 +191,55 @@ fn make_dirs(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentry {
     })
 }
 
+/// The directory in which the file at `place` in the plan lies, and its name there.
+fn mount_point(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<(Dentry, String)> {
+    let path = String::from_utf8(resolved(kernel, root, place)).ok()?;
+    let (above, name) = path.rsplit_once('/').filter(|(_, name)| !name.is_empty())?;
+    Some((make_dirs(kernel, root, above), name.into()))
+}
+
 /// Lays the file at `place` in the plan over the tree.
 fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<Dentry> {
-    let PlannedFile { mut path, source, mode, owner } = kernel.plan.files[place].clone();
-    // As a mount would, it covers the directory that a link leads to, and not the link.
-    let found = Walk::unchecked(kernel, root).dentry(root.clone(), path.as_bytes(), true);
-    if let Some(dir) = found.ok().filter(|dentry| dentry.is_dir()) {
-        path = String::from_utf8(dir.path()).ok()?;
-    }
-    let (above, name) = path.rsplit_once('/').filter(|(_, name)| !name.is_empty())?;
-    let dir = make_dirs(kernel, root, above);
-    let file = match source {
-        FileSource::Bind(source) => bind(kernel, "", &source, &dir, name)?,
+    let PlannedFile { source, mode, owner, .. } = kernel.plan.files[place].clone();
+    let (dir, name) = &mount_point(kernel, root, place)?;
+    let file = match &source {
+        FileSource::Bind(source) => bind(kernel, "", source, dir, name, Volume::Disk)?,
         FileSource::Text(text) => {
             let body = Content::body(Image::generated(text.as_bytes()));
-            add(kernel, &dir, name, S_IFREG | 0o644, dir.volume, body)
+            add(kernel, dir, name, S_IFREG | 0o644, dir.volume, body)
         }
-        FileSource::Directory if is_inside_bind(kernel, place) => {
-            let (image, written) =
-                (kernel.plan.image.clone(), kernel.plan.files[place].path.clone());
-            let own = bind(kernel, &image, &written, &dir, name).filter(|it| it.is_dir());
-            own.unwrap_or_else(|| {
-                add(kernel, &dir, name, S_IFDIR | 0o755, dir.volume, Dir::body(None))
-            })
-        }
-        FileSource::Directory => make_dirs(kernel, root, &path),
-        FileSource::Tmpfs => {
-            add(kernel, &dir, name, S_IFDIR | 0o1777, Volume::Run, Dir::body(None))
-        }
+        FileSource::Directory | FileSource::Volume => own_directory(kernel, place, dir, name),
+        FileSource::Tmpfs => add(kernel, dir, name, S_IFDIR | 0o1777, Volume::Run, Dir::body(None)),
     };
+    if is_mount(&source) {
+        file.planned_mount.set(Some(FIRST_MOUNT_ID + place as u32));
+        kernel.filesystem.mounts.roots.insert(place, file.clone());
+    }
     let owner = owner.and_then(|owner| match owner {
         FileOwner::Ids(uid, gid) => Some((uid, gid)),
         FileOwner::Account(name) => accounts::ids_of(kernel, &name),
     });
     assign(&file, mode, owner);
     Some(file)
+}
+
+/// The root's own directory for the file at `place`, which is `name` in `dir`, or else an empty one.
+fn own_directory(kernel: &mut Kernel, place: usize, dir: &Dentry, name: &str) -> Dentry {
+    let PlannedFile { path, source, .. } = kernel.plan.files[place].clone();
+    let (image, is_volume) = (kernel.plan.image.clone(), source == FileSource::Volume);
+    let volume = if is_volume { Volume::Disk } else { dir.volume };
+    let is_containers = is_volume && !image.is_empty();
+    let own = if is_inside_bind(kernel, place) || is_containers && dir.volume != Volume::Disk {
+        bind(kernel, &image, &path, dir, name, volume)
+    } else {
+        dir.child(kernel, name.as_bytes()).ok().flatten()
+    };
+    own.filter(|it| it.is_dir() && (!is_volume || it.volume == volume)).unwrap_or_else(|| {
+        let new = add(kernel, dir, name, S_IFDIR | 0o755, volume, Dir::body(None));
+        // A container engine makes it as root.
+        assign(&new, None, is_containers.then_some((0, 0)));
+        new
+    })
 }
 
 /// Whether a bind hides what the root has at the path of the file at `place`.
@@ -147,13 +258,18 @@ fn bind(
     source: &str,
     dir: &Dentry,
     name: &str,
+    volume: Volume,
 ) -> Option<Dentry> {
     let top = root_at(kernel, image);
     kernel.filesystem.scratch_targets.insert(source.into());
     let mut walk = Walk::unchecked(kernel, &top);
     let found = walk.dentry(top.clone(), source.as_bytes(), true).ok()?;
     let mut inode = found.parent()?.origin()?.load(kernel, dir, &found.name()).ok()??;
-    Rc::get_mut(&mut inode)?.number = dir.number_of_child(name.as_bytes());
+    let new = Rc::get_mut(&mut inode)?;
+    new.number = dir.number_of_child(name.as_bytes());
+    if new.volume.stores_files() {
+        new.volume = volume;
+    }
     Some(cover(dir, name, inode))
 }
 

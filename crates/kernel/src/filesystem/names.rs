@@ -99,7 +99,7 @@ pub fn find_socket(kernel: &mut Kernel, path: &[u8]) -> Result<SocketFile> {
 
 pub fn link(kernel: &mut Kernel, old: &Dentry, last: &Last) -> Result<()> {
     require_vacant(kernel, last, false)?;
-    if old.volume != last.dir.volume {
+    if old.mount_id() != last.dir.mount_id() {
         return Err(Errno::EXDEV.into());
     }
     require_writable(kernel.credentials(), &last.dir)?;
@@ -178,7 +178,7 @@ fn find_both(
 ) -> Result<(Dentry, Option<Dentry>)> {
     let (exchanges, keeps_target) = (flags & RENAME_EXCHANGE != 0, flags & RENAME_NOREPLACE != 0);
     let fail = |errno: Errno| Err(errno.into());
-    if from.dir.volume != to.dir.volume {
+    if from.dir.mount_id() != to.dir.mount_id() {
         return fail(Errno::EXDEV);
     }
     if !from.is_entry() || !to.is_entry() {
@@ -304,7 +304,7 @@ fn require_removable(
     match (wants_dir, dentry.is_dir()) {
         (true, false) => Err(Errno::ENOTDIR),
         (false, true) => Err(Errno::EISDIR),
-        _ if dentry.volume != dir.volume => Err(Errno::EBUSY),
+        _ if dentry.is_mount_root() => Err(Errno::EBUSY),
         _ => Ok(()),
     }
 }

@@ -48,18 +48,17 @@ pub fn crash(kernel: &mut Kernel) {
 pub fn mount(kernel: &mut Kernel, old: Filesystem) {
     let Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, .. } =
         old;
-    let (volatile_files, logs) = (old.volatile_files, old.logs);
-    let fresh =
-        Filesystem { volatile_files, logs, ..Filesystem::new(kernel.filesystem.pseudo_roots) };
+    let (mounts, logs) = (old.mounts, old.logs);
+    let fresh = Filesystem { mounts, logs, ..Filesystem::new(kernel.filesystem.pseudo_roots) };
     kernel.filesystem =
         Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, ..fresh };
+    mounts::remount(kernel);
     for dentry in all_dentries(&kernel.filesystem) {
         dentry.opens.set(0);
         if let Body::Fifo(pipe) = &dentry.body {
             pipe.renew(&mut kernel.waits);
         }
     }
-    mounts::remount(kernel);
 }
 
 /// At the end of the run, records what the host wrote in its working directory, and what the plan keeps

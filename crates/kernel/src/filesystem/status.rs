@@ -121,15 +121,13 @@ impl Statx {
         let split = |device: u64| {
             [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32)
         };
-        let is_top =
-            dentry.is_dir() && dentry.parent().is_none_or(|parent| parent.volume != dentry.volume);
         Self {
             mask: STATX_BASIC_STATS
                 | STATX_BTIME
                 | STATX_MNT_ID
                 | if tells_alignment { STATX_DIOALIGN } else { 0 },
             block_bytes: BLOCK_BYTES as u32,
-            attributes: if is_top { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
+            attributes: if dentry.is_mount_root() { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
             links: basic.links as u32,
             uid: basic.uid,
             gid: basic.gid,
@@ -144,7 +142,7 @@ impl Statx {
             modified: basic.modified,
             represented_device: split(basic.represented_device),
             device: split(basic.device),
-            mount: dentry.volume.mount_id().into(),
+            mount: dentry.mount_id().into(),
             direct_alignment: [if tells_alignment { SECTOR_BYTES as u32 } else { 0 }; 2],
             unused: [0; 12],
         }

@@ -163,8 +163,8 @@ impl<'a> Walk<'a> {
     }
 
     fn cross(&self, from: &Dentry, to: Dentry) -> Result<Dentry> {
-        if from.volume != to.volume {
-            self.forbid(RESOLVE_NO_XDEV, Errno::EXDEV)?;
+        if self.restrictions & RESOLVE_NO_XDEV != 0 && from.mount_id() != to.mount_id() {
+            return Err(Errno::EXDEV.into());
         }
         Ok(to)
     }

@@ -4,7 +4,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::Shape::{self, *};
 use super::{Subject, block, line, process, sysctl};
-use crate::filesystem::Volume;
+use crate::filesystem::{Mounted, Volume, mount_table};
 use crate::ipc;
 use crate::memory::{HOST_BYTES, HOST_FREE_BYTES};
 use crate::prelude::*;
@@ -217,34 +217,42 @@ fn memory(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     ))
 }
 
-pub fn mounts(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let row = |(volume, path): (Volume, &str)| {
-        format!("{} {path} {} rw,noatime 0 0\n", source(volume), volume.format().0)
-    };
-    Ok(Volume::MOUNTED.map(row).concat().into())
+pub fn mounts(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    list_mounts(kernel, |&Mounted { volume, .. }| {
+        [format!("{} ", source(volume)), format!(" {} rw,noatime 0 0", volume.format().0)]
+    })
 }
 
-pub fn mount_statistics(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let row = |(volume, path): (Volume, &str)| {
-        format!("device {} mounted on {path} with fstype {}\n", source(volume), volume.format().0)
-    };
-    Ok(Volume::MOUNTED.map(row).concat().into())
+pub fn mount_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    list_mounts(kernel, |&Mounted { volume, .. }| {
+        let (source, format) = (source(volume), volume.format().0);
+        [format!("device {source} mounted on "), format!(" with fstype {format}")]
+    })
 }
 
-pub fn mount_details(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let row = |(volume, path): (Volume, &str)| {
-        let is_above =
-            |(other, above): &&(Volume, &str)| *other != volume && path.starts_with(above);
-        let parent =
-            Volume::MOUNTED.iter().rfind(is_above).map_or(0, |(parent, _)| parent.mount_id());
-        let (id, major, minor) = (volume.mount_id(), volume.device() >> 8, volume.device() & 0xff);
-        format!(
-            "{id} {parent} {major}:{minor} / {path} rw,noatime - {} {} rw\n",
-            volume.format().0,
-            source(volume)
-        )
-    };
-    Ok(Volume::MOUNTED.map(row).concat().into())
+pub fn mount_details(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    list_mounts(kernel, |&Mounted { id, parent_id, volume, .. }| {
+        let (major, minor) = (volume.device() >> 8, volume.device() & 0xff);
+        let after = format!(" rw,noatime - {} {} rw", volume.format().0, source(volume));
+        [format!("{id} {parent_id} {major}:{minor} / "), after]
+    })
+}
+
+/// `around` gives what stands before and after a mount's path on its line.
+fn list_mounts(kernel: &Kernel, around: impl Fn(&Mounted) -> [String; 2]) -> Result<Vec<u8>> {
+    let mut text = Vec::new();
+    for mount in mount_table(kernel) {
+        let [before, after] = around(&mount);
+        text.extend(before.bytes());
+        for byte in mount.path {
+            match byte {
+                b' ' | b'\t' | b'\n' | b'\\' => text.extend(format!("\\{byte:03o}").bytes()),
+                _ => text.push(byte),
+            }
+        }
+        text.extend(after.bytes().chain(*b"\n"));
+    }
+    Ok(text)
 }
 
 fn source(volume: Volume) -> &'static str {

@@ -224,7 +224,7 @@ fn descriptor_details(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> 
     let (descriptor, dentry) = (descriptor(kernel, subject)?, open_dentry(kernel, subject)?);
     let file = &kernel.files[descriptor.file];
     let flags = file.flags | if descriptor.close_on_exec { O_CLOEXEC } else { 0 };
-    let mount = dentry.volume.mount_id();
+    let mount = dentry.mount_id();
     line(format_args!(
         "pos:\t{}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\nino:\t{}",
         file.position, dentry.number

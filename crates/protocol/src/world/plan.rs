@@ -93,6 +93,8 @@ pub enum FileSource {
     Directory,
     /// An empty directory that is in memory.
     Tmpfs,
+    /// As `Directory`, but mounted, and on the disk wherever it lies.
+    Volume,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,4 +31,6 @@ pub enum DirectoryKind {
     Directory,
     /// An empty directory, whose contents a power cut loses.
     Tmpfs,
+    /// As `directory`, but a mount, which is on the disk even below a `tmpfs`.
+    Volume,
 }

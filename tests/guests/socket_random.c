@@ -93,8 +93,6 @@ static long receive(int fd) {
     struct msghdr message = {&from, sizeof from.storage, &(struct iovec){got, size + is_tcp()}, 1, control, draw(4) ? sizeof control : 0};
     long count = recvmsg(fd, &message, flags = PICK(all));
     close_range(3, FIRST - 1, 0);
-    // Linux forgets the error that cut such a read short.
-    if (count > 0 && flags == MSG_WAITALL && kind.family == AF_UNIX) get(fd, SOL_SOCKET, SO_ERROR);
     if (count >= 0) printf("[%x %d %zu %d] ", message.msg_flags, !!message.msg_namelen, message.msg_controllen, got[0]);
     return count;
 }

@@ -77,6 +77,19 @@ hosts:
 }
 
 #[test]
+fn a_group_begins_elsewhere_for_each_host_that_asks_though_each_has_a_subnet() {
+    let bench = Bench::default();
+    let scenario = "
+general: { stop_time: 1 min, subnet_per_host: 24 }
+hosts:
+  db: { count: 4 }
+  client: { count: 4, processes: [{ path: busybox, args: nslookup -type=A db }] }";
+    bench.run(scenario, "out", "").expect(0);
+    let answers = (0..4).map(|index| bench.output("out", &format!("client{index}"), "stdout"));
+    assert_eq!(std::collections::BTreeSet::from_iter(answers).len(), 4);
+}
+
+#[test]
 fn a_log_counts_as_output_and_files_are_kept_from_anywhere() {
     let bench = Bench::default();
     bench.write(

@@ -100,19 +100,21 @@ fn shadows_options_for_socket_buffers_are_obeyed() {
 }
 
 /// A Python program must print the same on a host as in a new network namespace, after `setup` there.
-fn assert_as_on_linux(program: &str, setup: &str) {
+fn assert_as_on_linux(program: &str, setup: &str, settings: &str) {
     let (bench, script) = (Bench::default(), root().join("tests/programs").join(program));
     let mut native = Command::new("unshare");
     native.args(["--map-root-user", "--net", "--mount", "sh", "-ec"]);
     native.arg(format!(r#"ip link set lo up; {setup}; /usr/bin/python3 "$0""#)).arg(&script);
     bench.write(program, std::fs::read(script).unwrap());
-    bench.run(&alone("/usr/bin/python3", &format!("/scenario/{program}")), "run", "").expect(0);
+    let scenario = alone("/usr/bin/python3", &format!("/scenario/{program}"));
+    let scenario = scenario.replace("processes:", &format!("{settings} processes:"));
+    bench.run(&scenario, "run", "").expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), execute(&mut native).expect(0).stdout);
 }
 
 #[test]
 fn counters_are_those_of_linux() {
-    assert_as_on_linux("counters.py", "mount -t sysfs none /sys");
+    assert_as_on_linux("counters.py", "mount -t sysfs none /sys", "");
 }
 
 #[test]
@@ -120,7 +122,7 @@ fn link_local_addresses_take_their_scope_as_on_linux() {
     let setup = "ip link add eth0 index 2 type veth peer name other index 3
         ip link set eth0 addrgenmode none up; ip link set other addrgenmode none up
         ip addr add fe80::1234/64 dev eth0 nodad";
-    assert_as_on_linux("scopes.py", setup);
+    assert_as_on_linux("scopes.py", setup, "");
 }
 
 #[test]
@@ -167,4 +169,11 @@ fn what_would_change_the_interfaces_stops_by_name() {
         );
         Bench::default().run(&scenario, "run", "").expect(3).says(feature);
     }
+}
+
+#[test]
+fn a_second_address_is_used_as_on_linux() {
+    let setup = "ip link add eth0 type veth; ip link set veth0 up; ip link set eth0 up
+        ip address add 12.0.0.1/24 dev eth0; ip address add 12.0.0.9/24 dev eth0";
+    assert_as_on_linux("secondary.py", setup, "ip_addr: 12.0.0.1, secondary_ip_addr: 12.0.0.9,");
 }

@@ -14,6 +14,8 @@ pub const ETHERNET_INDEX: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
+    /// The uid that opened or accepted it.
+    pub user: u32,
     /// `SO_REUSEADDR`.
     pub reuse_address: bool,
     /// `SO_REUSEPORT`.
@@ -113,6 +115,7 @@ impl<T: Copy> PerFamily<T> {
 impl Default for Options {
     fn default() -> Self {
         Self {
+            user: 0,
             reuse_address: false,
             reuse_port: false,
             v6_only: false,

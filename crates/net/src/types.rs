@@ -232,3 +232,12 @@ pub struct TcpInfo {
     /// Whether acknowledgements are being sent at once: `TCP_QUICKACK`.
     pub quick_ack: bool,
 }
+
+/// Which packets the link can take now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    None,
+    /// Acknowledgments, resets, SYNs and the stack's own ICMP.
+    ForControl,
+    ForAll,
+}

@@ -2,7 +2,8 @@
 //!
 //! No byte may be read that then can't be written. A file is read at an offset and a pipe is
 //! peeked at, and only what the sink took is consumed. Any other source feeds a pipe, and is asked
-//! for no more than that has room for.
+//! for no more than that has room for. It is asked only once in a call, since a second read could
+//! take an error that the call can't return, or join two messages.
 
 use linux_raw_sys::general::{S_IFREG, SEEK_CUR, SEEK_SET};
 
@@ -21,6 +22,8 @@ pub struct Side {
     /// Used and advanced in place of the file's position.
     pub offset: Option<u64>,
     pub is_nonblocking: bool,
+    /// What a source that is read only once has to give, if that is known.
+    pub ready_bytes: usize,
 }
 
 impl Side {
@@ -131,7 +134,7 @@ pub fn duplicate(
         }
         max_bytes = max_bytes.min(pipe.room_bytes());
     }
-    let bytes = source.look(kernel, max_bytes.min(PIECE_BYTES))?;
+    let bytes = source.look(kernel, max_bytes.min(PIECE_BYTES.max(source.ready_bytes)))?;
     if bytes.is_empty() {
         return Ok(0);
     }
@@ -150,6 +153,7 @@ pub fn pump(
     done: &mut usize,
 ) -> SyscallResult {
     let is_patient = source.pipe(&kernel.files).is_none() && sink.pipe(&kernel.files).is_none();
+    let is_read_once = source.pipe(&kernel.files).is_none() && !source.is_seekable(&kernel.files);
     let rest_from = *done + STRIDE_BYTES;
     while *done < bytes {
         let step = if *done < rest_from {
@@ -163,6 +167,9 @@ pub fn pump(
             Ok(moved) => {
                 source.consume(kernel, moved)?;
                 *done += moved;
+                if is_read_once {
+                    break;
+                }
                 // Each piece is a transfer of its own, with the flag and timeout that hold by then.
                 kernel.forget_inner_states();
                 sink.is_nonblocking |= kernel.files[sink.file].is_nonblocking();

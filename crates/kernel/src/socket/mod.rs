@@ -137,6 +137,10 @@ pub trait Endpoint {
         None
     }
 
+    /// Leaves `errno` for the next call, if it is an error that a socket can have pending. The call
+    /// that took it has something else to return.
+    fn keep_error(&self, _: &mut Kernel, _errno: Errno) {}
+
     /// Its place in the host's IP stack, if it has one.
     fn in_stack(&self) -> Option<SocketId> {
         None

@@ -3,7 +3,7 @@
 //! A stream may move part of a message and then block. The caller keeps the message's buffer, and
 //! what has been moved of it is the call's result if anything cuts the wait short.
 
-use linux_raw_sys::net::{AF_UNIX, SOCK_SEQPACKET, SOCK_STREAM};
+use linux_raw_sys::net::{AF_UNIX, SOCK_STREAM};
 
 use super::{Incoming, MessageFlags, Outgoing, Socket};
 use crate::prelude::*;
@@ -101,7 +101,7 @@ impl Socket {
             wait.if_refused(kernel, sent)
         });
         if matches!(result, Err(Error::Errno(Errno::EPIPE)))
-            && matches!(self.identity.kind, SOCK_STREAM | SOCK_SEQPACKET)
+            && self.is_stream()
             && !message.flags.contains(MessageFlags::NO_SIGNAL)
         {
             signal::raise(kernel, Signal::SIGPIPE);
@@ -151,6 +151,7 @@ impl Socket {
         Ok(done)
     }
 
+    /// Every call that receives from a stream comes here. All that has arrived comes before an error.
     fn receive_stream(
         &self,
         kernel: &mut Kernel,
@@ -163,11 +164,19 @@ impl Socket {
             true => length,
             false => length.min(wait.low_water_bytes as usize),
         };
-        while done == 0 || !self.has_error(kernel) {
+        loop {
             match self.endpoint.receive(kernel, self, message) {
                 Ok(0) => break,
                 Ok(bytes) => done += bytes,
-                Err(error) => return wait.stall(kernel, error, done),
+                Err(error) => {
+                    // On a Unix stream, Linux forgets an error that cuts a read short.
+                    if let (Error::Errno(errno), 1..) = (&error, done)
+                        && self.identity.family != AF_UNIX
+                    {
+                        self.endpoint.keep_error(kernel, *errno);
+                    }
+                    return wait.stall(kernel, error, done);
+                }
             }
             if done >= enough || message.is_complete {
                 break;
@@ -180,13 +189,22 @@ impl Socket {
         self.identity.kind == SOCK_STREAM
     }
 
-    /// Whether `splice` would have to wait for more than the first byte, as only a Unix stream's does.
-    pub fn splices_by_low_water(&self) -> bool {
-        (self.identity.family, self.identity.kind) == (AF_UNIX, SOCK_STREAM)
-            && self.waiting.get().low_water_bytes > 1
+    pub fn is_unix_stream(&self) -> bool {
+        self.identity.family == AF_UNIX && self.is_stream()
     }
 
-    /// A call that has moved some bytes reports those, and leaves the error for the next call.
+    /// How many bytes `splice` could take now. It stops the run where `splice` differs from `read`.
+    pub fn bytes_to_splice(&self, kernel: &Kernel) -> Result<usize> {
+        if self.is_unix_stream() && self.waiting.get().low_water_bytes > 1 {
+            return Err(Error::unsupported("splice:AF_UNIX+SO_RCVLOWAT", Errno::EINVAL));
+        }
+        if self.endpoint.in_stack().is_some_and(|id| kernel.network.stack.at_urgent_mark(id)) {
+            return Err(Error::unsupported("splice:MSG_OOB", Errno::EINVAL));
+        }
+        Ok(self.endpoint.queues(kernel).readable)
+    }
+
+    /// A send that has moved some bytes reports those, and leaves the error for the next call.
     fn has_error(&self, kernel: &mut Kernel) -> bool {
         self.endpoint.readiness(kernel).contains(Events::ERR)
     }

@@ -158,7 +158,11 @@ fn recvmmsg(
     let received = run_batch(kernel, entries, count, |kernel, header, index| {
         let has_enough = index > 0 && flags.contains(MessageFlags::WAIT_FOR_ONE);
         let flags = flags | MessageFlags::dont_wait_if(has_enough);
-        let moved = receive_message(kernel, &socket, header, flags)?;
+        let moved = receive_message(kernel, &socket, header, flags).inspect_err(|error| {
+            if let (Error::Errno(errno), 1..) = (error, index) {
+                socket.endpoint.keep_error(kernel, *errno);
+            }
+        })?;
         // An error that is waiting is left for the next call, which has nothing else to report.
         let has_error = socket.endpoint.readiness(kernel).contains(Events::ERR);
         let is_late = deadline != Deadline::NEVER && deadline.left(kernel) <= RECEIVING_TIME;

@@ -34,9 +34,6 @@ impl Sides {
         if !kernel.files[source].is_readable() || !kernel.files[sink].is_writable() {
             return Err(Errno::EBADF.into());
         }
-        if kernel.files[source].object_as::<Socket>().is_some_and(|it| it.splices_by_low_water()) {
-            return Err(Error::unsupported("splice:AF_UNIX+SO_RCVLOWAT", Errno::EINVAL));
-        }
         Ok(Self {
             source: side(kernel, source, from.1)?,
             sink: side(kernel, sink, to.1)?,
@@ -46,7 +43,7 @@ impl Sides {
         })
     }
 
-    /// For `splice` and `tee`, where the flag is about the pipes alone.
+    /// For `splice` and `tee`, where the flag is about the pipes, and a Unix stream that feeds one.
     fn with_flags(mut self, kernel: &Kernel, flags: u32) -> Result<Self> {
         let pipes = (self.source.pipe(&kernel.files), self.sink.pipe(&kernel.files));
         let mut is_nonblocking = is_nonblocking(flags)?;
@@ -57,6 +54,10 @@ impl Sides {
                 is_nonblocking |= self.source.is_nonblocking || self.sink.is_nonblocking
             }
             _ => {}
+        }
+        let socket = kernel.files[self.source.file].object_as::<Socket>();
+        if socket.is_some_and(|socket| socket.is_unix_stream()) {
+            self.source.is_nonblocking |= is_nonblocking || self.sink.is_nonblocking;
         }
         self.source.is_nonblocking |= is_nonblocking && pipes.0.is_some();
         self.sink.is_nonblocking |= is_nonblocking && pipes.1.is_some();
@@ -92,6 +93,9 @@ fn move_between(
         }
     };
     kernel.with_state(enter, |kernel, Sides { source, sink, offsets, bytes, done }| {
+        if let Some(socket) = kernel.files[source.file].object_as::<Socket>() {
+            source.ready_bytes = socket.bytes_to_splice(kernel)?;
+        }
         let outcome = pump(kernel, source, sink, Buffer::MAX_BYTES.min(*bytes), done);
         if !matches!(outcome, Err(Error::Block(_))) || signal::is_interrupted(kernel) {
             for (pointer, side) in offsets.iter().rev().zip([sink, source]) {
@@ -110,6 +114,7 @@ fn side(kernel: &Kernel, file: FileId, offset: UserPtr<u64>) -> Result<Side> {
         file,
         offset: kernel.user.read_optional(offset)?,
         is_nonblocking: kernel.files[file].is_nonblocking(),
+        ready_bytes: 0,
     };
     match side.offset {
         Some(_) if !side.is_seekable(&kernel.files) => Err(Errno::ESPIPE.into()),

@@ -24,6 +24,10 @@ impl<Label> PacketQueue<Label> {
         self.labels.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.labels.len()
+    }
+
     /// For so many bytes to pass through.
     pub fn prefetch(&self, bytes: usize) {
         prefetch::ends(&self.labels);

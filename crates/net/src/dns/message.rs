@@ -206,7 +206,7 @@ impl<'a> Zone<'a> {
         hosts.sort_unstable();
         hosts.dedup();
         // Most clients take the first address, so each host is given another one first.
-        let turn = self.world.ipv4(self.host).to_bits() as usize % hosts.len().max(1);
+        let turn = self.host.index() % hosts.len().max(1);
         hosts.rotate_left(turn);
         hosts.truncate(MAX_ADDRESSES);
         records.extend(hosts.iter().map(|&host| (A, self.world.ipv4(host).octets().to_vec())));

@@ -14,7 +14,9 @@ use tidelock_protocol::{HostId, Instant, Span};
 
 use self::message::{Transport, Zone};
 use crate::collections::PacketQueue;
-use crate::{Error, Family, Outgoing, Protocol, SendFlags, SocketId, Stack, drain_into, fill_from};
+use crate::{
+    Error, Family, Outgoing, Protocol, Room, SendFlags, SocketId, Stack, drain_into, fill_from,
+};
 
 const PORT: u16 = 53;
 
@@ -73,7 +75,7 @@ impl Resolver {
             while let Some((id, _)) = self.stack.next_event() {
                 self.serve(now, id, &zone);
             }
-            while self.stack.poll_transmit(now, true, &mut packet) {
+            while self.stack.poll_transmit(now, Room::ForAll, &mut packet) {
                 host.handle_packet(now, &packet);
             }
         }

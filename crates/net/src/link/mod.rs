@@ -52,6 +52,8 @@ pub struct Wire {
     /// The last packet's rate, and the lead that follows from it.
     bits_per_second: u64,
     lead: Span,
+    /// One more lead beyond the last packet that found room.
+    overdraft_end: Instant,
     qdisc: Qdisc,
     codel: Codel,
 }
@@ -92,6 +94,9 @@ impl Wire {
             true => release_if_empty(&mut self.waiting, 64),
             false => self.waiting.push_back((start, load)),
         }
+        if self.has_room(now) {
+            self.overdraft_end = crossing.end + self.lead;
+        }
         self.free_at = crossing.end;
         Ok(crossing)
     }
@@ -103,6 +108,13 @@ impl Wire {
     /// Whether a sender that can wait should send now.
     pub fn has_room(&self, now: Instant) -> bool {
         self.free_at <= now + self.lead
+    }
+
+    /// Whether a sender that should not be kept waiting may send now. Such senders may overdraw the
+    /// room by as much again, once for each time that there has been room. So they get about half of a
+    /// busy wire, and can't keep it from having room again.
+    pub fn may_overdraw(&self, now: Instant) -> bool {
+        self.has_room(now) || self.free_at <= self.overdraft_end
     }
 
     /// When a waiting sender should go on: late enough to send several packets in one go.

@@ -26,7 +26,7 @@ use crate::filter::{Filter, FilterAction};
 use crate::link::{Load, Wire};
 use crate::nat::{Nat, Translation};
 use crate::wire::{self, IpHeader};
-use crate::{SocketId, Stack};
+use crate::{Room, SocketId, Stack};
 
 /// After a large TCP segment, the stack gets nothing more for this long, and then all that has come.
 /// Like a network card's interrupt moderation, it spares a bulk receiver a wake-up and an
@@ -144,9 +144,14 @@ impl<'a> Node<'a> {
         self.filter.as_ref().is_some_and(|filter| filter.is_full())
     }
 
-    /// Whether a sender that can wait should send now.
-    fn has_room(&self, now: Instant) -> bool {
-        self.uplink.has_room(now) && !self.is_holding_enough()
+    /// What a NAT passes on can't wait, and a hold-up towards some peers leaves the answers to others alone.
+    fn room(&self, now: Instant) -> Room {
+        match self.uplink.has_room(now) {
+            _ if self.is_holding_enough() => Room::ForControl,
+            true => Room::ForAll,
+            false if self.uplink.may_overdraw(now) || self.nat.is_some() => Room::ForControl,
+            false => Room::None,
+        }
     }
 
     /// Whether a firewall drops a packet that is exchanged with `peer`.
@@ -291,7 +296,7 @@ impl<'a> Node<'a> {
     /// Sends what the stack has to send. Call it after using the stack.
     pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
         let mut packet = core::mem::take(&mut self.packet);
-        while self.stack.poll_transmit(now, self.has_room(now), &mut packet) {
+        while self.stack.poll_transmit(now, self.room(now), &mut packet) {
             let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
             if self.stack.is_resolver(header.destination) {
                 let (world, host) = (self.world, self.host);
@@ -306,6 +311,11 @@ impl<'a> Node<'a> {
             } else {
                 self.discard(self.host, &packet, Dropped::NoRoute, outside);
             }
+        }
+        while self.stack.poll_dropped(&mut packet) {
+            let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
+            let peer = self.world.next_hop(self.host, header.destination).unwrap_or(self.host);
+            self.discard(peer, &packet, Dropped::QueueFull, outside);
         }
         self.packet = packet;
     }

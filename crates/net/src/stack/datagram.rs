@@ -32,7 +32,7 @@ pub struct ReceiveQueue {
     /// When the datagram arrived that was last read or peeked at.
     last_arrival: Option<Instant>,
     /// What datagrams that wait for the link take of the send buffer.
-    sending_bytes: u32,
+    pub sending_bytes: u32,
     /// Zero until it has sent over the link.
     serial: u64,
     /// A payload that is still being added to.
@@ -82,7 +82,7 @@ impl ReceiveQueue {
 }
 
 /// What Linux charges a buffer for a datagram, so that ours holds about as many.
-fn footprint(length: usize) -> u32 {
+pub const fn footprint(length: usize) -> u32 {
     match length as u32 {
         0..192 => 832,
         length @ ..16_000 => (length + 384).next_power_of_two() + 256,
@@ -326,7 +326,9 @@ impl Stack {
                 receive_queue.serial = self.output.serials;
             }
             let bytes = footprint(parts[1].len());
-            receive_queue.sending_bytes += bytes;
+            if !self.output.is_full_of_orphans() {
+                receive_queue.sending_bytes += bytes;
+            }
             Charge { socket: id, serial: receive_queue.serial, bytes }
         });
         self.emit_by(route, self.datagram_mtu(id, &header), header, parts, charge);
@@ -341,15 +343,13 @@ impl Stack {
 
     /// A datagram has gone onto the link.
     pub(super) fn refund(&mut self, charge: Charge) {
-        let Some(Ok((receive_queue, options))) =
-            self.sockets.get_mut(charge.socket).map(Socket::receive_queue)
-        else {
-            return;
-        };
-        if receive_queue.serial == charge.serial {
-            receive_queue.sending_bytes -= charge.bytes;
-            let events = receive_queue.readiness(options) & Events::WRITABLE;
-            self.announce(charge.socket, events);
+        match self.sockets.get_mut(charge.socket).map(Socket::receive_queue) {
+            Some(Ok((receive_queue, options))) if receive_queue.serial == charge.serial => {
+                receive_queue.sending_bytes -= charge.bytes;
+                let events = receive_queue.readiness(options) & Events::WRITABLE;
+                self.announce(charge.socket, events);
+            }
+            _ => self.output.orphaned_bytes -= u64::from(charge.bytes),
         }
     }
 

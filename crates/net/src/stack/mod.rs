@@ -162,6 +162,10 @@ impl Stack {
         &self.sockets[id].options
     }
 
+    pub fn set_user(&mut self, id: SocketId, user: u32) {
+        self.sockets[id].options.user = user;
+    }
+
     pub fn configure(&mut self, now: Instant, id: SocketId, change: impl FnOnce(&mut Options)) {
         let socket = &mut self.sockets[id];
         let before = socket.options;
@@ -188,6 +192,11 @@ impl Stack {
     /// `SO_ERROR`.
     pub fn take_error(&mut self, id: SocketId) -> Option<Error> {
         self.sockets[id].user_events.error.take()
+    }
+
+    /// Leaves an error for the next call, because the one that took it has something else to return.
+    pub fn keep_error(&mut self, id: SocketId, error: Error) {
+        self.sockets[id].user_events.error = Some(error);
     }
 
     /// Whom to wake, and for what. Each arrival is an event, as edge-triggered polling needs, and a
@@ -240,6 +249,9 @@ impl Stack {
     fn destroy(&mut self, id: SocketId) {
         self.forget_connection(id);
         self.set_claim(id, None);
+        if let Kind::Datagram(queue) = &self.sockets[id].kind {
+            self.output.orphaned_bytes += u64::from(queue.sending_bytes);
+        }
         self.sockets.remove(id);
     }
 }

@@ -2,24 +2,34 @@
 //! until its turn. So a host never drops its own data, a small flow never waits behind a large
 //! one's window, and what the application writes meanwhile is merged into full segments.
 //!
-//! Acknowledgments, resets and ICMP don't wait for a turn.
+//! Acknowledgments, resets and ICMP don't wait for a turn, unless they have had their share of the
+//! link. Then a connection's acknowledgment takes a turn like data, and is merged with later ones.
+//!
+//! A socket's buffer bounds what it has waiting. What no socket pays for has bounds of its own.
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use core::net::IpAddr;
+use core::net::{IpAddr, SocketAddr};
 
+use tidelock_protocol::packet::MTU;
 use tidelock_protocol::{Instant, prefetch};
 
 use super::Stack;
 use super::counters::Counters;
+use super::datagram::footprint;
 use super::routes::Route;
 use super::socket::Socket;
-use crate::SocketId;
 use crate::collections::PacketQueue;
 use crate::tcp::{Connection, Transmission};
 use crate::wire::{self, Flags, Fragment, IpHeader, Segment};
+use crate::{Room, SocketId};
 
 const ECN_BITS: u8 = 0b11;
+
+/// Linux's `txqueuelen`.
+const MAX_QUEUED_PACKETS: usize = 1000;
+/// What as many full datagrams take of a send buffer.
+const MAX_ORPHANED_BYTES: u64 = MAX_QUEUED_PACKETS as u64 * footprint(MTU) as u64;
 
 #[derive(Clone, Copy)]
 enum Turn {
@@ -42,9 +52,16 @@ pub struct Output {
     pub has_news: bool,
     turns: VecDeque<Turn>,
     datagrams: PacketQueue<Charge>,
+    /// The charges in `datagrams` whose sockets have been closed.
+    pub orphaned_bytes: u64,
     /// Packets and connections that need no turn.
     prompt_packets: PacketQueue<()>,
     prompt_streams: VecDeque<SocketId>,
+    /// `prompt_packets` has used up its share of the link, and has not been empty since.
+    is_backed_up: bool,
+    resolver_packets: PacketQueue<()>,
+    /// Those that found their queue full, until they have been recorded.
+    dropped: PacketQueue<()>,
     loopback_packets: PacketQueue<()>,
     loopback_streams: VecDeque<SocketId>,
     /// For each peer, so that reassembly there sees an identification again as late as can be.
@@ -56,13 +73,8 @@ pub struct Output {
 
 impl Stack {
     /// Puts the next packet that should leave the host into `packet`, if there is one.
-    pub fn poll_transmit(
-        &mut self,
-        now: Instant,
-        link_has_room: bool,
-        packet: &mut Vec<u8>,
-    ) -> bool {
-        let has_packet = self.next_packet(now, link_has_room, packet);
+    pub fn poll_transmit(&mut self, now: Instant, room: Room, packet: &mut Vec<u8>) -> bool {
+        let has_packet = self.next_packet(now, room, packet);
         if has_packet {
             self.counters.ethernet.sent.add(packet.len());
         }
@@ -70,16 +82,28 @@ impl Stack {
     }
 
     #[inline]
-    fn next_packet(&mut self, now: Instant, link_has_room: bool, packet: &mut Vec<u8>) -> bool {
-        if self.output.prompt_packets.pop_into(packet).is_some() {
+    fn next_packet(&mut self, now: Instant, room: Room, packet: &mut Vec<u8>) -> bool {
+        let output = &mut self.output;
+        let gives_way = output.is_backed_up && room == Room::ForAll;
+        if output.resolver_packets.pop_into(packet).is_some()
+            || (!gives_way && output.pop_prompt(room, packet))
+        {
             return true;
         }
-        while link_has_room && let Some(turn) = self.output.turns.pop_front() {
+        while room == Room::ForAll
+            && let Some(turn) = self.output.turns.pop_front()
+        {
             if self.take_turn(now, turn, packet) {
                 return true;
             }
         }
+        if gives_way && self.output.pop_prompt(room, packet) {
+            return true;
+        }
         while let Some(id) = self.output.prompt_streams.pop_front() {
+            if room == Room::None && self.defer_to_turn(id) {
+                continue;
+            }
             if self.pull_without_turn(now, id, false, packet) {
                 return true;
             }
@@ -88,9 +112,29 @@ impl Stack {
         false
     }
 
+    /// Puts the next packet for which a queue had no room into `packet`, if there is one.
+    pub fn poll_dropped(&mut self, packet: &mut Vec<u8>) -> bool {
+        self.output.dropped.pop_into(packet).is_some()
+    }
+
     /// Whether a packet is waiting for room on the link.
     pub fn wants_link(&self) -> bool {
-        !self.output.turns.is_empty()
+        !self.output.turns.is_empty() || self.output.is_backed_up
+    }
+
+    /// Has a connection's control segment wait for a turn, if it is for the link.
+    fn defer_to_turn(&mut self, id: SocketId) -> bool {
+        let is_by_link = |remote: SocketAddr| self.addresses.route(remote.ip()) == Route::Link;
+        let socket = self.sockets.get_mut(id);
+        let Some(socket) = socket.filter(|it| it.awaits_pull && it.remote.is_some_and(is_by_link))
+        else {
+            return false;
+        };
+        socket.awaits_pull = false;
+        if !core::mem::replace(&mut socket.awaits_link, true) {
+            self.output.turns.push_back(Turn::Stream(id));
+        }
+        true
     }
 
     /// Delivers all that the host has sent to itself, and all that this causes.
@@ -146,7 +190,7 @@ impl Stack {
             return false;
         };
         socket.awaits_link = false;
-        let transmission = socket.lend(now, &mut self.pool, Connection::poll_data).flatten();
+        let transmission = socket.lend(now, &mut self.pool, Connection::poll_any).flatten();
         self.finish_pull(now, id, transmission, packet)
     }
 
@@ -166,12 +210,12 @@ impl Stack {
             return false;
         }
         socket.awaits_pull = false;
-        let transmission = socket.lend(now, &mut self.pool, |connection, context| {
-            let data =
-                if route == Some(Route::Link) { None } else { connection.poll_data(context) };
-            data.or_else(|| connection.poll_control(context))
-        });
-        self.finish_pull(now, id, transmission.flatten(), packet)
+        let poll = match route {
+            Some(Route::Link) => Connection::poll_control,
+            _ => Connection::poll_any,
+        };
+        let transmission = socket.lend(now, &mut self.pool, poll).flatten();
+        self.finish_pull(now, id, transmission, packet)
     }
 
     fn finish_pull(
@@ -288,11 +332,28 @@ impl Output {
         prefetch::lines(self.built.as_ptr(), 2);
     }
 
+    fn pop_prompt(&mut self, room: Room, packet: &mut Vec<u8>) -> bool {
+        let has_packet = room != Room::None && self.prompt_packets.pop_into(packet).is_some();
+        self.is_backed_up =
+            (self.is_backed_up || room == Room::None) && !self.prompt_packets.is_empty();
+        has_packet
+    }
+
+    /// Whether closed sockets have left so many datagrams that the next one is dropped.
+    pub fn is_full_of_orphans(&self) -> bool {
+        self.orphaned_bytes >= MAX_ORPHANED_BYTES
+    }
+
     fn queue_built(&mut self, route: Route, charge: Option<Charge>) {
         self.has_news |= route != Route::Loopback;
         match (route, charge) {
             (Route::Loopback, _) => self.loopback_packets.push((), &[&self.built]),
+            (Route::Resolver, _) => self.resolver_packets.push((), &[&self.built]),
+            (_, None) if self.is_backed_up && self.prompt_packets.len() >= MAX_QUEUED_PACKETS => {
+                self.dropped.push((), &[&self.built]);
+            }
             (_, None) => self.prompt_packets.push((), &[&self.built]),
+            (_, Some(_)) if self.is_full_of_orphans() => self.dropped.push((), &[&self.built]),
             (_, Some(charge)) => {
                 if self.datagrams.is_empty() {
                     self.turns.push_back(Turn::Datagrams);

@@ -11,7 +11,7 @@ use super::Stack;
 use super::routes::Route;
 use super::socket::{Kind, Owner, Socket};
 use crate::tcp::Connection;
-use crate::{Error, Protocol, SocketId, State};
+use crate::{Error, Family, Protocol, SocketId};
 
 /// Linux's `ip_local_port_range`.
 const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
@@ -60,6 +60,14 @@ impl Stack {
             error => error,
         })?;
         let ip = address.ip();
+        let is_icmp = matches!(socket.protocol, Protocol::Ping | Protocol::RawIcmp);
+        if is_icmp && socket.family == Family::V6 && ip.is_ipv4() {
+            let is_raw = socket.protocol == Protocol::RawIcmp;
+            return Err(if is_raw { Error::AddressNotAvailable } else { Error::Invalid });
+        }
+        if socket.protocol.is_stream() && ip.is_ipv6() && ip.is_multicast() {
+            return Err(Error::Invalid);
+        }
         if !(ip.is_unspecified()
             || self.addresses.is_group(ip)
             || self.addresses.is_own(ip)
@@ -93,9 +101,15 @@ impl Stack {
         let Socket { protocol, local, .. } = self.sockets[id];
         if local.port() == 0 {
             let mut ports = self.ephemeral_ports();
-            let is_free =
-                |&port: &u16| self.tables.holders(protocol, port, Claim::Shared).next().is_none();
-            self.sockets[id].local.set_port(ports.find(is_free).ok_or(Error::AddressInUse)?);
+            let is_free = |&port: &u16| {
+                let mut others = self.tables.holders(protocol, port, Claim::Shared);
+                // A ping's identifier is the whole host's.
+                !others.any(|other| {
+                    protocol == Protocol::Ping || overlap(&self.sockets[id], &self.sockets[other])
+                })
+            };
+            let port = ports.find(is_free).ok_or(Error::AddressInUse)?;
+            self.sockets[id].local.set_port(port);
         } else {
             let mut others = self.tables.holders(protocol, local.port(), Claim::Shared);
             if others.any(|other| other != id && conflict(&self.sockets[id], &self.sockets[other]))
@@ -112,19 +126,25 @@ impl Stack {
         for port in self.ephemeral_ports() {
             let local = SocketAddr::new(source, port);
             let is_bound = self.tables.holders(Protocol::Tcp, port, Claim::Bound).next().is_some();
-            if !is_bound && local != remote && self.vacate(local, remote) {
+            // No old segment can be under way on loopback: Linux's default `tcp_tw_reuse`.
+            let may_reuse = self.addresses.route(remote.ip()) == Route::Loopback;
+            let is_old = |old| self.sockets[old].connection().is_some_and(Connection::is_over);
+            if !is_bound
+                && local != remote
+                && self.find_connection(local, remote).is_none_or(|old| may_reuse && is_old(old))
+                && self.vacate(local, remote)
+            {
                 return Ok(port);
             }
         }
         Err(Error::AddressNotAvailable)
     }
 
-    /// Whether a new connection may have these ends. On loopback, where no old segment can be
-    /// under way, one in TIME_WAIT makes room, as with Linux's default `tcp_tw_reuse`.
+    /// Whether a new connection may have these ends. One in TIME_WAIT makes room, since timestamps
+    /// tell its segments from the new one's: Linux's `tcp_twsk_unique`.
     pub(super) fn vacate(&mut self, local: SocketAddr, remote: SocketAddr) -> bool {
         let Some(old) = self.find_connection(local, remote) else { return true };
-        let is_spent = self.sockets[old].connection().is_some_and(Connection::is_over);
-        let may_go = is_spent && self.addresses.route(remote.ip()) == Route::Loopback;
+        let may_go = self.sockets[old].connection().is_some_and(Connection::only_waits);
         if may_go {
             self.retire(old);
         }
@@ -267,14 +287,20 @@ impl Stack {
 
 /// Whether `new` may not have the port that `old` has.
 fn conflict(new: &Socket, old: &Socket) -> bool {
-    let overlap = new.covers(old.local.ip()) || old.covers(new.local.ip());
     let listens = matches!(old.kind, Kind::Listener(_));
-    let waits = old.connection().is_some_and(|connection| connection.state() == State::TimeWait);
+    let waits = old.connection().is_some_and(Connection::only_waits);
     let share_address = new.options.reuse_address && old.options.reuse_address && !listens;
-    let share_port = new.options.reuse_port && (old.options.reuse_port || waits);
+    let share_port = new.options.reuse_port
+        && old.options.reuse_port
+        && (waits || new.options.user == old.options.user);
+    overlap(new, old) && !share_address && !share_port
+}
+
+/// Whether one packet could be for either socket, if they had the same port.
+fn overlap(new: &Socket, old: &Socket) -> bool {
     let devices = [new.options.device, old.options.device];
-    let share_device = devices.contains(&0) || devices[0] == devices[1];
-    overlap && share_device && !share_address && !share_port
+    (new.covers(old.local.ip()) || old.covers(new.local.ip()))
+        && (devices.contains(&0) || devices[0] == devices[1])
 }
 
 /// Of both ports and the remote address, whose low bits tell hosts apart in either family.

@@ -1,6 +1,6 @@
 //! When to acknowledge (RFC 9293, 3.8.6.3, and RFC 5681, 4.2), by Linux's rules: at once for every
 //! second full segment and at the start of a transfer, and otherwise after a delay, in the hope
-//! of riding on a reply.
+//! of riding on a reply. Where no reply is likely, the delay ends when the user has read all.
 
 use tidelock_protocol::{Instant, Span};
 
@@ -22,6 +22,11 @@ pub struct DelayedAck {
     pub pingpong: bool,
     /// How many more segments are acknowledged at once.
     quick: u8,
+    /// The sender has run out of data since our last acknowledgment, and Nagle's rule may be holding
+    /// its next: `ICSK_ACK_PUSHED`.
+    pushed: bool,
+    /// It has done so twice, and so doesn't wait for a reply: `ICSK_ACK_PUSHED2`.
+    pushed_twice: bool,
 }
 
 impl DelayedAck {
@@ -34,11 +39,16 @@ impl DelayedAck {
             last_data: now,
             pingpong: false,
             quick: MAX_QUICKACKS,
+            pushed: false,
+            pushed_twice: false,
         }
     }
 
     /// `rcv_nxt` is the position that we expect after these `bytes`.
-    pub fn on_data(&mut self, now: Instant, bytes: u32, rcv_nxt: u64, rto: Span) {
+    pub fn on_data(&mut self, now: Instant, bytes: u32, has_push: bool, rcv_nxt: u64, rto: Span) {
+        let is_short = bytes < self.rcv_mss;
+        self.pushed_twice |= is_short && self.pushed;
+        self.pushed |= is_short || has_push;
         self.rcv_mss = self.rcv_mss.max(bytes);
         if now - self.last_data > rto {
             // The sender is back in slow start, where each acknowledgment lets its `cwnd` grow.
@@ -51,6 +61,11 @@ impl DelayedAck {
         } else {
             self.deadline = self.deadline.min(now + DELAY);
         }
+    }
+
+    /// The user has read all that there is: Linux's `tcp_cleanup_rbuf`.
+    pub fn on_drained(&mut self) {
+        self.due |= self.pushed_twice || (self.pushed && !self.pingpong);
     }
 
     /// After a loss the sender's window is small, and a delay would stall it.
@@ -67,5 +82,6 @@ impl DelayedAck {
             self.quick = self.quick.saturating_sub(1);
         }
         (self.due, self.deadline, self.last_ack_sent) = (false, Instant::NEVER, ack);
+        (self.pushed, self.pushed_twice) = (false, false);
     }
 }

@@ -237,8 +237,8 @@ impl Connection {
         {
             self.receiver.sample_rtt(age);
         }
-        let rto = self.recovery.rtt.rto(0);
-        self.delayed_ack.on_data(context.now, bytes, self.receiver.rcv_nxt(), rto);
+        let (rto, has_push) = (self.recovery.rtt.rto(0), segment.has(Flags::PSH));
+        self.delayed_ack.on_data(context.now, bytes, has_push, self.receiver.rcv_nxt(), rto);
         if self.is_readable(context.options) {
             context.user_events.events |= Events::READABLE;
         }

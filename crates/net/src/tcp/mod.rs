@@ -172,6 +172,11 @@ impl Connection {
         matches!(self.state, State::Closed | State::TimeWait)
     }
 
+    /// Whether Linux would keep only a `tcp_timewait_sock` of it.
+    pub fn only_waits(&self) -> bool {
+        self.state == State::TimeWait || (self.state == State::FinWait2 && self.orphan)
+    }
+
     /// When the handshake began.
     pub fn opening_since(&self) -> Instant {
         self.timers.stalled_since

@@ -1,4 +1,4 @@
-//! Building segments. Data waits for its turn on the link; control segments don't.
+//! Building segments. Data waits for its turn on the link; control segments seldom do.
 
 use core::ops::Range;
 
@@ -45,7 +45,12 @@ impl Connection {
         Some(Transmission { segment, payload: 0..0, is_retransmission })
     }
 
-    pub fn poll_data(&mut self, context: &mut TcpContext) -> Option<Transmission> {
+    /// Data, which acknowledges too, or else a segment without any.
+    pub fn poll_any(&mut self, context: &mut TcpContext) -> Option<Transmission> {
+        self.poll_data(context).or_else(|| self.poll_control(context))
+    }
+
+    fn poll_data(&mut self, context: &mut TcpContext) -> Option<Transmission> {
         let range = self.choose(context.options)?;
         let payload = range.start..range.end.min(self.sender.write_seq);
         let bytes = payload.end - payload.start;

@@ -51,6 +51,8 @@ pub struct Sender {
     pub loss_probe: bool,
     pub last_sent: Instant,
     tuned_bytes: u32,
+    /// What it [owed](Self::owed) when the connection failed.
+    abandoned: Option<(u32, u32)>,
 }
 
 impl Sender {
@@ -75,6 +77,7 @@ impl Sender {
             loss_probe: false,
             last_sent: Instant::ZERO,
             tuned_bytes: options.initial_send_buffer_bytes,
+            abandoned: None,
         }
     }
 
@@ -110,6 +113,13 @@ impl Sender {
 
     pub fn queued_bytes(&self) -> u64 {
         self.write_seq.saturating_sub(self.snd_una)
+    }
+
+    /// How many positions the peer has not acknowledged, and how many of those have never been sent.
+    /// A failure of the connection delivers nothing, and so changes neither.
+    pub fn owed(&self) -> (u32, u32) {
+        let end = self.write_seq + u64::from(self.finished);
+        self.abandoned.unwrap_or(((end - self.snd_una) as u32, (end - self.snd_nxt) as u32))
     }
 
     pub fn fin_is_acknowledged(&self) -> bool {
@@ -167,6 +177,7 @@ impl Sender {
     }
 
     pub fn discard(&mut self, pool: &mut Pool) {
+        self.abandoned = Some(self.owed());
         (self.snd_nxt, self.write_seq, self.finished) = (self.snd_una, self.snd_una, false);
         self.acknowledge(pool, self.snd_una);
     }

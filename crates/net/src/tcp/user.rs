@@ -54,6 +54,9 @@ impl Connection {
         let reached = self.receiver.copy(wanted.clone(), drain);
         if peek.is_none() {
             self.consume(context, reached);
+            if reached > wanted.start && self.receiver.unread_bytes() == 0 {
+                self.delayed_ack.on_drained();
+            }
         }
         match (reached - wanted.start) as usize {
             0 if !wanted.is_empty() => Err(Error::Fault),
@@ -176,7 +179,7 @@ impl Connection {
     }
 
     pub fn queues(&self, options: &Options) -> Queues {
-        let end = self.sender.write_seq + u64::from(self.sender.finished);
+        let (unacknowledged, unsent) = self.sender.owed();
         let before_mark = self.receiver.readable(options, 0);
         let readable = match (options.urgent_inline, self.receiver.is_at_mark()) {
             (true, _) => self.receiver.unread_bytes(),
@@ -185,8 +188,8 @@ impl Connection {
         };
         Queues {
             readable: readable as usize,
-            unacknowledged: (end - self.sender.snd_una) as usize,
-            unsent: (end - self.sender.snd_nxt) as usize,
+            unacknowledged: unacknowledged as usize,
+            unsent: unsent as usize,
             send_capacity: self.sender.capacity_bytes(options),
             receive_capacity: self.receiver.capacity_bytes(options),
         }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use tidelock_net::{Error, Events, Family, Origin, Outgoing, Protocol, SocketId, wire};
+use tidelock_net::{Error, Events, Family, Origin, Outgoing, Protocol, Room, SocketId, wire};
 use tidelock_protocol::world::{Chance, Conditions};
 use tidelock_protocol::{Instant, Span};
 
@@ -160,7 +160,7 @@ fn checksums_are_filled_in() {
         let (mut network, [sender, _]) = pair(link(10, 10));
         let mut packet = Vec::new();
         network.stack(0).write_datagram(START, sender, b"odd", to(destination)).unwrap();
-        assert!(network.stack(0).poll_transmit(START, true, &mut packet));
+        assert!(network.stack(0).poll_transmit(START, Room::ForAll, &mut packet));
         wire::fill_checksums(&mut packet);
         assert_eq!((sum(&packet[addresses.start..]) + u64::from(wire::UDP) + 11) % 0xffff, 0);
         assert!(destination.is_ipv6() || sum(&packet[..addresses.end]).is_multiple_of(0xffff));
@@ -176,7 +176,7 @@ fn fragments_of_two_datagrams_are_not_spliced() {
         stack.write_datagram(START, sender, &[byte; 2000], to(both_families()[0])).unwrap();
         [(); 2].map(|()| {
             let mut packet = Vec::new();
-            assert!(stack.poll_transmit(START, true, &mut packet));
+            assert!(stack.poll_transmit(START, Room::ForAll, &mut packet));
             packet
         })
     };

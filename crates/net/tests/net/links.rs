@@ -103,6 +103,63 @@ fn a_small_message_does_not_wait_behind_a_bulk_flow() {
     assert_eq!(network.wires.dropped, []);
 }
 
+/// Host 0 has 100 Mbit/s down and 1 up.
+fn asymmetric() -> Network {
+    let fast = link(10, 100);
+    let home = Conditions { link: Link { up_bits_per_second: 1_000_000, ..fast.link }, ..fast };
+    Network::new(1, &[home, fast])
+}
+
+/// Host 0 sends a datagram every 200 ms, and each must arrive before the next. `busy` runs the
+/// network until the time that it is given.
+fn assert_heartbeats_pass(network: &mut Network, mut busy: impl FnMut(&mut Network, Instant)) {
+    let [sender, receiver] =
+        [0, 1].map(|host| bound(network.stack(host), Protocol::Udp, address("0.0.0.0:7")));
+    for millis in (0..4000).step_by(200) {
+        let outgoing = to(address("11.0.0.2:7"));
+        network.stack(0).write_datagram(at_millis(millis), sender, b"hi", outgoing).unwrap();
+        busy(network, at_millis(millis + 200));
+        assert!(network.stack(1).read_datagram(receiver).is_ok(), "sent at {millis} ms");
+    }
+}
+
+#[test]
+fn the_acknowledgments_of_a_download_leave_room_for_heartbeats() {
+    let mut network = asymmetric();
+    let mut flows = [Flow::bulk(&mut network, 1, 0, 80)];
+    assert_heartbeats_pass(&mut network, |network, until| run_flows(network, &mut flows, until));
+    assert!(flows[0].server.received > 30_000_000, "{}", flows[0].server.received);
+}
+
+#[test]
+fn the_answers_to_a_flood_leave_room_for_heartbeats() {
+    let mut network = asymmetric();
+    let flooder = bound(network.stack(1), Protocol::Udp, address("0.0.0.0:8"));
+    assert_heartbeats_pass(&mut network, |network, until| {
+        while network.now < until {
+            let (now, outgoing) = (network.now, to(address("11.0.0.1:9")));
+            network.stack(1).write_datagram(now, flooder, &[0; 500], outgoing).unwrap();
+            network.run_for(Span::from_millis(1));
+        }
+    });
+    assert!(network.wires.dropped.contains(&Dropped::QueueFull));
+}
+
+#[test]
+fn closed_sockets_leave_only_so_many_datagrams_waiting() {
+    let mut network = Network::new(1, &[link(10, 1), link(10, 100)]);
+    for _ in 0..2 {
+        let (now, stack) = (network.now, network.stack(0));
+        for _ in 0..3000 {
+            let socket = bound(stack, Protocol::Udp, address("0.0.0.0:0"));
+            stack.write_datagram(now, socket, &[0; 1400], to(address("11.0.0.2:7"))).unwrap();
+            stack.close(now, socket);
+        }
+        network.run_for(Span::from_secs(15));
+        assert_eq!(std::mem::take(&mut network.wires.dropped), [Dropped::QueueFull; 2000]);
+    }
+}
+
 #[test]
 fn a_rebooted_host_resets_its_old_peers() {
     let mut network = Network::new(1, &[link(10, 10); 2]);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelock_net::{Error, Family, Fault, Options, Protocol, SendFlags, SocketId, Stack};
+use tidelock_net::{Error, Family, Fault, Options, Protocol, Room, SendFlags, SocketId, Stack};
 use tidelock_protocol::Instant;
 use tidelock_protocol::random::Random;
 
@@ -95,7 +95,7 @@ fn loopback_delivers_within_the_call() {
         [stack.write(NOW, server, b"a"), stack.write(NOW, server, b"b")],
         [Ok(1), Err(Error::BrokenPipe)]
     );
-    assert!(!stack.poll_transmit(NOW, true, &mut Vec::new()));
+    assert!(!stack.poll_transmit(NOW, Room::ForAll, &mut Vec::new()));
 }
 
 #[test]
@@ -143,4 +143,24 @@ fn chosen_ports_are_distinct() {
         .collect();
     assert_eq!(ports.len(), 3000);
     assert!(ports.iter().all(|port| (32_768..61_000).contains(port)));
+}
+
+#[test]
+fn each_address_has_all_the_ephemeral_ports() {
+    let stack = &mut stack();
+    let mut bind = |at| {
+        let id = stack.open(Family::V4, Protocol::Tcp);
+        stack.bind(id, address(at))
+    };
+    (32_768..=60_999).for_each(|_| bind("127.0.0.2:0").unwrap());
+    assert_eq!(bind("127.0.0.2:0"), Err(Error::AddressInUse));
+    assert_eq!(bind("0.0.0.0:0"), Err(Error::AddressInUse));
+    assert_eq!(bind("127.0.0.3:0"), Ok(()));
+}
+
+#[test]
+fn a_raw_socket_of_ipv6_takes_no_mapped_address() {
+    let stack = &mut stack();
+    let raw = stack.open(Family::V6, Protocol::RawIcmp);
+    assert_eq!(stack.bind(raw, address("[::ffff:127.0.0.1]:0")), Err(Error::AddressNotAvailable));
 }

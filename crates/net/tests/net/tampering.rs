@@ -4,7 +4,9 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use proptest::prelude::*;
-use tidelock_net::{Family, Options, Outgoing, Protocol, SendFlags, Shutdown, SocketId, Stack};
+use tidelock_net::{
+    Family, Options, Outgoing, Protocol, Room, SendFlags, Shutdown, SocketId, Stack,
+};
 use tidelock_protocol::random::Random;
 use tidelock_protocol::{Instant, Span};
 
@@ -139,7 +141,7 @@ impl Game {
     /// A damaged copy may come before a packet, in its place, or after it.
     fn carry(&mut self, from: usize, rarity: usize) {
         let mut packet = Vec::new();
-        while self.stacks[from].poll_transmit(self.now, true, &mut packet) {
+        while self.stacks[from].poll_transmit(self.now, Room::ForAll, &mut packet) {
             let mut copies = vec![packet.clone()];
             if self.below(rarity) == 0 {
                 (0..=self.below(3)).for_each(|_| self.damage(&mut packet));

@@ -156,7 +156,8 @@ pub(super) fn describe(
     let original = address::encode(SocketAddr::new(datagram.destination, port));
     if let IpAddr::V4(destination) = datagram.destination {
         let own = interfaces::with_index(kernel, interface).map_or(destination, |it| it.v4);
-        let local = if destination.is_loopback() { destination } else { own };
+        let is_own = interfaces::owning(kernel, destination.into()).is_some();
+        let local = if is_own { destination } else { own };
         let info =
             PacketInfoV4 { interface, local: local.octets(), destination: destination.octets() };
         put(SOL_IP, IP_PKTINFO, IP_PKTINFO, info.as_bytes());

@@ -31,7 +31,7 @@ pub fn open(
     protocol: Protocol,
 ) -> Box<dyn Endpoint> {
     let id = kernel.network.stack.open(family, protocol);
-    Inet { id, family, protocol }.attach(&mut kernel.sockets, channel)
+    Inet { id, family, protocol }.attach(kernel, channel)
 }
 
 /// The stack says that a socket may have become ready.
@@ -68,8 +68,10 @@ impl From<net::Error> for Error {
 }
 
 impl Inet {
-    fn attach(self, sockets: &mut Sockets, channel: Channel) -> Box<dyn Endpoint> {
-        sockets.inet.set(self.id, Some(channel));
+    fn attach(self, kernel: &mut Kernel, channel: Channel) -> Box<dyn Endpoint> {
+        let user = kernel.credentials().uid.filesystem;
+        kernel.network.stack.set_user(self.id, user);
+        kernel.sockets.inet.set(self.id, Some(channel));
         Box::new(self)
     }
 
@@ -122,11 +124,7 @@ impl Endpoint for Inet {
     ) -> Result<(Box<dyn Endpoint>, Channel, Address)> {
         let (id, peer) = kernel.network.stack.accept(self.id)?;
         let channel = kernel.waits.channel();
-        Ok((
-            Self { id, ..*self }.attach(&mut kernel.sockets, channel),
-            channel,
-            address::encode(peer),
-        ))
+        Ok((Self { id, ..*self }.attach(kernel, channel), channel, address::encode(peer)))
     }
 
     fn connect(&self, kernel: &mut Kernel, _: &Socket, address: &[u8]) -> Result<()> {
@@ -232,6 +230,14 @@ impl Endpoint for Inet {
 
     fn take_error(&self, kernel: &mut Kernel) -> Option<Errno> {
         kernel.network.stack.take_error(self.id).map(errno_of)
+    }
+
+    fn keep_error(&self, kernel: &mut Kernel, errno: Errno) {
+        use net::Error::*;
+        let pending = [BrokenPipe, ConnectionRefused, ConnectionReset, TimedOut];
+        if let Some(error) = pending.into_iter().find(|&error| errno_of(error) == errno) {
+            kernel.network.stack.keep_error(self.id, error);
+        }
     }
 
     fn in_stack(&self) -> Option<SocketId> {

@@ -297,6 +297,12 @@ impl Endpoint for Unix {
         kernel.sockets.unix[self.0].error.take()
     }
 
+    fn keep_error(&self, kernel: &mut Kernel, errno: Errno) {
+        if errno == Errno::ECONNRESET {
+            kernel.sockets.unix[self.0].error = Some(errno);
+        }
+    }
+
     fn close(&self, kernel: &mut Kernel) {
         connection::close(kernel, self.0);
     }

@@ -1,7 +1,7 @@
-use tidelock_net::{Error, Events, Shutdown, State};
+use tidelock_net::{Error, Events, Family, Protocol, Shutdown, State};
 use tidelock_protocol::Span;
 
-use crate::support::{Bytes, Script};
+use crate::support::{Bytes, Script, address};
 
 #[test]
 fn the_first_to_close_holds_its_port_for_a_minute() {
@@ -208,4 +208,20 @@ fn an_orphan_that_may_not_wait_for_a_fin_resets() {
     script.arrives(". 1 ack 2");
     script.wait(0);
     script.expect(&["R. 2 ack 1"]);
+}
+
+#[test]
+fn a_socket_with_a_fixed_port_dials_again_through_time_wait() {
+    let mut script = Script::established();
+    script.configure(|options| options.reuse_address = true);
+    script.close();
+    script.sent();
+    script.arrives("F. 1 ack 2");
+    script.expect(&[". 2 ack 2"]);
+    script.socket = script.stack.open(Family::V4, Protocol::Tcp);
+    script.configure(|options| options.reuse_address = true);
+    script.stack.bind(script.socket, address("11.0.0.1:80")).unwrap();
+    assert_eq!(script.connect(), Err(Error::InProgress));
+    script.expect(&["S 0"]);
+    assert_eq!(script.states(), [State::SynSent]);
 }

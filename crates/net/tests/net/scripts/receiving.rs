@@ -30,6 +30,28 @@ fn a_second_full_segment_is_acknowledged_at_once() {
 }
 
 #[test]
+fn reading_acknowledges_a_message_that_no_reply_will_follow() {
+    let mut script = Script::established();
+    for start in (1..400).step_by(10) {
+        script.arrives(&format!("P. {start}:{} ack 1", start + 10));
+        assert_eq!(script.read(), Ok(10));
+        script.expect(&[&format!(". 1 ack {}", start + 10)]);
+    }
+}
+
+#[test]
+fn in_an_exchange_reading_acknowledges_only_a_second_short_message() {
+    let mut script = interactive();
+    script.arrives("P. 1001:1011 ack 11");
+    assert_eq!(script.read(), Ok(1010));
+    script.expect(&[]);
+    script.arrives("P. 1011:1021 ack 11");
+    script.expect(&[]);
+    assert_eq!(script.read(), Ok(10));
+    script.expect(&[". 11 ack 1021"]);
+}
+
+#[test]
 fn a_reply_carries_the_acknowledgment() {
     let mut script = interactive();
     script.arrives("P. 1001:1011 ack 11");

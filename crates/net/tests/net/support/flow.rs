@@ -4,7 +4,9 @@
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 
-use tidelock_net::{Error, Family, Options, Protocol, SendFlags, Shutdown, SocketId, Stack};
+use tidelock_net::{
+    Error, Family, Listing, Options, Protocol, SendFlags, Shutdown, SocketId, Stack,
+};
 use tidelock_protocol::Instant;
 
 use super::{Network, bound};
@@ -147,7 +149,9 @@ pub fn run_flows(network: &mut Network, flows: &mut [Flow], limit: Instant) {
         let now = network.now;
         let stack = network.stack(host);
         while let Some((id, _)) = stack.next_event() {
-            assert!(flows.iter_mut().any(|flow| flow.on_event(now, host, id, stack)));
+            let is_datagrams = |it: Listing| it.id == Some(id) && !it.protocol.is_stream();
+            let is_taken = flows.iter_mut().any(|flow| flow.on_event(now, host, id, stack));
+            assert!(is_taken || stack.list().any(is_datagrams));
         }
     }
 }

@@ -4,7 +4,9 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use tidelock_net::wire::{self, Flags, IpHeader, Segment, Timestamps};
-use tidelock_net::{Error, Family, Options, Protocol, Shutdown, SocketId, Stack, State, TcpInfo};
+use tidelock_net::{
+    Error, Family, Options, Protocol, Room, Shutdown, SocketId, Stack, State, TcpInfo,
+};
 use tidelock_protocol::random::Random;
 use tidelock_protocol::{Instant, Span};
 
@@ -134,7 +136,7 @@ impl Script {
 
     pub fn sent(&mut self) -> Vec<String> {
         let (mut packet, mut lines) = (Vec::new(), Vec::new());
-        while self.stack.poll_transmit(self.now, true, &mut packet) {
+        while self.stack.poll_transmit(self.now, Room::ForAll, &mut packet) {
             let (segment, payload) = Segment::parse(IpHeader::parse(&packet).unwrap().1).unwrap();
             if segment.has(Flags::SYN) {
                 self.our_syn = segment.sequence;

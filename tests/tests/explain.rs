@@ -1,7 +1,7 @@
 //! From a chaotic failure to its cause: `explain`, and `shrink` on a scenario that is too large to
 //! shrink host by host. gdb, which knows where Driftnet's bug is, judges the answers.
 
-use tidelock_tests::{Bench, driftnet, edited, execute};
+use tidelock_tests::{Bench, Ended, driftnet, edited, execute};
 
 /// The first seed of Driftnet with chaos that stalls, in the folder `stall`.
 fn stall(relays: u32, clients: u32) -> Bench {
@@ -68,4 +68,86 @@ fn a_large_chaotic_run_shrinks_to_a_few_hosts_and_faults_that_pass_once_fixed() 
     bench.run(&shrunk, "again", "").expect(1).says("stalled:");
     let fixed = edited(&shrunk, &[("--credit-delay-us", "--fix-stall, --credit-delay-us")]);
     bench.run(&fixed, "fixed", "").expect(0);
+}
+
+/// What `explain` says of a failing run of `known_causes.c`, whose arguments each host is given.
+fn explained(hosts: &[(&str, &str)], rest: &str) -> Ended {
+    let bench = Bench::with_program("known_causes");
+    let host = |(name, arguments): &(&str, &str)| {
+        format!("  {name}: {{ processes: [{{ path: ./known_causes, args: '{arguments}' }}] }}\n")
+    };
+    let hosts = String::from_iter(hosts.iter().map(host));
+    bench
+        .run(&format!("general: {{ stop_time: 60s }}\nhosts:\n{hosts}{rest}"), "run", "")
+        .expect(1);
+    bench.tidelock("explain run --jobs 2 --core-time 1h").expect(0)
+}
+
+fn stars(ended: &Ended) -> Vec<&str> {
+    ended.stdout.lines().filter(|line| line.starts_with('*')).collect()
+}
+
+#[test]
+fn a_failure_that_is_only_put_off_is_no_rescue() {
+    let hosts = [("server", "answer"), ("client", "ask {address:server}")];
+    let said = explained(&hosts, "faults: [{ do: clock_jump, at: 2s, by: -1h, hosts: server }]");
+    let said = said.says("gone well until 2.000000000s").says("--host server");
+    assert!(matches!(stars(&said)[..], [only] if only.contains("set the clock")), "{said:?}");
+}
+
+#[test]
+fn a_scenario_that_allows_no_early_end_is_explained_all_the_same() {
+    let hosts = [
+        ("server", "race"),
+        ("a", "send 2000 a {address:server}"),
+        ("b", "send 2005 b {address:server}"),
+    ];
+    for late in [
+        "  late: { processes: [{ path: 'true', start_time: 0s..30s }] }",
+        "chaos: { between: 20s..40s }",
+    ] {
+        let rest = format!("{late}\nfaults: [{{ do: pause, at: 1900ms, for: 500ms, hosts: a }}]");
+        let said = explained(&hosts, &rest);
+        assert!(stars(&said).iter().any(|it| it.contains("a: pause")), "{said:?}");
+    }
+}
+
+#[test]
+fn packets_are_held_back_when_they_are_sent() {
+    let hosts = [
+        ("server", "bind-late 3010"),
+        ("client", "send 3000 x {address:server}"),
+        ("early", "send 100 x {address:client}"),
+    ];
+    let said = explained(&hosts, "");
+    assert!(matches!(stars(&said)[..], [only] if only.contains("client: send")), "{said:?}");
+}
+
+#[test]
+fn of_several_strikes_at_one_instant_none_is_starred() {
+    let hosts = [("idle", "sleep"), ("victim", "watch-clock")];
+    let said = explained(&hosts, "faults: [{ do: clock_jump, at: 2s, by: -30s }]");
+    let said = said.says("victim: set the clock").says("--host victim").says("only the likeliest");
+    assert_eq!(stars(&said), [""; 0]);
+}
+
+#[test]
+fn a_partition_is_not_blamed_on_the_packet_before_it() {
+    let hosts = [
+        ("server", "bind-late 2000"),
+        ("client", "send 3000 x {address:server}"),
+        ("early", "send 100 x {address:client}"),
+    ];
+    let said = explained(&hosts, "faults: [{ do: partition, at: 1s, hosts: server }]");
+    assert!(matches!(stars(&said)[..], [only] if only.contains("do: partition")), "{said:?}");
+}
+
+#[test]
+fn a_future_that_fails_in_another_way_has_not_gone_well() {
+    let bench = Bench::default();
+    bench.write("app", "sleep 2; echo > f || kill -9 $$; exit 3");
+    let scenario = tidelock_tests::alone("sh", "/scenario/app");
+    bench.run(&(scenario + "faults: [{ do: disk_full, at: 1s, for: 5s }]"), "run", "").expect(1);
+    let said = bench.tidelock("explain run --jobs 2").expect(0).says("goes wrong in another way");
+    assert_eq!(stars(&said), [""; 0]);
 }

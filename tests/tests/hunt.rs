@@ -174,6 +174,32 @@ fn a_true_fix_is_told_from_one_that_only_narrows_the_race() {
 }
 
 #[test]
+fn a_shrunk_run_does_not_make_an_unchanged_program_look_fixed() {
+    let bench = bench("lease_holder", LEASE);
+    bench.tidelock(&hunt("--keep-going --runs 8")).expect(1);
+    bench.tidelock(&fetch(&first_failure(&bench), ".tidelock-bug")).expect(0);
+    bench.tidelock("shrink .tidelock-bug --out .tidelock-small --jobs 4").expect(0);
+    let like = "hunt s.yaml --jobs 4 --like .tidelock-small --runs 40 --store";
+    bench.tidelock(&format!("{like} .tidelock-same")).expect(1).says("not fixed");
+    bench.compile("programs/lease_holder.c", &["-DFIXED"]);
+    let fixed = bench.tidelock(&format!("{like} .tidelock-fixed")).expect(0);
+    fixed.says("no rates are compared").says("not shown");
+}
+
+#[test]
+fn a_fix_after_which_runs_give_no_result_is_not_shown() {
+    let bench = Bench::default();
+    let checks = "checks: [{ run: ./check.sh }]";
+    bench.write("s.yaml", alone("/bin/true", "") + checks);
+    bench.write("check.sh", "#!/bin/sh\nexit 1");
+    execute(Command::new("chmod").arg("+x").arg(bench.path("check.sh"))).expect(0);
+    bench.tidelock("run s.yaml --out .tidelock-bug").expect(1);
+    bench.write("check.sh", "#!/bin/sh\ntest $TIDELOCK_SEED != 3 || kill -9 $$");
+    let like = "hunt s.yaml --like .tidelock-bug --store .tidelock-store --runs 9 --jobs 1";
+    bench.tidelock(like).expect(4).says("not shown: 1 more gave no result");
+}
+
+#[test]
 fn forged_results_neither_crash_it_nor_reach_the_terminal() {
     let bench = bench("lock_picking", LOCK);
     bench

@@ -199,6 +199,33 @@ faults: [{{ do: crash, at: 1s, hosts: db0 }}]"
 }
 
 #[test]
+fn the_restart_that_ends_a_kill_is_kept_and_so_is_the_date() {
+    let program = "import socket, sys, time
+listener = socket.create_server(('', 80))
+while sys.argv[1] == 'server': listener.accept()[0].close()
+time.sleep(4)
+for attempt in range(9):
+    try: socket.create_connection(('server', 80), 1); sys.exit(time.time() < 1.7e9)
+    except OSError:
+        break  # the bug
+        time.sleep(1)
+sys.exit(1)";
+    let scenario = format!(
+        "general: {{ stop_time: 60s, quiet_period: 30s }}
+hosts:
+  server: {{ processes: [{{ {RUNNING} server }}] }}
+  client: {{ processes: [{{ path: python3, args: /scenario/app.py client }}] }}
+faults:
+  - {{ do: clock_jump, at: 0, by: 10000d }}
+  - {{ do: kill, at: 3500ms, hosts: server }}
+  - {{ do: restart, at: 7s, hosts: server }}
+  - {{ do: restart, at: 20s, hosts: server }}"
+    );
+    let small = shrink_and_fix(program, &scenario);
+    assert_eq!(faults(&small).len(), 3, "{small}");
+}
+
+#[test]
 fn any_failure_can_be_kept_and_what_was_removed_is_said() {
     let bench = Bench::default();
     let scenario = "general: { stop_time: 1h }

@@ -5,7 +5,7 @@
 //! strikes anew. The trials are then independent, and their failures can be counted as a rate.
 //!
 //! A race that has only been narrowed may need another kind of strike than the one that first showed
-//! it. So every other trial has the chaos of its own seed.
+//! it. So every other trial has the chaos of its own seed, even if the run had none.
 
 use tidelock_protocol::Instant;
 use tidelock_runner::{Moment, Recipe};
@@ -15,30 +15,36 @@ use tidelock_sweep::RunName;
 use crate::{Strategy, fresh_seeds};
 
 pub struct Like {
-    /// What the trials that are like the run have. There are none if it had no chaos.
+    /// What the trials that are like the run have.
     branches: Vec<Branch>,
-    has_chaos_of_its_own: bool,
+    /// Whether a trial has chaos without a branch that brings it.
+    has_chaos: bool,
     seeds: Box<dyn Iterator<Item = u64>>,
 }
 
 impl Like {
-    pub fn new(seed: u64, run: &Recipe) -> Self {
+    /// `has_chaos` tells whether the scenario of the trials begins with chaos.
+    pub fn new(seed: u64, run: &Recipe, has_chaos: bool) -> Self {
         let (scenario, known_to_fail) = (&run.scenario, run.seed);
-        let start = Branch { at: Instant::ZERO, seed: Some(run.seed) };
-        let start = scenario.begins_with_chaos().then_some(start);
+        let start = scenario.begins_with_chaos().then_some(chaos_of(run.seed));
         Self {
             branches: start.into_iter().chain(scenario.course().branches.clone()).collect(),
-            has_chaos_of_its_own: start.is_some(),
+            has_chaos,
             seeds: Box::new(fresh_seeds(seed).filter(move |&seed| seed != known_to_fail)),
         }
     }
 
     fn trial(&self, seed: u64) -> RunName {
-        match self.has_chaos_of_its_own && seed.is_multiple_of(2) {
-            true => seed.into(),
-            false => RunName { seed, branches: self.branches.clone() },
-        }
+        let branches = match seed.is_multiple_of(2) {
+            true => Vec::from_iter((!self.has_chaos).then_some(chaos_of(seed))),
+            false => self.branches.clone(),
+        };
+        RunName { seed, branches }
     }
+}
+
+fn chaos_of(seed: u64) -> Branch {
+    Branch { at: Instant::ZERO, seed: Some(seed) }
 }
 
 impl Strategy for Like {

@@ -14,9 +14,13 @@ pub struct Rate {
 }
 
 pub struct Comparison {
-    /// `None` if the old programs couldn't be run.
+    /// `None` if the old programs couldn't be given the same trials.
     pub before: Option<Rate>,
     pub now: Rate,
+    /// So many of those runs failed only in other ways, which may be the same bug.
+    pub failed_otherwise: u64,
+    /// So many more gave no result, and may be the very ones that fail.
+    pub lost: u64,
 }
 
 /// The logarithm of the number of ways to choose `k` of `n`.
@@ -64,13 +68,15 @@ impl fmt::Display for Rate {
 
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { before, now } = *self;
+        let Self { before, now, failed_otherwise, lost } = *self;
+        let at_worst =
+            Rate { failures: now.failures + failed_otherwise + lost, runs: now.runs + lost };
         match before {
             Some(before) => writeln!(f, "before: {before}")?,
             None => writeln!(f, "before: one run failed, and the rate is unknown")?,
         }
         writeln!(f, "now:    {now}")?;
-        let chance = before.map_or(1.0, |before| now.chance_if_same_as(before));
+        let chance = before.map_or(1.0, |before| at_worst.chance_if_same_as(before));
         let luck = match chance {
             ..1e-9 => "less than once in a billion times".into(),
             _ => format!("once in {:.0} times", 1.0 / chance),
@@ -80,11 +86,17 @@ impl fmt::Display for Comparison {
             (true, true, _) => return write!(f, "not fixed, only rarer: {unchanged}"),
             (true, false, None) => return write!(f, "not fixed"),
             (true, false, _) => return write!(f, "not fixed, and not shown to be any rarer"),
+            _ if lost > 0 => {
+                writeln!(f, "not shown: {lost} more gave no result, and may be failures")?
+            }
             (false, true, _) => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
             (false, false, None) => writeln!(f, "not shown: the old programs may pass as often")?,
+            _ if failed_otherwise > 0 => {
+                writeln!(f, "not shown: {failed_otherwise} failed in other ways")?
+            }
             (false, false, _) => writeln!(f, "not shown, so hunt for longer: {unchanged}")?,
         }
-        let (confidence, runs) = (100.0 * (1.0 - DOUBT), (1.0 / now.upper_bound()).floor());
+        let (confidence, runs) = (100.0 * (1.0 - DOUBT), (1.0 / at_worst.upper_bound()).floor());
         write!(f, "with {confidence}% confidence, at most 1 such run in {runs} still fails")
     }
 }
@@ -109,9 +121,19 @@ mod tests {
     }
 
     #[test]
+    fn trials_that_gave_no_result_or_failed_otherwise_count_against_a_fix() {
+        let before = Some(rate(20, 50));
+        for (runs, failed_otherwise, lost) in [(70, 0, 30), (100, 30, 0)] {
+            let text =
+                Comparison { before, now: rate(0, runs), failed_otherwise, lost }.to_string();
+            assert!(text.contains("not shown") && text.contains("1 such run in 2 "), "{text}");
+        }
+    }
+
+    #[test]
     fn too_few_runs_show_nothing() {
         let says = |before, now, words| {
-            let text = Comparison { before, now }.to_string();
+            let text = Comparison { before, now, failed_otherwise: 0, lost: 0 }.to_string();
             assert!(text.contains(words), "{text}");
         };
         says(Some(rate(1, 50)), rate(0, 100), "not shown");

@@ -1,6 +1,6 @@
 // What `tidelock explain` has found: how likely the failure is from each time, and what decided it.
 
-function oddsPlot({ odds, turning_point, failure }) {
+function oddsPlot({ odds, turning_point, conclusion, failure }) {
   const [width, height, left, bottom] = [900, 170, 44, 22];
   const end = Math.max(failure.at_ns ?? data.ended_ns, 1);
   const x = (ns) => left + ((width - left - 30) * ns) / end;
@@ -15,7 +15,7 @@ function oddsPlot({ odds, turning_point, failure }) {
       svg("line", { class: "rule", x1: left, x2: x(end), y1: y(share), y2: y(share) }),
       svg("text", { x: left - 6, y: y(share) + 4, "text-anchor": "end" }, `${100 * share}%`),
     ]),
-    turning_point && marker(turning_point[0], "turning point", "middle"),
+    turning_point && marker(turning_point[0], conclusion === "shown" ? "turning point" : "likeliest turning point", "middle"),
     marker(end, "failure", "end"),
     svg("g", { class: "failed" },
       svg("polyline", { class: "line", points: points.map((it) => `${it.x},${it.y}`).join(" ") }),
@@ -27,7 +27,7 @@ function explanationSection(explanation) {
   const { steps, place, failure } = explanation;
   return section("explanation", "When it went wrong",
     note("How often ", html("code", {}, harmless(failure.signature)), " happens", failure.host && ` on ${failure.host}`,
-      ", with new faults and chaos from each time on."),
+      explanation.odds_until_ns && ` by ${seconds(explanation.odds_until_ns)}`, ", with new faults and chaos from each time on."),
     oddsPlot(explanation),
     steps.length > 0 && table([
       ["Time", (step) => seconds(step.at_ns, 6), "number"],

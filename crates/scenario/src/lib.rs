@@ -104,6 +104,12 @@ impl Scenario {
         self.course.chaos || Document::parse(&self.text).is_ok_and(|it| it.chaos.is_some())
     }
 
+    /// Whether the two texts put programs to the same test: they differ at most in what the hosts run.
+    pub fn is_same_test_as(&self, other: &Self) -> bool {
+        let test = |it: &Self| Document::parse(&it.text).ok().map(|it| it.without_programs());
+        test(self) == test(other)
+    }
+
     /// When chaos may strike.
     pub fn time_of_chaos(&self) -> std::ops::Range<Instant> {
         let between = |chaos| chaos::between(&self.document, chaos);

@@ -15,7 +15,7 @@ mod trials;
 use std::io;
 
 pub use crate::downsize::downsize;
-pub use crate::explain::{Explainer, Explanation, Odds, Place, Step};
+pub use crate::explain::{Conclusion, Explainer, Explanation, Odds, Place, Step};
 pub use crate::search::{Progress, Search};
 pub use crate::trials::Launcher;
 

@@ -1,6 +1,7 @@
 //! What to try, and in which order. Trials end just after the failure, which makes them cheap. A
 //! correct program would fail in so little time, so the result gets an end of its own, last of all.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidelock_protocol::{Instant, Span};
@@ -22,6 +23,28 @@ const PATIENCE_WITH_NEW_SEED: Span = Span::from_secs(5);
 
 /// Told of the best variant so far, and how many have been tried.
 pub type Progress<'a> = &'a dyn Fn(&Variant<'_>, usize);
+
+/// A list of a variant's, from which parts are left out.
+struct List {
+    length: fn(&Variant<'_>) -> usize,
+    without: for<'a> fn(&Variant<'a>, Range<usize>) -> Variant<'a>,
+    proof: Proof,
+}
+
+const FAULTS: List = List {
+    length: |variant| variant.faults.len(),
+    without: |variant, places| variant.with_faults(|place, _| !places.contains(&place)),
+    proof: Proof::Signature,
+};
+const HOSTS: List = List {
+    length: |variant| variant.hosts.len(),
+    without: |variant, places| {
+        let mut variant = variant.clone();
+        variant.hosts.drain(places);
+        variant
+    },
+    proof: Proof::EnoughHosts,
+};
 
 pub struct Search<'a, 'b> {
     judge: Judge<'b>,
@@ -86,10 +109,10 @@ impl<'a, 'b> Search<'a, 'b> {
         loop {
             let gains = self.gains;
             while self.adopt_first(self.best.with_fewer_kinds(), Proof::Signature)?.is_some() {}
-            self.leave_out(|variant| &mut variant.faults, Proof::Signature)?;
+            self.leave_out(FAULTS)?;
             while self.adopt_first(self.best.with_stall_merged(), Proof::Signature)?.is_some() {}
             self.bring_faults_forward()?;
-            self.leave_out(|variant| &mut variant.hosts, Proof::EnoughHosts)?;
+            self.leave_out(HOSTS)?;
             self.simplify_faults()?;
             if self.gains == gains && !self.reseed()? {
                 break;
@@ -117,9 +140,8 @@ impl<'a, 'b> Search<'a, 'b> {
     }
 
     fn cut_at(&self, stop_time: Instant) -> Variant<'a> {
-        let mut variant = self.best.clone();
+        let mut variant = self.best.with_faults(|_, drawn| drawn.start() < stop_time);
         (variant.stop_time, variant.quiet_period) = (stop_time, Span::default());
-        variant.faults.retain(|drawn| drawn.start() < stop_time);
         variant
     }
 
@@ -166,30 +188,23 @@ impl<'a, 'b> Search<'a, 'b> {
 
     /// Tries leaving out all of a list, then each half, each quarter and so on. It works from the
     /// end, so that a group of hosts can stay a group.
-    fn leave_out<T>(
-        &mut self,
-        list: for<'v> fn(&'v mut Variant<'a>) -> &'v mut Vec<T>,
-        proof: Proof,
-    ) -> Result<()> {
-        let mut chunk = list(&mut self.best).len();
+    fn leave_out(&mut self, List { length, without, proof }: List) -> Result<()> {
+        let mut chunk = length(&self.best);
         while chunk > 0 {
-            let mut end = list(&mut self.best).len();
+            let mut end = length(&self.best);
             while end > 0 && self.tries < self.max_tries {
-                let without = |end: usize| {
-                    let mut variant = self.best.clone();
-                    list(&mut variant).drain(end.saturating_sub(chunk)..end);
-                    variant
-                };
+                let without = |end: usize| without(&self.best, end.saturating_sub(chunk)..end);
                 let candidates = (1..=end).rev().step_by(chunk).take(BATCH).map(without);
                 let (places, variants): (Vec<_>, Vec<_>) = candidates
                     .enumerate()
+                    .filter(|(_, it)| length(it) < length(&self.best))
                     .filter(|(_, it)| self.judge.may_have_enough_hosts(it))
                     .unzip();
                 let chunks_done =
                     self.adopt_first(variants, proof)?.map_or(BATCH, |place| places[place] + 1);
                 end = end.saturating_sub(chunks_done * chunk);
             }
-            let left = list(&mut self.best).len();
+            let left = length(&self.best);
             chunk = if chunk == 1 { 0 } else { chunk.min(left).div_ceil(2) };
         }
         self.cut_time()
@@ -223,13 +238,14 @@ impl<'a, 'b> Search<'a, 'b> {
         let stop_time = self.whole.stop_time.min(self.best.stop_time + PATIENCE_WITH_NEW_SEED);
         for subsets in rounds {
             let variant = |attempt: usize| {
-                let mut variant = self.best.with_seed(1 + (attempt / subsets.len()) as u64);
-                let (kept, mut places) = (&subsets[attempt % subsets.len()], 0..);
-                variant.faults.retain(|_| places.next().is_some_and(|place| kept.contains(&place)));
+                let kept = &subsets[attempt % subsets.len()];
+                let mut variant = self.best.with_faults(|place, _| kept.contains(&place));
+                variant.seed = 1 + (attempt / subsets.len()) as u64;
                 variant.stop_time = stop_time;
                 variant
             };
-            let variants = (0..RESEEDED_TRIES).map(variant).collect();
+            let variants = (0..RESEEDED_TRIES).map(variant);
+            let variants = variants.filter(|it| it.faults.len() < count).collect();
             if self.adopt_first(variants, Proof::FaultMatters)?.is_some() {
                 return Ok(true);
             }

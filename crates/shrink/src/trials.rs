@@ -40,6 +40,8 @@ pub(crate) struct Trial {
     /// The first failure with that signature.
     pub target: Option<Failure>,
     pub signatures: BTreeSet<String>,
+    /// Those of the failures on the one host that counts, or else of all.
+    pub of_host: BTreeSet<String>,
     /// Those of the failures before the target.
     pub earlier: BTreeSet<String>,
     /// A hash of the files that the target's host left. A checker's failure has one for each host.
@@ -57,6 +59,10 @@ impl Trial {
     /// A new failure before the target may be its cause.
     pub fn reproduces(&self, original: &Self) -> bool {
         self.is_confined && self.target.is_some() && self.earlier.is_subset(&original.earlier)
+    }
+
+    pub fn was_stopped(&self) -> bool {
+        self.outcome == Outcome::Stopped
     }
 
     /// Whether it shows that the target needn't happen. A run that was stopped, or that skipped a
@@ -98,10 +104,9 @@ impl<'a> Trials<'a> {
     pub fn read(&self, run: &Run) -> Result<Trial> {
         let manifest = run.manifest();
         let failures = &manifest.verdict.failures;
-        let place = failures.iter().position(|failure| {
-            failure.signature == self.signature
-                && (self.host.is_none() || failure.host == self.host)
-        });
+        let counts = |failure: &Failure| self.host.is_none() || failure.host == self.host;
+        let place = failures.iter().position(|it| it.signature == self.signature && counts(it));
+        let of_host = failures.iter().filter(|it| counts(it)).map(|it| it.signature.clone());
         let signatures = |all: &[Failure]| all.iter().map(|it| it.signature.clone()).collect();
         let target = place.map(|place| failures[place].clone());
         let outputs = target.as_ref().map(|it| hash_outputs(manifest, it.host.as_deref()));
@@ -109,6 +114,7 @@ impl<'a> Trials<'a> {
             outcome: manifest.verdict.outcome,
             is_confined: (self.launcher.is_confined)(manifest),
             signatures: signatures(failures),
+            of_host: of_host.collect(),
             earlier: signatures(&failures[..place.unwrap_or(0)]),
             outputs: outputs.unwrap_or_default(),
             talkers: run.talks()?.into_iter().flatten().collect(),

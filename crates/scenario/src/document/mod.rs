@@ -101,6 +101,26 @@ impl Document {
         })
     }
 
+    /// All but the seed, and what says which programs run with which arguments, variables and files.
+    pub fn without_programs(&self) -> serde_json::Value {
+        fn strip(value: &mut serde_json::Value) {
+            const KEYS: [&str; 8] =
+                ["seed", "folder", "root", "image", "files", "environment", "path", "args"];
+            if let Some(map) = value.as_object_mut() {
+                map.retain(|key, _| !KEYS.contains(&key.as_str()));
+                map.values_mut().for_each(strip);
+            }
+            value.as_array_mut().into_iter().flatten().for_each(strip);
+        }
+
+        let mut hosts = Vec::from_iter(self.hosts.0.iter().map(|(key, host)| (key.as_str(), host)));
+        hosts.sort_by_key(|&(name, _)| name);
+        let Self { general, network, dns, host_option_defaults, faults, chaos, checks, .. } = self;
+        let mut settings = serde_json::json!([general, host_option_defaults, hosts]);
+        strip(&mut settings);
+        serde_json::json!([settings, network, dns, faults, chaos, checks, self.experimental])
+    }
+
     /// All the settings that apply to a host, its own first.
     pub fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> {
         let options = [&host.host_options, &self.host_option_defaults];

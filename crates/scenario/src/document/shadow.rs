@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize, Serializer};
 use tidelock_protocol::world::SocketBuffer;
 
 use super::units::Size;
@@ -11,13 +11,17 @@ use super::{Document, Located};
 use crate::error::{Mistake, Result};
 
 /// The value of a key under `experimental`.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Setting {
     Switch(bool),
     Number(u64),
     Text(String),
-    Other(IgnoredAny),
+    Other(#[serde(serialize_with = "nothing")] IgnoredAny),
+}
+
+fn nothing<S: Serializer>(_: &IgnoredAny, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_none()
 }
 
 /// The two keys for one direction's socket buffer, and Shadow's default size.

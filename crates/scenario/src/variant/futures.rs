@@ -2,7 +2,8 @@
 //!
 //! `origin` is the time of the run from which the scenario's faults count.
 
-use tidelock_protocol::{Instant, Span};
+use serde_json::json;
+use tidelock_protocol::{HostId, Instant, Span};
 
 use super::{DrawnFault, Variant};
 use crate::document::units::{Drawn, Time};
@@ -10,13 +11,13 @@ use crate::document::{Branch, Direction, Fault, FaultKind};
 use crate::{Error, chaos};
 
 impl Variant<'_> {
-    /// No fault and no strike of chaos begins from `at` on.
+    /// No fault and no strike of chaos begins from `at` on, unless it ends an earlier one.
     pub fn calm_from(&self, at: Instant, origin: Instant) -> Self {
-        let (mut variant, since_origin) = (self.clone(), Instant::ZERO + (at.max(origin) - origin));
-        variant.faults.retain(|drawn| drawn.fault.start() < since_origin);
-        for DrawnFault { fault, .. } in
-            variant.faults.iter_mut().filter(|it| it.fault.is_triggered())
-        {
+        let since_origin = Instant::ZERO + (at.max(origin) - origin);
+        let mut variant = self.with_faults(|_, drawn| drawn.fault.start() < since_origin);
+        let remedies = variant.all_remedies();
+        let harms = variant.faults.iter_mut().zip(remedies).filter(|(_, is_remedy)| !is_remedy);
+        for (DrawnFault { fault, .. }, _) in harms.filter(|it| it.0.fault.is_triggered()) {
             let end = fault.between.map_or(since_origin, |it| it.high.instant().min(since_origin));
             let [low, high] = [fault.start(), end].map(|time| Time(time.as_nanos()));
             fault.between = Some(Drawn { low, high });
@@ -29,8 +30,9 @@ impl Variant<'_> {
     /// chaos's delays, or its future could not differ.
     pub fn redrawn_from(&self, at: Instant, origin: Instant, seed: u64) -> Result<Self, Error> {
         let (mut variant, since_origin) = (self.clone(), Instant::ZERO + (at.max(origin) - origin));
-        let is_past =
-            |drawn: &DrawnFault| drawn.fault.is_triggered() || drawn.start() < since_origin;
+        let is_past = |drawn: &DrawnFault| {
+            drawn.fault.is_triggered() || drawn.sets_date() || drawn.start() < since_origin
+        };
         variant.faults.retain(is_past);
         let redrawn = Self::whole(self.scenario, seed)?.faults;
         let text = |drawn: &DrawnFault| drawn.fault.to_string();
@@ -56,6 +58,30 @@ impl Variant<'_> {
         };
         self.faults.push(DrawnFault { fault, begins, window: begins..=begins });
         self
+    }
+
+    /// The same run for as long as both last, with an end at `at` if it can have one so early. It need
+    /// not be valid.
+    pub fn ending_by(&self, at: Instant) -> Self {
+        // The failures of chaos are drawn to fit its window.
+        let failures = self.chaos.as_ref().filter(|chaos| chaos.may_fail.is_some());
+        let window = failures.and_then(|chaos| chaos.between.as_ref());
+        match window.map_or(at, |window| at.max(window.high.instant())) {
+            end if end >= self.stop_time => self.clone(),
+            end => Self { stop_time: end, quiet_period: Span::ZERO, ..self.clone() },
+        }
+    }
+
+    /// The faults that change links. Unlike strikes, they leave no record in a host's trace. Each comes
+    /// with its hosts, and with its text.
+    pub fn faults_of_network(&self) -> impl Iterator<Item = (Instant, Vec<HostId>, String)> {
+        use FaultKind::*;
+
+        let all = self.faults.iter().map(|drawn| &drawn.fault);
+        all.filter(|fault| matches!(fault.kind, Partition | Link | DnsFailure)).map(|fault| {
+            let hosts = self.scenario.hosts.select(fault.hosts.as_ref()).unwrap_or_default();
+            (fault.start(), hosts, super::write::flow(&json!(fault)))
+        })
     }
 
     fn branch(&mut self, branch: Branch) {

@@ -5,6 +5,7 @@
 //! original's folder, so it finds the same programs wherever it is put.
 
 mod futures;
+mod remedies;
 mod scale;
 mod simplify;
 mod spell;
@@ -22,7 +23,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 pub use self::strikes::Struck;
 pub use self::write::yaml as to_yaml;
 use crate::document::units::Time;
-use crate::document::{Chaos, Defaults, Fault, FaultKind, Located, Words};
+use crate::document::{Chaos, Defaults, Fault, FaultKind, Host, Located, Words};
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, split_reference};
 use crate::{Error, Scenario, chaos, faults};
@@ -93,8 +94,7 @@ impl<'a> Variant<'a> {
 
     /// With no faults and no chaos.
     pub fn calm(&self) -> Self {
-        let hosts = self.hosts.clone();
-        Self { hosts, faults: Vec::new(), chaos: None, quiet_period: Span::ZERO, ..*self }
+        Self { chaos: None, quiet_period: Span::ZERO, ..self.with_faults(|_, _| false) }
     }
 
     pub fn with_seed(&self, seed: u64) -> Self {
@@ -165,6 +165,7 @@ impl<'a> Variant<'a> {
                 self.with_hosts(whole, "may_fail", chaos.may_fail.as_ref()).unwrap_or_else(without)
             }),
             "checks": Vec::from_iter(checks),
+            "experimental": document.experimental,
         }))
     }
 
@@ -232,7 +233,9 @@ impl<'a> Variant<'a> {
         for (key, written) in &self.scenario.document.hosts.0 {
             let ids = self.scenario.hosts.named(key);
             let (grouped, single) = self.split(ids.clone());
-            if grouped > 0 {
+            if ids.is_empty() {
+                entries.insert(key.value.clone(), empty_group(written));
+            } else if grouped > 0 {
                 let mut entry = self.entry(HostId(ids.start));
                 entry["count"] = json!(written.count.map(|_| grouped));
                 entry["behind"] = self.behind(ids.start..ids.start + grouped as u32);
@@ -292,4 +295,13 @@ impl<'a> Variant<'a> {
         }
         Home::numbered(number)
     }
+}
+
+/// Placeholders and DNS still know its name. It refers to no other host, since those may be left out.
+fn empty_group(written: &Host) -> Value {
+    let mut entry = json!(written);
+    entry["behind"] = Value::Null;
+    let processes = entry["processes"].as_array_mut().into_iter().flatten();
+    processes.for_each(|process| process["after"] = Value::Null);
+    entry
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::HostId;
 
 use super::{DrawnFault, Variant};
+use crate::faults;
 
 /// No group gets smaller than this, which is the least that can lose a member and keep a majority.
 const MIN_GROUP: usize = 3;
@@ -25,7 +26,7 @@ impl Variant<'_> {
         let as_written = document.faults.iter().map(|fault| DrawnFault {
             fault: fault.value.clone(),
             begins: fault.start(),
-            window: Instant::ZERO..=Instant::NEVER,
+            window: faults::window(document, fault),
         });
         let mut variant = Self {
             hosts: Vec::from_iter(kept),

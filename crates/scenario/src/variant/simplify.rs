@@ -35,6 +35,9 @@ impl Variant<'_> {
     /// Each differs in one way, and only in the fault at `place`. The boldest come first.
     pub fn with_simpler_fault(&self, place: usize) -> Vec<Self> {
         let drawn @ DrawnFault { fault, window, .. } = &self.faults[place];
+        if self.all_remedies()[place] {
+            return Vec::new();
+        }
         let simpler = [
             self.with_fewer_hosts(fault),
             with_fewer_changes(fault),
@@ -57,11 +60,8 @@ impl Variant<'_> {
     /// Without all delays, and then without one kind of fault at a time. Halving the list can't do
     /// that, since the few faults that matter lie among the others.
     pub fn with_fewer_kinds(&self) -> Vec<Self> {
-        let without = |kinds: &[FaultKind]| {
-            let mut variant = self.clone();
-            variant.faults.retain(|drawn| !kinds.contains(&drawn.fault.kind));
-            variant
-        };
+        let without =
+            |kinds: &[FaultKind]| self.with_faults(|_, it| !kinds.contains(&it.fault.kind));
         // With the delays gone, calls are passed at other times, so the failures may do better by time.
         let mut timed = without(&DELAYS);
         timed.faults.iter_mut().for_each(|drawn| drawn.fault = by_time(drawn));
@@ -78,8 +78,8 @@ impl Variant<'_> {
     /// A fault often matters only because a stall has kept its host at some call. Each of these has
     /// that fault at the call itself, in place of both: first alone, and then among the rest.
     pub fn with_stall_merged(&self) -> Vec<Self> {
-        let mut variants = Vec::new();
-        for (place, later) in self.faults.iter().enumerate().rev() {
+        let (mut variants, remedies) = (Vec::new(), self.all_remedies());
+        for (place, later) in self.faults.iter().enumerate().rev().filter(|it| !remedies[it.0]) {
             let mut earlier = self.faults[..place].iter().enumerate().rev();
             let Some((stall, fault)) = earlier.find_map(|(at, it)| Some((at, merged(it, later)?)))
             else {
@@ -87,24 +87,23 @@ impl Variant<'_> {
             };
             let mut variant = self.clone();
             variant.faults[stall].fault = fault;
-            variants.push(Self { faults: vec![variant.faults[stall].clone()], ..self.clone() });
             variant.faults.remove(place);
-            variants.push(variant);
+            variants.extend([variant.with_faults(|it, _| it == stall), variant]);
         }
         variants
     }
 
     /// How much earlier all the faults can be, with none outside its window.
     pub fn room_before_faults(&self) -> Span {
-        let room = self.faults.iter().map(|it| it.fault.start() - *it.window.start());
-        room.min().unwrap_or_default()
+        let movable = self.faults.iter().filter(|it| !it.sets_date());
+        movable.map(|it| it.fault.start() - *it.window.start()).min().unwrap_or_default()
     }
 
     /// `by` is at most [`Self::room_before_faults`].
     pub fn with_faults_earlier(&self, by: Span) -> Self {
         let mut variant = self.clone();
-        for DrawnFault { fault, .. } in variant.faults.iter_mut().filter(|it| it.fault.at.is_some())
-        {
+        let movable = variant.faults.iter_mut().filter(|it| !it.sets_date());
+        for DrawnFault { fault, .. } in movable.filter(|it| it.fault.at.is_some()) {
             fault.at = exactly(fault.start().as_nanos() - by.as_nanos());
         }
         variant

@@ -11,6 +11,15 @@ const KEY_ORDER: &[&str] = &[
     "stop_time", "seed", "count", "image", "user", "ip_addr", "type", "path", "args", "must_print",
 ];
 
+/// Under these keys, an empty list or mapping is the same as none. Under any other it may replace a
+/// default, as `aliases: []` does.
+#[rustfmt::skip]
+const EMPTY_BY_DEFAULT: &[&str] = &[
+    "accounts", "after", "args", "behind", "branches", "checks", "environment", "experimental",
+    "faults", "faults_after", "files", "host_option_defaults", "host_options", "include", "keep",
+    "keep_times", "logs", "records", "stop_after", "without",
+];
+
 pub fn yaml(document: &Value) -> String {
     document.as_object().map(|sections| block(sections, "")).unwrap_or_default()
 }
@@ -19,7 +28,7 @@ fn block(map: &Map<String, Value>, indent: &str) -> String {
     let deeper = &format!("{indent}  ");
     let line = |(key, value): (&String, &Value)| {
         let value = match value {
-            Value::Object(map) => format!("\n{}", block(map, deeper)),
+            Value::Object(map) if !entries(map).is_empty() => format!("\n{}", block(map, deeper)),
             Value::Array(items) if items.iter().any(Value::is_object) => {
                 let lines = items.iter().map(|item| format!("\n{deeper}- {}", flow(item)));
                 lines.collect::<String>() + "\n"
@@ -35,7 +44,7 @@ fn block(map: &Map<String, Value>, indent: &str) -> String {
     entries(map).into_iter().map(line).collect()
 }
 
-fn flow(value: &Value) -> String {
+pub fn flow(value: &Value) -> String {
     match value {
         Value::Object(map) => {
             let pair = |(key, value): (&String, _)| format!("{}: {}", scalar(key), flow(value));
@@ -55,12 +64,13 @@ fn entries(map: &Map<String, Value>) -> Vec<(&String, &Value)> {
 }
 
 fn says_something(key: &str, value: &Value) -> bool {
-    match value {
-        Value::Null => false,
-        Value::Array(items) => !items.is_empty() || key == "processes",
-        Value::Object(map) => map.iter().any(|(key, value)| says_something(key, value)),
-        _ => true,
-    }
+    let is_empty = match value {
+        Value::Null => return false,
+        Value::Array(items) => items.is_empty(),
+        Value::Object(map) => !map.iter().any(|(key, value)| says_something(key, value)),
+        _ => false,
+    };
+    !is_empty || !EMPTY_BY_DEFAULT.contains(&key)
 }
 
 fn fits_literal_block(text: &str) -> bool {

@@ -40,6 +40,41 @@ fn a_whole_variant_is_the_same_world() {
 }
 
 #[test]
+fn a_variant_keeps_shadows_options_and_what_is_empty_on_purpose() {
+    let text = "
+general: { stop_time: 9s }
+experimental: { socket_recv_buffer: 16 KiB, socket_recv_autotune: false, scheduler: [other] }
+host_option_defaults: { aliases: [service] }
+hosts:
+  a: { aliases: [], behind: router, processes: [{ path: ./a, args: '{count:spare}' }] }
+  b: {}
+  router: { nat: {} }
+  spare: { count: 0 }";
+    let written = Variant::whole(&parse(text).unwrap(), 1).unwrap().text();
+    assert!(resolve(text, 1).table == resolve(&written, 1).table, "{written}");
+}
+
+#[test]
+fn a_fault_that_ends_another_goes_only_with_it() {
+    for [harm, remedy] in [
+        ["kill", "restart"],
+        ["io_error, for: 1s", "repair, for: 1s"],
+        ["link, loss: 100%", "link, loss: 0%"],
+        ["clock_jump, by: -9s", "clock_jump, by: 9s"],
+    ] {
+        let text = format!(
+            "general: {{ stop_time: 9s }}
+hosts: {{ a: {{ processes: [{{ path: ./a }}] }}, b: {{ processes: [{{ path: ./a }}] }} }}
+faults: [{{ do: {harm}, at: 1s, hosts: a }}, {{ do: {remedy}, at: 2s, hosts: b }}, {{ do: {remedy}, at: 3s }}]"
+        );
+        let scenario = parse(&text).unwrap();
+        let whole = Variant::whole(&scenario, 1).unwrap();
+        let kept = |wanted| whole.with_faults(|place, _| place == wanted).faults.len();
+        assert_eq!([kept(0), kept(2)], [2, 1], "{harm}");
+    }
+}
+
+#[test]
 fn hosts_that_are_left_keep_their_plans_addresses_and_paths() {
     let scenario = parse(WITH_EVERYTHING).unwrap();
     let mut variant = Variant::whole(&scenario, 41).unwrap();

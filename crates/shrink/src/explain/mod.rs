@@ -4,49 +4,72 @@
 //! packets back for a while, does the same host still fail in the same way? Until the last event that
 //! the failure needs, it doesn't. So bisection finds that event, which is a packet or a fault. It
 //! knows nothing of the programs, and costs one run a step.
+//!
+//! Those runs end soon after the failure, so they only lead the way. What is claimed rests on two runs
+//! of full length: the future from just before the event, and that from just after it.
 
+mod events;
 mod suspects;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::strike::Strike;
-use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::Variant;
-use tidelock_trace::show::Described;
-use tidelock_trace::{Failure, Filter, Journey, Run, Stored, layout};
+use tidelock_trace::{Failure, Run, Stored, layout};
 
-use self::suspects::{Kind, Suspect};
+use self::events::Events;
+use self::suspects::Suspect;
 use crate::trials::{Launcher, Trial, Trials};
 use crate::{Error, Result, race};
 
 /// Long enough to undo an order that chaos has made with its longest usual delay.
 const HOLD: Span = Span::from_secs(1);
-/// How long a trial waits for the failure, beyond the time at which it first came.
+/// How long a short trial waits for the failure at first, beyond the time at which it first came.
 const PATIENCE: Span = Span::from_secs(3);
 /// Bisection goes by time until about this much of the trace is left, and then by its events.
 const SHORT_TRACE_BYTES: u64 = 1 << 28;
-/// With fewer runs left than this, none is spent on a question whose answer is nearly certain.
-const PLENTY_OF_RUNS: u32 = 40;
+/// If bisection finds no future that goes well, it starts again from at most so many other times.
+const MAX_OTHER_STARTS: usize = 8;
 /// The odds are sampled at the turning point, and these many milliseconds before it.
 const LEADS_MS: [u64; 5] = [4000, 1000, 250, 50, 0];
 const MAX_SAMPLES: u32 = 32;
+const INSTANT: Span = Span::from_nanos(1);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Explanation {
-    /// The last moment at which the run could still have gone well. It lies between these times,
-    /// which differ only if the budget ran out. `None` if the failure comes whatever happens.
+    pub conclusion: Conclusion,
+    /// The last moment at which the run could still have gone well lies between these times. Unless
+    /// that is [`Conclusion::Shown`], they are only the likeliest.
     pub turning_point: Option<[Instant; 2]>,
     /// What happened at that moment, and what led there, in order of time.
     pub steps: Vec<Step>,
-    /// Where to put a debugger. If the budget ran out, it is the likeliest place that was left.
+    /// Where to put a debugger. Unless a step there is needed, it is only the likeliest place.
     pub place: Option<Place>,
     pub odds: Vec<Odds>,
+    /// The runs for the odds end at this time.
+    pub odds_until_ns: Instant,
     pub runs: u32,
     /// So many of those read files that the run didn't list, and were counted as going well.
     pub unconfined_runs: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Conclusion {
+    /// The future from the turning point goes well to its end, and that from the next instant fails.
+    Shown,
+    #[default]
+    OutOfTime,
+    /// The future from the turning point lacks the failure, but went wrong in another way.
+    OtherFailure,
+    /// The future from the instant after the likeliest event doesn't fail either.
+    NoEvent,
+    /// Every future that was tried has the failure.
+    NoRescue,
+    /// The run has no fault and no packet that a future could change.
+    NothingToTry,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,188 +97,255 @@ pub struct Odds {
 
 pub struct Explainer<'a, 'b> {
     run: &'b Run,
+    events: Events<'b>,
     trials: Trials<'b>,
-    /// The whole run, with an end that suits trials.
-    base: Variant<'a>,
+    whole: Variant<'a>,
+    /// When short trials end.
+    short_end: Instant,
     failed_at: Instant,
+    /// No later future can differ, or be trusted.
+    latest: Instant,
     /// When the scenario's faults began to count.
     origin: Instant,
+    /// The signatures of all the failures that the failing host had in the run.
+    known_failures: BTreeSet<String>,
     /// Is told how many runs there have been, and answers how many more can be afforded.
     budget: &'b dyn Fn(u32) -> u32,
     has_failed_again: bool,
+    /// How many futures have been drawn for each of the odds.
+    rounds: u32,
     found: Explanation,
+}
+
+/// What a future is like, from its time on.
+#[derive(Clone, Copy, PartialEq)]
+enum Future {
+    /// No fault begins.
+    Calm,
+    /// Besides, all packets are held back for a while.
+    Held,
 }
 
 /// What a bisection has left.
 struct Narrowed {
-    /// The future from the first time goes well, and that from the second doesn't.
+    conclusion: Conclusion,
     between: [Instant; 2],
     suspects: Vec<Suspect>,
-}
-
-impl Narrowed {
-    /// Whether only the events of one instant are left.
-    fn is_exact(&self) -> bool {
-        self.between[0] + Span::from_nanos(1) == self.between[1]
-    }
-}
-
-struct Struck {
-    host: HostId,
-    at: Instant,
-    strike: Strike,
-    thread: Option<u32>,
 }
 
 impl<'a, 'b> Explainer<'a, 'b> {
     /// `run` is the run of `whole`, and `failure` is one of its own.
     pub fn new(
-        whole: Variant<'a>,
+        mut whole: Variant<'a>,
         run: &'b Run,
         failure: &Failure,
         launcher: Launcher<'b>,
         budget: &'b dyn Fn(u32) -> u32,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut trials = Trials::new(launcher, failure.signature.clone());
         // Under chaos, some other host fails in almost any future.
         trials.host = failure.host.clone();
-        let (ended, mut base) = (run.manifest().ended_ns, whole);
-        let failed_at = failure.at_ns.unwrap_or(ended);
-        if failed_at < base.stop_time && failure.at_ns.is_some() {
-            (base.stop_time, base.quiet_period) = (failed_at + PATIENCE, Span::ZERO);
-        }
-        base.stops_at_first_failure = false;
+        let failed_at = failure.at_ns.unwrap_or(run.manifest().ended_ns);
         let origin = run.hosts().first().and_then(|&host| run.world_of(host).fault_origin());
         let origin = origin.unwrap_or_default().min(failed_at);
-        let found = Explanation::default();
-        Self { run, trials, base, failed_at, origin, budget, has_failed_again: false, found }
+        let quiet_from = earlier(whole.stop_time, whole.quiet_period);
+        let (latest, short_end) = match failure.at_ns.is_some_and(|at| at < whole.stop_time) {
+            true => (failed_at, failed_at + PATIENCE),
+            // A hold that reached into the quiet period could itself cause a failure at the end.
+            false => {
+                (failed_at.min(quiet_from).min(earlier(whole.stop_time, HOLD)), Instant::NEVER)
+            }
+        };
+        if short_end < Instant::NEVER && latest + HOLD > quiet_from {
+            whole = whole.calm_from(origin + (quiet_from - Instant::ZERO), origin);
+            whole.quiet_period = Span::ZERO;
+        }
+        whole.stops_at_first_failure = false;
+        Ok(Self {
+            run,
+            events: Events::new(run, &whole, origin, failure, failed_at),
+            known_failures: trials.read(run)?.of_host,
+            trials,
+            whole,
+            short_end,
+            failed_at,
+            latest: latest.max(origin),
+            origin,
+            budget,
+            has_failed_again: false,
+            rounds: 0,
+            found: Explanation::default(),
+        })
     }
 
     pub fn explain(mut self) -> Result<Explanation> {
-        // A hold that reached into the quiet period could itself cause a failure at the end.
-        let latest =
-            self.failed_at.min(earlier(self.base.stop_time, self.base.quiet_period.max(HOLD)));
-        let (base, origin) = (self.base.clone(), self.origin);
-        let held = |at| base.calm_from(at, origin).holding_packets(at, origin, HOLD);
-        let narrowed = self.bisect(latest.max(origin), true, &held)?;
-        if !self.has_failed_again && self.runs_left() > 0 && !self.fails(&base)? {
-            return Err(Error::NotReproduced(self.trials.signature));
+        let narrowed = self.find_turning_point()?;
+        if !self.has_failed_again && self.runs_left() > 0 {
+            let trial = self.run_once(&self.whole.clone())?;
+            if !has_failure(&trial) {
+                return Err(Error::NotReproduced(self.trials.signature));
+            }
         }
-        if let Some(narrowed) = narrowed {
-            self.found.turning_point = Some(narrowed.between);
-            self.describe_turning_point(&narrowed)?;
+        let Narrowed { conclusion, between, suspects } = narrowed;
+        self.found.conclusion = conclusion;
+        let is_shown = conclusion == Conclusion::Shown;
+        let by_weight = |left: &&Suspect, right: &&Suspect| left.weight.total_cmp(&right.weight);
+        if let Some(likeliest) = suspects.iter().max_by(by_weight) {
+            self.found.place = self.events.describe(&likeliest.event, is_shown)?;
         }
-        let end = self.found.turning_point.map_or(latest, |[_, doomed]| doomed);
+        let is_narrowed = !suspects.is_empty() || between != [self.origin, self.latest];
+        self.found.turning_point = is_narrowed.then_some(between);
+        let end = between[1];
         self.sample_odds(end, 2)?;
-        let last_strike = self.bisect(end.max(origin), false, &|at| base.calm_from(at, origin))?;
-        if let Some(Narrowed { between: [at, after], .. }) = last_strike.filter(Narrowed::is_exact)
-        {
-            self.add_strikes(self.strikes(&[], at, after)?.iter(), true);
+        let latest = if is_shown { end } else { self.latest };
+        let last_fault = self.search(Future::Calm, [self.origin, latest])?;
+        if last_fault.conclusion == Conclusion::Shown {
+            self.events.describe_faults(last_fault.between[0], true)?;
         }
         self.sample_odds(end, MAX_SAMPLES)?;
-        self.found.steps.sort_by(|left, right| {
-            (left.at_ns, &left.text, !left.is_needed).cmp(&(
-                right.at_ns,
-                &right.text,
-                !right.is_needed,
-            ))
-        });
-        self.found
-            .steps
-            .dedup_by(|later, first| (later.at_ns, &later.text) == (first.at_ns, &first.text));
+        self.found.steps = self.events.into_steps();
         Ok(self.found)
     }
 
-    fn fails(&mut self, variant: &Variant<'_>) -> Result<bool> {
-        let trial = self.trials.run(variant, &|| false)?;
-        Ok(self.count(trial))
+    /// A hold is over after a while, so a future may fail though a later one goes well.
+    fn find_turning_point(&mut self) -> Result<Narrowed> {
+        let first = self.search(Future::Held, [self.origin, self.latest])?;
+        if first.conclusion != Conclusion::NoRescue {
+            return Ok(first);
+        }
+        let from = self.origin.max(earlier(self.latest, self.short_span()));
+        let mut starts = Vec::from_iter(
+            self.events.suspects(from, self.latest, true)?.iter().map(|it| it.event.at),
+        );
+        starts.dedup_by(|later, first| *later < *first + HOLD);
+        for &start in starts.iter().rev().take(MAX_OTHER_STARTS) {
+            if self.runs_left() == 0 {
+                return Ok(Narrowed { conclusion: Conclusion::OutOfTime, ..first });
+            }
+            if !self.fails_soon(Future::Held, start)? {
+                let again = self.search(Future::Held, [start, self.latest])?;
+                if again.conclusion != Conclusion::NoRescue {
+                    return Ok(again);
+                }
+            }
+        }
+        Ok(first)
     }
 
-    /// Returns whether the trial has the failure. How one came out that read a file that it shouldn't
-    /// is not used, or the explanation could spell that file out.
-    fn count(&mut self, trial: Option<Arc<Trial>>) -> bool {
-        self.found.runs += 1;
+    /// Looks for the last event `within` some times such that the `future` from its time goes well, and
+    /// puts that to the proof.
+    fn search(&mut self, future: Future, within: [Instant; 2]) -> Result<Narrowed> {
+        let [earliest, mut latest] = within;
+        let mut without_suspects = Conclusion::NothingToTry;
+        loop {
+            let runs = self.found.runs;
+            let (between, suspects) = self.bisect(future, [earliest, latest])?;
+            let [at, after] = between;
+            let conclusion = if self.runs_left() == 0 {
+                Conclusion::OutOfTime
+            } else if suspects.is_empty() && at == earliest {
+                let conclusion =
+                    if self.found.runs > runs { Conclusion::NoRescue } else { without_suspects };
+                return Ok(Narrowed { conclusion, between: within, suspects });
+            } else if suspects.is_empty() {
+                Conclusion::NoEvent
+            } else {
+                let rescue = self.run_once(&self.future(future, &self.whole, at))?;
+                if let Some(trial) = rescue.as_ref().filter(|_| has_failure(&rescue)) {
+                    self.wait_for(trial.failed_at());
+                    (latest, without_suspects) = (at, Conclusion::NoRescue);
+                    continue;
+                }
+                self.judge(future, rescue.as_deref(), after)?
+            };
+            return Ok(Narrowed { conclusion, between, suspects });
+        }
+    }
+
+    /// What is shown by a `rescue` that lacks the failure, and by the future from the instant `after`.
+    fn judge(
+        &mut self,
+        future: Future,
+        rescue: Option<&Trial>,
+        after: Instant,
+    ) -> Result<Conclusion> {
+        let is_well = |it: &Trial| {
+            it.is_confined && !it.was_stopped() && it.of_host.is_subset(&self.known_failures)
+        };
+        Ok(if !rescue.is_some_and(is_well) {
+            Conclusion::OtherFailure
+        } else if self.runs_left() == 0 {
+            Conclusion::OutOfTime
+        } else if has_failure(&self.run_once(&self.future(future, &self.whole, after))?) {
+            Conclusion::Shown
+        } else {
+            Conclusion::NoEvent
+        })
+    }
+
+    /// Gives the events that short trials leave in doubt, and the times between which they lie.
+    fn bisect(
+        &mut self,
+        future: Future,
+        [mut rescued, mut doomed]: [Instant; 2],
+    ) -> Result<([Instant; 2], Vec<Suspect>)> {
+        let (counts_packets, short) = (future == Future::Held, self.short_span());
+        while counts_packets && doomed - rescued > short && self.runs_left() > 0 {
+            let middle = rescued + (doomed - rescued) / 2;
+            *if self.fails_soon(future, middle)? { &mut doomed } else { &mut rescued } = middle;
+        }
+        if self.runs_left() == 0 {
+            return Ok(([rescued, doomed], Vec::new()));
+        }
+        let suspects = self.events.suspects(rescued, doomed, counts_packets)?;
+        let mut left = &suspects[..];
+        while let Some(middle) = suspects::middle(left).filter(|_| self.runs_left() > 0) {
+            let (first, second) = left.split_at(middle);
+            left = if self.fails_soon(future, second[0].event.at)? { first } else { second };
+        }
+        let ends = left.first().zip(left.last());
+        let between = ends.map(|(first, last)| [first.event.at, last.event.at + INSTANT]);
+        Ok((between.unwrap_or([rescued, doomed]), left.into()))
+    }
+
+    fn future(&self, future: Future, of: &Variant<'a>, at: Instant) -> Variant<'a> {
+        let calm = of.calm_from(at, self.origin);
+        if future == Future::Held { calm.holding_packets(at, self.origin, HOLD) } else { calm }
+    }
+
+    /// Whether a short trial has the failure. So early an end may make the scenario invalid.
+    fn fails_soon(&mut self, future: Future, at: Instant) -> Result<bool> {
+        loop {
+            let short = self.whole.ending_by(self.short_end);
+            let trial = self.run_once(&self.future(future, &short, at))?;
+            if trial.is_some() || short.stop_time == self.whole.stop_time {
+                return Ok(has_failure(&trial));
+            }
+            self.wait_for(short.stop_time);
+        }
+    }
+
+    /// Has short trials go on until well after `time`.
+    fn wait_for(&mut self, time: Instant) {
+        let time = time.clamp(self.failed_at, self.whole.stop_time.max(self.failed_at));
+        self.short_end = self.short_end.max(time + (time - self.failed_at));
+    }
+
+    /// `None` if the variant is no valid scenario.
+    fn run_once(&mut self, variant: &Variant<'_>) -> Result<Option<Arc<Trial>>> {
+        let trial = self.trials.run(variant, &|| false)?;
+        self.count(&trial);
+        Ok(trial)
+    }
+
+    fn count(&mut self, trial: &Option<Arc<Trial>>) {
+        self.found.runs += u32::from(trial.is_some());
         self.found.unconfined_runs += u32::from(trial.as_ref().is_some_and(|it| !it.is_confined));
-        let has_failed = trial.is_some_and(|trial| trial.is_confined && trial.target.is_some());
-        self.has_failed_again |= has_failed;
-        has_failed
+        self.has_failed_again |= has_failure(trial);
     }
 
     fn runs_left(&self) -> u32 {
         (self.budget)(self.found.runs)
-    }
-
-    /// Looks for the last event before `latest` such that the `future` from its time goes well.
-    /// `None` if no future does.
-    fn bisect(
-        &mut self,
-        latest: Instant,
-        counts_packets: bool,
-        future: &dyn Fn(Instant) -> Variant<'a>,
-    ) -> Result<Option<Narrowed>> {
-        if self.runs_left() == 0 {
-            return Ok(None);
-        }
-        let [mut rescued, mut doomed] = [self.origin, latest];
-        let short = self.short_span();
-        while counts_packets && doomed - rescued > short && self.runs_left() > 0 {
-            let middle = rescued + (doomed - rescued) / 2;
-            *if self.fails(&future(middle))? { &mut doomed } else { &mut rescued } = middle;
-        }
-        if self.runs_left() == 0 {
-            return Ok(Some(Narrowed { between: [rescued, doomed], suspects: Vec::new() }));
-        }
-        let suspects = self.suspects(rescued, doomed, counts_packets)?;
-        let (mut left, mut is_origin_tried) = (&suspects[..], false);
-        while let runs_left @ 1.. = self.runs_left() {
-            let middle = suspects::middle(left);
-            let is_origin_in_doubt = middle.is_none() && rescued == self.origin;
-            if !is_origin_tried && (is_origin_in_doubt || runs_left >= PLENTY_OF_RUNS) {
-                if self.fails(&future(self.origin))? {
-                    return Ok(None);
-                }
-                is_origin_tried = true;
-            }
-            let Some((first, second)) = middle.map(|middle| left.split_at(middle)) else { break };
-            match self.fails(&future(second[0].event.at))? {
-                true => left = first,
-                false => (left, rescued) = (second, second[0].event.at),
-            }
-        }
-        Ok(left.first().zip(left.last()).map(|(first, last)| Narrowed {
-            between: [first.event.at, last.event.at + Span::from_nanos(1)],
-            suspects: left.into(),
-        }))
-    }
-
-    /// The strikes within `from..until`, and the packets too if they count, in order of time.
-    fn suspects(
-        &self,
-        from: Instant,
-        until: Instant,
-        counts_packets: bool,
-    ) -> Result<Vec<Suspect>> {
-        let of_strike = |&Struck { host, at, .. }: &Struck| suspects::Event {
-            at,
-            host,
-            felt_at: at,
-            kind: Kind::Strike,
-        };
-        let mut events = Vec::from_iter(self.strikes(&[], from, until)?.iter().map(of_strike));
-        if counts_packets {
-            self.for_each_packet(&[], from, until, |packet| {
-                let Journey { source, destination: host, sent: at, .. } = packet;
-                let kind =
-                    if packet.payload_bytes > 0 { Kind::Data { source } } else { Kind::NoData };
-                let felt_at = packet.down.map_or(at, |down| down.end);
-                events.push(suspects::Event { at, host, felt_at, kind });
-            })?;
-        }
-        events.sort_by_key(|event| event.at);
-        let hosts = self.run.hosts();
-        let is_failing =
-            |&&host: &&HostId| self.trials.host.as_deref() == Some(self.run.name(host));
-        Ok(suspects::weigh(&events, hosts.len(), hosts.iter().find(is_failing).copied()))
     }
 
     fn short_span(&self) -> Span {
@@ -264,124 +354,6 @@ impl<'a, 'b> Explainer<'a, 'b> {
         let bytes =
             trace.map(|(_, file)| if let Stored::File { bytes, .. } = file { *bytes } else { 0 });
         (manifest.ended_ns - Instant::ZERO) / (1 + bytes.sum::<u64>() / SHORT_TRACE_BYTES)
-    }
-
-    fn describe_turning_point(&mut self, narrowed: &Narrowed) -> Result<()> {
-        let by_weight = |left: &&Suspect, right: &&Suspect| left.weight.total_cmp(&right.weight);
-        let Some(likeliest) = narrowed.suspects.iter().max_by(by_weight) else { return Ok(()) };
-        let (rescued, is_needed) = (likeliest.event.at, narrowed.is_exact());
-        let doomed = rescued + Span::from_nanos(1);
-        let strikes = self.strikes(&[], rescued, doomed)?;
-        self.add_strikes(strikes.iter(), is_needed);
-        let packets = self.packets(&[likeliest.event.host], rescued, doomed)?;
-        let arrived = packets.iter().find_map(|it| Some((it, it.down?.end)));
-        let (host, at) = match (strikes.first(), arrived) {
-            (Some(struck), _) => (struck.host, struck.at),
-            (None, Some((packet, arrival))) => {
-                self.add_packet(packet, is_needed);
-                (packet.destination, arrival)
-            }
-            (None, None) => return Ok(()),
-        };
-        let at_ns = self.describe_wait(host, at, rescued)?;
-        self.found.place = Some(Place { host: self.run.name(host).into(), at_ns });
-        Ok(())
-    }
-
-    /// Notes what kept `host` from acting at `arrival`, and the packets that piled up meanwhile, of
-    /// those that were sent before the turning point. Returns when the host could first act.
-    fn describe_wait(
-        &mut self,
-        host: HostId,
-        arrival: Instant,
-        turning_point: Instant,
-    ) -> Result<Instant> {
-        const MAX_COMPANIONS: usize = 6;
-        let mut strikes = self.strikes(&[host], Instant::ZERO, self.failed_at)?;
-        let mut seen = arrival;
-        strikes.retain(|Struck { at, strike, .. }| {
-            let end = strike.lasts.map_or(*at, |lasts| *at + lasts);
-            let is_in_force = *at <= seen && seen < end;
-            if is_in_force
-                && matches!(
-                    strike.fault,
-                    HostFault::HoldIn | HostFault::Pause { .. } | HostFault::Stall
-                )
-            {
-                seen = end;
-            }
-            is_in_force
-        });
-        self.add_strikes(strikes.iter(), false);
-        let since = strikes.first().map_or(arrival, |struck| struck.at);
-        let mut others = self.packets(&[host], earlier(since, HOLD), seen)?;
-        others.retain(|it| {
-            let has_piled_up = it.down.is_some_and(|down| (since..=seen).contains(&down.end));
-            it.destination == host
-                && it.payload_bytes > 0
-                && has_piled_up
-                && it.sent < turning_point
-        });
-        others.iter().rev().take(MAX_COMPANIONS).for_each(|other| self.add_packet(other, false));
-        Ok(seen)
-    }
-
-    fn add_packet(&mut self, packet: &Journey, is_needed: bool) {
-        let (source, destination) =
-            (self.run.name(packet.source), self.run.name(packet.destination));
-        let arrival =
-            packet.down.map_or(String::new(), |down| format!(", which arrive at {}", down.end));
-        let text = format!("send {} bytes to {destination}{arrival}", packet.payload_bytes);
-        self.found.steps.push(Step { at_ns: packet.sent, host: source.into(), text, is_needed });
-    }
-
-    fn add_strikes<'s>(&mut self, strikes: impl Iterator<Item = &'s Struck>, is_needed: bool) {
-        self.found.steps.extend(strikes.map(|&Struck { host, at, strike, thread }| Step {
-            at_ns: at,
-            host: self.run.name(host).into(),
-            text: Described { run: self.run, strike, thread }.to_string(),
-            is_needed,
-        }));
-    }
-
-    fn packets(&self, hosts: &[HostId], from: Instant, until: Instant) -> Result<Vec<Journey>> {
-        let mut packets = Vec::new();
-        self.for_each_packet(hosts, from, until, |packet| packets.push(packet))?;
-        Ok(packets)
-    }
-
-    /// Those that `hosts`, or all if there are none, sent or were sent within `from..until`.
-    fn for_each_packet(
-        &self,
-        hosts: &[HostId],
-        from: Instant,
-        until: Instant,
-        mut take: impl FnMut(Journey),
-    ) -> Result<()> {
-        let filter = Filter { hosts: hosts.into(), from, to: until, ..Filter::default() };
-        Ok(self.run.journeys(&filter, |packet| {
-            if (from..until).contains(&packet.sent) {
-                take(packet);
-            }
-            Ok(())
-        })?)
-    }
-
-    /// Those within `from..until`, in order of time.
-    fn strikes(&self, hosts: &[HostId], from: Instant, until: Instant) -> Result<Vec<Struck>> {
-        let filter = Filter { hosts: hosts.into(), from, to: until, ..Filter::default() };
-        let mut strikes = Vec::new();
-        for (host, mut records) in self.run.cursors(&filter) {
-            while let Some(entry) = records.read()? {
-                if let Record::Event(Event::Struck { strike, thread }) = entry.record
-                    && (from..until).contains(&entry.at)
-                {
-                    strikes.push(Struck { host, at: entry.at, strike, thread });
-                }
-            }
-        }
-        strikes.sort_by_key(|struck| struck.at);
-        Ok(strikes)
     }
 
     /// Adds a run to each time in turn, until each has `samples` or the budget is spent.
@@ -394,29 +366,43 @@ impl<'a, 'b> Explainer<'a, 'b> {
             times.dedup();
             self.found.odds =
                 times.into_iter().map(|at_ns| Odds { at_ns, runs: 0, failures: 0 }).collect();
+            self.found.odds_until_ns = self.whole.ending_by(self.short_end).stop_time;
         }
-        while let round @ ..MAX_SAMPLES = self.found.odds[0].runs
-            && round < samples
-            && self.runs_left() as usize >= self.found.odds.len()
-        {
-            let seed = |place: usize| self.base.seed ^ (u64::from(round + 1) << 40 | place as u64);
+        while self.rounds < samples && self.runs_left() as usize >= self.found.odds.len() {
+            let (short, round) = (self.whole.ending_by(self.found.odds_until_ns), self.rounds + 1);
+            let seed = |place: usize| short.seed ^ (u64::from(round) << 40 | place as u64);
             let futures = self.found.odds.iter().enumerate();
             let futures = futures
-                .map(|(place, odds)| self.base.redrawn_from(odds.at_ns, self.origin, seed(place)));
+                .map(|(place, odds)| short.redrawn_from(odds.at_ns, self.origin, seed(place)));
             let futures: Vec<_> =
                 futures.collect::<std::result::Result<_, _>>().map_err(Box::new)?;
             let trials = race::all(&futures, self.trials.launcher.jobs, |it| {
                 self.trials.run(it, &|| false)
             })?;
-            for (place, trial) in trials.into_iter().enumerate() {
-                let has_failed = self.count(trial);
+            if round == 1
+                && trials.iter().all(Option::is_none)
+                && short.stop_time < self.whole.stop_time
+            {
+                self.found.odds_until_ns = self.whole.stop_time;
+                continue;
+            }
+            self.rounds = round;
+            for (place, trial) in trials.iter().enumerate() {
+                self.count(trial);
+                let is_told = |it: &Arc<Trial>| !it.is_confined || !it.was_stopped();
                 let odds = &mut self.found.odds[place];
-                odds.runs += 1;
-                odds.failures += u32::from(has_failed);
+                odds.runs += u32::from(has_failure(trial) || trial.as_ref().is_some_and(is_told));
+                odds.failures += u32::from(has_failure(trial));
             }
         }
         Ok(())
     }
+}
+
+/// How a trial came out that read a file that it shouldn't is not used, or the explanation could spell
+/// that file out.
+fn has_failure(trial: &Option<Arc<Trial>>) -> bool {
+    trial.as_ref().is_some_and(|trial| trial.is_confined && trial.target.is_some())
 }
 
 fn earlier(at: Instant, by: Span) -> Instant {

@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use serde_json::json;
-use tidelock_shrink::{Explainer, Explanation, Odds, Place, Step};
+use tidelock_shrink::{Conclusion, Explainer, Explanation, Odds, Place, Step};
 use tidelock_trace::Failure;
 use tidelock_untrusted::Escaped;
 
@@ -69,7 +69,7 @@ impl Explain {
             (self.core_time.saturating_sub(spent).div_duration_f64(spent / runs) - 0.5) as u32
         };
         let explained = case.launch(scratch.path(), whole.hosts.len(), |launcher| {
-            Explainer::new(whole.clone(), &case.run, &case.failure, launcher, &budget).explain()
+            Explainer::new(whole.clone(), &case.run, &case.failure, launcher, &budget)?.explain()
         })?;
         explained.map_err(|error| match error {
             tidelock_shrink::Error::NotReproduced(_) => {
@@ -97,21 +97,7 @@ fn describe(case: &Case, found: &Explanation) -> std::result::Result<String, std
     host.iter().try_for_each(|host| write!(text, ", on {}", Escaped::field(host)))?;
     at_ns.iter().try_for_each(|at| write!(text, ", at {at}"))?;
     text += "\n\n";
-    match found.turning_point {
-        None if found.runs < 2 => writeln!(text, "One run took all the time. Raise --core-time.")?,
-        None => writeln!(
-            text,
-            "No one fault or packet decides it: it also fails with no faults and with all packets late."
-        )?,
-        Some([first, last]) if (last - first).as_nanos() == 1 => {
-            writeln!(text, "The run could still have gone well until {first}.")?;
-        }
-        Some([first, last]) => writeln!(
-            text,
-            "The run went wrong between {first} and {last}. Raise --core-time to narrow that.\n\
-             Until then, any place that is named here is only the likeliest."
-        )?,
-    }
+    writeln!(text, "{}", conclusion(found))?;
     for Step { at_ns, host, text: what, is_needed } in &found.steps {
         let mark = if *is_needed { '*' } else { ' ' };
         writeln!(text, "{mark} {at_ns} {}: {}", Escaped::field(host), Escaped::field(what))?;
@@ -119,8 +105,18 @@ fn describe(case: &Case, found: &Explanation) -> std::result::Result<String, std
     if !found.steps.is_empty() {
         writeln!(text, "A star marks what the failure is shown to need.")?;
     }
-    if found.odds.iter().any(|odds| odds.runs > 0) {
-        writeln!(text, "\nHow often it fails with new faults and chaos from each time on:")?;
+    let is_starred = |at| found.steps.iter().any(|step| step.is_needed && step.at_ns == at);
+    if found.place.is_some() && !found.turning_point.is_some_and(|[at, _]| is_starred(at)) {
+        writeln!(text, "The place that is named below is only the likeliest.")?;
+    }
+    if found.odds.iter().all(|odds| odds.runs == 0) {
+        writeln!(text, "\nNo run was made for the odds. Raise --core-time.")?;
+    } else {
+        let end = found.odds_until_ns;
+        writeln!(
+            text,
+            "\nHow often it fails by {end}, with new faults and chaos from each time on:"
+        )?;
         for &Odds { at_ns, runs, failures } in &found.odds {
             let bar = "#".repeat((failures * BAR_WIDTH).div_ceil(runs.max(1)) as usize);
             writeln!(text, "{:>16} {failures:>3} of {runs:<3} {bar}", at_ns.to_string())?;
@@ -132,4 +128,33 @@ fn describe(case: &Case, found: &Explanation) -> std::result::Result<String, std
         writeln!(text, "\ntidelock debug {run} --host {} --at {at_ns}", Escaped::field(host))?;
     }
     Ok(text.trim_end().into())
+}
+
+fn conclusion(found: &Explanation) -> String {
+    let likeliest = found.turning_point.map_or(String::new(), |[first, last]| {
+        match (last - first).as_nanos() {
+            1 => format!(" The likeliest time is {first}."),
+            _ => format!(" The likeliest times are from {first} to {last}."),
+        }
+    });
+    let why = match (found.conclusion, found.turning_point) {
+        (Conclusion::Shown, Some([first, _])) => {
+            return format!("The run could still have gone well until {first}.");
+        }
+        (Conclusion::NothingToTry, _) => {
+            return "No one fault or packet decides it, as far as can be tried: there is none \
+                    between the time from which faults count and the failure, or the quiet period before it."
+                .into();
+        }
+        (Conclusion::Shown | Conclusion::OutOfTime, _) => "Raise --core-time.",
+        (Conclusion::OtherFailure, _) => {
+            "The future that lacks this failure goes wrong in another way."
+        }
+        (Conclusion::NoEvent, _) => "No fault or packet was found after which it always fails.",
+        (Conclusion::NoRescue, _) => {
+            "It failed in every future that was run to its end, each with no more faults, and with \
+             packets held back for a second."
+        }
+    };
+    format!("It can't be told when the run went wrong. {why}{likeliest}")
 }

@@ -63,8 +63,8 @@ impl Trials<'_> {
         let is_own = provenance::was_made_by_user(original.manifest(), &original.recipe);
         let checkers = Checkers { allow_checkers: self.checkers.allow_checkers || is_own };
         checkers.admit(original.recipe.scenario.text())?;
-        let (mut like, Original { recipe, source, .. }) =
-            (Like::new(self.seed, &original.recipe), original);
+        let Original { recipe, source, .. } = original;
+        let mut like = Like::new(self.seed, &recipe, recipe.scenario.begins_with_chaos());
         let (chaos, mut scenario) = (recipe.scenario.course().chaos, recipe.scenario);
         checkers.apply_to(&mut scenario);
 

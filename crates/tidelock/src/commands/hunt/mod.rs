@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Comparison, Like, Search, Strategy};
+use tidelock_hunt::{Like, Search, Strategy};
 use tidelock_scenario::{Course, Scenario};
 use tidelock_sweep::{Policy, Proposal, Submitter};
 
@@ -92,22 +92,30 @@ impl Hunt {
 
     fn check_fix(&self, scenario: Scenario, run: &Path) -> Result<Exit> {
         let (recipe, signatures) = before::read(run)?;
-        if recipe.scenario.text() != scenario.text() {
+        // A shrunk run has its strikes as faults, so how often it fails says nothing of this scenario.
+        let is_same_test = recipe.scenario.is_same_test_as(&scenario);
+        if !is_same_test {
+            note(
+                "note: the run's scenario has other hosts, faults or settings, so no rates are compared",
+            );
+            note("help: give --like a run of this scenario, such as the one that was shrunk");
+        } else if recipe.scenario.text() != scenario.text() {
             note(
                 "note: the scenario's text differs from the run's, which may itself change the rate",
             );
         }
-        let chaos = self.chaos || recipe.scenario.begins_with_chaos();
+        let chaos = !is_same_test || recipe.scenario.begins_with_chaos();
         let scenario = scenario.on_course(Course { chaos, ..Course::default() })?;
         let proposal = Proposal::new(scenario, self.seed, self.session.payloads)?;
         let goal = self.goal(self.until.clone().or(Some(signatures)), FAILURES_FOR_A_RATE);
         let (seed, jobs, checkers) =
             (self.seed, self.session.worker.jobs(), self.session.worker.checkers);
-        let before = Trials { run, seed, goal: &goal, jobs, checkers }.measure()?;
+        let old_programs = Trials { run, seed, goal: &goal, jobs, checkers };
+        let before = if is_same_test { old_programs.measure()? } else { None };
 
-        let like = Box::new(Like::new(self.seed, &recipe));
+        let like = Box::new(Like::new(self.seed, &recipe, chaos));
         let tally = until_interrupted(self.hunt(&proposal, goal, like))?;
-        let mut text = format!("{}\n{}", tally.summary(), Comparison { before, now: tally.rate });
+        let mut text = format!("{}\n{}", tally.summary(), tally.compared_with(before));
         // A rebuilt program may show the same bug under another signature.
         if tally.exit() != Exit::Failed && tally.has_found_any() {
             text += "\nbut runs failed in other ways, which may be the same bug";

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Rate, Strategy};
+use tidelock_hunt::{Comparison, Rate, Strategy};
 use tidelock_runner::SDK_CLAIM;
 use tidelock_sweep::{Guide, History, RunName, State, Sweep};
 
@@ -43,6 +43,8 @@ pub struct Tally {
     sweep: Sweep,
     /// Of the runs that gave a result, those that had a failure that is looked for.
     pub rate: Rate,
+    /// Those that had only other failures.
+    failed_otherwise: u64,
     branches: u64,
     /// The processor time of all the runs in the store, including those of earlier invocations.
     spent: Duration,
@@ -67,6 +69,7 @@ impl Tally {
             strategy,
             sweep,
             rate: Rate::default(),
+            failed_otherwise: 0,
             branches: 0,
             spent: Duration::ZERO,
             lost: 0,
@@ -108,6 +111,11 @@ impl Tally {
         text + &self.status()
     }
 
+    pub fn compared_with(&self, before: Option<Rate>) -> Comparison {
+        let Self { rate: now, failed_otherwise, lost, .. } = *self;
+        Comparison { before, now, failed_otherwise, lost }
+    }
+
     pub fn has_found_any(&self) -> bool {
         self.finds.keys().any(|&(status, _)| matches!(status, "failed" | "stopped"))
     }
@@ -141,6 +149,7 @@ impl Guide for Tally {
                 matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
             self.rate.runs += 1;
             self.rate.failures += u64::from(is_wanted);
+            self.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
             self.branches += u64::from(!history.name.branches.is_empty());
             self.spent = self.spent.saturating_add(Duration::from_micros(result.cpu_us));
             self.lost_in_a_row = 0;

@@ -1,0 +1,229 @@
+//! The packets and faults of the run that is explained, and the words for those that are named.
+
+use std::collections::BTreeSet;
+
+use tidelock_protocol::record::{Event, Record};
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::strike::Strike;
+use tidelock_protocol::{HostId, Instant};
+use tidelock_scenario::Variant;
+use tidelock_trace::show::Described;
+use tidelock_trace::{Failure, Filter, Journey, Run};
+
+use super::suspects::{self, Kind, Suspect};
+use super::{HOLD, INSTANT, Place, Step, earlier};
+use crate::Result;
+
+/// Of the events that only go along with another, no more than these are named.
+const MAX_COMPANIONS: usize = 6;
+
+pub struct Events<'a> {
+    run: &'a Run,
+    failing: Option<HostId>,
+    failed_at: Instant,
+    of_network: Vec<Begun>,
+    steps: Vec<Step>,
+}
+
+struct Struck {
+    host: HostId,
+    at: Instant,
+    strike: Strike,
+    thread: Option<u32>,
+}
+
+/// A strike, or a fault of the network with one of its hosts.
+#[derive(Clone)]
+struct Begun {
+    host: HostId,
+    at: Instant,
+    text: String,
+}
+
+impl<'a> Events<'a> {
+    pub fn new(
+        run: &'a Run,
+        whole: &Variant<'_>,
+        origin: Instant,
+        failure: &Failure,
+        failed_at: Instant,
+    ) -> Self {
+        let mut hosts = run.hosts().into_iter();
+        let failing = hosts.find(|&host| failure.host.as_deref() == Some(run.name(host)));
+        let of_network = whole.faults_of_network().filter_map(|(start, hosts, text)| {
+            let host = failing.filter(|it| hosts.contains(it)).or(hosts.first().copied());
+            Some(Begun { host: host?, at: origin + (start - Instant::ZERO), text })
+        });
+        Self { run, failing, failed_at, of_network: of_network.collect(), steps: Vec::new() }
+    }
+
+    /// The faults within `from..until`, and the packets too if they count, in order of time.
+    pub fn suspects(
+        &self,
+        from: Instant,
+        until: Instant,
+        counts_packets: bool,
+    ) -> Result<Vec<Suspect>> {
+        let struck = self.strikes(&[], from, until)?.into_iter().map(|it| (it.host, it.at));
+        let faults = struck.chain(self.network_faults(from, until).map(|it| (it.host, it.at)));
+        let mut events = Vec::from_iter(faults.map(|(host, at)| suspects::Event {
+            at,
+            host,
+            felt_at: at,
+            kind: Kind::Strike,
+        }));
+        if counts_packets {
+            self.for_each_packet(&[], from, until, |packet| {
+                let Journey { source, destination: host, sent: at, .. } = packet;
+                let kind =
+                    if packet.payload_bytes > 0 { Kind::Data { source } } else { Kind::NoData };
+                let felt_at = packet.down.map_or(at, |down| down.end);
+                events.push(suspects::Event { at, host, felt_at, kind });
+            })?;
+        }
+        events.sort_by_key(|event| event.at);
+        Ok(suspects::weigh(&events, self.run.hosts().len(), self.failing))
+    }
+
+    /// Notes what happened at the instant of `likeliest`, and gives the place for a debugger. If that
+    /// instant `is_needed`, and only one thing happened in it, then so is that thing.
+    pub fn describe(
+        &mut self,
+        likeliest: &suspects::Event,
+        is_needed: bool,
+    ) -> Result<Option<Place>> {
+        let at = likeliest.at;
+        let mut packets = self.packets(&[], at, at + INSTANT)?;
+        packets.sort_by_key(|it| (it.payload_bytes == 0, it.destination != likeliest.host));
+        // What one call sends may take several packets.
+        let mut paths = BTreeSet::new();
+        packets.retain(|packet| paths.insert((packet.source, packet.destination)));
+        let struck = self.describe_faults(at, is_needed && packets.is_empty())?;
+        let is_needed = is_needed && struck.is_none() && packets.len() == 1;
+        packets.iter().take(MAX_COMPANIONS).for_each(|packet| self.add_packet(packet, is_needed));
+        let arrived = packets.iter().find_map(|it| Some((it.destination, it.down?.end)));
+        let Some((host, felt_at)) = struck.map(|host| (host, at)).or(arrived) else {
+            return Ok(None);
+        };
+        let at_ns = self.describe_wait(host, felt_at, at)?;
+        Ok(Some(Place { host: self.run.name(host).into(), at_ns }))
+    }
+
+    /// Notes the faults that begin `at` an instant, and gives the host of the likeliest. No run tells
+    /// several apart, so only one that is alone can be needed.
+    pub fn describe_faults(&mut self, at: Instant, is_needed: bool) -> Result<Option<HostId>> {
+        let strikes = self.strikes(&[], at, at + INSTANT)?;
+        let mut faults = Vec::from_iter(strikes.iter().map(|struck| self.begun(struck)));
+        faults.extend(self.network_faults(at, at + INSTANT).cloned());
+        faults.sort_by_key(|fault| Some(fault.host) != self.failing);
+        let (is_needed, host) = (is_needed && faults.len() == 1, faults.first().map(|it| it.host));
+        faults.into_iter().for_each(|fault| self.add_fault(fault, is_needed));
+        Ok(host)
+    }
+
+    /// In order of time, and each once.
+    pub fn into_steps(mut self) -> Vec<Step> {
+        let identity = |it: &Step| (it.at_ns, it.text.clone(), it.host.clone());
+        self.steps.sort_by_key(|step| (identity(step), !step.is_needed));
+        self.steps.dedup_by_key(|step| identity(step));
+        self.steps
+    }
+
+    /// Notes what kept `host` from acting at `arrival`, and the packets that piled up meanwhile, of
+    /// those that were sent before the turning point. Returns when the host could first act.
+    fn describe_wait(
+        &mut self,
+        host: HostId,
+        arrival: Instant,
+        turning_point: Instant,
+    ) -> Result<Instant> {
+        let mut strikes = self.strikes(&[host], Instant::ZERO, self.failed_at)?;
+        let mut seen = arrival;
+        strikes.retain(|Struck { at, strike, .. }| {
+            let end = strike.lasts.map_or(*at, |lasts| *at + lasts);
+            let is_in_force = *at <= seen && seen < end;
+            if is_in_force
+                && matches!(
+                    strike.fault,
+                    HostFault::HoldIn | HostFault::Pause { .. } | HostFault::Stall
+                )
+            {
+                seen = end;
+            }
+            is_in_force
+        });
+        strikes.iter().for_each(|struck| self.add_fault(self.begun(struck), false));
+        let since = strikes.first().map_or(arrival, |struck| struck.at);
+        let mut others = self.packets(&[host], earlier(since, HOLD), seen)?;
+        others.retain(|it| {
+            let has_piled_up = it.down.is_some_and(|down| (since..=seen).contains(&down.end));
+            it.destination == host
+                && it.payload_bytes > 0
+                && has_piled_up
+                && it.sent < turning_point
+        });
+        others.iter().rev().take(MAX_COMPANIONS).for_each(|other| self.add_packet(other, false));
+        Ok(seen)
+    }
+
+    fn add_packet(&mut self, packet: &Journey, is_needed: bool) {
+        let (source, destination) =
+            (self.run.name(packet.source), self.run.name(packet.destination));
+        let arrival =
+            packet.down.map_or(String::new(), |down| format!(", which arrive at {}", down.end));
+        let text = format!("send {} bytes to {destination}{arrival}", packet.payload_bytes);
+        self.steps.push(Step { at_ns: packet.sent, host: source.into(), text, is_needed });
+    }
+
+    fn add_fault(&mut self, Begun { host, at, text }: Begun, is_needed: bool) {
+        self.steps.push(Step { at_ns: at, host: self.run.name(host).into(), text, is_needed });
+    }
+
+    fn begun(&self, &Struck { host, at, strike, thread }: &Struck) -> Begun {
+        Begun { host, at, text: Described { run: self.run, strike, thread }.to_string() }
+    }
+
+    fn network_faults(&self, from: Instant, until: Instant) -> impl Iterator<Item = &Begun> {
+        self.of_network.iter().filter(move |fault| (from..until).contains(&fault.at))
+    }
+
+    fn packets(&self, hosts: &[HostId], from: Instant, until: Instant) -> Result<Vec<Journey>> {
+        let mut packets = Vec::new();
+        self.for_each_packet(hosts, from, until, |packet| packets.push(packet))?;
+        Ok(packets)
+    }
+
+    /// Those that `hosts`, or all if there are none, sent or were sent within `from..until`.
+    fn for_each_packet(
+        &self,
+        hosts: &[HostId],
+        from: Instant,
+        until: Instant,
+        mut take: impl FnMut(Journey),
+    ) -> Result<()> {
+        let filter = Filter { hosts: hosts.into(), from, to: until, ..Filter::default() };
+        Ok(self.run.journeys(&filter, |packet| {
+            if (from..until).contains(&packet.sent) {
+                take(packet);
+            }
+            Ok(())
+        })?)
+    }
+
+    /// Those within `from..until`, in order of time.
+    fn strikes(&self, hosts: &[HostId], from: Instant, until: Instant) -> Result<Vec<Struck>> {
+        let filter = Filter { hosts: hosts.into(), from, to: until, ..Filter::default() };
+        let mut strikes = Vec::new();
+        for (host, mut records) in self.run.cursors(&filter) {
+            while let Some(entry) = records.read()? {
+                if let Record::Event(Event::Struck { strike, thread }) = entry.record
+                    && (from..until).contains(&entry.at)
+                {
+                    strikes.push(Struck { host, at: entry.at, strike, thread });
+                }
+            }
+        }
+        strikes.sort_by_key(|struck| struck.at);
+        Ok(strikes)
+    }
+}

@@ -345,3 +345,43 @@ fn a_fault_that_is_never_set_off_changes_nothing() {
         .expect(0);
     assert_eq!(bench.digest("with"), bench.digest("without"));
 }
+
+/// A server that is ready after 1 s, a client, and a spare that joins after 30 s of a minute.
+fn with_late_spare(general: &str, rest: &str) -> String {
+    let server = "path: sh, args: [-c, 'date +%Y; sleep 1; echo up; while sleep 0.1; do :; done'],
+        ready: { prints: up }, expected_final_state: running";
+    format!(
+        "general: {{ stop_time: 60s, {general} }}
+hosts:
+  db: {{ processes: [{{ {server} }}] }}
+  spare: {{ processes: [{{ {server}, start_time: 30s }}] }}
+  client: {{ processes: [{{ path: sleep, args: '10', after: db }}] }}
+{rest}"
+    )
+}
+
+#[test]
+fn chaos_neither_moves_nor_drops_a_listed_fault() {
+    let bench = Bench::default();
+    let listed = "faults:
+- { do: clock_jump, at: 0, by: 10000d }
+- { do: restart, hosts: db, on_output: up, nth: 1, delay: 1s }
+- { do: restart, hosts: db, at: 40s }";
+    bench.run(&with_late_spare("", listed), "run", "--chaos").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout"), "2027\nup\n".repeat(3));
+    assert!(faults(&bench, "run").contains(&(40_000_000, "db".into(), "restart sh".into())));
+    let written = bench.tidelock("trace scenario run").expect(0).stdout;
+    bench.run(&written, "explicit", "").expect(0);
+    assert_eq!(bench.digest("run"), bench.digest("explicit"));
+}
+
+#[test]
+fn chaos_does_not_wait_for_a_spare_and_spares_it_until_it_is_ready() {
+    let bench = Bench::default();
+    let scenario = with_late_spare("stop_after: client", "").replace("60s", "1h");
+    bench.run(&(scenario + "chaos: { between: 0s..10s }"), "short", "").expect(0);
+    assert!(faults(&bench, "short").first().is_some_and(|(at, ..)| *at > 1_000_000));
+    bench.run(&with_late_spare("", "chaos: { between: 30001ms..33s }"), "long", "").expect(0);
+    let first = faults(&bench, "long").into_iter().find(|it| it.1 == "spare");
+    assert!(first.is_some_and(|(at, ..)| at > 31_000_000));
+}

@@ -177,3 +177,20 @@ faults: [{ do: failed_sync, at: 500ms, for: 1s }, { do: drop_cache, at: 500ms, f
     assert!(reads.len() == 8 && reads.iter().all(|line| line.starts_with("3.5")), "{said}");
     assert!(reads.iter().any(|line| line.ends_with('a')), "{said}");
 }
+
+#[test]
+fn a_disk_error_excuses_an_assertion_but_no_double_free() {
+    let bench = Bench::with_program("error_path");
+    for (way, state) in [("", "running"), (" daemon", "{ exited: 0 }")] {
+        let run = |answer: &str| {
+            let scenario = format!(
+                "general: {{ stop_time: 5s }}
+hosts: {{ db: {{ processes: [{{ path: ./error_path, args: {answer}{way}, expected_final_state: {state} }}] }} }}
+faults: [{{ do: io_error, at: 2s, for: 1s }}]"
+            );
+            bench.run(&scenario, &format!("{answer}{}", way.trim()), "")
+        };
+        run("assert").expect(0);
+        run("free").expect(1).says("reporting a defect");
+    }
+}

@@ -362,7 +362,8 @@ fn faults_count_from_readiness_and_keep_out_of_the_quiet_period() {
             { "do": "crash", "at": "15s", "hosts": "db" },
         ],
     }));
-    ended.expect(0);
+    ended.expect(1).says("could not strike").says("crash");
+    assert!(bench.json("run/manifest.json")["failures"][1].is_null());
     assert_eq!(marks(&bench, "db", "start"), [0, 300]);
     let packets = bench.tidelock("trace packets run --json").expect(0).stdout;
     let packets = packets.lines().map(|line| line.parse::<Value>().unwrap());
@@ -484,4 +485,40 @@ fn what_a_probe_logs_satisfies_no_check() {
     let hosts = json!({ "a": { "logs": ["a.log"], "processes": [server(":", json!({ "ready": ready }))] } });
     let (_, ended) = run(json!({ "hosts": hosts, "checks": [{ "must_print": "done" }] }));
     assert!(!ended.expect(1).says("no line matched").stderr.contains("never ready"));
+}
+
+#[test]
+fn a_listed_fault_that_the_wait_for_readiness_rules_out_fails_the_run() {
+    let with = |fault: Value| {
+        run(json!({
+            "general": { "faults_after": "db", "quiet_period": "30s" },
+            "hosts": { "db": host([server("sleep 20; echo up", json!({ "ready": { "prints": "up" } }))]) },
+            "faults": [fault],
+        }))
+    };
+    let refusal = "a listed fault could not strike";
+    with(json!({ "do": "crash", "at": "15s" })).1.expect(1).says(refusal);
+    with(json!({ "do": "restart", "on_output": "up", "nth": 1 })).1.expect(1).says(refusal);
+    let (bench, ended) = with(json!({ "do": "pause", "every": "1s", "for": "1ms" }));
+    ended.expect(0);
+    let written = bench.tidelock("trace scenario run").expect(0).stdout;
+    bench.run(&written, "written", "").expect(0);
+}
+
+#[test]
+fn a_restart_policy_hides_no_failed_assertion() {
+    let with = |statement: &str, may_crash: &[&str]| {
+        let program = format!(
+            "import os, socket, time\nif not os.path.exists('old'): os.mkdir('old'); {statement}\ntime.sleep(99)"
+        );
+        let keys = json!({ "restart": "on_failure", "expected_final_state": "running" });
+        let bench = Bench::default();
+        bench.write("app.py", program);
+        let process = shell("python3 /scenario/app.py; exit $?", keys);
+        let hosts = json!({ "a": { "may_crash": may_crash, "processes": [process] } });
+        bench.run(&json!({ "general": { "stop_time": 5 }, "hosts": hosts }).to_string(), "run", "")
+    };
+    with("assert False, 'two leaders'", &[]).expect(1).says("reporting a defect");
+    with("assert False, 'two leaders'", &["bash"]).expect(0);
+    with("socket.create_connection(('127.0.0.1', 1))", &[]).expect(0);
 }

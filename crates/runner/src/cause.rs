@@ -96,10 +96,15 @@ impl Causes {
         Ok(Self(reports))
     }
 
+    /// What the process reported before it ended.
+    pub fn reason(&self, process: u32, end: &End) -> Option<&str> {
+        self.0.get(&(process, end.at)).map(String::as_str)
+    }
+
     /// What to add to the signature of the end of a process. It is empty if nothing is known.
     pub fn of(&self, process: u32, end: &End) -> String {
         let frame = own_frame(&end.backtrace).map(|frame| format!(" at {frame}"));
-        let report = self.0.get(&(process, end.at)).map(|report| format!(": {report}"));
+        let report = self.reason(process, end).map(|report| format!(": {report}"));
         frame.into_iter().chain(report).collect()
     }
 }

@@ -12,6 +12,7 @@ use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::cause::Causes;
+use crate::defects;
 
 /// What a later start is given to get ready, besides twice what the first one took.
 const RECOVERY_TIME: Span = Span::from_secs(60);
@@ -84,9 +85,34 @@ pub fn judge(
     }
     let crashes = summary.crashes.iter().filter(|(_, end)| end.excuse.is_none());
     failures.extend(crashes.map(|(id, end)| crash(summary, *id, end, causes)));
+    for (id, program, end) in provisionally_excused(summary) {
+        let is_defect = causes.reason(id, end).is_some_and(|it| defects::shows_one(it, end.excuse));
+        if is_defect && !plan.lets_crash(program) {
+            let failure = defect(&summary.label(id), program, end, &causes.of(id, end));
+            failures.retain(|it| (it.at_ns, &it.signature) != (failure.at_ns, &failure.signature));
+            failures.push(failure);
+        }
+    }
     failures.iter_mut().for_each(|failure| failure.host = Some(plan.name.clone()));
     failures.extend(of_the_run);
     failures
+}
+
+/// The ends whose excuse holds only if the process reported no defect, each with its id and program.
+pub fn provisionally_excused(summary: &HostSummary) -> impl Iterator<Item = (u32, &str, &End)> {
+    let starts = summary.processes.iter();
+    let starts = starts.filter_map(|it| Some((it.id, it.program.as_str(), it.end.as_ref()?)));
+    let descendants = summary.crashes.iter().map(|(id, end)| (*id, summary.program_of(*id), end));
+    starts.chain(descendants).filter(|(.., end)| {
+        matches!(end.excuse, Some(Excuse::GaveUp | Excuse::Restart))
+            && end.status != Status::Exited(0)
+    })
+}
+
+fn defect(label: &str, program: &str, end: &End, cause: &str) -> Failure {
+    let (status, advice) =
+        (end.status, format!("if that is meant, add `{program}` to `may_crash`"));
+    failure_at_end(program, end, format!("{label}: {status}, reporting a defect; {advice}"), cause)
 }
 
 /// With no time, it is listed after its cause: the process that was never ready.
@@ -121,7 +147,9 @@ fn never_recovered(
         first_try.get_or_insert(process.started);
         let excuse = process.end.as_ref().and_then(|end| end.excuse);
         // The sign may still come from a daemon that it has left behind.
-        let goes_on = number == starts.len() && !is_held_down && excuse != Some(Excuse::Fault);
+        let goes_on = number == starts.len()
+            && !is_held_down
+            && !matches!(excuse, Some(Excuse::Fault | Excuse::GaveUp));
         let end = process.halted_at.or(process.end.as_ref().map(|end| end.at));
         let until = end.filter(|_| !goes_on).map_or(limit, |at| at.min(limit));
         let running_time = process.running_time(until);
@@ -148,7 +176,7 @@ fn never_recovered(
 /// Whether a fault has ended the process, or keeps it paused at the end of the run.
 fn is_halted_by_fault(process: &Process) -> bool {
     let end = process.end.as_ref().filter(|end| end.status != Status::Running);
-    end.map_or(process.is_paused, |end| end.excuse == Some(Excuse::Fault))
+    end.map_or(process.is_paused, |end| matches!(end.excuse, Some(Excuse::Fault | Excuse::GaveUp)))
 }
 
 /// Nobody can say whether the process would have got ready. So no host is blamed, and yet the run
@@ -177,7 +205,7 @@ fn unexpected_end(
         Some(Excuse::Restart | Excuse::Allowed) => {
             !is_last || run_end.is_interrupted || end.status == Status::Exited(0)
         }
-        Some(Excuse::Fault) => true,
+        Some(Excuse::Fault | Excuse::GaveUp) => true,
         None => {
             let awaits_shutdown =
                 is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end.at);

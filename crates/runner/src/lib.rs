@@ -9,6 +9,7 @@ mod cache;
 mod cause;
 mod checks;
 mod claims;
+mod defects;
 mod endings;
 mod files;
 mod moments;

@@ -4,7 +4,7 @@
 use tidelock_protocol::Instant;
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::world::World;
-use tidelock_scenario::{Consistency, Requirement};
+use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
 use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
@@ -32,7 +32,8 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
         let plan = world.plan(host);
         let judge = |causes| endings::judge(host, &plan, summary, &end, &causes);
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
-        if !judge(Causes::default()).is_empty() {
+        let is_in_doubt = endings::provisionally_excused(summary).next().is_some();
+        if is_in_doubt || !judge(Causes::default()).is_empty() {
             let records = streams.records(host, world.name(host));
             verdict.failures.extend(judge(Causes::read(records)?));
         }
@@ -66,8 +67,8 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
                 .failures
                 .push(of_the_run("it was cut short by a failure that no check confirms"));
         }
-    } else if world.fault_origin().is_none() && hosts.iter().all(|it| it.fault_origin.is_none()) {
-        verdict.failures.push(of_the_run("the faults never began: `faults_after` was never ready"));
+    } else {
+        verdict.failures.extend(faults_that_could_not_strike(scenario, world, hosts));
     }
     let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
         (false, _) => Outcome::Failed,
@@ -75,6 +76,26 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
         (true, true) => Outcome::Passed,
     };
     Ok(conclude(outcome, verdict, world))
+}
+
+/// A run that has waited for `faults_after` until it was too late for a fault has not tested it.
+fn faults_that_could_not_strike(
+    scenario: &Scenario,
+    world: World<'_>,
+    hosts: &[HostSummary],
+) -> Option<Failure> {
+    let origin = world.fault_origin().or(hosts.iter().find_map(|host| host.fault_origin));
+    let Some(origin) = origin else {
+        return Some(of_the_run("the faults never began: `faults_after` was never ready"));
+    };
+    let missed = world.hosts().zip(hosts).find_map(|(id, it)| Some((id, it.missed_trigger?)));
+    let why = match missed {
+        Some((host, at)) => format!("its `nth` came on {} at {at}", world.name(host)),
+        None => format!("it is too late for `{}`", scenario.first_fault_too_late(origin)?),
+    };
+    let failure = of_the_run("a listed fault could not strike");
+    let text = format!("{}: `faults_after` has faults begin at {origin}, and {why}", failure.text);
+    Some(Failure { text, ..failure })
 }
 
 fn of_the_run(text: &str) -> Failure {

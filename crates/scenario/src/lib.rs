@@ -110,6 +110,14 @@ impl Scenario {
         test(self) == test(other)
     }
 
+    /// A fault that can't begin before the quiet period, if the times of faults count from `origin`.
+    pub fn first_fault_too_late(&self, origin: Instant) -> Option<String> {
+        let mut faults = self.document.faults.iter();
+        faults
+            .find(|it| faults::is_too_late(&self.document, it, origin))
+            .map(|it| it.value.to_string())
+    }
+
     /// When chaos may strike.
     pub fn time_of_chaos(&self) -> std::ops::Range<Instant> {
         let between = |chaos| chaos::between(&self.document, chaos);

@@ -144,7 +144,10 @@ pub fn summarise(finished: &Finished) -> Exit {
     list(
         "crashes",
         named().flat_map(|(name, host)| {
-            let excused = host.crashes.iter().filter(|(_, end)| end.excuse.is_some());
+            let excused = host
+                .crashes
+                .iter()
+                .filter(|(_, end)| end.excuse.is_some() && end.status.is_crash());
             excused.map(move |(process, end)| {
                 let frames: String =
                     end.backtrace.lines().map(|frame| format!("\n  {frame}")).collect();

@@ -16,12 +16,14 @@ pub struct HostSummary {
     pub counts: Counts,
     /// Those that the scenario started, in the order in which they started.
     pub processes: Vec<Process>,
-    /// Their descendants that died of a fault signal or aborted.
+    /// Their descendants that died of a fault signal, aborted or gave up.
     pub crashes: Vec<(u32, End)>,
     /// The places in the host's plan that a fault keeps from starting.
     pub held_down: BTreeSet<u32>,
     /// What the times of faults count from, if the run decided that.
     pub fault_origin: Option<Instant>,
+    /// When a listed fault first lost its one chance to be set off, because faults had not begun.
+    pub missed_trigger: Option<Instant>,
     /// When and why the host was told to stop before the stop time.
     pub early_end: Option<(Instant, EndReason)>,
     /// The supervisor's reason for not blaming the process whose end is recorded next.
@@ -69,6 +71,8 @@ pub struct End {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Excuse {
     Fault,
+    /// It has had an error from a fault of the disk.
+    GaveUp,
     /// The scenario allows the program to crash.
     Allowed,
     /// Its restart policy starts it again.
@@ -144,7 +148,10 @@ impl HostSummary {
     /// A fault ends whatever is left of the latest start at this place in the plan.
     fn halt(&mut self, at: Instant, planned: u32) {
         if let Some(latest) = self.processes.iter_mut().rfind(|it| it.planned == planned)
-            && latest.end.as_ref().is_some_and(|end| end.excuse != Some(Excuse::Fault))
+            && latest
+                .end
+                .as_ref()
+                .is_some_and(|end| !matches!(end.excuse, Some(Excuse::Fault | Excuse::GaveUp)))
         {
             latest.halted_at.get_or_insert(at);
         }
@@ -159,8 +166,9 @@ impl HostSummary {
                     (process.is_paused, process.running_since) = (action == Action::Paused, at);
                 }
             }
-            Action::EndedByFault => {
-                self.excuse = Some((id, Excuse::Fault));
+            Action::EndedByFault | Action::GaveUp => {
+                let excuse = if action == Action::GaveUp { Excuse::GaveUp } else { Excuse::Fault };
+                self.excuse = Some((id, excuse));
                 self.halt(at, planned);
             }
             Action::WillRestart => self.excuse = Some((id, Excuse::Restart)),
@@ -200,10 +208,13 @@ impl HostSummary {
                 let excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
                 let end = End { at, status, backtrace: backtrace.into(), excuse };
                 // Crashes that are excused must not crowd out one that isn't.
-                let alike = self.crashes.iter().filter(|(_, other)| other.excuse == excuse).count();
+                let alike = || self.crashes.iter().filter(|it| it.1.excuse == excuse).count();
+                // Whatever gives up may turn out to have reported a defect.
+                let is_kept =
+                    excuse == Some(Excuse::GaveUp) || status.is_crash() && alike() < MAX_NOTES;
                 if let Some(process) = self.living(id) {
                     process.end = Some(end);
-                } else if status.is_crash() && alike < MAX_NOTES {
+                } else if is_kept {
                     self.crashes.push((id, end));
                 } else if self.stop.is_none() && self.spinners.iter().all(|it| it.process != id) {
                     self.programs.remove(&id);
@@ -227,6 +238,7 @@ impl HostSummary {
             Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
             }
+            Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::Spinning { process, thread, number } => {
                 let is_new = self.spinners.iter().all(|known| known.thread != thread);
                 if is_new && self.spinners.len() < MAX_NOTES {

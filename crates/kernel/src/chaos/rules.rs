@@ -263,9 +263,12 @@ fn active(kernel: &mut Kernel, place: usize) -> &mut Active {
     &mut Chaos::of(kernel).rules.active[place]
 }
 
-/// Chaos waits for readiness, as the scenario's own faults do.
+/// Chaos waits for all that the scenario's own faults wait for, and for a start of its own.
 fn has_begun(kernel: &Kernel) -> bool {
+    let plan = &kernel.plan.chaos;
     kernel.world.fault_origin().is_some_and(|origin| origin <= kernel.now)
+        && plan.after_barrier.is_none_or(|barrier| kernel.supervisor.is_open(barrier))
+        && !(plan.spares_first_starts && supervisor::awaits_first_sign(kernel))
 }
 
 fn open_places(kernel: &mut Kernel) -> Range<usize> {

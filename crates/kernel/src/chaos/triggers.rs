@@ -1,5 +1,6 @@
 //! The faults that the scenario lists with a call or a line of output, and not with a time.
 
+use tidelock_protocol::record::Event;
 use tidelock_protocol::world::strike::{Calls, Cue, Phase, Site, Strike, Trigger, TriggeredFault};
 
 use super::Chaos;
@@ -55,9 +56,14 @@ pub fn on_matching_line(kernel: &mut Kernel, place: u32) {
 }
 
 fn set_off(kernel: &mut Kernel, place: u32, cue: Cue, at: Instant) {
-    let TriggeredFault { from, until, over_by, lasts, fault, .. } =
+    let TriggeredFault { from, until, over_by, lasts, fault, nth, .. } =
         kernel.plan.triggered[place as usize];
-    let Some(origin) = kernel.world.fault_origin() else { return };
+    let Some(origin) = kernel.world.fault_origin().filter(|&origin| origin <= kernel.now) else {
+        if nth.is_some() {
+            kernel.record_event(Event::TriggerMissed);
+        }
+        return;
+    };
     let [from, until] = [from, until].map(|time| origin + (time - Instant::ZERO));
     if (from..until).contains(&kernel.now) && at < over_by {
         let lasts = lasts.map(|lasts| lasts.min(over_by - at));

@@ -40,7 +40,7 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
             start_again(kernel, place);
         }
     } else if let Some(error) = disk_error_behind(kernel, place, is_leader, status) {
-        record(kernel, place, Some(pid), Action::EndedByFault);
+        record(kernel, place, Some(pid), Action::GaveUp);
         if is_leader {
             start_again(kernel, place);
             let service = service(kernel, place);
@@ -143,7 +143,7 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
 
 fn may_crash(kernel: &mut Kernel, pid: Pid) -> bool {
     let program = kernel.process_of(pid).program.clone();
-    kernel.plan.may_crash.iter().any(|name| name == "*" || name == service::file_name(&program))
+    kernel.plan.lets_crash(service::file_name(&program))
 }
 
 /// The service has ended as expected, and `pid`, one of its family, is ending now.

@@ -26,7 +26,7 @@ use self::faults::Faults;
 pub use self::faults::enqueue;
 pub use self::lines::on_output;
 pub use self::notice::receive;
-pub use self::readiness::on_port;
+pub use self::readiness::{awaits_first_sign, on_port};
 use self::service::Service;
 use crate::chaos;
 use crate::prelude::*;
@@ -76,6 +76,10 @@ impl Supervisor {
     /// The place in the plan for which `pid` was started, unless it is only a descendant.
     pub fn place_of(&self, pid: Pid) -> Option<u32> {
         self.services.iter().position(|service| service.pid() == Some(pid)).map(|it| it as u32)
+    }
+
+    pub fn is_open(&self, barrier: u32) -> bool {
+        self.open_barriers.contains(&barrier)
     }
 
     fn places(&self) -> core::ops::Range<u32> {

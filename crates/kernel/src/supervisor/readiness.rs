@@ -65,10 +65,17 @@ pub fn is_probing(kernel: &Kernel, place: u32, pid: Pid) -> bool {
     probe.is_some_and(|probe| core::iter::successors(Some(pid), parent).any(|it| it == probe))
 }
 
+/// Whether some service has started, and has never yet shown its sign.
+pub fn awaits_first_sign(kernel: &Kernel) -> bool {
+    kernel.supervisor.services.iter().zip(&kernel.plan.processes).any(|(service, plan)| {
+        service.has_started && !service.progress.was_ever_ready && plan.lifecycle.ready.is_shown()
+    })
+}
+
 /// Whether all that the service starts after is ready.
 pub fn may_start(kernel: &Kernel, place: u32) -> bool {
     let lifecycle = &view(kernel, place).1.lifecycle;
-    lifecycle.after_barrier.is_none_or(|it| kernel.supervisor.open_barriers.contains(&it))
+    lifecycle.after_barrier.is_none_or(|it| kernel.supervisor.is_open(it))
         && lifecycle.after_own.iter().all(|&other| view(kernel, other).0.progress.is_ready)
 }
 

@@ -16,7 +16,7 @@ use crate::signal::{self, Info, Signal, SignalSet, job};
 pub struct Service {
     pub state: State,
     pub progress: Progress,
-    has_started: bool,
+    pub has_started: bool,
     pub restarted_at: Option<Instant>,
     /// Its restart policy has it wait until then.
     pub not_before: Instant,

@@ -223,6 +223,8 @@ pub enum Event<'a> {
     HeldBack {
         since: Instant,
     },
+    /// The one call or line that could set off a listed fault has come before faults may begin.
+    TriggerMissed,
 }
 
 /// What a supervisor tells the trace, so that a verdict needn't guess it from the scenario.
@@ -239,6 +241,8 @@ pub enum Action {
     /// The process, whose end is recorded next, is to be started again by its restart policy.
     WillRestart,
     Ready,
+    /// The process, whose end is recorded next, ends soon after an error from a fault of the disk.
+    GaveUp,
 }
 
 impl fmt::Display for Action {
@@ -250,6 +254,7 @@ impl fmt::Display for Action {
             Self::EndedByFault => "ends because of a fault",
             Self::WillRestart => "will be restarted",
             Self::Ready => "is ready",
+            Self::GaveUp => "gives up after an error of the disk",
             Self::CrashAllowed => "is allowed to crash",
         })
     }

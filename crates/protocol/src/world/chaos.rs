@@ -15,6 +15,10 @@ use crate::{Instant, Span};
 pub struct ChaosPlan {
     /// How rare a call site or a kind of line is counts from here, which leaves out programs' starts.
     pub since: Instant,
+    /// Nothing is struck before this barrier opens.
+    pub after_barrier: Option<u32>,
+    /// Nor while a process of the host has started, and has yet to show its first sign of readiness.
+    pub spares_first_starts: bool,
     /// The longest that one delay may last, or a series of delays with little time between them.
     pub longest_delay: Span,
     /// In order of `from`.

@@ -110,6 +110,11 @@ impl HostPlan {
         self.hostname.as_ref().unwrap_or(&self.name)
     }
 
+    /// Whether `may_crash` covers the program with this file name.
+    pub fn lets_crash(&self, program: &str) -> bool {
+        self.may_crash.iter().any(|name| name == "*" || name == program)
+    }
+
     pub fn has_counted_process(&self) -> bool {
         self.processes.iter().any(|process| process.is_counted)
     }

@@ -16,7 +16,7 @@ use tidelock_protocol::world::chaos::{Aim, ChaosPlan, Harm, Rule};
 use tidelock_protocol::{Instant, Span};
 
 use crate::document::units::{Drawn, Time};
-use crate::document::{Branch, Chaos, Document, FaultKind, Located, Words};
+use crate::document::{Branch, Chaos, Document, FaultKind};
 use crate::error::{Mistake, Result};
 use crate::faults::{kind_of, quiet_start};
 use crate::hosts::Hosts;
@@ -24,7 +24,9 @@ use crate::hosts::Hosts;
 const DEFAULT_LONGEST_DELAY: Span = Span::from_secs(1);
 const DEFAULT_LONGEST_OUTAGE: Span = Span::from_secs(10);
 /// If nothing says when the hosts are ready, they get this long to start, or a twentieth of the run.
-const TIME_TO_START: Span = Span::from_millis(500);
+pub const TIME_TO_START: Span = Span::from_millis(500);
+/// A process that is due after this share of the run joins late on purpose.
+const STARTUP_SHARE: u64 = 5;
 /// Lengths are drawn in whole microseconds.
 const MIN_LONGEST: Time = Time(100_000);
 
@@ -80,16 +82,13 @@ impl Course {
     }
 }
 
-/// Unless the scenario says what faults wait for, chaos has them wait for all that say `ready`.
+/// Unless the scenario says what to wait for, chaos waits for the processes that start early. The
+/// setting stays when chaos is written out as faults, because the hosts' notices are part of the run.
 fn wait_for_readiness(document: &mut Document) {
-    let processes = document.hosts.0.iter().filter(|(_, host)| host.count != Some(0));
-    let processes = processes.flat_map(|(name, host)| {
-        let waited_for = host.processes.iter().enumerate().filter(|(_, it)| it.ready.is_some());
-        waited_for.map(move |(place, _)| format!("{}/{place}", name.value))
-    });
-    let words = Words(processes.collect());
-    if document.general.faults_after.is_none() && !words.0.is_empty() {
-        document.general.faults_after = Some(Located { value: words, bytes: 0..0 });
+    let mut processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
+    let general = &mut document.general;
+    if general.faults_after.is_none() && processes.any(|process| process.ready.is_some()) {
+        general.startup_time.get_or_insert(Time(general.stop_time.0 / STARTUP_SHARE));
     }
 }
 
@@ -175,7 +174,9 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
             rule.faults.iter().any(|it| !matches!(it, HostFault::Repair | HostFault::DropCache))
         });
         rules.sort_by_key(|rule| rule.from);
-        ChaosPlan { since: bounds.between.start, longest_delay: bounds.longest_delay, rules }
+        let (since, longest_delay) = (bounds.between.start, bounds.longest_delay);
+        let spares_first_starts = document.general.startup_time.is_some();
+        ChaosPlan { since, after_barrier: None, spares_first_starts, longest_delay, rules }
     };
     Ok(rules.into_iter().map(plan).collect())
 }

@@ -164,6 +164,8 @@ pub struct General {
     pub quiet_period: Time,
     /// The times of faults count from when these hosts' processes are ready.
     pub faults_after: Option<Located<Words>>,
+    /// Chaos waits for the `ready` of each process that is due to start within this time.
+    pub startup_time: Option<Time>,
     /// The run ends when those of these hosts' processes that are expected to end have ended.
     pub stop_after: Option<Located<Words>>,
     /// The run ends as soon as a host meets a failure.

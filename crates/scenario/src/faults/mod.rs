@@ -112,9 +112,8 @@ fn check_keys(fault: &Located<Fault>) -> Result<()> {
 }
 
 fn check_times(document: &Document, fault: &Located<Fault>) -> Result<()> {
-    let quiet = quiet_start(document);
-    let is_too_late = match (fault.at, fault.every, fault.between) {
-        (Some(at), None, None) => at.low >= quiet,
+    match (fault.at, fault.every, fault.between) {
+        (Some(_), None, None) => {}
         (None, Some(Time(0)), _) => {
             return Err(fault.mistake("`every` can't be zero", "give the mean gap"));
         }
@@ -122,19 +121,24 @@ fn check_times(document: &Document, fault: &Located<Fault>) -> Result<()> {
             let help = "write a range, such as `10s..60s`";
             return Err(fault.mistake("`between` needs two times", help));
         }
-        (None, Some(_), between) => between.is_some_and(|between| between.low >= quiet),
-        (None, None, between) if fault.is_triggered() => between.is_some_and(|it| it.low >= quiet),
+        (None, every, _) if every.is_some() || fault.is_triggered() => {}
         _ => {
             let help =
                 "give it either `at`, or `every` with an optional `between`, or a call or a line";
             return Err(fault.mistake("it isn't clear when this fault happens", help));
         }
-    };
-    if is_too_late {
+    }
+    if fault.at.or(fault.between).is_some() && is_too_late(document, fault, Instant::ZERO) {
+        let quiet = quiet_start(document);
         let help = format!("set it before {quiet}: the stop time, less the quiet period");
         return Err(fault.mistake("this fault comes too late", help));
     }
     Ok(())
+}
+
+/// Whether it can't begin before the quiet period, if the times of faults count from `origin`.
+pub fn is_too_late(document: &Document, fault: &Fault, origin: Instant) -> bool {
+    origin + (fault.start() - Instant::ZERO) >= quiet_start(document).instant()
 }
 
 fn check_targets(document: &Document, hosts: &Hosts, fault: &Located<Fault>) -> Result<()> {

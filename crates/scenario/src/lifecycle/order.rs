@@ -1,12 +1,13 @@
-//! Who waits for whom: `after`, `faults_after` and `stop_after`, turned into barriers.
+//! Who waits for whom: `after`, `faults_after`, `stop_after` and `startup_time`, turned into barriers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelock_protocol::HostId;
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::lifecycle::{Barrier, Collection, Effect};
+use tidelock_protocol::{HostId, Span};
 
+use crate::chaos::TIME_TO_START;
 use crate::document::{Document, FinalState, Located, Process, Words};
 use crate::error::{Mistake, Result};
 use crate::faults::{file_name, matching};
@@ -26,6 +27,8 @@ pub struct Order {
     when_started: BTreeMap<Member, Vec<Barrier>>,
     when_done: BTreeMap<Member, Barrier>,
     when_failed: Option<Barrier>,
+    /// The barrier for which chaos waits.
+    startup: Option<u32>,
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +51,10 @@ struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
+    fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.hosts.all.len() as u32).map(HostId)
+    }
+
     fn processes(&self, host: HostId) -> &'a [Process] {
         &self.hosts.all[host.index()].written(self.document).processes
     }
@@ -118,6 +125,9 @@ impl Order {
             }
             order.add_barrier(members, Effect::EndRun(EndReason::Done));
         }
+        if let Some(time) = document.general.startup_time {
+            order.read_startup(&names, time.span());
+        }
         if document.general.stop_at_first_failure == Some(true) {
             let effect = Effect::EndRun(EndReason::Failure);
             order.when_failed = Some(order.add_barrier(BTreeSet::new(), effect));
@@ -128,7 +138,7 @@ impl Order {
     /// Processes that wait for the same others share a barrier, however large their groups are.
     fn read_starts(&mut self, names: &Names<'_>) -> Result<()> {
         let mut waiters = BTreeMap::<Vec<&String>, (&Located<Words>, Vec<Member>)>::new();
-        for host in (0..names.hosts.all.len() as u32).map(HostId) {
+        for host in names.hosts() {
             for (place, process) in (0..).zip(names.processes(host)) {
                 let Some(words) = &process.after else { continue };
                 let is_own = |word: &&String| {
@@ -166,6 +176,43 @@ impl Order {
             }
         }
         Ok(())
+    }
+
+    /// Chaos doesn't wait for a process that is due after `time`, or that the run may end without.
+    fn read_startup(&mut self, names: &Names<'_>, time: Span) {
+        let due = self.due_times(names);
+        let last_client = self.when_done.keys().map(|member| due[member]).max();
+        let time = last_client.map_or(time, |last| time.min(last.max(TIME_TO_START)));
+        let has_sign =
+            |&(host, place): &Member| names.processes(host)[place as usize].ready.is_some();
+        let early = due.into_iter().filter(|(member, at)| *at <= time && has_sign(member));
+        let members = BTreeSet::from_iter(early.map(|(member, _)| member));
+        if !members.is_empty() {
+            self.startup =
+                Some(self.add_barrier(members, Effect::Start(names.hosts().collect())).id);
+        }
+    }
+
+    /// For each process, the latest `start_time` among its own and those of all that it comes after.
+    fn due_times(&self, names: &Names<'_>) -> BTreeMap<Member, Span> {
+        let of_host = |host| {
+            (0..).zip(names.processes(host)).map(move |(place, process): (u32, &Process)| {
+                ((host, place), process.start_time.as_ref().map_or(Span::ZERO, |it| it.high.span()))
+            })
+        };
+        let (mut due, mut has_changed) =
+            (BTreeMap::from_iter(names.hosts().flat_map(of_host)), true);
+        while std::mem::take(&mut has_changed) {
+            let last_of = |members: &BTreeSet<Member>| members.iter().map(|it| due[it]).max();
+            let barriers = Vec::from_iter(self.members.iter().map(last_of));
+            for (member, Wait { own, barrier }) in &self.waits {
+                let own = own.iter().map(|&place| due[&(member.0, place)]);
+                let others = barrier.and_then(|id| barriers[id as usize]);
+                let at = own.chain(others).fold(due[member], Span::max);
+                has_changed |= due.insert(*member, at) != Some(at);
+            }
+        }
+        due
     }
 
     /// One with no members opens for the first host that arrives.
@@ -212,7 +259,7 @@ impl Order {
 
     pub fn add_to(&self, host: HostId, plan: &mut HostPlan) {
         plan.collections = self.collections.get(&host).cloned().unwrap_or_default();
-        plan.when_failed = self.when_failed;
+        (plan.when_failed, plan.chaos.after_barrier) = (self.when_failed, self.startup);
         for (place, process) in (0..).zip(&mut plan.processes) {
             let (member, lifecycle) = (&(host, place), &mut process.lifecycle);
             let wait = self.waits.get(member).cloned().unwrap_or_default();

@@ -55,6 +55,12 @@ impl Variant<'_> {
         Self { faults, chaos: None, ..self.clone() }
     }
 
+    /// Without the occurrences that came too late in a run whose faults counted from `origin`.
+    pub fn begun_at(mut self, origin: Instant) -> Self {
+        self.faults.retain(|it| !faults::is_too_late(&self.scenario.document, &it.fault, origin));
+        self
+    }
+
     fn write(&self, Struck { host, at, origin, strike, line }: &Struck) -> Fault {
         let time = |nanos| Some(Drawn::exactly(Time(nanos)));
         let mut fault = self.describe(*host, strike.fault);

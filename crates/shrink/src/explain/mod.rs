@@ -146,8 +146,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
         // Under chaos, some other host fails in almost any future.
         trials.host = failure.host.clone();
         let failed_at = failure.at_ns.unwrap_or(run.manifest().ended_ns);
-        let origin = run.hosts().first().and_then(|&host| run.world_of(host).fault_origin());
-        let origin = origin.unwrap_or_default().min(failed_at);
+        let origin = run.fault_origin().min(failed_at);
         let quiet_from = earlier(whole.stop_time, whole.quiet_period);
         let (latest, short_end) = match failure.at_ns.is_some_and(|at| at < whole.stop_time) {
             true => (failed_at, failed_at + PATIENCE),

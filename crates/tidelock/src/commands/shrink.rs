@@ -76,7 +76,7 @@ impl Shrink {
             None => None,
         };
         let (recipe, run) = small.as_ref().map_or((&case.recipe, &case.run), |it| (&it.0, &it.1));
-        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?;
+        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
         if recipe.scenario.has_chaos() {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {

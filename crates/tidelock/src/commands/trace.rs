@@ -172,7 +172,8 @@ impl Trace {
                 original::require_recorded(run.manifest(), None)?;
                 allocator::limit_to(budget::limit(SCENARIO_FLOOR_BYTES, run.stored_bytes()));
                 let recipe = Recipe::of(&run)?;
-                let mut variant = Variant::whole(&recipe.scenario, recipe.seed)?;
+                let mut variant =
+                    Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
                 if recipe.scenario.has_chaos() {
                     variant = variant.with_strikes(strikes_of(&run)?);
                 }

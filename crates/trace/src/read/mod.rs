@@ -95,6 +95,14 @@ impl Run {
         world
     }
 
+    /// What the times of faults counted from, or zero if they never began.
+    pub fn fault_origin(&self) -> Instant {
+        self.hosts()
+            .first()
+            .and_then(|&host| self.world_of(host).fault_origin())
+            .unwrap_or_default()
+    }
+
     /// The records of `host` from `from` to `to`, and some on either side.
     pub fn records_between(&self, host: HostId, from: Instant, to: Instant) -> Cursor<'_> {
         let blocks = self.streams.index.get(host.index()).map_or(&[][..], Vec::as_slice);

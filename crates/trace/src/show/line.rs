@@ -113,6 +113,7 @@ impl Line<'_> {
             }
             Event::Accessed { thread, .. } => write!(f, "[{thread}] --- memory accessed ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
+            Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
             Event::PowerCut { lost_packets } => {
                 write!(f, "*** power cut: {lost_packets} packets lost on the downlink ***")
             }

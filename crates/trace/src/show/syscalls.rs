@@ -120,6 +120,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
         Record::Event(
             Event::Fault { .. }
             | Event::Struck { .. }
+            | Event::TriggerMissed
             | Event::NoticeSent { .. }
             | Event::NoticeReceived { .. },
         ) => shows_events,

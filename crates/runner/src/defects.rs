@@ -1,0 +1,82 @@
+//! Tells a process that has given up from one that has met a defect of its own, by the reason that
+//! it reported. Its exit status can't: Python exits with 1 for a refused connection and for a failed
+//! assertion, and glibc aborts for a failed `assert` and for a corrupt heap.
+
+use std::sync::LazyLock;
+
+use regex::RegexSet;
+use tidelock_trace::summary::Excuse;
+
+/// What would be a crash, or worse, if a sanitizer, the allocator or the runtime had not noticed it.
+const CRASHES: &[&str] = &[
+    r"^\w+Sanitizer\b",
+    // glibc's checks of the heap and the stack.
+    r"^(\w+ ?\(\): |double free |corrupted |\*\*\* )",
+    // Go.
+    r"^panic: runtime error: |^panic: (assignment to entry in nil map|send on closed channel)",
+    r"^fatal error: (concurrent map|all goroutines are asleep|unexpected signal|fault|sync: )",
+    // Rust.
+    r"^(index out of bounds: |(range \w+|slice) index |attempt to .*(overflow|zero)).*\.rs:\d+",
+    r"^java\.lang\.(NullPointer|\w*IndexOutOfBounds|ClassCast|Arithmetic)Exception\b",
+];
+
+/// A program's own finding that something is not as it must be.
+const BROKEN_INVARIANTS: &[&str] = &[
+    r"^[\w.]*Assertion",
+    // Panics in Go and Rust.
+    r"^panic: |^fatal error: |\.rs:\d+:\d+\)$",
+    // The exceptions by which Python, Node.js and Java report a mistake in the program.
+    r"^(Type|Attribute|Name|UnboundLocal|Index|Key|ZeroDivision|Recursion|Reference|Range)Error\b",
+    r"^java\.(lang\.(IllegalState|StackOverflow)|util\.(ConcurrentModification|NoSuchElement))",
+];
+
+/// An error from the system or a peer, which `unwrap` or `panic(err)` only passes on.
+const PASSED_ON: &[&str] = &[
+    r"\bOs \{ code: |\(os error |\bkind: (UnexpectedEof|TimedOut|Uncategorized)|\bElapsed\(",
+    r"(?i)connection (refused|reset|closed)|broken pipe|no such host|no route to host",
+    r"(?i)network is unreachable|i/o timeout|deadline exceeded|address already in use",
+    r"(?i)no space left|input/output error|^panic: (unexpected )?EOF|^TypeError: fetch failed",
+];
+
+/// Whether `reason` takes away the `excuse` for an end. After an error of the disk any deliberate stop
+/// is correct, even by an assertion that the write succeeds.
+pub fn shows_one(reason: &str, excuse: Option<Excuse>) -> bool {
+    static SETS: LazyLock<[RegexSet; 3]> = LazyLock::new(|| {
+        [CRASHES, BROKEN_INVARIANTS, PASSED_ON].map(|it| RegexSet::new(it).expect("valid"))
+    });
+    let [is_crash, is_broken, is_passed_on] = SETS.each_ref().map(|set| set.is_match(reason));
+    is_crash || is_broken && !is_passed_on && excuse != Some(Excuse::GaveUp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crash_is_never_excused_and_a_broken_invariant_only_by_the_disk() {
+        let (crash, broken, neither) = ([true, true], [false, true], [false, false]);
+        for (reason, expected) in [
+            ("free(): double free detected in tcache N", crash),
+            ("AddressSanitizer: heap-use-after-free a.c:9 in main", crash),
+            (
+                "panic: runtime error: invalid memory address or nil pointer dereference (a.go:1)",
+                crash,
+            ),
+            ("index out of bounds: the len is N but the index is N (src/a.rs:3:5)", crash),
+            ("java.lang.NullPointerException (App.main(App.java:5))", crash),
+            ("Assertion `n == 512' failed (a.c:7)", broken),
+            ("AssertionError: two leaders (\"/a.py\", line 4)", broken),
+            ("AssertionError [ERR_ASSERTION]: two leaders (/a.js:1:1)", broken),
+            ("java.lang.AssertionError (App.main(App.java:5))", broken),
+            ("assertion failed: term > N (src/a.rs:3:5)", broken),
+            ("panic: two leaders (/app/f.go:12)", broken),
+            ("panic: dial tcp N.N.N.N:N: connect: connection refused (/app/f.go:12)", neither),
+            ("called `Result::unwrap()` on an `Err` value: Os { code: N } (src/a.rs:3:5)", neither),
+            ("ConnectionRefusedError: [Errno N] Connection refused (\"/a.py\", line 4)", neither),
+            ("RuntimeError: the database is not up yet (\"/a.py\", line 4)", neither),
+        ] {
+            let found = [Excuse::GaveUp, Excuse::Restart].map(|it| shows_one(reason, Some(it)));
+            assert_eq!(found, expected, "{reason}");
+        }
+    }
+}

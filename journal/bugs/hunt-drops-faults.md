@@ -1,0 +1,11 @@
+# A hunt dropped the scenario's own faults
+
+**How it showed.** A scenario that failed in every plain run passed a hunt: its faults waited for a replica that joins late, and fell past the end.
+
+**Cause.** Chaos waited for readiness by setting `faults_after`, which moves the scenario's own faults too.
+
+**Fix.** Chaos waits at a barrier of its own, which `startup_time` describes, and leaves the origin of faults alone. If a `faults_after` of the user's own leaves no time for a listed fault, the run now fails.
+
+**Test.** `chaos::chaos_neither_moves_nor_drops_a_listed_fault`. Also `lifecycle::a_listed_fault_that_the_wait_for_readiness_rules_out_fails_the_run`.
+
+**Cost.** Digests of chaotic runs with a `ready` change. Written-out chaos has `startup_time` in place of `faults_after`, and its times count from the start of the run.

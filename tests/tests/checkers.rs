@@ -111,3 +111,21 @@ fn nothing_that_a_checker_started_outlives_a_run_that_is_killed() {
     run.kill().and_then(|()| run.wait()).unwrap();
     eventually("its child ends", || !is_there());
 }
+
+#[test]
+fn a_checker_sees_all_that_the_hosts_left_or_can_not_pass() {
+    let judge = |script: &str, check: &str| {
+        let bench = with_checker(&format!("cd host; {check}"), "");
+        bench.write("s/app", script);
+        bench.write("s/s.yaml", alone("sh", "-e /scenario/app") + "checks: [{ run: ./check }]");
+        bench.tidelock("run s/s.yaml --out run")
+    };
+    let far = "printf a | dd of=data bs=1 seek=5G; printf b | dd of=data bs=1 seek=6G";
+    let both = "test $(dd if=data bs=1 skip=5G count=1)$(tail -c 1 data) = ab";
+    judge(far, both).expect(0).says("can't hold \"data\"");
+    let links =
+        "mkdir v; echo a > a; ln -s ../a v/up; ln -s $PWD/a v/absolute; ln -s /etc/passwd out";
+    judge(links, "cmp a v/up && cmp a v/absolute && test -L out -a ! -e out").expect(0);
+    judge(": > sh.$$.stdout", "true").expect(1).says("could not be shown");
+    judge("ln -s a/../../b odd", "true").expect(1).says("could not be shown \"host/odd\"");
+}

@@ -49,7 +49,7 @@ const SAY: &str = r#"say() { $echo "history: {\"type\": \"$1\", \"f\": \"$2\", \
 
 fn judge(client: &str, check: &str) -> tidelock_tests::Ended {
     let bench = Bench::default();
-    bench.write("client", SAY.to_owned() + client);
+    bench.write("client", format!(": > /tmp/log; {SAY}{client}"));
     let scenario = tidelock_tests::alone("sh", "/scenario/client");
     let scenario = edited(&scenario, &[("processes:", "logs: [/tmp/log], processes:")]);
     bench.run(&format!("{scenario}checks: [{{ history: {check} }}]"), "run", "")

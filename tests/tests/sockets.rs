@@ -177,3 +177,21 @@ fn a_second_address_is_used_as_on_linux() {
         ip address add 12.0.0.1/24 dev eth0; ip address add 12.0.0.9/24 dev eth0";
     assert_as_on_linux("secondary.py", setup, "ip_addr: 12.0.0.1, secondary_ip_addr: 12.0.0.9,");
 }
+
+#[test]
+fn an_option_or_a_family_that_works_can_be_absent_too() {
+    let bench = Bench::default();
+    let scenario = tidelock_tests::alone("python3", "-S /scenario/app.py");
+    bench.write(
+        "app.py",
+        "from socket import *\nsocket(AF_INET6).setsockopt(SOL_TCP, TCP_FASTOPEN, 1)",
+    );
+    bench.run(&scenario, "present", "").expect(0);
+    for (feature, error) in
+        [("setsockopt:TCP_FASTOPEN", "[Errno 92]"), ("socket:AF_INET6", "[Errno 97]")]
+    {
+        let absent = format!("{scenario}host_option_defaults: {{ absent: ['{feature}'] }}");
+        bench.run(&absent, feature, "").expect(1);
+        assert!(bench.output(feature, "host", "stderr").contains(error));
+    }
+}

@@ -25,7 +25,16 @@ fn a_check_that_can_never_fail_is_refused() {
     let scenario = "general: { stop_time: 1s }
 hosts: { a: { processes: [{ path: echo, args: cost $5 }] }, b: { count: 0, processes: [] } }";
     let with = |check: &str, out| bench.run(&format!("{scenario}\nchecks:\n- {check}\n"), out, "");
-    for pattern in [">\n    cost", "|\n    none|cost", "'cost $5'", "'2^32'"] {
+    for pattern in [
+        ">\n    cost",
+        "|\n    none|cost",
+        "'cost $5'",
+        "'2^32'",
+        r"'$\d+'",
+        "'$(5)'",
+        r"'\w^2'",
+        "'(?i)t $five'",
+    ] {
         with(&format!("must_not_print: {pattern}"), "run").expect(2).says("can never match");
     }
     with("{ must_print: synced, hosts: b }", "run").expect(2).says("has no host");
@@ -154,10 +163,80 @@ fn a_sweep_lists_every_failure_of_each_seed() {
 fn a_sweep_in_which_no_assertion_is_ever_written_fails() {
     let bench = Bench::default();
     let scenario = python(&bench, "pass", "{ assertions: antithesis }");
-    bench.run(&scenario, "run", "").expect(0).says("the SDK writes something").says("not met");
+    bench
+        .run(&scenario, "run", "")
+        .expect(1)
+        .says("undecided: assertion \"the SDK writes something");
     bench.tidelock("sweep scenario.yaml --seeds 1..3 --store store").expect(1).says("no seed met");
     bench
         .tidelock("hunt scenario.yaml --runs 3 --store hunted")
         .expect(1)
         .says("failed: no run met");
+}
+
+#[test]
+fn a_log_that_no_run_opens_leaves_its_check_undecided() {
+    let bench = Bench::default();
+    let with = |log| {
+        let script = "-c 'test $(od -An -N1 -tu1 /dev/urandom) -lt 128 || echo fine > db.log'";
+        let logs = format!("host_option_defaults: {{ logs: [{log}] }}\n");
+        alone("sh", script) + &logs + "checks: [{ must_not_print: PANIC }]"
+    };
+    bench.run(&with("bd.log"), "run", "").expect(1).says("undecided").says("bd.log");
+    bench.tidelock("sweep scenario.yaml --seeds 1..3 --store swept").expect(1).says("bd.log");
+    bench.tidelock("hunt scenario.yaml --runs 3 --store hunted").expect(1).says("bd.log");
+    bench.write("right.yaml", with("db.log"));
+    bench.tidelock("sweep right.yaml --seeds 1..16 --store right").expect(0);
+}
+
+#[test]
+fn half_an_assertion_is_forgiven_only_if_a_fault_cut_it_and_it_shows_nothing_false() {
+    let judge = |condition: &str, then: &str, fault: &str| {
+        let bench = Bench::default();
+        let fields = r#""assert_type":"always","message":"m","hit":true,"must_hit":true"#;
+        let half =
+            format!(r#"{{"antithesis_assert":{{{fields},"condition":{condition},"details":"x"#);
+        let script = format!(
+            "test -e once || printf '{half}' > $ANTITHESIS_SDK_LOCAL_OUTPUT; : > once; sync; {then}"
+        );
+        bench.write("app", script);
+        let rest = format!("checks: [{{ assertions: antithesis }}]\nfaults: [{fault}]");
+        bench.run(&(alone("sh", "/scenario/app") + &rest), "run", "")
+    };
+    for fault in ["{ do: restart, at: 1s }", "{ do: crash, at: 1s, for: 1s }"] {
+        judge("true", "sleep 5", fault).expect(0);
+        judge("false", "sleep 5", fault).expect(1).says("can't be read");
+        judge("true", "exit", fault).expect(1).says("can't be read");
+    }
+}
+
+#[test]
+fn a_worker_under_another_account_can_assert() {
+    let program = r#"import json, os
+def always(message, condition):
+    fact = dict(assert_type="always", message=message, hit=True, must_hit=True, condition=condition)
+    try: print(json.dumps({"antithesis_assert": fact}), file=open(os.environ["ANTITHESIS_SDK_LOCAL_OUTPUT"], "a"), flush=True)
+    except OSError: pass
+always("master", True); os.setuid(65534); always("worker", False)"#;
+    let bench = Bench::default();
+    let scenario = python(&bench, program, "{ assertions: antithesis }");
+    bench.run(&(scenario + "\nhost_option_defaults: { user: root }"), "run", "").expect(1);
+    assert_eq!(signatures(&bench, "run"), ["assertion `worker`"]);
+}
+
+#[test]
+fn a_signature_has_a_descendants_reason_and_no_hosts_name() {
+    let bench = Bench::default();
+    bench.write(
+        "app.py",
+        "import os, sys\nsys.stderr.write('free(): invalid pointer\\n'); os.abort()",
+    );
+    bench.run(&alone("sh", "-c 'python3 /scenario/app.py; true'"), "child", "").expect(1);
+    assert!(signatures(&bench, "child")[0].ends_with("free(): invalid pointer"));
+    let scenario = "general: { stop_time: 5s }
+hosts: { db: { count: 2, files: { a.py: { text: 1/0 } }, processes: [{ path: python3, args: a.py }] } }";
+    bench.run(scenario, "own", "").expect(1);
+    let signature =
+        r#"python3: exited with 1: ZeroDivisionError: division by zero ("./a.py", line 1)"#;
+    assert_eq!(signatures(&bench, "own"), [signature; 2]);
 }

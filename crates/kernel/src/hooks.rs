@@ -19,6 +19,11 @@ pub trait Hooks {
 
     /// The caller has written `bytes` to the `stream` that the trace files under `process`.
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
+    /// The line that `process` has begun in a log gets no newline.
+    fn on_abandoned_line(&mut self, process: Pid);
+    /// The caller has completed a `line` of a log whose first `cut_bytes` had been abandoned. The rest
+    /// has been reported as a line of its own.
+    fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize);
     /// The caller has begun to listen on a port.
     fn on_port(&mut self, port: Port);
     /// A thread has ended, or has become another program.

@@ -13,6 +13,7 @@ pub mod counted;
 pub mod deadlines;
 pub mod debug;
 pub mod echo;
+pub mod features;
 pub mod home;
 pub mod io_uring;
 pub mod layout;

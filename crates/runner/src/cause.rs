@@ -22,50 +22,66 @@ const MAX_LINE_BYTES: usize = 1024;
 struct CrashFormat {
     /// `place` is where it happened. What happened is `fixed`, or `text` if its numbers may vary.
     pattern: &'static str,
-    /// It exits with this status afterwards, unless it aborts.
-    exit: Option<u8>,
+    /// It exits with one of these afterwards, unless it aborts.
+    exits: &'static [u8],
 }
 
-const REPORTS: [CrashFormat; 10] = [
+/// AddressSanitizer's, LeakSanitizer's, ThreadSanitizer's, and that of an older MemorySanitizer.
+const SANITIZERS_EXITS: &[u8] = &[1, 23, 66, 77];
+
+const REPORTS: [CrashFormat; 12] = [
     // assert() in glibc, and in musl.
     CrashFormat {
         pattern: r"^.*?: (?<place>\S+:\d+): .*?(?<fixed>Assertion .* failed)\.$",
-        exit: None,
+        exits: &[],
     },
-    CrashFormat { pattern: r"^(?<fixed>Assertion failed: .*)$", exit: None },
+    CrashFormat { pattern: r"^(?<fixed>Assertion failed: .*)$", exits: &[] },
     // glibc's checks of the heap and the stack.
     CrashFormat {
         pattern: r"^(?<text>\w+\(\): .*|double free .*|corrupted .*|\*\*\* .* \*\*\*.*)\n\z",
-        exit: None,
+        exits: &[],
     },
     CrashFormat {
         pattern: r"^terminate called after throwing an instance of (?<text>.*(?:\n +what.*)?)",
-        exit: None,
+        exits: &[],
     },
-    CrashFormat { pattern: r"^SUMMARY: (?<fixed>\w+Sanitizer: .*)$", exit: Some(1) },
+    CrashFormat {
+        pattern: r"^SUMMARY: (?:(?<text>\w+Sanitizer: \d+ byte.*)|(?<fixed>\w+Sanitizer: .*))$",
+        exits: SANITIZERS_EXITS,
+    },
     // Rust. A panic that can't unwind is followed by a second, which says no more than that.
     CrashFormat {
         pattern: r"^thread '.* panicked at (?<place>.*):\n(?<text>.*)(?:(?s:.*)\npanic in a .*)?",
-        exit: Some(101),
+        exits: &[101],
     },
     // Go lists the innermost frames first, and those of its runtime are not the program's own.
     CrashFormat {
         pattern: r"^(?<text>(?:panic|fatal error): .*)(?:(?s:.*?)^goroutine .*\n(?:(?:panic\(|runtime\.).*\n.*\n)*.*\n\t(?<place>\S+))?",
-        exit: Some(2),
+        exits: &[2],
     },
-    // Python, and Java.
+    // Python. A traceback that anything follows was uncaught only if it begins at the outermost frame.
+    CrashFormat {
+        pattern: r#"^Traceback .*\n  File (?:.* in (?:<module>|_run_module_as_main)\n(?:  .*\n)*  File (?<place>".*", line \d+).*|(?<top>".*", line \d+), in <module>)\n(?:    .*\n|  \[.*\n)*(?<text>\w.*)$"#,
+        exits: &[1],
+    },
+    // The last exception of a group.
+    CrashFormat {
+        pattern: r#"^  \+ Exception Group .*\n  \|   File .* in (?:<module>|_run_module_as_main)\n(?: +[|+].*\n)* +\|   File (?<place>".*", line \d+).*\n(?: +\|     .*\n)* +\| (?<text>\w.*)$"#,
+        exits: &[1],
+    },
     CrashFormat {
         pattern: r#"^  File (?<place>".*", line \d+).*\n(?:    .*\n)*(?<text>\w.*)\n\z"#,
-        exit: Some(1),
+        exits: &[1],
     },
+    // Java.
     CrashFormat {
         pattern: r#"^Exception in thread "main" (?<text>.*)\n(?:\tat (?:java|jdk)\..*\n)*(?:\tat (?<place>.*))?"#,
-        exit: Some(1),
+        exits: &[1],
     },
     // Node.js points into the line that threw, and ends with its version. Its own frames say `node:`.
     CrashFormat {
         pattern: r"^ *\^+\n\n?(?<text>.+)\n(?:(?:\S.*|    at .*\bnode:.*)\n)*(?:    at (?<place>.*?)(?: \{)?\n)?(?s:.*?)^Node\.js v.*\n\z",
-        exit: Some(1),
+        exits: &[1],
     },
 ];
 
@@ -124,15 +140,17 @@ fn last_report(stderr: &str, status: Status) -> Option<String> {
     });
     static VARYING: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
-    let fitting = REPORTS
-        .iter()
-        .zip(&*PATTERNS)
-        .filter(|(report, _)| status == ABORTED || report.exit.map(Status::Exited) == Some(status));
+    let fitting = REPORTS.iter().zip(&*PATTERNS).filter(|(report, _)| {
+        status == ABORTED || report.exits.iter().any(|&it| Status::Exited(it) == status)
+    });
     let found = fitting.filter_map(|(_, pattern)| pattern.captures_iter(stderr).last());
     let found = found.max_by_key(|found| found.get_match().start())?;
     let text = found.name("text").map(|text| VARYING.replace_all(text.as_str(), "N"));
     let text = text.as_deref().or(found.name("fixed").map(|it| it.as_str()))?;
-    let place = found.name("place").map(|place| format!(" ({})", excerpt(place.as_str())));
+    let place = found
+        .name("place")
+        .or(found.name("top"))
+        .map(|place| format!(" ({})", excerpt(place.as_str())));
     let report = excerpt(text) + &place.unwrap_or_default();
     Some(Vec::from_iter(report.split_whitespace()).join(" "))
 }
@@ -188,6 +206,30 @@ mod tests {
                 "AssertionError: N lost (\"/a.py\", line 4)",
             ),
             (
+                "Traceback (most recent call last):\n  File \"/a.py\", line 9, in <module>\n    f()\n  \
+                 File \"/a.py\", line 4, in f\n    raise e\nValueError: differ\n  mine\nshutting down\n",
+                Status::Exited(1),
+                "ValueError: differ (\"/a.py\", line 4)",
+            ),
+            (
+                "  + Exception Group Traceback (most recent call last):\n  |   File \"/a.py\", line 9, in <module>\n  \
+                 |     f()\n  | ExceptionGroup: errors (1 sub-exception)\n  +-+---- 1 ----\n    \
+                 | Traceback (most recent call last):\n    |   File \"/a.py\", line 2, in g\n    \
+                 |     raise e\n    | ValueError: stale\n    +--------\n",
+                Status::Exited(1),
+                "ValueError: stale (\"/a.py\", line 2)",
+            ),
+            (
+                "SUMMARY: ThreadSanitizer: data race a.c:3 in f\n====\nThreadSanitizer: reported 1 warnings\n",
+                Status::Exited(66),
+                "ThreadSanitizer: data race a.c:3 in f",
+            ),
+            (
+                "SUMMARY: AddressSanitizer: 50 byte(s) leaked in 5 allocation(s).\n",
+                Status::Exited(1),
+                "AddressSanitizer: N byte(s) leaked in N allocation(s).",
+            ),
+            (
                 "Exception in thread \"main\" java.lang.Error: x\n\tat java.base/a.B.c(B.java:1)\n\
                  \tat App.main(App.java:5)\n",
                 Status::Exited(1),
@@ -206,5 +248,7 @@ mod tests {
             assert_eq!(last_report(&stderr, status).as_deref(), Some(expected));
             assert_eq!(last_report(&stderr, Status::Exited(7)), None, "it did not die of that");
         }
+        let handled = "Traceback (most recent call last):\n  File \"/a.py\", line 4, in f\nKeyError: 1\nbye\n";
+        assert_eq!(last_report(handled, Status::Exited(1)), None);
     }
 }

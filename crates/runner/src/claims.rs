@@ -7,6 +7,8 @@ use std::path::Path;
 use tidelock_scenario::{Check, Requirement, Scenario};
 use tidelock_trace::{Failure, Manifest, Outcome, Verdict, layout};
 
+use crate::checks::UNDECIDED;
+
 /// The first thing that `stored` says and that `replayed`, which has the same digest, doesn't.
 pub fn false_claim(scenario: &Scenario, stored: &Manifest, replayed: &Manifest) -> Option<String> {
     let (before, now) = (&stored.verdict, &replayed.verdict);
@@ -48,7 +50,9 @@ fn signatures<'a>(failures: &[&'a Failure]) -> BTreeSet<&'a str> {
 
 /// The outcome and the failures that a run would have without the checkers that have `signatures`.
 fn without<'a>(verdict: &'a Verdict, signatures: &BTreeSet<String>) -> (Outcome, Vec<&'a Failure>) {
-    let is_theirs = |it: &&Failure| it.host.is_none() && signatures.contains(&it.signature);
+    let is_theirs = |it: &&Failure| {
+        it.host.is_none() && signatures.contains(it.signature.trim_end_matches(UNDECIDED))
+    };
     let (theirs, others): (Vec<_>, Vec<_>) = verdict.failures.iter().partition(is_theirs);
     let outcome = match verdict.outcome {
         Outcome::Unchecked if !signatures.is_empty() => Outcome::Passed,

@@ -36,8 +36,8 @@ use tidelock_trace::{Detail, Durability, HostSummary, Manifest, Publication, Wri
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
 pub use crate::cache::user_cache;
-pub use crate::checks::SDK_CLAIM;
 pub use crate::checks::history::read as read_history;
+pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
@@ -284,10 +284,17 @@ impl<'a> Attempt<'a> {
         stats.insert("packed_hosts".into(), json!(summary.packed_hosts));
         stats.extend(summary.packable_hosts.map(|hosts| ("packable_hosts".into(), json!(hosts))));
         let hosts = draft.hosts.clone();
+        let mut caveats = Vec::from_iter(summary.caveats.iter().map(|caveat| caveat.text().into()));
+        caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
+            let (name, path) = (world.name(host), checks::excerpt(left_out.example()?));
+            Some(format!(
+                "hosts/{name} can't hold {path:?}, or not all of it; only the trace has that"
+            ))
+        }));
         let manifest = draft.publish(Publication {
             version: VERSION.into(),
             verdict,
-            caveats: summary.caveats.iter().map(|caveat| caveat.text().into()).collect(),
+            caveats,
             ended: summary.end,
             payloads: options.keeps_payloads,
             settings,

@@ -4,14 +4,15 @@
 use std::collections::HashMap;
 
 use regex::bytes::RegexBuilder;
-use tidelock_protocol::record::{Event, Record, Stream};
+use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::chaos::words_of;
 use tidelock_protocol::world::strike::Cue;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::Struck;
-use tidelock_trace::{Lines, Run};
+use tidelock_trace::Run;
 
 use crate::Result;
+use crate::checks::lines::{self, Line};
 
 /// A pattern has the last so many of a line's words. The first are mostly a logger's.
 const WORDS_IN_PATTERN: usize = 4;
@@ -46,30 +47,39 @@ fn name_lines(run: &Run, host: HostId, strikes: &mut [Struck]) -> Result<()> {
     Ok(())
 }
 
-fn lines_until(run: &Run, host: HostId, last: Instant) -> Result<Vec<(Instant, Vec<u8>)>> {
-    let (mut records, mut pieces, mut lines) = (run.records(host), Lines::default(), Vec::new());
-    while let Some(entry) = records.read()?.filter(|entry| entry.at <= last) {
-        if let Record::Event(Event::Output { process, stream, bytes, .. }) = entry.record
-            && stream != Stream::Assertions
-        {
-            let completed = pieces.add((process, stream), entry.at, bytes);
-            lines.extend(completed.map(|line| (entry.at, line)));
+/// A line that can set a fault off. One with no newline can't.
+struct Cause {
+    at: Instant,
+    text: Vec<u8>,
+    /// If it is the rest of a line that was cut, the whole. A pattern may match either.
+    whole: Option<Vec<u8>>,
+}
+
+fn lines_until(run: &Run, host: HostId, last: Instant) -> Result<Vec<Cause>> {
+    let mut causes = Vec::<Cause>::new();
+    lines::find(run.records(host), |Line { at, text, has_newline, source }| {
+        match (source, causes.last_mut()) {
+            _ if !has_newline => {}
+            _ if at > last => return Some(()),
+            (None, Some(rest)) => rest.whole = Some(text),
+            _ => causes.push(Cause { at, text, whole: None }),
         }
-    }
-    Ok(lines)
+        None
+    })?;
+    Ok(causes)
 }
 
 /// A pattern for the rarest of the lines that were completed `at` that time, and which match it is.
-fn describe(lines: &[(Instant, Vec<u8>)], at: Instant) -> Option<(String, u64)> {
+fn describe(lines: &[Cause], at: Instant) -> Option<(String, u64)> {
     let mut counts = HashMap::<Vec<&[u8]>, u64>::new();
-    let so_far = lines.iter().enumerate().take_while(|(_, (completed, _))| *completed <= at);
-    let counted = so_far.filter_map(|(place, (completed, line))| {
-        let count = counts.entry(words_of(line).collect()).or_default();
+    let so_far = lines.iter().enumerate().take_while(|(_, line)| line.at <= at);
+    let counted = so_far.filter_map(|(place, line)| {
+        let count = counts.entry(words_of(&line.text).collect()).or_default();
         *count += 1;
-        (*completed == at).then_some((*count, place))
+        (line.at == at).then_some((*count, place))
     });
     let (_, place) = counted.min()?;
-    let line = &lines[place].1;
+    let line = &lines[place].text;
     let mut words = Vec::from_iter(words_of(line).rev().take(WORDS_IN_PATTERN));
     words.reverse();
     let wordy = String::from_utf8_lossy(&words.join(&b".*"[..])).into_owned();
@@ -77,7 +87,9 @@ fn describe(lines: &[(Instant, Vec<u8>)], at: Instant) -> Option<(String, u64)> 
     [wordy, "^".into()].into_iter().find_map(|text| {
         let pattern = RegexBuilder::new(&text).unicode(false).multi_line(true).crlf(true).build();
         let pattern = pattern.ok().filter(|pattern| pattern.is_match(line))?;
-        let nth = lines[..=place].iter().filter(|(_, line)| pattern.is_match(line)).count();
+        let is_match =
+            |line: &&Cause| line.whole.iter().chain([&line.text]).any(|it| pattern.is_match(it));
+        let nth = lines[..=place].iter().filter(is_match).count();
         Some((text, nth as u64))
     })
 }

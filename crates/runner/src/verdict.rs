@@ -1,9 +1,12 @@
 //! Whether a run passed. Every failure has a signature, which leaves out hosts and times so that
 //! it is the same for runs that failed in the same way. A run's is that of its earliest failure.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
 use tidelock_protocol::Instant;
 use tidelock_protocol::notice::EndReason;
-use tidelock_protocol::world::World;
+use tidelock_protocol::world::{HOSTS_FOLDER, World};
 use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
@@ -103,7 +106,12 @@ fn of_the_run(text: &str) -> Failure {
 }
 
 fn conclude(outcome: Outcome, mut verdict: Verdict, world: World<'_>) -> Verdict {
-    verdict.failures.iter_mut().for_each(|failure| name_hosts_in(&mut failure.text, world));
+    static HOSTS_OWN: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(&format!("{HOSTS_FOLDER}/[^/ ]+/")).expect("valid"));
+    for failure in &mut verdict.failures {
+        name_hosts_in(&mut failure.text, world);
+        failure.signature = HOSTS_OWN.replace_all(&failure.signature, "./").into();
+    }
     verdict.failures.sort_by_key(|failure| failure.at_ns.unwrap_or(Instant::NEVER));
     let signature = verdict.failures.first().map(|first| first.signature.clone());
     Verdict { outcome, signature, ..verdict }

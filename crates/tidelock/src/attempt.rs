@@ -12,7 +12,7 @@ use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::Status;
-use tidelock_runner::{Attempt, Finished, Options};
+use tidelock_runner::{Attempt, Finished, Options, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Detail, Durability, Failure, Outcome, Verdict};
@@ -176,9 +176,15 @@ pub fn summarise(finished: &Finished) -> Exit {
     list_failures(&manifest.verdict);
 
     let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
+    // Another seed of a sweep may give a check its input, but a run is on its own.
+    let is_undecided =
+        outcome == Outcome::Passed && unmet.clone().any(|(name, _)| is_about_input(name));
+    let kind = |name| if is_undecided && is_about_input(name) { "undecided" } else { "note" };
     list(
         "such assertions",
-        unmet.map(|(name, _)| format!("note: assertion {name:?} was not met in this seed")),
+        unmet.map(|(name, _)| {
+            format!("{}: assertion {name:?} was not met in this seed", kind(name))
+        }),
     );
 
     manifest.caveats.iter().for_each(|caveat| note(format_args!("warning: {caveat}")));
@@ -187,10 +193,12 @@ pub fn summarise(finished: &Finished) -> Exit {
     let packets: u64 = hosts.iter().map(|host| host.counts.packets).sum();
     let simulated = Duration::from_nanos(manifest.ended_ns.as_nanos());
     note(format_args!(
-        "seed {} {outcome}: {simulated:.1?} simulated in {wall:.1?}, {syscalls} syscalls, {packets} packets",
+        "seed {} {}: {simulated:.1?} simulated in {wall:.1?}, {syscalls} syscalls, {packets} packets",
         manifest.seed,
+        if is_undecided { "undecided".into() } else { outcome.to_string() },
     ));
     match outcome {
+        Outcome::Passed if is_undecided => Exit::Failed,
         Outcome::Passed => Exit::Passed,
         Outcome::Failed | Outcome::Unchecked => Exit::Failed,
         Outcome::Stopped => Exit::Stopped,

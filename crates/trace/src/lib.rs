@@ -23,4 +23,4 @@ pub use read::{AddressPattern, Connection, Cursor, Entry, Filter, Journey, Run, 
 pub use summary::HostSummary;
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
-pub use write::{Detail, Draft, Durability, Publication, Writer, commit};
+pub use write::{Detail, Draft, Durability, LeftOut, Publication, Writer, commit};

@@ -32,6 +32,8 @@ pub struct HostSummary {
     programs: BTreeMap<u32, String>,
     pub spinners: Vec<Spinner>,
     pub stop: Option<Stop>,
+    /// The places in the host's list of logs that nothing opened for writing.
+    pub unopened_logs: BTreeSet<u32>,
     /// Whom it sent packets to.
     pub destinations: BTreeSet<HostId>,
 }
@@ -239,6 +241,7 @@ impl HostSummary {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
             }
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
+            Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
             Event::Spinning { process, thread, number } => {
                 let is_new = self.spinners.iter().all(|known| known.thread != thread);
                 if is_new && self.spinners.len() < MAX_NOTES {

@@ -24,7 +24,7 @@ use crate::prelude::*;
 pub struct RegularHandle {
     dentry: Dentry,
     holds_assertions: bool,
-    has_written_log: Cell<bool>,
+    has_written: Cell<bool>,
     /// See [`super::MappedFile`].
     pub(super) mappings: Cell<Weak<ErrorsSeen>>,
     pub(super) errors_seen: ErrorsSeen,
@@ -97,6 +97,10 @@ pub fn advance(files: &mut OpenFiles, file: FileId, transfer: &Transfer, end: u6
     }
 }
 
+pub fn is_for_assertions(dentry: &Dentry) -> bool {
+    dentry.path().starts_with(ASSERTIONS_FILE.as_bytes())
+}
+
 fn writeback_errors(dentry: &Dentry) -> u32 {
     dentry.regular().map_or(0, |file| file.content.borrow().writeback_errors)
 }
@@ -122,11 +126,10 @@ impl ErrorsSeen {
 
 impl RegularHandle {
     pub fn new(dentry: Dentry, flags: u32) -> Self {
-        let holds_assertions =
-            flags & O_ACCMODE != O_RDONLY && dentry.path().starts_with(ASSERTIONS_FILE.as_bytes());
+        let holds_assertions = flags & O_ACCMODE != O_RDONLY && is_for_assertions(&dentry);
         let errors_seen = ErrorsSeen(Rc::new(Cell::new(writeback_errors(&dentry))));
-        let (has_written_log, mappings) = Default::default();
-        Self { dentry, holds_assertions, has_written_log, mappings, errors_seen }
+        let (has_written, mappings) = Default::default();
+        Self { dentry, holds_assertions, has_written, mappings, errors_seen }
     }
 
     pub fn sync(
@@ -168,6 +171,7 @@ impl Object for RegularHandle {
         }
         let done = in_pieces(length, |at, piece| {
             self.dentry.read_at(kernel.platform, start + at, piece)?;
+            logs::on_read(kernel, &self.dentry, start, start + at, piece);
             Ok(transfer
                 .buffer
                 .until_fault(piece.len(), |to, part| to.put(&kernel.user, &piece[part]))?)
@@ -208,12 +212,10 @@ impl Object for RegularHandle {
                     bytes: piece,
                 });
                 kernel.on_output(kernel.pid(), stream, piece);
-            } else if kernel.filesystem.logs.has(&self.dentry) {
+            } else if !kernel.plan.logs.is_empty() {
                 // One that appends can't tell that the log was rotated in the middle of its line.
-                if !self.has_written_log.replace(true) || flags & O_APPEND == 0 {
-                    logs::on_seek(kernel, &self.dentry, start + at);
-                }
-                logs::on_write(kernel, &self.dentry, start + at, piece);
+                let is_chosen = !self.has_written.replace(true) || flags & O_APPEND == 0;
+                logs::on_write(kernel, &self.dentry, start + at, piece, is_chosen);
             }
             Ok(taken)
         })?;

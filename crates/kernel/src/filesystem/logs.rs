@@ -3,32 +3,50 @@
 //! A line is copied into the trace as it is written. It therefore has a virtual time, and outlasts
 //! rotation, truncation and power cuts. A file is a log from when it first has a name that the plan
 //! lists, or a listed path leads to it through links, by whichever name it is written afterwards.
+//! Only what guests write anew counts: [`Copies`] knows the bytes that were there, or in a log, before.
 
 use linux_raw_sys::general::AT_SYMLINK_NOFOLLOW;
-use tidelock_protocol::record::{Event, Stream};
+use tidelock_protocol::record::{Event, Status, Stream};
 
 use super::dentry::Dentry;
 use super::inode::Body;
+use super::log_copies::Copies;
 use super::persistence::descendants;
 use super::walk::Walk;
 use crate::prelude::*;
 
 /// An unfinished line is recorded as it is once it has this length.
 const MAX_HELD_BYTES: usize = 32 << 10;
+/// Of a line that was cut and then goes on.
+const MAX_REJOINED_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Logs {
     /// Their inode numbers.
     files: BTreeSet<u64>,
-    /// The listed paths at which a symbolic link has been seen. It may lead to a new file at any time.
+    /// The paths at which a symbolic link has been seen that is listed, or may be a directory of what
+    /// is listed. It may lead to a new file at any time.
     links: BTreeSet<Vec<u8>>,
     /// The line that each log ends in. Buffered writes to two logs would otherwise run into
     /// each other.
     unfinished: BTreeMap<u64, Unfinished>,
+    /// The same lines as the files have them, with the parts that have been recorded.
+    tails: BTreeMap<u64, Tail>,
     /// For each process whose last record ends in the middle of a long line, the file that has it.
     long_lines: BTreeMap<u32, u64>,
     /// The places of the plan's patterns that some file has matched.
     matched: BTreeSet<usize>,
+    copies: Copies,
+}
+
+/// What follows a log's last newline.
+#[derive(Default)]
+struct Tail {
+    text: Vec<u8>,
+    /// How much of it has been recorded as if it were a line, because its writer failed.
+    cut_bytes: usize,
+    /// The offset in the file at which it would go on.
+    end: u64,
 }
 
 struct Unfinished {
@@ -45,7 +63,7 @@ struct Unfinished {
 }
 
 impl Logs {
-    pub fn has(&self, file: &Dentry) -> bool {
+    fn has(&self, file: &Dentry) -> bool {
         self.files.contains(&file.number)
     }
 }
@@ -72,6 +90,19 @@ fn patterns_for(kernel: &Kernel, path: &[u8]) -> Vec<usize> {
     patterns.filter(|(_, pattern)| is_match(pattern)).map(|(place, _)| place).collect()
 }
 
+/// `file` is about to be opened, and perhaps to be changed.
+pub fn before_open(kernel: &mut Kernel, file: &Dentry, is_for_writing: bool) {
+    let Some(regular) = file.regular().filter(|_| !kernel.plan.logs.is_empty()) else { return };
+    if !regular.content.borrow().image.is_installed() {
+        return;
+    }
+    if is_for_writing {
+        kernel.filesystem.logs.copies.note_installed(file.number, file.size());
+    } else if !patterns_for(kernel, &file.path()).is_empty() {
+        kernel.filesystem.logs.files.insert(file.number);
+    }
+}
+
 /// `path` has led to `file`, which has been opened for writing.
 pub fn on_open(kernel: &mut Kernel, fd: Fd, path: &[u8], file: &Dentry) {
     if kernel.plan.logs.is_empty() || file.regular().is_none() {
@@ -81,12 +112,12 @@ pub fn on_open(kernel: &mut Kernel, fd: Fd, path: &[u8], file: &Dentry) {
     for name in link.iter().filter(|it| !it.is_same_file(file)).chain([file]) {
         adopt(kernel, &name.path(), file);
     }
-    // A link of the host's image may never be looked up by a guest.
-    let exact = kernel.plan.logs.iter().filter(|pattern| !pattern.contains('*'));
-    for path in Vec::from_iter(exact.map(|pattern| pattern.as_bytes().to_vec())) {
-        if find(kernel, &path).is_some_and(|found| found.is_same_file(file)) {
-            adopt(kernel, &path, file);
-        }
+    // The path may go through a link of the host's image, which no guest has made.
+    if path.starts_with(b"/") && path.split(|&byte| byte == b'/').all(|name| name != b"..") {
+        adopt(kernel, path, file);
+    }
+    for (path, target) in detours(kernel) {
+        adopt_behind(kernel, &path, &target, file);
     }
 }
 
@@ -97,19 +128,53 @@ pub fn on_name(kernel: &mut Kernel, top: &Dentry) {
     }
     for name in descendants(top).chain([top.clone()]) {
         let path = name.path();
-        match (&name.body, name.parent()) {
-            (Body::Link(_), Some(dir)) if !patterns_for(kernel, &path).is_empty() => {
-                let root = kernel.fs_context().root.clone();
-                if let Ok(file) = Walk::unchecked(kernel, &root).follow(dir, name.clone()) {
-                    adopt(kernel, &path, &file);
-                }
-                kernel.filesystem.logs.links.insert(path);
-            }
-            _ => adopt(kernel, &path, &name),
+        if !matches!(name.body, Body::Link(_)) {
+            adopt(kernel, &path, &name);
+        } else if !patterns_for(kernel, &path).is_empty() {
+            // Its maker's root may not be the host's.
+            let root = kernel.fs_context().root.clone();
+            let follow = |dir| Walk::unchecked(kernel, &root).follow(dir, name.clone()).ok();
+            name.parent().and_then(follow).inspect(|file| adopt(kernel, &path, file));
+            kernel.filesystem.logs.links.insert(path);
+        } else if is_under_a_star(kernel, &path) && find(kernel, &path).is_none_or(|it| it.is_dir())
+        {
+            kernel.filesystem.logs.links.insert(path);
         }
     }
-    for path in kernel.filesystem.logs.links.clone() {
-        find(kernel, &path).inspect(|file| adopt(kernel, &path, file));
+    for (path, target) in detours(kernel) {
+        let from = if top.regular().is_some() { top } else { &target };
+        for file in descendants(from).chain([from.clone()]) {
+            adopt_behind(kernel, &path, &target, &file);
+        }
+    }
+}
+
+fn is_under_a_star(kernel: &Kernel, path: &[u8]) -> bool {
+    let starts = kernel.plan.logs.iter().filter_map(|pattern| pattern.split_once('*'));
+    starts.into_iter().any(|(start, _)| path.starts_with(start.as_bytes()))
+}
+
+/// The paths that are listed, or are above what is, and that lead elsewhere through links. Each comes
+/// with what it leads to now.
+fn detours(kernel: &mut Kernel) -> Vec<(Vec<u8>, Dentry)> {
+    let without_stars = kernel.plan.logs.iter().map(|pattern| match pattern.split_once('*') {
+        Some((start, _)) => start.rsplit_once('/').unwrap_or_default().0,
+        None => pattern,
+    });
+    let mut paths = kernel.filesystem.logs.links.clone();
+    paths
+        .extend(without_stars.filter(|path| !path.is_empty()).map(|path| path.as_bytes().to_vec()));
+    let targets =
+        paths.into_iter().filter_map(|path| find(kernel, &path).map(|found| (path, found)));
+    targets.filter(|(path, target)| target.path() != *path).collect()
+}
+
+/// Adopts `file` under the name that it has because `path` leads to `target`, if it has one.
+fn adopt_behind(kernel: &mut Kernel, path: &[u8], target: &Dentry, file: &Dentry) {
+    if target.is_same_file(file) {
+        adopt(kernel, path, file);
+    } else if file.ancestry().any(|dir| dir.is_same_file(target)) {
+        adopt(kernel, &[path, &file.path_below(Some(target))].concat(), file);
     }
 }
 
@@ -130,12 +195,16 @@ fn adopt(kernel: &mut Kernel, path: &[u8], file: &Dentry) {
     if regular.content.borrow().image.may_be_written_through_mapping() {
         on_shared_mapping(kernel, file);
     }
+    // What a mapping has stored may lie anywhere.
+    if regular.content.borrow().image.is_exposed() {
+        kernel.filesystem.logs.copies.forget_file(file.number);
+    }
     let (mut offset, mut piece) = (0, vec![0; MAX_HELD_BYTES]);
     let is_written = !regular.content.borrow().image.is_installed();
     while let Some(data) = regular.data_from(offset).filter(|_| is_written) {
         let Ok(length @ 1..) = file.read_at(kernel.platform, data.start, &mut piece) else { break };
-        on_write(kernel, file, data.start, &piece[..length]);
         offset = data.start + length as u64;
+        add_new_parts(kernel, file, data.start, &piece[..length]);
     }
 }
 
@@ -150,21 +219,86 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
     }
 }
 
-/// A writer is about to write at `offset`, of its own choice. Unless that is where the unfinished line
-/// ends, the log has been truncated or is being overwritten, and a new line begins.
-pub fn on_seek(kernel: &mut Kernel, file: &Dentry, offset: u64) {
-    let unfinished = kernel.filesystem.logs.unfinished.get(&file.number);
-    let Some(line) = unfinished.filter(|line| line.end != offset) else { return };
-    if let Some(process) = line.begun_by {
-        kernel.on_output(Pid(process), Stream::Log, b"\n");
+/// A call that began at `start` has read `bytes` at `offset`.
+pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &[u8]) {
+    if !kernel.plan.logs.is_empty() {
+        let (process, logs) = (kernel.pid(), &mut kernel.filesystem.logs);
+        let source = (file.number, logs.has(file));
+        logs.copies.note_read(process, source, offset, bytes, offset == start);
     }
-    end_lines(kernel, |number, _| number == file.number);
 }
 
-pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
+/// The caller has written `bytes` to `file`. If it chose `offset` itself, and that is not where the
+/// unfinished line ends, the log has been truncated or is being overwritten, and a new line begins.
+pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], is_chosen: bool) {
+    let (process, logs) = (kernel.pid(), &mut kernel.filesystem.logs);
+    if bytes.is_empty() {
+        return;
+    }
+    logs.copies.note_write(process, file.number, offset, bytes);
+    if !logs.has(file) {
+        return;
+    }
+    if is_chosen && logs.unfinished.get(&file.number).is_some_and(|line| line.end != offset) {
+        end_lines(kernel, |number, _| number == file.number);
+    }
+    add_new_parts(kernel, file, offset, bytes);
+}
+
+fn add_new_parts(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
+    let range = offset..offset + bytes.len() as u64;
+    for new in kernel.filesystem.logs.copies.new_parts(file.number, range) {
+        add_bytes(
+            kernel,
+            file,
+            new.start,
+            &bytes[(new.start - offset) as usize..(new.end - offset) as usize],
+        );
+    }
+}
+
+/// If `bytes` complete a line that was cut, its rest is recorded as a line, and then the whole.
+fn add_bytes(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
     if kernel.is_probe() {
         return;
     }
+    let tail = kernel.filesystem.logs.tails.remove(&file.number);
+    let mut tail = tail.filter(|it| it.cut_bytes == 0 || it.end == offset).unwrap_or_default();
+    let mut done = 0;
+    if tail.cut_bytes > 0 {
+        let newline = bytes.iter().position(|&byte| byte == b'\n');
+        if tail.text.len() + newline.unwrap_or(bytes.len()) >= MAX_REJOINED_BYTES {
+            kernel.stop("LongLogLine", "a line of a log has over 1 MiB, and a writer of it failed");
+        } else if let Some(newline) = newline {
+            done = newline + 1;
+            hold_or_record(kernel, file, offset, &bytes[..done]);
+            tail.text.extend(&bytes[..done]);
+            record_rejoined(kernel, &tail.text, None);
+            kernel.on_rejoined_line(&tail.text, tail.cut_bytes);
+        }
+    }
+    if done < bytes.len() {
+        hold_or_record(kernel, file, offset + done as u64, &bytes[done..]);
+    }
+    let last_line = bytes.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    if last_line.len() < bytes.len() {
+        tail = Tail::default();
+    }
+    tail.text.extend(last_line.iter().take(MAX_REJOINED_BYTES.saturating_sub(tail.text.len())));
+    tail.end = offset + bytes.len() as u64;
+    if !tail.text.is_empty() {
+        kernel.filesystem.logs.tails.insert(file.number, tail);
+    }
+}
+
+fn record_rejoined(kernel: &mut Kernel, line: &[u8], held_since: Option<Instant>) {
+    for bytes in line.chunks(MAX_HELD_BYTES) {
+        held_since.inspect(|&since| kernel.record_event(Event::HeldBack { since }));
+        kernel.record_event(Event::Rejoined { bytes });
+    }
+}
+
+fn hold_or_record(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
     let (process, unfinished) = (kernel.pid().0, &mut kernel.filesystem.logs.unfinished);
     let (mut lines, begun_by) =
         unfinished.remove(&file.number).map(|it| (it.bytes, it.begun_by)).unwrap_or_default();
@@ -210,43 +344,53 @@ fn record(
     let long_lines = &mut kernel.filesystem.logs.long_lines;
     let breaks = long_lines.remove(&process).is_some_and(|other| other != file);
     long_lines.extend((!bytes.ends_with(b"\n")).then_some((process, file)));
-    let output = |bytes| Event::Output { process, writer: process, stream: Stream::Log, bytes };
-    let held_back = held_since.map(|since| Event::HeldBack { since });
-    for event in
-        [breaks.then(|| output(b"\n")), held_back, Some(output(bytes))].into_iter().flatten()
-    {
-        kernel.record_event(event);
+    for bytes in breaks.then_some(&b"\n"[..]).into_iter().chain([bytes]) {
+        held_since.inspect(|&since| kernel.record_event(Event::HeldBack { since }));
+        kernel.record_event(Event::Output { process, writer: process, stream: Stream::Log, bytes });
     }
     breaks
 }
 
-/// The caller is dying of a signal, or exits with an error. Its half of a line must not spoil the first line of its next start.
-pub fn on_failure(kernel: &mut Kernel) {
-    let process = kernel.pid().0;
-    end_lines(kernel, |_, line| line.process == process);
+/// The caller is ending. If it fails, its half of a line must not spoil the first line of its next start.
+pub fn on_exit(kernel: &mut Kernel, status: Status) {
+    let process = kernel.pid();
+    kernel.filesystem.logs.copies.forget_reader(process);
+    if status != Status::Exited(0) {
+        end_lines(kernel, |_, line| line.process == process.0);
+    }
 }
 
-/// Nothing more will be added to the unfinished lines: the power has failed, or the run is over.
+/// No process will add to the unfinished lines: the power has failed, or the run is over.
 pub fn flush(kernel: &mut Kernel) {
+    kernel.filesystem.logs.copies.forget_readers();
     end_lines(kernel, |_, _| true);
 }
 
+/// Records lines that have no newline. Checks see those, but they set nothing off.
 fn end_lines(kernel: &mut Kernel, is_over: impl Fn(u64, &Unfinished) -> bool) {
     let unfinished = &mut kernel.filesystem.logs.unfinished;
     let over = Vec::from_iter(unfinished.extract_if(.., |&file, line| is_over(file, line)));
     for (file, Unfinished { process, written, mut bytes, begun_by, .. }) in over {
+        let process = begun_by.unwrap_or(process);
         bytes.push(b'\n');
-        record(kernel, begun_by.unwrap_or(process), file, &bytes, Some(written));
+        record(kernel, process, file, &bytes, Some(written));
+        kernel.on_abandoned_line(Pid(process));
+        let Some(tail) = kernel.filesystem.logs.tails.get_mut(&file) else { continue };
+        if core::mem::replace(&mut tail.cut_bytes, tail.text.len()) > 0 {
+            let whole = [&tail.text[..], b"\n"].concat();
+            record_rejoined(kernel, &whole, Some(written));
+        }
     }
 }
 
-/// A check on a log that was misspelt could never fail, so the user must hear of it.
-pub fn warn_of_unmatched(kernel: &Kernel) {
-    for (place, pattern) in kernel.plan.logs.iter().enumerate() {
+/// A check on a log that was misspelt could never fail, so the verdict must hear of it.
+pub fn record_unmatched(kernel: &mut Kernel) {
+    for place in 0..kernel.plan.logs.len() {
         if !kernel.filesystem.logs.matched.contains(&place) {
-            kernel
-                .platform
-                .warn(&format!("no file that matches the log {pattern} was opened for writing"));
+            let pattern = &kernel.plan.logs[place];
+            let warning = format!("no file that matches the log {pattern} was opened for writing");
+            kernel.platform.warn(&warning);
+            kernel.record_event(Event::LogUnopened { place: place as u32 });
         }
     }
 }

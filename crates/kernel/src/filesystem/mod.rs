@@ -22,6 +22,7 @@ mod layout;
 pub mod leases;
 mod linker;
 pub mod locks;
+mod log_copies;
 pub mod logs;
 mod lower;
 mod mapped;

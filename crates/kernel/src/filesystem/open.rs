@@ -3,7 +3,7 @@
 use linux_raw_sys::general::*;
 
 use super::dentry::Dentry;
-use super::handle::{DirHandle, PathHandle, RegularHandle};
+use super::handle::{DirHandle, PathHandle, RegularHandle, is_for_assertions};
 use super::inode::{Access, Body, Volume};
 use super::names::{self, Shape};
 use super::pseudo::PseudoHandle;
@@ -40,6 +40,7 @@ impl OpenHow {
                     kernel.release_file(file);
                     return Err(Errno::EINVAL.into());
                 }
+                logs::before_open(kernel, dentry, kernel.files[file].is_writable());
                 if let Some(regular) = dentry.regular().filter(|_| self.has(O_TRUNC) && !*is_new) {
                     regular.resize(kernel, 0).inspect_err(|_| kernel.release_file(file))?;
                 }
@@ -143,7 +144,10 @@ impl OpenHow {
             S_IFDIR if access.contains(Access::WRITE) || self.has(O_CREAT) => {
                 return Err(Errno::EISDIR);
             }
-            _ => dentry.require(kernel.credentials(), access)?,
+            // A descendant under another account inherits the path of the SDK's file.
+            _ => dentry
+                .require(kernel.credentials(), access)
+                .or_else(|error| is_for_assertions(dentry).then_some(()).ok_or(error))?,
         }
         if self.has(O_NOATIME) && !dentry.is_callers(kernel) {
             return Err(Errno::EPERM);

@@ -66,7 +66,7 @@ pub fn mount(kernel: &mut Kernel, old: Filesystem) {
 pub fn export(kernel: &mut Kernel) {
     let Some((root, top)) = kernel.filesystem.top.clone() else { return };
     logs::flush(kernel);
-    logs::warn_of_unmatched(kernel);
+    logs::record_unmatched(kernel);
     export_working_directory(kernel, top.clone());
     if kernel.plan.kept.is_empty() && kernel.plan.logs.is_empty() {
         return;

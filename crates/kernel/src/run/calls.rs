@@ -2,6 +2,7 @@
 //! recorded once, when it returns.
 
 use syscalls::Sysno;
+use tidelock_protocol::features;
 use tidelock_protocol::record::{self, DataHash, Event, Record, Returned};
 
 use super::seccomp;
@@ -111,13 +112,22 @@ impl Kernel {
             return Err(Error::Block(interruption));
         }
         seccomp::admit(self, call)?;
-        match syscall::find(call.number) {
-            Some(syscall)
-                if self.plan.absent.is_empty() || !self.is_absent(syscall.number.name()) =>
-            {
-                (syscall.run)(self, &call.arguments)
-            }
-            _ => Err(Error::unsupported(name_of(call.number), Errno::ENOSYS)),
+        let Some(syscall) = syscall::find(call.number) else {
+            return Err(Error::unsupported(name_of(call.number), Errno::ENOSYS));
+        };
+        if !self.plan.absent.is_empty() {
+            self.refuse_absent(syscall.number.name(), call)?;
+        }
+        (syscall.run)(self, &call.arguments)
+    }
+
+    /// Fails if the scenario lists the call as absent, or the feature that its arguments select.
+    #[inline(never)]
+    fn refuse_absent(&self, name: &str, call: &Call) -> Result<(), Errno> {
+        match features::selected_by(name, &call.arguments) {
+            _ if self.is_absent(name) => Err(Errno::ENOSYS),
+            Some((feature, errno)) if self.is_absent(&feature) => Err(Errno::new(errno as i32)),
+            _ => Ok(()),
         }
     }
 

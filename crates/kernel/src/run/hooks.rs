@@ -26,6 +26,14 @@ impl Hooks for Kernel {
         }
     }
 
+    fn on_abandoned_line(&mut self, process: Pid) {
+        supervisor::on_abandoned_line(self, process.0);
+    }
+
+    fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize) {
+        supervisor::on_rejoined_line(self, line, cut_bytes);
+    }
+
     fn on_port(&mut self, port: Port) {
         supervisor::on_port(self, port);
     }
@@ -36,9 +44,7 @@ impl Hooks for Kernel {
     }
 
     fn on_exit(&mut self, status: Status) {
-        if status != Status::Exited(0) {
-            crate::filesystem::logs::on_failure(self);
-        }
+        crate::filesystem::logs::on_exit(self, status);
         supervisor::on_exit(self, self.pid(), status);
     }
 

@@ -15,18 +15,37 @@ pub struct Lines(BTreeMap<(u32, Stream), Vec<u16>>);
 #[inline]
 pub fn on_output(kernel: &mut Kernel, process: u32, stream: Stream, bytes: &[u8]) {
     if !kernel.plan.watches.is_empty() {
-        for meaning in
-            scan(&mut kernel.supervisor.lines, &kernel.plan.watches, process, stream, bytes)
-        {
-            match meaning {
-                Meaning::Ready(place) if place == kernel.process().origin => {
-                    readiness::become_ready(kernel, place);
-                }
-                Meaning::Ready(_) => {}
-                Meaning::Failure => barrier::report_failure(kernel),
-                Meaning::Trigger(place) => chaos::on_matching_line(kernel, place),
-            }
+        let (lines, watches) = (&mut kernel.supervisor.lines, &kernel.plan.watches);
+        scan(lines, watches, process, stream, bytes).into_iter().for_each(|it| act_on(kernel, it));
+    }
+}
+
+pub fn on_abandoned_line(kernel: &mut Kernel, process: u32) {
+    kernel.supervisor.lines.0.remove(&(process, Stream::Log));
+}
+
+/// Acts on what the whole `line` means and its rest didn't. What a process wrote before it failed
+/// doesn't make the next one ready.
+pub fn on_rejoined_line(kernel: &mut Kernel, line: &[u8], cut_bytes: usize) {
+    let (head, rest) = line.split_at(cut_bytes);
+    let [whole, head, rest] = [line, &[head, b"\n"].concat(), rest]
+        .map(|line| scan(&mut Lines::default(), &kernel.plan.watches, 0, Stream::Log, line));
+    for meaning in whole {
+        let is_stale = matches!(meaning, Meaning::Ready(_)) && head.contains(&meaning);
+        if !is_stale && !rest.contains(&meaning) {
+            act_on(kernel, meaning);
         }
+    }
+}
+
+fn act_on(kernel: &mut Kernel, meaning: Meaning) {
+    match meaning {
+        Meaning::Ready(place) if place == kernel.process().origin => {
+            readiness::become_ready(kernel, place);
+        }
+        Meaning::Ready(_) => {}
+        Meaning::Failure => barrier::report_failure(kernel),
+        Meaning::Trigger(place) => chaos::on_matching_line(kernel, place),
     }
 }
 

@@ -24,7 +24,7 @@ use tidelock_protocol::world::{DiskFault, HostFault};
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;
-pub use self::lines::on_output;
+pub use self::lines::{on_abandoned_line, on_output, on_rejoined_line};
 pub use self::notice::receive;
 pub use self::readiness::{awaits_first_sign, on_port};
 use self::service::Service;

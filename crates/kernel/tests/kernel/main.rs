@@ -6,6 +6,7 @@
 #[macro_use]
 mod fake;
 
+mod features;
 mod fuzz;
 mod layers;
 mod syscalls;

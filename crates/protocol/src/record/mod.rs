@@ -218,7 +218,18 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         accesses: &'a [u8],
     },
-    /// The [`Event::Output`] that follows is a line of a log that never got its newline. It was held
+    /// A piece of a line of a log whose parts were recorded as lines of their own, because a writer
+    /// failed and another went on with it. It comes right after the last part.
+    Rejoined {
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
+    /// At the end of the run, no file that matches the log at this place in the host's list has been
+    /// opened for writing.
+    LogUnopened {
+        place: u32,
+    },
+    /// The output that follows is a line of a log that never got its newline. It was held
     /// back in case more would come, and had been whole `since` then.
     HeldBack {
         since: Instant,

@@ -3,19 +3,20 @@
 //!
 //! One run can show that something that must always hold did not. That something must happen
 //! sometimes is a claim about a whole sweep, so a run only notes whether it happened there.
-//! A line that can't be read may hold a false assertion, so it is a failure.
+//! A line that can't be read may hold a false assertion, so it is a failure, unless a fault cut it
+//! short and what there is of it shows nothing wrong.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::Stream;
-use tidelock_trace::{Cursor, Failure, Verdict};
+use tidelock_protocol::record::{Action, Event, Record, Stream};
+use tidelock_trace::{Cursor, Failure, Lines, Verdict};
 
-use super::{excerpt, lines};
+use super::excerpt;
 use crate::Result;
 
 #[derive(Deserialize)]
@@ -49,20 +50,69 @@ enum Kind {
 /// Each assertion fails at most once on a host. Returns whether the SDK wrote anything there.
 pub fn judge(host: &str, records: Cursor<'_>, verdict: &mut Verdict) -> Result<bool> {
     let (mut failed, mut has_written) = (BTreeSet::new(), false);
-    lines::find(records, &[Stream::Assertions], |at, line| {
+    each_line(records, |at, line, is_cut_by_fault| {
         has_written = true;
         let line = repair(&String::from_utf8_lossy(line));
         // Two threads may each write an entry before either writes its newline.
-        for entry in serde_json::Deserializer::from_str(&line).into_iter::<Entry>() {
+        let mut entries = serde_json::Deserializer::from_str(&line).into_iter::<Entry>();
+        while let (start, Some(entry)) = (entries.byte_offset(), entries.next()) {
             let failure = match entry.map(|entry| entry.antithesis_assert) {
                 Ok(assertion) => assertion.and_then(|it| it.judge(host, at, verdict)),
+                Err(error)
+                    if error.is_eof() && is_cut_by_fault && !looks_broken(&line[start..]) =>
+                {
+                    None
+                }
                 Err(error) => Some(unreadable(&line, &error, host, at)),
             };
             verdict.failures.extend(failure.filter(|it| failed.insert(it.signature.clone())));
         }
-        None::<()>
     })?;
     Ok(has_written)
+}
+
+/// Shows `look` each line of the SDK, its time, and whether it lacks its end because a fault ended
+/// its writer.
+fn each_line(mut records: Cursor<'_>, mut look: impl FnMut(Instant, &[u8], bool)) -> Result<()> {
+    let (mut writers, mut halves) = (BTreeMap::<u32, Lines<()>>::new(), Vec::new());
+    let (mut struck, mut power_cuts) = (None, BTreeSet::new());
+    while let Some(entry) = records.read()? {
+        let Record::Event(event) = entry.record else { continue };
+        match event {
+            Event::Output { writer, stream: Stream::Assertions, bytes, .. } => {
+                let lines = writers.entry(writer).or_default().add((), entry.at, bytes);
+                lines.for_each(|line| look(entry.at, &line, false));
+            }
+            Event::Supervised { process, action: Action::EndedByFault, .. } => {
+                struck = Some(process)
+            }
+            Event::PowerCut { .. } => _ = power_cuts.insert(entry.at),
+            Event::ProcessEnded { process, .. } => {
+                let was_struck = struck.take() == Some(process);
+                let half = writers.remove(&process).unwrap_or_default().unfinished();
+                halves.extend(half.into_iter().map(|half| (half, was_struck, entry.at)));
+            }
+            _ => {}
+        }
+    }
+    let left = writers.into_values().flat_map(Lines::unfinished);
+    halves.extend(left.map(|half| (half, false, Instant::NEVER)));
+    for ((at, (), line), was_struck, ended) in halves {
+        look(at, &line, was_struck || power_cuts.contains(&ended));
+    }
+    Ok(())
+}
+
+/// Whether the beginning of an entry shows a false condition, or a place that must not be reached.
+fn looks_broken(half: &str) -> bool {
+    let half = String::from_iter(half.split_whitespace());
+    // The details are the program's own, and may have fields of any name.
+    let fields = half.split(r#""details":"#).next().unwrap_or_default();
+    let is_harmless =
+        fields.contains(r#""hit":false"#) || fields.contains(r#""assert_type":"sometimes""#);
+    let is_unreachable = half.contains(r#""reachability""#) && half.contains(r#""must_hit":f"#);
+    let is_true = fields.contains(r#""condition":true"#);
+    !is_harmless && (is_unreachable || !is_true && half.contains(r#""condition":f"#))
 }
 
 /// The message and the condition of the assertion, if `line` says that one was evaluated.

@@ -16,7 +16,9 @@ use std::{env, fs, thread};
 use rustix::fs::{Access, access};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
+use tidelock_consistency::{Anomaly, AnomalyKind};
 use tidelock_protocol::HostId;
+use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::layout;
 
@@ -57,12 +59,13 @@ fn pinned_program<'a>(checker: &Checker, scenario: &'a Scenario) -> Option<&'a [
     checker.files.get(&checker.program).map(|name| &*scenario.side_files()[name])
 }
 
-/// What is wrong with the run, if the checker finds anything.
+/// What is wrong with the run, if the checker finds anything. One that wasn't shown all the hosts'
+/// files can fail a run, but not pass it.
 pub fn run(
     checker: &Checker,
     hosts: &[HostId],
     evidence: &mut Evidence<'_>,
-) -> Result<Option<String>> {
+) -> Result<Option<Anomaly>> {
     let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
     let copies = Copies::make(checker, hosts, evidence).map_err(failed)?;
     let group = ProcessGroup::create().map_err(failed)?;
@@ -75,13 +78,21 @@ pub fn run(
     if was_killed_from_outside(status) {
         return Err(failed(io::Error::other(format!("it was killed from outside ({status})"))));
     }
-    Ok((!status.success()).then(|| {
+    let complaint = (!status.success()).then(|| {
         let said = said.recv_timeout(LAST_WORDS).unwrap_or_default();
         let said = String::from_utf8_lossy(&said);
         let said = said.replace(&*copies.files().to_string_lossy(), "(pinned)");
         let lines = said.lines().take(SHOWN_LINES);
         lines.fold(status.to_string(), |text, line| text + "\n  " + &excerpt(line))
-    }))
+    });
+    let lack = copies
+        .lacking
+        .as_ref()
+        .map(|path| format!("the checker could not be shown {:?}", excerpt(path)));
+    let found = complaint
+        .map(|text| (AnomalyKind::Violation, text))
+        .or(lack.map(|text| (AnomalyKind::Undecided, text)));
+    Ok(found.map(|(kind, text)| Anomaly { kind, place: None, text }))
 }
 
 /// A shell whose command is killed exits with 128 plus the signal's number.
@@ -175,17 +186,25 @@ fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Re
 }
 
 /// A temporary folder with the hosts' outputs and the checker's pinned files.
-struct Copies(TempDir);
+struct Copies {
+    folder: TempDir,
+    /// A file of the hosts' that isn't there.
+    lacking: Option<String>,
+}
 
 impl Copies {
     /// Beside the run, where there was room for the original.
     fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
-        let copies = Self(TempDir::with_prefix_in(".tidelock-", run.parent().unwrap_or(&run))?);
+        let folder = TempDir::with_prefix_in(".tidelock-", run.parent().unwrap_or(&run))?;
+        let mut copies = Self { folder, lacking: None };
         fs::create_dir(copies.outputs())?;
         for &host in hosts {
             let name = evidence.resolved.world().name(host);
-            copy_tree(&run.join(layout::HOSTS).join(name), &copies.outputs().join(name))?;
+            let (copy, home) = (copies.outputs().join(name), format!("{HOSTS_FOLDER}/{name}"));
+            copy_tree(&run.join(layout::HOSTS).join(name), &copy)?;
+            let lacking = evidence.draft.left_out[host.index()].restore(&copy, &home)?;
+            copies.lacking = copies.lacking.or(lacking.map(|path| format!("{name}/{path}")));
         }
         fs::create_dir_all(copies.of(&checker.scenario_folder))?;
         for (original, name) in &checker.files {
@@ -198,11 +217,11 @@ impl Copies {
     }
 
     fn outputs(&self) -> PathBuf {
-        self.0.path().join(layout::HOSTS)
+        self.folder.path().join(layout::HOSTS)
     }
 
     fn files(&self) -> PathBuf {
-        self.0.path().join("pinned")
+        self.folder.path().join("pinned")
     }
 
     /// The copies lie as the originals did, so that relative paths between them still hold.

@@ -7,10 +7,11 @@ use tidelock_consistency::{
     Anomaly, History, Printed, check_linearizable_while, check_no_lost_writes,
 };
 use tidelock_protocol::HostId;
-use tidelock_protocol::record::{Event, Record, Stream};
+use tidelock_protocol::record::Stream;
 use tidelock_scenario::Consistency;
-use tidelock_trace::{Cursor, Lines};
+use tidelock_trace::Cursor;
 
+use super::lines::{self, Line, Source};
 use crate::Result;
 
 pub fn read<'a>(
@@ -29,33 +30,15 @@ pub fn read<'a>(
 
 /// A line with no newline counts only if it is whole: its process may have been killed while it
 /// wrote that.
-fn lines_of(
-    host: HostId,
-    mut records: Cursor<'_>,
-) -> tidelock_trace::Result<Vec<(Stream, Printed)>> {
-    let (mut lines, mut printed) = (Lines::default(), Vec::new());
-    let (mut held_since, mut last_writers) = (None, BTreeMap::new());
-    while let Some(entry) = records.read()? {
-        match entry.record {
-            Record::Event(Event::HeldBack { since }) => held_since = Some(since),
-            Record::Event(Event::Output { process: pid, writer, stream, bytes })
-                if stream != Stream::Assertions =>
-            {
-                let (at, counts): (_, fn(&[u8]) -> bool) = match held_since.take() {
-                    Some(since) => (since, Printed::is_whole),
-                    None => (entry.at, Printed::is_history),
-                };
-                last_writers.insert((pid, stream), writer);
-                let lines = lines.add((pid, stream), at, bytes).filter(|line| counts(line));
-                printed.extend(lines.map(|line| (stream, Printed { at, host, pid, writer, line })));
-            }
-            _ => {}
+fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(Stream, Printed)>> {
+    let mut printed = Vec::new();
+    lines::find(records, |Line { at, text: line, has_newline, source }| {
+        let Source { process: pid, stream, writer } = source?;
+        if Printed::is_history(&line) && (has_newline || Printed::is_whole(&line)) {
+            printed.push((stream, Printed { at, host, pid, writer, line }));
         }
-    }
-    let whole = lines.unfinished().into_iter().filter(|(.., line)| Printed::is_whole(line));
-    printed.extend(whole.map(|(at, (pid, stream), line)| {
-        (stream, Printed { at, host, pid, writer: last_writers[&(pid, stream)], line })
-    }));
+        None::<()>
+    })?;
     Ok(printed)
 }
 

@@ -1,38 +1,66 @@
-//! A search through the lines of a host's output.
+//! The lines of a host's stdout, stderr and logs, as checks and faults go by them.
+
+use std::collections::BTreeMap;
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Event, Record, Stream};
-use tidelock_trace::{Cursor, Lines, MAX_LINE_BYTES};
+use tidelock_trace::{Cursor, Lines, MAX_LINE_BYTES, Result};
 
-use crate::Result;
+pub struct Line {
+    /// When it was complete.
+    pub at: Instant,
+    pub text: Vec<u8>,
+    pub has_newline: bool,
+    /// `None` for a [rejoined](Event::Rejoined) line, whose parts have been lines already.
+    pub source: Option<Source>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub process: u32,
+    pub stream: Stream,
+    /// The last process to add to the line.
+    pub writer: u32,
+}
 
 /// A part of a line that was too long to be kept whole. No check can be sure of it.
 pub fn is_cut(line: &[u8]) -> bool {
     line.len() >= MAX_LINE_BYTES
 }
 
-/// Shows `look` each line of `streams` and when it was complete, until that finds something. A line
-/// with no newline may be shown after later ones.
+/// Shows `look` each line, until that finds something. A line with no newline may be shown after
+/// later ones.
 pub fn find<T>(
     mut records: Cursor<'_>,
-    streams: &[Stream],
-    mut look: impl FnMut(Instant, &[u8]) -> Option<T>,
+    mut look: impl FnMut(Line) -> Option<T>,
 ) -> Result<Option<T>> {
     let (mut lines, mut held_since) = (Lines::default(), None);
+    let mut sources = BTreeMap::new();
     while let Some(entry) = records.read()? {
-        match entry.record {
-            Record::Event(Event::HeldBack { since }) => held_since = Some(since),
-            Record::Event(Event::Output { process, stream, bytes, .. }) => {
-                let at = held_since.take().unwrap_or(entry.at);
-                if streams.contains(&stream)
-                    && let Some(found) =
-                        lines.add((process, stream), at, bytes).find_map(|line| look(at, &line))
-                {
-                    return Ok(Some(found));
-                }
+        let (source, bytes) = match entry.record {
+            Record::Event(Event::Output { stream: Stream::Assertions, .. }) => continue,
+            Record::Event(Event::Output { process, writer, stream, bytes }) => {
+                (Some(Source { process, stream, writer }), bytes)
             }
-            _ => {}
+            Record::Event(Event::Rejoined { bytes }) => (None, bytes),
+            Record::Event(Event::HeldBack { since }) => {
+                held_since = Some(since);
+                continue;
+            }
+            _ => continue,
+        };
+        let (has_newline, at) = (held_since.is_none(), held_since.take().unwrap_or(entry.at));
+        let output = source.map(|it| (it.process, it.stream));
+        sources.insert(output, source);
+        let found = lines
+            .add(output, at, bytes)
+            .find_map(|text| look(Line { at, text, has_newline, source }));
+        if found.is_some() {
+            return Ok(found);
         }
     }
-    Ok(lines.unfinished().iter().find_map(|(at, _, line)| look(*at, line)))
+    let mut unfinished = lines.unfinished().into_iter();
+    Ok(unfinished.find_map(|(at, output, text)| {
+        look(Line { at, text, has_newline: false, source: sources[&output] })
+    }))
 }

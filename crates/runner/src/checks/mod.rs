@@ -3,24 +3,34 @@
 pub mod assertions;
 pub mod checker;
 pub mod history;
-mod lines;
+pub mod lines;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{Anomaly, AnomalyKind};
-use tidelock_protocol::record::{Status, Stream};
+use tidelock_protocol::record::Status;
+use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, Failure, Verdict};
 
+use self::lines::Line;
 use crate::Result;
 
-/// How the claim begins that an `assertions` check makes of its own accord.
-pub const SDK_CLAIM: &str = "the SDK writes something for check";
-const OUTPUT: &[Stream] = &[Stream::Stdout, Stream::Stderr, Stream::Log];
+/// Ends the signature of a check that has neither held nor failed.
+pub const UNDECIDED: &str = " could not be decided";
+/// How the claims begin that checks make of their own accord.
+const SDK_CLAIM: &str = "the SDK writes something for check";
+const LOG_CLAIM: &str = "a program writes to the log";
+
+/// Whether `claim`, of a verdict's `sometimes`, is that a check has its input. Until some run meets
+/// it, the check is undecided.
+pub fn is_about_input(claim: &str) -> bool {
+    claim.starts_with(SDK_CLAIM) || claim.starts_with(LOG_CLAIM)
+}
 
 /// A run that is being judged.
 pub struct Evidence<'a> {
@@ -40,22 +50,27 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         text: format!("check `{}`: {problem}", check.name),
         signature: check.signature(),
     };
+    let of_anomaly = |Anomaly { kind, place, text }| {
+        let (host, at) = place.unzip();
+        let mut failure = failure(host, at, text);
+        if kind == AnomalyKind::Undecided {
+            failure.signature += UNDECIDED;
+        }
+        failure
+    };
     if let Requirement::Checker(checker) = &check.requirement {
-        let problem = checker::run(checker, &check.hosts, evidence)?;
-        verdict.failures.extend(problem.map(|problem| failure(None, None, problem)));
+        verdict.failures.extend(checker::run(checker, &check.hosts, evidence)?.map(of_anomaly));
         return Ok(());
     }
     let streams = evidence.draft.streams()?;
+    if matches!(check.requirement, Requirement::MustNotPrint { .. } | Requirement::History(_)) {
+        claim_logs(check, evidence, verdict);
+    }
     if let Requirement::History(consistency) = check.requirement {
         let hosts = check.hosts.iter().map(|&host| (host, streams.records(host, world.name(host))));
-        for Anomaly { kind, place, text } in history::judge(hosts, consistency, evidence.watch)? {
-            let (host, at) = place.unzip();
-            let mut failure = failure(host, at, excerpt(&text));
-            if kind == AnomalyKind::Undecided {
-                failure.signature += " could not be decided";
-            }
-            verdict.failures.push(failure);
-        }
+        let anomalies = history::judge(hosts, consistency, evidence.watch)?.into_iter();
+        let anomalies = anomalies.map(|it| Anomaly { text: excerpt(&it.text), ..it });
+        verdict.failures.extend(anomalies.map(of_anomaly));
         return Ok(());
     }
     if let Requirement::Assertions = check.requirement {
@@ -74,14 +89,14 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         let problem = match &check.requirement {
             Requirement::MustPrint { pattern, by } => {
                 let by = by.unwrap_or(Instant::NEVER).min(world.stop_time());
-                let found = lines::find(records, OUTPUT, |at, line| {
-                    let counts = at <= by && !lines::is_cut(line);
-                    (counts && first_match(line, pattern).is_some()).then_some(())
+                let found = lines::find(records, |Line { at, text, .. }| {
+                    let counts = at <= by && !lines::is_cut(&text);
+                    (counts && first_match(&text, pattern).is_some()).then_some(())
                 })?;
                 found.is_none().then(|| (by, format!("no line matched `{pattern}`")))
             }
             Requirement::MustNotPrint { pattern } => {
-                lines::find(records, OUTPUT, |at, line| Some((at, offence(line, pattern)?)))?
+                lines::find(records, |line| Some((line.at, offence(&line.text, pattern)?)))?
             }
             &Requirement::Deadline(deadline) => late_process(evidence, host, deadline)
                 .map(|label| (deadline, format!("{label} had not ended"))),
@@ -90,6 +105,24 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         verdict.failures.extend(problem.map(|(at, text)| failure(Some(host), Some(at), text)));
     }
     Ok(())
+}
+
+/// A check that passes for want of a line could never fail on a log that is misspelt. A log may rightly
+/// be made only in some runs, or on only some of the hosts that list it.
+fn claim_logs(check: &Check, evidence: &Evidence<'_>, verdict: &mut Verdict) {
+    let world = evidence.resolved.world();
+    let (mut checked, mut opened) = (BTreeSet::new(), BTreeSet::new());
+    for (host, summary) in world.hosts().zip(&evidence.draft.hosts) {
+        let own_folder = format!("{HOSTS_FOLDER}/{}/", world.name(host));
+        for (place, log) in (0..).zip(&world.plan(host).logs) {
+            let claim = format!("{LOG_CLAIM} {}", log.strip_prefix(&own_folder).unwrap_or(log));
+            opened.extend((!summary.unopened_logs.contains(&place)).then(|| claim.clone()));
+            checked.extend(check.hosts.binary_search(&host).is_ok().then_some(claim));
+        }
+    }
+    verdict
+        .sometimes
+        .extend(checked.into_iter().map(|claim| (claim.clone(), opened.contains(&claim))));
 }
 
 /// The line as `pattern` matched it, and where the match starts. No class of Unicode's, not even

@@ -11,6 +11,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use syscalls::Sysno;
+use tidelock_protocol::features;
 use tidelock_protocol::record::Status;
 
 use super::units::{Size, Time};
@@ -276,7 +277,16 @@ impl FromStr for Feature {
         let is_pattern =
             call.strip_suffix('*').is_some_and(|start| known().any(|it| it.starts_with(start)));
         if is_number || is_pattern || known().any(|known| known == call) {
-            return Ok(Self(text.to_owned()));
+            return match text.split_once(':') {
+                Some((_, name)) if !features::is_known(call, name) => Err(format!(
+                    "`{text}` can't be made absent; {}",
+                    match features::names_for(call).next() {
+                        Some(_) => suggest(name, features::names_for(call)),
+                        None => format!("only the whole of `{call}` can"),
+                    }
+                )),
+                _ => Ok(Self(text.to_owned())),
+            };
         }
         let help = match call.contains(|letter: char| letter.is_ascii_uppercase()) {
             true => "put the syscall before a flag or an option: `setsockopt:TCP_FASTOPEN`".into(),

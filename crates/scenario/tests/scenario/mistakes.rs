@@ -130,6 +130,14 @@ fn an_absent_feature_must_name_a_syscall() {
     assert_reported(&with("io_uring_stup"), 4, &["did you mean `io_uring_setup`?"]);
     assert_reported(&with("setsokopt:TCP_FASTOPEN"), 4, &["did you mean `setsockopt`?"]);
     assert_reported(&with("TCP_FASTOPEN"), 4, &["put the syscall before"]);
+    assert_reported(&with("setsockopt:TCP_FASTOPN"), 4, &["did you mean `TCP_FASTOPEN`?"]);
+    for inert in ["mmap:MAP_HUGETLB", "read:*", "ioctl:NONE*", "clone:CLONE_VM"] {
+        assert_reported(&with(inert), 4, &["can't be made absent"]);
+    }
+    for feature in ["ioctl:*", "ioctl:0x8004", "open:/proc/N/io", "open:/sys*", "clone:namespaces"]
+    {
+        assert!(try_resolve(&with(feature), 1).is_ok(), "{feature}");
+    }
     for feature in ["read", "mseal", "ia32", "syscall_999", "prctl:PR_SET_SECCOMP"] {
         assert!(try_resolve(&with(feature), 1).is_ok(), "{feature}");
     }

@@ -112,6 +112,10 @@ impl Line<'_> {
                 write!(f, "[{process}] +++ supervisor of process {planned}: it {action} +++")
             }
             Event::Accessed { thread, .. } => write!(f, "[{thread}] --- memory accessed ---"),
+            Event::Rejoined { bytes } => {
+                write!(f, "--- {} bytes of a log's line are rejoined ---", bytes.len())
+            }
+            Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
             Event::PowerCut { lost_packets } => {

@@ -131,6 +131,8 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::File { .. }
             | Event::PowerCut { .. }
             | Event::HeldBack { .. }
+            | Event::Rejoined { .. }
+            | Event::LogUnopened { .. }
             | Event::Accessed { .. },
         )
         | Record::Sent(_)

@@ -9,9 +9,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use tempfile::TempDir;
 use tidelock_protocol::Instant;
 
-use super::Detail;
 use super::commit::{Durability, commit};
 use super::written::Written;
+use super::{Detail, LeftOut};
 use crate::error::IoContext;
 use crate::manifest::{self, HostDigest};
 use crate::{Counts, Digest, HostSummary, Manifest, Result, Stored, Verdict, layout};
@@ -26,6 +26,7 @@ pub struct Draft {
     pub(super) written: Mutex<Written>,
     /// By [`tidelock_protocol::HostId`].
     pub hosts: Vec<HostSummary>,
+    pub left_out: Vec<LeftOut>,
 }
 
 /// What only the run's maker knows.

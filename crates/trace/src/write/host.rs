@@ -8,6 +8,7 @@ use tidelock_protocol::record::{Chunk, Encoder, Event, Frame, Label, Malformed, 
 use super::Detail;
 use super::blocks::BlockFile;
 use super::host_folder::HostFolder;
+use super::left_out::LeftOut;
 use super::written::Written;
 use crate::block::PREFIX_BYTES;
 use crate::layout::{self, Block};
@@ -67,14 +68,17 @@ impl HostWriter {
         Ok(())
     }
 
-    pub fn finish(mut self, blocks: &BlockFile) -> Result<(HostDigest, (HostSummary, Written))> {
+    pub fn finish(
+        mut self,
+        blocks: &BlockFile,
+    ) -> Result<(HostDigest, HostSummary, Written, LeftOut)> {
         let mut events = Vec::new();
         self.events.iter_mut().for_each(|encoder| encoder.finish(&mut events));
         self.add_own(&events, blocks)?;
         self.store_block(blocks)?;
         let Self { name, hasher, summary, folder, .. } = self;
-        let written = folder.finish(&summary)?;
-        Ok((HostDigest { name, digest: hasher.digest() }, (summary, written)))
+        let (written, left_out) = folder.finish(&summary)?;
+        Ok((HostDigest { name, digest: hasher.digest() }, summary, written, left_out))
     }
 
     /// Returns the frames that [`Self::events`] has made.

@@ -2,7 +2,7 @@
 //!
 //! Names, links and sizes here are a guest's, so none is trusted. A path must lead downwards, and
 //! so must a link's target: then no chain of them leads out. What can't be made under those rules
-//! is passed over, and stays in the trace.
+//! is [left out](LeftOut), and stays in the trace.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 use tidelock_protocol::record::{Event, FileKind, Stream};
 
+use super::left_out::LeftOut;
 use super::written::Written;
 use crate::error::IoContext;
 use crate::layout::stays_below;
@@ -34,12 +35,13 @@ pub(super) struct HostFolder {
     exporting: Option<(PathBuf, u64)>,
     hole_bytes: u64,
     written: Written,
+    left_out: LeftOut,
 }
 
 impl HostFolder {
     pub fn new(path: PathBuf) -> Self {
-        let (output, written) = Default::default();
-        Self { path, exists: false, output, exporting: None, hole_bytes: 0, written }
+        let (output, written, left_out) = Default::default();
+        Self { path, exists: false, output, exporting: None, hole_bytes: 0, written, left_out }
     }
 
     pub fn observe(&mut self, event: &Event<'_>, summary: &HostSummary) -> Result<()> {
@@ -51,11 +53,16 @@ impl HostFolder {
                 // Output has the first claim on a name.
                 self.flush()?;
                 let name = as_text(path);
-                if name.len() <= MAX_PATH_BYTES && stays_below(&name) && !is_output(&name, summary)
-                {
-                    let path = self.create()?.join(&*name);
-                    let exported = self.export(&path, kind, mode, offset, bytes);
-                    exported.or_else(pass_over_bad_names).trying_to("write", &path)?;
+                let path = self.create()?.join(&*name);
+                let is_usable = name.len() <= MAX_PATH_BYTES
+                    && stays_below(&name)
+                    && !is_output(&name, summary);
+                match is_usable.then(|| self.export(&name, kind, mode, offset, bytes)) {
+                    Some(Ok(())) => {}
+                    Some(Err(error)) if !is_bad_name(&error) => {
+                        return Err(error).trying_to("write", &path);
+                    }
+                    _ => _ = self.left_out.lost.get_or_insert(name),
                 }
             }
             _ => {}
@@ -74,13 +81,13 @@ impl HostFolder {
     }
 
     /// Gives silent processes their files too.
-    pub fn finish(mut self, summary: &HostSummary) -> Result<Written> {
+    pub fn finish(mut self, summary: &HostSummary) -> Result<(Written, LeftOut)> {
         self.create()?;
         for process in &summary.processes {
             self.output_of(&process.label(), Stream::Stdout);
             self.output_of(&process.label(), Stream::Stderr);
         }
-        self.flush().map(|()| self.written)
+        self.flush().map(|()| (self.written, self.left_out))
     }
 
     fn output_of(&mut self, label: &str, stream: Stream) -> &mut Vec<u8> {
@@ -97,38 +104,35 @@ impl HostFolder {
 
     fn export(
         &mut self,
-        path: &Path,
+        name: &str,
         kind: FileKind,
         mode: u16,
         offset: u64,
         bytes: &[u8],
     ) -> io::Result<()> {
+        let path = &self.path.join(name);
         if let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
         }
         match kind {
-            FileKind::Directory => fs::create_dir(path)?,
+            FileKind::Directory => fs::create_dir_all(path)?,
             FileKind::Link => {
                 let target = as_text(bytes);
-                let target = target.trim_start_matches("./");
-                if !stays_below(target) {
+                let downwards = target.trim_start_matches("./");
+                if !stays_below(downwards) {
+                    self.left_out.links.push((name.into(), target));
                     return Ok(());
                 }
-                symlink(target, path)?;
+                symlink(downwards, path)?;
             }
-            FileKind::Regular => return self.export_piece(path, mode, offset, bytes),
+            FileKind::Regular => return self.export_piece(name, mode, offset, bytes),
         }
         self.written.expect(path.into(), 0);
         Ok(())
     }
 
-    fn export_piece(
-        &mut self,
-        path: &Path,
-        mode: u16,
-        offset: u64,
-        bytes: &[u8],
-    ) -> io::Result<()> {
+    fn export_piece(&mut self, name: &str, mode: u16, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let path = &self.path.join(name);
         let length = self.exporting.take().filter(|(known, _)| known == path).map(|known| known.1);
         let mode = u32::from(mode) & 0o755 | 0o600;
         let file =
@@ -136,7 +140,8 @@ impl HostFolder {
         let length = length.unwrap_or(0);
         let hole_bytes = self.hole_bytes.saturating_add(offset.saturating_sub(length));
         if hole_bytes > MAX_HOLE_BYTES {
-            return Ok(());
+            self.exporting = Some((path.into(), length));
+            return self.left_out.add_piece(&self.path, name, offset, bytes);
         }
         self.hole_bytes = hole_bytes;
         if offset > length {
@@ -167,10 +172,10 @@ fn is_output(path: &str, summary: &HostSummary) -> bool {
     label.is_some_and(|label| summary.processes.iter().any(|process| process.label() == label))
 }
 
-/// Ignores the errors that a guest's choice of names can cause, but not those of the disk.
-fn pass_over_bad_names(error: io::Error) -> io::Result<()> {
+/// Whether a guest's choice of names can cause the error, and not only the disk.
+fn is_bad_name(error: &io::Error) -> bool {
     use ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory, NotFound};
     let is_name =
         matches!(error.kind(), AlreadyExists | InvalidFilename | NotADirectory | NotFound);
-    if is_name || Errno::from_io_error(&error) == Some(Errno::LOOP) { Ok(()) } else { Err(error) }
+    is_name || Errno::from_io_error(error) == Some(Errno::LOOP)
 }

@@ -11,6 +11,7 @@ mod commit;
 mod draft;
 mod host;
 mod host_folder;
+mod left_out;
 mod written;
 
 use std::fs;
@@ -28,9 +29,9 @@ use self::blocks::BlockFile;
 pub use self::commit::{Durability, commit};
 pub use self::draft::{Draft, Publication};
 use self::host::HostWriter;
+pub use self::left_out::LeftOut;
 use self::written::Written;
 use crate::error::IoContext;
-use crate::manifest::HostDigest;
 use crate::{Error, HostSummary, Result, layout};
 
 /// How much of the hosts' streams is kept. The digest is the same.
@@ -99,8 +100,8 @@ impl Writer {
         let finished = self.hosts.into_par_iter().map(|host| {
             host.into_inner().unwrap_or_else(PoisonError::into_inner).finish(&self.blocks)
         });
-        let (digests, (hosts, files)): (Vec<HostDigest>, (Vec<HostSummary>, Vec<Written>)) =
-            finished.collect::<Result<_>>()?;
+        let (digests, hosts, files, left_out): (_, Vec<HostSummary>, Vec<_>, _) =
+            finished.collect::<Result<Vec<_>>>()?.into_iter().collect();
         let mut written = self.written;
         files.into_iter().for_each(|files| written.add(files));
         let talks = (0..).zip(&hosts).flat_map(|(source, host)| {
@@ -122,6 +123,7 @@ impl Writer {
             seed: self.seed,
             digests,
             hosts,
+            left_out,
         })
     }
 }

@@ -224,3 +224,11 @@ static BY_OPCODE: [Option<&Operation>; Opcode::ALL.len()] = {
 pub fn find(opcode: u8) -> Option<&'static Operation> {
     *BY_OPCODE.get(usize::from(opcode))?
 }
+
+/// As [`find`], unless the scenario lists the operation as absent.
+pub fn find_for(kernel: &Kernel, opcode: u8) -> Option<&'static Operation> {
+    let name = Opcode::new(opcode)?.name();
+    find(opcode).filter(|_| {
+        kernel.plan.absent.is_empty() || !kernel.is_absent(&format!("io_uring_enter:{name}"))
+    })
+}

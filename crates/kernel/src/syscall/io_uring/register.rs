@@ -242,7 +242,7 @@ fn register_eventfd(
 fn probe(kernel: &mut Kernel, at: UserPtr<u8>, count: u32) -> SyscallResult {
     const HEADER_ENTRIES: usize = 2;
     require(!at.is_null() && count <= 256)?;
-    let is_supported = |opcode| operations::find(opcode).is_some();
+    let is_supported = |opcode| operations::find_for(kernel, opcode).is_some();
     let last = (0..Opcode::ALL.len() as u8).rfind(|&it| is_supported(it)).unwrap_or(0);
     let count = count.min(u32::from(last) + 1) as u8;
     let mut entries =

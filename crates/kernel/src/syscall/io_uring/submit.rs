@@ -99,7 +99,8 @@ impl Ring {
     ) -> Result<Action> {
         let sqe = &request.sqe;
         let opcode = Opcode::new(sqe.opcode).ok_or(Errno::EINVAL)?;
-        let operation = operations::find(sqe.opcode).ok_or_else(|| lacking(opcode.name()))?;
+        let operation =
+            operations::find_for(kernel, sqe.opcode).ok_or_else(|| lacking(opcode.name()))?;
         SqeFlags::from_bits(sqe.flags).ok_or(Errno::EINVAL)?;
         let has = |wanted| operation.traits.contains(wanted);
         self.requests.borrow_mut().has_skipped_cqes |= sqe.has(SqeFlags::CQE_SKIP_SUCCESS);

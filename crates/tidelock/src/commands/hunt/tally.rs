@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use regex::Regex;
 use tidelock_hunt::{Comparison, Rate, Strategy};
-use tidelock_runner::SDK_CLAIM;
+use tidelock_runner::is_about_input;
 use tidelock_sweep::{Guide, History, RunName, State, Sweep};
 
 use crate::error::Exit;
@@ -104,8 +104,7 @@ impl Tally {
             command.iter().for_each(|command| _ = writeln!(text, "  {command}"));
         }
         for (name, _) in self.sometimes.iter().filter(|(_, is_met)| !**is_met) {
-            let kind =
-                if self.is_blind() && name.starts_with(SDK_CLAIM) { "failed" } else { "note" };
+            let kind = if self.is_blind() && is_about_input(name) { "failed" } else { "note" };
             writeln!(text, "{kind}: no run met the assertion {name:?}").ok();
         }
         text + &self.status()
@@ -120,10 +119,10 @@ impl Tally {
         self.finds.keys().any(|&(status, _)| matches!(status, "failed" | "stopped"))
     }
 
-    /// Whether it has found nothing, while an `assertions` check has had nothing to judge in any run.
+    /// Whether it has found nothing, while a check has lacked its input in any run.
     fn is_blind(&self) -> bool {
         self.rate.failures == 0
-            && self.sometimes.iter().any(|(name, is_met)| !is_met && name.starts_with(SDK_CLAIM))
+            && self.sometimes.iter().any(|(name, is_met)| !is_met && is_about_input(name))
     }
 
     /// A run that gave no result may be the very one that fails, so it keeps the hunt from passing.

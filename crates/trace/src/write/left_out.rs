@@ -1,0 +1,111 @@
+//! What a host left that `hosts/NAME/` can't hold. A checker must see it all the same, so it is put
+//! back into the checker's copy, and what can't be is named.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
+
+#[derive(Default)]
+pub struct LeftOut {
+    /// The path and the target of each link that doesn't simply lead downwards.
+    pub(super) links: Vec<(String, String)>,
+    /// The path, offset and length of each piece of a file that lies behind too many holes.
+    pieces: Vec<(String, u64, usize)>,
+    /// Their bytes, one after another.
+    spilled: Option<File>,
+    /// The first path that is lacking for good.
+    pub(super) lost: Option<String>,
+}
+
+impl LeftOut {
+    /// `folder` is where there is room.
+    pub(super) fn add_piece(
+        &mut self,
+        folder: &Path,
+        path: &str,
+        offset: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let spilled = self.spilled.take().map_or_else(|| tempfile::tempfile_in(folder), Ok)?;
+        self.spilled.insert(spilled).write_all(bytes)?;
+        self.pieces.push((path.into(), offset, bytes.len()));
+        Ok(())
+    }
+
+    /// Some path that the host's folder lacks, wholly or in part.
+    pub fn example(&self) -> Option<&str> {
+        let (piece, link) =
+            (self.pieces.first().map(|it| &it.0), self.links.first().map(|it| &it.0));
+        self.lost.as_ref().or(piece).or(link).map(String::as_str)
+    }
+
+    /// Completes a `copy` of the folder, which the host knew as `home`. Returns a path that it still lacks.
+    pub fn restore(&self, copy: &Path, home: &str) -> io::Result<Option<&str>> {
+        if let Some(mut spilled) = self.spilled.as_ref() {
+            spilled.rewind()?;
+            for (path, offset, length) in &self.pieces {
+                let mut bytes = vec![0; *length];
+                spilled.read_exact(&mut bytes)?;
+                let file = File::options().write(true).open(copy.join(path))?;
+                file.set_len(*offset)?;
+                file.write_all_at(&bytes, *offset)?;
+            }
+        }
+        let mut lacking = self.lost.as_deref();
+        for (path, target) in &self.links {
+            // Only below real directories does a count of `..` say where a link leads.
+            let is_direct = Path::new(path).ancestors().all(|it| !copy.join(it).is_symlink());
+            let target = relocate(path, target, home).filter(|_| is_direct);
+            match target.map(|target| symlink(target, copy.join(path))) {
+                Some(Ok(())) => {}
+                Some(Err(error))
+                    if !matches!(
+                        error.kind(),
+                        ErrorKind::AlreadyExists | ErrorKind::InvalidFilename
+                    ) =>
+                {
+                    return Err(error);
+                }
+                _ => lacking = lacking.or(Some(path)),
+            }
+        }
+        Ok(lacking)
+    }
+}
+
+/// A target for the link at `path` that stays in the folder, where the rest of the host's files are
+/// below `rootfs`. There is none if `..` follows a name, which may itself be a link.
+fn relocate(path: &str, target: &str, home: &str) -> Option<String> {
+    let names = |path| Vec::from_iter(str::split(path, '/').filter(|it| !matches!(*it, "" | ".")));
+    let (mut down, home, depth) = (names(target), names(home), path.matches('/').count());
+    let ups = down.iter().take_while(|name| **name == "..").count();
+    down.drain(..ups);
+    if down.contains(&"..") {
+        return None;
+    }
+    let mut place = match target.starts_with('/') {
+        true => Vec::new(),
+        false if ups <= depth => return Some(target.into()),
+        false if path.starts_with("rootfs/") => Vec::new(),
+        false => home[..home.len().saturating_sub(ups - depth)].to_vec(),
+    };
+    place.extend(down);
+    let place =
+        place.strip_prefix(&home[..]).map_or([&["rootfs"], &place[..]].concat(), <[_]>::to_vec);
+    Some([vec!["."], vec![".."; depth], place].concat().join("/"))
+}
+
+#[test]
+fn no_link_leads_out_of_the_folder() {
+    for (path, target, expected) in [
+        ("v/current", "../gen0", Some("../gen0")),
+        ("v/current", "/hosts/db/gen0", Some("./../gen0")),
+        ("current", "/etc/shadow", Some("./rootfs/etc/shadow")),
+        ("current", "../other/gen0", Some("./rootfs/hosts/other/gen0")),
+        ("current", "../../../../x", Some("./rootfs/x")),
+        ("v/current", "up/../..", None),
+    ] {
+        assert_eq!(relocate(path, target, "/hosts/db").as_deref(), expected);
+    }
+}

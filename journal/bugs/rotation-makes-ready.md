@@ -1,0 +1,12 @@
+# A copy of an old log made a hung server ready
+
+**How it showed.** A server that rotated its log with `cp` and then hung passed.
+
+**Cause.** Every write to a log counted as new output.
+
+**Fix.** A write that has exactly what its process last read from another log is a copy, and doesn't count, even if its file becomes a log only later.
+That covers `read` and `write` as well as `copy_file_range` and `sendfile`. Lines that pass through a pipe or a filter can't be told from new ones.
+
+**Test.** `a_copy_of_a_log_is_not_written_again`.
+
+**Cost.** Each read from a log is hashed.

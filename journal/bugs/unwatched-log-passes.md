@@ -1,0 +1,13 @@
+# A log that nothing opened, or a silent SDK, let its check pass
+
+**How it showed.** With a misspelt path in `logs`, sweeps and hunts exited with 0 in silence. `run` passed too, as it did when the SDK wrote nothing.
+
+**Cause.** Only `run`'s terminal heard of the log, and only sweeps and hunts judged the SDK's silence.
+
+**Fix.** The trace says which logs were never opened. `must_not_print` and `history` claim that each of their hosts' logs is opened, as `assertions`
+claims that the SDK writes. `run`, `sweep` and `hunt` all exit with 1 if no run meets such a claim. A run's manifest still says `passed`, with the
+claim under `sometimes`, because another seed of a sweep may meet it.
+
+**Test.** `a_log_that_no_run_opens_leaves_its_check_undecided`, `a_sweep_in_which_no_assertion_is_ever_written_fails`.
+
+**Cost.** The trace has a new event. A log that is made only on an error must be touched at the start.

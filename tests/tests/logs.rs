@@ -1,0 +1,103 @@
+//! A log is the bytes that guests wrote to it, whatever is later copied, renamed or linked.
+
+use tidelock_tests::{Bench, Ended, alone};
+
+/// Runs a script on a host that comes with two old files, and must not print `check: FAILED`.
+fn run(logs: &str, script: &str, more: &str) -> (Bench, Ended) {
+    let bench = Bench::default();
+    bench.write("script", script);
+    bench.write("data/old", "check: FAILED\n");
+    let files = "{ /srv: { bind: data }, /var/log/db/old: { bind: data/old } }";
+    let settings = format!(
+        "host_option_defaults: {{ logs: ['{logs}'], files: {files} }}
+checks: [{{ must_not_print: 'check: FAILED' }}]\n{more}"
+    );
+    let ended = bench.run(&(alone("sh", "-e /scenario/script") + &settings), "run", "");
+    (bench, ended)
+}
+
+fn assert_seen(logs: &str, script: &str) {
+    run(logs, script, "").1.expect(1).says("printed \"check: FAILED\"");
+}
+
+#[test]
+fn a_log_is_followed_through_links_to_directories() {
+    let relink = "cd /tmp; mkdir db; : > db/log; rm -r db; mkdir new";
+    for logs in ["/tmp/db", "/tmp/db/log", "/tmp/db/*g", "/tmp/d*/log"] {
+        assert_seen(logs, &format!("{relink}; ln -s new db; cd db; echo check: FAILED > log"));
+        assert_seen(logs, &format!("{relink}; exec > new/log; ln -s new db; echo check: FAILED"));
+    }
+    assert_seen("/var/run/*.log", "echo check: FAILED > /run/db.log");
+}
+
+#[test]
+fn a_line_that_a_failed_process_began_is_matched_whole_too() {
+    for line in [
+        "(printf 'check: '; exit 1) || echo FAILED",
+        "(printf 'check: '; exit 1) || printf FAILED",
+        "(printf che; exit 1) || (printf 'ck: '; exit 1) || { printf FAI; echo LED; }",
+    ] {
+        assert_seen("log", &format!("exec > log; {line}"));
+    }
+    let long = "exec > log; (printf '%40000s' 'check: '; exit 1) || echo FAILED";
+    run("log", long, "").1.expect(1).says(" check: FAILED");
+    run("log", "(printf 'check: ' > log; exit 1) || echo FAILED > log", "").1.expect(0);
+}
+
+#[test]
+fn a_rejoined_line_sets_a_fault_off_once() {
+    let script = "exec >> log; (printf 'step '; exit 1) || echo done; sleep 5; echo done";
+    for (trigger, second) in [("on_output: step done", "0.0"), ("on_output: done, nth: 2", "5.0")] {
+        let faults = format!("faults: [{{ do: pause, {trigger}, for: 1s }}]");
+        let (bench, ended) = run("log", script, &faults);
+        ended.expect(0);
+        let calls = bench.tidelock("trace syscalls run").stdout;
+        let struck = calls.lines().find(|line| line.contains("fault:")).expect("it strikes");
+        assert!(struck.contains(second), "{struck}");
+    }
+}
+
+#[test]
+fn what_a_file_came_with_is_not_output() {
+    for log in ["/srv/log", "/tmp/log"] {
+        run(log, &format!("echo fine >> /srv/old; mv /srv/old {log}"), "").1.expect(0);
+        for how in [">", ">>"] {
+            assert_seen(log, &format!("echo check: FAILED {how} /srv/old; mv /srv/old {log}"));
+        }
+    }
+    run("/var/log/db", "cd /var/log/db; cp old log", "").1.expect(0);
+}
+
+#[test]
+fn a_copy_of_a_log_is_not_written_again() {
+    for copy in [
+        "cp log log.1",
+        "dd if=log of=log.1 bs=100k",
+        "cat log >> log.1",
+        "cp log /tmp/copy; mv /tmp/copy log.1",
+        "python3 -c 'import shutil; shutil.copy(\"log\", \"log.1\")'",
+    ] {
+        let script =
+            format!("cd /var/log/db; seq 40000 > log; echo ready >> log; {copy}; echo ready > log");
+        let (bench, ended) = run("/var/log/db", &script, "");
+        ended.expect(0);
+        assert_eq!(bench.tidelock("trace output run").stdout.matches("ready").count(), 2, "{copy}");
+    }
+}
+
+#[test]
+fn chaos_is_written_out_exactly_though_it_leaves_half_lines() {
+    let bench = Bench::default();
+    let script = "exec >> app.log; while :; do printf 'saving entry: '; sleep 0.3; echo; done";
+    bench.write("script", script);
+    let scenario = "general: { stop_time: 20s }
+chaos: { may_fail: db, longest_outage: 1s }
+hosts: { db: { count: 3, logs: [app.log], processes: [{ path: sh, args: /scenario/script, expected_final_state: running }] } }";
+    for seed in 1..=12 {
+        let (drawn, written) = (format!(".tidelock-a{seed}"), format!(".tidelock-b{seed}"));
+        bench.run(scenario, &drawn, &format!("--seed {seed}")).expect(0);
+        let faults = bench.tidelock(&format!("trace scenario {drawn}")).expect(0).stdout;
+        bench.run(&faults, &written, &format!("--seed {seed}")).expect(0);
+        assert_eq!(bench.digest(&drawn), bench.digest(&written), "seed {seed}");
+    }
+}

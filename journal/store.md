@@ -15,7 +15,7 @@ is old: a snapshot of a running node has the current maps. So every start is tre
 | option | why not, or what came of it |
 |---|---|
 | wait for a quorum of the others, or start all together | not enough. Two stale monitors can win the race against a third that starts with them |
-| that, and start only the freshest majority of monitors | chosen. `gate.rs` tries every order for three to five nodes |
+| that, and start only the freshest majority of monitors | chosen. The tests of `gate/` try every order for three to five nodes |
 | an OSD starts only while all others are up | a peer may die before the logs are compared, and when all start together two can peer first |
 | that, with `nodown` | a booting OSD is marked down for an epoch all the same. We rejected it by reasoning, without a test |
 | that, with `min_size` raised to 3 until it has peered | chosen. It stalls the store for a few seconds at each return. Any node lowers it again, since the one that raised it may die |

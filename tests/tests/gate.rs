@@ -3,15 +3,18 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tidelock_cluster::store::{Access, Plan, Stage};
 use tidelock_cluster::{BUCKET, Cluster, Process, Server};
-use tidelock_tests::{Bench, binary, eventually, execute};
+use tidelock_tests::{Bench, Ended, binary, eventually, execute};
 
 #[test]
 fn one_node_is_killed_paused_rolled_back_and_emptied() {
@@ -64,6 +67,8 @@ fn stale_nodes_and_the_only_fresh_one_are_silent_in_turn_while_they_compare_thei
     // Only one object in ten lies on these three nodes.
     (0..5).for_each(|_| store.write_more());
     store.roll_back(stale[1]);
+    // It promises to hold the pools, but the others can't finish comparing their disks with it.
+    store.signal(fresh[0], "ceph-osd", Signal::STOP);
     stale.into_iter().for_each(|node| store.start_node(node));
     eventually("both are past the gate", || {
         let statuses = store.cluster.store().statuses();
@@ -104,14 +109,7 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
         store.node(silent).resume().unwrap();
     }
     store.check();
-    assert!(
-        !fs::read_to_string(&store.node(0).log)
-            .unwrap()
-            .rsplit("joining")
-            .next()
-            .unwrap()
-            .contains("comparing")
-    );
+    assert!(!store.log(0).rsplit("joining").next().unwrap().contains("comparing"));
 }
 
 /// Left to itself, Ceph forms a quorum of the two, and breaks.
@@ -128,7 +126,7 @@ fn two_stale_nodes_wait_for_the_third() {
     eventually("both are at the gate", || are_at_the_gate(store.cluster.store()));
     thread::sleep(Duration::from_secs(10));
     eventually("both are still there", || are_at_the_gate(store.cluster.store()));
-    store.bench.tidelock("store status cluster/store1.json").expect(1).says("waiting for a quorum");
+    store.status().expect(1).says("waiting for a quorum");
     store.start_node(0);
     store.check();
 
@@ -137,6 +135,147 @@ fn two_stale_nodes_wait_for_the_third() {
     store.start_node_with(1, "--size-gib 1 --trust-disk");
     store.write_more();
     store.clients.check_through(1);
+}
+
+#[test]
+fn one_of_three_does_not_vote_with_an_old_disk_on_claims_of_quorums_that_are_gone() {
+    return_among_nodes_that_wake(3);
+}
+
+#[test]
+fn one_of_five_does_not_vote_with_an_old_disk_on_claims_of_quorums_that_are_gone() {
+    return_among_nodes_that_wake(5);
+}
+
+/// All the other nodes last knew themselves in a quorum. But the only monitors that run have missed
+/// what the returning node has forgotten, and with it they would be a majority.
+fn return_among_nodes_that_wake(count: usize) {
+    let (mut store, returning) = (Rig::start(count), count / 2);
+    let (fresh, lagging) = (0..returning, returning + 1..count);
+    store.back_up(returning);
+    lagging.clone().for_each(|node| store.node(node).pause().unwrap());
+    eventually("the others go on", || {
+        store.ceph(0, "osd dump").matches(" down ").count() >= returning
+    });
+    fresh.clone().for_each(|node| store.node(node).pause().unwrap());
+    store.roll_back(returning);
+    fs::remove_file(store.cluster.disk(Server::Store(returning)).with_extension("log")).unwrap();
+    store.start_node(returning);
+    eventually("it is at the gate", || store.log(returning).contains("waiting for a quorum"));
+    fresh.clone().for_each(|node| store.signal(node, "tidelock", Signal::CONT));
+    lagging.for_each(|node| store.node(node).resume().unwrap());
+    thread::sleep(Duration::from_secs(12));
+    assert!(!store.log(returning).contains("joining"));
+    fresh.for_each(|node| store.node(node).resume().unwrap());
+    store.check();
+}
+
+#[test]
+fn disks_can_be_replaced_as_soon_as_the_status_says_that_all_copies_are_there() {
+    let mut store = Rig::start(3);
+    store.node(2).pause().unwrap();
+    (0..2).for_each(|_| store.write_more());
+    store.signal(2, "tidelock", Signal::CONT);
+    store.status().expect(1).says("not all copies are there");
+    store.node(2).resume().unwrap();
+    store.wait_until_whole();
+    store.prove_copies_on(2);
+}
+
+#[test]
+fn the_key_that_reads_can_do_nothing_else_even_on_a_store_that_was_set_up_with_a_subuser() {
+    let mut store = Rig::start(3);
+    let plan = store.cluster.store();
+    let only_reads = || {
+        let ask = |method, path| request(&plan, Access::Read, 0, method, path);
+        assert_eq!([ask("GET", "?list-type=2").0, ask("GET", "/absent").0], [200, 404]);
+        let settings = ["?versioning=", "?acl=", "?policy=", "?lifecycle=", "?cors=", "?tagging="];
+        let changes = ["/key", "-other", "/0?acl="].into_iter().chain(settings);
+        let others =
+            [("DELETE", "/0"), ("DELETE", ""), ("DELETE", "?policy="), ("POST", "/key?uploads=")];
+        for (method, path) in changes.map(|path| ("PUT", path)).chain(others) {
+            let (_, said) = ask(method, path);
+            assert!(said.contains("AccessDenied"), "{method} {path}: {said}");
+        }
+    };
+    only_reads();
+
+    store.stop_clients();
+    let [_, _, (_, id), (_, secret)] = plan.variables(Access::Read, "http");
+    let subuser = "subuser create --uid tidelock --subuser reader --access read --key-type s3";
+    store.tool(0, "radosgw-admin", "user rm --uid reader");
+    store.tool(0, "radosgw-admin", &format!("{subuser} --access-key {id} --secret {secret}"));
+    store.ceph(0, "config-key rm tidelock/is-set-up/2");
+    store.kill(0);
+    store.start_node(0);
+    store.check();
+    only_reads();
+}
+
+#[test]
+fn a_store_that_a_burst_has_filled_refuses_writes_and_is_read_also_after_a_restart() {
+    let mut store = Rig::start_with(3, Some("--size-gib 1"));
+    let fill = |store: &Rig| {
+        let (plan, body) = (&store.clients.plan, vec![1; 4 << 20]);
+        let put = |node| {
+            let path = format!("/filler{}", store.clients.next.fetch_add(1, Relaxed));
+            send(plan, Access::Write, node, "PUT", &path, &body).1
+        };
+        eventually("it says that it is full", || {
+            thread::scope(|scope| {
+                for node in (0..3).cycle().take(30) {
+                    scope.spawn(move || {
+                        eventually("a refusal", || put(node).contains("EntityTooLarge"))
+                    });
+                }
+            });
+            store.status().stdout.contains("is full")
+        });
+    };
+    for _ in 0..2 {
+        fill(&store);
+        (0..3).for_each(|node| store.clients.check_through(node));
+        (0..3).for_each(|node| assert!(!store.log(node).contains("a process ended")));
+        (0..3).for_each(|node| store.kill(node));
+        (0..3).for_each(|node| store.start_node_with(node, "--size-gib 1"));
+    }
+    (0..3).for_each(|node| store.kill(node));
+    (0..3).for_each(|node| store.start_node_with(node, "--size-gib 8"));
+    store.write_more();
+    store.check();
+}
+
+#[test]
+fn a_node_makes_its_folder_private_and_answers_however_many_strangers_connect() {
+    let mut store = Rig::new(3);
+    let disk = store.cluster.disk(Server::Store(0));
+    fs::create_dir(&disk).unwrap();
+    fs::set_permissions(&disk, PermissionsExt::from_mode(0o755)).unwrap();
+    store.start_node(0);
+    let answers = || store.status().stdout.contains("waiting for a quorum");
+    eventually("it answers", answers);
+
+    let port = (*store.cluster.address(Server::Store(0)).ip(), 7481);
+    let answers_among_strangers = |_| {
+        let _strangers: Vec<_> = (0..140).map(|_| TcpStream::connect(port).unwrap()).collect();
+        answers()
+    };
+    assert!((0..10).any(answers_among_strangers));
+    assert_eq!(disk.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn a_cluster_refuses_a_folder_that_holds_something_else() {
+    let bench = Bench::default();
+    let names = ["project/queue0/main.c", "project/environment", "project/cluster.json"];
+    for name in names {
+        bench.write(name, "mine");
+        let mut cluster = Command::new("timeout");
+        cluster.arg("60").arg(binary("tidelock")).args(["cluster", "project", "--workers=0"]);
+        execute(cluster.current_dir(bench.path(""))).expect(2).says("project is not empty");
+    }
+    assert_eq!(bench.files("project").len(), names.len());
+    assert!(names.iter().all(|name| fs::read(bench.path(name)).unwrap() == b"mine"));
 }
 
 #[test]
@@ -179,14 +318,29 @@ struct Rig {
 }
 
 impl Rig {
-    fn start(count: usize) -> Self {
+    /// Starts no node.
+    fn new(count: usize) -> Self {
         let bench = Bench::default();
         let cluster = Cluster::open(&bench.path("cluster")).unwrap().with_store_nodes(count);
         let (plan, (next, confirmed, denials, is_over)) = (cluster.store(), Default::default());
         let clients = Arc::new(Clients { plan, next, confirmed, denials, is_over });
         let nodes = (0..count).map(|_| None).collect();
-        let mut rig = Self { clients, threads: Vec::new(), nodes, cluster, bench };
-        (0..count).for_each(|node| rig.start_node(node));
+        cluster.store().write(&bench.path("plan.json")).unwrap();
+        Self { clients, threads: Vec::new(), nodes, cluster, bench }
+    }
+
+    fn start(count: usize) -> Self {
+        Self::start_with(count, None)
+    }
+
+    fn start_with(count: usize, options: Option<&str>) -> Self {
+        let mut rig = Self::new(count);
+        for node in 0..count {
+            match options {
+                Some(options) => rig.start_node_with(node, options),
+                None => rig.start_node(node),
+            }
+        }
         rig.check();
         let work = |(node, clients): (_, Arc<Clients>)| thread::spawn(move || clients.work(node));
         rig.threads = (0..count).map(|node| (node, rig.clients.clone())).map(work).collect();
@@ -203,7 +357,7 @@ impl Rig {
         let address = self.cluster.address(Server::Store(node)).ip().to_string();
         let disk = self.cluster.disk(Server::Store(node));
         let started = Process::start(binary("tidelock"), &disk.with_extension("log"), |command| {
-            command.args(["store", "serve"]).arg(disk.with_extension("json")).arg(&disk);
+            command.args(["store", "serve"]).arg(self.bench.path("plan.json")).arg(&disk);
             command.args(["--frugal", "--address", &address]).args(options.split(' '))
         });
         self.nodes[node] = Some(started.unwrap());
@@ -211,6 +365,29 @@ impl Rig {
 
     fn node(&self, node: usize) -> &Process {
         self.nodes[node].as_ref().unwrap()
+    }
+
+    /// Signals one of the node's processes: `tidelock` itself, or a daemon.
+    fn signal(&self, node: usize, program: &str, signal: Signal) {
+        let leader = self.node(node).child.id();
+        let daemon = |process: fs::DirEntry| {
+            let stat = fs::read_to_string(process.path().join("stat")).ok()?;
+            let (id, rest) = stat.split_once(&format!(" ({program}) "))?;
+            id.parse().ok().filter(|_| rest.split(' ').nth(1) == Some(&leader.to_string()))
+        };
+        let id = match program {
+            "tidelock" => Some(leader as i32),
+            _ => fs::read_dir("/proc").unwrap().flatten().find_map(daemon),
+        };
+        kill_process(id.and_then(Pid::from_raw).unwrap(), signal).unwrap();
+    }
+
+    fn log(&self, node: usize) -> String {
+        fs::read_to_string(&self.node(node).log).unwrap()
+    }
+
+    fn status(&self) -> Ended {
+        self.bench.tidelock("store status plan.json")
     }
 
     fn stage(&self, node: usize) -> Stage {
@@ -224,7 +401,11 @@ impl Rig {
 
     /// Gives a command to the monitors, from a node's folder.
     fn ceph(&self, node: usize, words: &str) -> String {
-        let mut command = Command::new("ceph");
+        self.tool(node, "ceph", words)
+    }
+
+    fn tool(&self, node: usize, program: &str, words: &str) -> String {
+        let mut command = Command::new(program);
         command.args(["-c", "ceph.conf"]).args(words.split(' '));
         execute(command.current_dir(self.cluster.disk(Server::Store(node)))).expect(0).stdout
     }
@@ -283,18 +464,26 @@ impl Rig {
         eventually("more writes are confirmed", || confirmed() >= goal);
     }
 
+    fn stop_clients(&mut self) {
+        self.clients.is_over.store(true, Relaxed);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+
+    fn wait_until_whole(&self) {
+        eventually("the store is whole", || self.status().code == Some(0));
+    }
+
     fn check(&self) {
-        eventually("the store is whole", || self.cluster.store().is_whole());
+        self.wait_until_whole();
         (0..self.nodes.len()).for_each(|node| self.clients.check_through(node));
     }
 }
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        self.clients.is_over.store(true, Relaxed);
-        self.threads.drain(..).for_each(|thread| _ = thread.join());
+        self.stop_clients();
         if thread::panicking() {
-            eprintln!("{:#?}", self.cluster.store().statuses());
+            eprintln!("{}", self.status().stdout);
             for process in self.nodes.iter().flatten() {
                 eprintln!("{}", fs::read_to_string(&process.log).unwrap_or_default());
             }
@@ -362,6 +551,17 @@ impl Clients {
 
 /// The last status, or 0, and each body with its status on a line after it.
 fn request(plan: &Plan, access: Access, node: usize, method: &str, path: &str) -> (u16, String) {
+    send(plan, access, node, method, path, path.as_bytes())
+}
+
+fn send(
+    plan: &Plan,
+    access: Access,
+    node: usize,
+    method: &str,
+    path: &str,
+    body: &[u8],
+) -> (u16, String) {
     let [urls, region, id, secret] = plan.variables(access, "http").map(|(_, value)| value);
     let url = format!("{}/{BUCKET}{path}", urls.split(',').nth(node).unwrap());
     let mut curl = Command::new("curl");
@@ -375,7 +575,7 @@ fn request(plan: &Plan, access: Access, node: usize, method: &str, path: &str) -
     curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", &url]);
     curl.args((method == "PUT").then_some(["--data-binary", "@-"]).into_iter().flatten());
     let mut child = curl.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    child.stdin.take().unwrap().write_all(path.as_bytes()).ok();
+    child.stdin.take().unwrap().write_all(body).ok();
     let said = String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
     (said.lines().last().and_then(|status| status.parse().ok()).unwrap_or(0), said)
 }

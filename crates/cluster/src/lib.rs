@@ -5,14 +5,14 @@ mod nats;
 mod process;
 pub mod store;
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddrV4, TcpStream};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use tidelock_untrusted::{Directory, private};
 
 pub use crate::process::{Machine, Process};
 use crate::store::{Access, GATEWAY_PORT, Node, NodeOptions};
@@ -47,9 +47,12 @@ struct Plan {
 }
 
 impl Cluster {
-    /// Starts nothing. A folder that has held a cluster before gives the same one again.
+    /// Starts nothing. `folder` must be empty, or have held a cluster before, which it gives again.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let read = |folder: &Directory| -> io::Result<Plan> {
+            Ok(serde_json::from_slice(&folder.read(PLAN)?)?)
+        };
+        let directory = private::folder(folder, |folder| read(folder).is_ok())?;
         let folder = folder.canonicalize()?;
         if !folder.join(PLAN).exists() {
             let [high, low] = random()?;
@@ -58,9 +61,9 @@ impl Cluster {
                 queue_token: secret()?,
                 store_secret: secret()?,
             };
-            write_private(&folder.join(PLAN), &serde_json::to_string(&plan)?)?;
+            private::write(&folder.join(PLAN), serde_json::to_string(&plan)?)?;
         }
-        let plan: Plan = serde_json::from_slice(&fs::read(folder.join(PLAN))?)?;
+        let plan = read(&directory)?;
         Ok(Self { folder, plan, machines: Vec::new() }.with_store_nodes(NODES))
     }
 
@@ -175,17 +178,12 @@ impl Cluster {
     pub fn write_variables(&self) -> io::Result<PathBuf> {
         let lines = self.variables().into_iter().map(|(name, it)| format!("export {name}={it}\n"));
         let path = self.folder.join("environment");
-        write_private(&path, &lines.collect::<String>()).map(|()| path)
+        private::write(&path, lines.collect::<String>()).map(|()| path)
     }
 
     fn socket(&self, node: usize, port: u16) -> SocketAddrV4 {
         SocketAddrV4::new(self.machines[node].address, port)
     }
-}
-
-fn write_private(path: &Path, text: &str) -> io::Result<()> {
-    let file = fs::File::options().create(true).write(true).truncate(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
 }
 
 fn random<const BYTES: usize>() -> io::Result<[u8; BYTES]> {

@@ -2,8 +2,10 @@
 
 use std::io;
 
+use tidelock_untrusted::private;
+
 use crate::process::{Process, find};
-use crate::{Cluster, NODES, Server, write_private};
+use crate::{Cluster, NODES, Server};
 
 pub const CLIENT_PORT: u16 = 14222;
 const ROUTE_PORT: u16 = 16222;
@@ -31,7 +33,7 @@ pub fn start(cluster: &Cluster, node: usize) -> io::Result<Process> {
         routes = routes.join(", "),
     );
     let path = disk.with_extension("conf");
-    write_private(&path, &configuration)?;
+    private::write(&path, configuration)?;
     let program = find("nats-server", "apt-get install nats-server")?;
     cluster.machines[node]
         .start(program, &disk.with_extension("log"), |it| it.arg("--config").arg(&path))

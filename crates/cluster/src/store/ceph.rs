@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::Process;
 
@@ -26,6 +26,14 @@ pub struct Ceph {
 /// How far a monitor's log reaches: the last version that it committed, and then the last that it
 /// accepted, with the number of that proposal.
 pub type Freshness = [u64; 3];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    /// The epoch of the election that made it.
+    pub election: u64,
+    /// The nodes whose monitors are in it.
+    pub members: Vec<usize>,
+}
 
 #[derive(Debug, Deserialize)]
 pub struct OsdMap {
@@ -124,7 +132,12 @@ impl Ceph {
     /// The monitor must not be running.
     pub fn freshness(&self) -> io::Result<Freshness> {
         let tool = "ceph-kvstore-tool rocksdb mon/store.db";
-        let keys = String::from_utf8_lossy(&self.run(&format!("{tool} list paxos"))?).into_owned();
+        let list = |prefix| self.run(&format!("{tool} list {prefix}"));
+        // A monitor that was stopped while it copied another's store throws all away as it starts.
+        if String::from_utf8_lossy(&list("mon_sync")?).contains("in_sync") {
+            return Ok(Freshness::default());
+        }
+        let keys = String::from_utf8_lossy(&list("paxos")?).into_owned();
         let read = |key: &str| -> io::Result<u64> {
             if !keys.split_whitespace().any(|it| it == key) {
                 return Ok(0);
@@ -136,18 +149,32 @@ impl Ceph {
         Ok([read("last_committed")?, read("pending_v")?, read("pending_pn")?])
     }
 
-    /// The epoch of the election that made the monitor's quorum, if it is in one.
-    pub fn election(&self) -> Option<u64> {
+    /// The quorum that the monitor believes it is in, and whether it leads that.
+    pub fn role(&self) -> Option<(Quorum, bool)> {
         let status = self.ask::<Value>("mon", json!({ "prefix": "mon_status" })).ok()?;
-        let is_in_quorum = status["state"] == "leader" || status["state"] == "peon";
-        status["election_epoch"].as_u64().filter(|_| is_in_quorum)
+        let node = |rank: &Value| {
+            let mut monitors = status["monmap"]["mons"].as_array()?.iter();
+            monitors.find(|it| it["rank"] == *rank)?["name"].as_str()?.parse().ok()
+        };
+        let members = status["quorum"].as_array()?.iter().map(node).collect::<Option<_>>()?;
+        let quorum = Quorum { election: status["election_epoch"].as_u64()?, members };
+        let leads = status["state"] == "leader";
+        (leads || status["state"] == "peon").then_some((quorum, leads))
     }
 
-    pub fn set_default_min_size(&self, copies: u64) -> io::Result<()> {
-        let (name, value) = ("osd_pool_default_min_size", [copies.to_string()]);
-        let request = json!({ "prefix": "config set", "var": name, "val": value });
-        let answer = self.ask::<Value>("mon", request)?;
+    pub fn quorum(&self) -> Option<Quorum> {
+        self.role().map(|(quorum, _)| quorum)
+    }
+
+    /// Changes an option of a running daemon, until that ends.
+    pub fn set(&self, daemon: &str, option: &str, value: u64) -> io::Result<()> {
+        let request = json!({ "prefix": "config set", "var": option, "val": [value.to_string()] });
+        let answer = self.ask::<Value>(daemon, request)?;
         answer.get("success").map(drop).ok_or_else(|| io::Error::other(answer.to_string()))
+    }
+
+    pub fn has_gateway(&self) -> bool {
+        self.ask::<Value>("gateway", json!({ "prefix": "version" })).is_ok()
     }
 
     /// The epoch of the newest map that the OSD has, if it has been marked up.
@@ -156,10 +183,11 @@ impl Ceph {
         status["newest_map"].as_u64().filter(|_| status["state"] == "active")
     }
 
-    pub fn used_percent(&self) -> Option<u64> {
+    /// How many bytes of its file the OSD uses, and how many that has.
+    pub fn usage(&self) -> Option<(u64, u64)> {
         let request = json!({ "prefix": "perf dump", "logger": "osd" });
         let counters = &self.ask::<Value>("osd", request).ok()?["osd"];
-        (100 * counters["stat_bytes_used"].as_u64()?).checked_div(counters["stat_bytes"].as_u64()?)
+        counters["stat_bytes_used"].as_u64().zip(counters["stat_bytes"].as_u64())
     }
 
     /// Each of the OSD's placement groups by its ID, with a state such as `Started/Primary/Active/Clean`.
@@ -179,7 +207,10 @@ impl Ceph {
         request["format"] = "json".into();
         let folder = File::open(&self.folder)?;
         let short_path = format!("/proc/self/fd/{}/{daemon}.asok", folder.as_raw_fd());
-        let mut socket = UnixStream::connect(short_path)?;
+        let mut socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+        // This also limits the wait for a place in a stalled daemon's backlog.
+        socket.set_write_timeout(Some(SOCKET_TIMEOUT))?;
+        socket.connect(&SockAddr::unix(short_path)?)?;
         socket.set_read_timeout(Some(SOCKET_TIMEOUT))?;
         socket.write_all(format!("{request}\0").as_bytes())?;
         let (mut length, mut answer) = ([0; 4], Vec::new());

@@ -3,8 +3,8 @@
 
 use std::fmt::Write;
 
-use super::NodeOptions;
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
+use super::{NodeOptions, room};
 
 pub const GATEWAY: &str = "client.gateway";
 /// Every object lies on this many nodes, and a write is confirmed only by all of those that are up.
@@ -50,7 +50,8 @@ pub fn ceph_conf(plan: &Plan, index: usize, options: &NodeOptions) -> String {
             key.display()
         ),
     };
-    let (disk_bytes, frugal) = (options.disk_bytes, if options.is_frugal { FRUGAL } else { "" });
+    let disk_bytes = room::file_bytes(options.disk_bytes);
+    let frugal = if options.is_frugal { FRUGAL } else { "" };
     let memory_bytes: u64 = if options.is_frugal { 1 << 30 } else { 4 << 30 };
     format!(
         "[global]
@@ -85,6 +86,9 @@ osd_memory_target = {memory_bytes}
 osd_recovery_sleep_hdd = 0
 osd_recovery_sleep_hybrid = 0
 osd_max_backfills = 4
+osd_scrub_auto_repair = true
+# Above the limits that a store is set up with.
+osd_failsafe_full_ratio = 0.99
 # Writes to a bucket stop while its index is split.
 rgw_dynamic_resharding = false
 {TIMEOUTS}{frugal}
@@ -99,6 +103,10 @@ crush_location = root=default host=node{index}
 [client]
 admin_socket =
 [{GATEWAY}]
+admin_socket = /proc/self/cwd/gateway.asok
+rgw_enable_apis = s3
+# Reads would share this allowance with any writes that Ceph has parked.
+objecter_inflight_op_bytes = 0
 rgw_frontends = beast {listener} tcp_nodelay=1 max_connection_backlog=4096
 "
     )

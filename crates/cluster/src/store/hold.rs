@@ -29,7 +29,8 @@ pub fn keep(plan: &Plan, ceph: &Ceph, status: &Published) -> ! {
         } else {
             plan.statuses().iter().flatten().any(|node| node.stage.needs_held_pools())
         };
-        let is_set = ceph.set_default_min_size(if holds { COPIES } else { MIN_COPIES }).is_ok();
+        let min_size = if holds { COPIES } else { MIN_COPIES };
+        let is_set = ceph.set("mon", "osd_pool_default_min_size", min_size).is_ok();
         status.change(|status| status.holds_pools = holds && is_set);
         may_be_held = holds || may_be_held && !(is_set && are_released(ceph).unwrap_or(false));
     }

@@ -7,13 +7,17 @@
 mod ceph;
 mod configuration;
 mod gate;
+mod health;
 mod hold;
 mod node;
 mod plan;
+mod port;
+mod room;
 mod setup;
 mod status;
 mod view;
 
+pub use self::health::{Condition, Health};
 pub use self::node::{Node, NodeOptions};
 pub use self::plan::{Access, GATEWAY_PORT, Plan};
 pub use self::status::{Stage, Status};

@@ -1,25 +1,27 @@
 //! One node of the store: takes its daemons through the gate, and again whenever one of them ends.
 
 use std::convert::Infallible;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::net::TcpStream;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use super::ceph::Ceph;
+use tidelock_untrusted::{Directory, private};
+
+use super::ceph::{Ceph, Quorum};
 use super::configuration::{self, GATEWAY};
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
+use super::port::Question;
 use super::status::{Published, Stage, Status};
-use super::{gate, hold, require_programs, setup};
-use crate::{Process, write_private};
+use super::view::View;
+use super::{gate, hold, require_programs, room, setup};
+use crate::Process;
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
-const WATCH_PERIOD: Duration = Duration::from_millis(500);
 const SUCCESSOR_POLL_PERIOD: Duration = Duration::from_millis(50);
 /// How long the other nodes are given to go on without this one, before their pools are held for it.
 const SUPERSEDING_TIME: Duration = Duration::from_secs(15);
@@ -44,11 +46,19 @@ pub struct Node {
     options: NodeOptions,
     ceph: Ceph,
     status: Published,
-    /// Whether [`gate::is_superseded`] has been true since its daemons last ran.
-    is_superseded: Arc<AtomicBool>,
+    successors: Successors,
     daemons: Vec<Process>,
     log: Box<dyn Fn(&str) + Send>,
     _lock: File,
+}
+
+/// What has been seen since the node's daemons last ran. To drop a flag ends the search that sets it.
+struct Successors {
+    /// [`gate::has_quorum_without`], while the node was [`Stage::Starting`]. That stage keeps the
+    /// others from counting on its monitor to stay away.
+    of_monitor: Arc<AtomicBool>,
+    /// [`gate::is_superseded`]
+    of_osd: Arc<AtomicBool>,
 }
 
 impl Node {
@@ -61,24 +71,38 @@ impl Node {
         log: impl Fn(&str) + Send + 'static,
     ) -> io::Result<Self> {
         require_programs()?;
-        let _lock = lock(folder)?;
+        let _lock = claim(folder, &plan.uuid(&format!("osd.{index}")))?;
         let ceph = Ceph { folder: folder.canonicalize()? };
         let status = Published::default();
         status.change(|status| status.is_trusted = options.is_trusted);
-        plan.publish(index, status.clone(), ceph.clone())?;
+        let asked = (ceph.clone(), status.clone());
+        plan.publish(index, move |question| match question {
+            Question::Status => serde_json::to_vec(&asked.1.get()),
+            _ => serde_json::to_vec(&View::take(&asked.0, &asked.1, question)),
+        })?;
         // Another node may fail at any moment, so this comes before anything that takes time.
-        let is_superseded = look_for_successors(&plan, index);
+        let successors = Successors::look_for(&plan, index);
         // What has just been copied from a backup would not outlast a power cut.
         rustix::fs::syncfs(&_lock)?;
-        mark_as_ours(folder, &plan.uuid(&format!("osd.{index}")))?;
-        write_private(&folder.join("keyring"), &configuration::keyring(&plan))?;
+        private::write(&folder.join("keyring"), configuration::keyring(&plan))?;
         fs::write(folder.join("ceph.conf"), configuration::ceph_conf(&plan, index, &options))?;
-        let watched = (ceph.clone(), status.clone());
-        thread::spawn(move || watch(&watched.0, &watched.1));
-        let kept = (plan.clone(), ceph.clone(), status.clone());
-        thread::spawn(move || hold::keep(&kept.0, &kept.1, &kept.2));
+        let chores: [fn(&Plan, &Ceph, &Published); 4] = [
+            |plan, ceph, status| hold::keep(plan, ceph, status),
+            |plan, ceph, _| room::keep(plan, ceph),
+            |_, ceph, status| room::measure(ceph, status),
+            |_, ceph, status| settle_election(ceph, status),
+        ];
+        for chore in chores {
+            let (plan, ceph, status) = (plan.clone(), ceph.clone(), status.clone());
+            thread::spawn(move || {
+                loop {
+                    chore(&plan, &ceph, &status);
+                    sleep(POLL_PERIOD);
+                }
+            });
+        }
         let (daemons, log) = (Vec::new(), Box::new(log));
-        Ok(Self { plan, index, options, ceph, status, is_superseded, daemons, log, _lock })
+        Ok(Self { plan, index, options, ceph, status, successors, daemons, log, _lock })
     }
 
     /// The daemons end with the calling thread.
@@ -88,7 +112,7 @@ impl Node {
             self.daemons.clear();
             (self.log)(&error.to_string());
             self.enter(Stage::Starting);
-            self.is_superseded = look_for_successors(&self.plan, self.index);
+            self.successors = Successors::look_for(&self.plan, self.index);
             sleep(Duration::from_secs(1));
         }
     }
@@ -114,12 +138,29 @@ impl Node {
             ceph.run(&format!("monmaptool {options} --fsid {fsid}{monitors} monmap"))?;
             ceph.run(&format!("ceph-mon --mkfs -i {index} --monmap monmap --mon-data mon.new"))
         })?;
-        self.enter(Stage::MonitorAtGate(self.ceph.freshness()?));
-        self.wait_at_gate(|nodes| gate::admits_monitor(index, nodes))?;
+        let at_gate = Stage::MonitorAtGate(self.ceph.freshness()?);
+        let has_successors = std::mem::take(&mut self.successors.of_monitor).load(Relaxed);
+        if !has_successors && !self.status.get().is_trusted {
+            self.enter(at_gate);
+            self.wait_until(|node| node.passes_monitor_gate(at_gate))?;
+        }
         self.enter(Stage::MonitorAdmitted);
         self.daemons
             .push(self.ceph.start("ceph-mon", &format!("-i {index} --keyring mon/keyring"))?);
-        self.wait_until(|node| node.status.get().is_in_quorum)
+        self.wait_until(|node| node.ceph.quorum().is_some())
+    }
+
+    fn passes_monitor_gate(&self, at_gate: Stage) -> bool {
+        let look = || {
+            let (mut views, mut ours) = (self.plan.views(Question::Monitor), View::default());
+            ours.status.stage = at_gate;
+            views[self.index] = Some(ours);
+            let is_admitted = gate::admits_monitor(self.index, &views);
+            let stage = if is_admitted { Stage::MonitorAnnounced } else { at_gate };
+            self.status.change(|status| status.stage = stage);
+            is_admitted
+        };
+        (0..2).all(|_| look())
     }
 
     fn start_osd(&mut self) -> io::Result<()> {
@@ -128,7 +169,7 @@ impl Node {
             let options = "--no-mon-config --osd-data osd.new";
             ceph.run(&format!("ceph-osd --mkfs -i {index} --osd-uuid {uuid} {options}"))
         })?;
-        self.ceph.grow_disk(self.options.disk_bytes)?;
+        self.ceph.grow_disk(room::file_bytes(self.options.disk_bytes))?;
         if !self.insist(Ceph::osd_map)?.has(index) {
             self.insist(|ceph| ceph.run(&format!("ceph osd new {uuid} {index}")))?;
         }
@@ -149,10 +190,12 @@ impl Node {
             self.insist(hold::take)?;
         }
         self.daemons.push(self.ceph.start("ceph-osd", &format!("-i {index}"))?);
-        self.wait_until(|node| !must_peer || gate::have_peered(&node.plan.views()))?;
+        self.wait_until(|node| {
+            !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))
+        })?;
         self.enter(Stage::CaughtUp);
         // Nobody needs to look for successors any more.
-        self.is_superseded = Arc::default();
+        self.successors.of_osd = Arc::default();
         self.wait_until(|node| node.ceph.osd_epoch().is_some())
     }
 
@@ -161,7 +204,7 @@ impl Node {
         let (plan, index) = (self.plan.clone(), self.index);
         let sets_up = index == 0 && !self.insist(setup::is_done)?;
         if sets_up {
-            self.insist(|ceph| setup::make_pools_and_keys(ceph, &plan))?;
+            self.insist(|ceph| setup::make_pools_and_users(ceph, &plan))?;
         } else if index > 0 {
             let is_first_serving =
                 || plan.statuses()[0].is_some_and(|it| it.stage == Stage::Serving);
@@ -202,9 +245,9 @@ impl Node {
         self.wait_until(|node| node.is_exempt() || admits(&node.plan.statuses()))
     }
 
-    /// Whether it may start its daemons whatever the other nodes do from now on.
+    /// Whether it may start its OSD whatever the other nodes do from now on.
     fn is_exempt(&self) -> bool {
-        self.is_superseded.load(Relaxed) || self.status.get().is_trusted
+        self.successors.of_osd.load(Relaxed) || self.status.get().is_trusted
     }
 
     fn wait_until(&mut self, mut is_so: impl FnMut(&Self) -> bool) -> io::Result<()> {
@@ -233,64 +276,55 @@ impl Node {
 
     fn enter(&self, stage: Stage) {
         (self.log)(&stage.to_string());
-        self.status.change(|status| {
-            status.stage = stage;
-            status.is_in_quorum &= stage > Stage::MonitorAdmitted;
-            status.is_clean = false;
-        });
+        self.status.change(|status| status.stage = stage);
     }
 }
 
-/// The flag is set when [`gate::is_superseded`] is first true. To drop it ends the search.
-fn look_for_successors(plan: &Plan, index: usize) -> Arc<AtomicBool> {
-    let is_superseded = Arc::<AtomicBool>::default();
-    let (plan, flag) = (plan.clone(), Arc::downgrade(&is_superseded));
-    thread::spawn(move || {
-        while let Some(flag) = flag.upgrade() {
-            if gate::is_superseded(index, &plan.views()) {
-                return flag.store(true, Relaxed);
-            }
-            sleep(SUCCESSOR_POLL_PERIOD);
+impl Successors {
+    fn look_for(plan: &Plan, index: usize) -> Self {
+        let search = |question, rule: fn(usize, &[Option<View>]) -> bool| {
+            let is_found = Arc::<AtomicBool>::default();
+            let (plan, flag) = (plan.clone(), Arc::downgrade(&is_found));
+            thread::spawn(move || {
+                while let Some(flag) = flag.upgrade() {
+                    if rule(index, &plan.views(question)) {
+                        return flag.store(true, Relaxed);
+                    }
+                    sleep(SUCCESSOR_POLL_PERIOD);
+                }
+            });
+            is_found
+        };
+        Self {
+            of_monitor: search(Question::Monitor, gate::has_quorum_without),
+            of_osd: search(Question::Daemons, gate::is_superseded),
         }
-    });
-    is_superseded
-}
-
-/// Keeps the node's status true.
-fn watch(ceph: &Ceph, status: &Published) -> ! {
-    loop {
-        sleep(WATCH_PERIOD);
-        let (is_in_quorum, used_percent) = (ceph.election().is_some(), ceph.used_percent());
-        let is_clean =
-            |(_, state): &(_, String)| !state.contains("Primary") || state.ends_with("/Clean");
-        let is_clean = ceph.placement_groups().is_some_and(|it| it.iter().all(is_clean));
-        let used_percent = used_percent.unwrap_or(0);
-        status
-            .change(|status| *status = Status { is_in_quorum, is_clean, used_percent, ..*status });
     }
 }
 
-fn lock(folder: &Path) -> io::Result<File> {
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+/// If this node's monitor has won an election, commits a write and publishes that. Ceph commits only
+/// what the whole quorum has accepted, and a monitor accepts only when it has all that came before.
+fn settle_election(ceph: &Ceph, status: &Published) {
+    if let Some((Quorum { election, .. }, true)) = ceph.role()
+        && status.get().settled_election != Some(election)
+        && ceph.run(&format!("ceph config-key set tidelock/election {election}")).is_ok()
+    {
+        status.change(|status| status.settled_election = Some(election));
+    }
+}
+
+/// Locks the folder, and makes it private. Fails unless it is empty, or marked with `identity`.
+fn claim(folder: &Path, identity: &str) -> io::Result<File> {
+    let is_ours = |folder: &Directory| folder.read(OWNER).is_ok_and(|it| it == identity.as_bytes());
+    let refusal = |why| io::Error::other(format!("{} {why}", folder.display()));
+    let directory = private::folder(folder, is_ours).map_err(|error| match error.kind() {
+        io::ErrorKind::DirectoryNotEmpty => refusal("is not empty, and is not this node's folder"),
+        _ => error,
+    })?;
     let lock = File::open(folder)?;
-    lock.try_lock().map_err(|_| refusal(folder, "is in use by a node that is running"))?;
+    lock.try_lock().map_err(|_| refusal("is in use by a node that is running"))?;
+    if !is_ours(&directory) {
+        private::write(&folder.join(OWNER), identity)?;
+    }
     Ok(lock)
-}
-
-/// Fails unless the folder is empty, or has that mark already.
-fn mark_as_ours(folder: &Path, identity: &str) -> io::Result<()> {
-    let is_ours =
-        |entry: fs::DirEntry| entry.file_name() == OWNER || entry.file_name() == "lost+found";
-    if folder.read_dir()?.flatten().all(is_ours) {
-        write_private(&folder.join(OWNER), identity)?;
-        File::open(folder)?.sync_all()?;
-    }
-    if fs::read_to_string(folder.join(OWNER)).is_ok_and(|owner| owner == identity) {
-        return Ok(());
-    }
-    Err(refusal(folder, "is not empty, and is not this node's folder"))
-}
-
-fn refusal(folder: &Path, why: &str) -> io::Error {
-    io::Error::other(format!("{} {why}", folder.display()))
 }

@@ -7,8 +7,9 @@ use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
+use tidelock_untrusted::private;
 
-use crate::{hexadecimal, secret, write_private};
+use crate::{hexadecimal, secret};
 
 pub const GATEWAY_PORT: u16 = 7480;
 pub(super) const STATUS_PORT: u16 = 7481;
@@ -37,7 +38,7 @@ impl Plan {
     }
 
     pub fn write(&self, path: &Path) -> io::Result<()> {
-        write_private(path, &serde_json::to_string_pretty(self)?)
+        private::write(path, serde_json::to_string_pretty(self)?)
     }
 
     /// What a client of the store needs in its environment. `scheme` is `http` or `https`.

@@ -1,18 +1,29 @@
-//! What a node's daemons say when they are asked. A [`Status`](super::Status) may be old, but a view
-//! is always taken after the question has arrived.
+//! What a node's daemons say when they are asked. A view is always taken after the question has
+//! arrived. Even so, a daemon that was paused or is cut off believes in a past that is gone. So views
+//! prove something only together, and only if they name one election and one map.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::ceph::{Ceph, GroupQuery};
-use super::status::{Published, Stage};
+use super::ceph::{Ceph, GroupQuery, Quorum};
+use super::configuration::COPIES;
+use super::port::Question;
+use super::room;
+use super::status::{Published, Status};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub status: Status,
+    /// That which the monitor believes it is in.
+    pub quorum: Option<Quorum>,
+    /// Unless the OSD is down, or wasn't asked.
+    pub copies: Option<Copies>,
+    pub has_gateway: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct View {
-    pub stage: Stage,
-    /// The epoch of the election that made the monitor's quorum.
-    pub election: u64,
+pub struct Copies {
     /// Of the OSD's newest map.
     pub epoch: u64,
     /// Each placement group that the OSD has a copy of. It can speak only of those of which it is the
@@ -24,21 +35,42 @@ pub struct View {
 pub struct Group {
     /// Whether it has enough whole copies to serve.
     pub is_active: bool,
+    /// Whether each of its objects has all its copies.
+    pub is_clean: bool,
     /// The OSDs that have compared their logs.
     pub members: Vec<usize>,
 }
 
 impl View {
-    /// `None` unless the monitor is in a quorum and the OSD is up.
-    pub fn take(ceph: &Ceph, status: &Published) -> Option<Self> {
-        let (before, epoch) = (status.get().stage, ceph.osd_epoch()?);
-        let election = ceph.election()?;
+    pub fn take(ceph: &Ceph, status: &Published, question: Question) -> Self {
+        let before = status.get();
+        let mut view = Self { status: before, quorum: ceph.quorum(), ..Self::default() };
+        if question == Question::Daemons {
+            view.copies = Copies::take(ceph);
+            let used_percent = view.copies.as_ref().and_then(|_| room::used_percent(ceph));
+            view.status.used_percent = used_percent.or(before.used_percent);
+            view.has_gateway = ceph.has_gateway();
+        }
+        view.status.stage = before.stage.min(status.get().stage);
+        view
+    }
+}
+
+impl Copies {
+    fn take(ceph: &Ceph) -> Option<Self> {
+        let epoch = ceph.osd_epoch()?;
         let describe = |(id, state): (String, String)| {
             let query = state.starts_with("Started/Primary/Active").then(|| ceph.query(&id));
             (id, query.flatten().filter(|it| it.epoch == epoch).and_then(Group::of))
         };
-        let groups = ceph.placement_groups()?.into_iter().map(describe).collect();
-        Some(Self { stage: before.min(status.get().stage), election, epoch, groups })
+        Some(Self { epoch, groups: ceph.placement_groups()?.into_iter().map(describe).collect() })
+    }
+
+    /// Whether, of each group here, its primary among `all` says so by the same map.
+    pub fn all_are(&self, all: &[&Self], is_so: impl Fn(&Group) -> bool) -> bool {
+        let of_this_map = || all.iter().filter(|it| it.epoch == self.epoch);
+        let is_said = |id| of_this_map().filter_map(|it| it.groups.get(id)?.as_ref()).any(&is_so);
+        self.groups.keys().all(is_said)
     }
 }
 
@@ -46,7 +78,9 @@ impl Group {
     fn of(query: GroupQuery) -> Option<Self> {
         let is = |state| query.state.split('+').any(|it| it == state);
         let members = query.acting_recovery_backfill.iter().map(|osd| osd.parse().ok());
-        let members = members.collect::<Option<_>>()?;
-        (is("active") || is("peered")).then(|| Self { is_active: is("active"), members })
+        let members: Vec<_> = members.collect::<Option<_>>()?;
+        let has_all = members.len() as u64 == COPIES && !is("degraded") && !is("inconsistent");
+        let (is_active, is_clean) = (is("active"), is("active") && is("clean") && has_all);
+        (is_active || is("peered")).then_some(Self { is_active, is_clean, members })
     }
 }

@@ -26,6 +26,8 @@ pub enum Failure {
     Dead,
     #[error("it says that it is too busy")]
     Busy,
+    #[error("it refuses a write as too large, as `tidelock store` does while it is full")]
+    Full,
     #[error("it doesn't implement a request that we need: {0}")]
     Unsupported(String),
     #[error("{0}")]
@@ -36,6 +38,7 @@ impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
         match http_status(&error) {
             Some(429 | 503) => Self::Busy,
+            Some(400) if error.to_string().contains("EntityTooLarge") => Self::Full,
             Some(501) => Self::Unsupported(error.to_string()),
             _ => Self::Other(error.to_string()),
         }

@@ -18,7 +18,7 @@ command that gives it work. Started again with the same folder, it still has its
 Example:
   tidelock cluster rehearsal --workers 8")]
 pub struct Cluster {
-    /// For the servers' disks, and everybody's logs
+    /// For the servers' disks, and everybody's logs; empty at first
     folder: PathBuf,
     /// Worker processes, each of which runs one seed at a time
     #[arg(long, value_name = "N", default_value_t = 4)]
@@ -40,7 +40,10 @@ impl Cluster {
         }
         let failed =
             |error| Error::new(Exit::NoResult, format_args!("the cluster failed: {error}"));
-        let (mut processes, instructions) = self.start().map_err(failed)?;
+        let cluster = tidelock_cluster::Cluster::open(&self.folder).map_err(|error| {
+            Error::new(Exit::BadInput, format_args!("can't keep a cluster there: {error}"))
+        })?;
+        let (mut processes, instructions) = self.start(&cluster).map_err(failed)?;
         conclude(Exit::Passed, instructions)?;
         note("ready; Ctrl-C stops it all");
         until_signal(async {
@@ -53,8 +56,7 @@ impl Cluster {
         Ok(Exit::Passed)
     }
 
-    fn start(&self) -> io::Result<(Vec<Process>, String)> {
-        let cluster = tidelock_cluster::Cluster::open(&self.folder)?;
+    fn start(&self, cluster: &tidelock_cluster::Cluster) -> io::Result<(Vec<Process>, String)> {
         // It may be beside a scenario, and holds secrets.
         std::fs::write(self.folder.join(tidelock_inputs::MARKER), "")?;
         let mut processes = cluster.start_within_this_process()?;

@@ -3,7 +3,7 @@ use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
-use tidelock_cluster::store::{Access, Node, NodeOptions, Plan, Stage};
+use tidelock_cluster::store::{Access, Condition, Node, NodeOptions, Plan};
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note, require_vacant};
@@ -116,21 +116,20 @@ impl Serve {
 fn status(plan: &Plan) -> Result<Exit> {
     let mut exit = Exit::Passed;
     let mut lines = Vec::new();
-    for (address, status) in plan.nodes.iter().zip(plan.statuses()) {
-        let trouble = match status {
-            None => Some("doesn't answer".into()),
-            Some(status) if status.stage != Stage::Serving => Some(status.stage.to_string()),
-            Some(status) if !status.is_in_quorum => Some("has no quorum".into()),
-            Some(status) if status.is_full() => {
-                Some("is full, so writes wait; restart it with a larger --size-gib".into())
-            }
-            Some(status) if !status.is_clean => Some("serving, and restoring copies".into()),
-            Some(_) => None,
+    for (address, health) in plan.nodes.iter().zip(plan.health()) {
+        let used = match health.used_percent {
+            Some(percent) => format!("{percent:>3}% used"),
+            None if health.condition == Condition::Silent => String::new(),
+            None => "  ?% used".into(),
         };
-        exit = if trouble.is_some() { Exit::Failed } else { exit };
-        let used = status.map(|it| format!("{:>3}% used", it.used_percent)).unwrap_or_default();
-        let doing = trouble.unwrap_or(Stage::Serving.to_string());
-        lines.push(format!("{address:<15} {used:<10} {doing}"));
+        let mut line = format!("{address:<15} {used:<10} {}", health.condition);
+        if health.is_full() {
+            line += "; it is full, so writes are refused; restart it with a larger --size-gib";
+        }
+        if health.is_full() || health.condition != Condition::Serving {
+            exit = Exit::Failed;
+        }
+        lines.push(line);
     }
     conclude(exit, lines.join("\n"))
 }

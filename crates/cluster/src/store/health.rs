@@ -1,0 +1,82 @@
+//! What `store status` says. People replace disks on its word, so it is drawn from fresh views alone.
+
+use std::fmt;
+
+use super::plan::Plan;
+use super::port::Question;
+use super::room::FULL_PERCENT;
+use super::status::Stage;
+use super::view::View;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Health {
+    pub condition: Condition,
+    pub used_percent: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Silent,
+    Returning(Stage),
+    NoQuorum,
+    OsdDown,
+    GatewaySilent,
+    /// Some object that belongs on this node is not known to have all its copies.
+    Degraded,
+    Serving,
+}
+
+impl Plan {
+    /// Of each node. If all are serving, each write that was confirmed before has all its copies.
+    pub fn health(&self) -> Vec<Health> {
+        judge(&self.views(Question::Daemons))
+    }
+
+    /// Whether every node serves, and every object has all its copies.
+    pub fn is_whole(&self) -> bool {
+        self.health().iter().all(|it| it.condition == Condition::Serving)
+    }
+}
+
+impl Health {
+    pub fn is_full(&self) -> bool {
+        self.used_percent >= Some(FULL_PERCENT)
+    }
+}
+
+/// A node that names an older election or an older map than another does is behind.
+pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
+    let election = |view: &View| view.quorum.as_ref().map(|it| it.election);
+    let newest_election = views.iter().flatten().filter_map(election).max();
+    let all: Vec<_> = views.iter().flatten().filter_map(|view| view.copies.as_ref()).collect();
+    let newest_map = all.iter().map(|it| it.epoch).max();
+    let condition = |view: &View| match &view.copies {
+        _ if view.status.stage != Stage::Serving => Condition::Returning(view.status.stage),
+        _ if view.quorum.is_none() || election(view) != newest_election => Condition::NoQuorum,
+        None => Condition::OsdDown,
+        Some(_) if !view.has_gateway => Condition::GatewaySilent,
+        Some(it) if Some(it.epoch) == newest_map && it.all_are(&all, |group| group.is_clean) => {
+            Condition::Serving
+        }
+        Some(_) => Condition::Degraded,
+    };
+    let health = |view: &Option<View>| Health {
+        condition: view.as_ref().map_or(Condition::Silent, condition),
+        used_percent: view.as_ref().and_then(|it| it.status.used_percent),
+    };
+    views.iter().map(health).collect()
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Silent => formatter.write_str("doesn't answer"),
+            Self::Returning(stage) => stage.fmt(formatter),
+            Self::NoQuorum => formatter.write_str("has no quorum"),
+            Self::OsdDown => formatter.write_str("has an OSD that is down"),
+            Self::GatewaySilent => formatter.write_str("has a gateway that doesn't answer"),
+            Self::Degraded => formatter.write_str("serving, but not all copies are there"),
+            Self::Serving => Stage::Serving.fmt(formatter),
+        }
+    }
+}

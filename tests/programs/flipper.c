@@ -33,5 +33,8 @@ int main(int count, char **words) {
     if (!strcmp(way, "keep")) return 0;
     if (!strcmp(way, "write")) return write(memfd_create("sink", 0), buffer, BYTES) != BYTES;
     if (!strcmp(way, "read")) return read(file, copy, BYTES) != BYTES;
+    if (!strcmp(way, "null")) return write(open("/dev/null", O_WRONLY), buffer, BYTES) != BYTES;
+    int ends[2];
+    if (!strcmp(way, "pipe")) return pipe(ends) || sendfile(ends[1], file, 0, BYTES) != BYTES;
     return sendfile(connected(SOCK_DGRAM, "10.0.0.2"), file, 0, BYTES) != BYTES;
 }

@@ -1,9 +1,12 @@
 // Things to look at with a debugger. The argument says which.
+#include <dlfcn.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -107,6 +110,60 @@ void spinner(void) {
     pthread_join(thread, NULL);
 }
 
+void done(void) {}
+
+void *get_ready(void *unused) {
+    usleep(1000);
+    is_ready = 1;
+    return unused;
+}
+
+// The first loop comes back to the same registers too, but ends by itself.
+void wait_busily(void) {
+    pthread_create(&(pthread_t){0}, NULL, get_ready, NULL);
+    asm volatile("1: incl %0; cmpl $300, %0; jne 1b" : "+m"(ticks) : : "cc");
+    total = 1;
+    while (!is_ready) {}
+    total = 2;
+}
+
+// The second half of the value comes a second after the first.
+void receive(void) {
+    static long value[2];
+    long two = 2;
+    int pair[2];
+    socketpair(AF_UNIX, SOCK_STREAM, 0, pair);
+    value[0] = 1;
+    write(pair[1], &two, 8);
+    if (fork() == 0) _exit(sleep(1) + (write(pair[1], &two, 8) != 8));
+    recv(pair[0], value, 16, MSG_WAITALL);
+    done();
+}
+
+long *block;
+
+void reuse(void) {
+    block = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    done();
+    *block = 1;
+    munmap(block, 4096);
+    mmap(NULL, 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    mmap(block, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    system("true");
+    *block = 2;
+}
+
+#ifdef PLUGINS
+void plugins(void) {
+    for (ticks = 1; ticks <= 3; ticks++) {
+        void *library = dlopen("/scenario/plugin.so", RTLD_NOW);
+        ((void (*)(void))dlsym(library, "plug"))();
+        if (ticks < 3) dlclose(library);
+    }
+    done();
+}
+#endif
+
 int main(int, char **arguments) {
     if (!strcmp(arguments[1], "count")) count();
     if (!strcmp(arguments[1], "threads")) threads();
@@ -115,5 +172,11 @@ int main(int, char **arguments) {
     if (!strcmp(arguments[1], "family")) family();
     if (!strcmp(arguments[1], "crash")) crash(NULL);
     if (!strcmp(arguments[1], "spinner")) spinner();
+    if (!strcmp(arguments[1], "wait")) wait_busily();
+    if (!strcmp(arguments[1], "receive")) receive();
+    if (!strcmp(arguments[1], "reuse")) reuse();
+#ifdef PLUGINS
+    if (!strcmp(arguments[1], "plugins")) plugins();
+#endif
     return 0;
 }

@@ -302,6 +302,52 @@ models: { m: {} }",
 }
 
 #[test]
+fn hashes_empty_values_included_variables_and_repeated_hosts_mean_what_they_do_in_compose() {
+    let bench = with_tools(
+        r#"
+include: [part/compose.yaml]
+services:
+  hash: { image: tools, entrypoint: "busybox echo --channel #general 'a #b'" }
+  empty: { image: app, user: "", working_dir: "" }
+  twice: { image: tools, extra_hosts: ["x=192.0.2.1", "x=::5"], command: [grep x /etc/hosts] }"#,
+    );
+    let base = Layer::base().file("etc/passwd", 0o644, 0, USERS).finish();
+    let command = ["sh", "-c", "echo $(id -u) $PWD"];
+    let config = json!({ "Cmd": command, "User": "postgres", "WorkingDir": "/app" });
+    bench.write("app.tar", save("app:latest", &[base], config));
+    bench.write("part/.env", "OF_PART=abc");
+    let part =
+        "services: { part: { image: tools, environment: [OF_PART], command: [echo $$OF_PART] } }";
+    bench.write("part/compose.yaml", part);
+    import_and_run(&bench, "compose.yaml");
+    assert_eq!(
+        ["hash", "empty", "part", "twice"].map(|host| bench.output("run", host, "stdout")),
+        ["--channel #general a #b\n", "70 /app\n", "abc\n", "192.0.2.1 x\n::5 x\n"]
+    );
+}
+
+#[test]
+fn every_copy_of_what_was_shared_is_named() {
+    let bench = with_tools("");
+    bench.write("spool/out/file", "");
+    for (a, b, is_shared) in [
+        ("volumes: ['v:/x']", "volumes: ['w:/x']", false),
+        ("volumes: ['./spool:/x:ro']", "volumes: ['./spool:/x:ro']", false),
+        ("volumes: ['v:/x'], scale: 3", "", true),
+        ("volumes: ['v:/x', 'v:/y']", "", true),
+        ("volumes: ['./spool/out:/x']", "volumes: ['./spool:/x:ro']", true),
+        ("volumes: ['./spool/out/file:/x']", "volumes: ['./spool/out/file:/x']", true),
+    ] {
+        let services =
+            format!("services: {{ a: {{ image: tools, {a} }}, b: {{ image: tools, {b} }} }}");
+        bench.write("compose.yaml", &services);
+        let said = bench.tidelock("import compose.yaml --out scenario.yaml").expect(0).stderr;
+        assert_eq!(said.contains("copy"), is_shared, "{services}\n{said}");
+        fs::remove_file(bench.path("scenario.yaml")).unwrap();
+    }
+}
+
+#[test]
 fn mistakes_are_named_and_nothing_is_written() {
     let bench = with_tools("");
     for (services, expected) in [

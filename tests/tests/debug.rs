@@ -8,11 +8,15 @@ const IDENTICAL: &str = "identical: host has digest";
 fn stored(part: &str, flags: &[&str], code: i32) -> Bench {
     let bench = Bench::default();
     bench.compile("programs/suspect.c", &[&["-O0"], flags].concat());
-    let scenario = tidelock_tests::alone("./suspect", part);
+    store(&bench, "./suspect", part, code);
+    bench
+}
+
+fn store(bench: &Bench, program: &str, arguments: &str, code: i32) {
+    let scenario = tidelock_tests::alone(program, arguments);
     let is_counted = env!("CARGO_CRATE_NAME") == "debug_counted";
     let scenario = if is_counted { tidelock_tests::counted(&scenario) } else { scenario };
     bench.run(&scenario, "run", "").expect(code);
-    bench
 }
 
 fn debug(bench: &Bench, arguments: &str, commands: &[&str]) -> Ended {
@@ -321,6 +325,56 @@ fn a_watchpoint_sees_what_a_call_writes() {
     let ended = debug(&stored("awkward", &[], 0), "run", &commands).expect(0);
     assert_eq!(ended.stdout.matches("New value").count(), 2, "{ended:?}");
     ended.says("clock_gettime").says(IDENTICAL);
+}
+
+#[test]
+fn going_back_finds_a_write_after_which_the_process_long_did_not_run() {
+    let bench = stored("receive", &[], 0);
+    let back = ["watch -l receive::value[0]", "reverse-continue", "print receive::value[0]"];
+    let from_halt = debug(&bench, "run", &[&["break done", "continue"], &back[..]].concat());
+    assert_eq!(values(&from_halt), ["1"], "{from_halt:?}");
+    let from_pause = debug(&bench, "run --at 0.5s --process 1000", &back);
+    assert_eq!(values(&from_pause), ["1"], "{from_pause:?}");
+}
+
+#[test]
+fn a_watchpoint_outlasts_its_mapping_and_a_spawned_child() {
+    let commands = ["break done", "continue", "watch -l *block", "continue", "continue"];
+    let commands = [&commands[..], &["continue", "delete", "continue"]].concat();
+    debug(&stored("reuse", &[], 0), "run", &commands).says("New value = 2").says(IDENTICAL);
+}
+
+#[test]
+fn a_breakpoint_in_a_library_stops_each_time_that_it_is_loaded() {
+    let bench = Bench::default();
+    bench.compile("programs/suspect.c", &["-O0", "-DPLUGINS"]);
+    bench.write("plugin.c", "void plug(void) {}");
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args("-g -shared -fPIC plugin.c -o plugin.so".split(' ')).current_dir(bench.path(""));
+    execute(&mut compiler).expect(0);
+    store(&bench, "./suspect", "plugins", 0);
+    let forwards = ["continue", "print ticks"].repeat(3);
+    let back = ["continue", "reverse-continue", "print ticks", "delete", "continue"];
+    let commands = [&["break plug", "break done"], &forwards[..], &back].concat();
+    let ended = debug(&bench, "run", &commands).says(IDENTICAL);
+    assert_eq!(values(&ended), ["1", "2", "3", "3"], "{ended:?}");
+}
+
+#[test]
+fn going_back_sets_no_trap_in_the_program_that_came_before() {
+    let bench = Bench::default();
+    bench.compile("programs/suspect.c", &["-O0"]);
+    store(&bench, "/bin/sh", "-c 'exec /scenario/suspect receive'", 0);
+    let commands = ["break done", "continue", "break socketpair", "reverse-continue", "backtrace"];
+    debug(&bench, "run --process suspect", &commands).expect(0).says("in receive () at");
+}
+
+#[test]
+fn next_ends_with_a_loop_that_waits_for_another_thread_and_skips_no_line() {
+    let show = ["next", "print total"].repeat(3);
+    let commands = [&["break wait_busily", "continue", "next", "next"], &show[..], &["continue"]];
+    let ended = debug(&stored("wait", &[], 0), "run", &commands.concat()).says(IDENTICAL);
+    assert_eq!(values(&ended), ["1", "1", "2"], "{ended:?}");
 }
 
 #[test]

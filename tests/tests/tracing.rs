@@ -26,7 +26,13 @@ fn a_flipped_bit_changes_the_digest_and_diff_names_what_moved_it() {
     }
     assert_eq!(bench.digest("keep0"), bench.digest("keep1"));
 
-    for (way, mover) in [("write", "write("), ("read", "read("), ("sendfile", "10.0.0.2")] {
+    for (way, mover) in [
+        ("write", "write("),
+        ("read", "read("),
+        ("sendfile", "sendfile("),
+        ("null", "write("),
+        ("pipe", "sendfile("),
+    ] {
         let mut digests = BTreeSet::new();
         for place in [0, 1, 7, 8, 111, 112, 1471, 1472, 2983, 2984, 2999] {
             let run = format!("{way}{place}");

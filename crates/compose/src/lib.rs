@@ -86,15 +86,15 @@ pub fn import(options: &Options) -> Result<Imported> {
     let images = images.find_all(&mut services, &mut omissions)?;
     let roles = Roles::of(&services, &images)?;
     let addresses = network::Addresses::of(&mut project, &services, &mut omissions);
-    mounts::report_shared(&services, &mut omissions);
 
     let mut hosts = Map::new();
-    for (name, keys) in services {
+    for (name, keys) in services.clone() {
         let (image, project, omissions) = (&images[&name], &project, &mut omissions);
         let translator = Translator { name: &name, keys, image, project, omissions };
         let host = translator.translate(&roles, options.scales.get(&name).copied());
         hosts.insert(name.clone(), host.map_err(|it| it.within(format!("service `{name}`")))?);
     }
+    mounts::report_shared(&services, &hosts, &project.volumes, &mut omissions);
     omissions.leftovers("the top level", &project.rest);
 
     let out_directory = absolute(&options.out_directory)?;

@@ -1,6 +1,6 @@
 //! Volumes, bind mounts, tmpfs, configs and secrets, as a host's `files`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -37,23 +37,36 @@ pub fn long_syntax(volume: Value) -> Result<Value> {
     }))
 }
 
-/// Hosts share no disk, so a volume that one service writes and another mounts doesn't work as it did.
-pub fn report_shared(services: &Services, omissions: &mut Omissions) {
-    let mut users = BTreeMap::<&str, (BTreeSet<&str>, bool)>::new();
-    for (name, service) in services {
-        for volume in service["volumes"].as_array().into_iter().flatten() {
-            let Some(source) = volume["source"].as_str().filter(|it| !Path::new(it).is_file())
-            else {
-                continue;
-            };
-            let (names, is_written) = users.entry(source).or_default();
-            names.insert(name);
-            *is_written |= volume["read_only"] != "true";
-        }
-    }
-    for (source, (names, _)) in users.iter().filter(|(_, it)| it.0.len() > 1 && it.1) {
+/// Hosts share no disk, so a volume that is written in one place and mounted in another doesn't work as
+/// it did. `hosts` are the services as they were translated.
+pub fn report_shared(services: &Services, hosts: &Keys, volumes: &Keys, omissions: &mut Omissions) {
+    let mounts = services.iter().flat_map(|(name, service)| {
+        let written = service["volumes"].as_array().into_iter().flatten();
+        // Of two for one path, the later wins.
+        let by_target = BTreeMap::from_iter(written.map(|it| (it["target"].as_str(), it)));
+        by_target.into_values().filter_map(move |volume| {
+            let source = volume["source"].as_str()?;
+            let device = volumes.get(source).and_then(|it| it["driver_opts"]["device"].as_str());
+            let place = Path::new(device.filter(|it| it.starts_with('/')).unwrap_or(source));
+            Some((name, source, place, volume["read_only"] != "true"))
+        })
+    });
+    let mounts = Vec::from_iter(mounts);
+    for (index, &(name, source, place, is_written)) in mounts.iter().enumerate() {
+        let has_replicas = hosts[name]["count"].as_u64().is_some_and(|count| count > 1);
         let reason = format!("each has its own copy of `{source}`, and sees no other's writes");
-        names.iter().for_each(|name| omissions.add(name, "volumes", &reason));
+        if is_written && has_replicas {
+            omissions.add(name, "volumes", &reason);
+        }
+        for (other_index, &(other, _, outer, is_other_written)) in mounts.iter().enumerate() {
+            if other_index != index && place.starts_with(outer) && (is_written || is_other_written)
+            {
+                let twice =
+                    format!("`{source}` is a separate copy at each place where it is mounted");
+                let reason = if name == other { &twice } else { &reason };
+                [name, other].iter().for_each(|name| omissions.add(name, "volumes", reason));
+            }
+        }
     }
 }
 

@@ -220,15 +220,24 @@ impl Loader<'_> {
         });
         let volumes = volumes.collect::<Result<_>>()?;
         service.insert("volumes".into(), volumes);
-        for (key, separators) in [
-            ("environment", &['='][..]),
-            ("extra_hosts", &['=', ':']),
-            ("depends_on", &[]),
-            ("networks", &[]),
-        ] {
-            let entries = as_mapping(service.take(key), separators).map_err(|it| it.within(key))?;
-            service.insert(key.into(), entries.into());
+        for (key, separators) in
+            [("environment", &['='][..]), ("depends_on", &[]), ("networks", &[])]
+        {
+            let entries = as_entries(service.take(key), separators).map_err(|it| it.within(key))?;
+            service.insert(key.into(), entries.into_iter().collect());
         }
+        // A bare name takes its value from the project that this file belongs to.
+        for (name, value) in service["environment"].as_object_mut().into_iter().flatten() {
+            if value.is_null() {
+                *value = json!(self.variables.values.get(name));
+            }
+        }
+        let extra_hosts = as_entries(service.take("extra_hosts"), &['=', ':']);
+        let mut by_name = BTreeMap::<String, Vec<Value>>::new();
+        for (name, addresses) in extra_hosts.map_err(|it| it.within("extra_hosts"))? {
+            by_name.entry(name).or_default().extend(tree::list(addresses));
+        }
+        service.insert("extra_hosts".into(), by_name.into_iter().collect());
         Ok(service)
     }
 
@@ -293,8 +302,8 @@ pub fn long(value: Value, key: &str) -> Value {
 }
 
 /// A list of `KEY=value` or `KEY` is short for a mapping. Any of `separators` may take the place of `=`.
-fn as_mapping(value: Value, separators: &[char]) -> Result<Keys> {
-    let Value::Array(items) = value else { return tree::mapping(value) };
+fn as_entries(value: Value, separators: &[char]) -> Result<Vec<(String, Value)>> {
+    let Value::Array(items) = value else { return tree::mapping(value).map(Vec::from_iter) };
     let entry = |item: String| match item.split_once(separators) {
         Some((key, value)) => (key.to_owned(), value.into()),
         None => (item, Value::Null),

@@ -68,12 +68,12 @@ impl Translator<'_> {
         let mut host = self.identity_on_network(linked)?;
         let hostname = host["hostname"].as_str().unwrap_or("{name}").to_owned();
         let mut deploy = self.keys.take_mapping("deploy")?;
-        let user = self.keys.take_text("user")?.or(self.image.config.user.clone());
+        let user = self.take_unless_empty("user")?.or(self.image.config.user.clone());
         let added_groups = self.keys.take_texts("group_add")?;
         let identity = self.image.accounts.identify(&user.unwrap_or_default(), &added_groups)?;
 
         let directory =
-            self.keys.take_text("working_dir")?.or(self.image.config.working_dir.clone());
+            self.take_unless_empty("working_dir")?.or(self.image.config.working_dir.clone());
         let directory = absolute_in_image(&directory.unwrap_or_default());
         let mut files = self.files()?;
         let is_bound = |(path, file): (&String, &Value)| {
@@ -91,11 +91,17 @@ impl Translator<'_> {
         host["user"] = json!(format!("{}:{}", identity.uid, identity.gid));
         host["groups"] = json!(identity.groups);
         host["environment"] = json!(self.environment(&identity.home, hostname)?);
-        host["files"] = files.into();
+        host["files"] =
+            files.into_iter().map(|(path, file)| (escape_placeholders(&path), file)).collect();
         host["processes"] = json!([self.process(roles, &mut deploy, &directory)?]);
         self.omissions.leftovers_below(self.name, "deploy.", &deploy);
         self.omissions.leftovers(self.name, &self.keys);
         Ok(host)
+    }
+
+    /// An empty value, as from `${USER:-}`, leaves the image's in place.
+    fn take_unless_empty(&mut self, key: &str) -> Result<Option<String>> {
+        Ok(self.keys.take_text(key)?.filter(|text| !text.is_empty()))
     }
 
     pub fn omit(&mut self, key: &str, reason: impl Into<String>) {
@@ -119,7 +125,7 @@ impl Translator<'_> {
         let of_files = self.keys.take_mapping("env_file")?;
         for (name, value) in of_files.into_iter().chain(self.keys.take_mapping("environment")?) {
             let value = match value {
-                Value::Null => self.project.variables.values.get(&name).cloned(),
+                Value::Null => None,
                 value => Some(tree::text(value).map_err(|error| error.within(&name))?),
             };
             match value {
@@ -151,7 +157,7 @@ impl Translator<'_> {
         Ok(json!({
             "path": path,
             "args": Vec::from_iter(words),
-            "working_directory": directory,
+            "working_directory": escape_placeholders(directory),
             "after": self.dependencies(roles)?,
             "ready": ready.filter(|_| !is_step),
             "restart": restart.map(|policy| if is_step { "on_failure" } else { policy }),
@@ -174,7 +180,7 @@ impl Translator<'_> {
         match self.keys.get(key) {
             None | Some(Value::Null) => Ok(None),
             Some(Value::String(_)) => {
-                let words = shlex::split(&self.keys.take_text(key)?.unwrap_or_default());
+                let words = split_words(&self.keys.take_text(key)?.unwrap_or_default());
                 words.map(Some).ok_or_else(|| Error::new(format!("{key}: a quote is left open")))
             }
             Some(_) => self.keys.take_texts(key).map(Some),
@@ -285,6 +291,12 @@ fn in_scenario(mut words: Vec<String>, directory: &str) -> Vec<String> {
         arguments.iter_mut().for_each(|word| *word = escape_placeholders(word));
     }
     words
+}
+
+/// As a shell splits words, but Compose knows no comments.
+fn split_words(text: &str) -> Option<Vec<String>> {
+    let words = shlex::split(&text.replace('#', "\0"))?;
+    Some(words.iter().map(|word| word.replace('\0', "#")).collect())
 }
 
 const UNITS_NS: [(&str, u64); 6] = [

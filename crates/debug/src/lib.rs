@@ -12,6 +12,7 @@ mod registers;
 mod replay;
 mod reverse;
 mod session;
+mod spin;
 mod stub;
 mod sysroot;
 

@@ -15,6 +15,10 @@ use tidelock_runner::Alone;
 use tidelock_trace::{Digest, HostHasher};
 
 use crate::Result;
+use crate::history::Life;
+
+/// So many bytes tell the code under a breakpoint from other code.
+const CODE_BYTES: u32 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Position {
@@ -40,7 +44,8 @@ pub enum Leg {
 /// What the user wants to stop at.
 #[derive(Clone, Default)]
 pub struct Traps {
-    pub breakpoints: BTreeSet<u64>,
+    /// Each with the code that it was set on. At other times, other code may have its address.
+    pub breakpoints: BTreeMap<u64, Vec<u8>>,
     /// Addresses and lengths.
     pub watchpoints: BTreeSet<(u64, u32)>,
 }
@@ -60,6 +65,9 @@ pub struct Replay<'a> {
     single_host: Option<SingleHost>,
     hasher: HostHasher,
     process: u32,
+    /// When the process began to run its program, and whether it has. No trap belongs in an earlier one.
+    started: Instant,
+    has_begun: bool,
     pub position: Position,
     /// `None` while the host rests between two events.
     pub halt: Option<Halt>,
@@ -107,6 +115,10 @@ impl Leg {
 }
 
 impl Traps {
+    fn is_empty(&self) -> bool {
+        self.breakpoints.is_empty() && self.watchpoints.is_empty()
+    }
+
     /// The pages that the watchpoints lie in.
     pub fn pages(&self) -> BTreeSet<u64> {
         let pages = |&(start, bytes): &(u64, u32)| {
@@ -119,7 +131,11 @@ impl Traps {
 
 impl<'a> Replay<'a> {
     /// It has no host until [`Self::restart`].
-    pub fn new(alone: &'a Alone<'a>, process: u32) -> Self {
+    pub fn new(alone: &'a Alone<'a>, life: &Life) -> Self {
+        Self::without_host(alone, life.process, life.started)
+    }
+
+    fn without_host(alone: &'a Alone<'a>, process: u32, started: Instant) -> Self {
         let (single_host, hasher, position, halt, inserted, guarded, watched_bytes, changed) =
             Default::default();
         Self {
@@ -127,6 +143,8 @@ impl<'a> Replay<'a> {
             single_host,
             hasher,
             process,
+            started,
+            has_begun: false,
             position,
             halt,
             inserted,
@@ -138,9 +156,9 @@ impl<'a> Replay<'a> {
 
     /// Starts the host again, and runs it at full speed until `at`.
     pub fn restart(&mut self, at: Instant) -> Result<()> {
-        *self = Self::new(self.alone, self.process);
+        *self = Self::without_host(self.alone, self.process, self.started);
         self.single_host = Some(self.alone.start_for_debugging()?);
-        self.position.at = at;
+        (self.position.at, self.has_begun) = (at, at > self.started);
         self.run_until(at).map(drop)
     }
 
@@ -160,26 +178,28 @@ impl<'a> Replay<'a> {
         goal: Goal,
         horizon: Instant,
     ) -> Result<(TurnEnd, Option<Leg>)> {
-        let (mut breakpoints, mut pages) = (traps.breakpoints.clone(), traps.pages());
+        let no_traps = Traps::default();
+        let awaits_program = !self.has_begun && !traps.is_empty();
+        let set = if awaits_program { &no_traps } else { traps };
+        let (mut breakpoints, mut pages) = (set.breakpoints.clone(), set.pages());
         match goal.leg {
-            Some(Leg::Hit(address)) => drop(breakpoints.insert(address)),
+            Some(Leg::Hit(address)) => drop(breakpoints.insert(address, Vec::new())),
             Some(Leg::Store(page)) => drop(pages.insert(page)),
             _ => {}
         }
         // A breakpoint under the halted thread is taken out while that steps off it.
         let steps = self.halt.is_some_and(|halt| {
-            breakpoints.remove(&halt.address)
+            breakpoints.remove(&halt.address).is_some()
                 || goal.stepping == Some(halt.thread)
                 || goal.leg == Some(Leg::Step)
         });
         self.set_breakpoints(&breakpoints)?;
         self.guard(pages)?;
-        self.note_watched_bytes(traps, false)?;
+        self.note_watched_bytes(set, false)?;
         // A call may map the code for a breakpoint, or change watched memory and lift its guard.
         let watched = match (goal.stepping, goal.leg) {
-            _ if steps || self.inserted != breakpoints || !self.guarded.is_empty() => {
-                Watched::Everyone
-            }
+            _ if awaits_program || self.inserted.len() < breakpoints.len() => Watched::Everyone,
+            _ if steps || !self.guarded.is_empty() => Watched::Everyone,
             (None, None) => Watched::Nobody,
             (Some(thread), None) => Watched::Thread(thread),
             _ => Watched::Everyone,
@@ -192,10 +212,31 @@ impl<'a> Replay<'a> {
         }
         let leg = self.record(rest, stored, horizon);
         self.changed = None;
+        self.has_begun |= self.own_halt().is_some();
+        self.forget_lost_breakpoints()?;
         if self.own_halt().is_some() {
-            self.note_watched_bytes(traps, true)?;
+            self.compare_watched_bytes(traps)?;
         }
         Ok((rest, leg))
+    }
+
+    /// Notes in [`Self::changed`] whether a watchpoint has changed since the process last halted.
+    pub fn compare_watched_bytes(&mut self, traps: &Traps) -> Result<()> {
+        self.note_watched_bytes(traps, true)
+    }
+
+    fn forget_lost_breakpoints(&mut self) -> Result<()> {
+        if !self.inserted.is_empty() {
+            let request = Request::TakeLostBreakpoints { process: self.process };
+            let lost: Vec<u64> = self.ask(request)?.unwrap_or_default();
+            self.inserted.retain(|address| !lost.contains(address));
+        }
+        Ok(())
+    }
+
+    pub fn code_at(&mut self, address: u64) -> Result<Vec<u8>> {
+        let request = Request::Read { process: self.process, address, bytes: CODE_BYTES };
+        Ok(self.ask(request)?.unwrap_or_default())
     }
 
     fn record(&mut self, rest: TurnEnd, stored: Option<u64>, horizon: Instant) -> Option<Leg> {
@@ -235,12 +276,16 @@ impl<'a> Replay<'a> {
         Ok(self.inserted.contains(&address))
     }
 
-    fn set_breakpoints(&mut self, wanted: &BTreeSet<u64>) -> Result<()> {
-        for address in &self.inserted - wanted {
-            self.inserted.remove(&address);
+    fn set_breakpoints(&mut self, wanted: &BTreeMap<u64, Vec<u8>>) -> Result<()> {
+        for address in Vec::from_iter(self.inserted.extract_if(.., |it| !wanted.contains_key(it))) {
             self.ask::<()>(Request::RemoveBreakpoint { address })?;
         }
-        wanted.iter().try_for_each(|&address| self.plant_one(address).map(drop))
+        for (&address, code) in wanted {
+            if !self.inserted.contains(&address) && self.code_at(address)?.starts_with(code) {
+                self.plant_one(address)?;
+            }
+        }
+        Ok(())
     }
 
     /// The host lifts its guards whenever one is in the way, so they are set anew each time.
@@ -275,11 +320,10 @@ impl<'a> Replay<'a> {
 
     /// Runs what is left of the host, for its digest. The position stays as it is.
     pub fn finish(&mut self) -> Result<Digest> {
-        self.set_breakpoints(&BTreeSet::new())?;
+        self.set_breakpoints(&BTreeMap::new())?;
         self.guard(BTreeSet::new())?;
         self.ask::<()>(Request::Direct { watched: Watched::Nobody, steps: false })?;
-        // A child that has inherited a guard halts once.
-        while let TurnEnd::Halted(_) = self.run_until(self.alone.end())? {}
+        self.run_until(self.alone.end())?;
         let single_host = self.single_host.as_mut().expect("it has been started");
         single_host.finish(self.alone.end(), &mut |records| {
             self.hasher.add(records);

@@ -40,10 +40,13 @@ impl Reverse<'_, '_> {
             Err(Error::Interrupted) => (here, Stop::Interrupted),
             Err(error) => return Err(error),
         };
-        self.is_interrupted = &|| false;
-        self.seek(&target)?;
-        self.session.after_moving_back()?;
+        Self::return_to(self.session, &target)?;
         Ok(stop)
+    }
+
+    pub fn return_to(session: &mut Session<'_>, target: &Position) -> Result<()> {
+        Reverse { session, is_interrupted: &|| false }.seek(target)?;
+        session.after_moving_back()
     }
 
     fn seek(&mut self, target: &Position) -> Result<()> {
@@ -101,41 +104,50 @@ impl Reverse<'_, '_> {
         Ok(self.session.replay.advance(traps, goal, horizon)?.1)
     }
 
-    /// The last halt up to `end` that `pick` makes something of.
+    /// The last halt up to `here` that `pick` makes something of. It is also shown a `here` that is no halt.
     fn search<T>(
         &mut self,
-        end: &Position,
+        here: &Position,
         traps: &Traps,
         exits_of: Option<u32>,
         pick: impl Fn(&Replay<'_>, Leg, bool) -> Option<T>,
     ) -> Result<Option<T>> {
-        let (beginning, mut end, mut window) =
-            (self.session.life.started, end.clone(), FIRST_WINDOW);
+        let (beginning, mut from, mut window) = (self.session.life.started, here.at, FIRST_WINDOW);
+        let mut end = here.clone();
         loop {
-            let from = Instant::from_nanos(end.at.as_nanos().saturating_sub(window.as_nanos()))
+            from = Instant::from_nanos(from.as_nanos().saturating_sub(window.as_nanos()))
                 .max(beginning);
-            let mut found = None;
+            let (mut found, mut first_halt, ends_here) = (None, None, end == *here);
             self.scan(from, &end, traps, exits_of, &mut |replay, leg, is_end| {
-                found = pick(replay, leg, is_end).or(found.take());
+                found = pick(replay, leg, is_end && ends_here).or(found.take());
+                if first_halt.is_none() && replay.own_halt().is_some() {
+                    first_halt = Some(replay.position.clone());
+                }
             })?;
+            let replay = &mut self.session.replay;
+            if replay.halt.is_none() {
+                replay.compare_watched_bytes(traps)?;
+                found = pick(replay, Leg::Step, true).or(found);
+            }
             if found.is_some() || from == beginning {
                 return Ok(found);
             }
-            // The windows overlap, since a call may change memory some time before its thread runs.
-            end = Position::paused_at(from + FIRST_WINDOW / 2);
+            // A call or another process may change memory long before the process next halts, and
+            // only then is that seen. So the next window reaches to this one's first halt.
+            end = first_halt.unwrap_or(end);
             window = Span::from_nanos(window.as_nanos().saturating_mul(WINDOW_GROWTH));
         }
     }
 
     fn last_trap(&mut self, here: &Position) -> Result<Option<(Position, Stop)>> {
         let traps = self.session.traps.clone();
+        let anyone = self.session.process.threads.first().map_or(0, |thread| thread.id);
         let found = self.search(here, &traps, None, |replay, _, is_here| {
-            let halt = replay.own_halt()?;
-            let thread = halt.thread;
+            let halt = replay.own_halt();
+            let thread = halt.map_or(anyone, |halt| halt.thread);
+            let is_hit = halt.is_some_and(|halt| traps.breakpoints.contains_key(&halt.address));
             let stop = match replay.changed {
-                _ if !is_here && traps.breakpoints.contains(&halt.address) => {
-                    Stop::Breakpoint { thread }
-                }
+                _ if is_hit && !is_here => Stop::Breakpoint { thread },
                 changed => Stop::Watchpoint { thread, address: changed? },
             };
             Some((replay.position.clone(), stop))

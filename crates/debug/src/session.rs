@@ -71,7 +71,7 @@ impl<'a> Session<'a> {
         let Destination { life, at, .. } = destination;
         let mut session = Self {
             alone,
-            replay: Replay::new(alone, life.process),
+            replay: Replay::new(alone, life),
             signals: VecDeque::new(),
             life: life.clone(),
             traps: Traps::default(),
@@ -160,7 +160,7 @@ impl<'a> Session<'a> {
                     return Ok(Some(Stop::Watchpoint { thread, address }));
                 } else if is_stepped && std::mem::replace(&mut has_moved, true) {
                     return Ok(Some(Stop::Stepped { thread }));
-                } else if !is_stepped && self.traps.breakpoints.contains(&halt.address) {
+                } else if !is_stepped && self.traps.breakpoints.contains_key(&halt.address) {
                     return Ok(Some(Stop::Breakpoint { thread }));
                 }
             }

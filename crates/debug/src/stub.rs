@@ -19,6 +19,7 @@ use tidelock_trace::show::call_name;
 use crate::registers::{Values, X86};
 use crate::reverse::Reverse;
 use crate::session::{Motion, Session, Stop};
+use crate::spin::Spins;
 use crate::{Error, Result};
 
 pub type Reason = MultiThreadStopReason<u64>;
@@ -31,20 +32,26 @@ pub struct Stub<'a> {
     continued: Option<u32>,
     /// The next move is backwards: by a step of `motion.stepping`, if there is one.
     is_reversed: bool,
+    spins: Spins,
 }
 
 impl<'a> Stub<'a> {
     pub fn new(session: Session<'a>, selected: Option<u32>) -> Self {
-        Self { session, selected, motion: Motion::default(), continued: None, is_reversed: false }
+        let (motion, spins) = Default::default();
+        Self { session, selected, motion, continued: None, is_reversed: false, spins }
     }
 
     /// Does what gdb last asked for, until there is something to tell it.
     pub fn run(&mut self, is_interrupted: &dyn Fn() -> bool) -> Result<Reason> {
         let stop = match std::mem::take(&mut self.is_reversed) {
             true => {
+                self.spins = Spins::default();
                 Reverse { session: &mut self.session, is_interrupted }.go(self.motion.stepping)?
             }
-            false => self.session.resume(self.motion, is_interrupted)?,
+            false => {
+                self.spins.leave(&mut self.session)?;
+                self.session.resume(self.motion, is_interrupted)?
+            }
         };
         self.selected = self.session.replay.own_halt().map(|halt| halt.thread).or(self.motion.only);
         let with = |tid, signal| Reason::SignalWithThread { tid, signal };
@@ -246,7 +253,8 @@ impl Breakpoints for Stub<'_> {
 impl SwBreakpoint for Stub<'_> {
     fn add_sw_breakpoint(&mut self, address: u64, _: usize) -> TargetResult<bool, Self> {
         let is_code = self.session.replay.plant_one(address).map_err(TargetError::Fatal)?;
-        self.session.traps.breakpoints.extend(is_code.then_some(address));
+        let code = self.session.replay.code_at(address).map_err(TargetError::Fatal)?;
+        self.session.traps.breakpoints.extend(is_code.then_some((address, code)));
         Ok(is_code)
     }
 

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// An `int`, which ignores the upper half of its register.
     Signed,
+    Long,
     Unsigned,
     /// Bits, best shown in hexadecimal.
     Flags,

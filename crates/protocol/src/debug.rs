@@ -41,6 +41,11 @@ pub enum Request {
     RemoveBreakpoint {
         address: u64,
     },
+    /// `Vec<u64>`: the breakpoints that have gone with their code, and are now forgotten. Until this is
+    /// asked, such a one halts the process whenever it leaves the kernel.
+    TakeLostBreakpoints {
+        process: u32,
+    },
     /// Write-protects a page, so that the next instruction to write there halts the host first. All
     /// guards are lifted by that, by a write of the kernel's, and by any change to the mappings.
     Guard {

@@ -42,6 +42,12 @@ impl Commands<'_> {
         if self.has_placeholders() { filler.words(words) } else { Ok(words.into()) }
     }
 
+    pub fn directory(&self, process: &Process) -> Result<Option<String>> {
+        let fill =
+            |it: &Located<String>| Filler::new(&self.scenario.hosts, self.host, &it.bytes).text(it);
+        process.working_directory.as_ref().map(fill).transpose()
+    }
+
     /// The variables that the scenario gives to all of the host's processes.
     pub fn shared_variables(&self) -> Result<Environment> {
         let (document, mut all) = (&self.scenario.document, Environment::new());

@@ -21,6 +21,12 @@ impl Error {
     pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Self {
         Self { report: format!("can't read the scenario {}: {error}", path.display()) }
     }
+
+    pub(crate) fn folder_is_no_text(folder: &Path) -> Self {
+        let help = "help: rename it, or move the scenario and its programs";
+        let problem = "is not UTF-8, so a run made there could not be replayed";
+        Self { report: format!("the path of the folder {folder:?} {problem}\n{help}") }
+    }
 }
 
 impl fmt::Display for Error {

@@ -1,11 +1,12 @@
 //! What one host sees that others don't: its image, and the `files` that are laid over its root.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tidelock_protocol::world::{FileOwner, FileSource, HOSTS_FOLDER, PlannedFile, SCENARIO_FOLDER};
 
 use crate::document::values::Owner;
-use crate::document::{DirectoryKind, Document, File, Located};
+use crate::document::{DirectoryKind, Document, File, Located, Settings};
 use crate::error::{Mistake, Result};
 use crate::hosts::HostInstance;
 use crate::placeholders::Filler;
@@ -27,14 +28,7 @@ pub fn read(document: &Document, read: &mut ReadSideFile<'_>) -> Result<()> {
             let help = "give it one of `bind`, `template`, `text` and `type`";
             return Err(path.mistake("a file has exactly one source", help));
         }
-        let mut names = path.split('/').filter(|name| !matches!(*name, "" | "."));
-        let is_kernels = |first: &str| path.starts_with('/') && matches!(first, "proc" | "sys");
-        if names.clone().next().is_none_or(is_kernels)
-            || names.any(|name| name == ".." || name.len() > 255 || name.contains('\0'))
-        {
-            let help = "write a path with no `..`, outside /proc and /sys";
-            return Err(path.mistake(format!("no file can be put at `{}`", path.value), help));
-        }
+        check_path(path, &path.bytes)?;
         if let Some(template) = &file.template {
             let text =
                 read(template).and_then(|it| String::from_utf8(it).map_err(std::io::Error::other));
@@ -47,11 +41,41 @@ pub fn read(document: &Document, read: &mut ReadSideFile<'_>) -> Result<()> {
     Ok(())
 }
 
-/// A host's entries by their paths as written. Its own take the place of the defaults.
-pub fn written_for<'a>(document: &'a Document, host: &HostInstance) -> BTreeMap<&'a str, &'a File> {
+fn check_path(path: &str, bytes: &Range<usize>) -> Result<()> {
+    let mut names = path.split('/').filter(|name| !matches!(*name, "" | "."));
+    let is_kernels = |first: &str| path.starts_with('/') && matches!(first, "proc" | "sys");
+    if names.clone().next().is_none_or(is_kernels)
+        || names.any(|name| name == ".." || name.len() > 255 || name.contains('\0'))
+    {
+        let help = "write a path with no `..`, outside /proc and /sys";
+        return Err(Mistake::new(bytes.clone(), format!("no file can be put at `{path}`"), help));
+    }
+    Ok(())
+}
+
+/// A host's entries by their paths, with placeholders filled in. Its own take the place of the defaults.
+pub fn written_for<'a>(
+    scenario: &'a Scenario,
+    host: &HostInstance,
+) -> Result<BTreeMap<String, &'a File>> {
+    let document = &scenario.document;
     let layers = Vec::from_iter(document.layers(host.written(document)).filter_map(|it| it.files));
-    let entries = layers.into_iter().rev().flat_map(|files| &files.0);
-    entries.map(|(path, file)| (path.as_str(), file)).collect()
+    let entry = |(written, file): &'a (Located<String>, File)| {
+        let path = Filler::new(&scenario.hosts, host, &written.bytes).text(written)?;
+        check_path(&path, &written.bytes).map(|()| (path, file))
+    };
+    layers.into_iter().rev().flat_map(|files| &files.0).map(entry).collect()
+}
+
+/// A host's `logs` or `keep`, its own and the defaults, with placeholders filled in.
+pub fn patterns_for<'a>(
+    scenario: &'a Scenario,
+    host: &HostInstance,
+    pick: fn(Settings<'a>) -> Option<&'a Vec<Located<String>>>,
+) -> Result<Vec<String>> {
+    let document = &scenario.document;
+    let written = document.layers(host.written(document)).filter_map(pick).flatten();
+    written.map(|it| Filler::new(&scenario.hosts, host, &it.bytes).text(it)).collect()
 }
 
 /// The text of a `text` or a `template`, filled in for `host`.
@@ -100,7 +124,7 @@ impl View {
     ) -> Result<Self> {
         let document = &scenario.document;
         let mut files = Vec::new();
-        for (path, file) in written_for(document, host) {
+        for (path, file) in written_for(scenario, host)? {
             let source = match (&file.bind, text_of(scenario, host, file)?, file.kind) {
                 (Some(bind), ..) => {
                     let source = Filler::new(&scenario.hosts, host, &bind.bytes).text(bind)?;
@@ -113,7 +137,7 @@ impl View {
             };
             let owner = file.owner.as_ref().map(|it| owner_on(document, host, it)).transpose()?;
             let mode = file.mode.map(|it| it.0);
-            files.push(PlannedFile { path: absolute(path, host), source, mode, owner });
+            files.push(PlannedFile { path: absolute(&path, host), source, mode, owner });
         }
         files.sort_by(|first, second| first.path.cmp(&second.path));
         let image = document.setting(host.written(document), |given| given.image);

@@ -63,10 +63,12 @@ pub struct Scenario {
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
-        Ok(Self {
-            are_checkers_allowed: true,
-            ..Self::build(text, path, Course::default(), places::read_side_file)?
-        })
+        let scenario = Self::build(text, path, Course::default(), places::read_side_file)?;
+        // A run names its folder in text, and could not find it again.
+        for folder in [&places::folder_of(path), scenario.folder()] {
+            folder.to_str().ok_or_else(|| Error::folder_is_no_text(folder))?;
+        }
+        Ok(Self { are_checkers_allowed: true, ..scenario })
     }
 
     /// Makes the scenario again from its [`text`](Self::text) and its

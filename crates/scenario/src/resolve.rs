@@ -186,6 +186,10 @@ impl<'a> Resolver<'a> {
         let working_directory = format!("{HOSTS_FOLDER}/{}", host.name);
         let processes = host.written(&scenario.document).processes.iter().enumerate();
         let processes = processes.map(|(place, process)| self.process(host, place, process, &view));
+        let patterns = |pick| {
+            let paths = files::patterns_for(scenario, host, pick);
+            paths.map(|paths| Vec::from_iter(paths.iter().map(|it| files::absolute(it, host))))
+        };
         Ok(HostPlan {
             processes: processes.collect::<Result<_>>()?,
             name: host.name.clone(),
@@ -203,14 +207,8 @@ impl<'a> Resolver<'a> {
             hostname: dns::hostname(&scenario.document, &scenario.hosts, host)?,
             image: view.image,
             files: view.files,
-            logs: self
-                .all_of(host, |given| given.logs)
-                .map(|it| files::absolute(it, host))
-                .collect(),
-            kept: self
-                .all_of(host, |given| given.keep)
-                .map(|it| files::absolute(it, host))
-                .collect(),
+            logs: patterns(|given| given.logs)?,
+            kept: patterns(|given| given.keep)?,
             accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),
             dirty_expire: self
                 .setting(host, |given| given.dirty_expire)
@@ -286,7 +284,8 @@ impl<'a> Resolver<'a> {
             arguments: [path.clone()].into_iter().chain(arguments).collect(),
             path,
             environment,
-            directory: process.working_directory.as_ref().map(|path| files::absolute(path, host)),
+            directory: (Commands { scenario: self.scenario, host }.directory(process)?)
+                .map(|path| files::absolute(&path, host)),
             uid: user.uid,
             gid: user.gid,
             may_exit: process.may_exit == Some(true),

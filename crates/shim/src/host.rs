@@ -19,7 +19,7 @@ use crate::prefetch::{self, footprint};
 use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
-    counted, debug, disturb, doorbell, extended_state, gate, linux, mailbox, pack, profiler,
+    counted, debug, disturb, doorbell, extended_state, gate, guard, linux, mailbox, pack, profiler,
     saved_registers, watchdog,
 };
 
@@ -214,6 +214,7 @@ fn fork(child: SpaceId, is_empty: bool) {
     } else if pack::is_packed() {
         return child.saved_registers.inherit_fences();
     }
+    guard::lift_all();
     kernel().show_breakpoints(here(), false);
     match if is_empty { linux::fork_shim_alone() } else { linux::fork() } {
         Some(pid) => {

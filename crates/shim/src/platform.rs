@@ -110,6 +110,7 @@ impl Platform for RealPlatform {
     }
 
     fn unmap(&self, pages: Range<u64>) {
+        guard::lift_all();
         let unmap = |pages: Range<u64>| {
             if let bytes @ 1.. = guest_bytes(&pages) {
                 // SAFETY: the pages are the guest's.
@@ -120,6 +121,7 @@ impl Platform for RealPlatform {
     }
 
     fn unmap_all(&self) {
+        guard::lift_all();
         counted::end_program();
         self.unmap(0..SHIM.start);
         self.unmap(SHIM.end..USER_END);

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::Status;
 use tidelock_runner::{Attempt, Finished, Options, is_about_input};
@@ -83,8 +83,6 @@ pub fn interruption() -> Result<Arc<AtomicBool>> {
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
     }
-    // A write past `ulimit -f` then fails like any other.
-    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     Ok(is_interrupted)
 }
 

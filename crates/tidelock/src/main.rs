@@ -135,6 +135,8 @@ fn start_threads(command: &Command) -> Result<()> {
 
 fn main() -> ExitCode {
     allocator::never_purge();
+    // A write past `ulimit -f` then fails like any other. This can fail only for another signal.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).ok();
     let command = Arguments::parse().command;
     let exit =
         start_threads(&command).and_then(|()| command.execute()).unwrap_or_else(Error::report);

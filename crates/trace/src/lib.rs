@@ -19,7 +19,9 @@ pub use digest::{Digest, HostHasher};
 pub use error::{Error, Result};
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
-pub use read::{AddressPattern, Connection, Cursor, Entry, Filter, Journey, Run, Streams};
+pub use read::{
+    AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Run, Streams,
+};
 pub use summary::HostSummary;
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};

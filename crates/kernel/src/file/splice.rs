@@ -138,7 +138,10 @@ pub fn duplicate(
     if bytes.is_empty() {
         return Ok(0);
     }
-    let (written, _) = sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
+    let (written, moved) =
+        sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
+    // No other record may ever show these bytes.
+    kernel.user.absorb(&moved.into_bytes());
     sink.offset = sink.offset.map(|offset| offset + written as u64);
     Ok(written)
 }

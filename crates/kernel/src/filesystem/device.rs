@@ -66,12 +66,20 @@ impl Object for Device {
         })
     }
 
-    fn write(&self, _: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
+    fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
         if self.number == FULL {
             return Err(Errno::ENOSPC.into());
         }
         let length = transfer.buffer.remaining();
-        transfer.buffer.skip(length);
+        // The data is read only for the trace's hash. Linux doesn't read it, and so meets no bad address.
+        let _bad_address = in_pieces(length as u64, |_, piece| {
+            let bytes = piece.len();
+            let take = |from: &mut Buffer, part: core::ops::Range<usize>| {
+                from.take(&kernel.user, &mut piece[part])
+            };
+            Ok(transfer.buffer.until_fault(bytes, take)?)
+        });
+        transfer.buffer.skip(transfer.buffer.remaining());
         Ok(length as u64)
     }
 

@@ -26,15 +26,6 @@ impl Default for Debugger {
 }
 
 impl Debugger {
-    #[inline]
-    pub(super) fn watches(&self, tid: Tid) -> bool {
-        match self.watched {
-            Watched::Nobody => false,
-            Watched::Thread(watched) => watched == tid.0,
-            Watched::Everyone => true,
-        }
-    }
-
     /// The address space has ended, and its real process stays for another.
     pub(super) fn forget(&mut self, ended: SpaceId) {
         self.breakpoints.retain(|_, &mut (space, _)| space != ended);
@@ -42,12 +33,39 @@ impl Debugger {
 }
 
 impl Kernel {
+    /// Whether the debugger wants to see the thread that is about to leave the kernel.
+    #[inline]
+    pub(super) fn is_watched(&self) -> bool {
+        let Debugger { watched, breakpoints } = &self.debugger;
+        match *watched {
+            Watched::Everyone => true,
+            Watched::Thread(thread) if thread == self.tid().0 => true,
+            _ => !breakpoints.is_empty() && !self.lost_breakpoints(self.spaces.here()).is_empty(),
+        }
+    }
+
+    /// Those whose code has been unmapped or replaced.
+    #[cold]
+    fn lost_breakpoints(&self, here: SpaceId) -> Vec<u64> {
+        let memory = self.spaces.memory(here);
+        let is_lost = |&address: &u64| {
+            let mut byte = [INT3];
+            memory.at(address).is_none()
+                || !memory.is_counted
+                    && self.platform.read(address, &mut byte).is_ok()
+                    && byte != [INT3]
+        };
+        let own = self.debugger.breakpoints.iter().filter(|(_, (space, _))| *space == here);
+        own.map(|(&address, _)| address).filter(is_lost).collect()
+    }
+
     /// The real process in which `request` must be answered, if it matters.
     pub fn place_for(&self, request: Request) -> Option<SpaceId> {
         match request {
             Request::Registers { thread } => Some(self.scheduler.get(Tid(thread))?.space()),
             Request::Read { process, .. }
             | Request::InsertBreakpoint { process, .. }
+            | Request::TakeLostBreakpoints { process }
             | Request::Guard { process, .. }
             | Request::Unguard { process } => self.space_of(process),
             Request::RemoveBreakpoint { address } => {
@@ -74,6 +92,11 @@ impl Kernel {
             ),
             Request::RemoveBreakpoint { address } => {
                 debug::encode(&self.remove_breakpoint(here, address))
+            }
+            Request::TakeLostBreakpoints { process } => {
+                let lost = self.space_of(process).map(|_| self.lost_breakpoints(here));
+                lost.iter().flatten().for_each(|it| _ = self.debugger.breakpoints.remove(it));
+                debug::encode(&lost)
             }
             // Guards are the shim's business.
             Request::Guard { .. } | Request::Unguard { .. } => debug::encode(&Some(())),

@@ -165,7 +165,7 @@ impl Kernel {
                 self.quiet_until = self.quiet_until.min(self.timers.next());
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);
                 *registers = self.context().registers;
-                let is_watched = self.debugger.watches(self.tid());
+                let is_watched = self.is_watched();
                 return Some(if is_watched { self.show_to_debugger() } else { Next::Run });
             }
         }

@@ -57,7 +57,7 @@ macro_rules! arguments {
 // By convention `u32` is for flags and `u64` for addresses, and `usize` is for counts.
 arguments! {
     i32: Signed = |register| register as i32;
-    i64: Signed = |register| register as i64;
+    i64: Long = |register| register as i64;
     u32: Flags = |register| register as u32;
     u64: Pointer = |register| register;
     usize: Unsigned = |register| register as usize;
@@ -120,7 +120,10 @@ pub const fn refine<const COUNT: usize>(
         refined[index] = match (kinds[index], refinements[index]) {
             (kind, None) => kind,
             (Kind::Pointer, Some(kind @ Kind::To(_)))
-            | (Kind::Signed | Kind::Flags, Some(kind @ (Kind::Named(_) | Kind::Mode))) => kind,
+            | (
+                Kind::Signed | Kind::Long | Kind::Flags,
+                Some(kind @ (Kind::Named(_) | Kind::Mode)),
+            ) => kind,
             _ => panic!("a refinement doesn't fit the type of its argument"),
         };
         index += 1;

@@ -43,6 +43,9 @@ struct Shown {
     /// The silence is more than round trips explain.
     is_silent: bool,
     packets: Vec<Arrow>,
+    /// When another connection took over its ports.
+    #[serde(skip)]
+    until: Instant,
 }
 
 #[derive(Clone, Serialize)]
@@ -68,13 +71,15 @@ impl Connections {
     pub fn choose(run: &Run, scans: &[Scan], suspects: &BTreeMap<HostId, Instant>) -> Result<Self> {
         let mut all = Vec::new();
         for (host, scan) in run.hosts().into_iter().zip(scans) {
-            for (&(source, destination), flow) in &scan.flows {
-                let Some(peer) = scans.get(flow.peer.index()) else { continue };
-                let other = peer.flows.get(&(destination, source));
-                if other.is_none_or(|other| (flow.opened, source) < (other.opened, destination)) {
-                    let ends = [(host, source.port()), (flow.peer, destination.port())];
-                    all.push(Shown::new(run, ends, flow, other));
-                }
+            for (&(source, destination), flows) in &scan.flows {
+                let Some(peer) = scans.get(flows[0].peer.index()) else { continue };
+                let back = peer.flows.get(&(destination, source)).map_or(&[][..], Vec::as_slice);
+                let ends = [(host, source.port()), (flows[0].peer, destination.port())];
+                let opened_here = pair(flows, back, source < destination);
+                all.extend(
+                    opened_here
+                        .map(|(flow, other, until)| Shown::new(run, ends, flow, other, until)),
+                );
             }
         }
 
@@ -99,8 +104,34 @@ impl Connections {
     }
 }
 
+/// Of the connections that two ports have had, those that were opened from the side of `flows`. Each comes
+/// with its answer among those that go `back`, and the time at which the next connection began.
+fn pair<'a>(
+    flows: &'a [Flow],
+    back: &'a [Flow],
+    wins_ties: bool,
+) -> impl Iterator<Item = (&'a Flow, Option<&'a Flow>, Instant)> {
+    let sides = flows.iter().map(|it| (it, true)).chain(back.iter().map(|it| (it, false)));
+    let mut by_time = Vec::from_iter(sides);
+    by_time.sort_by_key(|&(flow, is_ours)| (flow.opened, is_ours != wins_ties));
+    let mut rest = by_time.into_iter().peekable();
+    let connections = std::iter::from_fn(move || {
+        let (first, is_ours) = rest.next()?;
+        let answer = rest.next_if(|it| it.1 != is_ours).map(|it| it.0);
+        let until = rest.peek().map_or(Instant::NEVER, |it| it.0.opened);
+        Some(is_ours.then_some((first, answer, until)))
+    });
+    connections.flatten()
+}
+
 impl Shown {
-    fn new(run: &Run, ends: [(HostId, u16); 2], flow: &Flow, other: Option<&Flow>) -> Self {
+    fn new(
+        run: &Run,
+        ends: [(HostId, u16); 2],
+        flow: &Flow,
+        other: Option<&Flow>,
+        until: Instant,
+    ) -> Self {
         let end = |(host, port), own: Option<&Flow>, opposite| End {
             host,
             port,
@@ -114,6 +145,7 @@ impl Shown {
             flows().any(|it| it.was_reset) || flows().filter(|it| it.closed.is_some()).count() == 2;
         let closes = flows().filter_map(|it| it.closed).filter(|_| is_over);
         let closed_ns = closes.map(|closed| (closed < progressed_ns, closed)).min().map(|it| it.1);
+        let closed_ns = closed_ns.or((until < Instant::NEVER).then_some(until.max(progressed_ns)));
         let silence_ns = closed_ns.unwrap_or(run.manifest().ended_ns) - progressed_ns;
         // A close that is under way is not silence.
         let closing = flows().filter_map(|it| it.closed).filter(|_| !is_over).max();
@@ -127,6 +159,7 @@ impl Shown {
             closed_ns,
             is_silent: silence_ns.min(closing_for) > MIN_SILENCE + latency * 4,
             packets: Vec::new(),
+            until,
         }
     }
 
@@ -146,6 +179,7 @@ impl Shown {
         let ends = ends.map(|end| AddressPattern { host: Some(end.host), port: Some(end.port) });
         let filter = Filter {
             from: self.opened_ns.max(self.progressed_ns - Span::from_secs(30)),
+            to: self.until - Span::from_nanos(1),
             connection: Some(Connection(ends)),
             ..Filter::default()
         };

@@ -18,6 +18,8 @@ pub struct Flow {
     next_sequence: u32,
     acknowledged: Option<u32>,
     window: u16,
+    /// If it began with a reset, what that acknowledged.
+    refused: Option<u32>,
 }
 
 /// How far `later` is ahead in sequence space, or 0 if it is behind.
@@ -39,12 +41,14 @@ impl Flow {
             next_sequence: first.sequence,
             acknowledged: None,
             window: first.window,
+            refused: first.acknowledgment.filter(|_| first.reset),
         }
     }
 
     /// Whether `tcp` opens another connection between the same ports.
     pub fn is_replaced_by(&self, tcp: &Tcp) -> bool {
-        tcp.syn && tcp.sequence != self.first_sequence
+        let is_refusal = tcp.reset && self.refused.is_some() && tcp.acknowledgment != self.refused;
+        tcp.syn && tcp.sequence != self.first_sequence || is_refusal
     }
 
     pub fn observe(&mut self, at: Instant, tcp: &Tcp, payload_bytes: u32) {
@@ -74,11 +78,13 @@ impl Flow {
 
     /// What this end needs from the network, if anything. `other` is the opposite direction.
     pub fn needs(&self, other: Option<&Self>) -> Option<String> {
+        if self.was_reset || other.is_some_and(|other| other.was_reset) {
+            return None;
+        }
         let Some((other, acknowledged)) = other.and_then(|it| Some((it, it.acknowledged?))) else {
             return Some("an answer to its SYN".into());
         };
         match ahead(self.next_sequence, acknowledged) {
-            _ if self.was_reset || other.was_reset => None,
             _ if other.window == 0 => Some("the other end to read: its window is full".into()),
             0 => None,
             1 if self.closed.is_some() => Some("an acknowledgment of its FIN".into()),

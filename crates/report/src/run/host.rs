@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::Serialize;
-use tidelock_protocol::record::{Crossing, Dropped, Event, Record, Sent, Status, Stream};
+use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, Sent, Status, Stream};
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::headers::{Headers, Transport};
 use tidelock_trace::show::{Described, Line, Signatures, link_changes};
-use tidelock_trace::{Entry, HostSummary, Result, Run};
+use tidelock_trace::{Downlink, Entry, HostSummary, Result, Run};
 
 use super::flow::Flow;
 use super::timeline::{Sampler, Traffic};
@@ -23,8 +23,10 @@ pub struct Scan {
     pub traffic: Traffic,
     pub faults: Vec<(Instant, String)>,
     pub fault_sampler: Sampler,
-    /// By source and destination.
-    pub flows: BTreeMap<(SocketAddr, SocketAddr), Flow>,
+    /// By source and destination, the connections that have used those, in order.
+    pub flows: BTreeMap<(SocketAddr, SocketAddr), Vec<Flow>>,
+    /// The copies of a multicast or a broadcast share one crossing.
+    last_up: Option<Crossing>,
 }
 
 /// What the page knows of a host.
@@ -72,26 +74,22 @@ impl Scan {
         failed_at: Option<Instant>,
     ) -> Result<Self> {
         let mut scan = Self::new(run, id);
-        let mut last_calls = VecDeque::new();
+        let (mut last_calls, mut downlink) = (VecDeque::new(), Downlink::default());
+        let ended = run.manifest().ended_ns;
         let mut cursor = run.records(id);
         while let Some(entry) = cursor.read()? {
             let Entry { at, record, .. } = entry;
             scan.summary.observe(at, &record);
-            scan.traffic.observe(at, &record);
+            downlink.observe(at, &record).for_each(|packet| scan.received(&packet));
+            if let Record::Call(_) = record {
+                scan.traffic.count_call(at);
+            }
             match record {
                 Record::Call(_) if failed_at.is_some_and(|failed_at| at <= failed_at) => {
                     last_calls.push_back((at, entry.number));
                     last_calls.drain(..last_calls.len().saturating_sub(LAST_CALLS));
                 }
-                Record::Sent(sent) => scan.sent(at, &sent),
-                Record::Received(it) => {
-                    scan.host.down.observe(
-                        it.arrival,
-                        it.length.into(),
-                        it.down,
-                        it.dropped.is_some(),
-                    );
-                }
+                Record::Sent(sent) => scan.sent(at, &sent, ended),
                 Record::Event(Event::Output { stream, bytes, .. })
                     if stream != Stream::Assertions =>
                 {
@@ -114,6 +112,7 @@ impl Scan {
                 _ => {}
             }
         }
+        downlink.finish(ended).for_each(|packet| scan.received(&packet));
         scan.host.last_calls = describe_records(run, signatures, id, last_calls)?;
         scan.describe_processes();
         Ok(scan)
@@ -136,21 +135,37 @@ impl Scan {
         let summary = HostSummary::default();
         let (faults, fault_sampler) =
             (link_changes(run, id), Sampler::new(run.manifest().ended_ns));
-        Self { host, summary, traffic, faults, fault_sampler, flows: BTreeMap::new() }
+        Self {
+            host,
+            summary,
+            traffic,
+            faults,
+            fault_sampler,
+            flows: BTreeMap::new(),
+            last_up: None,
+        }
     }
 
-    fn sent(&mut self, at: Instant, sent: &Sent<'_>) {
-        self.host.up.observe(at, sent.packet.length(), sent.up, sent.dropped.is_some());
+    fn received(&mut self, &Received { arrival, length, down, dropped, .. }: &Received) {
+        self.host.down.observe(arrival, length.into(), down, dropped.is_some());
+        self.traffic.count_packet(arrival, 0, dropped.is_some());
+    }
+
+    fn sent(&mut self, at: Instant, sent: &Sent<'_>, ended: Instant) {
+        let up = sent.up.filter(|&up| self.last_up.replace(up) != Some(up) && up.end <= ended);
+        let (bytes, is_dropped) = (sent.packet.length(), sent.dropped.is_some());
+        self.host.up.observe(at, bytes, up, is_dropped);
+        self.traffic.count_packet(at, up.map_or(0, |_| bytes as u64), is_dropped);
         // One for an address that no host has is recorded as if it were for its own source.
         if sent.dropped != Some(Dropped::NoRoute)
             && let Some(Headers { source, destination, transport: Transport::Tcp(tcp) }) =
                 Headers::parse(sent.packet.headers())
         {
-            let new = || Flow::new(sent.destination, at, &tcp);
-            let flow = self.flows.entry((source, destination)).or_insert_with(new);
-            if flow.is_replaced_by(&tcp) {
-                *flow = new();
+            let flows = self.flows.entry((source, destination)).or_default();
+            if flows.last().is_none_or(|flow| flow.is_replaced_by(&tcp)) {
+                flows.push(Flow::new(sent.destination, at, &tcp));
             }
+            let flow = flows.last_mut().expect("there is one now");
             flow.observe(at, &tcp, sent.packet.payload_bytes() as u32);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tidelock_protocol::record::{Record, Status};
+use tidelock_protocol::record::Status;
 use tidelock_protocol::{HostId, Instant};
 
 use super::host::Scan;
@@ -33,17 +33,18 @@ impl Traffic {
         Self { step_ns, steps: vec![Step::default(); STEPS] }
     }
 
-    pub fn observe(&mut self, at: Instant, record: &Record<'_>) {
-        let step = &mut self.steps[((at.as_nanos() / self.step_ns) as usize).min(STEPS - 1)];
-        match record {
-            Record::Call(_) => step.syscalls += 1,
-            Record::Sent(sent) => {
-                step.bytes += sent.up.map_or(0, |_| sent.packet.length() as u64);
-                step.drops += u64::from(sent.dropped.is_some());
-            }
-            Record::Received(received) => step.drops += u64::from(received.dropped.is_some()),
-            _ => {}
-        }
+    fn step_at(&mut self, at: Instant) -> &mut Step {
+        &mut self.steps[((at.as_nanos() / self.step_ns) as usize).min(STEPS - 1)]
+    }
+
+    pub fn count_call(&mut self, at: Instant) {
+        self.step_at(at).syscalls += 1;
+    }
+
+    pub fn count_packet(&mut self, at: Instant, sent_bytes: u64, is_dropped: bool) {
+        let step = self.step_at(at);
+        step.bytes += sent_bytes;
+        step.drops += u64::from(is_dropped);
     }
 
     pub fn add(&mut self, other: &Self) {

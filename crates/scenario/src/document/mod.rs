@@ -299,9 +299,9 @@ with_settings! {
         #[schemars(with = "Option<BTreeMap<String, File>>")]
         files: Entries<File>,
         /// Files whose lines count as output, for checks, readiness and faults. A `*` stands for any text.
-        logs: Vec<String>,
+        logs: Vec<Located<String>>,
         /// What the host writes at or below these paths is stored in the run, in `hosts/NAME/rootfs`.
-        keep: Vec<String>,
+        keep: Vec<Located<String>>,
         /// What the host calls itself, in place of its name. DNS knows both.
         hostname: Located<String>,
         /// Further DNS names. Several hosts may share one.
@@ -333,7 +333,7 @@ with_settings! {
         pub nat: Option<Located<OrType<Nat, NatKind>>>,
         /// The NAT that the host is behind. The hosts of a group take turns over several.
         pub behind: Option<Located<Words>>,
-        host_options: Option<HostOptions>,
+        pub host_options: Option<HostOptions>,
         #[serde(default)]
         pub processes: Vec<Process>,
     }

@@ -63,7 +63,11 @@ impl<'a> Timelines<'a> {
     }
 
     fn take_bit(&mut self, fault: &Located<Fault>) -> Result<u64> {
-        let bit = self.cut_ends.iter().position(|&end| end <= fault.start()).ok_or_else(|| {
+        // A bit that passed on at once would hide, from a host in both, that one cut ends and another begins.
+        let long_free =
+            self.cut_ends.iter().position(|&end| end < fault.start() || end == Instant::ZERO);
+        let free = long_free.or_else(|| self.cut_ends.iter().position(|&end| end <= fault.start()));
+        let bit = free.ok_or_else(|| {
             let help = "end them sooner with `for`, or make them rarer";
             fault.mistake("more than 32 partitions would be in force at once", help)
         })?;

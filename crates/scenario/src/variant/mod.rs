@@ -156,7 +156,7 @@ impl<'a> Variant<'a> {
             "general": general,
             "network": document.network,
             "dns": self.dns(),
-            "host_option_defaults": document.host_option_defaults,
+            "host_option_defaults": self.without_paths(document.host_option_defaults.as_ref()),
             "hosts": self.host_entries(),
             "faults": Vec::from_iter(faults),
             "chaos": self.chaos.as_ref().map(|chaos| {
@@ -251,6 +251,7 @@ impl<'a> Variant<'a> {
     fn entry(&self, id: HostId) -> Value {
         let host = self.host(id);
         let mut entry = json!(host.written(&self.scenario.document));
+        self.gather_paths(host.written(&self.scenario.document), &mut entry);
         // Outside their group, hosts are in the order of their names: `db10` comes before `db2`.
         let has_moved_up = self.hosts.get(id.index()) != Some(&id) || self.spells_all_out();
         if has_moved_up {

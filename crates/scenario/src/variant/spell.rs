@@ -8,6 +8,7 @@ use tidelock_protocol::HostId;
 
 use super::Variant;
 use crate::command::{Commands, Environment};
+use crate::document::{Host, HostOptions};
 use crate::error::Result;
 use crate::placeholders::{Filler, escape, may_refer_to_others};
 use crate::{Scenario, dns, files};
@@ -29,6 +30,30 @@ impl Variant<'_> {
         // A group's `ip_addr` can only give consecutive addresses.
         let has_subnets = self.scenario.document.general.subnet_per_host.is_some();
         (self.refers_to_others || has_subnets) && self.has_lost_hosts()
+    }
+
+    /// A host that has left its group would read `{index}` in a default path as 0, and get that path
+    /// beside its own. So with hosts left out, each entry lists all its paths itself.
+    pub(super) fn without_paths(&self, options: Option<&HostOptions>) -> Value {
+        let mut options = json!(options);
+        if let Some(options) = options.as_object_mut().filter(|_| self.has_lost_hosts()) {
+            options.retain(|key, _| !["files", "logs", "keep"].contains(&key.as_str()));
+        }
+        options
+    }
+
+    /// Gives a host's `entry` the paths that [`Self::without_paths`] takes away.
+    pub(super) fn gather_paths(&self, written: &Host, entry: &mut Value) {
+        if !self.has_lost_hosts() {
+            return;
+        }
+        let layers = || self.scenario.document.layers(written);
+        let files = Vec::from_iter(layers().filter_map(|it| it.files));
+        let files = files.into_iter().rev().flat_map(|files| &files.0);
+        entry["files"] = files.map(|(path, file)| (path.value.clone(), json!(file))).collect();
+        entry["logs"] = json!(Vec::from_iter(layers().filter_map(|it| it.logs).flatten()));
+        entry["keep"] = json!(Vec::from_iter(layers().filter_map(|it| it.keep).flatten()));
+        entry["host_options"] = self.without_paths(written.host_options.as_ref());
     }
 
     pub(super) fn dns(&self) -> Value {
@@ -71,14 +96,18 @@ fn spell_settings(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
     let group = host.index.map(|_| host.group().to_owned());
     entry["aliases"] = dns::aliases(document, hosts, host)?.into_iter().chain(group).collect();
     entry["files"] = json!({});
-    for (path, file) in files::written_for(document, host) {
+    for (path, file) in files::written_for(scenario, host)? {
         let mut written = json!(file);
         let bind = file.bind.as_ref().map(|it| Filler::new(hosts, host, &it.bytes).text(it));
         written["bind"] = json!(bind.transpose()?.as_deref().map(escape));
         written["text"] = json!(files::text_of(scenario, host, file)?.as_deref().map(escape));
         written["template"] = Value::Null;
-        entry["files"][path] = written;
+        entry["files"][escape(&path)] = written;
     }
+    entry["logs"] =
+        files::patterns_for(scenario, host, |it| it.logs)?.iter().map(|it| escape(it)).collect();
+    entry["keep"] =
+        files::patterns_for(scenario, host, |it| it.keep)?.iter().map(|it| escape(it)).collect();
     Ok(())
 }
 
@@ -89,6 +118,7 @@ fn spell_processes(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
     for (process, written) in entry["processes"].as_array_mut().into_iter().flatten().zip(written) {
         process["args"] = commands.words(&written.args, 0)?.iter().map(|it| protect(it)).collect();
         process["environment"] = escaped(commands.own_variables(written)?, protect);
+        process["working_directory"] = json!(commands.directory(written)?.as_deref().map(escape));
         if let Some(probe) = written.ready.as_ref().and_then(|ready| ready.run.as_ref()) {
             let arguments = commands.words(probe, 1)?.into_iter().map(|it| protect(&it));
             process["ready"]["run"] = probe.0.iter().take(1).cloned().chain(arguments).collect();

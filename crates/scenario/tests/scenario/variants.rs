@@ -55,6 +55,28 @@ hosts:
 }
 
 #[test]
+fn placeholders_in_paths_are_filled_in_and_mean_the_same_outside_the_group() {
+    let text = "
+general: { stop_time: 9s }
+host_option_defaults: { files: { '/conf/{index}.cfg': { text: x } }, logs: ['/{name}.log'] }
+hosts:
+  db: { count: 3, keep: ['/{{kept}}{index}'], processes: [{ path: ./a, working_directory: '/{name}' }] }";
+    let (scenario, original) = (parse(text).unwrap(), resolve(text, 1));
+    let db2 = plan(original.world(), "db2");
+    assert_eq!(
+        [&db2.files[0].path, &db2.logs[0], &db2.kept[0]],
+        ["/conf/2.cfg", "/db2.log", "/{kept}2"]
+    );
+    assert_eq!(db2.processes[0].directory.as_deref(), Some("/db2"));
+    let mut variant = Variant::whole(&scenario, 1).unwrap();
+    variant.hosts.remove(1);
+    let smaller = resolve(&variant.text(), 1);
+    for name in ["db0", "db2"] {
+        assert_eq!(plan(smaller.world(), name), plan(original.world(), name));
+    }
+}
+
+#[test]
 fn a_fault_that_ends_another_goes_only_with_it() {
     for [harm, remedy] in [
         ["kill", "restart"],

@@ -74,8 +74,6 @@ pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T
     let ended = runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
-        // A write past `ulimit -f` then fails like any other.
-        let _too_large = signal(SignalKind::from_raw(signal_hook::consts::SIGXFSZ))?;
         tokio::select! {
             done = task => done.map(Some),
             _ = interrupt.recv() => Ok(None),

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::{HostId, Instant};
 
+use super::downlink::Cutoff;
 use super::{Entry, Filter, Merged, Run};
 use crate::Result;
 use crate::headers::Headers;
@@ -63,13 +64,13 @@ impl Journey {
 
     /// Until a packet has crossed the downlink, a power cut may yet lose it.
     fn is_over(&self, now: Instant) -> bool {
-        self.dropped.is_some() || self.down.map_or(self.arrival.is_some(), |down| down.end <= now)
+        self.down.map_or(self.dropped.is_some() || self.arrival.is_some(), |down| down.end <= now)
     }
 }
 
 impl Run {
     /// Gives `take` each packet that was sent in the filter's time, to or from one of its hosts,
-    /// on its connection. A packet that was in flight when the run ended has no arrival.
+    /// on its connection. A packet that was in flight when the run ended has no `down`.
     pub fn journeys(
         &self,
         filter: &Filter,
@@ -87,13 +88,18 @@ impl Run {
                 on_connection.then(|| Half::Sent(Journey::begin(host, entry.at, &sent)))
             }
             Record::Received(it) if touches(host, it.source) => Some(Half::Received(it)),
-            Record::Event(Event::PowerCut { lost_packets: 1.. }) => Some(Half::PowerCut(host)),
+            Record::Event(Event::PowerCut { .. }) => Some(Half::PowerCut(host)),
             _ => None,
         };
         let pick = |host, entry: &Entry<'_>| Some((entry.at, pick(host, entry)?));
         let hosts = self.involved(filter)?;
         let reach = Filter { hosts, from: filter.from, ..Filter::default() };
 
+        let mut take = |mut journey: Journey| {
+            let end = Cutoff::EndOfRun(self.manifest().ended_ns);
+            end.apply(&mut journey.down, &mut journey.dropped);
+            take(journey)
+        };
         let mut waiting = VecDeque::new();
         let mut places = BTreeMap::new();
         let mut taken = 0;
@@ -113,10 +119,8 @@ impl Run {
                         (Some(arrival), down, dropped);
                 }
                 Half::PowerCut(host) => {
-                    let is_crossing = |it: &Journey| it.down.is_some_and(|down| down.end > now);
-                    let lost = waiting.iter_mut().filter(|it| it.destination == host);
-                    for journey in lost.filter(|journey| is_crossing(journey)) {
-                        journey.dropped = Some(Dropped::HostDown);
+                    for journey in waiting.iter_mut().filter(|it| it.destination == host) {
+                        Cutoff::PowerCut(now).apply(&mut journey.down, &mut journey.dropped);
                     }
                 }
                 Half::Late if waiting.is_empty() => break,

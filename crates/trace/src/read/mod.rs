@@ -1,6 +1,7 @@
 //! Reading a finished run. Nothing in its folder is trusted: any bytes give records or an error.
 
 mod cursor;
+mod downlink;
 mod filter;
 mod journeys;
 mod merge;
@@ -17,6 +18,7 @@ use tidelock_untrusted::budget;
 use zerocopy::FromBytes;
 
 pub use self::cursor::{Cursor, Entry};
+pub use self::downlink::Downlink;
 pub use self::filter::{AddressPattern, Connection, Filter};
 pub use self::journeys::Journey;
 use self::merge::Merged;

@@ -65,11 +65,8 @@ impl<'a> Invocation<'a> {
         let mut strings = self.text.split_inclusive(|&byte| byte == 0);
         let values = self.arguments.as_slice().iter().enumerate();
         values.map(move |(place, &value)| match kinds.get(place) {
-            // An `int` leaves the upper half of its register clear.
-            Some(Kind::Signed) if (0xffff_0000..=0xffff_ffff).contains(&value) => {
-                Argument::Signed((value as i32).into())
-            }
-            Some(Kind::Signed) => Argument::Signed(value as i64),
+            Some(Kind::Signed) => Argument::Signed((value as i32).into()),
+            Some(Kind::Long) => Argument::Signed(value as i64),
             Some(&Kind::Named(names)) => {
                 let previous = self.arguments.as_slice()[place.saturating_sub(1)] as u32;
                 Argument::Named(Named { names, value: value as u32, previous })

@@ -22,6 +22,9 @@ struct Row<'a> {
 pub fn output(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
     let mut write =
         |(host, pid, stream): (HostId, u32, Stream), at, line: &[u8]| -> io::Result<()> {
+            if !filter.covers(at) {
+                return Ok(());
+            }
             let host = run.name(host);
             let text = &String::from_utf8_lossy(line);
             match style {
@@ -29,7 +32,9 @@ pub fn output(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
                 Style::Json => write_json_line(out, &Row { time_ns: at, host, pid, stream, text }),
             }
         };
-    let pieces = run.merged(filter, |host, entry| match entry.record {
+    // A line may have begun, or may go on, at any time outside the filter's.
+    let always = Filter { hosts: filter.hosts.clone(), ..Filter::default() };
+    let pieces = run.merged(&always, |host, entry| match entry.record {
         Record::Event(Event::Output { process, stream, bytes, .. })
             if filter.has_process(process) =>
         {

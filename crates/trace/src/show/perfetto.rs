@@ -2,17 +2,17 @@
 //! process, with a track for each of its threads and for each direction of its link. An arrow
 //! joins a packet's two crossings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use serde_json::{Value, json};
 use tidelock_protocol::lower::exports;
-use tidelock_protocol::record::{Crossing, Dropped, Event, Record};
+use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record};
 use tidelock_protocol::{HostId, Instant};
 
 use super::syscalls::is_wanted;
 use super::{Line, Signatures, call_name};
-use crate::{Filter, Result, Run};
+use crate::{Downlink, Entry, Filter, Result, Run};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Track {
@@ -44,7 +44,12 @@ pub fn perfetto(
     let hosts: BTreeSet<HostId> = run.cursors(filter).map(|(host, _)| host).collect();
     for (host, mut cursor) in run.cursors(filter) {
         timeline.begin_host(host)?;
-        while let Some(entry) = cursor.read()? {
+        let uncrossed = uncrossed(run, host, filter.from)?;
+        while let Some(mut entry) = cursor.read()? {
+            if let Record::Received(received) = &mut entry.record {
+                *received =
+                    *uncrossed.get(&(received.source, received.sequence)).unwrap_or(received);
+            }
             let wanted = match entry.record {
                 Record::Sent(_) | Record::Received(_) => true,
                 Record::Event(Event::Output { process, .. }) => filter.has_process(process),
@@ -58,6 +63,18 @@ pub fn perfetto(
         }
     }
     Ok(timeline.out.write_all(b"\n]}\n")?)
+}
+
+/// The packets that never crossed a host's downlink, by their source and number.
+fn uncrossed(run: &Run, host: HostId, from: Instant) -> Result<BTreeMap<(HostId, u64), Received>> {
+    let (mut downlink, mut all) = (Downlink::default(), BTreeMap::new());
+    let keyed = |it: Received| it.down.is_none().then_some(((it.source, it.sequence), it));
+    let mut cursor = run.records_between(host, from, Instant::NEVER);
+    while let Some(Entry { at, record, .. }) = cursor.read()? {
+        all.extend(downlink.observe(at, &record).filter_map(keyed));
+    }
+    all.extend(downlink.finish(run.manifest().ended_ns).filter_map(keyed));
+    Ok(all)
 }
 
 fn microseconds(nanos: u64) -> f64 {

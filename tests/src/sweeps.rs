@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use crate::{Bench, Ended};
+use crate::{Bench, Ended, alone};
 
 /// Each seed prints other bytes, and is then held by `gate`.
 pub const TINY: &str = "\
@@ -30,6 +30,27 @@ pub fn tiny_bench() -> Bench {
     bench.write("tiny/gate", GATE);
     make_executable(&bench.path("tiny/gate"));
     bench
+}
+
+/// A bench with `s.yaml`, whose checker is whatever the shell commands in `$HOOK` do.
+pub fn hooked_bench(program: &str, arguments: &str) -> Bench {
+    let bench = Bench::default();
+    let checks = r#"checks: [{ name: hook, run: [sh, -c, 'eval "$HOOK"'], timeout: 10 min }]"#;
+    bench.write("s.yaml", alone(program, arguments) + checks);
+    bench
+}
+
+/// Flips a bit of the largest file below `folder`. As with any rot, its size and its time stay.
+pub fn rot(bench: &Bench, folder: &str) {
+    let files = bench.files(folder).into_iter().map(|it| (it.metadata().expect("a file"), it));
+    let is_record = |path: &Path| path.extension().is_some_and(|it| it == "json");
+    let largest = files.filter(|(_, path)| !is_record(path)).max_by_key(|(it, _)| it.len());
+    let (before, path) = largest.expect("there is a file");
+    let mut bytes = fs::read(&path).expect("a file");
+    bytes[before.len() as usize / 2] ^= 1;
+    fs::write(&path, bytes).expect("the file is ours");
+    let file = fs::File::open(path).expect("a file");
+    file.set_modified(before.modified().expect("a time")).expect("the file is ours");
 }
 
 pub fn make_executable(path: &Path) {

@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 use tidelock_tests::forgery::Members;
-use tidelock_tests::{Bench, alone, binary, eventually, execute, root};
+use tidelock_tests::sweeps::hooked_bench;
+use tidelock_tests::{Bench, Ended, alone, binary, eventually, execute, root};
 
 /// A fresh seed picks the lock less than once in 7,776 runs.
 const LOCK: &str = "\
@@ -41,6 +42,14 @@ fn first_failure(bench: &Bench) -> Value {
     results(bench).into_iter().find(|it| it["outcome"] == "failed").unwrap()
 }
 
+/// A hunt for a failure that no run has. It may still come upon another.
+#[track_caller]
+fn hunt_in_vain(bench: &Bench, command: &str, store: &str) -> Ended {
+    let ended = bench.tidelock(&format!("{command} --until never")).says(" 0 found");
+    let results = bench.tidelock(&format!("results {store} --json")).stdout;
+    ended.expect(results.contains(r#""outcome":"failed""#).into())
+}
+
 fn fetch(result: &Value, out: &str) -> String {
     let (seed, digest) = (&result["seed"], result["digest"].as_str().unwrap());
     format!("fetch .tidelock-store --seed {seed} --digest {digest} --out {out}")
@@ -55,7 +64,7 @@ fn branches_find_what_takes_five_rare_steps_and_the_run_replays_from_nothing() {
 
     bench.tidelock(&fetch(&failure, ".tidelock-found")).expect(0);
     bench.tidelock("verify .tidelock-found").expect(0);
-    assert_ne!(bench.tidelock("replay .tidelock-found").says("digest").code, Some(2));
+    bench.tidelock("replay .tidelock-found").expect(0).says("identical");
     let points: String = branches(&failure).iter().map(|it| format!(" --branch {it}")).collect();
     let again = format!("run s.yaml --chaos --seed {}{points} --out again", failure["seed"]);
     bench.tidelock(&again).expect(1);
@@ -90,10 +99,10 @@ fn assertions_guide_it_too() {
 #[test]
 fn it_ends_at_the_failure_that_is_asked_for_or_with_its_budget() {
     let bench = bench("lease_holder", LEASE);
-    bench.tidelock(&hunt("--until SIGSEGV --runs 40")).expect(0).says("failed: ");
+    bench.tidelock(&hunt("--until SIGSEGV --runs 40")).expect(1).says("failed: ").says(" 0 found");
     assert_eq!(results(&bench).len(), 40);
-    bench.tidelock(&hunt("--until SIGSEGV --core-time 1ms")).expect(0);
-    bench.tidelock(&hunt("--until 7")).expect(1);
+    bench.tidelock(&hunt("--until SIGSEGV --core-time 1ms")).expect(1).says("in other ways");
+    assert!(!bench.tidelock(&hunt("--until 7")).expect(1).stdout.contains(" 0 found"));
     assert_eq!(results(&bench).len(), 40);
     bench.tidelock(&hunt("--keep-going --runs 50")).expect(1);
     assert_eq!(results(&bench).len(), 50);
@@ -121,7 +130,7 @@ fn it_goes_on_after_kill_9_and_keeps_every_result() {
         known = now;
     }
     let runs = known.len() + 100;
-    bench.tidelock(&hunt(&format!("--until never --runs {runs}"))).expect(0).says("resuming");
+    hunt_in_vain(&bench, &hunt(&format!("--runs {runs}")), ".tidelock-store").says("resuming");
     assert_eq!(results(&bench).len(), runs);
     assert!(results(&bench).iter().any(|it| !branches(it).is_empty()));
     bench.tidelock("verify .tidelock-store").expect(0);
@@ -130,7 +139,7 @@ fn it_goes_on_after_kill_9_and_keeps_every_result() {
 #[test]
 fn a_branch_whose_trace_is_lost_is_no_result_until_it_is_made_again() {
     let bench = bench("lock_picking", LOCK);
-    bench.tidelock(&hunt("--until never --runs 200")).expect(0);
+    hunt_in_vain(&bench, &hunt("--runs 200"), ".tidelock-store");
     let mut records = bench.files(".tidelock-store/batches");
     records.extend(bench.files(".tidelock-store/seeds"));
     let before = results(&bench);
@@ -147,7 +156,7 @@ fn a_branch_whose_trace_is_lost_is_no_result_until_it_is_made_again() {
     assert!(results(&bench).iter().all(|it| it["digest"] != digest));
     assert_ne!(bench.tidelock(&fetch(branch, ".tidelock-lost")).code, Some(0));
     bench.tidelock("verify .tidelock-store").expect(1);
-    bench.tidelock(&hunt("--until never --runs 200")).expect(0);
+    hunt_in_vain(&bench, &hunt("--runs 200"), ".tidelock-store");
     assert_eq!(results(&bench).len(), 200);
 }
 
@@ -224,9 +233,9 @@ fn forged_results_neither_crash_it_nor_reach_the_terminal() {
         text["event"]["ran"][field] = value;
         store.replace(note, text.to_string().into());
         store.write_folder(&bench.path(format!(".tidelock-{field}")));
-        let command =
-            format!("hunt s.yaml --store .tidelock-{field} --runs 40 --until never --branches");
-        let ended = bench.tidelock(&command).expect(0).says("resuming: 3 runs");
+        let store = format!(".tidelock-{field}");
+        let command = format!("hunt s.yaml --store {store} --runs 40 --branches");
+        let ended = hunt_in_vain(&bench, &command, &store).says("resuming: 3 runs");
         let said = ended.stdout + &ended.stderr;
         assert!(!said.contains('\u{1b}') && !said.contains("\nFORGED"), "{said}");
     }
@@ -237,8 +246,34 @@ fn a_hunt_in_which_a_run_gave_no_result_does_not_pass() {
     let bench = Bench::default();
     let checks = "checks: [{ run: [sh, -c, 'test $TIDELOCK_SEED != 1 || kill -9 $$'] }]";
     bench.write("s.yaml", tidelock_tests::alone("/bin/true", "") + checks);
-    let ended = bench.tidelock("hunt s.yaml --store store --runs 3 --jobs 1");
-    ended.expect(4).says("3 runs").says("1 more without a result");
+    // It counts towards the budget, and is remembered when the hunt is resumed.
+    for _ in 0..2 {
+        let ended = bench.tidelock("hunt s.yaml --store store --runs 3 --jobs 1");
+        ended.expect(4).says("2 runs").says("1 more without a result");
+    }
+}
+
+#[test]
+fn runs_that_give_no_result_use_up_the_core_time() {
+    let bench = hooked_bench("/bin/true", "");
+    let mut hunt = bench.command("hunt s.yaml --store store --core-time 1s --jobs 1".split(' '));
+    execute(hunt.env("HOOK", "sleep 0.4; kill -KILL $$")).expect(4).says("1 more without");
+}
+
+#[test]
+fn a_failure_counts_while_it_awaits_its_rerun() {
+    let bench = hooked_bench("/bin/true", "");
+    // Seed 89 is among the runs that a hunt makes twice, and this sweep doesn't.
+    let sweep = "sweep s.yaml --chaos --store store --rerun-percent 0 --seeds 1,89";
+    execute(bench.command(sweep.split(' ')).env("HOOK", "[ $TIDELOCK_SEED = 1 ]")).expect(1);
+    bench.tidelock("hunt s.yaml --store store --core-time 1us").expect(1).says("1 found");
+}
+
+#[test]
+fn a_hunt_that_only_meets_a_named_error_says_so_by_its_status() {
+    let bench = bench("trouble", &alone("./trouble", "unsupported 1000"));
+    bench.tidelock("run s.yaml --out run").expect(3);
+    bench.tidelock("hunt s.yaml --store store --runs 2").expect(3).says("stopped: ");
 }
 
 #[test]

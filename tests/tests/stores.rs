@@ -8,7 +8,7 @@ use std::process::Command;
 
 use rayon::prelude::*;
 use serde_json::json;
-use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::sweeps::{by_seed, hooked_bench, rot};
 use tidelock_tests::{Bench, alone, binary, execute};
 
 const SWEEP: &str = "sweep a/s.yaml --store store --jobs 1 --rerun-percent 0 --seeds";
@@ -213,4 +213,67 @@ fn a_full_disk_stops_a_sweep_and_sets_no_seed_aside() {
     let mut shell = Command::new("unshare");
     shell.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(binary("tidelock"));
     execute(shell.current_dir(bench.path(""))).expect(0).says("No space left").says("5 passed");
+}
+
+#[test]
+fn a_rotten_trace_is_made_again_though_its_seed_once_had_a_failed_attempt() {
+    let bench = hooked_bench("/bin/true", "");
+    let sweep = "sweep s.yaml --store store --jobs 1 --rerun-percent 0 --seeds 1..2";
+    let fail_once = format!("! mkdir {} || kill -KILL $$", bench.path("once").display());
+    execute(bench.command(sweep.split(' ')).env("HOOK", fail_once)).expect(0);
+    rot(&bench, "store/seeds/1");
+    // What one command has found out holds for every later one.
+    let mut verify = bench.command(format!("{sweep} --verify").split(' '));
+    execute(verify.env("HOOK", "kill -KILL $$")).expect(4);
+    assert!(by_seed(&bench.tidelock("results store --json")).into_keys().eq([2]));
+    bench.tidelock(&format!("{sweep} --retry")).expect(0);
+    bench.tidelock("fetch store --seed 1 --out run").expect(0);
+}
+
+#[test]
+fn a_branch_and_an_input_that_only_it_has_read_are_repaired() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/sh", "-c 'read line < /scenario/conf; exit 1'"));
+    bench.write("conf", "text\n");
+    bench.tidelock("run s.yaml --chaos --seed 99 --out old").expect(1);
+    bench.tidelock("hunt s.yaml --like old --store store --runs 1 --jobs 1").expect(1);
+    rot(&bench, "store/seeds/1");
+    // A repair finds an input again by the run that read it, which must be the branch.
+    let layer = fs::read_to_string(bench.files("store/inputs").remove(0)).unwrap();
+    assert!(layer.contains(r#""branches":[{"seed":1,"#), "{layer}");
+    fs::remove_dir_all(bench.path("store/cache")).unwrap();
+    fs::remove_dir_all(bench.path("store/contents")).unwrap();
+    bench.tidelock("sweep s.yaml --chaos --seeds 2 --store store --verify").expect(1);
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("2 runs");
+}
+
+#[test]
+fn nothing_is_reported_before_its_directory_is_synced() {
+    let bench = swept();
+    let mut results = Command::new("strace");
+    results.args("-f -y -e trace=fsync,write -o calls".split(' ')).arg(binary("tidelock"));
+    execute(results.args(["results", "store"]).current_dir(bench.path(""))).expect(0);
+    let calls = fs::read_to_string(bench.path("calls")).unwrap();
+    let (before_report, _) = calls.split_once("write(1<").unwrap();
+    for directory in ["store", "store/seeds", "store/seeds/1", "store/seeds/2"] {
+        assert!(before_report.contains(&format!("/{directory}>")), "{directory}: {calls}");
+    }
+}
+
+#[test]
+fn results_are_kept_when_the_head_is_mended_and_not_when_the_store_is_emptied() {
+    let bench = swept();
+    let results = || by_seed(&bench.tidelock("results store --json"));
+    let before = results();
+    fs::remove_file(bench.path("store/head.json")).unwrap();
+    bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+    assert_eq!(results(), before);
+
+    fs::rename(bench.path("store"), bench.path("old")).unwrap();
+    bench.write("a/conf", "two");
+    bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+    // As a worker of the old sweep would store it.
+    bench.copy("old/seeds/2", "store/seeds/2");
+    assert!(results().into_keys().eq([1]));
 }

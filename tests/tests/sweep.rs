@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::Stdio;
 
-use tidelock_tests::sweeps::{TINY, by_seed, compare_with_plain_runs, tiny_bench, write_poison};
+use tidelock_tests::sweeps::{
+    TINY, by_seed, compare_with_plain_runs, hooked_bench, tiny_bench, write_poison,
+};
 use tidelock_tests::{Bench, alone, binary, eventually, execute};
 
 const SWEEP: &str = "sweep tiny/scenario.yaml --store store --jobs 4 --seeds";
@@ -84,6 +86,42 @@ fn a_seed_that_kills_its_run_is_set_aside_until_it_is_retried() {
     assert_eq!(by_seed(&bench.tidelock("results store --json")).len(), 7);
     bench.tidelock(&format!("{SWEEP} 1..8")).expect(4);
     bench.tidelock(&format!("{SWEEP} 1..8 --retry")).expect(0).says("8 passed");
+}
+
+#[test]
+fn a_seed_that_gets_no_trace_or_no_rerun_is_named_though_it_has_a_result() {
+    let bench = hooked_bench("/bin/true", "");
+    let sweep = |options: &str, hook: &str| {
+        let arguments = format!("sweep s.yaml --store store --seeds 1 {options}");
+        execute(bench.command(arguments.split_whitespace()).env("HOOK", hook))
+    };
+    sweep("--keep-failing-only", "").expect(0);
+    for wish in ["", "--rerun-percent 100"] {
+        sweep(wish, "kill -KILL $$").expect(4).says("set aside: the checker").says("--retry");
+        sweep(wish, "").expect(4).says("set aside");
+        sweep(&format!("{wish} --retry"), "").expect(0).says("1 passed");
+    }
+}
+
+#[test]
+fn an_error_of_the_real_disk_while_a_run_is_judged_is_no_failure_of_the_run() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/echo", "hello") + "checks: [{ must_print: hello }]");
+    let struck = (1..=12).filter(|number| {
+        let mut run = std::process::Command::new("strace");
+        run.args("-f -b execve -y -qq -o calls -e trace=pread64 -e".split(' '));
+        run.arg(format!("inject=pread64:error=EIO:when={number}")).arg(binary("tidelock"));
+        run.args(format!("run s.yaml --workers 1 --out run{number}").split(' '));
+        let ended = execute(
+            run.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
+        );
+        let calls = fs::read_to_string(bench.path("calls")).unwrap();
+        let is_struck =
+            calls.lines().any(|it| it.contains("trace/blocks") && it.contains("INJECTED"));
+        assert!(!is_struck || ended.code == Some(4), "{ended:?}");
+        is_struck
+    });
+    assert!(struck.count() > 0);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
 use tidelock_runner::Moment;
 use tidelock_trace::{Digest, Outcome};
-use tracing::info;
+use tracing::{error, info, warn};
 
 use crate::batch::BatchSlot;
 use crate::queue::WorkerId;
@@ -34,6 +34,8 @@ fn split_key(key: &str) -> Option<(u64, Option<Hash>, &str)> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AttemptRecord {
     pub sweep: Hash,
+    /// That of the sweep's head. Earlier versions had none.
+    pub start: Option<u64>,
     #[serde(flatten)]
     pub run: RunName,
     pub attempt: AttemptId,
@@ -47,12 +49,33 @@ pub(crate) enum Event {
     Ran(RunResult),
     /// A guest asked for a file that the sweep's bundle doesn't have yet.
     Waiting(InputRequest),
-    /// The attempt gave no result, for this reason.
+    /// A run that has a result was made again, and asked for a file that it had not before.
+    Strayed(InputRequest),
+    NoResult(FailedAttempt),
+    /// What earlier versions wrote in place of that.
     Failed(String),
-    /// The worker before this one lost its lease.
-    TookOver { worker: WorkerId },
+    /// The worker before this one lost its lease, or may have.
+    Inherited,
+    /// The same again, and this worker has since lived through a control run. If it dies now, that
+    /// counts against the run.
+    TookOver {
+        worker: WorkerId,
+    },
     /// The run has failed too often, and is not tried again without `--retry`.
     SetAside(String),
+    /// No worker's machine was fit for the run. The next submitter tries it again.
+    Postponed(String),
+    /// The trace that this record object names has been read, and didn't match its checksum.
+    Rotten(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FailedAttempt {
+    pub reason: String,
+    pub worker: WorkerId,
+    pub is_machines_fault: bool,
+    /// How long it held the worker's processor.
+    pub run_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -194,17 +217,23 @@ impl AttemptRecord {
                 info!(seed, path = %input.path, "waiting for a path");
                 "waiting"
             }
-            Event::Failed(reason) => {
+            Event::Strayed(input) => {
+                counter!("tidelock_nondeterministic_seeds_total").increment(1);
+                error!(seed, path = %input.path, "NONDETERMINISM: no earlier run looked there");
+                "strayed"
+            }
+            Event::NoResult(FailedAttempt { reason, .. }) | Event::Failed(reason) => {
                 info!(seed, reason, "no result");
                 "failed"
             }
-            Event::TookOver { .. } => {
-                info!(seed, "taking over from a silent worker");
-                "took_over"
-            }
-            Event::SetAside(reason) => {
+            Event::Inherited | Event::TookOver { .. } => "took_over",
+            Event::SetAside(reason) | Event::Postponed(reason) => {
                 info!(seed, reason, "set aside");
                 "set_aside"
+            }
+            Event::Rotten(record) => {
+                warn!("the trace of seed {seed} in {record} doesn't match its checksum");
+                "rotten"
             }
         };
         counter!("tidelock_seeds_total", "event" => kind).increment(1);

@@ -42,7 +42,7 @@ impl Sweep {
         audit.unless_damaged(self.requested().await)?;
         let mut survey = self.survey_attempted().await?;
         if let Some(queue) = queue {
-            let vouchers = ask_workers(queue, &survey, progress).await;
+            let vouchers = ask_workers(queue, &self.store.place(), &survey, progress).await;
             survey.retain(|_, history| !audit.accept(history, &vouchers));
         }
         let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
@@ -77,8 +77,8 @@ impl Sweep {
         let is_late = |copy| history.supersedes(copy);
         let damage = history.damage.iter().filter(|it| !it.incomplete.is_some_and(is_late));
         audit.problems.extend(damage.map(|damage| damage.problem.clone()));
-        if let State::Diverged(results) = history.state() {
-            audit.problems.push(format!("it is not deterministic: {} digests", results.len()));
+        if let State::Diverged(_) = history.state() {
+            audit.problems.push("it is not deterministic: its runs differ".into());
         }
         for (copy, result) in history.copies() {
             if let Some((found, seen)) =

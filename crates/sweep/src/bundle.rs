@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use crate::contents::{self, PARALLEL_FILES};
 use crate::error::cannot;
 use crate::layers::{Layer, Layers, Origin};
-use crate::{Result, Sweep};
+use crate::{History, Result, RunName, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
 
@@ -72,6 +72,30 @@ impl Bundle {
         Ok(state.layers.listing.clone())
     }
 
+    /// Reads the cache, which anybody may have cleaned. Returns whether it has lost any file, which
+    /// the next [`listing`](Self::listing) then fetches again.
+    pub async fn has_lost_files(&self) -> Result<bool> {
+        let state = &mut *self.state.lock().await;
+        let (mut intact, folder) = (state.cached.clone(), ContentFolder::create(&self.cache)?);
+        let intact =
+            blocking(move || (intact.retain(|&hash| folder.contains(hash)), intact).1).await;
+        let has_lost = intact.len() < state.cached.len();
+        state.cached = intact;
+        state.ready.take_if(|_| has_lost);
+        Ok(has_lost)
+    }
+
+    /// Any input that the run has waited for, and that the store still can't answer. Records are in
+    /// the order of their workers' clocks, so the last one need not be the latest.
+    pub async fn lacks<'a>(&self, history: &'a History) -> Result<Option<&'a InputRequest>> {
+        for input in Vec::from_iter(history.waits()) {
+            if !self.can_answer(input).await? {
+                return Ok(Some(input));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether the store can answer `input` by now.
     pub async fn can_answer(&self, input: &InputRequest) -> Result<bool> {
         let layers = &mut self.state.lock().await.layers;
@@ -85,9 +109,9 @@ impl Bundle {
         self.state.lock().await.layers.disagreement(seen).await
     }
 
-    /// Adds what a run of `seed` on this machine has seen of `source`. That is the only way by
+    /// Adds what `run` on this machine has seen of `source`. That is the only way by
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
-    pub async fn add(&self, seed: u64, seen: &Listing, source: &Source) -> Result<()> {
+    pub async fn add(&self, run: &RunName, seen: &Listing, source: &Source) -> Result<()> {
         let layers = &mut self.state.lock().await.layers;
         let beyond = |layers: &Layers| {
             Some(seen.beyond(&layers.listing)).filter(|news| *news != Listing::default())
@@ -98,7 +122,9 @@ impl Bundle {
         while let Some(listing) = beyond(layers) {
             Listing::clone(&layers.listing).merge(&listing)?;
             contents::put_all(&self.sweep.store, &listing, source).await?;
-            layers.push(&Layer { seeds: vec![seed], listing }).await?;
+            let mut layer = Layer { listing, ..Layer::default() };
+            layer.add_run(run);
+            layers.push(&layer).await?;
         }
         Ok(())
     }

@@ -4,11 +4,12 @@
 //! Nothing is concluded from age, or from what a listing lacks. So the latest complete copy is
 //! never deleted, whatever a listing misses, a late worker commits, or another collector does.
 //!
-//! Two kinds of leftover have no later copy, and so are first given one:
+//! Three kinds of leftover have no later copy, and so are first given one:
 //!
 //! - The parts of an attempt that began after the one that finished. It may be dead or about to
 //!   commit, and we can't tell which. So the finished run is stored once more, under a later
 //!   attempt id.
+//! - A damaged copy that is later than the whole one. It gets the same treatment.
 //! - A batch of which only some runs are obsolete. The others are stored once more, as a new batch.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,20 +33,27 @@ type ByObject<'a> = BTreeMap<&'a str, Vec<(&'a Entry, &'a History)>>;
 type Parts<'a> = BTreeMap<u64, Vec<(RunCopy, &'a Object)>>;
 
 impl Sweep {
-    /// Stores the later copies that let [`collect`](Self::collect) delete the two kinds of
+    /// Stores the later copies that let [`collect`](Self::collect) delete the three kinds of
     /// leftover.
     pub async fn obsolete_leftovers(&self) -> Result<()> {
-        let reading = self.read_leftovers().await?;
-        let parts = parts_in(&reading);
+        let mut reading = self.read_leftovers().await?;
+        let (parts, mut has_stored) = (parts_in(&reading), false);
         for history in reading.survey.values() {
             let Some((whole, result)) = history.copies().last() else { continue };
             let parts = parts.get(&whole.seed).into_iter().flatten();
-            let last = parts.filter(|(copy, _)| copy.is_like(whole)).map(|it| it.0.attempt).max();
+            let named = history.entries.iter().filter_map(Entry::result);
+            let named = named.filter(|(_, it)| !it.parts.is_empty()).map(|(copy, _)| copy);
+            let copies = parts.map(|(copy, _)| *copy).chain(named);
+            let last = copies.filter(|copy| copy.is_like(whole)).map(|copy| copy.attempt).max();
             if let Some(last) = last.filter(|&last| last > whole.attempt) {
                 tolerate_damage(
                     self.store_again(history, whole, result, AttemptId::after(last)).await,
                 )?;
+                has_stored = true;
             }
+        }
+        if has_stored {
+            reading = self.read_leftovers().await?;
         }
         for entries in by_object(&reading.survey).into_values() {
             let rest = entries.iter().filter(|(entry, history)| !history.obsoletes(entry));
@@ -118,7 +126,7 @@ impl Sweep {
                 history.copies().any(|(it, _)| it.is_like(copy) && it.attempt != copy.attempt)
             };
             if history.entries.iter().any(|entry| history.obsoletes(entry))
-                || !history.damaged_objects.is_empty()
+                || !history.damage.is_empty()
                 || parts.get(&history.name.seed).into_iter().flatten().any(|it| is_stray(it.0))
             {
                 let records = history.entries.iter().map(|entry| &entry.object);
@@ -147,15 +155,28 @@ impl Sweep {
         self.delete_all(&doomed).await
     }
 
-    /// Deletes the records of a run's failed attempts, so that it is tried afresh. Such records are
-    /// never in a batch.
-    pub(crate) async fn reset_attempts(&self, history: &mut History) -> Result<()> {
-        let is_failed_attempt = |event: &Event| {
-            matches!(event, Event::Failed(_) | Event::TookOver { .. } | Event::SetAside(_))
+    /// Deletes the records of a run's failed attempts, so that it is tried afresh: `all` of them, or
+    /// else those that were a machine's fault.
+    pub(crate) async fn reset_attempts(&self, history: &mut History, all: bool) -> Result<()> {
+        let is_void = |event: &Event| match event {
+            Event::Postponed(_) => true,
+            Event::NoResult(attempt) => all || attempt.is_machines_fault,
+            Event::Failed(_) | Event::Inherited | Event::TookOver { .. } | Event::SetAside(_) => {
+                all
+            }
+            Event::Ran(_) | Event::Waiting(_) | Event::Strayed(_) | Event::Rotten(_) => false,
         };
-        let failed_attempts: Vec<_> =
-            history.entries.extract_if(.., |it| is_failed_attempt(&it.record.event)).collect();
-        for entry in failed_attempts {
+        self.delete_events(history, is_void).await
+    }
+
+    /// Deletes records that are not results. Those are never in a batch.
+    pub(crate) async fn delete_events(
+        &self,
+        history: &mut History,
+        is_void: impl Fn(&Event) -> bool,
+    ) -> Result<()> {
+        for entry in Vec::from_iter(history.entries.extract_if(.., |it| is_void(&it.record.event)))
+        {
             self.store.delete(&entry.object.key).await?;
         }
         Ok(())

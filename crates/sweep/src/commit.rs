@@ -68,7 +68,7 @@ impl<'a> PendingCommit<'a> {
         let manifest = blocking(move || Manifest::read(&out)).await?;
         if let Some(origin) = &self.runner.origin {
             let seen = traces::inputs_of(&manifest)?;
-            self.runner.bundle.add(run.seed, &seen, &origin.source).await?;
+            self.runner.bundle.add(run, &seen, &origin.source).await?;
         }
         let moments = self.moments(&finished).await?;
         let mut record = self.record(&finished, &manifest, moments);
@@ -138,8 +138,7 @@ impl<'a> PendingCommit<'a> {
             parts: Vec::new(),
         };
         histogram!("tidelock_run_seconds").record(finished.took);
-        let (sweep, run) = (self.runner.sweep.id, finished.task.run.clone());
-        AttemptRecord { sweep, run, attempt: self.attempt, event: Event::Ran(result) }
+        self.runner.sweep.record(finished.task.run.clone(), self.attempt, Event::Ran(result))
     }
 
     /// Stores the runs. Adds to `done` the keys of their records, and jobs for the reruns that are

@@ -10,7 +10,7 @@ use crate::{Error, Result, Store, blocking};
 
 pub const PARALLEL_FILES: usize = 8;
 
-fn key(hash: Hash) -> String {
+pub fn key(hash: Hash) -> String {
     format!("contents/{hash}")
 }
 

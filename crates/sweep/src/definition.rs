@@ -105,7 +105,8 @@ impl Definition {
     pub(crate) fn scenario(&self, contents: &ContentFolder) -> Result<Scenario> {
         let mut side_files = BTreeMap::new();
         for (name, &hash) in &self.side_files {
-            side_files.insert(name.clone(), contents.read(hash)?);
+            let bytes = Some(contents.read(hash)?).filter(|bytes| Hash::of(bytes) == hash);
+            side_files.insert(name.clone(), bytes.ok_or(tidelock_inputs::Error::Damaged(hash))?);
         }
         Ok(Scenario::parse(&self.text, &self.path, &side_files)?.on_course(self.course.clone())?)
     }

@@ -15,6 +15,8 @@ const JOB_BYTES: u64 = 2 << 20;
 const MAX_JOB_RUNS: u64 = 100;
 /// A sweep is cut into at least this many jobs, so that a small one still spreads over the workers.
 pub(crate) const MIN_JOBS: usize = 256;
+/// When a queue is built again, so many runs are taken to have been with workers that died.
+const SUSPECTED_RUNS: usize = 16;
 const SAMPLE_RUNS: usize = 100;
 
 /// What a job is expected to be like.
@@ -61,4 +63,26 @@ pub(crate) fn jobs<'a>(
     }
     jobs.sort_by_key(|job| job.purpose == Purpose::Run);
     jobs
+}
+
+/// The same for a shared queue that has lost its jobs, and with them the count of the workers that
+/// died of each. A run that kills workers is among the first, or soon will be. So those are sent as
+/// abandoned, which makes their workers leave a record, and from then on the store keeps the count.
+pub(crate) fn jobs_again<'a>(
+    histories: impl Iterator<Item = &'a History>,
+    size: usize,
+    policy: Policy,
+) -> Vec<Job> {
+    let (mut suspects, mut others) = (Vec::new(), Vec::new());
+    for (place, history) in histories.enumerate() {
+        match history.takeovers() {
+            0 if place >= SUSPECTED_RUNS => others.push(history),
+            takeovers => {
+                let abandonments = takeovers + 1;
+                suspects.extend(history.job(policy).map(|job| Job { abandonments, ..job }));
+            }
+        }
+    }
+    suspects.extend(jobs(others.into_iter(), size, policy));
+    suspects
 }

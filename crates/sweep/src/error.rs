@@ -19,6 +19,8 @@ pub enum Error {
     Missing(String),
     #[error("{0} doesn't match its checksum")]
     Damaged(String),
+    #[error("the store {0} has been emptied or replaced")]
+    Replaced(String),
     #[error("can't {action}: {cause}")]
     Machine { action: String, cause: io::Error },
     #[error(transparent)]
@@ -40,9 +42,14 @@ impl Error {
         matches!(self, Self::Missing(_) | Self::Damaged(_))
     }
 
+    /// Whether a server failed to answer.
+    pub(crate) fn is_outage(&self) -> bool {
+        matches!(self, Self::Store { .. } | Self::Queue(_))
+    }
+
     /// Whether servers that are starting, or being repaired, could be the cause.
     pub fn may_pass(&self) -> bool {
-        self.is_damage() || matches!(self, Self::Store { .. } | Self::Queue(_))
+        self.is_damage() || self.is_outage()
     }
 }
 

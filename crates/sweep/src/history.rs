@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelock_trace::Outcome;
 
-use crate::attempt::{AttemptRecord, Event, RunCopy};
+use crate::attempt::{AttemptRecord, Event, FailedAttempt, RunCopy};
 use crate::batch::BatchSlot;
 use crate::queue::{Job, Policy, Purpose, Task};
 use crate::store::Object;
@@ -33,7 +34,7 @@ pub struct History {
 }
 
 /// Why a record, or the trace that it names, can't be used.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Damage {
     pub problem: String,
     /// The copy that lacks a part, if that is all that is wrong.
@@ -48,6 +49,8 @@ pub(crate) struct Entry {
     pub slot: Option<BatchSlot>,
     /// Whether the record names a trace, and all of that trace is in the store.
     pub has_trace: bool,
+    /// Whether that trace was read just now, and didn't match its checksum.
+    pub is_rotten: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +62,7 @@ pub enum State<'a> {
     Screened(&'a RunResult),
     Finished(&'a RunResult),
     /// One result for each distinct digest, and for each distinct verdict that checkers gave for
-    /// one digest.
+    /// one digest. There is only one if a later run took another path before it had a digest.
     Diverged(Vec<&'a RunResult>),
 }
 
@@ -70,6 +73,10 @@ pub(crate) enum Need {
 }
 
 impl Entry {
+    pub fn new(object: Arc<Object>, record: AttemptRecord, slot: Option<BatchSlot>) -> Self {
+        Self { object, record, slot, has_trace: false, is_rotten: false }
+    }
+
     pub fn result(&self) -> Option<(RunCopy, &RunResult)> {
         Some((RunCopy { slot: self.slot, ..self.record.copy()? }, self.record.result()?))
     }
@@ -84,6 +91,7 @@ impl History {
     pub(crate) fn of_entry(mut entry: Entry, checked: Result<()>) -> Self {
         let names_a_trace = entry.record.result().is_some_and(|result| !result.parts.is_empty());
         entry.has_trace = names_a_trace && checked.is_ok();
+        entry.is_rotten = matches!(checked, Err(Error::Damaged(_)));
         let damage = checked.err().map(|error| {
             let incomplete = entry.record.copy().filter(|_| matches!(error, Error::Missing(_)));
             Damage { problem: error.to_string(), incomplete }
@@ -102,14 +110,38 @@ impl History {
             self.entries.insert(place, entry);
         }
         self.entries.shrink_to_fit();
+        self.damage.retain(|known| !other.damage.contains(known));
         self.damage.extend(other.damage);
+        self.damaged_objects
+            .retain(|known| other.damaged_objects.iter().all(|it| it.key != known.key));
         self.damaged_objects.extend(other.damaged_objects);
+        self.distrust_rotten_traces();
+    }
+
+    /// A quick look takes a trace on trust, but not one that a thorough look has found rotten.
+    fn distrust_rotten_traces(&mut self) {
+        for key in Vec::from_iter(self.rotten_records().cloned()) {
+            for entry in self.entries.iter_mut().filter(|it| it.has_trace && it.object.key == key) {
+                entry.has_trace = false;
+                let problem = Error::Damaged(key.clone()).to_string();
+                self.damage.push(Damage { problem, incomplete: None });
+            }
+        }
+    }
+
+    /// The keys of the record objects whose traces of this run have been recorded as rotten.
+    pub(crate) fn rotten_records(&self) -> impl Iterator<Item = &String> {
+        self.events().filter_map(|event| match event {
+            Event::Rotten(key) => Some(key),
+            _ => None,
+        })
     }
 
     pub fn state(&self) -> State<'_> {
         let distinct: BTreeMap<_, _> =
             self.results().map(|it| ((it.digest, &it.failures), it)).collect();
-        if distinct.len() > 1 {
+        let has_strayed = self.events().any(|event| matches!(event, Event::Strayed(_)));
+        if distinct.len() > 1 || distinct.len() == 1 && has_strayed {
             return State::Diverged(distinct.into_values().collect());
         }
         if let Some((_, first)) = self.copies().min_by_key(|(_, result)| result.finished_ms) {
@@ -134,11 +166,34 @@ impl History {
         self.results().any(|result| result.is_rerun)
     }
 
+    /// Why `policy` won't get the result, the trace or the rerun that it asks for.
+    pub fn given_up(&self, policy: &Policy) -> Option<&str> {
+        self.set_aside().filter(|_| self.lack(policy).is_some())
+    }
+
+    /// Whether it has been tried, and may have failed, but has no result that shows it.
+    pub fn is_in_doubt(&self) -> bool {
+        let may_fail = self.failed_attempts().any(|it| !it.is_machines_fault)
+            || self.results().any(|result| result.outcome != Outcome::Passed);
+        may_fail && matches!(self.state(), State::Pending | State::Waiting(_))
+    }
+
+    /// The processor time of its result, and of the attempts that gave none.
+    pub fn cost(&self) -> Duration {
+        let result = self.results().next().map(|it| Duration::from_micros(it.cpu_us));
+        let wasted = self.failed_attempts().map(|it| Duration::from_millis(it.run_ms));
+        wasted.chain(result).fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// What a worker should do for it.
     pub(crate) fn need(&self, policy: &Policy) -> Option<Need> {
+        self.lack(policy).filter(|_| self.set_aside().is_none())
+    }
+
+    fn lack(&self, policy: &Policy) -> Option<Need> {
         match self.state() {
-            _ if self.set_aside().is_some() => None,
-            State::Diverged(_) | State::SetAside(_) => None,
-            State::Pending | State::Waiting(_) => Some(Need::Result),
+            State::Diverged(_) => None,
+            State::Pending | State::Waiting(_) | State::SetAside(_) => Some(Need::Result),
             State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
             State::Finished(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
@@ -164,6 +219,25 @@ impl History {
 
     pub(crate) fn has_failed_attempts(&self) -> bool {
         self.entries.iter().any(|entry| entry.record.result().is_none())
+    }
+
+    pub(crate) fn failed_attempts(&self) -> impl Iterator<Item = &FailedAttempt> {
+        self.events().filter_map(|event| match event {
+            Event::NoResult(attempt) => Some(attempt),
+            _ => None,
+        })
+    }
+
+    /// How often a worker has taken it over from one that was silent, or may have been. The time
+    /// that led to a result doesn't count.
+    pub(crate) fn takeovers(&self) -> u64 {
+        let is_takeover = |it: &&Event| matches!(it, Event::Inherited | Event::TookOver { .. });
+        let has_result = self.results().next().is_some();
+        self.events().filter(is_takeover).count().saturating_sub(has_result.into()) as u64
+    }
+
+    pub(crate) fn is_postponed(&self) -> bool {
+        self.events().any(|event| matches!(event, Event::Postponed(_)))
     }
 
     pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
@@ -213,7 +287,7 @@ impl History {
 
     fn set_aside(&self) -> Option<&str> {
         self.events().find_map(|event| match event {
-            Event::SetAside(reason) => Some(&**reason),
+            Event::SetAside(reason) | Event::Postponed(reason) => Some(&**reason),
             _ => None,
         })
     }

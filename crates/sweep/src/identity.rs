@@ -5,6 +5,10 @@
 //! store's *head*, which names a definition, with an atomic put-if-absent. Of any number of
 //! submitters that start at once, exactly one succeeds. The others join its sweep if they have the
 //! same definition, and are refused otherwise.
+//!
+//! The definition doesn't cover the files that guests come to read later. So the head also has a
+//! random number, the *start*, and a record counts only if it has the same. A worker that still
+//! holds the files of the store's earlier sweep can therefore add nothing to the new one.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,21 +21,32 @@ use crate::{Definition, Error, Proposal, Result, Store, Sweep, contents};
 
 pub(crate) const HEAD: &str = "head.json";
 pub(crate) const DEFINITIONS: &str = "sweep";
+const STARTS: &str = "starts";
 pub(crate) const USE_ANOTHER: &str = "sweep into another store";
 
-/// `sweep` is the hash of the definition. The other fields say where the sweep was started, which
-/// is not part of its identity.
+/// `sweep` is the hash of the definition. `scenario` says where the sweep was started, which is not
+/// part of its identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub sweep: Hash,
+    pub start: Option<u64>,
     pub scenario: PathBuf,
-    pub store: String,
 }
 
 impl Head {
-    fn new(sweep: Hash, scenario: PathBuf, store: &Store) -> Self {
-        let store = store.folder().map_or(store.to_string(), |path| path.display().to_string());
-        Self { sweep, scenario: scenario.to_string_lossy().into_owned().into(), store }
+    /// If the store has had a head before, the new one keeps its start, and so its results.
+    async fn new(sweep: Hash, proposal: &Proposal, store: &Store) -> Result<Self> {
+        let start = match &store.list(STARTS).await?[..] {
+            [only] => only.key.rsplit('/').next().and_then(|number| number.parse().ok()),
+            _ => None,
+        };
+        let scenario = proposal.definition.path.to_string_lossy().into_owned().into();
+        Ok(Self { sweep, start: start.or(Some(fastrand::u64(..))), scenario })
+    }
+
+    async fn instance(&self, store: &Store) -> Result<Hash> {
+        let (Self { sweep, start, .. }, imprint) = (self, store.imprint(HEAD).await?);
+        Ok(Hash::of(format!("{sweep} {start:?} {imprint}").as_bytes()))
     }
 
     async fn read(store: &Store) -> Result<Option<Self>> {
@@ -74,9 +89,26 @@ impl Sweep {
         Ok(Self {
             store: store.clone(),
             id,
-            instance: Hash::of(format!("{id} {}", head.store).as_bytes()),
+            start: head.start,
+            instance: head.instance(store).await?,
             definition: Arc::new(Definition { path: head.scenario, ..definition }),
         })
+    }
+
+    /// Fails if the store has been emptied, or another has taken its place. Whoever `uses_a_queue`
+    /// must also notice a copy of the same sweep, since that has another queue.
+    pub(crate) async fn require_current(&self, uses_a_queue: bool) -> Result<()> {
+        let is_current = async {
+            let store = self.store.reopened();
+            let head: Head = store.get_claim(HEAD).await?;
+            let is_same_sweep = (head.sweep, head.start) == (self.id, self.start);
+            Ok(is_same_sweep && (!uses_a_queue || head.instance(&store).await? == self.instance))
+        };
+        match is_current.await {
+            Ok(true) | Err(Error::Damaged(_)) => Ok(()),
+            Ok(false) | Err(Error::Missing(_)) => Err(Error::Replaced(self.store.to_string())),
+            Err(error) => Err(error),
+        }
     }
 
     /// Starts the sweep that is proposed, or joins it if it has been started. Whether the files that
@@ -84,22 +116,27 @@ impl Sweep {
     pub async fn propose(store: &Store, proposal: &Proposal) -> Result<Self> {
         let definition = Definition { path: PathBuf::new(), ..proposal.definition.clone() };
         let id = Hash::of(&serde_json::to_vec(&definition).expect("it is plain data"));
-        let ours = Head::new(id, proposal.definition.path.clone(), store);
+        let ours = Head::new(id, proposal, store).await?;
         let sweep = match Self::find(store).await {
             Ok(Some(sweep)) => sweep,
             Ok(None) => Self::start(store, proposal, &definition, ours).await?,
             Err(error) if error.is_damage() && is_only_definition(store, &ours).await? => {
                 store.put_json(DEFINITIONS, &definition).await?;
-                store.replace_claim(HEAD, &ours).await?;
-                Self::at(store, ours).await?
+                if store.get_claim::<Head>(HEAD).await.is_err_and(|error| error.is_damage()) {
+                    store.replace_claim(HEAD, &ours).await?;
+                }
+                Self::open(store).await?
             }
             Err(error) => return Err(error),
         };
         sweep.definition.require_this_version()?;
-        match sweep.definition.difference(&definition) {
-            Some(it) => Err(Error::refused(format!("{store} holds a sweep of {it}"), USE_ANOTHER)),
-            None => Ok(sweep),
+        if let Some(it) = sweep.definition.difference(&definition) {
+            return Err(Error::refused(format!("{store} holds a sweep of {it}"), USE_ANOTHER));
         }
+        if let Some(start) = sweep.start {
+            store.put(&format!("{STARTS}/{start}"), Default::default()).await?;
+        }
+        Ok(sweep)
     }
 
     async fn start(

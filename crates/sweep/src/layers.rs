@@ -14,13 +14,30 @@ use serde::{Deserialize, Serialize};
 use tidelock_inputs::{Hash, Listing, Source};
 
 use crate::identity::USE_ANOTHER;
-use crate::{Error, Result, Sweep, blocking};
+use crate::{Error, Result, RunName, Sweep, blocking};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layer {
     /// The seeds whose runs asked for these paths. Running them again recovers the files.
     pub seeds: Vec<u64>,
+    /// The same for runs that are branches.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub branches: Vec<RunName>,
     pub listing: Listing,
+}
+
+impl Layer {
+    pub fn add_run(&mut self, run: &RunName) {
+        if run.branches.is_empty() {
+            self.seeds.push(run.seed);
+        } else {
+            self.branches.push(run.clone());
+        }
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = RunName> {
+        self.seeds.iter().map(|&seed| seed.into()).chain(self.branches.iter().cloned())
+    }
 }
 
 /// The scenario and its files, on the submitter's machine.

@@ -15,9 +15,9 @@
 //! running a seed twice harmless:
 //!
 //! 1. **Objects are immutable, and named by their checksum.** So writers never conflict, and any
-//!    request can be repeated. There are three exceptions. A sweep's head and its layers of inputs
-//!    are claimed with an atomic put-if-absent (`identity.rs`, `layers.rs`), and one stamp is
-//!    overwritten before any deletion (`records.rs`).
+//!    request can be repeated. There are four exceptions. A sweep's head, its layers of inputs and
+//!    the turn to rebuild its queue are claimed with an atomic put-if-absent (`identity.rs`,
+//!    `layers.rs`, `recovery.rs`), and one stamp is overwritten before any deletion (`records.rs`).
 //! 2. **An attempt commits by writing its record last.** It stores the parts of the trace and reads
 //!    each back, and only then writes an *attempt record* that names them and the run's digest
 //!    (`commit.rs`). Many short runs are committed together, with their records, as one *batch*
@@ -27,7 +27,8 @@
 //!    chosen between: the run is reported as diverged (`history.rs`).
 //! 4. **The queue is only a hint.** A [`Submitter`] compares the store with the seeds that were
 //!    asked for, and queues what is missing. It keeps no state of its own, so it may die too, and
-//!    another can take over.
+//!    another can take over. It leaves an *order* in the store (`orders.rs`), from which the workers
+//!    build the queue again if it is lost while no submitter is there (`recovery.rs`).
 //! 5. **Garbage collection deletes a copy only after reading a later, complete copy of the same
 //!    run** (`collect.rs`). It concludes nothing from age or absence, so it is safe at any time.
 //!
@@ -39,6 +40,7 @@ mod attempt;
 mod audit;
 mod backpressure;
 mod batch;
+mod blame;
 mod bundle;
 mod collect;
 mod commit;
@@ -51,10 +53,12 @@ mod identity;
 mod layers;
 mod location;
 mod name;
+mod orders;
 mod packing;
 mod permit;
 mod queue;
 mod records;
+mod recovery;
 mod remote_audit;
 mod repair;
 mod runner;

@@ -64,7 +64,8 @@ impl Sweep {
         };
         let wants = |range| seeds.is_none_or(|seeds| seeds.0.range(range).next().is_some());
         let folders = [SEEDS, BATCHES].map(String::from);
-        let mut survey = self.read_steadily(&folders, wants, check_level).await?.survey;
+        let reading = self.read_steadily(Reading::default(), &folders, wants, check_level);
+        let mut survey = reading.await?.survey;
         if seeds.is_some() {
             survey.retain(|name, _| name.branches.is_empty() && listed.0.contains(&name.seed));
         }
@@ -78,14 +79,29 @@ impl Sweep {
     }
 
     pub(crate) async fn read_everything(&self) -> Result<Reading> {
-        self.read_steadily(&[SEEDS, BATCHES].map(String::from), |_| true, CheckLevel::Quick).await
+        self.read_beyond(&Survey::new(), |_| true).await
+    }
+
+    /// Reads the record objects that `known` has nothing from, if it `wants` their seeds.
+    pub(crate) async fn read_beyond(
+        &self,
+        known: &Survey,
+        wants: impl Fn(RangeInclusive<u64>) -> bool,
+    ) -> Result<Reading> {
+        let mut reading = Reading::default();
+        for Entry { object, .. } in known.values().flat_map(|history| &history.entries) {
+            reading.objects.insert(object.key.clone(), Object::clone(object));
+        }
+        let folders = [SEEDS, BATCHES].map(String::from);
+        self.read_steadily(reading, &folders, wants, CheckLevel::Quick).await
     }
 
     /// The seed's plain run, and all its branches.
     pub(crate) async fn survey_seed(&self, seed: u64) -> Result<Survey> {
         let folders = [folder_of(seed, None), batch::folder_of(seed)];
         let wants = |range: RangeInclusive<u64>| range.contains(&seed);
-        let mut survey = self.read_steadily(&folders, wants, CheckLevel::Quick).await?.survey;
+        let reading = self.read_steadily(Reading::default(), &folders, wants, CheckLevel::Quick);
+        let mut survey = reading.await?.survey;
         survey.retain(|name, _| name.seed == seed);
         Ok(survey)
     }
@@ -114,11 +130,12 @@ impl Sweep {
     /// misses no run that was finished when it began.
     async fn read_steadily(
         &self,
+        mut reading: Reading,
         folders: &[String],
         wants: impl Fn(RangeInclusive<u64>) -> bool,
         check_level: CheckLevel,
     ) -> Result<Reading> {
-        let (mut reading, mut stamp) = (Reading::default(), self.store.find(STAMP, None).await?);
+        let mut stamp = self.store.find(STAMP, None).await?;
         loop {
             self.read_more(&mut reading, folders, &wants, check_level).await?;
             let before = std::mem::replace(&mut stamp, self.store.find(STAMP, None).await?);
@@ -231,10 +248,10 @@ impl Sweep {
         check_level: CheckLevel,
     ) -> Result<Option<History>> {
         let (hash, record) = self.store.get_json::<AttemptRecord>(&object.key).await?;
-        if record.sweep != self.id || record.key(hash) != object.key {
+        if !self.owns(&record) || record.key(hash) != object.key {
             return Ok(None);
         }
-        let entry = Entry { object: object.clone(), record, slot: None, has_trace: false };
+        let entry = Entry::new(object.clone(), record, None);
         let trusted_ms = (check_level == CheckLevel::Quick).then_some(object.modified_ms);
         match self.check_parts(&entry, listed, trusted_ms).await {
             Err(error) if !error.is_damage() => Err(error),
@@ -283,7 +300,7 @@ impl Sweep {
             CheckLevel::Quick if !is_modified => None,
             _ => Some(self.store.get(&object.key).await?),
         };
-        let ours = index.into_iter().filter(|(record, _)| record.sweep == self.id);
+        let ours = index.into_iter().filter(|(record, _)| self.owns(record));
         let histories = ours.map(|(record, slot)| {
             let part = record.result().and_then(|result| result.parts.first().copied());
             let is_sound = whole.as_ref().zip(part).is_none_or(|(whole, part)| {
@@ -291,9 +308,7 @@ impl Sweep {
                 whole.get(range.start as usize..range.end as usize).map(Hash::of) == Some(part.hash)
             });
             let checked = if is_sound { Ok(()) } else { Err(Error::Damaged(object.key.clone())) };
-            let entry =
-                Entry { object: object.clone(), record, slot: Some(slot), has_trace: false };
-            History::of_entry(entry, checked)
+            History::of_entry(Entry::new(object.clone(), record, Some(slot)), checked)
         });
         Ok(histories.collect())
     }

@@ -29,6 +29,8 @@ pub struct Vouched {
     record: String,
     /// Tells this audit's answers from those to an earlier one.
     ticket: u64,
+    /// Where the worker has read it. A snapshot may pass for the original, and so share its queue.
+    place: String,
     /// The runs that are whole, each with the number of its packets.
     runs: Vec<(RunName, u64)>,
 }
@@ -46,20 +48,21 @@ impl Runner {
                 runs.push((history.name, audit.packets));
             }
         }
-        Ok(Vouched { record: record.into(), ticket, runs })
+        Ok(Vouched { record: record.into(), ticket, place: self.sweep.store.place(), runs })
     }
 }
 
 /// `progress` is told how many record objects have been checked, and of how many.
 pub(crate) async fn ask_workers(
     queue: &dyn Queue,
+    place: &str,
     survey: &Survey,
     progress: &dyn Fn(usize, usize),
 ) -> Vouchers {
     let entries = survey.values().flat_map(|history| &history.entries);
     let records = entries.filter(|entry| entry.has_trace).map(|entry| &*entry.object.key);
     let mut vouchers = Vouchers::new();
-    if let Err(error) = gather(queue, records.collect(), &mut vouchers, progress).await {
+    if let Err(error) = gather(queue, place, records.collect(), &mut vouchers, progress).await {
         warn!("{error}; checking the rest here");
     }
     vouchers
@@ -67,6 +70,7 @@ pub(crate) async fn ask_workers(
 
 async fn gather(
     queue: &dyn Queue,
+    place: &str,
     mut unanswered: BTreeSet<&str>,
     vouchers: &mut Vouchers,
     progress: &dyn Fn(usize, usize),
@@ -76,30 +80,31 @@ async fn gather(
     let (mut heard, mut rounds, mut has_opened) = (Instant::now(), 0, false);
     while !unanswered.is_empty() && heard.elapsed() < 2 * POLICY.lease {
         tokio::select! {
-            biased;
-            Some(heartbeat) = heartbeat.next() => {
-                heard = Instant::now();
-                let Some(it) = heartbeat.vouched.filter(|it| it.ticket == ticket) else { continue };
-                if unanswered.remove(&*it.record) {
-                    vouchers.insert(it.record, it.runs.into_iter().collect());
-                    progress(vouchers.len(), all);
-                }
-            }
-            _ = checks.tick() => match queue.backlog().await {
-                Ok(Some(1..)) | Err(_) if rounds > 0 => {}
-                _ if rounds == MAX_ROUNDS => break,
-                backlog => {
-                    if backlog?.is_none() {
-                        queue.reset(POLICY.lease).await?;
-                        has_opened = true;
+                    biased;
+                    Some(heartbeat) = heartbeat.next() => {
+                        heard = Instant::now();
+                        let Some(it) = heartbeat.vouched.filter(|it| it.ticket == ticket) else { continue };
+                        if unanswered.remove(&*it.record) {
+                            let runs = it.runs.into_iter().filter(|_| it.place == place);
+        vouchers.insert(it.record, runs.collect());
+                            progress(vouchers.len(), all);
+                        }
                     }
-                    let verify = |&it: &&str| Purpose::Verify { record: it.into(), ticket };
-                    let jobs = unanswered.iter().map(|it| Job::new(Vec::new(), verify(it), POLICY));
-                    queue.send(&jobs.collect::<Vec<_>>(), Lane::Back).await?;
-                    (heard, rounds) = (Instant::now(), rounds + 1);
+                    _ = checks.tick() => match queue.backlog().await {
+                        Ok(Some(1..)) | Err(_) if rounds > 0 => {}
+                        _ if rounds == MAX_ROUNDS => break,
+                        backlog => {
+                            if backlog?.is_none() {
+                                queue.reset(POLICY.lease).await?;
+                                has_opened = true;
+                            }
+                            let verify = |&it: &&str| Purpose::Verify { record: it.into(), ticket };
+                            let jobs = unanswered.iter().map(|it| Job::new(Vec::new(), verify(it), POLICY));
+                            queue.send(&jobs.collect::<Vec<_>>(), Lane::Back).await?;
+                            (heard, rounds) = (Instant::now(), rounds + 1);
+                        }
+                    },
                 }
-            },
-        }
     }
     if !unanswered.is_empty() {
         warn!("no worker has checked {} records; checking them here", unanswered.len());

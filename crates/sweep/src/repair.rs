@@ -1,5 +1,5 @@
-//! Restores the inputs that a store has lost. A damaged run needs no repair: it doesn't count as a
-//! result, so its seed is run again.
+//! Restores the inputs that a store has lost. A damaged run needs no repair: once a record says that
+//! it is damaged, it doesn't count as a result, and so is made again.
 //!
 //! A layer is rebuilt from the runs' manifests, each of which lists the files that its guests saw.
 //! A file is uploaded again from this machine's cache, or else from the submitter's own copy.
@@ -11,6 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tracing::warn;
 
+use crate::attempt::{AttemptId, Event};
 use crate::history::Entry;
 use crate::layers::{Layer, Layers};
 use crate::sweep::PARALLEL_READS;
@@ -47,6 +48,30 @@ impl Sweep {
         ))
     }
 
+    /// Fails if `key` is one of the sweep's inputs, and is missing or damaged, or if a layer is.
+    pub(crate) async fn check_input(&self, key: &str) -> Result<()> {
+        let inputs = Layers::read(self, None).await?.contents();
+        match inputs.into_iter().find(|&hash| contents::key(hash) == key) {
+            Some(hash) => contents::check(&self.store, hash).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Reads every trace, and records which are rotten. Returns the histories that have any damage.
+    pub(crate) async fn find_damaged_runs(&self) -> Result<Survey> {
+        let mut survey = self.survey(None, CheckLevel::Thorough).await?;
+        survey.retain(|_, history| !history.damage.is_empty());
+        for history in survey.values() {
+            for Entry { object, .. } in history.entries.iter().filter(|entry| entry.is_rotten) {
+                if history.rotten_records().all(|key| *key != object.key) {
+                    let event = Event::Rotten(object.key.clone());
+                    self.add_record(&history.name, AttemptId::new(), event).await?;
+                }
+            }
+        }
+        Ok(survey)
+    }
+
     /// Returns all the layers.
     async fn repair_layers(&self) -> Result<Vec<Layer>> {
         // A run is stored after its layer, so a sweep that is going on shows no loss in this order.
@@ -63,14 +88,14 @@ impl Sweep {
         }
         let mut lost = self.seen_beyond(&known, &survey).await?;
         layers.push(lost.clone());
-        if !holes.is_empty() || !lost.seeds.is_empty() {
+        if !holes.is_empty() || lost != Layer::default() {
             self.forget_screened(&survey).await?;
         }
         for key in holes {
             warn!("repairing {key}");
             self.store.replace_claim(&key, &std::mem::take(&mut lost)).await?;
         }
-        if !lost.seeds.is_empty() {
+        if lost != Layer::default() {
             warn!("repairing the list of the files that the runs read");
             Layers::read(self, None).await?.push(&lost).await?;
         }
@@ -79,19 +104,19 @@ impl Sweep {
 
     /// What the stored runs saw, and `known` doesn't say.
     async fn seen_beyond(&self, known: &Listing, survey: &Survey) -> Result<Layer> {
-        let copies = survey.values().flat_map(History::copies);
-        let reads = stream::iter(copies).map(async |(copy, result)| {
+        let copies = survey.values().flat_map(|it| it.copies().map(|copy| (&it.name, copy)));
+        let reads = stream::iter(copies).map(async |(run, (copy, result))| {
             let seen = unless_damaged(traces::inputs(&self.store, copy, &result.parts).await)?;
-            Result::Ok((copy.seed, seen.unwrap_or_default()))
+            Result::Ok((run, seen.unwrap_or_default()))
         });
         let (mut reads, mut lost) = (reads.buffered(PARALLEL_READS / 8), Layer::default());
         let mut known = known.clone();
-        while let Some((seed, seen)) = reads.try_next().await? {
+        while let Some((run, seen)) = reads.try_next().await? {
             let news = seen.beyond(&known);
             if news != Listing::default() {
                 known.merge(&news)?;
                 lost.listing.merge(&news)?;
-                lost.seeds.push(seed);
+                lost.add_run(run);
             }
         }
         Ok(lost)
@@ -134,9 +159,9 @@ impl Sweep {
         }
         self.restore_listed(lost, &proposal.definition.inputs, proposal).await?;
         for layer in layers {
-            for &seed in &layer.seeds {
+            for run in layer.runs() {
                 if layer.listing.contents().keys().any(|hash| lost.contains(hash)) {
-                    self.restore_listed(lost, &runner.dry_run(seed).await?, proposal).await?;
+                    self.restore_listed(lost, &runner.dry_run(run).await?, proposal).await?;
                 }
             }
         }

@@ -4,8 +4,8 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::thread::available_parallelism;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use metrics::histogram;
 use rustix::io::Errno;
+use tempfile::TempDir;
 use tidelock_inputs::Listing;
 use tidelock_trace::Manifest;
 use tokio::sync::Semaphore;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use crate::admission::{Admission, JobSlot};
-use crate::attempt::{AttemptId, Event};
+use crate::attempt::{AttemptId, Event, FailedAttempt};
 use crate::backpressure::{Activity, Backpressure, JobCost};
 use crate::bundle::Bundle;
 use crate::commit::{FinishedRun, PendingCommit};
@@ -29,15 +30,15 @@ use crate::error::cannot;
 use crate::layers::Origin;
 use crate::packing::Packing;
 use crate::permit::Permit;
-use crate::queue::{Job, Purpose, Queue, Task, WorkerId};
+use crate::queue::{Job, Lane, Purpose, Queue, Task, WorkerId};
 use crate::remote_audit::Vouched;
 use crate::scratch::Scratch;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::triage::Triage;
 use crate::{Error, Proposal, Result, RunName, Sweep, blocking, traces};
 
-/// A run is set aside after this many failed attempts, or once this many workers have died after
-/// taking it over from another.
+/// A run is set aside after this many failed attempts, or once this many workers have lived through
+/// a control run and then died of it.
 pub(crate) const MAX_TRIES: usize = 3;
 /// So many failures in a row are blamed on a machine that is short of process ids, and not on the seed.
 const MAX_EXCUSES: u32 = 8;
@@ -50,11 +51,13 @@ pub struct Runner {
     pub(crate) name: String,
     pub(crate) bundle: Bundle,
     pub(crate) admission: Arc<Admission>,
-    pub(crate) permit: Permit,
+    pub(crate) permit: Arc<Permit>,
     /// Bounds the jobs that are being stored at once. A job that waits for this keeps its slot, so
     /// a slow store can't make finished runs fill the disk.
     uploads: Semaphore,
     scratch: Scratch,
+    /// A run that is known to leave its worker alive.
+    pub(crate) control: OnceLock<RunName>,
     simulator: Box<dyn Simulator>,
     /// The scenario and its files, if this is the submitter's machine.
     pub(crate) origin: Option<Origin>,
@@ -84,6 +87,7 @@ pub(crate) struct Done {
     pub next: Vec<Job>,
     /// Whether `next` is this very job, which this worker would rather leave to another.
     pub is_deferred: bool,
+    pub lane: Lane,
     /// If it has stored any run.
     pub cost: Option<JobCost>,
     pub vouched: Option<Vouched>,
@@ -106,9 +110,11 @@ impl Runner {
                 sweep.instance,
                 available_parallelism().map_or(1, usize::from),
                 setup.jobs,
-            ),
+            )
+            .into(),
             uploads: Semaphore::new(setup.jobs),
             scratch: Scratch::create(&cache).map_err(unwritable)?,
+            control: OnceLock::new(),
             simulator: setup.simulator,
             origin,
             is_alone: false,
@@ -140,15 +146,22 @@ impl Runner {
         }
         let (attempt, started) = (AttemptId::new(), Instant::now());
         let waiting = self.backpressure.doing(Activity::Store);
-        let Triage::Run(tasks) = self.triage(job, abandonments, queue, done).await? else {
-            (done.next, done.is_deferred) = (vec![job.clone()], true);
-            return Ok(());
+        let tasks = match self.triage(job, abandonments, queue, done).await? {
+            Triage::Run(tasks) if tasks.is_empty() => return Ok(()),
+            Triage::Run(tasks) => tasks,
+            Triage::Later(lane) => {
+                (done.next, done.is_deferred, done.lane) = (vec![job.clone()], true, lane);
+                return Ok(());
+            }
         };
-        if tasks.is_empty() {
-            return Ok(());
-        }
         self.bundle.listing().await?;
         drop(waiting);
+        if let [task] = &job.tasks[..]
+            && abandonments > 0
+        {
+            let record = self.take_over(&task.run, abandonments, job.policy.lease, &slot).await?;
+            done.records.push(record);
+        }
 
         let purpose = match (job.backs_up, &job.purpose) {
             (Some(_), _) => "Backup",
@@ -193,7 +206,7 @@ impl Runner {
                 done.next.extend(rest.chunks(count).map(part));
                 break;
             }
-            let folder = self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))?;
+            let folder = self.scratch_folder()?;
             let out = folder.path().join("run");
             // A rerun gets a new process, to check that reusing one changes nothing. So does a
             // retry, in case reuse was what made the first attempt fail.
@@ -204,11 +217,12 @@ impl Runner {
                     slot.saw_a_whole_run();
                     self.packing.suggest(&out);
                     self.failures_in_a_row.store(0, Relaxed);
+                    self.control.get_or_init(|| task.run.clone());
                     pending_commit.add(FinishedRun { task, is_rerun, took, out, folder }).await?;
                 }
-                (ending, _) => {
+                (ending, took) => {
                     blocking(move || drop(folder)).await;
-                    self.record_failed_attempt(job, task, ending, done).await?;
+                    self.record_failed_attempt(job, task, ending, took, done).await?;
                 }
             }
         }
@@ -220,35 +234,55 @@ impl Runner {
         job: &Job,
         task: Task,
         ending: Ending,
+        took: Duration,
         done: &mut Done,
     ) -> Result<()> {
+        let is_unfit = matches!(ending, Ending::Unfit(_));
         let event = match ending {
             Ending::Ran | Ending::GaveWay => None,
+            // The bundle gains all that a run has looked at before that run has a result.
+            Ending::Unrecorded(input) if task.digest.is_some() => Some(Event::Strayed(input)),
             Ending::Unrecorded(input) => Some(Event::Waiting(input)),
             // A full disk is no fault of the seed's, and here no other machine can take over.
-            Ending::Failed(reason) if !self.has_peers && tells_of_a_full_disk(&reason) => {
+            Ending::Failed(reason) | Ending::Unfit(reason)
+                if !self.has_peers && tells_of_a_full_disk(&reason) =>
+            {
                 let action = format!("run seed {}", task.run);
                 return Err(Error::Machine { action, cause: io::Error::other(reason) });
             }
-            Ending::Failed(reason) => {
-                // The run's own ids are free again by now, so it lacked some if two runs wouldn't fit.
-                let has_excuse = self.failures_in_a_row.fetch_add(1, Relaxed) < MAX_EXCUSES;
-                if has_excuse && self.has_peers && self.admission.is_crowded_out(2) {
-                    info!(seed = task.run.seed, reason, "leaving the run to another machine");
-                    None
-                } else {
-                    Some(Event::Failed(reason))
-                }
+            Ending::Failed(reason) | Ending::Unfit(reason) => {
+                self.failed_attempt(&task.run, reason, is_unfit, took).map(Event::NoResult)
             }
         };
         // A run that waits is queued again by the submitter that adds what it lacks.
-        if !matches!(event, Some(Event::Waiting(_))) {
+        if !matches!(event, Some(Event::Waiting(_) | Event::Strayed(_))) {
             done.next.push(job.part(std::slice::from_ref(&task)));
         }
         if let Some(event) = event {
             done.records.push(self.sweep.add_record(&task.run, AttemptId::new(), event).await?);
         }
         Ok(())
+    }
+
+    /// `None` if it is not worth a record.
+    fn failed_attempt(
+        &self,
+        run: &RunName,
+        reason: String,
+        is_unfit: bool,
+        took: Duration,
+    ) -> Option<FailedAttempt> {
+        let has_excuse = self.failures_in_a_row.fetch_add(1, Relaxed) < MAX_EXCUSES;
+        // The run's own ids are free again by now, so it lacked some if two runs wouldn't fit.
+        let is_crowded_out = self.admission.is_crowded_out(2);
+        if has_excuse && self.has_peers && is_crowded_out {
+            info!(seed = run.seed, reason, "leaving the run to another machine");
+            return None;
+        }
+        let is_machines_fault = is_unfit || is_crowded_out;
+        let reason = if is_machines_fault { format!("on {}: {reason}", self.name) } else { reason };
+        let run_ms = took.as_millis() as u64;
+        Some(FailedAttempt { reason, worker: self.id, is_machines_fault, run_ms })
     }
 
     /// Commits the runs. May give up `slot` meanwhile, so that the next job overlaps with the
@@ -273,7 +307,7 @@ impl Runner {
     }
 
     /// Makes one run. Starts it again if it asked for a file that the bundle lacked and has since
-    /// gained. A packed run that gives no result is tried again unpacked.
+    /// gained, or if the cache had lost one. A packed run that gives no result is tried again unpacked.
     async fn simulate(
         &self,
         run: &RunName,
@@ -282,6 +316,7 @@ impl Runner {
         out: &Path,
         slot: &JobSlot,
     ) -> Result<(Ending, Duration)> {
+        let mut trusts_cache = true;
         loop {
             let spec = self.spec(run.clone(), self.bundle.listing().await?, out);
             let is_exception = self.packing.is_on && !packs;
@@ -289,7 +324,10 @@ impl Runner {
             let (spec, started) = (RunSpec { is_cold, packs, ..spec }, Instant::now());
             match self.simulator.run(&spec, slot).await {
                 Ending::Unrecorded(input) if self.bundle.can_answer(&input).await? => {}
-                Ending::Failed(_) if packs => packs = false,
+                Ending::Failed(_) | Ending::Unfit(_)
+                    if std::mem::take(&mut trusts_cache)
+                        && self.bundle.has_lost_files().await? => {}
+                Ending::Failed(_) | Ending::Unfit(_) if packs => packs = false,
                 Ending::Ran if packs => {
                     slot.saw_a_packed_run();
                     return Ok((Ending::Ran, started.elapsed()));
@@ -297,6 +335,19 @@ impl Runner {
                 ending => return Ok((ending, started.elapsed())),
             }
         }
+    }
+
+    /// Makes a run, and stores nothing. Returns whether it gave a result.
+    pub(crate) async fn rehearse(&self, run: &RunName, slot: &JobSlot) -> Result<bool> {
+        let folder = self.scratch_folder()?;
+        let out = folder.path().join("run");
+        let (ending, _) = self.simulate(run, false, self.packing.is_on, &out, slot).await?;
+        blocking(move || drop(folder)).await;
+        Ok(matches!(ending, Ending::Ran))
+    }
+
+    fn scratch_folder(&self) -> Result<TempDir> {
+        self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))
     }
 
     fn spec(&self, run: RunName, listing: Arc<Listing>, out: &Path) -> RunSpec {
@@ -313,10 +364,10 @@ impl Runner {
         }
     }
 
-    /// Runs `seed` on the origin's files alone, and stores nothing. Returns what its guests saw.
-    pub(crate) async fn dry_run(&self, seed: u64) -> Result<Listing> {
-        let folder = self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))?;
-        let spec = self.spec(seed.into(), Arc::default(), &folder.path().join("run"));
+    /// Makes `run` with the origin's files alone, and stores nothing. Returns what its guests saw.
+    pub(crate) async fn dry_run(&self, run: RunName) -> Result<Listing> {
+        let folder = self.scratch_folder()?;
+        let spec = self.spec(run, Arc::default(), &folder.path().join("run"));
         match self.simulator.run(&spec, &self.admission.enter().await).await {
             Ending::Ran => traces::inputs_of(&Manifest::read(&spec.out)?),
             _ => Ok(Listing::default()),

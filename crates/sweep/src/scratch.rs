@@ -4,7 +4,8 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use tempfile::TempDir;
 use tidelock_untrusted::Directory;
@@ -13,12 +14,32 @@ const PARENT: &str = ".tidelock-scratch";
 const PREFIX: &str = "worker-";
 
 pub struct Scratch {
+    cache: PathBuf,
+    own: Mutex<LockedFolder>,
+}
+
+struct LockedFolder {
     folder: TempDir,
     _lock: Directory,
 }
 
 impl Scratch {
     pub fn create(cache: &Path) -> io::Result<Self> {
+        Ok(Self { cache: cache.into(), own: LockedFolder::create(cache)?.into() })
+    }
+
+    pub fn folder(&self) -> io::Result<TempDir> {
+        let mut own = self.own.lock().unwrap_or_else(PoisonError::into_inner);
+        // Somebody may have cleaned the cache.
+        if !own.folder.path().exists() {
+            *own = LockedFolder::create(&self.cache)?;
+        }
+        tempfile::tempdir_in(own.folder.path())
+    }
+}
+
+impl LockedFolder {
+    fn create(cache: &Path) -> io::Result<Self> {
         fs::create_dir_all(cache)?;
         let parent = Directory::open(cache)?.make_directory(PARENT)?;
         // No other worker may see the new folder before it is locked.
@@ -34,9 +55,5 @@ impl Scratch {
         let lock = Directory::open(folder.path())?;
         lock.as_file().lock()?;
         Ok(Self { folder, _lock: lock })
-    }
-
-    pub fn folder(&self) -> io::Result<TempDir> {
-        tempfile::tempdir_in(self.folder.path())
     }
 }

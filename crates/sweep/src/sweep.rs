@@ -3,7 +3,10 @@
 //! ```text
 //! head.json                           the ID of the store's one sweep, and where it was started
 //! sweep/ID.json                       the definition; ID is its hash
+//! starts/N                            the head's random number, in case the head is lost
 //! ranges/FIRST..LAST                  seeds that somebody has asked for
+//! orders/HASH.json                    seeds that workers are to finish, with or without a submitter
+//! rebuilds/N                          says that a worker is building the queue again
 //! inputs/ID/N.json                    a layer: what the bundle has gained since
 //! witnesses/ID/N                      says that there is such a layer
 //! contents/HASH                       a file that the bundle names, compressed
@@ -29,7 +32,9 @@ pub(crate) const PARALLEL_READS: usize = 64;
 pub struct Sweep {
     pub store: Store,
     pub id: Hash,
-    /// Differs between stores that hold the same sweep, so that they can share a queue.
+    /// Differs each time that the same sweep is started in an empty store. Copies share it.
+    pub(crate) start: Option<u64>,
+    /// Names the queue. It differs between any two stores, even if one is a copy of the other.
     pub instance: Hash,
     pub definition: Arc<Definition>,
 }
@@ -56,6 +61,15 @@ impl Sweep {
         Seeds::of_ranges(ranges.collect()).map_err(|_| Error::Damaged(RANGES.into()))
     }
 
+    pub(crate) fn record(&self, run: RunName, attempt: AttemptId, event: Event) -> AttemptRecord {
+        AttemptRecord { sweep: self.id, start: self.start, run, attempt, event }
+    }
+
+    /// A worker may go on writing for a while after its store has been emptied and used again.
+    pub(crate) fn owns(&self, record: &AttemptRecord) -> bool {
+        record.sweep == self.id && record.start.is_none_or(|start| Some(start) == self.start)
+    }
+
     /// Returns the record's key.
     pub(crate) async fn add_record(
         &self,
@@ -63,7 +77,7 @@ impl Sweep {
         attempt: AttemptId,
         event: Event,
     ) -> Result<String> {
-        let record = AttemptRecord { sweep: self.id, run: run.clone(), attempt, event };
+        let record = self.record(run.clone(), attempt, event);
         let hash = self.store.put_json(&folder_of(run.seed, run.branch_id()), &record).await?;
         record.log();
         Ok(record.key(hash))

@@ -112,7 +112,7 @@ impl Sweep {
             }
             (State::Screened(_), _) => Error::refused(
                 format!("seed {seed} was only screened: it passed, and its trace was not kept"),
-                "sweep it again without --keep-failing-only",
+                "sweep it again without --keep-failing-only, and with --retry if it was set aside",
             ),
             (_, Some(_)) => Error::Damaged(format!("the run of seed {seed}")),
             _ => Error::refused(

@@ -2,23 +2,26 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use metrics::{counter, gauge};
 use tidelock_engine::machine::has_idle_processor;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::admission::JobSlot;
 use crate::backpressure::Activity;
+use crate::blame::SUSPECT_AFTER;
 use crate::history::Need;
 use crate::queue::{Claim, Claims, Heartbeat, Holder, Job, Lane, Purpose, Queue};
+use crate::recovery::Recovery;
 use crate::runner::{Done, Runner};
-use crate::triage::SUSPECT_AFTER;
 use crate::window::Standby;
-use crate::{Error, Result, unix_time_ms};
+use crate::{Error, Result, blocking, unix_time_ms};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const CROWDED_PAUSE: Duration = Duration::from_secs(8);
@@ -27,18 +30,30 @@ pub struct Worker {
     runner: Runner,
     queue: Arc<dyn Queue>,
     claims: Claims,
+    /// False while it leaves this machine's processors or process ids to others.
+    takes_jobs: AtomicBool,
+    idleness: Notify,
 }
 
 impl Worker {
     pub fn new(runner: Runner, queue: Arc<dyn Queue>) -> Self {
-        Self { runner, queue, claims: Claims::default() }
+        Self {
+            runner,
+            queue,
+            claims: Claims::default(),
+            takes_jobs: true.into(),
+            idleness: Notify::new(),
+        }
     }
 
     /// Works until it is dropped, which ends its runs, or until it can't go on.
     pub async fn serve(self) -> Error {
         let worker = Arc::new(self);
+        let (runner, queue) = (&worker.runner, &*worker.queue);
         tokio::select! {
-            never = worker.queue.answer_probes(worker.runner.id, &worker.claims) => match never {},
+            never = queue.answer_probes(runner.id, &worker.claims) => match never {},
+            never = queue.answer_roll_calls(runner.id, &worker.takes_jobs) => match never {},
+            error = Recovery::new(runner, queue).run(&worker.idleness), if queue.is_shared() => error,
             error = worker.take_jobs() => error,
         }
     }
@@ -77,7 +92,9 @@ impl Worker {
         let mut standby = self.runner.backpressure.latest().is_none().then(Standby::default);
         loop {
             match self.take(&mut standby).await {
-                Ok(Some(claim)) => {
+                Ok(Some(mut claim)) => {
+                    claim.abandonments = claim.abandonments.saturating_add(claim.job.abandonments);
+                    claim.job.abandonments = claim.abandonments;
                     self.runner.backpressure.add(Activity::Queue, since.elapsed());
                     return (claim, slot);
                 }
@@ -87,6 +104,7 @@ impl Worker {
                 Err(error) => {
                     counter!("tidelock_queue_errors_total").increment(1);
                     warn!(%error, "waiting for the queue");
+                    self.idleness.notify_one();
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -94,7 +112,9 @@ impl Worker {
     }
 
     async fn take(&self, standby: &mut Option<Standby>) -> Result<Option<Claim>> {
-        if self.runner.has_peers && !self.has_room_on_this_machine().await? {
+        let has_room = !self.runner.has_peers || self.has_room_on_this_machine().await?;
+        self.takes_jobs.store(has_room, Relaxed);
+        if !has_room {
             sleep(CROWDED_PAUSE.mul_f64(0.5 + fastrand::f64())).await;
             return Ok(None);
         }
@@ -105,7 +125,11 @@ impl Worker {
             self.announce(0, Heartbeat { is_on_standby: true, ..Heartbeat::default() }).await;
             return Ok(None);
         }
-        self.queue.take().await
+        let claim = self.queue.take().await?;
+        if claim.is_none() {
+            self.idleness.notify_one();
+        }
+        Ok(claim)
     }
 
     async fn has_room_on_this_machine(&self) -> Result<bool> {
@@ -114,7 +138,9 @@ impl Worker {
             return Ok(false);
         }
         // While the queue is empty every processor is idle, and the workers with permits are enough.
-        Ok(self.runner.permit.try_take()
+        let permit = self.runner.permit.clone();
+        Ok(permit.is_held()
+            || blocking(move || permit.try_take()).await
             || has_idle_processor() && self.queue.backlog().await? > Some(0))
     }
 
@@ -137,9 +163,13 @@ impl Worker {
             it = self.runner.attempt(job, claim.abandonments, slot, &*self.queue, &mut done) => it,
             () = self.overtaken(job, number) => Ok(()),
         };
+        let mut damaged = None;
         match attempted {
             Err(error) if self.queue.is_shared() && error.may_pass() => {
                 warn!(seed = job.first_seed(), %error, "putting the job back");
+                if let Error::Missing(key) | Error::Damaged(key) = error {
+                    damaged = Some(key);
+                }
                 sleep(RETRY_PAUSE).await;
                 done.next = vec![Job { is_fresh: false, ..job.clone() }];
             }
@@ -151,11 +181,9 @@ impl Worker {
             // Workers that put jobs back in step would each get their own again.
             sleep((job.policy.lease / 10).mul_f64(0.5 + fastrand::f64())).await;
         }
-        let Done { records, cost: stored, vouched, next, .. } = done;
-        self.announce(job.topic(), Heartbeat { records, stored, vouched, ..Heartbeat::default() })
-            .await;
-        let lane =
-            if job.backs_up.is_some() && done.is_deferred { Lane::Back } else { Lane::Front };
+        let Done { records, cost: stored, vouched, next, lane, .. } = done;
+        let heartbeat = Heartbeat { records, stored, vouched, damaged, ..Heartbeat::default() };
+        self.announce(job.topic(), heartbeat).await;
         // If the queue can't take the next jobs, this one must come round again.
         if next.is_empty() || self.queue.send(&next, lane).await.is_ok() {
             claim.lease.release().await;

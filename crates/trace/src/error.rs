@@ -1,6 +1,6 @@
 //! What can go wrong with a run folder.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -31,6 +31,16 @@ pub enum Error {
 impl Error {
     pub(crate) fn damaged(what: impl ToString, problem: impl ToString) -> Self {
         Self::Damaged { what: what.to_string(), problem: problem.to_string() }
+    }
+
+    /// For an error in reading `file`, which holds `what`. The machine's own failure, such as a disk's
+    /// error or a lack of descriptors, says nothing of the file's bytes.
+    pub(crate) fn unreadable(what: impl ToString, file: &str, error: io::Error) -> Self {
+        let is_absent = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+        match error.raw_os_error() {
+            Some(_) if !is_absent => Self::Io { action: "read", path: file.into(), source: error },
+            _ => Self::damaged(what, error),
+        }
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! It runs from copies of its pinned files, and works on a copy of `hosts/`, so nothing it does
 //! there changes the run. Running out of real time, or being killed from outside, says more about
-//! the machine than about the run, so that gives no result, and not a failure.
+//! the machine than about the run, so that gives no result, and not a failure. So does a program that
+//! is not installed.
 
 use std::io::{self, PipeReader, Read};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -40,6 +41,8 @@ const OUTSIDE_SIGNALS: [Signal; 7] = [
     Signal::XCPU,
     Signal::XFSZ,
 ];
+/// The statuses by which `env`, a shell and the dynamic linker say that they couldn't start a program.
+const NOT_STARTED: [i32; 2] = [126, 127];
 const ELF_MAGIC: &[u8] = b"\x7fELF";
 
 /// So that a missing checker is found before the run, and not after it.
@@ -85,6 +88,12 @@ pub fn run(
         let lines = said.lines().take(SHOWN_LINES);
         lines.fold(status.to_string(), |text, line| text + "\n  " + &excerpt(line))
     });
+    if let Some(text) = &complaint
+        && status.code().is_some_and(|code| NOT_STARTED.contains(&code))
+    {
+        let problem = format!("it, or a program that it needs, could not be started: {text}");
+        return Err(failed(io::Error::new(io::ErrorKind::NotFound, problem)));
+    }
     let lack = copies
         .lacking
         .as_ref()

@@ -22,6 +22,8 @@ pub struct Job {
     /// Whether nobody can have worked on it since its sender learnt what the store has. The worker
     /// then needn't ask the store again.
     pub is_fresh: bool,
+    /// How many workers went silent with it, or may have, before it was put in the queue again.
+    pub abandonments: u64,
     /// If it is only there to race a worker that has it already.
     pub backs_up: Option<Holder>,
     /// How long its runs should take, or zero if that is unknown.
@@ -60,7 +62,7 @@ pub struct Holder {
 }
 
 /// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Policy {
     pub keeps_passing: bool,
     pub rerun_percent: f64,
@@ -80,11 +82,21 @@ pub struct Heartbeat {
     pub stored: Option<JobCost>,
     pub is_on_standby: bool,
     pub vouched: Option<Vouched>,
+    /// The key of an object that the job needed, and found missing or damaged.
+    pub damaged: Option<String>,
 }
 
 impl Job {
     pub(crate) fn new(tasks: Vec<Task>, purpose: Purpose, policy: Policy) -> Self {
-        Self { tasks, purpose, policy, is_fresh: false, backs_up: None, expected: Duration::ZERO }
+        Self {
+            tasks,
+            purpose,
+            policy,
+            is_fresh: false,
+            abandonments: 0,
+            backs_up: None,
+            expected: Duration::ZERO,
+        }
     }
 
     pub(crate) fn run(run: RunName, policy: Policy) -> Self {

@@ -1,5 +1,5 @@
 //! Hands jobs to workers. It is only a hint: it may lose a job or repeat one, since workers ask the
-//! store what is still needed, and a submitter can build it again from the store.
+//! store what is still needed, and anybody can build it again from the store.
 
 #[cfg(feature = "fleet")]
 mod credentials;
@@ -10,6 +10,7 @@ mod nats;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -63,12 +64,23 @@ pub trait Queue: Send + Sync {
     async fn probe_worker(&self, worker: WorkerId) -> Option<BTreeSet<u64>>;
 
     async fn answer_probes(&self, worker: WorkerId, claims: &Claims) -> Infallible;
+
+    /// Whether a worker that is not among `known` is alive, and takes jobs.
+    async fn has_other_worker(&self, _known: &BTreeSet<WorkerId>) -> bool {
+        false
+    }
+
+    /// Makes [`has_other_worker`](Self::has_other_worker) count `worker`, while it `takes_jobs`.
+    async fn answer_roll_calls(&self, _worker: WorkerId, _takes_jobs: &AtomicBool) -> Infallible {
+        std::future::pending().await
+    }
 }
 
 /// Each is first in, first out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lane {
     /// For what follows from a job that has had its turn, such as a rerun. It is served first.
+    #[default]
     Front,
     Back,
 }

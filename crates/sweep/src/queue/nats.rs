@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -66,7 +66,7 @@ impl NatsQueue {
         let names = self.context.stream_names().try_collect::<Vec<_>>();
         let mut names = self.look_up(names).await?;
         names.retain(|name| name.starts_with(&self.prefix));
-        names.sort();
+        names.sort_by_key(|name| number_of(name));
         Ok(names)
     }
 
@@ -98,16 +98,19 @@ impl NatsQueue {
         self.consumers.lock().expect("nothing panics while it holds this")
     }
 
-    /// On three servers if there are that many.
-    async fn create(&self, lease: Duration) -> Result<()> {
-        let config = |num_replicas| {
-            let name = format!("{}-{}", self.prefix, unix_time_ms());
+    /// On three servers if there are that many. It is newer than all the `old` streams.
+    async fn create(&self, old: &[String], lease: Duration) -> Result<()> {
+        let number = next_number(old, unix_time_ms());
+        let config = |number, num_replicas| {
+            let name = format!("{}-{number}", self.prefix);
             let (subjects, retention) = (vec![format!("{name}.*")], RetentionPolicy::WorkQueue);
             stream::Config { name, subjects, retention, num_replicas, ..Default::default() }
         };
-        let stream = match self.context.create_stream(config(3)).await {
+        let stream = match self.context.create_stream(config(number, 3)).await {
             Ok(stream) => stream,
-            Err(_) => self.context.create_stream(config(1)).await.map_err(Error::queue)?,
+            Err(_) => {
+                self.context.create_stream(config(number + 1, 1)).await.map_err(Error::queue)?
+            }
         };
         let name = &stream.cached_info().config.name;
         let [front, back] = LANES.map(|it| stream.create_consumer(consumer(name, it, lease)));
@@ -148,6 +151,25 @@ impl NatsQueue {
             abandonments: deliveries.max(1) as u64 - 1,
             lease: Box::new(message),
         }))
+    }
+
+    /// Answers the requests on `subject` for which `reply` has anything to say.
+    async fn answer(
+        &self,
+        subject: String,
+        reply: impl Fn(&[u8]) -> Option<Vec<u8>>,
+    ) -> Infallible {
+        let client = self.context.client();
+        loop {
+            let calls = client.subscribe(subject.clone()).await;
+            let mut calls = futures_util::stream::iter(calls).flatten();
+            while let Some(call) = calls.next().await {
+                if let Some((caller, answer)) = call.reply.zip(reply(&call.payload)) {
+                    within(POLL, client.publish(caller, answer.into())).await.ok();
+                }
+            }
+            sleep(POLL).await;
+        }
     }
 
     fn subject(&self, kind: &str, number: Option<u64>) -> String {
@@ -214,16 +236,15 @@ impl Queue for NatsQueue {
 
     async fn reset(&self, lease: Duration) -> Result<()> {
         let old = self.streams().await?;
-        self.create(lease).await?;
+        self.create(&old, lease).await?;
         future::join_all(old.iter().map(|name| self.context.delete_stream(name))).await;
         Ok(())
     }
 
     async fn close(&self) -> Result<()> {
-        for name in self.streams().await? {
-            self.context.delete_stream(name).await.map_err(Error::queue)?;
-        }
-        Ok(())
+        let names = self.streams().await?;
+        let deleted = future::join_all(names.iter().map(|it| self.context.delete_stream(it))).await;
+        deleted.into_iter().try_for_each(|it| it.map(drop).map_err(Error::queue))
     }
 
     async fn announce(&self, topic: u64, heartbeat: Heartbeat) {
@@ -245,18 +266,22 @@ impl Queue for NatsQueue {
     }
 
     async fn answer_probes(&self, worker: WorkerId, claims: &Claims) -> Infallible {
-        let client = self.context.client();
-        loop {
-            let calls = client.subscribe(self.subject("roll", Some(worker))).await;
-            let mut calls = futures_util::stream::iter(calls).flatten();
-            while let Some(call) = calls.next().await {
-                let answer = serde_json::to_vec(&*claims.borrow()).expect("they are plain data");
-                if let Some(caller) = call.reply {
-                    within(POLL, client.publish(caller, answer.into())).await.ok();
-                }
-            }
-            sleep(POLL).await;
-        }
+        let reply = |_: &[u8]| serde_json::to_vec(&*claims.borrow()).ok();
+        self.answer(self.subject("roll", Some(worker)), reply).await
+    }
+
+    async fn has_other_worker(&self, known: &BTreeSet<WorkerId>) -> bool {
+        let (client, subject) = (self.context.client(), self.subject("others", Some(0)));
+        let known = serde_json::to_vec(known).expect("they are plain data");
+        within(POLL, client.request(subject, known.into())).await.is_ok()
+    }
+
+    async fn answer_roll_calls(&self, worker: WorkerId, takes_jobs: &AtomicBool) -> Infallible {
+        let reply = |call: &[u8]| {
+            let known: Vec<WorkerId> = serde_json::from_slice(call).ok()?;
+            (takes_jobs.load(Relaxed) && !known.contains(&worker)).then(Vec::new)
+        };
+        self.answer(self.subject("others", Some(0)), reply).await
     }
 }
 
@@ -269,6 +294,16 @@ impl Lease for jetstream::Message {
     async fn release(&self) {
         within(POLL, self.ack()).await.ok();
     }
+}
+
+fn number_of(stream: &str) -> u128 {
+    stream.rsplit('-').next().and_then(|number| number.parse::<u64>().ok()).map_or(0, u128::from)
+}
+
+/// An old stream may have been made by a clock that was ahead. The time is still the best number for
+/// the rest, since a server that is away may hold a stream that is not among the `old`.
+fn next_number(old: &[String], now_ms: u64) -> u128 {
+    old.iter().map(|name| number_of(name) + 1).fold(now_ms.into(), u128::max)
 }
 
 /// Whether a submitter could have sent the job. Its runs must lie in one block of seeds.
@@ -295,4 +330,10 @@ async fn within<T, E: ToString>(
     call: impl Future<Output = std::result::Result<T, E>>,
 ) -> Result<T> {
     timeout(limit, call).await.map_err(|_| Error::queue("it doesn't answer"))?.map_err(Error::queue)
+}
+
+#[test]
+fn a_new_stream_comes_after_one_that_is_dated_in_the_future() {
+    let old = ["tidelock-ab-5000", "tidelock-ab-900"].map(String::from);
+    assert_eq!([1000, 9000].map(|now_ms| next_number(&old, now_ms)), [5001, 9000]);
 }

@@ -55,7 +55,7 @@ struct Child {
 impl Simulator for ChildProcess {
     async fn run(&self, spec: &RunSpec, slot: &JobSlot) -> Ending {
         let ending = self.supervise(spec, slot).await;
-        ending.unwrap_or_else(|error| Ending::Failed(format!("can't start the run: {error}")))
+        ending.unwrap_or_else(|error| Ending::Unfit(format!("can't start the run: {error}")))
     }
 }
 
@@ -88,7 +88,7 @@ impl ChildProcess {
         match ending {
             Ending::Ran | Ending::Unrecorded(_) => self.keep(child),
             Ending::GaveWay => self.idle.lock().clear(),
-            Ending::Failed(_) => {}
+            Ending::Failed(_) | Ending::Unfit(_) => {}
         }
         Ok(ending)
     }

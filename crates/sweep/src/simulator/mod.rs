@@ -49,4 +49,6 @@ pub enum Ending {
     /// Other runs needed its memory or its process ids.
     GaveWay,
     Failed(String),
+    /// It failed for want of something that another machine may have.
+    Unfit(String),
 }

@@ -5,7 +5,9 @@
 //!
 //! An object is written as a draft, synced, and only then given its name: by `rename`, or by `link`
 //! if it must not replace another. Then every directory on the way to it is synced, whoever made it.
+//! The writer may be killed before that, so a listing too syncs the directories that it has read.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{self, ErrorKind, Write};
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use object_store::{
     ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     Result,
 };
-use rustix::fs::{AtFlags, RenameFlags, linkat, renameat, renameat_with};
+use rustix::fs::{AtFlags, RenameFlags, linkat, renameat, renameat_with, syncfs};
 use rustix::io::Errno;
 use tidelock_untrusted::{Directory, budget};
 
@@ -32,6 +34,9 @@ const DRAFT_PREFIX: &str = "draft-";
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 /// No key of ours has nearly so many parts.
 const MAX_DEPTH: usize = 16;
+
+/// For a listing of more directories than this, it is quicker to sync their whole file system.
+const MAX_SYNCED_DIRECTORIES: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub struct Files(Arc<Directory>);
@@ -96,7 +101,35 @@ impl Files {
         })
     }
 
-    /// Adds what lies up to `depth` levels below `prefix`.
+    /// What lies up to `depth` levels below `prefix`. A power cut can take back none of it.
+    fn list_durably(&self, prefix: &Key, depth: usize) -> io::Result<ListResult> {
+        let (objects, common_prefixes, extensions) = Default::default();
+        let mut found = ListResult { objects, common_prefixes, extensions };
+        self.walk(prefix, depth, &mut found)?;
+        let mut directories = BTreeSet::new();
+        for key in found.objects.iter().map(|object| object.location.as_ref()) {
+            directories.extend(key.match_indices('/').map(|(end, _)| &key[..end]).chain([""]));
+        }
+        if directories.len() > MAX_SYNCED_DIRECTORIES {
+            syncfs(self.0.as_file())?;
+        } else {
+            directories.into_iter().try_for_each(|path| self.sync(path))?;
+        }
+        Ok(found)
+    }
+
+    fn sync(&self, path: &str) -> io::Result<()> {
+        match self.0.directory(path).and_then(|directory| directory.as_file().sync_all()) {
+            // A file system that can't be written has nothing to sync.
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::ROFS)) =>
+            {
+                Ok(())
+            }
+            synced => synced,
+        }
+    }
+
     fn walk(&self, prefix: &Key, depth: usize, found: &mut ListResult) -> io::Result<()> {
         let entries = match self.0.directory(prefix.as_ref()) {
             Err(error) if is_absence(&error) => return Ok(()),
@@ -119,9 +152,7 @@ impl Files {
         depth: usize,
     ) -> impl Future<Output = Result<ListResult>> + use<> {
         self.on_a_thread(prefix.cloned().unwrap_or_default(), move |files, prefix| {
-            let (objects, common_prefixes, extensions) = Default::default();
-            let mut found = ListResult { objects, common_prefixes, extensions };
-            files.walk(prefix, depth, &mut found).map(|()| found)
+            files.list_durably(prefix, depth)
         })
     }
 

@@ -15,6 +15,7 @@ mod s3;
 
 use std::fmt;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,6 +73,28 @@ impl Store {
             addresses: Addresses::new(endpoints).into(),
             patience,
         }
+    }
+
+    /// A folder is held open, so this is the way to one that has since taken its place.
+    pub fn reopened(&self) -> Self {
+        let again = self.folder.clone().and_then(|path| Self::in_folder(&self.location, path).ok());
+        again.map_or_else(|| self.clone(), |again| Self { patience: self.patience, ..again })
+    }
+
+    /// Tells the object at `key` from a copy of it in another store. It is the same for every client,
+    /// whichever address it uses, and wherever it has mounted the folder.
+    pub(crate) async fn imprint(&self, key: &str) -> Result<String> {
+        let imprint = match &self.folder {
+            Some(folder) => folder.join(key).symlink_metadata().ok().map(|it| it.ino().to_string()),
+            None => self.head(key).await?.map(|it| it.modified_ms.to_string()),
+        };
+        imprint.ok_or_else(|| Error::Missing(key.into()))
+    }
+
+    /// Where it is, as seen from this machine.
+    pub(crate) fn place(&self) -> String {
+        let bucket = || self.location.trim_end_matches('/').into();
+        self.folder().map_or_else(bucket, |path| path.display().to_string())
     }
 
     pub(crate) fn patient(self) -> Self {

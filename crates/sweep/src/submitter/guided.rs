@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::Submitter;
+use super::{Submitter, is_worth_waiting_for};
 use crate::queue::{Lane, Policy, Queue};
 use crate::{CheckLevel, History, Result, RunName, Runner, State, Sweep, dispatch};
 
@@ -62,12 +62,13 @@ impl Submitter {
     ) -> Result<Self> {
         let sweep = sweep.patient();
         let survey = sweep.survey(None, CheckLevel::Quick).await?;
-        let mut submitter = Self::new(sweep, queue, local_runner, policy, survey);
+        let mut submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;
         // The guide decides which of the others are still wanted. Those that were set aside stay so.
-        let has_result = |it: &History| it.results().next().is_some() && it.need(&policy).is_none();
-        let mut known = Vec::from_iter(submitter.survey.values().filter(|it| has_result(it)));
-        known.sort_by_key(|history| history.results().next().map(|it| it.finished_ms));
-        known.into_iter().for_each(|history| guide.borrow_mut().learn(history));
+        let mut known = Vec::from_iter(submitter.survey.values());
+        known.retain(|history| history.need(&policy).is_none());
+        known.sort_by_key(|history| history.entries.last().map(|entry| entry.record.attempt));
+        known.iter().for_each(|history| guide.borrow_mut().learn(history));
+        submitter.has_found_a_failure = known.iter().any(|history| history.has_failed());
         let is_unfinished = |it: &&History| {
             it.need(&policy).is_some() && !(it.entries.is_empty() && it.damage.is_empty())
         };
@@ -80,7 +81,12 @@ impl Submitter {
     /// Follows `guide` until it wants no more. At least `jobs` jobs are outstanding meanwhile.
     pub async fn explore(&mut self, guide: &RefCell<impl Guide>, jobs: usize) -> Result<()> {
         if guide.borrow().is_satisfied() {
-            return Ok(());
+            let (survey, has_found_a_failure) = (&self.survey, self.has_found_a_failure);
+            self.outstanding.retain(|it| is_worth_waiting_for(&survey[it], has_found_a_failure));
+            self.is_stopping = true;
+            if self.outstanding.is_empty() {
+                return Ok(());
+            }
         }
         let occupancy = Occupancy { since: Instant::now(), held: Duration::ZERO, runs: 0 };
         let (occupancy, is_shared) = (RefCell::new(occupancy), self.queue.is_shared());

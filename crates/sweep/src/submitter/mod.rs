@@ -2,12 +2,13 @@
 //!
 //! It owns no state, so it may die at any moment, and any number may run. Workers' heartbeats only names
 //! record objects: every result that it reports was read from the store. It lists the store when it starts,
-//! and again only if the queue runs dry or gets stuck.
+//! when it ends, and in between only if the queue runs dry or gets stuck. What it has read, it keeps.
 
 mod guided;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::ControlFlow;
+use std::io;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,18 +22,22 @@ pub use self::guided::Guide;
 use self::guided::More;
 use crate::backpressure::RecentHeartbeats;
 use crate::dispatch::{self, JobSize, MIN_JOBS};
+use crate::orders::Order;
 use crate::queue::{Job, Lane, Policy, Queue};
+use crate::records;
 use crate::runner::Done;
 use crate::sweep::PARALLEL_READS;
 use crate::window::{self, Controller};
 use crate::{
-    Bottleneck, CheckLevel, History, Result, RunName, Runner, Seeds, State, Survey, Sweep,
+    Bottleneck, CheckLevel, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep,
 };
 
 /// Workers may hold the first jobs of a sweep that is under way, and so must ask the store about them.
 const MAX_HELD_JOBS: usize = 2000;
 /// A busy store serves its clients in turn, so to keep up with a thousand workers takes many turns.
 const MAX_HEARTBEAT_READS: usize = 400;
+/// After so many runs in a row for which no machine was fit, the rest would fare no better.
+const MAX_POSTPONED_RUNS: u32 = 3;
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Is shown each seed once it needs nothing more, and may stop the sweep.
@@ -46,10 +51,15 @@ pub struct Submitter {
     local_runner: Runner,
     pub survey: Survey,
     outstanding: BTreeSet<RunName>,
-    /// Packed runs that have failed, and await their unpacked reruns. Even a sweep that the watcher
-    /// has stopped waits for those.
+    /// What it asks of workers that outlive it. A hunt asks nothing.
+    order: Option<Order>,
+    /// The runs that even a sweep that the watcher has stopped waits for.
     unchecked: BTreeSet<RunName>,
     is_stopping: bool,
+    has_found_a_failure: bool,
+    postponed_in_a_row: u32,
+    /// The keys of objects that workers say are missing or damaged.
+    doubted: BTreeSet<String>,
     /// On one machine, the first run that is not queued until it is known how long runs take.
     held_back: Option<RunName>,
     controller: Arc<Controller>,
@@ -69,40 +79,61 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Reads what the store has of `seeds`.
+    /// Reads what the store has of `seeds`. A thorough check also adds any other run that is damaged.
     pub async fn attach(
         sweep: &Sweep,
         queue: Arc<dyn Queue>,
         local_runner: Runner,
         seeds: &Seeds,
-        policy: Policy,
+        mut policy: Policy,
         check_level: CheckLevel,
     ) -> Result<Self> {
         let sweep = sweep.patient();
         let is_successor = sweep.requested().await?.0.is_superset(&seeds.0);
         sweep.request(seeds).await?;
-        let survey = sweep.survey(Some(seeds), check_level).await?;
+        let mut damaged = match check_level {
+            CheckLevel::Thorough => sweep.find_damaged_runs().await?,
+            CheckLevel::Quick => Survey::new(),
+        };
+        let mut survey = sweep.survey(Some(seeds), CheckLevel::Quick).await?;
+        damaged.retain(|_, history| history.need(&policy).is_some());
+        for history in damaged.into_values() {
+            policy.notes_moments |= history.results().any(|result| !result.moments.is_empty());
+            if !survey.contains_key(&history.name) {
+                survey.insert(history.name.clone(), sweep.history(&history.name).await?);
+            }
+        }
+        let submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;
         Ok(Self {
-            outstanding: seeds.0.iter().map(|&seed| seed.into()).collect(),
+            outstanding: submitter.survey.keys().cloned().collect(),
+            order: Some(Order::new(seeds, policy)),
             is_under_way: is_successor,
             is_successor,
-            ..Self::new(sweep, queue, local_runner, policy, survey)
+            ..submitter
         })
     }
 
-    fn new(
+    /// The runs that were postponed get another chance, since the machines may have been mended.
+    async fn new(
         sweep: Sweep,
         queue: Arc<dyn Queue>,
         mut local_runner: Runner,
         policy: Policy,
-        survey: Survey,
-    ) -> Self {
+        mut survey: Survey,
+    ) -> Result<Self> {
         local_runner.is_alone = true;
-        Self {
+        for history in survey.values_mut().filter(|history| history.is_postponed()) {
+            sweep.reset_attempts(history, false).await?;
+        }
+        Ok(Self {
             survey,
             outstanding: BTreeSet::new(),
             unchecked: BTreeSet::new(),
+            order: None,
             is_stopping: false,
+            has_found_a_failure: false,
+            postponed_in_a_row: 0,
+            doubted: BTreeSet::new(),
             held_back: None,
             controller: Arc::default(),
             recent_heartbeats: RecentHeartbeats::default(),
@@ -118,7 +149,7 @@ impl Submitter {
             queue,
             policy,
             local_runner,
-        }
+        })
     }
 
     /// What limits the sweep, while [`complete`](Self::complete) follows it.
@@ -128,13 +159,13 @@ impl Submitter {
 
     pub async fn retry_set_aside(&mut self) -> Result<()> {
         for history in self.survey.values_mut() {
-            self.sweep.reset_attempts(history).await?;
+            self.sweep.reset_attempts(history, true).await?;
         }
         Ok(())
     }
 
-    /// Queues all that is needed. Workers can then finish without a submitter, unless the queue is
-    /// lost or a seed looks outside the bundle.
+    /// Queues all that is needed. Workers can then finish without a submitter, unless a seed
+    /// looks outside the bundle.
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
         // This one won't be there to send what the queue turns out to lack.
         self.is_successor = false;
@@ -158,26 +189,25 @@ impl Submitter {
             && let Some(first) = self.outstanding.first().cloned()
         {
             let history = self.run_locally(&first).await?;
-            self.survey.insert(first, history);
+            records::merge(&mut self.survey, [history]);
         }
-        let mut flow = ControlFlow::Continue(());
-        for name in self.outstanding.clone() {
-            let history = self.survey[&name].clone();
-            if self.absorb(history, watcher).await?.is_break() {
-                flow = ControlFlow::Break(());
-            }
-        }
+        let flow =
+            self.absorb_all(self.outstanding.clone().into_iter().map(History::of), watcher).await?;
         if flow.is_continue() && !self.outstanding.is_empty() {
             self.job_size().into_iter().for_each(|job| self.controller.expect(job));
             let backlog = self.queue.backlog().await.unwrap_or(None);
             if std::mem::take(&mut self.is_successor) && backlog > Some(0) {
                 // Sending them all again would only put reruns behind a queue of duplicates.
                 self.give_up = Instant::now() + 2 * self.policy.lease;
-                return Ok(flow);
+            } else {
+                // If an earlier try failed, the queue may be broken, and holds some of the jobs.
+                let resets = std::mem::replace(&mut self.has_sent, true) || backlog.is_none();
+                self.send_outstanding(resets, backlog.unwrap_or(0)).await?;
             }
-            // If an earlier try failed, the queue may be broken, and holds some of the jobs.
-            let resets = std::mem::replace(&mut self.has_sent, true) || backlog.is_none();
-            self.send_outstanding(resets, backlog.unwrap_or(0)).await?;
+            // Any sooner, and workers could take a queue that is still being filled for a lost one.
+            if let Some(order) = self.order.as_ref().filter(|_| self.queue.is_shared()) {
+                self.sweep.place(order).await?;
+            }
         }
         Ok(flow)
     }
@@ -185,6 +215,27 @@ impl Submitter {
     /// Submits, and then follows the workers to the end.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.follow(watcher, &mut |_| Vec::new()).await
+    }
+
+    /// Adds to the survey all that the store has gained unheard, such as a stalled worker's late
+    /// result. Only then does the survey give a verdict.
+    pub async fn settle(&mut self) -> Result<()> {
+        let wants = |seeds: RangeInclusive<u64>| {
+            let first = self.survey.range(RunName::from(*seeds.start())..).next();
+            self.is_guided() || first.is_some_and(|(name, _)| seeds.contains(&name.seed))
+        };
+        let mut news = self.sweep.read_beyond(&self.survey, wants).await?.survey;
+        news.retain(|name, _| self.follows(name));
+        records::merge(&mut self.survey, news.into_values());
+        self.sweep.require_current(false).await
+    }
+
+    fn is_guided(&self) -> bool {
+        self.order.is_none()
+    }
+
+    fn follows(&self, name: &RunName) -> bool {
+        self.is_guided() || self.survey.contains_key(name)
     }
 
     async fn follow(&mut self, watcher: &mut Watcher<'_>, more: &mut More<'_>) -> Result<()> {
@@ -237,13 +288,14 @@ impl Submitter {
                     }
                     self.recent_heartbeats.add(heartbeat.spent);
                     to_read.extend(heartbeat.records);
+                    self.doubted.extend(heartbeat.damaged);
                     continue;
                 }
                 _ = checks.tick(), if reads.is_empty() => self.repair_queue(watcher).await,
             };
             flow = self.tolerate(step)?.unwrap_or(flow);
         }
-        self.finish(flow).await;
+        self.finish(flow.is_break()).await.unwrap_or_else(|error| warn!("{error}"));
         Ok(())
     }
 
@@ -253,14 +305,7 @@ impl Submitter {
         additions: Vec<History>,
         watcher: &mut Watcher<'_>,
     ) -> Result<ControlFlow<()>> {
-        let mut flow = ControlFlow::Continue(());
-        for addition in additions {
-            let Some(mut history) = self.survey.get(&addition.name).cloned() else { continue };
-            history.merge(addition);
-            if self.absorb(history, watcher).await?.is_break() {
-                flow = ControlFlow::Break(());
-            }
-        }
+        let flow = self.absorb_all(additions, watcher).await?;
         if let Some(first) = &self.held_back
             && let Some(size) = self.job_size()
         {
@@ -274,7 +319,7 @@ impl Submitter {
     /// Servers may be away for any length of time.
     fn tolerate(&self, step: Result<ControlFlow<()>>) -> Result<Option<ControlFlow<()>>> {
         match step {
-            Err(error) if self.queue.is_shared() && error.may_pass() => warn!("{error}"),
+            Err(error) if self.queue.is_shared() && error.is_outage() => warn!("{error}"),
             step => return step.map(Some),
         }
         Ok(None)
@@ -303,46 +348,74 @@ impl Submitter {
         backlog
     }
 
-    async fn absorb(
+    async fn absorb_all(
         &mut self,
-        mut history: History,
+        additions: impl IntoIterator<Item = History>,
         watcher: &mut Watcher<'_>,
     ) -> Result<ControlFlow<()>> {
-        let name = history.name.clone();
-        if !self.outstanding.contains(&name) {
-            return Ok(ControlFlow::Continue(()));
+        let mut names = Vec::new();
+        for addition in additions {
+            if self.follows(&addition.name) {
+                names.push(addition.name.clone());
+                records::merge(&mut self.survey, [addition]);
+            }
         }
-        let can_go_on = self.supply(&mut history).await?;
-        if !can_go_on || history.need(&self.policy).is_none() {
-            self.outstanding.remove(&name);
-            self.unchecked.remove(&name);
-            self.is_stopping |= watcher(&history).is_break();
-        } else if history.results().any(|result| result.wants_rerun) {
-            self.unchecked.insert(name.clone());
+        for name in names {
+            if self.outstanding.contains(&name) {
+                self.review(name, watcher).await?;
+            }
         }
-        self.survey.insert(name, history);
+        let (survey, has_found_a_failure) = (&self.survey, self.has_found_a_failure);
+        if self.is_stopping {
+            self.unchecked.retain(|name| is_worth_waiting_for(&survey[name], has_found_a_failure));
+        }
         let stops = self.is_stopping && self.unchecked.is_empty();
         Ok(if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
-    /// Adds what a waiting seed lacks. Returns whether that could be done.
-    async fn supply(&mut self, history: &mut History) -> Result<bool> {
-        let (seed, waits) = (history.name.clone(), history.waits().count());
-        let State::Waiting(input) = history.state() else { return Ok(true) };
-        if self.supplied.get(&seed) >= Some(&waits) {
+    /// Acts on what has been learnt of an outstanding run.
+    async fn review(&mut self, name: RunName, watcher: &mut Watcher<'_>) -> Result<()> {
+        let can_go_on = self.supply(&name).await?;
+        let history = &self.survey[&name];
+        if can_go_on && history.need(&self.policy).is_some() {
+            self.unchecked.extend(is_worth_waiting_for(history, false).then_some(name));
+            return Ok(());
+        }
+        self.outstanding.remove(&name);
+        self.unchecked.remove(&name);
+        self.has_found_a_failure |= history.has_failed();
+        self.is_stopping |= watcher(history).is_break();
+        let reason = history.given_up(&self.policy).filter(|_| history.is_postponed());
+        self.postponed_in_a_row = reason.map_or(0, |_| self.postponed_in_a_row + 1);
+        if let Some(reason) = reason.filter(|_| self.postponed_in_a_row >= MAX_POSTPONED_RUNS) {
+            let (action, cause) = ("run seeds on any machine".into(), io::Error::other(reason));
+            // The workers would only go on to postpone every other seed.
+            self.finish(true).await.unwrap_or_else(|error| warn!("{error}"));
+            return Err(Error::Machine { action, cause });
+        }
+        Ok(())
+    }
+
+    /// Adds what a waiting run lacks. Returns whether that could be done.
+    async fn supply(&mut self, name: &RunName) -> Result<bool> {
+        let history = &self.survey[name];
+        let waits = history.waits().count();
+        if !matches!(history.state(), State::Waiting(_)) || self.supplied.get(name) >= Some(&waits)
+        {
             return Ok(true);
         }
-        if !self.local_runner.bundle.can_answer(input).await? {
+        if let Some(input) = self.local_runner.bundle.lacks(history).await? {
             if self.local_runner.origin.is_none() {
                 return Ok(false);
             }
             // Anybody may have written that record. Only a run here shows what guests really read.
-            warn!("seed {seed} is waiting for {}; running it here", input.path);
-            *history = self.run_locally(&seed).await?;
+            warn!("seed {name} is waiting for {}; running it here", input.path);
+            let history = self.run_locally(name).await?;
+            records::merge(&mut self.survey, [history]);
         }
-        self.supplied.insert(seed, waits);
+        self.supplied.insert(name.clone(), waits);
         // If the queue can't take it now, a repair will send it.
-        self.queue.send(history.job(self.policy).as_slice(), Lane::Front).await.ok();
+        self.queue.send(self.survey[name].job(self.policy).as_slice(), Lane::Front).await.ok();
         Ok(true)
     }
 
@@ -373,11 +446,15 @@ impl Submitter {
         self.held_back = first_held_back.filter(|_| size.is_none() && !is_shared);
         let names = self.outstanding.iter().take_while(|&it| Some(it) != self.held_back.as_ref());
         let histories = names.map(|name| &self.survey[name]);
-        let mut jobs = dispatch::jobs(histories, size.map_or(1, |it| it.runs), self.policy);
+        let (runs, is_again) = (size.map_or(1, |it| it.runs), is_shared && self.is_under_way);
+        let mut jobs = match backlog {
+            0 if is_again => dispatch::jobs_again(histories, runs, self.policy),
+            _ => dispatch::jobs(histories, runs, self.policy),
+        };
         jobs.iter_mut()
             .for_each(|job| job.expected = size.map_or(Duration::ZERO, |it| it.simulation));
         let stale = match backlog {
-            0 if is_shared && self.is_under_way => MAX_HELD_JOBS,
+            0 if is_again => MAX_HELD_JOBS,
             0 => 0,
             _ => usize::MAX,
         };
@@ -390,15 +467,18 @@ impl Submitter {
 
     /// If the queue is empty, gone or stuck while seeds are outstanding, it has lost heartbeats or jobs.
     async fn repair_queue(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        // Workers put a job back for as long as an input is damaged, and can't mend it.
+        while let Some(key) = self.doubted.pop_first() {
+            self.sweep.check_input(&key).await?;
+        }
         let is_silent = self.queue.is_shared() && Instant::now() > self.give_up;
         let backlog = if is_silent { None } else { self.backlog().await? };
         if backlog > Some(0) {
             return Ok(ControlFlow::Continue(()));
         }
-        for history in self.read_outstanding().await? {
-            if self.absorb(history, watcher).await?.is_break() {
-                return Ok(ControlFlow::Break(()));
-            }
+        self.sweep.require_current(self.queue.is_shared()).await?;
+        if self.absorb_all(self.read_outstanding().await?, watcher).await?.is_break() {
+            return Ok(ControlFlow::Break(()));
         }
         if !self.outstanding.is_empty() {
             if is_silent {
@@ -426,11 +506,36 @@ impl Submitter {
         reads.buffer_unordered(PARALLEL_READS).try_collect().await
     }
 
-    /// The queue stays open if it may hold seeds that somebody else asked for.
-    async fn finish(&self, flow: ControlFlow<()>) {
-        let requested = self.sweep.requested().await;
-        if flow.is_break() || requested.is_ok_and(|seeds| seeds.0.len() <= self.survey.len()) {
-            self.queue.close().await.unwrap_or_else(|error| warn!("{error}"));
+    /// Withdraws the orders that this sweep has carried out, or has stopped on purpose. The queue stays
+    /// open for any others. A sweep that `is_stopped` must drop its own jobs all the same, and the
+    /// workers then queue those of the others again.
+    async fn finish(&self, is_stopped: bool) -> Result<()> {
+        let mut is_needed = false;
+        if self.queue.is_shared() {
+            for (key, order) in self.sweep.orders().await? {
+                let is_over = |seed: &u64| {
+                    let history = self.survey.get(&RunName::from(*seed));
+                    history.is_some_and(|it| is_stopped || it.need(&order.policy).is_none())
+                };
+                let is_ours = self.order.as_ref() == Some(&order);
+                if is_ours || !self.is_guided() && order.seeds().0.iter().all(is_over) {
+                    self.sweep.store.delete(&key).await?;
+                } else {
+                    is_needed = true;
+                }
+            }
+        }
+        if is_needed && (self.is_guided() || !is_stopped) {
+            Ok(())
+        } else {
+            self.queue.close().await
         }
     }
+}
+
+/// Whether a submitter that is stopping should still see the run through. A packed run that has failed
+/// awaits its unpacked rerun. A run that is in doubt may be the only one that fails.
+fn is_worth_waiting_for(history: &History, has_found_a_failure: bool) -> bool {
+    history.results().any(|result| result.wants_rerun)
+        || !has_found_a_failure && history.is_in_doubt()
 }

@@ -91,6 +91,18 @@ async fn damage_anywhere_in_a_batch_is_found_costs_only_reruns_and_is_collected(
 }
 
 #[tokio::test]
+async fn a_rotten_batch_that_is_the_later_duplicate_is_collected() {
+    let fixture = Fixture::current().await;
+    fixture.attempt(&job(1..=4)).await;
+    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
+    let mut bytes = sweep.store.get(&key).await.unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    sweep.store.put(&key, bytes.into()).await.unwrap();
+    let audit = tidy(sweep).await;
+    assert_eq!((audit.runs, audit.problems), (4, Vec::new()));
+}
+
+#[tokio::test]
 async fn a_write_that_the_store_loses_is_no_result_and_is_made_again() {
     let fixture = Fixture::current().await;
     fixture.objects.set_flaw(Some(Flaw::ForgetsBatches));

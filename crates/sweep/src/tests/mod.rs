@@ -5,6 +5,7 @@ mod endpoints;
 mod flawed;
 mod hostile;
 mod stragglers;
+mod waits;
 
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -74,7 +75,7 @@ impl Fixture {
             Store::over("memory", vec![StoreEndpoint::plain(objects.clone())], Duration::ZERO);
         let definition = Definition { version: version.into(), ..Definition::default() };
         let sweep = store.put_json(identity::DEFINITIONS, &definition).await.unwrap();
-        let head = identity::Head { sweep, scenario: "".into(), store: "memory".into() };
+        let head = identity::Head { sweep, start: Some(1), scenario: "".into() };
         store.claim(identity::HEAD, &head).await.unwrap();
         let sweep = Sweep::open(&store).await.unwrap();
         Self { objects, sweep, folder: tempfile::tempdir().unwrap() }

@@ -106,10 +106,20 @@ impl Sweep {
             never = reporting => match never {},
         }
         drop(progress);
-        conclude(
-            findings::exit(&submitter.survey),
-            findings::summary(&session.sweep, &submitter.survey),
-        )
+        submitter.settle().await?;
+        let (survey, policy) = (&submitter.survey, &self.policy());
+        let exit = findings::exit(survey.values(), policy, !findings::unmet(survey).is_empty());
+        conclude(exit, findings::summary(&session.sweep, survey, policy))
+    }
+
+    fn policy(&self) -> Policy {
+        let (rerun_percent, lease) = (self.rerun_percent, self.lease);
+        Policy {
+            keeps_passing: !self.keep_failing_only,
+            rerun_percent,
+            lease,
+            notes_moments: false,
+        }
     }
 
     async fn attach(&self, session: &Session<'_>) -> Result<Submitter> {
@@ -124,16 +134,10 @@ impl Sweep {
             let problem = format_args!("no seeds have been asked of {}", self.session.store);
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        let (rerun_percent, lease) = (self.rerun_percent, self.lease);
-        let policy = Policy {
-            keeps_passing: !self.keep_failing_only,
-            rerun_percent,
-            lease,
-            notes_moments: false,
-        };
         let check_level = if self.verify { CheckLevel::Thorough } else { CheckLevel::Quick };
         let mut submitter =
-            Submitter::attach(sweep, queue, local_runner, seeds, policy, check_level).await?;
+            Submitter::attach(sweep, queue, local_runner, seeds, self.policy(), check_level)
+                .await?;
         if self.retry {
             submitter.retry_set_aside().await?;
         }

@@ -8,7 +8,9 @@ use tracing::{info, warn};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
-use crate::error::{Error, Exit, Result};
+use crate::error::{Exit, Result};
+#[cfg(feature = "fleet")]
+use crate::sweeping::metrics::serve_metrics;
 use crate::sweeping::{VARIABLES, WorkerOptions, default_cache, until_signal};
 
 /// Up to a thousand workers may wait for a sweep, so each asks ever less often, down to this.
@@ -55,12 +57,13 @@ impl Worker {
 
     async fn serve(&self, address: &QueueAddress) -> Result<Infallible> {
         if let Some(address) = self.metrics {
-            serve_metrics(address)?;
+            serve_metrics(address).await?;
         }
-        let store = Sweep::create_store(&self.store)?;
+        let mut store = Sweep::create_store(&self.store)?;
         info!(%store, version = tidelock_runner::VERSION, "waiting for a sweep");
         let mut pause = MAX_RETRY_PAUSE / 10;
         loop {
+            store = store.reopened();
             let joined = match Sweep::find_cheaply(&store).await {
                 Ok(Some(sweep)) => {
                     self.worker_options.checkers.admit(&sweep.definition.text)?;
@@ -69,7 +72,12 @@ impl Worker {
                 found => found.map(|_| None),
             };
             match joined {
-                Ok(Some(worker)) => return Err(worker.serve().await.into()),
+                Ok(Some(worker)) => match worker.serve().await {
+                    error @ tidelock_sweep::Error::Replaced(_) => {
+                        warn!(%error, "waiting for a sweep")
+                    }
+                    error => return Err(error.into()),
+                },
                 Ok(None) => {}
                 Err(error) if error.may_pass() => warn!(%error, "can't join the sweep yet"),
                 Err(error) => return Err(error.into()),
@@ -92,20 +100,10 @@ impl Worker {
     }
 }
 
-#[cfg(feature = "fleet")]
-fn serve_metrics(address: SocketAddr) -> Result<()> {
-    use metrics_exporter_prometheus::PrometheusBuilder;
-    const BUCKETS_S: [f64; 10] = [0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 10.0, 60.0, 600.0, 3600.0];
-
-    let exporter = PrometheusBuilder::new().with_http_listener(address);
-    exporter.set_buckets(&BUCKETS_S).and_then(PrometheusBuilder::install).map_err(|error| {
-        Error::new(Exit::BadInput, format_args!("can't serve metrics at {address}: {error}"))
-    })?;
-    tidelock_sweep::describe_metrics();
-    Ok(())
-}
-
 #[cfg(not(feature = "fleet"))]
-fn serve_metrics(_: SocketAddr) -> Result<()> {
-    Err(Error::new(Exit::BadInput, "--metrics needs a build with the `fleet` feature"))
+async fn serve_metrics(_: SocketAddr) -> Result<()> {
+    Err(crate::error::Error::new(
+        Exit::BadInput,
+        "--metrics needs a build with the `fleet` feature",
+    ))
 }

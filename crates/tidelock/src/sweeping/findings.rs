@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use serde_json::json;
 use tidelock_report::SeedOutcome;
-use tidelock_sweep::{History, RunResult, Seeds, State, Survey, Sweep};
+use tidelock_sweep::{History, Policy, RunResult, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 use tidelock_untrusted::Escaped;
 
@@ -34,6 +34,15 @@ pub fn causes(state: &State) -> Vec<String> {
     raw_causes(state).iter().map(|cause| Escaped::field(cause).to_string()).collect()
 }
 
+/// The same, each with its status. A run that has a result may still lack what `policy` asks for.
+pub fn troubles(history: &History, policy: &Policy) -> Vec<(&'static str, String)> {
+    let state = history.state();
+    let has_result = !results(&state).is_empty();
+    let given_up = history.given_up(policy).filter(|_| has_result).map(State::SetAside);
+    let of = |state| causes(&state).into_iter().map(move |cause| (status(&state), cause));
+    [state].into_iter().chain(given_up).flat_map(of).collect()
+}
+
 /// The causes without escaping, as a guest or a worker wrote them. Only JSON and HTML can show
 /// those safely.
 fn raw_causes(state: &State) -> Vec<String> {
@@ -41,6 +50,9 @@ fn raw_causes(state: &State) -> Vec<String> {
         State::Pending | State::Screened(_) => Vec::new(),
         State::Waiting(look) => vec![format!("{} is not in the sweep's bundle", look.path)],
         State::SetAside(reason) => vec![(*reason).into()],
+        State::Diverged(results) if results.len() == 1 => {
+            vec!["a second run looked at a path that the first had not".into()]
+        }
         State::Diverged(results) if have_one_digest(results) => {
             vec!["two runs had the same digest, and a checker judged them differently".into()]
         }
@@ -130,14 +142,13 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
 }
 
 /// The seeds that have not passed, under each of their causes, and then the totals.
-pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
+pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy) -> String {
     /// Of a cause's seeds, this many get their command spelled out.
     const COMMANDS: usize = 10;
     let mut groups = BTreeMap::<_, Vec<&History>>::new();
     for history in survey.values() {
-        let state = history.state();
-        for cause in causes(&state) {
-            groups.entry((status(&state), cause)).or_default().push(history);
+        for trouble in troubles(history, policy) {
+            groups.entry(trouble).or_default().push(history);
         }
     }
     let mut text = String::new();
@@ -148,7 +159,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey) -> String {
         for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {
             writeln!(text, "  {command}").ok();
         }
-        if let State::SetAside(_) = members[0].state() {
+        if members.iter().all(|history| history.given_up(policy).is_some()) {
             text += "  --retry tries again\n";
         }
     }
@@ -179,15 +190,24 @@ pub fn totals(histories: impl Iterator<Item = impl Borrow<History>>) -> String {
     format!("{all} {noun}: {}; {reruns} run twice to compare", counts.join(", "))
 }
 
-fn has_result(history: &History) -> bool {
-    matches!(history.state(), State::Finished(_) | State::Screened(_))
+/// Whether it has all that `policy` asks for, but for a rerun that is still to come.
+pub fn is_complete(history: &History, policy: &Policy) -> bool {
+    !results(&history.state()).is_empty() && history.given_up(policy).is_none()
 }
 
-pub fn exit(survey: &Survey) -> Exit {
-    match (survey.values().any(History::has_failed), survey.values().all(has_result)) {
-        (true, _) => Exit::Failed,
-        (false, true) if unmet(survey).is_empty() => Exit::Passed,
-        (false, true) => Exit::Failed,
-        (false, false) => Exit::NoResult,
+/// The exit status for these runs, of a sweep or of a hunt. `has_unmet_assertion` is about them all.
+pub fn exit<'a>(
+    mut runs: impl Iterator<Item = &'a History> + Clone,
+    policy: &Policy,
+    has_unmet_assertion: bool,
+) -> Exit {
+    if runs.clone().any(History::has_failed) {
+        Exit::Failed
+    } else if runs.clone().next().is_none() || !runs.all(|it| is_complete(it, policy)) {
+        Exit::NoResult
+    } else if has_unmet_assertion {
+        Exit::Failed
+    } else {
+        Exit::Passed
     }
 }

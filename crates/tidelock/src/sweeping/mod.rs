@@ -1,6 +1,8 @@
 //! What the commands for sweeps share: the runtime, the queue's options, and how seeds are shown.
 
 pub mod findings;
+#[cfg(feature = "fleet")]
+pub mod metrics;
 mod session;
 
 use std::future::Future;

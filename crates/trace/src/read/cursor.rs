@@ -8,7 +8,7 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Decoded, Decoder, Record};
 
 use crate::block::Unpacked;
-use crate::layout::Block;
+use crate::layout::{self, Block};
 use crate::{Digest, Error, HostHasher, Result};
 
 pub struct Cursor<'run> {
@@ -53,7 +53,7 @@ impl<'run> Cursor<'run> {
     /// The digest of all the cursor's chunks, which is quicker than reading their records.
     pub(crate) fn into_digest(self) -> Result<Option<Digest>> {
         let mut cursor = self.hashing();
-        while cursor.load_chunk().map_err(|error| damaged(cursor.name, error))? {}
+        while cursor.load_chunk().map_err(|error| unreadable(cursor.name, error))? {}
         Ok(cursor.digest())
     }
 
@@ -61,7 +61,7 @@ impl<'run> Cursor<'run> {
     #[inline]
     pub fn read(&mut self) -> Result<Option<Entry<'_>>> {
         while !self.decoder.has_more() {
-            if !self.load_chunk().map_err(|error| damaged(self.name, error))? {
+            if !self.load_chunk().map_err(|error| unreadable(self.name, error))? {
                 return Ok(None);
             }
         }
@@ -92,4 +92,9 @@ impl<'run> Cursor<'run> {
 #[cold]
 fn damaged(host: &str, problem: impl ToString) -> Error {
     Error::damaged(format_args!("the trace of {host}"), problem)
+}
+
+#[cold]
+fn unreadable(host: &str, error: io::Error) -> Error {
+    Error::unreadable(format_args!("the trace of {host}"), layout::BLOCKS, error)
 }

@@ -45,7 +45,8 @@ impl Streams {
             let is_whole = budget::checked_length(&blocks)? >= offset;
             if is_whole { Ok(blocks) } else { Err(invalid("it is cut short")) }
         };
-        Ok(Self { blocks: open().map_err(|error| Error::damaged(layout::BLOCKS, error))?, index })
+        let unreadable = |error| Error::unreadable(layout::BLOCKS, layout::BLOCKS, error);
+        Ok(Self { blocks: open().map_err(unreadable)?, index })
     }
 
     /// `name` is the host's, for errors.

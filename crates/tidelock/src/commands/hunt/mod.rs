@@ -86,8 +86,9 @@ impl Hunt {
         let search = Search::new(self.seed, scenario.time_of_chaos(), self.branches);
         let proposal = Proposal::new(scenario, self.seed, self.session.payloads)?;
         let goal = self.goal(self.until.clone(), 1);
-        let tally = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
-        conclude(tally.exit(), tally.summary())
+        let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
+        let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");
+        conclude(exit, tally.summary() + others.unwrap_or_default())
     }
 
     fn check_fix(&self, scenario: Scenario, run: &Path) -> Result<Exit> {
@@ -114,14 +115,13 @@ impl Hunt {
         let before = if is_same_test { old_programs.measure()? } else { None };
 
         let like = Box::new(Like::new(self.seed, &recipe, chaos));
-        let tally = until_interrupted(self.hunt(&proposal, goal, like))?;
+        let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, like))?;
         let mut text = format!("{}\n{}", tally.summary(), tally.compared_with(before));
         // A rebuilt program may show the same bug under another signature.
-        if tally.exit() != Exit::Failed && tally.has_found_any() {
+        if tally.has_found_only_others() {
             text += "\nbut runs failed in other ways, which may be the same bug";
-            return conclude(Exit::Failed, text);
         }
-        conclude(tally.exit(), text)
+        conclude(exit, text)
     }
 
     fn goal(&self, signatures: Option<Regex>, failures: u64) -> Goal {
@@ -133,13 +133,18 @@ impl Hunt {
         }
     }
 
-    async fn hunt(&self, proposal: &Proposal, goal: Goal, how: Box<dyn Strategy>) -> Result<Tally> {
+    async fn hunt(
+        &self,
+        proposal: &Proposal,
+        goal: Goal,
+        how: Box<dyn Strategy>,
+    ) -> Result<(Exit, Tally)> {
         let session = self.session.open(Some(proposal), false).await?;
         let (sweep, queue) = (&session.sweep, session.queue.clone());
         let tally = RefCell::new(Tally::new(goal, how, sweep.clone()));
         let local_runner = session.runner().await?;
         let mut submitter = Submitter::guided(sweep, queue, local_runner, POLICY, &tally).await?;
-        if tally.borrow().rate.runs > 0 {
+        if tally.borrow().runs() > 0 {
             note(format_args!("resuming: {}", tally.borrow().status()));
         }
         let exploring = submitter.explore(&tally, self.session.worker.jobs());
@@ -147,7 +152,9 @@ impl Hunt {
             done = session.serve_while(exploring) => done?,
             never = report(&tally) => match never {},
         }
-        Ok(tally.into_inner())
+        submitter.settle().await?;
+        let mut tally = tally.into_inner();
+        Ok((tally.conclude(&submitter.survey), tally))
     }
 }
 

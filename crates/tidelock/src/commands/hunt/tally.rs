@@ -7,8 +7,10 @@ use std::time::Duration;
 use regex::Regex;
 use tidelock_hunt::{Comparison, Rate, Strategy};
 use tidelock_runner::is_about_input;
-use tidelock_sweep::{Guide, History, RunName, State, Sweep};
+use tidelock_sweep::{Guide, History, RunName, State, Survey, Sweep};
+use tidelock_trace::Outcome;
 
+use super::POLICY;
 use crate::error::Exit;
 use crate::output::note;
 use crate::sweeping::findings;
@@ -41,15 +43,20 @@ pub struct Tally {
     pub goal: Goal,
     strategy: Box<dyn Strategy>,
     sweep: Sweep,
+    totals: Totals,
+    lost_in_a_row: u64,
+}
+
+#[derive(Default)]
+struct Totals {
     /// Of the runs that gave a result, those that had a failure that is looked for.
-    pub rate: Rate,
+    rate: Rate,
     /// Those that had only other failures.
     failed_otherwise: u64,
     branches: u64,
     /// The processor time of all the runs in the store, including those of earlier invocations.
     spent: Duration,
     lost: u64,
-    lost_in_a_row: u64,
     /// By a word for the outcome, and the signature.
     finds: BTreeMap<(&'static str, String), Find>,
     /// Assertions that must be met sometimes, and whether any run has.
@@ -64,76 +71,117 @@ struct Find {
 
 impl Tally {
     pub fn new(goal: Goal, strategy: Box<dyn Strategy>, sweep: Sweep) -> Self {
-        Self {
-            goal,
-            strategy,
-            sweep,
-            rate: Rate::default(),
-            failed_otherwise: 0,
-            branches: 0,
-            spent: Duration::ZERO,
-            lost: 0,
-            lost_in_a_row: 0,
-            finds: BTreeMap::new(),
-            sometimes: BTreeMap::new(),
-        }
+        Self { goal, strategy, sweep, totals: Totals::default(), lost_in_a_row: 0 }
+    }
+
+    pub fn compared_with(&self, before: Option<Rate>) -> Comparison {
+        let Totals { rate: now, failed_otherwise, lost, .. } = self.totals;
+        Comparison { before, now, failed_otherwise, lost }
+    }
+
+    /// With or without a result.
+    pub fn runs(&self) -> u64 {
+        self.totals.rate.runs + self.totals.lost
     }
 
     fn mean_cost(&self) -> Option<Duration> {
-        (self.rate.runs > 0).then(|| self.spent.div_f64(self.rate.runs as f64))
+        (self.runs() > 0).then(|| self.totals.spent.div_f64(self.runs() as f64))
     }
 
     /// One line.
     pub fn status(&self) -> String {
-        let (Rate { failures, runs }, branches) = (self.rate, self.branches);
-        let [spent, budget] = [self.spent, self.goal.core_time].map(|it| it.as_secs_f64());
+        let (Rate { failures, runs }, branches) = (self.totals.rate, self.totals.branches);
+        let [spent, budget] = [self.totals.spent, self.goal.core_time].map(|it| it.as_secs_f64());
         let mut text =
             format!("{runs} runs ({branches} branches) in {spent:.1} of {budget} core-s");
         write!(text, ", {failures} found").ok();
-        if self.lost > 0 {
-            write!(text, ", and {} more without a result", self.lost).ok();
+        if self.totals.lost > 0 {
+            write!(text, ", and {} more without a result", self.totals.lost).ok();
         }
         self.strategy.outlook().into_iter().fold(text, |text, outlook| text + "; " + &outlook)
     }
 
     pub fn summary(&self) -> String {
         let mut text = String::new();
-        for ((status, cause), Find { runs, command }) in &self.finds {
+        for ((status, cause), Find { runs, command }) in &self.totals.finds {
             let noun = if *runs == 1 { "run" } else { "runs" };
             writeln!(text, "{status}: {cause}\n  {runs} {noun}").ok();
             command.iter().for_each(|command| _ = writeln!(text, "  {command}"));
         }
-        for (name, _) in self.sometimes.iter().filter(|(_, is_met)| !**is_met) {
+        for (name, _) in self.totals.sometimes.iter().filter(|(_, is_met)| !**is_met) {
             let kind = if self.is_blind() && is_about_input(name) { "failed" } else { "note" };
             writeln!(text, "{kind}: no run met the assertion {name:?}").ok();
         }
         text + &self.status()
     }
 
-    pub fn compared_with(&self, before: Option<Rate>) -> Comparison {
-        let Self { rate: now, failed_otherwise, lost, .. } = *self;
-        Comparison { before, now, failed_otherwise, lost }
-    }
-
-    pub fn has_found_any(&self) -> bool {
-        self.finds.keys().any(|&(status, _)| matches!(status, "failed" | "stopped"))
+    pub fn has_found_only_others(&self) -> bool {
+        self.totals.rate.failures == 0 && self.totals.failed_otherwise > 0
     }
 
     /// Whether it has found nothing, while a check has lacked its input in any run.
     fn is_blind(&self) -> bool {
-        self.rate.failures == 0
-            && self.sometimes.iter().any(|(name, is_met)| !is_met && is_about_input(name))
+        let Totals { rate, sometimes, .. } = &self.totals;
+        rate.failures == 0 && sometimes.iter().any(|(name, is_met)| !is_met && is_about_input(name))
     }
 
-    /// A run that gave no result may be the very one that fails, so it keeps the hunt from passing.
-    pub fn exit(&self) -> Exit {
-        match self.rate {
-            Rate { failures: 1.., .. } => Exit::Failed,
-            _ if self.is_blind() => Exit::Failed,
-            Rate { runs: 1.., .. } if self.lost == 0 => Exit::Passed,
-            _ => Exit::NoResult,
+    /// Counts afresh, from the store's final records, so that a hunt says the same however often it
+    /// has been resumed. A run that gave no result may be the very one that fails, so it counts too.
+    pub fn conclude(&mut self, survey: &Survey) -> Exit {
+        let was_made = |history: &&History| match history.state() {
+            State::Pending | State::Waiting(_) => history.is_in_doubt(),
+            _ => true,
+        };
+        let mut runs = Vec::from_iter(survey.values().filter(was_made));
+        runs.retain(|history| self.strategy.owns(&history.name));
+        let known = std::mem::take(&mut self.totals).finds;
+        runs.iter().for_each(|history| self.count(history, false));
+        for (trouble, find) in &mut self.totals.finds {
+            // The run that was announced stays the one to look at.
+            let announced = known.get(trouble).and_then(|it| it.command.clone());
+            find.command = announced.or(find.command.take());
+        }
+        match findings::exit(runs.iter().copied(), &POLICY, self.is_blind()) {
+            Exit::Failed if has_only_stopped(&runs) => Exit::Stopped,
+            exit => exit,
         }
     }
+
+    fn count(&mut self, history: &History, announces: bool) {
+        let (totals, state) = (&mut self.totals, history.state());
+        totals.spent = totals.spent.saturating_add(history.cost());
+        if let Some(result) = findings::results(&state).first() {
+            let is_wanted =
+                matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
+            totals.rate.runs += 1;
+            totals.rate.failures += u64::from(is_wanted);
+            totals.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
+            totals.branches += u64::from(!history.name.branches.is_empty());
+            for (name, is_met) in &result.sometimes {
+                *totals.sometimes.entry(name.clone()).or_default() |= is_met;
+            }
+        } else {
+            totals.lost += 1;
+        }
+        for trouble in findings::troubles(history, &POLICY) {
+            let find = totals.finds.entry(trouble).or_insert_with_key(|(status, cause)| {
+                if announces {
+                    note(format_args!("run {} {status}: {cause}", history.name));
+                }
+                Find { runs: 0, command: findings::replay_command(&self.sweep, history) }
+            });
+            find.runs += 1;
+        }
+    }
+}
+
+/// Whether some run did not pass, and each such run met a named error and no failure before it.
+fn has_only_stopped(runs: &[&History]) -> bool {
+    let has_stopped = |history: &&History| match history.state() {
+        State::Finished(it) => it.outcome == Outcome::Stopped && it.failures.len() <= 1,
+        _ => false,
+    };
+    runs.iter().any(has_stopped) && runs.iter().all(|it| !it.has_failed() || has_stopped(it))
 }
 
 impl Guide for Tally {
@@ -141,37 +189,18 @@ impl Guide for Tally {
         if !self.strategy.owns(&history.name) {
             return;
         }
-        let state = history.state();
-        let (status, causes) = (findings::status(&state), findings::causes(&state));
-        if let Some(result) = findings::results(&state).first() {
-            let is_wanted =
-                matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
-            self.rate.runs += 1;
-            self.rate.failures += u64::from(is_wanted);
-            self.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
-            self.branches += u64::from(!history.name.branches.is_empty());
-            self.spent = self.spent.saturating_add(Duration::from_micros(result.cpu_us));
+        self.count(history, true);
+        if let Some(result) = findings::results(&history.state()).first() {
             self.lost_in_a_row = 0;
-            for (name, is_met) in &result.sometimes {
-                *self.sometimes.entry(name.clone()).or_default() |= is_met;
-            }
             self.strategy.learn(&history.name, &result.moments);
         } else {
-            self.lost += 1;
             self.lost_in_a_row += 1;
-        }
-        for cause in causes {
-            let find = self.finds.entry((status, cause)).or_insert_with_key(|(_, cause)| {
-                note(format_args!("run {} {status}: {cause}", history.name));
-                Find { runs: 0, command: findings::replay_command(&self.sweep, history) }
-            });
-            find.runs += 1;
         }
     }
 
     fn is_satisfied(&self) -> bool {
-        self.rate.failures >= self.goal.failures
-            || self.spent >= self.goal.core_time
+        self.totals.rate.failures >= self.goal.failures
+            || self.totals.spent >= self.goal.core_time
             || self.lost_in_a_row >= MAX_LOST_RUNS
     }
 
@@ -182,8 +211,8 @@ impl Guide for Tally {
 
     fn propose(&mut self, outstanding: usize) -> Vec<RunName> {
         let mean = self.mean_cost().unwrap_or_default();
-        let committed = self.spent.saturating_add(mean.saturating_mul(outstanding as u32));
-        let runs_left = self.goal.runs.saturating_sub(self.rate.runs + outstanding as u64);
+        let committed = self.totals.spent.saturating_add(mean.saturating_mul(outstanding as u32));
+        let runs_left = self.goal.runs.saturating_sub(self.runs() + outstanding as u64);
         match runs_left.min(self.job_size() as u64) {
             count @ 1.. if committed < self.goal.core_time => self.strategy.propose(count as usize),
             _ => Vec::new(),

@@ -1,0 +1,45 @@
+//! Runs that ask for a file which the bundle lacks.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tidelock_inputs::Source;
+use tidelock_protocol::lower::Question;
+
+use super::{Fake, Fixture, POLICY, steady};
+use crate::attempt::{AttemptId, Event};
+use crate::simulator::Ending;
+use crate::*;
+
+fn request(path: &str) -> InputRequest {
+    let request = serde_json::json!({ "question": Question::Stat, "path": path });
+    serde_json::from_value(request).unwrap()
+}
+
+#[tokio::test]
+async fn a_rerun_that_looks_at_a_new_path_is_nondeterministic() {
+    let (fixture, count) = (Fixture::current().await, AtomicU64::new(0));
+    // A third run would agree with the first.
+    let straying = Fake(move |seed| match count.fetch_add(1, Relaxed) {
+        1 => Err(Ending::Unrecorded(request("/new"))),
+        _ => steady(seed),
+    });
+    let survey = fixture.complete("1", Policy { rerun_percent: 100.0, ..POLICY }, straying).await;
+    assert!(matches!(survey[&1.into()].state(), State::Diverged(_)));
+}
+
+#[tokio::test]
+async fn a_wait_that_is_dated_in_the_future_hides_no_other() {
+    let fixture = Fixture::current().await;
+    let (answered, open) = (request("/answered"), request("/open"));
+    let mut layer = layers::Layer::default();
+    let nothing = Source::folder(fixture.folder.path()).unwrap();
+    layer.listing.record(&nothing, answered.question, &answered.path).unwrap();
+    layers::Layers::read(&fixture.sweep, None).await.unwrap().push(&layer).await.unwrap();
+    for (started_ms, input) in [(u64::MAX, answered), (1, open)] {
+        let attempt = AttemptId { started_ms, nonce: 0 };
+        fixture.sweep.add_record(&1.into(), attempt, Event::Waiting(input)).await.unwrap();
+    }
+    // Without a scenario, nobody can supply the other file, so to run the seed is no use.
+    let survey = fixture.complete("1", POLICY, Fake(steady)).await;
+    assert!(matches!(survey[&1.into()].state(), State::Waiting(_)));
+}

@@ -1,0 +1,13 @@
+# No command repaired a hunt's branch
+
+`sweep --verify` passed over a branch whose trace had rotted, and couldn't restore an input that only a branch had read. This is half of K14.
+
+**Cause.** It looked only at the plain runs of its seeds, and a layer named only the seed that had read its files.
+
+**Fix.** It reads every run, and makes each damaged one again. A layer names the branch. The other half of K14 is that `results` trusts a trace that
+has its size and its time. Rot that nobody has read can be found only by reading every byte, which is what `verify` is. Once `sweep --verify` has seen
+it, no command trusts that trace.
+
+**Test.** `a_branch_and_an_input_that_only_it_has_read_are_repaired` in `tests/tests/stores.rs`.
+
+**Cost.** A new field in layers. The totals of `sweep --verify` include the runs that it has repaired.

@@ -79,6 +79,22 @@ static void write_to_broken_pipe(unsigned setup, uint8_t flags) {
     close(ends[1]), close_ring(&ring);
 }
 
+static void skipping_in_a_broken_chain(Ring *ring) {
+    QUEUE(ring, 1, READ, .fd = -1, .flags = IOSQE_IO_LINK);
+    QUEUE(ring, 2, NOP, .flags = IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS);
+    QUEUE(ring, 3, NOP);
+    expect(ring, "a cancelled member hides nothing", 3);
+}
+
+static void nothing_completes_during_vfork(Ring *ring) {
+    static volatile unsigned completions;
+    int ends[2];
+    char byte;
+    pipe(ends), QUEUE(ring, 1, READ, .fd = ends[0], .addr = AT(&byte), .len = 1, .off = -1), submit(ring);
+    if (vfork() == 0) write(ends[1], "x", 1), usleep(10000), completions = ready(ring), _exit(0);
+    wait(NULL), SHOW(completions), expect(ring, "after vfork", 1);
+}
+
 int main(void) {
     Ring ring = open_ring(4, 0);
     spin_for_a_thread_that_has_ended(&ring);
@@ -93,4 +109,6 @@ int main(void) {
     SHOW(mremap(ring.rings, 4096, 8192, MREMAP_MAYMOVE) == MAP_FAILED);
     SHOW(madvise(ring.rings, 4096, MADV_REMOVE));
     DO(&ring, NOP);
+    skipping_in_a_broken_chain(&ring);
+    nothing_completes_during_vfork(&ring);
 }

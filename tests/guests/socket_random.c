@@ -15,30 +15,33 @@ static unsigned char bytes[400];
 static int names, pid, asks_who_sent;
 // What a step drew, besides its sockets.
 static int size, flags;
+// Linux's versions differ on whether one TCP socket may both listen and connect in its life.
+static enum role { UNUSED, LISTENS, CONNECTS } roles[EPOLL + 1];
 
 static long place(int fd, int slot) {
     if (fd < 0) return -1;
     // Otherwise a send would wait for a timer.
     set(fd, SOL_TCP, TCP_NODELAY, 1);
     if (kind.family == AF_UNIX) set(fd, SOL_SOCKET, SO_PASSCRED, asks_who_sent);
-    return dup2(fd, slot), close(fd);
+    return roles[slot] = CONNECTS, dup2(fd, slot), close(fd);
 }
 
-static long fresh(int slot) { return place(socket(kind.family, kind.type | SOCK_NONBLOCK, 0), slot); }
+static long fresh(int slot) {
+    long result = place(socket(kind.family, kind.type | SOCK_NONBLOCK, 0), slot);
+    return roles[slot] = UNUSED, result;
+}
 
-// A TCP socket is used once: docs/limits.md has how a second use differs.
 static int is_tcp(void) { return kind.family != AF_UNIX && kind.type == SOCK_STREAM; }
 
 static int is_udp(void) { return kind.family != AF_UNIX && kind.type == SOCK_DGRAM; }
 
+static int takes(int fd, enum role role) { return !is_tcp() || (roles[fd] = roles[fd] ?: role) == role; }
+
+static long serve(int fd) { return takes(fd, LISTENS) ? listen(fd, 50) : 0; }
+
 static int has_peer(int fd) { return getpeername(fd, &(struct sockaddr){0}, &(socklen_t){0}) == 0; }
 
-static int is_established(int fd) { return (get(fd, SOL_TCP, TCP_INFO) & 0xff) == TCP_ESTABLISHED; }
-
-static long shut(int fd) { return is_tcp() && !has_peer(fd) ? 0 : shutdown(fd, flags = draw(3)); }
-
 static long give_name(int fd) {
-    if (is_tcp() && port_of(fd)) return 0;
     // Datagrams go on to a port that has been closed, so theirs are at an address that is ours alone.
     char own[40];
     sprintf(own, "%s127.%d.%d.%d", kind.family == AF_INET ? "" : "::ffff:", 1 + (pid >> 16), pid >> 8 & 255, pid & 255);
@@ -55,10 +58,7 @@ static int has_name(int fd) {
 
 static long join(int fd, int other) {
     struct address name = name_of(other);
-    if (!has_name(other) || connect(fd, ADDRESS(name)) == 0) return 0;
-    int error = errno;
-    if (is_tcp() && error != EINPROGRESS && error != EISCONN) fresh(fd);
-    return errno = error, -1;
+    return has_name(other) && takes(fd, CONNECTS) ? connect(fd, ADDRESS(name)) : 0;
 }
 
 static long pair(int fd, int other) {
@@ -67,7 +67,7 @@ static long pair(int fd, int other) {
         return socketpair(AF_UNIX, kind.type | SOCK_NONBLOCK, 0, ends), place(ends[0], fd), place(ends[1], other);
     fresh(fd), fresh(other), give_name(other);
     if (kind.type == SOCK_DGRAM) return give_name(fd), join(fd, other), join(other, fd);
-    return listen(other, 9), join(fd, other), place(accept4(other, 0, 0, SOCK_NONBLOCK), other);
+    return serve(other), join(fd, other), place(accept4(other, 0, 0, SOCK_NONBLOCK), other);
 }
 
 static long transmit(int fd, int other, int is_addressed, int encloses) {
@@ -80,7 +80,7 @@ static long transmit(int fd, int other, int is_addressed, int encloses) {
     // They differ too on whether having nowhere to send is the first thing that is wrong.
     if (kind.family == AF_UNIX && kind.type == SOCK_DGRAM && !message.msg_name && !has_peer(fd)) return 0;
     if (encloses) message.msg_control = &control, message.msg_controllen = sizeof control;
-    flags = kind.family != AF_UNIX && !draw(10) && (!is_tcp() || is_established(fd)) ? MSG_OOB : 0;
+    flags = kind.family != AF_UNIX && !draw(10) ? MSG_OOB : 0;
     if (is_udp() && !flags && !draw(4)) flags = draw(3) ? MSG_MORE : PROBE;
     return sendmsg(fd, &message, flags | MSG_NOSIGNAL);
 }
@@ -90,7 +90,7 @@ static long receive(int fd) {
     unsigned char got[300] = {0};
     long control[16];
     struct address from;
-    struct msghdr message = {&from, sizeof from.storage, &(struct iovec){got, size + is_tcp()}, 1, control, draw(4) ? sizeof control : 0};
+    struct msghdr message = {&from, sizeof from.storage, &(struct iovec){got, size}, 1, control, draw(4) ? sizeof control : 0};
     long count = recvmsg(fd, &message, flags = PICK(all));
     close_range(3, FIRST - 1, 0);
     if (count >= 0) printf("[%x %d %zu %d] ", message.msg_flags, !!message.msg_namelen, message.msg_controllen, got[0]);
@@ -115,11 +115,11 @@ static long step(int fd, int other, const char **text) {
     case 0 ... 1: STEP(fresh(fd));
     case 2: STEP(pair(fd, other));
     case 3 ... 4: STEP(give_name(fd));
-    case 5 ... 6: STEP(give_name(fd), listen(fd, 50));
+    case 5 ... 6: STEP(give_name(fd), serve(fd));
     case 7 ... 11: STEP(fd == other ? 0 : join(fd, other));
-    case 12: STEP(is_tcp() ? 0 : connect(fd, &(struct sockaddr){AF_UNSPEC}, 16));
+    case 12: STEP(connect(fd, &(struct sockaddr){AF_UNSPEC}, 16));
     case 13 ... 15: STEP(place(accept4(fd, 0, 0, SOCK_NONBLOCK), other));
-    case 16 ... 17: STEP(shut(fd));
+    case 16 ... 17: STEP(shutdown(fd, flags = draw(3)));
     case 18: STEP(setsockopt(fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, 8));
     case 19: STEP(set(fd, SOL_SOCKET, SO_OOBINLINE, flags = draw(2)));
     case 20: STEP(is_tcp() ? count(fd, SIOCATMARK) : 0);

@@ -91,7 +91,9 @@ static int use(struct stream *stream) {
     if (has_failed && !may_break) wrong("errno", errno);
     if (!has_failed && (unsent(stream) || !stream->has_ended)) return 0;
     // Linux gives a closed socket only 100 s to deliver its data, which behind a long queue may be three tries.
-    if (!has_failed && !may_break && count(stream->fd, TIOCOUTQ) > 0) return stream->rest_until = now() + SECOND, 0;
+    // The count stays if the last acknowledgment is lost until the peer has left TIME_WAIT. The peer checks that it had all.
+    int is_delivering = count(stream->fd, TIOCOUTQ) > 0 && (get(stream->fd, SOL_TCP, TCP_INFO) & 0xff) != TCP_CLOSE;
+    if (!has_failed && !may_break && is_delivering) return stream->rest_until = now() + SECOND, 0;
     if (!has_failed) printf("checked %ld\n", stream->in.done), reset_on_close(stream->fd, 0);
     return close(stream->fd), 1;
 }

@@ -15,6 +15,7 @@ for kind in socket.SOCK_DGRAM, socket.SOCK_STREAM:
                 try:
                     getattr(it, call)((address, 0 if call == "bind" else 7, 0, scope))
                     print(kind, call, address == own, scope, shown(it.getsockname())[0])
+                    print(it.getsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, 16))
                 except OSError as error:
                     print(kind, call, address == own, scope, errno.errorcode[error.errno])
 

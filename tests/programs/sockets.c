@@ -46,6 +46,45 @@ static void by_wrong_interface(void) {
     TRY(sendto(fd, "x", 1, 0, ADDRESS(far)));
 }
 
+static void dial_far(int fd) {
+    struct address far = ip("11.1.1.1", 9);
+    TRY(connect(fd, ADDRESS(far)));
+}
+
+static void bound_to_lo(void) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    setsockopt(fd, SOL_SOCKET, SO_BINDTODEVICE, "lo", 3), dial_far(fd);
+}
+
+static void from_a_foreign_address(void) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    struct address foreign = ip("12.9.9.9", 0);
+    set(fd, SOL_IP, IP_TRANSPARENT, 1), MUST(bind(fd, ADDRESS(foreign))), dial_far(fd);
+}
+
+static void stamp_of_sending_on_lo(void) {
+    int fd = bound("127.0.0.1", SOCK_DGRAM);
+    struct address own = name_of(fd);
+    set(fd, SOL_SOCKET, SO_TIMESTAMPING, 2 /* SOF_TIMESTAMPING_TX_SOFTWARE */);
+    TRY(sendto(fd, "x", 1, 0, ADDRESS(own)));
+}
+
+static void splice_at_the_mark(void) {
+    int client, server, ends[2];
+    tcp_pair(&client, &server), pipe(ends), send(client, "x", 1, MSG_OOB), send(client, "y", 1, 0);
+    TRY(splice(server, NULL, ends[1], NULL, 9, 0));
+}
+
+static void two_users(void) {
+    int first = socket(AF_INET, SOCK_DGRAM, 0), second = (setuid(1234), socket(AF_INET, SOCK_DGRAM, 0)), uid;
+    struct address shared = ip("0.0.0.0", 7), own = ip("0.0.0.0", 8);
+    set(first, SOL_SOCKET, SO_REUSEPORT, 1), set(second, SOL_SOCKET, SO_REUSEPORT, 1), bind(first, ADDRESS(shared));
+    report("sharing with another user", bind(second, ADDRESS(shared)), 0), bind(second, ADDRESS(own));
+    char line[256];
+    for (FILE *list = fopen("/proc/net/udp", "r"); fgets(line, sizeof line, list);)
+        if (sscanf(line, "%*s %*s %*s %*s %*s %*s %*s %d", &uid) == 1) printf("owner %d\n", uid);
+}
+
 static void stamps_on_a_stream(void) {
     int client, server;
     tcp_pair(&client, &server), set(server, SOL_SOCKET, SO_TIMESTAMP, 1);
@@ -68,6 +107,11 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "buffers")) buffers();
     if (!strcmp(arguments[1], "cast")) cast(arguments[2], atoi(arguments[3]));
     if (!strcmp(arguments[1], "interface")) by_wrong_interface();
+    if (!strcmp(arguments[1], "device")) bound_to_lo();
+    if (!strcmp(arguments[1], "foreign")) from_a_foreign_address();
+    if (!strcmp(arguments[1], "stamped")) stamp_of_sending_on_lo();
+    if (!strcmp(arguments[1], "mark")) splice_at_the_mark();
+    if (!strcmp(arguments[1], "users")) two_users();
     if (!strcmp(arguments[1], "stamps")) stamps_on_a_stream();
     if (!strcmp(arguments[1], "labels")) TRY(set(socket(AF_INET6, SOCK_DGRAM, 0), SOL_IPV6, 33 /* IPV6_FLOWINFO_SEND */, 1));
     if (!strcmp(arguments[1], "family")) TRY(socket(AF_VSOCK, SOCK_STREAM, 0));

@@ -52,6 +52,26 @@ fn a_child_that_submits_to_its_parents_polling_thread_stops_the_run() {
 }
 
 #[test]
+fn a_ring_of_buffers_that_the_kernel_allocates_can_be_mapped() {
+    let bench = Bench::with_program("ring_buffers");
+    bench.run(&alone("./ring_buffers", ""), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "read: 1=5+buffer0\nhello\n");
+}
+
+#[test]
+fn using_a_fixed_buffer_whose_pages_are_no_longer_there_stops_the_run() {
+    let bench = Bench::with_program("ring_buffers");
+    let run = |change| bench.run(&alone("./ring_buffers", change), change, "");
+    for change in ["over", "moved", "discarded"] {
+        run(change).expect(3).says("io_uring_enter:remapped_buffer");
+    }
+    for change in ["neighbour", "fork"] {
+        run(change).expect(0);
+        assert!(bench.output(change, "host", "stdout").ends_with("hello\n"));
+    }
+}
+
+#[test]
 fn a_long_chain_of_rings_closes_without_overflowing_the_kernels_stack() {
     Bench::with_program("ring_reader").run(&alone("./ring_reader", "chain"), "run", "").expect(0);
 }

@@ -49,6 +49,9 @@ fn a_gap_stops_the_run_unless_it_is_listed_as_absent() {
         ("labels", "setsockopt:IPV6_FLOWINFO_SEND", "ENOPROTOOPT"),
         ("stamps", "recvmsg:SOCK_STREAM+SO_TIMESTAMP", "EINVAL"),
         ("interface", "sendmsg:other_interface", "ENETUNREACH"),
+        ("device", "connect:other_interface", "ENETUNREACH"),
+        ("stamped", "sendmsg:SOF_TIMESTAMPING_TX_SOFTWARE", "EINVAL"),
+        ("mark", "splice:MSG_OOB", "EINVAL"),
     ] {
         run(probe, "").0.expect(3).says(feature);
         let (ended, output) = run(probe, &format!("absent: [{feature:?}]"));
@@ -194,4 +197,31 @@ fn an_option_or_a_family_that_works_can_be_absent_too() {
         bench.run(&absent, feature, "").expect(1);
         assert!(bench.output(feature, "host", "stderr").contains(error));
     }
+}
+
+#[test]
+fn counts_and_narrowed_dumps_are_those_of_linux() {
+    let setup =
+        "ip link add eth0 type veth; ip link set eth0 up; ip address add 12.0.0.1/24 dev eth0";
+    assert_as_on_linux("inventory.py", setup, "");
+}
+
+#[test]
+fn a_socket_belongs_to_the_user_that_opened_it() {
+    let (ended, output) = run("users", "user: root");
+    ended.expect(0);
+    assert_eq!(output, "sharing with another user: EADDRINUSE\nowner 0\nowner 1234\n");
+}
+
+#[test]
+fn connecting_from_a_foreign_address_stops_the_run() {
+    run("foreign", "user: root").0.expect(3).says("connect:IP_TRANSPARENT");
+}
+
+#[test]
+fn the_settings_of_buffers_show_what_the_scenario_has_chosen() {
+    let bench = Bench::default();
+    let scenario = alone("cat", "/proc/sys/net/ipv4/tcp_rmem /proc/sys/net/core/rmem_default");
+    bench.run(&(scenario + "experimental: { socket_recv_buffer: 50000 }"), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "4096\t50000\t6291456\n50000\n");
 }

@@ -54,6 +54,26 @@ fn what_monitors_read_without_checking_is_there() {
 }
 
 #[test]
+fn limits_that_root_changes_are_obeyed() {
+    let bench = Bench::with_program("limits");
+    let scenario = "general: { stop_time: 1 min }
+hosts: { host: { user: root, hostname: simulated, processes: [{ path: ./limits }] } }";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(
+        bench.output("run", "host", "stdout"),
+        "aio: ok\naio: EAGAIN\nwatches: ENOSPC\ninstances: EMFILE\nepoll: ok\nepoll: ENOSPC\n\
+         shm: EINVAL\nshm: ok\nshm: ENOSPC\nkeepalive 60 7\nmappings: ENOMEM\n"
+    );
+}
+
+#[test]
+fn a_limit_that_nothing_enforces_can_be_set_only_out_of_reach() {
+    let (ended, output) = administer("sysctl -w fs.file-max=500000; sysctl -w fs.file-max=50");
+    ended.expect(3).says("write:/proc/sys/fs/file-max");
+    assert_eq!(output, "fs.file-max = 500000\n");
+}
+
+#[test]
 fn a_setting_that_would_not_be_obeyed_stops_the_run_and_names_the_program() {
     administer("sysctl -w net.ipv4.tcp_sack=1").0.expect(0);
     let (ended, _) = administer("sysctl -w net.ipv4.tcp_sack=0; true");

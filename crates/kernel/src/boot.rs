@@ -63,6 +63,7 @@ impl Kernel {
             signals: signal::Signals::default(),
             clocks: time::Clocks::default(),
             ipc: ipc::Ipc::default(),
+            sysctl: Default::default(),
 
             files: file::OpenFiles::default(),
             terminals: file::terminal::Terminals::default(),

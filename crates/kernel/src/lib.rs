@@ -40,6 +40,7 @@ mod signal;
 mod socket;
 mod supervisor;
 pub mod syscall;
+mod sysctl;
 mod task;
 mod time;
 mod timers;
@@ -105,6 +106,7 @@ pub struct Kernel {
     signals: signal::Signals,
     clocks: time::Clocks,
     ipc: ipc::Ipc,
+    sysctl: sysctl::Sysctl,
 
     files: file::OpenFiles,
     rings: syscall::io_uring::Rings,

@@ -1,5 +1,7 @@
 //! A socket's options, already validated. An accepted socket inherits its listener's.
 
+use core::net::{IpAddr, Ipv4Addr};
+
 use tidelock_protocol::Span;
 use tidelock_protocol::world::network::CongestionControl;
 
@@ -16,6 +18,10 @@ pub const ETHERNET_INDEX: u32 = 2;
 pub struct Options {
     /// The uid that opened or accepted it.
     pub user: u32,
+    /// What `shutdown` was asked for before there was a connection. Linux fails that call, and
+    /// then obeys it as far as it can without telling the peer.
+    pub read_shut: bool,
+    pub write_shut: bool,
     /// `SO_REUSEADDR`.
     pub reuse_address: bool,
     /// `SO_REUSEPORT`.
@@ -59,6 +65,8 @@ pub struct Options {
     pub on_incoming_cpu: bool,
     /// `IP_MULTICAST_IF` and `IPV6_MULTICAST_IF`: an interface's index, or zero.
     pub multicast_interface: PerFamily<u8>,
+    /// The address that `IP_MULTICAST_IF` named, if it is specified.
+    pub multicast_source: Ipv4Addr,
     /// `IP_MULTICAST_TTL` and `IPV6_MULTICAST_HOPS`.
     pub multicast_hop_limit: PerFamily<u8>,
     /// `IP_MULTICAST_LOOP` and `IPV6_MULTICAST_LOOP`.
@@ -107,7 +115,7 @@ impl<T: Copy> PerFamily<T> {
         Self { v4: value, v6: value }
     }
 
-    pub(crate) fn towards(self, address: core::net::IpAddr) -> T {
+    pub(crate) fn towards(self, address: IpAddr) -> T {
         if address.is_ipv4() { self.v4 } else { self.v6 }
     }
 }
@@ -116,6 +124,8 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             user: 0,
+            read_shut: false,
+            write_shut: false,
             reuse_address: false,
             reuse_port: false,
             v6_only: false,
@@ -138,6 +148,7 @@ impl Default for Options {
             queue_errors: PerFamily::both(false),
             on_incoming_cpu: false,
             multicast_interface: PerFamily::both(0),
+            multicast_source: Ipv4Addr::UNSPECIFIED,
             multicast_hop_limit: PerFamily::both(1),
             multicast_loop: PerFamily::both(true),
             multicast_all: PerFamily::both(true),

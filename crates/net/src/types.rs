@@ -183,6 +183,25 @@ pub struct Listing {
     pub receive_queue: usize,
     /// Datagrams for which the buffer had no room.
     pub drops: u32,
+    pub user: u32,
+    pub timer: Option<ShownTimer>,
+}
+
+/// A connection's most pressing timer.
+#[derive(Clone, Copy, Debug)]
+pub struct ShownTimer {
+    /// Numbered as in `/proc/net/tcp` and sock_diag(7).
+    pub kind: u8,
+    pub at: Instant,
+    /// The retransmissions or probes so far.
+    pub attempts: u8,
+}
+
+impl ShownTimer {
+    pub const RETRANSMIT: u8 = 1;
+    pub const KEEPALIVE: u8 = 2;
+    pub const TIME_WAIT: u8 = 3;
+    pub const PROBE: u8 = 4;
 }
 
 /// The fields of Linux's `tcp_info`. Counts are in segments unless they say bytes.
@@ -229,6 +248,18 @@ pub struct TcpInfo {
     pub bytes_retransmitted: u64,
     pub bytes_acknowledged: u64,
     pub bytes_received: u64,
+    pub delivery_bytes_per_second: u64,
+    pub is_app_limited: bool,
+    pub delivered: u32,
+    /// How long it has had something to send, and how much of that it was held up by each buffer.
+    pub busy: Span,
+    pub rwnd_limited: Span,
+    pub sndbuf_limited: Span,
+    pub dsack_dups: u32,
+    pub reord_seen: u32,
+    pub out_of_order_in: u32,
+    /// The widest window that it would offer: `TCP_WINDOW_CLAMP`.
+    pub window_clamp_bytes: u32,
     /// Whether acknowledgements are being sent at once: `TCP_QUICKACK`.
     pub quick_ack: bool,
 }

@@ -24,7 +24,7 @@ const GAPS: &[(&str, &str)] = &[
     ("clone", "namespaces unshared_thread CLONE_SIGHAND"),
     ("clone3", "set_tid"),
     ("close_range", "CLOSE_RANGE_UNSHARE"),
-    ("connect", "IPPROTO_SCTP"),
+    ("connect", "IPPROTO_SCTP IP_TRANSPARENT other_interface"),
     ("execve", "ia32"),
     ("getsockopt", "IP_PKTOPTIONS SOL_SCTP ICMP_FILTER"),
     ("io_submit", "IOCB_CMD_POLL stream"),

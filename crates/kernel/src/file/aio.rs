@@ -16,6 +16,7 @@ pub struct IoEvent {
 #[derive(Clone)]
 pub struct AioContext {
     pub channel: Channel,
+    pub requested: usize,
     pub capacity: usize,
     pub queue: VecDeque<IoEvent>,
 }

@@ -14,6 +14,7 @@ use tidelock_protocol::prefetch::{self, PrefetchBudget};
 
 use super::Object;
 use crate::prelude::*;
+use crate::sysctl::Limit;
 use crate::wait::{Waits, Watcher};
 
 /// The longest chain of instances that watch one another.
@@ -28,6 +29,8 @@ pub struct EpollEvent {
 
 pub struct Epoll {
     channel: Channel,
+    /// The uid against whose limit its registrations count.
+    user: u32,
     state: RefCell<State>,
 }
 
@@ -54,8 +57,17 @@ struct Registration {
 }
 
 impl Epoll {
-    pub fn new(waits: &mut Waits) -> Self {
-        Self { channel: waits.channel(), state: RefCell::default() }
+    pub fn new(waits: &mut Waits, user: u32) -> Self {
+        Self { channel: waits.channel(), user, state: RefCell::default() }
+    }
+
+    /// No host has the memory to reach the default, so only a lower limit is worth counting for.
+    fn is_at_limit(&self, kernel: &Kernel) -> bool {
+        let limit = kernel.sysctl.get(Limit::EpollMaxUserWatches);
+        let epolls = kernel.files.iter().filter_map(|(_, open)| open.object_as::<Self>());
+        let own = epolls.filter(|epoll| epoll.user == self.user);
+        limit < Limit::EpollMaxUserWatches.default()
+            && own.map(|epoll| epoll.state.borrow().ids.len() as u64).sum::<u64>() >= limit
     }
 
     /// `own` is this instance's open file, and `file` has a channel.
@@ -73,6 +85,9 @@ impl Epoll {
         }
         if self.find(fd, file).is_ok() {
             return Err(Errno::EEXIST);
+        }
+        if self.is_at_limit(kernel) {
+            return Err(Errno::ENOSPC);
         }
         let registration = Registration {
             fd,

@@ -54,6 +54,10 @@ impl OpenFile {
         prefetch::lines(counts, 3);
     }
 
+    pub fn references(&self) -> u32 {
+        self.references
+    }
+
     pub fn is_shared(&self) -> bool {
         self.references > 1
     }

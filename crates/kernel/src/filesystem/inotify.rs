@@ -10,7 +10,7 @@ use super::walk::Last;
 use super::{Filesystem, dnotify};
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
-use crate::wait::Waits;
+use crate::sysctl::Limit;
 
 const MAX_QUEUED_EVENTS: usize = 16384;
 const HEADER_BYTES: usize = 16;
@@ -20,6 +20,14 @@ pub struct Watches {
     /// By inode number.
     all: BTreeMap<u64, Vec<Watch>>,
     renames: u32,
+    /// How many instances each user has, and how many watches.
+    users: BTreeMap<u32, Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    instances: u64,
+    watches: u64,
 }
 
 impl Watches {
@@ -36,6 +44,8 @@ struct Watch {
 
 pub struct Inotify {
     channel: Channel,
+    /// The uid against whose limits it counts.
+    user: u32,
     /// Each is a `struct inotify_event` with its name.
     queue: RefCell<VecDeque<Vec<u8>>>,
     last_descriptor: Cell<i32>,
@@ -44,24 +54,41 @@ pub struct Inotify {
 }
 
 impl Inotify {
-    pub fn new(waits: &mut Waits) -> Self {
-        Self {
-            channel: waits.channel(),
+    pub fn new(kernel: &mut Kernel) -> Result<Self, Errno> {
+        let user = kernel.credentials().uid.effective;
+        let usage = kernel.filesystem.watches.users.entry(user).or_default();
+        if usage.instances >= kernel.sysctl.get(Limit::InotifyMaxUserInstances) {
+            return Err(Errno::EMFILE);
+        }
+        usage.instances += 1;
+        Ok(Self {
+            channel: kernel.waits.channel(),
+            user,
             queue: RefCell::default(),
             last_descriptor: Cell::new(0),
             watched: RefCell::default(),
-        }
+        })
+    }
+
+    fn usage<'a>(&self, filesystem: &'a mut Filesystem) -> &'a mut Usage {
+        filesystem.watches.users.entry(self.user).or_default()
     }
 
     pub fn add_watch(
         self: Rc<Self>,
-        filesystem: &mut Filesystem,
+        kernel: &mut Kernel,
         dentry: &Dentry,
         mask: u32,
     ) -> SyscallResult {
-        let watches = filesystem.watches.all.entry(dentry.number).or_default();
-        let Some(watch) = watches.iter_mut().find(|watch| watch.instance.channel == self.channel)
-        else {
+        let mut watches =
+            kernel.filesystem.watches.all.get_mut(&dentry.number).into_iter().flatten();
+        let Some(watch) = watches.find(|watch| watch.instance.channel == self.channel) else {
+            let usage = self.usage(&mut kernel.filesystem);
+            if usage.watches >= kernel.sysctl.get(Limit::InotifyMaxUserWatches) {
+                return Err(Errno::ENOSPC.into());
+            }
+            usage.watches += 1;
+            let watches = kernel.filesystem.watches.all.entry(dentry.number).or_default();
             let descriptor = self.last_descriptor.get() + 1;
             self.last_descriptor.set(descriptor);
             self.watched.borrow_mut().insert(descriptor, dentry.number);
@@ -93,7 +120,9 @@ impl Inotify {
 
     /// The watch has been taken off its inode.
     fn report_end(&self, kernel: &mut Kernel, descriptor: i32) {
-        self.watched.borrow_mut().remove(&descriptor);
+        if self.watched.borrow_mut().remove(&descriptor).is_some() {
+            self.usage(&mut kernel.filesystem).watches -= 1;
+        }
         self.push(kernel, descriptor, IN_IGNORED, 0, b"");
     }
 
@@ -163,6 +192,9 @@ impl Object for Inotify {
     }
 
     fn release(&self, kernel: &mut Kernel, _: FileId) {
+        let usage = self.usage(&mut kernel.filesystem);
+        usage.instances -= 1;
+        usage.watches -= self.watched.borrow().len() as u64;
         self.watched
             .take()
             .into_values()

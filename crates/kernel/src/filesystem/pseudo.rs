@@ -38,6 +38,11 @@ pub enum Shape {
     Setting(&'static str),
     /// A setting that the kernel would have to obey, so that to change it stops the run.
     Obeyed(&'static str),
+    /// The same, with a value that follows from the scenario.
+    Planned(Reader),
+    /// A limit that nothing enforces, and the least value at which it is taken to be out of reach.
+    /// To set a lower one stops the run.
+    Ceiling(&'static str, u64),
     /// A number that the kernel does obey.
     Tuned(&'static dyn Tuning),
     Control(Reader, fn(&mut Kernel, Subject, &[u8]) -> Result<()>),
@@ -50,9 +55,9 @@ pub enum Shape {
 
 /// A number that some subsystem keeps, and that guests may change.
 pub trait Tuning: Sync {
-    fn get(&self, kernel: &mut Kernel) -> u32;
+    fn get(&self, kernel: &mut Kernel) -> u64;
     /// Returns whether the value can be obeyed.
-    fn set(&self, kernel: &mut Kernel, value: u32) -> bool;
+    fn set(&self, kernel: &mut Kernel, value: u64) -> bool;
 }
 
 type Reader = fn(&mut Kernel, Subject) -> Result<Vec<u8>>;
@@ -96,9 +101,12 @@ impl PseudoEntry {
             }
             Shape::Rows(_) | Shape::Lacking(_) => 0,
             Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
-            Shape::Setting(_) | Shape::Obeyed(_) | Shape::Tuned(_) | Shape::Control(..) => {
-                S_IFREG | 0o644
-            }
+            Shape::Setting(_)
+            | Shape::Obeyed(_)
+            | Shape::Planned(_)
+            | Shape::Ceiling(..)
+            | Shape::Tuned(_)
+            | Shape::Control(..) => S_IFREG | 0o644,
             Shape::Link(_) | Shape::Jump(_) => S_IFLNK | 0o777,
             Shape::Device(_) => S_IFCHR | 0o620,
         }
@@ -223,17 +231,25 @@ impl PseudoHandle {
         path.ends_with(b"/mounts") || path.ends_with(b"/mountinfo")
     }
 
+    fn remember(&self, kernel: &mut Kernel, written: &[u8]) {
+        let text = [written.trim_ascii(), b"\n"].concat();
+        kernel.filesystem.settings.insert(self.dentry.number, text);
+    }
+
     fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
         if let Some(written) = kernel.filesystem.settings.get(&self.dentry.number) {
             return Ok(written.clone());
         }
         match *self.pseudo.shape {
             Shape::Fixed("") => Ok(Vec::new()),
-            Shape::Fixed(line) | Shape::Setting(line) | Shape::Obeyed(line) => {
-                Ok(format!("{line}\n").into())
-            }
+            Shape::Fixed(line)
+            | Shape::Setting(line)
+            | Shape::Obeyed(line)
+            | Shape::Ceiling(line, _) => Ok(format!("{line}\n").into()),
             Shape::Tuned(tunable) => line(tunable.get(kernel)),
-            Shape::Composed(read) | Shape::Control(read, _) => read(kernel, self.pseudo.subject),
+            Shape::Composed(read) | Shape::Planned(read) | Shape::Control(read, _) => {
+                read(kernel, self.pseudo.subject)
+            }
             _ => Err(Errno::EINVAL.into()),
         }
     }
@@ -261,13 +277,12 @@ impl Object for PseudoHandle {
         transfer.buffer.take(&kernel.user, &mut bytes)?;
         match self.pseudo.shape {
             Shape::Control(_, write) => write(kernel, self.pseudo.subject, &bytes)?,
-            Shape::Obeyed(value) if bytes.trim_ascii() == value.as_bytes() => {}
+            Shape::Obeyed(_) | Shape::Planned(_)
+                if is_same_value(&bytes, &self.compose(kernel)?) => {}
             Shape::Tuned(tunable) if tunable.set(kernel, number_in(&bytes)?) => {}
-            Shape::Setting(_) => {
-                kernel
-                    .filesystem
-                    .settings
-                    .insert(self.dentry.number, [bytes.trim_ascii(), b"\n"].concat());
+            Shape::Setting(_) => self.remember(kernel, &bytes),
+            Shape::Ceiling(_, least) if number_in(&bytes)? >= *least => {
+                self.remember(kernel, &bytes)
             }
             _ => {
                 let path = self.dentry.path();
@@ -302,7 +317,14 @@ impl Object for PseudoHandle {
     }
 }
 
-fn number_in(text: &[u8]) -> Result<u32, Errno> {
+fn is_same_value(written: &[u8], shown: &[u8]) -> bool {
+    fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+        text.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
+    }
+    words(written).eq(words(shown))
+}
+
+fn number_in(text: &[u8]) -> Result<u64, Errno> {
     str::from_utf8(text.trim_ascii()).ok().and_then(|text| text.parse().ok()).ok_or(Errno::EINVAL)
 }
 

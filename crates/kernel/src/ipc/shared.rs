@@ -8,6 +8,7 @@ use crate::memory;
 use crate::memory_file::Extent;
 use crate::platform::Protection;
 use crate::prelude::*;
+use crate::sysctl::Limit;
 use crate::task::futex::SharedMemory;
 
 /// In a segment's mode: it goes with its last attachment.
@@ -49,8 +50,11 @@ impl Kind for Segment {
 
 pub fn get(kernel: &mut Kernel, key: i32, bytes: u64, flags: u32) -> SyscallResult {
     const SHM_HUGETLB: u32 = 0o4000;
+    let segments = Segment::table(kernel).entries.values().map(|entry| entry.body.bytes);
+    let pages: u64 = segments.chain([bytes]).map(|bytes| bytes.div_ceil(PAGE_BYTES)).sum();
     let make = |kernel: &mut Kernel| match bytes {
-        0 => Err(Errno::EINVAL.into()),
+        _ if !(1..=kernel.sysctl.get(Limit::ShmMax)).contains(&bytes) => Err(Errno::EINVAL.into()),
+        _ if pages > kernel.sysctl.get(Limit::ShmAll) => Err(Errno::ENOSPC.into()),
         // The host has no huge pages set aside.
         _ if bytes > memory::HOST_BYTES || flags & SHM_HUGETLB != 0 => Err(Errno::ENOMEM.into()),
         _ => {

@@ -32,11 +32,13 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             Advice::Hint | Advice::Populate(_) => {}
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
+                    kernel.spaces.memory_here().break_pins(&part);
                     kernel.platform.discard(part.clone());
                     super::code::plant_traps(kernel, &mapping, part.clone());
                 }
             }
             Advice::Remove => {
+                kernel.spaces.memory_here().break_pins(&part);
                 let end = mapping.end_of_source(&part);
                 let offsets = mapping.offset_at(part.start)..mapping.offset_at(end);
                 match (mapping.dentry().and_then(Dentry::regular), mapping.extent()) {

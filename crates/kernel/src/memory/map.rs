@@ -10,6 +10,7 @@ use super::space::{GUEST_RANGES, LOWEST_ADDRESS, is_guests};
 use super::{AddressSpace, HOST_BYTES, code, page_down, page_up};
 use crate::platform::Protection;
 use crate::prelude::*;
+use crate::sysctl::Limit;
 
 /// Where `MAP_32BIT` puts things.
 const LOW_RANGE: Range<u64> = 1 << 30..1 << 31;
@@ -46,6 +47,7 @@ pub fn map(
     let address = place(kernel.spaces.memory_here(), placement, code::room_below(&mapping), bytes)?;
     let pages = address..address + bytes;
     admit(kernel, pages.clone(), &mapping)?;
+    kernel.spaces.memory_here().break_pins(&pages);
     install(kernel, pages, mapping.moved_by(address));
     Ok(address)
 }
@@ -105,6 +107,9 @@ pub(super) fn admit(
     let mapped = space.mapped_bytes() - replaced_mapped + bytes;
     let committed = space.committed_bytes() - replaced_committed + bytes;
     let commits_more = mapping.is_committed() && bytes > replaced_committed;
+    if space.mapping_count() as u64 > kernel.sysctl.get(Limit::MaxMapCount) {
+        return Err(Errno::ENOMEM);
+    }
     let limits = &kernel.process().limits;
     if bytes > replaced_mapped && mapped > limits.current(RLIMIT_AS) {
         return Err(Errno::ENOMEM);

@@ -42,10 +42,17 @@ pub const HOST_BYTES: u64 = 16 << 30;
 /// How much of it is reported as free, whatever is in use.
 pub const HOST_FREE_BYTES: u64 = HOST_BYTES / 4 * 3;
 
+/// What the host's contexts of `io_setup` have asked for together: `fs.aio-nr`.
+pub fn aio_events(kernel: &Kernel) -> u64 {
+    let contexts = kernel.spaces.in_use().flat_map(|(_, memory)| memory.completions.values());
+    contexts.map(|context| context.requested as u64).sum()
+}
+
 /// A copy of this address space as it will be when the handler returns. Give it a thread.
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
     let mut copy = kernel.spaces.memory_here().clone();
     copy.completions.clear();
+    copy.pins.clear();
     let work = advice::after_fork(&copy);
     let id = kernel.spaces.fork(copy);
     if let Some(work) = work {

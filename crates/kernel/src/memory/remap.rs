@@ -58,6 +58,8 @@ pub fn remap(
     }
     let added = address + (kept.end - kept.start)..address + new_bytes;
     admit(kernel, added.clone(), &mapping)?;
+    kernel.spaces.memory_here().break_pins(&old);
+    kernel.spaces.memory_here().break_pins(&(address..added.end));
     let moved = carry(kernel, kept, address, mapping.clone());
     if !added.is_empty() {
         install(kernel, added, moved);

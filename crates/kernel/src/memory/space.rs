@@ -1,6 +1,7 @@
 //! The list of an address space's mappings, and of the gaps between them. Only bookkeeping: no
 //! real mapping changes here.
 
+use alloc::rc::Weak;
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
@@ -49,6 +50,8 @@ pub struct AddressSpace {
     pub stack_start: u64,
     /// The contexts of `io_setup`, by address. A forked child has none.
     pub completions: BTreeMap<u64, crate::file::AioContext>,
+    /// The pages that Linux would have pinned, until they are replaced. A forked child has none.
+    pub(super) pins: Vec<Rc<Range<u64>>>,
 }
 
 impl Default for AddressSpace {
@@ -71,6 +74,7 @@ impl Default for AddressSpace {
             linker: 0..0,
             stack_start: 0,
             completions: BTreeMap::new(),
+            pins: Vec::new(),
         }
     }
 }
@@ -162,9 +166,29 @@ impl AddressSpace {
 
     /// `pages` lie within one of [`GUEST_RANGES`].
     pub(super) fn clear(&mut self, pages: Range<u64>) {
+        self.break_pins(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
         self.mappings.remove(pages);
+    }
+
+    /// Gives a reference that lasts until any of `pages` is unmapped, discarded or mapped over.
+    pub fn pin(&mut self, pages: Range<u64>) -> Weak<Range<u64>> {
+        if self.pins.len() == self.pins.capacity() {
+            self.pins.retain(|pin| Rc::weak_count(pin) > 0);
+        }
+        let pin = Rc::new(pages);
+        self.pins.push(pin.clone());
+        Rc::downgrade(&pin)
+    }
+
+    /// Other memory, or none, is at `pages` from now on.
+    pub(super) fn break_pins(&mut self, pages: &Range<u64>) {
+        self.pins.retain(|pin| pin.end <= pages.start || pages.end <= pin.start);
+    }
+
+    pub fn mapping_count(&self) -> usize {
+        self.mappings.len()
     }
 
     /// The mapped and the committed bytes in `pages`.

@@ -2,7 +2,7 @@
 
 use core::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use tidelock_net::{Family, Protocol};
+use tidelock_net::{Family, Protocol, ShownTimer};
 
 use super::Shape::{self, *};
 use super::{Subject, line};
@@ -223,14 +223,19 @@ fn sockets(kernel: &mut Kernel, family: Family, protocol: Protocol) -> Result<Ve
     for (row, socket) in chosen.enumerate() {
         let drops =
             if protocol == Protocol::Tcp { String::new() } else { format!(" {}", socket.drops) };
+        let ShownTimer { kind, at, attempts } =
+            socket.timer.unwrap_or(ShownTimer { kind: 0, at: kernel.now, attempts: 0 });
+        let ticks = (at - kernel.now).as_millis() / 10;
+        let (retransmits, probes) =
+            if kind == ShownTimer::RETRANSMIT { (attempts, 0) } else { (0, attempts) };
         text += &format!(
-            "{row:4}: {} {} {:02X} {:08X}:{:08X} 00:00000000 00000000 {:5}        0 {} 1 0000000000000000{drops}\n",
+            "{row:4}: {} {} {:02X} {:08X}:{:08X} {kind:02X}:{ticks:08X} {retransmits:08X} {:5} {probes:8} {} 1 0000000000000000{drops}\n",
             end(socket.local),
             end(socket.remote),
             socket.state as u8,
             socket.queues.unacknowledged,
             socket.receive_queue,
-            kernel.plan.uid,
+            socket.user,
             socket.id.map_or(0, |id| socket::inode_of(&kernel.sockets, id)),
         );
     }

@@ -2,7 +2,10 @@
 
 use super::Shape::{self, *};
 use super::{Table, line, sysctl_net};
+use crate::filesystem::pseudo::Tuning;
+use crate::memory;
 use crate::prelude::*;
+use crate::sysctl::Limit;
 use crate::task::{Limits, RELEASE, VERSION};
 
 pub const ENTRIES: Table = &[
@@ -14,7 +17,7 @@ pub const ENTRIES: Table = &[
 ];
 
 const FILES: Table = &[
-    ("file-max", Setting("9223372036854775807")),
+    ("file-max", Ceiling("9223372036854775807", 65_536)),
     (
         "file-nr",
         Composed(|kernel, _| {
@@ -25,8 +28,8 @@ const FILES: Table = &[
         "inotify",
         Dir(&[
             ("max_queued_events", Obeyed("16384")),
-            ("max_user_instances", Setting("1024")),
-            ("max_user_watches", Setting("1048576")),
+            ("max_user_instances", Tuned(&Limit::InotifyMaxUserInstances)),
+            ("max_user_watches", Tuned(&Limit::InotifyMaxUserWatches)),
         ]),
     ),
     ("nr_open", Composed(|_, _| line(Limits::MAX_DESCRIPTORS))),
@@ -34,15 +37,10 @@ const FILES: Table = &[
     ("protected_hardlinks", Obeyed("0")),
     ("protected_symlinks", Obeyed("0")),
     ("suid_dumpable", Obeyed("0")),
-    (
-        "aio-nr",
-        Composed(|kernel, _| {
-            let contexts =
-                kernel.spaces.in_use().flat_map(|(_, memory)| memory.completions.values());
-            line(contexts.map(|context| context.capacity).sum::<usize>())
-        }),
-    ),
-    ("epoll", Dir(&[("max_user_watches", Setting("3670016"))])),
+    ("aio-nr", Composed(|kernel, _| line(memory::aio_events(kernel)))),
+    ("epoll", Dir(&[("max_user_watches", Tuned(&Limit::EpollMaxUserWatches))])),
+    ("aio-max-nr", Tuned(&Limit::AioMaxNr)),
+    ("mount-max", Ceiling("100000", 1024)),
     (
         "mqueue",
         Dir(lines! {
@@ -59,7 +57,7 @@ const FILES: Table = &[
                 "dentry-state": "0\t0\t45\t0\t0\t0", "inode-nr": "0\t0", "inode-state": "0\t0\t0\t0\t0\t0\t0",
             }
             Setting {
-                "aio-max-nr": "65536", "mount-max": "100000", "overflowgid": "65534", "overflowuid": "65534",
+                "overflowgid": "65534", "overflowuid": "65534",
             }
             Obeyed {
                 "dir-notify-enable": "1", "lease-break-time": "45", "leases-enable": "1",
@@ -99,16 +97,19 @@ const KERNEL: Table = &[
         ]),
     ),
     ("randomize_va_space", Obeyed("0")),
+    ("shmall", Tuned(&Limit::ShmAll)),
+    ("shmmax", Tuned(&Limit::ShmMax)),
     ("threads-max", Composed(|_, _| line(Pid::END))),
     ("version", Fixed(VERSION)),
     (
         "keys",
-        Dir(lines! {
-            Setting {
-                "gc_delay": "300", "maxbytes": "20000", "maxkeys": "200", "root_maxbytes": "25000000",
-                "root_maxkeys": "1000000",
-            }
-        }),
+        Dir(&[
+            ("gc_delay", Setting("300")),
+            ("maxbytes", Ceiling("20000", 20_000)),
+            ("maxkeys", Ceiling("200", 200)),
+            ("root_maxbytes", Ceiling("25000000", 20_000)),
+            ("root_maxkeys", Ceiling("1000000", 200)),
+        ]),
     ),
     (
         "pty",
@@ -132,14 +133,13 @@ const KERNEL: Table = &[
                 "panic_on_oops": "0", "panic_on_warn": "0", "panic_print": "0",
                 "poweroff_cmd": "/sbin/poweroff", "print-fatal-signals": "0", "printk": "4\t4\t1\t7",
                 "printk_delay": "0", "printk_ratelimit": "5", "printk_ratelimit_burst": "10",
-                "sched_child_runs_first": "0", "sched_rr_timeslice_ms": "100", "sched_rt_period_us": "1000000",
-                "sched_rt_runtime_us": "950000", "shmall": "18446744073692774399",
-                "shmmax": "18446744073692774399", "sysctl_writes_strict": "1", "tainted": "0",
-                "timer_migration": "1", "warn_limit": "0",
+                "sched_child_runs_first": "0", "sched_rt_period_us": "1000000", "sched_rt_runtime_us": "950000",
+                "tainted": "0", "timer_migration": "1", "warn_limit": "0",
             }
             Obeyed {
                 "msgmax": "8192", "msgmnb": "16384", "msgmni": "32000", "sem": "32000\t1024000000\t500\t32000",
-                "shm_rmid_forced": "0", "shmmni": "32000",
+                "shm_rmid_forced": "0", "shmmni": "32000", "sched_rr_timeslice_ms": "100",
+                "sysctl_writes_strict": "1",
             }
         }),
     ),
@@ -155,7 +155,7 @@ const MEMORY: Table = &[
         Composed(|kernel, _| line(kernel.plan.dirty_expire.as_millis() / 10)),
     ),
     ("drop_caches", Setting("0")),
-    ("max_map_count", Setting("1048576")),
+    ("max_map_count", Tuned(&Limit::MaxMapCount)),
     ("mmap_min_addr", Obeyed("65536")),
     ("nr_hugepages", Obeyed("0")),
     ("overcommit_memory", Obeyed("1")),
@@ -185,17 +185,31 @@ const MEMORY: Table = &[
     ("", Lacking("stat_refresh")),
 ];
 
+const USER: Table = &[
+    ("", Rows(NAMESPACES)),
+    ("max_inotify_instances", Tuned(&Limit::InotifyMaxUserInstances)),
+    ("max_inotify_watches", Tuned(&Limit::InotifyMaxUserWatches)),
+];
+
 /// A limit on namespaces is never reached, since to make one stops the run.
-const USER: Table = lines! {
+const NAMESPACES: Table = lines! {
     Obeyed {
         "max_cgroup_namespaces": "65536", "max_ipc_namespaces": "65536", "max_mnt_namespaces": "65536",
         "max_net_namespaces": "65536", "max_pid_namespaces": "65536", "max_time_namespaces": "65536",
         "max_user_namespaces": "65536", "max_uts_namespaces": "65536",
     }
-    Setting {
-        "max_inotify_instances": "1024", "max_inotify_watches": "1048576",
-    }
 };
+
+impl Tuning for Limit {
+    fn get(&self, kernel: &mut Kernel) -> u64 {
+        kernel.sysctl.get(*self)
+    }
+
+    fn set(&self, kernel: &mut Kernel, value: u64) -> bool {
+        kernel.sysctl.set(*self, value);
+        true
+    }
+}
 
 /// RFC 9562, version 4.
 fn uuid(bits: u128) -> Result<Vec<u8>> {

@@ -1,12 +1,14 @@
 //! `/proc/sys/net`. It tells how the simulated stack behaves, so that little of it can be changed.
 
 use linux_raw_sys::net::{TCP_KEEPCNT, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_SYNCNT};
+use tidelock_net::DATAGRAM_BUFFER_BYTES;
+use tidelock_protocol::world::SocketBuffer;
 
 use super::Shape::{self, *};
 use super::{Table, line};
 use crate::filesystem::pseudo::Tuning;
 use crate::prelude::*;
-use crate::socket::tuning::Tunable;
+use crate::socket::tuning::{self, Tunable};
 
 pub const ENTRIES: Table = &[
     ("core", Dir(SOCKETS)),
@@ -17,10 +19,10 @@ pub const ENTRIES: Table = &[
 
 const SOCKETS: Table = &[
     ("optmem_max", Obeyed("131072")),
-    ("rmem_default", Obeyed("212992")),
+    ("rmem_default", Planned(|kernel, _| datagram_buffer(kernel.plan.receive_buffer))),
     ("rmem_max", Tuned(&Tunable::MostReceiveBuffer)),
     ("somaxconn", Tuned(&Tunable::MostBacklog)),
-    ("wmem_default", Obeyed("212992")),
+    ("wmem_default", Planned(|kernel, _| datagram_buffer(kernel.plan.send_buffer))),
     ("wmem_max", Tuned(&Tunable::MostSendBuffer)),
     (
         "",
@@ -55,7 +57,7 @@ const IPV4: Table = &[
     ("tcp_available_congestion_control", Fixed("reno cubic")),
     (
         "tcp_congestion_control",
-        Composed(|kernel, _| line(kernel.plan.network.congestion_control.name())),
+        Planned(|kernel, _| line(kernel.plan.network.congestion_control.name())),
     ),
     ("tcp_fastopen", Obeyed("1")),
     ("tcp_fin_timeout", Obeyed("60")),
@@ -63,23 +65,25 @@ const IPV4: Table = &[
     ("tcp_keepalive_probes", Tuned(&Tunable::Tcp(TCP_KEEPCNT))),
     ("tcp_keepalive_time", Tuned(&Tunable::Tcp(TCP_KEEPIDLE))),
     ("tcp_max_syn_backlog", Obeyed("4096")),
-    ("tcp_moderate_rcvbuf", Obeyed("1")),
+    ("tcp_max_orphans", Ceiling("65536", 65_536)),
+    ("tcp_max_tw_buckets", Ceiling("65536", 65_536)),
+    ("tcp_moderate_rcvbuf", Planned(|kernel, _| line(u8::from(kernel.plan.receive_buffer.is_none_or(|it| it.autotunes))))),
     ("tcp_retries2", Obeyed("15")),
-    ("tcp_rmem", Obeyed("4096\t131072\t6291456")),
+    ("tcp_rmem", Planned(|kernel, _| stream_buffer(kernel.plan.receive_buffer, [128 << 10, 6 << 20]))),
     ("tcp_sack", Obeyed("1")),
     ("tcp_slow_start_after_idle", Obeyed("1")),
     ("tcp_syn_retries", Tuned(&Tunable::Tcp(TCP_SYNCNT))),
     ("tcp_synack_retries", Obeyed("5")),
     ("tcp_timestamps", Obeyed("1")),
     ("tcp_window_scaling", Obeyed("1")),
-    ("tcp_wmem", Obeyed("4096\t16384\t4194304")),
+    ("tcp_wmem", Planned(|kernel, _| stream_buffer(kernel.plan.send_buffer, [16 << 10, 4 << 20]))),
     (
         "",
         Rows(lines! {
             Setting {
                 "inet_peer_maxttl": "600", "inet_peer_minttl": "120", "inet_peer_threshold": "65664",
                 "ip_dynaddr": "0", "ip_early_demux": "1", "tcp_early_demux": "1", "tcp_low_latency": "0",
-                "tcp_max_orphans": "65536", "tcp_max_tw_buckets": "65536", "tcp_mem": "188319\t251092\t376638",
+                "tcp_mem": "188319\t251092\t376638",
                 "tcp_no_metrics_save": "1", "udp_early_demux": "1", "udp_mem": "376638\t502185\t753276",
                 "udp_rmem_min": "4096", "udp_wmem_min": "4096", "tcp_mtu_probing": "0",
             }
@@ -183,11 +187,25 @@ const fn each_interface(settings: Table) -> [(&'static str, Shape); 4] {
 }
 
 impl Tuning for Tunable {
-    fn get(&self, kernel: &mut Kernel) -> u32 {
-        kernel.sockets.tuning().get(*self)
+    fn get(&self, kernel: &mut Kernel) -> u64 {
+        kernel.sockets.tuning().get(*self).into()
     }
 
-    fn set(&self, kernel: &mut Kernel, value: u32) -> bool {
-        kernel.sockets.tuning().set(*self, value)
+    fn set(&self, kernel: &mut Kernel, value: u64) -> bool {
+        u32::try_from(value).is_ok_and(|value| tuning::set(kernel, *self, value))
     }
+}
+
+fn datagram_buffer(planned: Option<SocketBuffer>) -> Result<Vec<u8>> {
+    line(planned.map_or(DATAGRAM_BUFFER_BYTES, |buffer| buffer.bytes))
+}
+
+/// The least size of a TCP socket's buffer, the first, and the most that it is tuned to.
+fn stream_buffer(planned: Option<SocketBuffer>, usual: [u32; 2]) -> Result<Vec<u8>> {
+    let [first, most] = match planned {
+        Some(SocketBuffer { bytes, autotunes: true }) => [bytes, bytes.max(usual[1])],
+        Some(SocketBuffer { bytes, autotunes: false }) => [bytes, bytes],
+        None => usual,
+    };
+    line(format_args!("4096\t{first}\t{most}"))
 }

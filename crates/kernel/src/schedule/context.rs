@@ -104,6 +104,12 @@ impl ThreadContext {
         self.pid
     }
 
+    /// As on Linux, a thread that waits in `vfork` does none until that has returned.
+    pub(super) fn take_async_work(&mut self) -> Option<TaskWork> {
+        let is_in_vfork = |it: &Call| it.has_blocked && it.interruption == Interruption::Killable;
+        self.async_work.pop_front_if(|_| !self.call.as_ref().is_some_and(is_in_vfork))
+    }
+
     /// The call that it is in, if any.
     pub fn call(&self) -> Option<&Call> {
         self.call.as_ref()

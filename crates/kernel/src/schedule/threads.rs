@@ -221,7 +221,7 @@ impl Scheduler {
             return Step::Switch(context.space);
         }
         self.current = (context.pid, tid);
-        match context.task_work.take().or_else(|| context.async_work.pop_front()) {
+        match context.task_work.take().or_else(|| context.take_async_work()) {
             Some(work) => Step::Work(work),
             None if context.call.is_some() => Step::Call,
             None => Step::Return,

@@ -23,7 +23,8 @@ use core::convert::Infallible;
 
 use linux_raw_sys::general::S_IFSOCK;
 use linux_raw_sys::net::{
-    AF_INET, AF_INET6, AF_UNIX, IPPROTO_TCP, IPPROTO_UDP, SO_SELECT_ERR_QUEUE, SOL_SOCKET,
+    AF_INET, AF_INET6, AF_UNIX, IPPROTO_TCP, IPPROTO_UDP, SO_PASSCRED, SO_SELECT_ERR_QUEUE,
+    SOL_SOCKET,
 };
 use tidelock_net::{Queues, SocketId};
 use tidelock_protocol::prefetch::PrefetchBudget;
@@ -61,6 +62,11 @@ impl Sockets {
     }
 }
 
+/// Those of the host's open files that are sockets.
+fn all(kernel: &Kernel) -> impl Iterator<Item = Rc<Socket>> {
+    kernel.files.iter().filter_map(|(_, open)| open.object_as())
+}
+
 /// The arguments of `socket`, with defaults filled in.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Identity {
@@ -75,6 +81,8 @@ pub struct Socket {
     channel: Channel,
     waiting: Cell<transfer::Waiting>,
     settings: RefCell<options::Settings>,
+    /// A TCP listener's options as they were for the oldest connections that wait for `accept`.
+    legacies: RefCell<VecDeque<(options::Settings, transfer::Waiting)>>,
     /// The program has asked how much there is to read, and may count on getting all of that.
     is_measured: Cell<bool>,
 }
@@ -162,6 +170,7 @@ impl Socket {
     }
 
     pub fn listen(&self, kernel: &mut Kernel, backlog: u32) -> Result<()> {
+        self.settle_heirs(kernel);
         self.endpoint.listen(kernel, backlog)?;
         self.tell_supervisor(kernel, IPPROTO_TCP as u32, Port::Tcp);
         Ok(())
@@ -178,23 +187,38 @@ impl Socket {
     }
 
     fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {
-        let (waiting, settings, is_measured) = Default::default();
-        Self { endpoint, identity, channel, waiting, settings, is_measured }
+        let (waiting, settings, legacies, is_measured) = Default::default();
+        Self { endpoint, identity, channel, waiting, settings, legacies, is_measured }
     }
 
-    /// The next connection, and its peer's address. It inherits this socket's options, but a Unix
-    /// socket's timeouts and low-water mark are its own.
+    /// An option is about to change, which the connections that are already made won't inherit.
+    fn settle_heirs(&self, kernel: &Kernel) {
+        if let Some(id) = self.endpoint.in_stack() {
+            let legacy = || (self.settings.borrow().clone(), self.waiting.get());
+            self.legacies.borrow_mut().resize_with(kernel.network.stack.unaccepted(id), legacy);
+        }
+    }
+
+    /// The next connection, and its peer's address. Over TCP it has the options that this socket had
+    /// at the end of the handshake.
     pub fn accept(&self, kernel: &mut Kernel, flags: MessageFlags) -> Result<(Self, Address)> {
         let (endpoint, channel, peer) =
             self.with_wait(kernel, Events::IN, flags, |kernel, wait| {
                 let accepted = self.endpoint.accept(kernel, wait.may_block);
                 wait.if_refused(kernel, accepted)
             })?;
-        let socket =
-            Self { settings: self.settings.clone(), ..Self::new(self.identity, channel, endpoint) };
-        if self.identity.family != AF_UNIX {
-            socket.waiting.set(self.waiting.get());
-        }
+        let (settings, waiting) = match self.legacies.borrow_mut().pop_front() {
+            Some(legacy) => legacy,
+            None if self.identity.family == AF_UNIX => {
+                (self.settings.borrow().for_unix_connection(), transfer::Waiting::default())
+            }
+            None => (self.settings.borrow().clone(), self.waiting.get()),
+        };
+        let passes_credentials = settings.is_on(SOL_SOCKET, SO_PASSCRED);
+        unix::set_passes_credentials(&mut kernel.sockets, channel, passes_credentials);
+        let (settings, waiting) = (settings.into(), waiting.into());
+        let socket = Self { settings, waiting, ..Self::new(self.identity, channel, endpoint) };
+        tuning::apply_to_tcp(kernel, &socket);
         Ok((socket, peer))
     }
 

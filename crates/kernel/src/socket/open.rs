@@ -34,7 +34,7 @@ pub fn open(kernel: &mut Kernel, family: u32, kind: u32, protocol: u32) -> Resul
         }
     };
     let socket = Socket::new(identity, channel, endpoint);
-    tuning::apply(kernel, &socket)?;
+    tuning::apply(kernel, &socket);
     Ok(socket)
 }
 

@@ -6,10 +6,11 @@
 
 use core::fmt::Write;
 
-use linux_raw_sys::net::SOCK_STREAM;
+use linux_raw_sys::net::{SOCK_STREAM, SOL_TCP};
 use tidelock_net::counters::{FamilyCounters, IcmpCounters, InterfaceCounters, Traffic};
 use tidelock_net::{DEFAULT_HOP_LIMIT, Family, Listing, Protocol, State};
 
+use super::Socket;
 use super::interfaces::{self, ETHERNET_INDEX};
 use crate::prelude::*;
 
@@ -209,7 +210,6 @@ fn pages(kernel: &Kernel, protocol: Protocol) -> usize {
     sockets.map(|it| it.receive_queue + it.queues.unacknowledged).sum::<usize>().div_ceil(4096)
 }
 
-/// A socket that has no address yet isn't counted.
 pub fn sockstat(kernel: &Kernel) -> String {
     let all = Vec::from_iter(kernel.network.stack.list());
     let of = |protocol| all.iter().filter(move |socket| socket.protocol == protocol);
@@ -218,14 +218,16 @@ pub fn sockstat(kernel: &Kernel) -> String {
         matches!(it.state, State::FinWait1 | State::FinWait2 | State::Closing | State::LastAck)
     };
     let orphans = of(Protocol::Tcp).filter(is_closing).filter(|it| it.id.is_none()).count();
-    let open = all.iter().filter(|socket| socket.id.is_some()).count();
-    let used = open + kernel.sockets.unix.summaries().count() + kernel.sockets.netlink_ports.len();
+    let used = super::all(kernel).count();
+    let is_tcp =
+        |it: &Rc<Socket>| (it.identity.kind, it.identity.protocol) == (SOCK_STREAM, SOL_TCP);
+    let fileless = of(Protocol::Tcp).filter(|it| it.id.is_none() && it.state != State::TimeWait);
     let [tcp, udp, raw] =
         [Protocol::Tcp, Protocol::Udp, Protocol::RawIcmp].map(|it| in_use(kernel, Family::V4, it));
     format!(
         "sockets: used {used}\nTCP: inuse {tcp} orphan {orphans} tw {waiting} alloc {} mem {}\n\
          UDP: inuse {udp} mem {}\nRAW: inuse {raw}\n",
-        of(Protocol::Tcp).count() - waiting,
+        super::all(kernel).filter(is_tcp).count() + fileless.count(),
         pages(kernel, Protocol::Tcp),
         pages(kernel, Protocol::Udp),
     )

@@ -1,9 +1,11 @@
 //! A connection's figures, as `TCP_INFO` and `ss` report them.
 
-use linux_raw_sys::net::{TCPI_OPT_SACK, TCPI_OPT_WSCALE};
+use linux_raw_sys::net::{TCPI_OPT_SACK, TCPI_OPT_TIMESTAMPS, TCPI_OPT_WSCALE};
 use tidelock_net::{State, TcpInfo};
 
 use crate::prelude::*;
+
+const OPTIONS: u8 = (TCPI_OPT_TIMESTAMPS | TCPI_OPT_SACK | TCPI_OPT_WSCALE) as u8;
 
 /// Linux's `struct tcp_info`, as of 6.2. Times are in microseconds unless they say otherwise.
 #[derive(Default, IntoBytes, Immutable)]
@@ -51,12 +53,17 @@ pub struct LinuxTcpInfo {
     min_rtt: u32,
     data_segments_in: u32,
     data_segments_out: u32,
-    /// The delivery rate, what has limited it, and how many segments were delivered.
-    delivery: [u64; 5],
+    delivery_bytes_per_second: u64,
+    busy: u64,
+    rwnd_limited: u64,
+    sndbuf_limited: u64,
+    delivered: u32,
+    delivered_with_ecn: u32,
     bytes_sent: u64,
     bytes_retransmitted: u64,
-    /// Duplicates and reordering that were seen.
-    disorder: [u32; 3],
+    dsack_dups: u32,
+    reord_seen: u32,
+    out_of_order_in: u32,
     snd_wnd: u32,
     rcv_wnd: u32,
     rehashes: u32,
@@ -73,7 +80,8 @@ impl From<TcpInfo> for LinuxTcpInfo {
             retransmits: info.retransmits,
             probes: info.probes,
             backoff: info.backoff,
-            options: if has_peer { (TCPI_OPT_SACK | TCPI_OPT_WSCALE) as u8 } else { 0 },
+            options: if has_peer { OPTIONS } else { 0 },
+            flags: info.is_app_limited.into(),
             window_scales: info.send_window_scale | info.receive_window_scale << 4,
             rto: micros(info.rto),
             ato: micros(info.ato),
@@ -106,6 +114,14 @@ impl From<TcpInfo> for LinuxTcpInfo {
             min_rtt: micros(info.min_rtt),
             data_segments_in: info.data_segments_in,
             data_segments_out: info.data_segments_out,
+            delivery_bytes_per_second: info.delivery_bytes_per_second,
+            busy: info.busy.as_micros(),
+            rwnd_limited: info.rwnd_limited.as_micros(),
+            sndbuf_limited: info.sndbuf_limited.as_micros(),
+            delivered: info.delivered,
+            dsack_dups: info.dsack_dups,
+            reord_seen: info.reord_seen,
+            out_of_order_in: info.out_of_order_in,
             bytes_sent: info.bytes_sent,
             bytes_retransmitted: info.bytes_retransmitted,
             snd_wnd: info.snd_wnd,

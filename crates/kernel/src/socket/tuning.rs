@@ -14,7 +14,7 @@ pub enum Tunable {
     MostBacklog,
     MostReceiveBuffer,
     MostSendBuffer,
-    /// What the TCP option of this name starts as.
+    /// What the TCP option of this name is, for each socket that has not set it.
     Tcp(u32),
 }
 
@@ -38,32 +38,41 @@ impl Tuning {
         self.0.get(&tunable).copied().unwrap_or_else(|| tunable.values().0)
     }
 
-    /// Returns whether the value can be obeyed.
-    pub fn set(&mut self, tunable: Tunable, value: u32) -> bool {
-        let is_possible = tunable.values().1.contains(&value);
-        if is_possible {
-            self.0.insert(tunable, value);
+    /// What root has made the default of a TCP option.
+    pub(super) fn tcp_default(&self, name: u32) -> Option<i32> {
+        self.0.get(&Tunable::Tcp(name)).map(|&value| value as i32)
+    }
+}
+
+/// Returns whether the value can be obeyed.
+pub fn set(kernel: &mut Kernel, tunable: Tunable, value: u32) -> bool {
+    let is_possible = tunable.values().1.contains(&value);
+    if is_possible {
+        kernel.sockets.tuning.0.insert(tunable, value);
+        Vec::from_iter(super::all(kernel)).iter().for_each(|socket| apply_to_tcp(kernel, socket));
+    }
+    is_possible
+}
+
+pub(super) fn apply_to_tcp(kernel: &mut Kernel, socket: &Socket) {
+    for (tunable, value) in kernel.sockets.tuning.0.clone() {
+        if let (Tunable::Tcp(name), SOL_TCP, SOCK_STREAM) =
+            (tunable, socket.identity.protocol, socket.identity.kind)
+        {
+            options::apply_tcp_default(kernel, socket, name, value as i32);
         }
-        is_possible
     }
 }
 
 /// Gives a new socket the host's defaults.
-pub fn apply(kernel: &mut Kernel, socket: &Socket) -> Result<()> {
+pub fn apply(kernel: &mut Kernel, socket: &Socket) {
     apply_buffers(kernel, socket);
     let control = kernel.plan.network.congestion_control;
     if let Some(id) = socket.endpoint.in_stack().filter(|_| control != CongestionControl::default())
     {
         kernel.network.stack.configure(kernel.now, id, |it| it.congestion_control = control);
     }
-    for (tunable, value) in kernel.sockets.tuning.0.clone() {
-        if let (Tunable::Tcp(name), SOL_TCP, SOCK_STREAM) =
-            (tunable, socket.identity.protocol, socket.identity.kind)
-        {
-            options::set(kernel, socket, SOL_TCP, name, value.as_bytes())?;
-        }
-    }
-    Ok(())
+    apply_to_tcp(kernel, socket);
 }
 
 /// The sizes that the scenario asks for. One that can't grow is as if the program had set it.

@@ -12,12 +12,13 @@ use crate::memory::{self, Mapping, Placement, VmFlags};
 use crate::platform::Protection;
 use crate::prelude::*;
 use crate::signal;
+use crate::sysctl::Limit;
 use crate::time::Timespec;
 
 syscalls![io_setup, io_destroy, io_submit, io_cancel, io_getevents, io_pgetevents];
 
-/// `fs.aio-max-nr`.
-const MAX_EVENTS: i32 = 65536;
+/// Linux's ring has room for twice the events, at 32 bytes each, and takes at most 256 MiB.
+const MAX_EVENTS: i32 = 1 << 22;
 /// Linux rounds a context's size up to fill its pages.
 const MIN_EVENTS: usize = 127;
 /// A request's flag: count its completion on an eventfd.
@@ -56,16 +57,17 @@ fn context_at(kernel: &mut Kernel, address: u64) -> Result<&mut AioContext, Errn
 /// A context is named by an address, where Linux has a ring of results. Ours has a blank page,
 /// from which libraries conclude that they must make the call.
 fn io_setup(kernel: &mut Kernel, events: i32, context: UserPtr<u64>) -> SyscallResult {
-    if kernel.user.read(context)? != 0 || events <= 0 {
+    if kernel.user.read(context)? != 0 || !(1..=MAX_EVENTS).contains(&events) {
         return Err(Errno::EINVAL.into());
     }
-    if events > MAX_EVENTS {
+    let requested = events as usize;
+    if memory::aio_events(kernel) + requested as u64 > kernel.sysctl.get(Limit::AioMaxNr) {
         return Err(Errno::EAGAIN.into());
     }
     let blank = Mapping::zeros(Protection::READ | Protection::WRITE, VmFlags::empty());
     let address = memory::map(kernel, Placement::Near(0), PAGE_BYTES, blank)?;
-    let (channel, capacity) = (kernel.waits.channel(), MIN_EVENTS.max(events as usize));
-    let completions = AioContext { channel, capacity, queue: VecDeque::new() };
+    let (channel, capacity) = (kernel.waits.channel(), MIN_EVENTS.max(requested));
+    let completions = AioContext { channel, requested, capacity, queue: VecDeque::new() };
     kernel.spaces.memory_here().completions.insert(address, completions);
     kernel.user.write(context, &address)?;
     Ok(0)

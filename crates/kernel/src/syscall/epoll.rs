@@ -28,7 +28,8 @@ fn epoll_create(kernel: &mut Kernel, size: i32) -> SyscallResult {
 
 fn epoll_create1(kernel: &mut Kernel, flags: u32) -> SyscallResult {
     super::allow_only(flags, O_CLOEXEC)?;
-    let epoll = Epoll::new(&mut kernel.waits);
+    let user = kernel.credentials().uid.real;
+    let epoll = Epoll::new(&mut kernel.waits, user);
     kernel.open_object(Rc::new(epoll), O_RDWR | flags)
 }
 

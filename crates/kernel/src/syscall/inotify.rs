@@ -14,7 +14,7 @@ fn inotify_init(kernel: &mut Kernel) -> SyscallResult {
 
 fn inotify_init1(kernel: &mut Kernel, flags: u32) -> SyscallResult {
     super::allow_only(flags, IN_CLOEXEC | IN_NONBLOCK)?;
-    let instance = Rc::new(Inotify::new(&mut kernel.waits));
+    let instance = Rc::new(Inotify::new(kernel)?);
     kernel.open_object(instance, O_RDONLY | flags)
 }
 
@@ -35,7 +35,7 @@ fn inotify_add_watch(kernel: &mut Kernel, fd: Fd, path: Text, mask: u32) -> Sysc
         return Err(Errno::ENOTDIR.into());
     }
     dentry.require(kernel.credentials(), Access::READ)?;
-    instance.add_watch(&mut kernel.filesystem, &dentry, mask)
+    instance.add_watch(kernel, &dentry, mask)
 }
 
 fn inotify_rm_watch(kernel: &mut Kernel, fd: Fd, watch: i32) -> SyscallResult {

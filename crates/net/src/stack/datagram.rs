@@ -140,7 +140,11 @@ impl Stack {
         if source.is_some_and(|source| source.is_ipv6() && !self.addresses.is_own(source)) {
             return Err(Error::Invalid);
         }
-        let source = source.unwrap_or_else(|| socket.source_towards(destination.ip()));
+        let mut source = source.unwrap_or_else(|| socket.source_towards(destination.ip()));
+        let is_open = source.is_unspecified() || self.addresses.is_group(source);
+        if is_open && destination.is_ipv4() && destination.ip().is_multicast() {
+            source = socket.options.multicast_source.into();
+        }
         let mut ends = self.addresses.ends(source, destination)?;
         if self.addresses.is_group(destination.ip())
             && socket.casts_by_loopback(destination.ip(), outgoing.interface)

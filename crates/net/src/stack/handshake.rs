@@ -43,6 +43,11 @@ impl Stack {
         Ok(())
     }
 
+    /// How many connections wait for `accept`.
+    pub fn unaccepted(&self, id: SocketId) -> usize {
+        if let Kind::Listener(listener) = &self.sockets[id].kind { listener.queue.len() } else { 0 }
+    }
+
     /// The new socket, and its peer.
     pub fn accept(&mut self, id: SocketId) -> Result<(SocketId, SocketAddr), Error> {
         let accepted = match &mut self.sockets[id].kind {
@@ -67,6 +72,7 @@ impl Stack {
         match &socket.kind {
             Kind::Datagram(_) => self.connect_datagram(id, address),
             Kind::Fresh => self.begin_handshake(now, id, address).and(Err(Error::InProgress)),
+            Kind::Stream(_) if socket.disconnecting => Err(Error::Invalid),
             Kind::Stream(connection) if socket.connecting && connection.is_opening() => {
                 Err(Error::Already)
             }
@@ -119,18 +125,23 @@ impl Stack {
 
     /// `connect` to `AF_UNSPEC`: aborts whatever the socket was doing.
     pub fn disconnect(&mut self, now: Instant, id: SocketId) {
+        let socket = &self.sockets[id];
+        let is_only_bound = socket.claim == Some(Claim::Bound) && !socket.hashed;
         self.stop_listening(now, id);
         if self.sockets[id].connection().is_some_and(|connection| !connection.is_over()) {
             self.drive_or_reset(now, id, Connection::abort);
         }
         self.forget_connection(id);
-        self.release_address(id);
+        self.release_address(id, is_only_bound);
         let socket = &mut self.sockets[id];
         if socket.protocol.is_stream() {
-            (socket.kind, socket.connecting) = (Kind::Fresh, false);
+            (socket.kind, socket.connecting, socket.disconnecting) = (Kind::Fresh, false, false);
+            (socket.options.read_shut, socket.options.write_shut) = (false, false);
             // The next peer may be reached by another route, and so through another queue.
             (socket.awaits_link, socket.awaits_pull) = (false, false);
             self.announce(id, STATE_CHANGE);
+        } else {
+            socket.options.device = 0;
         }
         self.run_loopback(now);
     }
@@ -194,7 +205,16 @@ impl Stack {
 
     pub(super) fn enqueue(&mut self, listener: SocketId, id: SocketId) {
         self.counters.tcp.passive_opens += 1;
-        self.sockets[id].owner = Owner::AcceptQueue;
+        // Linux makes the socket only now, from the listener as it is now.
+        let options = self.sockets[listener].options;
+        let socket = &mut self.sockets[id];
+        let before = core::mem::replace(&mut socket.options, options);
+        socket.owner = Owner::AcceptQueue;
+        if let Kind::Stream(connection) = &mut socket.kind
+            && before.congestion_control != options.congestion_control
+        {
+            connection.switch_congestion_control(&options);
+        }
         self.listener(listener).handshakes.remove(&id);
         self.listener(listener).queue.push_back(id);
         self.announce(listener, Events::READABLE);

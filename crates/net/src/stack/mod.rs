@@ -137,10 +137,18 @@ impl Stack {
     pub fn shutdown(&mut self, now: Instant, id: SocketId, how: Shutdown) -> Result<(), Error> {
         let socket = &mut self.sockets[id];
         match &mut socket.kind {
-            Kind::Fresh => return Err(Error::NotConnected),
+            Kind::Fresh => {
+                socket.options.read_shut |= how != Shutdown::Write;
+                socket.options.write_shut |= how != Shutdown::Read;
+                self.announce(id, STATE_CHANGE);
+                return Err(Error::NotConnected);
+            }
             Kind::Listener(_) if how == Shutdown::Write => {}
             Kind::Listener(_) => self.disconnect(now, id),
-            Kind::Stream(connection) if connection.is_over() => return Err(Error::NotConnected),
+            Kind::Stream(connection) if connection.is_over() => {
+                socket.disconnecting |= core::mem::take(&mut socket.connecting);
+                return Err(Error::NotConnected);
+            }
             Kind::Stream(connection) if connection.is_opening() => self.disconnect(now, id),
             Kind::Stream(_) => {
                 socket.connecting = false;

@@ -80,6 +80,11 @@ impl Stack {
             self.attach_raw(id, ip);
             return Ok(());
         }
+        if socket.bound.port() == 0 && socket.connection().is_some_and(Connection::only_waits) {
+            // Linux has split TIME_WAIT off the socket, port and all. We end it.
+            self.retire(id);
+        }
+        let socket = &self.sockets[id];
         if socket.claim.is_some() {
             return Err(Error::Invalid);
         }
@@ -87,7 +92,10 @@ impl Stack {
         let is_deferred = address.port() == 0 && socket.options.defer_port;
         let before = core::mem::replace(&mut self.sockets[id].local, address);
         match if is_deferred { Ok(()) } else { self.claim_port(id, claim) } {
-            Ok(()) => self.sockets[id].bound = address,
+            Ok(()) => {
+                self.sockets[id].bound = address;
+                self.sockets[id].options.v6_only |= ip.is_ipv6() && !ip.is_unspecified();
+            }
             Err(error) => {
                 self.sockets[id].local = before;
                 return Err(error);
@@ -170,9 +178,12 @@ impl Stack {
         socket.claim = claim;
     }
 
-    /// Goes back to the address that the user asked for.
-    pub(super) fn release_address(&mut self, id: SocketId) {
-        let Socket { bound, protocol, .. } = self.sockets[id];
+    /// Goes back to the address that the user asked for, but for a port that it `keeps`.
+    pub(super) fn release_address(&mut self, id: SocketId, keeps: bool) {
+        let Socket { mut bound, protocol, local, .. } = self.sockets[id];
+        if keeps {
+            bound.set_port(local.port());
+        }
         let kept = if protocol.is_stream() { Claim::Bound } else { Claim::Receiving };
         self.set_claim(id, Some(kept).filter(|_| bound.port() != 0));
         (self.sockets[id].local, self.sockets[id].remote) = (bound, None);
@@ -203,10 +214,10 @@ impl Stack {
     pub(super) fn retire(&mut self, id: SocketId) {
         match self.sockets[id].owner {
             Owner::User | Owner::AcceptQueue => {
-                self.forget_connection(id);
-                if self.sockets[id].bound.port() == 0 {
+                if self.sockets[id].hashed && self.sockets[id].bound.port() == 0 {
                     self.set_claim(id, None);
                 }
+                self.forget_connection(id);
             }
             Owner::Handshake(listener) => {
                 self.listener(listener).handshakes.remove(&id);

@@ -50,6 +50,8 @@ pub struct Socket {
     pub user_events: UserEvents,
     /// `connect` has yet to report how the handshake went.
     pub connecting: bool,
+    /// It never will, because the connection was over and `shutdown` came first: `SS_DISCONNECTING`.
+    pub disconnecting: bool,
     /// Its entry in the stack's timers.
     pub deadline: Instant,
     /// Whether it is in the table of connections, and in each of the stack's queues.
@@ -78,6 +80,7 @@ impl Socket {
             options,
             user_events: UserEvents::default(),
             connecting: false,
+            disconnecting: false,
             deadline: Instant::NEVER,
             hashed: false,
             announced: false,

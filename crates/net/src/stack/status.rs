@@ -14,6 +14,9 @@ impl Stack {
     pub fn readiness(&mut self, id: SocketId) -> Events {
         let socket = &mut self.sockets[id];
         let events = match &mut socket.kind {
+            Kind::Fresh if socket.options.read_shut => {
+                Events::WRITABLE | Events::HANG_UP | Events::READABLE | Events::READ_HANG_UP
+            }
             Kind::Fresh => Events::WRITABLE | Events::HANG_UP,
             Kind::Listener(listener) if listener.queue.is_empty() => Events::empty(),
             Kind::Listener(_) => Events::READABLE,
@@ -78,7 +81,9 @@ impl Stack {
             ..TcpInfo::default()
         };
         match &socket.kind {
-            Kind::Stream(connection) => connection.info(now, self.path_mtu(id).unwrap_or(0)),
+            Kind::Stream(connection) => {
+                connection.info(now, &socket.options, self.path_mtu(id).unwrap_or(0))
+            }
             Kind::Listener(listener) => TcpInfo {
                 unacknowledged: listener.queue.len() as u32,
                 sacked: listener.backlog,
@@ -106,13 +111,20 @@ impl Stack {
                 Kind::Datagram(queue) => (queue.received_bytes as usize, queue.dropped),
                 Kind::Fresh | Kind::Stream(_) => (self.queues(id).readable, 0),
             };
+            let connection = socket.connection();
             Listing {
+                user: if connection.is_some_and(Connection::only_waits) {
+                    0
+                } else {
+                    socket.options.user
+                },
+                timer: connection.and_then(|connection| connection.shown_timer(&socket.options)),
                 receive_queue,
                 drops,
                 id: Some(id).filter(|_| socket.owner == Owner::User),
                 family: socket.family,
                 protocol: socket.protocol,
-                state: socket.connection().map_or(self.state(id), Connection::state),
+                state: connection.map_or(self.state(id), Connection::state),
                 local: socket.export(socket.local),
                 remote: socket
                     .remote

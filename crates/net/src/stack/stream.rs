@@ -47,7 +47,10 @@ impl Stack {
             connection.receive(context, capacity, peek, drain)
         });
         self.run_loopback(now);
-        received.unwrap_or_else(|| Err(self.take_error(id).unwrap_or(Error::NotConnected)))
+        received.unwrap_or_else(|| match (self.take_error(id), &self.sockets[id]) {
+            (None, Socket { kind: Kind::Fresh, options, .. }) if options.read_shut => Ok(0),
+            (error, _) => Err(error.unwrap_or(Error::NotConnected)),
+        })
     }
 
     /// `MSG_OOB`. `None` is the stream's end.
@@ -63,6 +66,12 @@ impl Stack {
     /// `SIOCATMARK`.
     pub fn at_urgent_mark(&self, id: SocketId) -> bool {
         self.sockets[id].connection().is_some_and(Connection::is_at_urgent_mark)
+    }
+
+    /// Sends what Nagle's rule, a cork or `MSG_MORE` has been holding.
+    pub fn push(&mut self, now: Instant, id: SocketId) {
+        self.drive(now, id, |connection, _| connection.push());
+        self.run_loopback(now);
     }
 
     /// `TCP_QUICKACK`.
@@ -115,6 +124,7 @@ impl Stack {
             && state != State::SynReceived
         {
             self.enqueue(listener, id);
+            return self.update(now, id);
         }
         if self.sockets[id].hashed {
             self.set_deadline(id, deadline);

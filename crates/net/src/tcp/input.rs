@@ -5,7 +5,7 @@ use tidelock_protocol::{Instant, Span};
 use super::receiver::Arrival;
 use super::{Connection, TcpContext, echo_age, position};
 use crate::wire::{Flags, Segment};
-use crate::{Error, Events, State};
+use crate::{Error, Events, Shutdown, State};
 
 /// What the stack must do about a segment.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +50,9 @@ impl Connection {
                 return Disposition::Refuse;
             }
             self.establish(context, segment);
+            if context.options.write_shut {
+                self.shutdown(context, Shutdown::Write);
+            }
         }
         self.handle_synchronized(context, segment, start, payload)
     }
@@ -201,17 +204,20 @@ impl Connection {
         }
         let before = self.receiver.rcv_nxt();
         let is_new = !payload.is_empty() && start + payload.len() as u64 > before;
-        if is_new && self.read_shut && self.sender.finished {
-            // Nobody will read it, and the peer should know: RFC 1122, 4.2.2.13.
-            self.fail(context, Error::ConnectionReset);
-            return Disposition::Refuse;
-        }
         if segment.has(Flags::URG) && segment.urgent > 0 {
             let mark = start + u64::from(segment.urgent) - 1;
             if self.receiver.set_mark(context.pool, context.options, mark) {
                 context.user_events.events |= Events::URGENT;
             }
         }
+        if is_new && self.read_shut && self.sender.finished {
+            // Nobody will read it, and the peer should know: RFC 1122, 4.2.2.13.
+            self.receiver.refuse(start + payload.len() as u64);
+            self.fail(context, Error::ConnectionReset);
+            return Disposition::Refuse;
+        }
+        let is_early = u32::from(start > before);
+        self.counters.out_of_order_in = self.counters.out_of_order_in.wrapping_add(is_early);
         let had_urgent_byte = self.receiver.has_urgent_byte();
         let arrival = self.receiver.accept(context.pool, start, payload, segment.has(Flags::FIN));
         if self.receiver.rcv_nxt() > before {

@@ -22,6 +22,7 @@ mod recovery;
 mod rtt;
 mod scoreboard;
 mod sender;
+mod statistics;
 mod timers;
 mod user;
 
@@ -34,6 +35,7 @@ use self::paws::TsRecent;
 use self::receiver::Receiver;
 use self::recovery::Recovery;
 use self::sender::Sender;
+use self::statistics::Chronograph;
 use self::timers::Timers;
 use crate::collections::Pool;
 use crate::wire::{Segment, TCP_FIXED_BYTES, TCP_HEADER_BYTES, Timestamps};
@@ -87,6 +89,8 @@ struct Counters {
     retransmits: u32,
     bytes_sent: u64,
     bytes_retransmitted: u64,
+    out_of_order_in: u32,
+    chronograph: Chronograph,
 }
 
 pub struct Connection {
@@ -127,7 +131,7 @@ impl Connection {
             counters: Counters::default(),
             advmss: mss,
             ts_recent: TsRecent::default(),
-            read_shut: false,
+            read_shut: options.read_shut,
             orphan: false,
             passive: false,
             failed_in: None,

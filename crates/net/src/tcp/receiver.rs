@@ -22,6 +22,8 @@ pub enum Arrival {
 struct Urgent {
     position: u64,
     taken: bool,
+    /// It came in a segment whose data was refused.
+    refused: bool,
 }
 
 /// Sizes the buffer by how much the user reads in a round trip.
@@ -192,7 +194,7 @@ impl Receiver {
     }
 
     /// The data that the buffer holds. Linux spends about a quarter on bookkeeping.
-    fn space_bytes(&self, options: &Options) -> u64 {
+    pub fn space_bytes(&self, options: &Options) -> u64 {
         let space = self.capacity_bytes(options) / 4 * 3;
         let space = space.min(options.window_clamp_bytes.unwrap_or(u32::MAX));
         u64::from(space).clamp(4 << self.window_scale, u64::from(u16::MAX) << self.window_scale)
@@ -306,12 +308,17 @@ impl Receiver {
         if self.is_at_mark() && !options.urgent_inline && self.copied_seq < self.rcv_nxt {
             self.consume(pool, self.copied_seq + 1);
         }
-        self.urgent = Some(Urgent { position, taken: false });
+        self.urgent = Some(Urgent { position, taken: false, refused: false });
         true
     }
 
+    /// Data up to `end` has come and is not kept. Linux has seen an urgent byte in it all the same.
+    pub fn refuse(&mut self, end: u64) {
+        self.urgent.iter_mut().for_each(|urgent| urgent.refused = urgent.position < end);
+    }
+
     pub fn has_urgent_byte(&self) -> bool {
-        self.urgent.is_some_and(|urgent| !urgent.taken && urgent.position < self.rcv_nxt)
+        self.urgent.is_some_and(|it| !it.taken && (it.position < self.rcv_nxt || it.refused))
     }
 
     pub fn take_urgent_byte(&mut self, peek: bool) -> Result<u8, Error> {

@@ -37,6 +37,7 @@ use tidelock_protocol::{Instant, Span};
 use super::congestion::Congestion;
 use super::rtt::RttEstimator;
 use super::scoreboard::{AckInfo, Scoreboard};
+use super::statistics::DeliveryRate;
 use super::{echo_age, position, timestamp, timestamp_precedes};
 use crate::wire::Segment;
 
@@ -83,6 +84,9 @@ pub struct Recovery {
     pub rtt: RttEstimator,
     pub congestion: Congestion,
     pub ca_state: CaState,
+    pub delivery_rate: DeliveryRate,
+    /// How many D-SACKs have come.
+    pub dsack_dups: u32,
     /// When a segment that may only be late will count as lost.
     reorder_deadline: Option<Instant>,
     episode: Episode,
@@ -104,6 +108,9 @@ impl Recovery {
 
     /// `flight` includes the segment.
     pub fn on_send(&mut self, now: Instant, segment: Range<u64>, flight: Range<u64>) {
+        if segment.start == flight.start {
+            self.delivery_rate.begin_round(now, segment.end);
+        }
         self.scoreboard.send(now, segment);
         self.count_transmission(flight);
     }
@@ -143,6 +150,7 @@ impl Recovery {
         let mut ack = AckInfo::new(now, self.rtt.min_rtt());
         self.scoreboard.acknowledge(flight.start, &mut ack);
         self.read_blocks(segment, &flight, &mut ack);
+        self.delivery_rate.on_ack(now, ack.delivered, &flight, self.usage.filled);
         if let Some(sample) = ack.rtt {
             self.rtt.sample(sample);
             self.congestion.sample_rtt(sample, self.rtt.min_rtt(), flight.clone());
@@ -189,6 +197,7 @@ impl Recovery {
             if first.end <= position(flight.start, segment.acknowledgment)
                 || blocks.next().is_some_and(encloses)
             {
+                self.dsack_dups = self.dsack_dups.wrapping_add(1);
                 self.on_dsack(first, flight);
             }
         }

@@ -56,7 +56,8 @@ struct Rack {
     rtt: Span,
     /// The highest position that has been delivered.
     fack: u64,
-    reordering_seen: bool,
+    /// How often the path has been seen to reorder.
+    reord_seen: u32,
 }
 
 impl Rack {
@@ -66,7 +67,7 @@ impl Rack {
         ack.delivered += 1;
         if !segment.retransmitted {
             ack.rtt = Some(rtt);
-            self.reordering_seen |= segment.end < self.fack;
+            self.reord_seen = self.reord_seen.saturating_add((segment.end < self.fack).into());
         }
         self.fack = self.fack.max(segment.end);
         // An answer that comes too soon is to an earlier transmission.
@@ -122,11 +123,15 @@ impl Scoreboard {
     }
 
     pub fn reordering_seen(&self) -> bool {
-        self.rack.reordering_seen
+        self.rack.reord_seen > 0
+    }
+
+    pub fn reord_seen(&self) -> u32 {
+        self.rack.reord_seen
     }
 
     pub fn note_reordering(&mut self) {
-        self.rack.reordering_seen = true;
+        self.rack.reord_seen = self.rack.reord_seen.saturating_add(1);
     }
 
     pub fn first_lost(&self) -> Option<Range<u64>> {

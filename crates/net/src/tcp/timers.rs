@@ -6,7 +6,7 @@ use super::recovery::CaState;
 use super::rtt::{MAX_RTO, MIN_RTO};
 use super::{Connection, TcpContext};
 use crate::wire::Segment;
-use crate::{Error, Events, Options, State};
+use crate::{Error, Events, Options, ShownTimer, State};
 
 const TIME_WAIT: Span = Span::from_secs(60);
 const CORK_LIMIT: Span = Span::from_millis(200);
@@ -85,6 +85,18 @@ impl Connection {
         }
     }
 
+    /// The timer that Linux's lists of sockets would show.
+    pub fn shown_timer(&self, options: &Options) -> Option<ShownTimer> {
+        let Timers { timer, linger, backoff, unanswered_probes, .. } = self.timers;
+        let (kind, at, attempts) = match timer {
+            _ if self.only_waits() => (ShownTimer::TIME_WAIT, linger, 0),
+            Some((at, TimerKind::ZeroWindowProbe)) => (ShownTimer::PROBE, at, unanswered_probes),
+            Some((at, _)) => (ShownTimer::RETRANSMIT, at, backoff),
+            None => (ShownTimer::KEEPALIVE, self.keepalive_at(options), unanswered_probes),
+        };
+        (at != Instant::NEVER).then_some(ShownTimer { kind, at, attempts })
+    }
+
     /// Returns a reset to send, if the connection gives up on a peer that may still be there.
     pub fn handle_timeout(&mut self, context: &mut TcpContext) -> Option<Segment> {
         let now = context.now;
@@ -127,6 +139,7 @@ impl Connection {
             self.sender.writer_waits = false;
             context.user_events.events |= Events::WRITABLE;
         }
+        self.counters.chronograph.observe(context.now, &self.sender);
         self.assert_invariants();
     }
 

@@ -3,6 +3,7 @@
 use tidelock_protocol::{Instant, Span};
 
 use super::recovery::CaState;
+use super::statistics::Limit;
 use super::{Connection, STATE_CHANGE, TcpContext, delayed_ack};
 use crate::wire::Segment;
 use crate::{Error, Events, Fault, Options, Queues, SendFlags, Shutdown, State, TcpInfo};
@@ -19,7 +20,7 @@ impl Connection {
             return Err(error);
         }
         match self.state {
-            State::Established | State::CloseWait => {}
+            State::Established | State::CloseWait if !context.options.write_shut => {}
             State::SynSent | State::SynReceived => return Err(Error::WouldBlock),
             _ => return Err(Error::BrokenPipe),
         }
@@ -48,6 +49,10 @@ impl Connection {
         peek: Option<usize>,
         drain: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Error> {
+        if capacity == 0 && self.receiver.unread_bytes() > 0 {
+            // It doesn't even step over an urgent byte.
+            return Ok(0);
+        }
         let readable = self.receiver.readable(context.options, peek.unwrap_or(0) as u64);
         let wanted =
             readable.start..readable.end.min(readable.start.saturating_add(capacity as u64));
@@ -166,7 +171,8 @@ impl Connection {
         if self.is_opening() {
             return Events::empty();
         }
-        let (read_shut, write_shut) = (self.is_read_shut(), self.sender.finished || self.is_over());
+        let read_shut = self.is_read_shut();
+        let write_shut = self.sender.finished || self.is_over() || options.write_shut;
         let writable = write_shut || self.sender.is_writable(options);
         self.sender.writer_waits |= !writable;
         let mut events = Events::empty();
@@ -195,11 +201,25 @@ impl Connection {
         }
     }
 
-    pub fn info(&self, now: Instant, path_mtu: u32) -> TcpInfo {
+    pub fn info(&self, now: Instant, options: &Options, path_mtu: u32) -> TcpInfo {
         let Self { sender, receiver, recovery, timers, counters, .. } = self;
         let is_disordered = recovery.ca_state == CaState::Open && recovery.scoreboard.sacked() > 0;
         let acknowledged_syn = u64::from(!self.passive && !self.is_opening());
+        let [network, rwnd_limited, sndbuf_limited] =
+            [Limit::Network, Limit::PeersWindow, Limit::SendBuffer]
+                .map(|limit| counters.chronograph.time(now, limit));
+        let rate = &recovery.delivery_rate;
         TcpInfo {
+            delivery_bytes_per_second: rate.segments_per_second.saturating_mul(sender.mss().into()),
+            is_app_limited: rate.is_app_limited,
+            delivered: rate.delivered.wrapping_add(acknowledged_syn as u32),
+            busy: network + rwnd_limited + sndbuf_limited,
+            rwnd_limited,
+            sndbuf_limited,
+            dsack_dups: recovery.dsack_dups,
+            reord_seen: recovery.scoreboard.reord_seen(),
+            out_of_order_in: counters.out_of_order_in,
+            window_clamp_bytes: receiver.space_bytes(options) as u32,
             state: if self.is_over() { State::Closed } else { self.state },
             ca_state: recovery.ca_state as u8 + u8::from(is_disordered),
             retransmits: if sender.has_zero_window() { 0 } else { timers.backoff },

@@ -8,7 +8,7 @@ use crate::network::Network;
 use crate::prelude::*;
 use crate::socket::interfaces::ETHERNET_INDEX;
 use crate::socket::message::family_of;
-use crate::socket::options::{Settings, UDP_CORK, UDP_SEGMENT};
+use crate::socket::options::{Settings, UDP_CORK, UDP_SEGMENT, timestamps};
 use crate::socket::{Incoming, MessageFlags, Outgoing, Socket};
 
 pub fn send(
@@ -53,6 +53,7 @@ pub fn send(
         let is_v6 = peer(kernel).is_some_and(|peer| peer.ip().to_canonical().is_ipv6());
         ancillary::apply(message.control, is_v6, &mut outgoing)?;
     }
+    timestamps::check_sending(kernel, &settings, message.control, || peer(kernel))?;
     let length = message.buffer.remaining();
     check_interface(&kernel.network, inet, &settings, &outgoing)?;
     // Segmentation needs checksums.
@@ -72,14 +73,10 @@ pub fn send(
         {
             Err(Error::unsupported("sendmsg:IPV6_RECVPATHMTU", Errno::EMSGSIZE))
         }
-        // Linux would send from an address that isn't the host's.
-        Err(net::Error::NetworkUnreachable | net::Error::Invalid)
-            if settings.is_on(SOL_IP, IP_TRANSPARENT)
-                || settings.is_on(SOL_IPV6, IPV6_TRANSPARENT) =>
-        {
-            Err(Error::unsupported("sendmsg:IP_TRANSPARENT", Errno::ENETUNREACH))
-        }
-        Err(error) => Err(error.into()),
+        Err(error) => Err(match peer(kernel) {
+            Some(peer) => inet.stop_if_linux_sends(kernel, "sendmsg", peer, error),
+            None => error.into(),
+        }),
     }
 }
 

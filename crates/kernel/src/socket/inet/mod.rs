@@ -7,6 +7,8 @@ pub(super) mod channels;
 mod datagram;
 pub(super) mod stream;
 
+use core::net::SocketAddr;
+
 use linux_raw_sys::net::{AF_UNSPEC, SO_ZEROCOPY, SOL_SOCKET};
 use tidelock_net::{self as net, Family, Protocol, Queues, SocketId, State};
 
@@ -93,6 +95,35 @@ impl Inet {
         )
     }
 
+    fn bind_to_scope(&self, kernel: &mut Kernel, scope: Option<u32>) {
+        if let Some(index @ 1..) = scope {
+            kernel.network.stack.configure(kernel.now, self.id, |options| options.device = index);
+        }
+    }
+
+    /// Linux sends from an address that isn't the host's under `IP_TRANSPARENT`, and over IPv4 by a
+    /// bound interface whatever the routes say. The stack refuses both with `error`.
+    fn stop_if_linux_sends(
+        &self,
+        kernel: &Kernel,
+        call: &str,
+        peer: SocketAddr,
+        error: net::Error,
+    ) -> Error {
+        let (options, to) = (kernel.network.stack.options(self.id), peer.ip().to_canonical());
+        let other_interface = if to.is_loopback() { ETHERNET_INDEX } else { LOOPBACK_INDEX };
+        let feature = match error {
+            net::Error::NetworkUnreachable | net::Error::Invalid if options.transparent => {
+                "IP_TRANSPARENT"
+            }
+            net::Error::NetworkUnreachable if to.is_ipv4() && options.device == other_interface => {
+                "other_interface"
+            }
+            _ => return error.into(),
+        };
+        Error::unsupported(format!("{call}:{feature}"), Errno::ENETUNREACH)
+    }
+
     /// A server may offer SCTP, but a run in which anybody would take up the offer stops.
     fn refuse_sctp(&self, feature: &str) -> Result<()> {
         match self.protocol {
@@ -109,7 +140,11 @@ impl Endpoint for Inet {
             Some(0) => Err(Errno::EINVAL.into()),
             Some(LOOPBACK_INDEX) if !local.ip().is_multicast() => Err(Errno::EADDRNOTAVAIL.into()),
             Some(index) if index > ETHERNET_INDEX => Err(Errno::ENODEV.into()),
-            _ => Ok(kernel.network.stack.bind(self.id, local)?),
+            scope => {
+                kernel.network.stack.bind(self.id, local)?;
+                self.bind_to_scope(kernel, scope);
+                Ok(())
+            }
         }
     }
 
@@ -145,8 +180,10 @@ impl Endpoint for Inet {
             && kernel.network.stack.options(self.id).multicast_interface.v6 != 0;
         match self.scope(kernel, address) {
             Some(0) if !has_default => Err(Errno::EINVAL.into()),
-            None | Some(0 | ETHERNET_INDEX) => {
-                Ok(kernel.network.stack.connect(kernel.now, self.id, peer)?)
+            scope @ (None | Some(0 | ETHERNET_INDEX)) => {
+                self.bind_to_scope(kernel, scope);
+                let connected = kernel.network.stack.connect(kernel.now, self.id, peer);
+                connected.map_err(|error| self.stop_if_linux_sends(kernel, "connect", peer, error))
             }
             Some(_) => Err(Errno::ENETUNREACH.into()),
         }

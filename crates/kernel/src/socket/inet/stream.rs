@@ -24,6 +24,8 @@ pub fn send(
     for control in control::parse(message.control) {
         ancillary::check_socket_level(&control?)?;
     }
+    let peer = || kernel.network.stack.peer_address(id).ok();
+    timestamps::check_sending(kernel, &socket.settings.borrow(), message.control, peer)?;
     let cut = kernel.may_cut_transfers().then(|| cut_write(kernel, id, socket, message)).flatten();
     let flags = SendFlags {
         more: message.flags.contains(MessageFlags::MORE),

@@ -13,7 +13,8 @@ use linux_raw_sys::net::{
     AF_NETLINK, AF_UNSPEC, SCM_CREDENTIALS, SO_PASSCRED, SOL_NETLINK, SOL_SOCKET,
 };
 use linux_raw_sys::netlink::{
-    NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_PKTINFO, NETLINK_ROUTE, NETLINK_SOCK_DIAG,
+    NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK, NETLINK_PKTINFO, NETLINK_ROUTE,
+    NETLINK_SOCK_DIAG,
 };
 use tidelock_net::{DATAGRAM_BUFFER_BYTES, Queues};
 
@@ -159,12 +160,13 @@ impl Endpoint for Netlink {
         let mut bytes = vec![0; message.buffer.remaining()];
         message.buffer.take(&kernel.user, &mut bytes)?;
         let port = self.port(kernel);
-        let is_capped = socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_CAP_ACK);
+        let [is_capped, is_strict] = [NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK]
+            .map(|name| socket.settings.borrow().is_on(SOL_NETLINK, name));
         for request in Request::parse_all(&bytes) {
             let answer = match self.protocol {
                 NETLINK_AUDIT => audit::answer(kernel.credentials(), &request),
                 NETLINK_SOCK_DIAG => sock_diag::answer(kernel, &request),
-                _ => route::answer(kernel, &request),
+                _ => route::answer(kernel, &request, is_strict),
             };
             self.replies.borrow_mut().extend(request.replies(answer, port, is_capped)?);
         }

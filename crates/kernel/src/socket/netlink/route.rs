@@ -31,7 +31,7 @@ struct IfInfoMsg {
 }
 
 /// `ifaddrmsg`.
-#[derive(IntoBytes, Immutable)]
+#[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct IfAddrMsg {
     family: u8,
@@ -77,7 +77,8 @@ const EMPTY_TABLES: Table = table![
     RTM_GETNEIGH RTM_GETTCLASS RTM_GETTFILTER RTM_GETCHAIN RTM_GETMDB RTM_GETNSID RTM_GETNEXTHOP
 ];
 
-pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
+/// Under `NETLINK_GET_STRICT_CHK`, what a request for a dump fills in narrows it.
+pub fn answer(kernel: &mut Kernel, request: &Request, is_strict: bool) -> Result<Vec<Record>> {
     const LINK: u16 = RTM_GETLINK as u16;
     const ADDRESS: u16 = RTM_GETADDR as u16;
     const ROUTE: u16 = RTM_GETROUTE as u16;
@@ -92,7 +93,12 @@ pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
         (LINK, true) => Ok(all.iter().map(|it| link(kernel, it)).collect()),
         (LINK, false) => Ok(vec![link(kernel, &find_link(kernel, request)?)]),
         (ADDRESS, true) => {
-            let each = all.into_iter().flat_map(|it| it.addresses().map(move |own| (it, own)));
+            let index = if is_strict { request.fixed::<IfAddrMsg>()?.index } else { 0 };
+            if index != 0 {
+                interfaces::with_index(kernel, index).ok_or(Errno::ENODEV)?;
+            }
+            let chosen = all.into_iter().filter(|it| [0, it.index].contains(&index));
+            let each = chosen.flat_map(|it| it.addresses().map(move |own| (it, own)));
             let mut asked = Vec::from_iter(each.filter(|(_, (address, _))| is_asked(*address)));
             asked.sort_by_key(|(_, (address, _))| address.is_ipv6());
             Ok(asked
@@ -102,6 +108,7 @@ pub fn answer(kernel: &mut Kernel, request: &Request) -> Result<Vec<Record>> {
         }
         (ROUTE, true) => {
             let asked = routes(all).filter(|route| is_asked(route.destination));
+            let asked = asked.filter(|route| !is_strict || route.passes(request));
             Ok(asked.map(|route| route.record(0)).collect())
         }
         (ROUTE, false) => Ok(vec![find_route(kernel, request)?.record(RTM_F_CLONED)]),
@@ -216,11 +223,31 @@ fn find_route(kernel: &Kernel, request: &Request) -> Result<Route, Errno> {
 }
 
 impl Route {
+    /// Its table and its type.
+    fn class(&self) -> (u32, u32) {
+        match self.is_local {
+            true => (RT_TABLE_LOCAL as u32, RTN_LOCAL as u32),
+            false => (RT_TABLE_MAIN as u32, RTN_UNICAST as u32),
+        }
+    }
+
+    /// Whether it is all that a request for a dump names. No route is ever a cached one.
+    fn passes(&self, request: &Request) -> bool {
+        let (asked, (table, kind)) = (request.fixed::<RtMsg>().unwrap_or_default(), self.class());
+        let number = |name| u32::read_from_bytes(request.attribute::<RtMsg>(name as u16)?).ok();
+        let pairs = [
+            (number(RTA_TABLE).unwrap_or(asked.table.into()), table),
+            (number(RTA_OIF).unwrap_or(0), self.interface.index),
+            (asked.kind.into(), kind),
+            (asked.protocol.into(), RTPROT_KERNEL),
+        ];
+        asked.flags & RTM_F_CLONED == 0
+            && pairs.iter().all(|&(asked, own)| [0, own].contains(&asked))
+    }
+
     fn record(&self, flags: u32) -> Record {
-        let (table, scope, kind) = match self.is_local {
-            true => (RT_TABLE_LOCAL, RT_SCOPE_HOST, RTN_LOCAL),
-            false => (RT_TABLE_MAIN, RT_SCOPE_LINK, RTN_UNICAST),
-        };
+        let (table, kind) = self.class();
+        let scope = if self.is_local { RT_SCOPE_HOST } else { RT_SCOPE_LINK };
         let header = RtMsg {
             family: family_of(self.destination),
             prefix_bits: self.prefix_bits,
@@ -231,8 +258,7 @@ impl Route {
             flags,
             ..RtMsg::default()
         };
-        let mut record =
-            Record::new(RTM_NEWROUTE as u16, &header).with(RTA_TABLE as u16, &(table as u32));
+        let mut record = Record::new(RTM_NEWROUTE as u16, &header).with(RTA_TABLE as u16, &table);
         if self.prefix_bits > 0 {
             record = record.with(RTA_DST as u16, &*octets(self.destination));
         }

@@ -17,6 +17,8 @@ const BYTECODE: u16 = 1;
 const PROTOCOL: u16 = 3;
 /// The attribute of an answer that holds a `tcp_info`.
 const INFO: u16 = 2;
+/// The one that holds the `SK_MEMINFO_*` figures.
+const MEMORY: u16 = 7;
 
 /// `inet_diag_sockid`.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -105,26 +107,39 @@ fn describe(kernel: &Kernel, query: &InetDiagReq, socket: &Listing) -> Record {
     let description = InetDiagMsg {
         family: query.family,
         state: socket.state as u8,
-        timer: [0; 2],
+        timer: socket.timer.map_or([0; 2], |timer| [timer.kind, timer.attempts]),
         ends: InetDiagSockId {
             ports: ends.map(|end| end.port().to_be_bytes()),
             addresses: ends.map(|end| padded(end.ip())),
             interface: 0,
             cookie: [inode, 0],
         },
-        expires_ms: 0,
+        expires_ms: socket.timer.map_or(0, |timer| (timer.at - kernel.now).as_millis() as u32),
         queues: match &info {
             Some(info) if socket.state == State::Listen => [info.unacknowledged, info.sacked],
             _ => [socket.queues.readable as u32, socket.queues.unacknowledged as u32],
         },
-        uid: kernel.plan.uid,
+        uid: socket.user,
         inode,
     };
-    let record = Record::new(BY_FAMILY, &description);
-    match info.filter(|_| query.extensions >> (INFO - 1) & 1 != 0) {
+    let is_asked = |attribute: u16| query.extensions >> (attribute - 1) & 1 != 0;
+    let mut record = Record::new(BY_FAMILY, &description);
+    if is_asked(MEMORY) && socket.state != State::TimeWait {
+        record = record.with(MEMORY, &memory_of(socket));
+    }
+    match info.filter(|_| is_asked(INFO)) {
         Some(info) => record.with(INFO, &LinuxTcpInfo::from(info)),
         None => record,
     }
+}
+
+/// Linux counts what a stream has yet to deliver as queued, and datagrams as allocated.
+fn memory_of(socket: &Listing) -> [u32; 9] {
+    let Listing { queues, drops, .. } = *socket;
+    let received = if socket.state == State::Listen { 0 } else { socket.receive_queue as u32 };
+    let sent = queues.unacknowledged as u32;
+    let (allocated, queued) = if socket.protocol.is_stream() { (0, sent) } else { (sent, 0) };
+    [received, queues.receive_capacity, allocated, queues.send_capacity, 0, queued, 0, 0, drops]
 }
 
 /// Names, peers and queues are told whether or not the request asks for them.

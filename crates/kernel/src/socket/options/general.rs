@@ -38,7 +38,7 @@ const SETTINGS: &[Setting] = &[
     flag(SO_BROADCAST).sets(|options, on| options.broadcast = on != 0),
     flag(SO_KEEPALIVE).sets(|options, on| options.keepalive = on != 0),
     flag(SO_OOBINLINE).sets(|options, on| options.urgent_inline = on != 0),
-    flag(SO_PASSCRED),
+    number(SO_PASSCRED, 0, Rule::Custom(pass_credentials)),
     flag(SO_SELECT_ERR_QUEUE),
     number(SO_TIMESTAMPING_OLD, 0, Rule::Custom(|_, _, flags| timestamps::check_flags(flags))),
     number(SO_TIMESTAMPING_NEW, 0, Rule::Custom(|_, _, flags| timestamps::check_flags(flags))),
@@ -85,7 +85,8 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
         SO_PEERNAME => socket.endpoint.peer_name(kernel)?.to_vec(),
         SO_PEERCRED => bytes_of(unix::peer_credentials(&kernel.sockets, socket.channel)),
         SO_PEERGROUPS => unix::peer_groups(&kernel.sockets, socket.channel)?.as_bytes().to_vec(),
-        SO_BINDTODEVICE => interfaces::with_index(kernel, stored(SO_BINDTOIFINDEX) as u32)
+        SO_BINDTOIFINDEX => bytes_of(bound_device(kernel, socket)),
+        SO_BINDTODEVICE => interfaces::with_index(kernel, bound_device(kernel, socket))
             .map_or_else(Vec::new, |interface| [interface.name.as_bytes(), &[0]].concat()),
         _ if timestamps::SIMPLE.contains(&name) => bytes_of(stored(name)),
         _ => return Ok(None),
@@ -179,9 +180,22 @@ fn low_water(_: &mut Kernel, socket: &Socket, asked: i32) -> Result<i32> {
     Ok(bytes)
 }
 
+/// The IP stack knows best, since an address with the scope of a link binds its interface too.
+fn bound_device(kernel: &Kernel, socket: &Socket) -> u32 {
+    match socket.endpoint.in_stack() {
+        Some(id) => kernel.network.stack.options(id).device,
+        None => socket.settings.borrow().get(SOL_SOCKET, SO_BINDTOIFINDEX).unwrap_or(0) as u32,
+    }
+}
+
+fn pass_credentials(kernel: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
+    unix::set_passes_credentials(&mut kernel.sockets, socket.channel, on != 0);
+    Ok((on != 0).into())
+}
+
 /// Anyone may bind a socket to an interface, but not change that afterwards.
 fn device(kernel: &mut Kernel, socket: &Socket, index: i32) -> Result<i32> {
-    if socket.settings.borrow().is_on(SOL_SOCKET, SO_BINDTOIFINDEX) {
+    if bound_device(kernel, socket) != 0 {
         kernel.credentials().require(CAP_NET_RAW)?;
     }
     if index < 0 { Err(Errno::EINVAL.into()) } else { Ok(index) }

@@ -19,7 +19,7 @@ const PATH_MTU_MODES: Rule = Rule::Between(IP_PMTUDISC_DONT as i32, IP_PMTUDISC_
 
 pub static V4: Level = Level {
     settings: &[
-        number(IP_TOS, 0, Rule::Custom(|_, socket, class| Ok(traffic_class(socket, class))))
+        number(IP_TOS, 0, Rule::Custom(type_of_service))
             .sets(|options, class| options.traffic_class.v4 = class as u8),
         number(IP_TTL, HOP_LIMIT, Rule::BetweenOrDefault(1, 255))
             .sets(|options, hops| options.hop_limit.v4 = hops as u8),
@@ -125,6 +125,9 @@ fn get_v4(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<
 fn get_v6(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>>> {
     match name {
         IPV6_MTU => Ok(Some(bytes_of(kernel.network.stack.path_mtu(id_of(socket))?))),
+        IPV6_V6ONLY => {
+            Ok(Some(bytes_of(u32::from(kernel.network.stack.options(id_of(socket)).v6_only))))
+        }
         IPV6_2292PKTOPTIONS => packet_options(kernel, socket, SOL_IPV6).map(Some),
         _ => Ok(None),
     }
@@ -151,10 +154,13 @@ fn set_v4(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Resu
         IP_MULTICAST_IF => {
             // An `in_addr`, or an `ip_mreq` or `ip_mreqn`, which have it second.
             let request = bytes.get(4..).filter(|rest| rest.len() >= 4).unwrap_or(bytes);
-            let local = value_of(request)?;
+            let local: i32 = value_of(request)?;
             let index = requested_interface(kernel, request).ok_or(Errno::EADDRNOTAVAIL)?;
             socket.settings.borrow_mut().set(SOL_IP, name, local);
-            configure(kernel, socket, |options| options.multicast_interface.v4 = index as u8);
+            configure(kernel, socket, |options| {
+                options.multicast_interface.v4 = index as u8;
+                options.multicast_source = local.to_ne_bytes().into();
+            });
         }
         IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP => {
             let [group, _local] = value_of::<[[u8; 4]; 2]>(bytes)?;
@@ -244,6 +250,15 @@ fn is_stream(socket: &Socket) -> bool {
 /// TCP keeps the two bits of ECN for itself.
 fn traffic_class(socket: &Socket, class: i32) -> i32 {
     class & if is_stream(socket) { 0xfc } else { 0xff }
+}
+
+/// A change sets `SO_PRIORITY` too: Linux's `rt_tos2priority`.
+fn type_of_service(_: &mut Kernel, socket: &Socket, class: i32) -> Result<i32> {
+    let (class, mut settings) = (traffic_class(socket, class), socket.settings.borrow_mut());
+    if settings.get(SOL_IP, IP_TOS).unwrap_or(0) != class {
+        settings.set(SOL_SOCKET, SO_PRIORITY, [0, 2, 6, 4][class as usize >> 3 & 3]);
+    }
+    Ok(class)
 }
 
 fn traffic_class_v6(_: &mut Kernel, socket: &Socket, class: i32) -> Result<i32> {

@@ -43,7 +43,13 @@ impl Settings {
         self.get(level, name).is_some_and(|value| value != 0)
     }
 
-    fn set(&mut self, level: u32, name: u32, value: i32) {
+    /// Those of them that an accepted Unix socket takes from its listener.
+    pub(super) fn for_unix_connection(&self) -> Self {
+        let is_inherited = |key| matches!(key, (SOL_SOCKET, SO_PASSCRED | SO_PASSSEC));
+        Self(self.0.iter().copied().filter(|&(key, _)| is_inherited(key)).collect())
+    }
+
+    pub(super) fn set(&mut self, level: u32, name: u32, value: i32) {
         self.0.retain(|(key, _)| *key != (level, name));
         self.0.push(((level, name), value));
     }
@@ -159,6 +165,15 @@ pub fn tcp_values(name: u32) -> (u32, RangeInclusive<u32>) {
     }
 }
 
+/// Has the socket act as if such an option had `value`, unless the program has set it.
+pub fn apply_tcp_default(kernel: &mut Kernel, socket: &Socket, name: u32, value: i32) {
+    if socket.settings.borrow().get(SOL_TCP, name).is_none()
+        && let Ok(Setting { effect: Some(effect), .. }) = tcp::LEVEL.setting("setsockopt", name)
+    {
+        configure(kernel, socket, |options| effect(options, value));
+    }
+}
+
 fn level_of(socket: &Socket, level: u32) -> Option<&'static Level> {
     let identity = socket.identity;
     match (level, identity.family) {
@@ -195,7 +210,8 @@ pub fn get(
         Some(value) => value,
         None => {
             let default = table.setting("getsockopt", name)?.default;
-            bytes_of(socket.settings.borrow().get(level, name).unwrap_or(default))
+            let tuned = kernel.sockets.tuning.tcp_default(name).filter(|_| level == SOL_TCP);
+            bytes_of(socket.settings.borrow().get(level, name).or(tuned).unwrap_or(default))
         }
     };
     if (level, name) == (SOL_SOCKET, SO_PEERGROUPS) || reports_whole_length(level, name) {
@@ -217,6 +233,7 @@ pub fn set(
         AF_UNIX => Errno::EOPNOTSUPP,
         _ => Errno::ENOPROTOOPT,
     })?;
+    socket.settle_heirs(kernel);
     if (table.set)(kernel, socket, name, bytes)? {
         return Ok(());
     }

@@ -6,7 +6,7 @@ use tidelock_protocol::table;
 use tidelock_protocol::world::network::CongestionControl;
 
 use super::ip::id_of;
-use super::{Level, Rule, bytes_of, flag, number, value_of};
+use super::{Level, Rule, bytes_of, number, value_of};
 use crate::prelude::*;
 use crate::socket::Socket;
 use crate::socket::tcp_info::LinuxTcpInfo;
@@ -19,8 +19,18 @@ const MAX_SECONDS: i32 = i16::MAX as i32;
 
 pub static LEVEL: Level = Level {
     settings: &[
-        flag(TCP_NODELAY).sets(|options, on| options.no_delay = on != 0),
-        flag(TCP_CORK).sets(|options, on| options.cork = on != 0),
+        number(
+            TCP_NODELAY,
+            0,
+            Rule::Custom(|kernel, socket, on| push_if(on != 0, kernel, socket, on)),
+        )
+        .sets(|options, on| options.no_delay = on != 0),
+        number(
+            TCP_CORK,
+            0,
+            Rule::Custom(|kernel, socket, on| push_if(on == 0, kernel, socket, on)),
+        )
+        .sets(|options, on| options.cork = on != 0),
         number(TCP_KEEPIDLE, 7200, Rule::Between(1, MAX_SECONDS))
             .sets(|options, idle| options.keepalive_idle = seconds(idle)),
         number(TCP_KEEPINTVL, 75, Rule::Between(1, MAX_SECONDS))
@@ -77,6 +87,9 @@ fn get(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<u8>
             bytes_of(asked.map_or(TCP_MSS_DEFAULT, u32::from))
         }
         TCP_MAXSEG => bytes_of(info().snd_mss),
+        TCP_WINDOW_CLAMP if !is_unconnected() && !socket.settings.borrow().is_on(SOL_TCP, name) => {
+            bytes_of(info().window_clamp_bytes)
+        }
         TCP_CONGESTION => {
             let control = kernel.network.stack.options(id_of(socket)).congestion_control;
             let mut name = Vec::from(control.name());
@@ -110,6 +123,14 @@ fn set(kernel: &mut Kernel, socket: &Socket, name: u32, bytes: &[u8]) -> Result<
         _ => return Ok(false),
     }
     Ok(true)
+}
+
+/// To set either of two flags sends what is being held back, even if the flag was so already.
+fn push_if(pushes: bool, kernel: &mut Kernel, socket: &Socket, on: i32) -> Result<i32> {
+    if pushes {
+        kernel.network.stack.push(kernel.now, id_of(socket));
+    }
+    Ok((on != 0).into())
 }
 
 fn seconds(count: i32) -> Span {

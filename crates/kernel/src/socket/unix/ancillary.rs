@@ -20,6 +20,8 @@ pub struct Credentials {
 
 impl Credentials {
     pub const NOBODY: Self = Self { pid: 0, uid: u32::MAX, gid: u32::MAX };
+    /// Of a message that was sent while neither end asked for them.
+    pub const UNKNOWN: Self = Self { pid: 0, uid: 65_534, gid: 65_534 };
 
     /// Only the privileged may claim to be what they aren't.
     fn check(self, kernel: &Kernel) -> Result<Self, Errno> {
@@ -55,20 +57,22 @@ pub struct Ancillary {
     /// Once the message is queued, it holds a reference to each.
     pub files: Vec<FileId>,
     pub credentials: Credentials,
+    /// The sender gave them in a control message.
+    pub claims_credentials: bool,
 }
 
 impl Ancillary {
     pub fn parse(kernel: &mut Kernel, control: &[u8]) -> Result<Self> {
         let pid = kernel.pid().0;
         let own = kernel.credentials();
-        let mut credentials = Credentials { pid, uid: own.uid.real, gid: own.gid.real };
-        let mut files = Vec::new();
+        let real = Credentials { pid, uid: own.uid.real, gid: own.gid.real };
+        let (mut claimed, mut files) = (None, Vec::new());
         for message in control::parse(control) {
             let message = message?;
             let (fds, _) = message.data.as_chunks();
             match message.kind {
                 _ if message.level != SOL_SOCKET => {}
-                SCM_CREDENTIALS => credentials = message.value::<Credentials>()?.check(kernel)?,
+                SCM_CREDENTIALS => claimed = Some(message.value::<Credentials>()?.check(kernel)?),
                 SCM_RIGHTS if files.len() + fds.len() <= MAX_FILES => {
                     for fd in fds.iter().map(|&fd| Fd(i32::from_ne_bytes(fd))) {
                         let file = kernel.file(fd)?;
@@ -81,7 +85,11 @@ impl Ancillary {
                 _ => return Err(Errno::EINVAL.into()),
             }
         }
-        Ok(Self { files, credentials })
+        Ok(Self {
+            files,
+            credentials: claimed.unwrap_or(real),
+            claims_credentials: claimed.is_some(),
+        })
     }
 }
 

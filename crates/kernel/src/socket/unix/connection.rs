@@ -71,7 +71,12 @@ fn call(kernel: &mut Kernel, id: Channel, server_id: Channel) -> Result<()> {
     }
     listener.waiting.push_back(far_id);
     let name = server.name.clone();
-    let far = State { name: name.clone(), peer: Some(near), ..State::new(server.kind) };
+    let far = State {
+        name: name.clone(),
+        peer: Some(near),
+        passes_credentials: true,
+        ..State::new(server.kind)
+    };
     table[id].peer = Some(Peer { id: far_id, name, owner: Some(listener.owner.clone()) });
     table.sockets.insert(far_id, Box::new(far));
     kernel.notify(server_id, Events::READABLE);

@@ -6,6 +6,7 @@
 
 mod ancillary;
 mod connection;
+mod garbage;
 mod listing;
 mod name;
 mod receive;
@@ -36,6 +37,9 @@ pub struct Table {
     /// Files from messages that nobody will read. Releasing one may add more.
     orphans: Vec<FileId>,
     is_releasing_orphans: bool,
+    /// Those that may have a Unix socket in their queue.
+    carriers: BTreeSet<Channel>,
+    is_collection_due: bool,
 }
 
 impl Table {
@@ -65,6 +69,8 @@ pub struct State {
     send_capacity_bytes: usize,
     shutdown: Shutdown,
     error: Option<Errno>,
+    /// `SO_PASSCRED`. Until it is accepted it has that, in case it will.
+    passes_credentials: bool,
 }
 
 /// It stays known after it has closed.
@@ -163,6 +169,12 @@ pub fn set_send_capacity(kernel: &mut Kernel, id: Channel, bytes: u32) {
     if let Some(state) = kernel.sockets.unix.get(id) {
         state.send_capacity_bytes = bytes as usize;
         kernel.notify(id, Events::WRITABLE);
+    }
+}
+
+pub fn set_passes_credentials(sockets: &mut Sockets, id: Channel, on: bool) {
+    if let Some(state) = sockets.unix.get(id) {
+        state.passes_credentials = on;
     }
 }
 
@@ -305,5 +317,6 @@ impl Endpoint for Unix {
 
     fn close(&self, kernel: &mut Kernel) {
         connection::close(kernel, self.0);
+        garbage::collect_soon(kernel);
     }
 }

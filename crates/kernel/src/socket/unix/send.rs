@@ -2,8 +2,8 @@
 
 use linux_raw_sys::net::SOCK_DGRAM;
 
-use super::ancillary::Ancillary;
-use super::{Message, connection, name, system_log};
+use super::ancillary::{Ancillary, Credentials};
+use super::{Message, connection, garbage, name, system_log};
 use crate::prelude::*;
 use crate::socket::{MessageFlags, Outgoing, Socket};
 
@@ -33,6 +33,8 @@ pub fn stream(kernel: &mut Kernel, id: Channel, message: &mut Outgoing) -> Resul
     let most = MAX_PIECE_BYTES.min(state.send_capacity_bytes / 2 - 64);
     match message.buffer.remaining().min(most) {
         0 => Ok(0),
+        // It may have been shut before there was a connection to tell.
+        _ if kernel.sockets.unix[peer].shutdown.read => Err(Errno::EPIPE.into()),
         length => deliver(kernel, id, peer, message.buffer, length, ancillary),
     }
 }
@@ -89,7 +91,7 @@ fn deliver(
     receiver: Channel,
     buffer: &mut Buffer,
     length: usize,
-    ancillary: Ancillary,
+    mut ancillary: Ancillary,
 ) -> Result<usize> {
     let state = &kernel.sockets.unix[sender];
     if state.sent_bytes >= state.send_capacity_bytes {
@@ -100,6 +102,13 @@ fn deliver(
     if kernel.sockets.unix.system_log == Some(receiver) {
         system_log::receive(kernel, bytes);
         return Ok(length);
+    }
+    let is_wanted = [sender, receiver].iter().any(|&id| kernel.sockets.unix[id].passes_credentials);
+    if !is_wanted && !ancillary.claims_credentials {
+        ancillary.credentials = Credentials::UNKNOWN;
+    }
+    if ancillary.files.iter().any(|&file| garbage::socket_of(kernel, file).is_some()) {
+        kernel.sockets.unix.carriers.insert(receiver);
     }
     let state = &mut kernel.sockets.unix[sender];
     ancillary.files.iter().for_each(|&file| kernel.files.retain(file));

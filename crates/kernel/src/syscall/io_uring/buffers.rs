@@ -1,9 +1,12 @@
 //! The program's buffers that a ring knows of: fixed ones, which requests name by index, and provided
 //! ones, from which the kernel selects when it has something to put there.
 //!
-//! Linux pins their pages. Here they are addresses in the address space that registered them.
+//! Linux pins their pages. Here they are addresses in the address space that registered them, and to
+//! use one at which those pages no longer are stops the run.
 
+use alloc::rc::Weak;
 use core::cell::RefCell;
+use core::ops::Range;
 
 use tidelock_protocol::layout::PAGE_BYTES;
 
@@ -25,10 +28,11 @@ const PBUF_RING_MMAP: u32 = 1;
 const PBUF_RING_INC: u32 = 2;
 
 /// Memory that Linux would have pinned, and could reach from any process.
-#[derive(Clone, Copy)]
-struct Pinned {
+#[derive(Clone)]
+pub struct Pinned {
     space: SpaceId,
     range: IoVec,
+    pages: Weak<Range<u64>>,
 }
 
 impl Pinned {
@@ -37,21 +41,24 @@ impl Pinned {
         let pages = page_down(range.base)..page_up(end - page_up(range.length) + range.length);
         let memory = kernel.spaces.memory_here();
         let is_writable = memory.require_mapped(pages.clone()).is_ok()
-            && memory.within(pages).all(|(_, it)| it.protection.contains(Protection::WRITE));
+            && memory
+                .within(pages.clone())
+                .all(|(_, it)| it.protection.contains(Protection::WRITE));
         if is_writable {
-            Ok(Self { space: kernel.spaces.here(), range })
+            let pages = memory.pin(pages);
+            Ok(Self { space: kernel.spaces.here(), range, pages })
         } else {
             Err(Errno::EFAULT)
         }
     }
 
-    fn here(&self, kernel: &Kernel) -> Result<IoVec> {
-        match self.space == kernel.spaces.here() {
-            true => Ok(self.range),
-            false => {
-                Err(Error::unsupported("io_uring_enter:buffer_of_another_process", Errno::EFAULT))
-            }
-        }
+    pub fn here(&self, kernel: &Kernel) -> Result<IoVec> {
+        let feature = match self.pages.strong_count() {
+            _ if self.space != kernel.spaces.here() => "io_uring_enter:buffer_of_another_process",
+            0 => "io_uring_enter:remapped_buffer",
+            _ => return Ok(self.range),
+        };
+        Err(Error::unsupported(feature, Errno::EFAULT))
     }
 }
 
@@ -66,7 +73,7 @@ impl FixedBuffers {
         let slot = self.0.borrow().get(usize::from(sqe.buf_index)).cloned().flatten();
         let (buffer, tag) = slot.ok_or(Errno::EFAULT)?;
         request.tags.push(tag);
-        let IoVec { base, length } = buffer.here(kernel)?;
+        let IoVec { base, length } = request.buffer.insert(buffer).here(kernel)?;
         let is_inside =
             sqe.addr >= base && sqe.addr.saturating_add(sqe.len.into()) <= base + length;
         if is_inside { Ok(()) } else { Err(Errno::EFAULT.into()) }

@@ -103,6 +103,7 @@ impl Ring {
         let outcome = call.attempt(kernel, |kernel| {
             kernel.call().is_offloaded = request.is_offloaded;
             request.file.inspect(|&file| kernel.hold_file_as(FILE, file));
+            request.buffer.as_ref().map(|buffer| buffer.here(kernel)).transpose()?;
             action(kernel, self, request)
         });
         kernel.thread().credentials = own;
@@ -163,6 +164,9 @@ impl Ring {
             if let Some(later) = self.requests.borrow_mut().get_mut(id) {
                 if Some(id) == request.timeout {
                     later.verdict = Some(Completion::from(Errno::ECANCELED).failed_if(false));
+                } else if breaks_chain {
+                    // Only the request that broke the chain decides whether the rest are heard of.
+                    later.sqe.flags &= !SqeFlags::CQE_SKIP_SUCCESS.bits();
                 }
                 later.is_doomed = breaks_chain;
                 later.is_silenced = silences && !later.has_waited;

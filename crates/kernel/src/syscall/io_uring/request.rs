@@ -4,6 +4,7 @@ use tidelock_protocol::io_uring::Opcode;
 
 use super::abi::{CQE_F_MORE, Sqe};
 use super::attempt::RequestCall;
+use super::buffers::Pinned;
 use super::ring::{Ring, Tag};
 use crate::file::{Object, TimerFd};
 use crate::prelude::*;
@@ -93,6 +94,7 @@ pub struct Request {
     pub file: Option<FileId>,
     /// Of the fixed file and the fixed buffer that it uses.
     pub tags: Vec<Tag>,
+    pub buffer: Option<Pinned>,
 
     /// The next request of its chain.
     pub next: Option<RequestId>,
@@ -138,6 +140,7 @@ impl Request {
             is_offloaded: false,
             file: None,
             tags: Vec::new(),
+            buffer: None,
             next: None,
             timeout: None,
             limits: None,

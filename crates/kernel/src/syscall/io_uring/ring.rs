@@ -130,7 +130,10 @@ impl Ring {
 
     fn region_at(&self, offset: u64) -> Option<Region> {
         match offset & OFF_MMAP_MASK {
-            OFF_PBUF_RING => self.provided_buffers.region((offset >> OFF_PBUF_SHIFT) as u16),
+            OFF_PBUF_RING => {
+                let group = (offset & !OFF_MMAP_MASK) >> OFF_PBUF_SHIFT;
+                self.provided_buffers.region(group as u16)
+            }
             _ if self.flags.contains(Setup::NO_MMAP) => None,
             OFF_SQ_RING | OFF_CQ_RING => Some(self.queues.rings.clone()),
             OFF_SQES => Some(self.queues.sqes.clone()),

@@ -1,0 +1,41 @@
+//! The limits under `/proc/sys` that root can change, until the host reboots. Each is enforced by the
+//! subsystem that it limits.
+
+use crate::prelude::*;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    AioMaxNr,
+    EpollMaxUserWatches,
+    InotifyMaxUserInstances,
+    InotifyMaxUserWatches,
+    MaxMapCount,
+    ShmAll,
+    ShmMax,
+}
+
+impl Limit {
+    pub fn default(self) -> u64 {
+        match self {
+            Self::AioMaxNr => 65_536,
+            Self::EpollMaxUserWatches => 3_670_016,
+            Self::InotifyMaxUserInstances => 1024,
+            Self::InotifyMaxUserWatches | Self::MaxMapCount => 1 << 20,
+            Self::ShmAll | Self::ShmMax => u64::MAX - (1 << 24),
+        }
+    }
+}
+
+/// Those that have been written.
+#[derive(Default)]
+pub struct Sysctl(BTreeMap<Limit, u64>);
+
+impl Sysctl {
+    pub fn get(&self, limit: Limit) -> u64 {
+        self.0.get(&limit).copied().unwrap_or(limit.default())
+    }
+
+    pub fn set(&mut self, limit: Limit, value: u64) {
+        self.0.insert(limit, value);
+    }
+}

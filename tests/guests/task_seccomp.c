@@ -54,6 +54,13 @@ int main(void) {
     IN_CHILD(in_other_thread(SECCOMP_RET_KILL_THREAD));
     IN_CHILD(in_other_thread(SECCOMP_RET_KILL_PROCESS));
 
+    // A filter sees a read of the clock unless the vDSO answers it.
+    struct timespec now;
+    IN_CHILD(FILTER(0, LOAD(nr), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_clock_gettime, 1, 0), RETURN(SECCOMP_RET_ALLOW),
+                    RETURN(SECCOMP_RET_ERRNO | EDOM));
+             SHOW(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now)), SHOW(clock_gettime(CLOCK_MONOTONIC_COARSE, &now)),
+             SHOW(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now)));
+
     struct seccomp_notif_sizes sizes;
     SHOW(syscall(SYS_seccomp, SECCOMP_GET_NOTIF_SIZES, 0, &sizes));
     SHOW(sizes.seccomp_notif), SHOW(sizes.seccomp_notif_resp), SHOW(sizes.seccomp_data);

@@ -7,7 +7,7 @@
 #include <sys/mman.h>
 
 // The distances between neighbouring homes.
-static const long PROGRAMS = 4l << 30, STACKS = -(4l << 30);
+static const long PROGRAMS = -(39396l << 20), STACKS = PROGRAMS;
 static const size_t LARGE = 16 << 20;
 
 static void nap(void) { usleep(3000); }
@@ -84,6 +84,13 @@ static __attribute__((noinline, optimize("no-stack-clash-protection"))) void lea
     if (calls) nap();
 }
 
+// Clears the last element of an empty array, whose length is unsigned.
+static void chomp(long element_bytes) {
+    static char in_program[4096];
+    volatile unsigned length = 0;
+    *(volatile char *)(in_program + 2048 + (length - 1) * element_bytes) = 0;
+}
+
 static void keep_a_file(int index) {
     int file = MUST(open("file", O_RDWR | O_CREAT, 0600)), back = -1;
     MUST(write(file, &index, sizeof index)), nap();
@@ -108,6 +115,8 @@ int main(int count, char **words) {
         if (!strcmp(*word, "overflow")) overflow("");
         if (!strcmp(*word, "leap")) nap(), leap(atoi(word[1]), 0);
         if (!strcmp(*word, "leap-and-call")) nap(), leap(atoi(word[1]), 1);
+        if (!strcmp(*word, "rest")) usleep(600000);
+        if (!strcmp(*word, "chomp")) usleep(300000), chomp(atoi(word[1]));
         if (!strcmp(*word, "abort")) abort();
         if (!strcmp(*word, "gamble")) exit(arc4random() % 3);
         if (!strcmp(*word, "stray")) printf("%d\n", *(&flag - PROGRAMS / sizeof flag)), exit(1);

@@ -64,6 +64,24 @@ static void *play(void *side) {
     return 0;
 }
 
+// The same, where only a global variable shows how far they have got.
+static void *play_for_long(void *side) {
+    static volatile long rounds;
+    while (rounds < 100) {
+        while (*flag != (long)side) {}
+        rounds++, *flag = !side;
+    }
+    return 0;
+}
+
+// Each call looks the same from the outside.
+static __attribute__((noinline)) int back_off(void) {
+    static int attempts;
+    __sync_fetch_and_add(&attempts, 1);
+    for (int turn = 0; turn < 8192; turn++) __builtin_ia32_pause();
+    return attempts < 40000;
+}
+
 // Shows where on its circle the spinner was stopped.
 static void on_alarm(int signal, siginfo_t *info, void *context) {
     gregset_t *registers = &((ucontext_t *)context)->uc_mcontext.gregs;
@@ -119,6 +137,25 @@ int main(int count, char **arguments) {
         pthread_join(thread, 0);
         *flag = 1;
     }
+    if (!strcmp(way, "long-relay")) {
+        pthread_create(&thread, 0, play_for_long, (void *)1);
+        play_for_long(0);
+        pthread_join(thread, 0);
+        *flag = 1;
+    }
+    if (!strcmp(way, "after-backoff")) {
+        while (back_off()) {}
+        pthread_create(&thread, 0, raise_flag, 0);
+        while (!*flag) __asm__ volatile(".rept 200; nop; .endr");
+    }
+    if (!strcmp(way, "fenced-for-long")) {
+        handle(SIGALRM, on_alarm, 0), alarm(90);
+        while (!*flag) __asm__ volatile(".rept 256; pause; .endr; lock orq $0, (%%rsp)" ::: "memory");
+    }
+    // It blocks now and then, as a thread does that waits for a garbage collector.
+    if (!strcmp(way, "collected"))
+        for (; !*flag; usleep(20))
+            for (volatile int turns = 0; turns < 10000000; turns++) {}
     // Its registers repeat, but its memory doesn't: another thread must not get to run meanwhile.
     if (!strcmp(way, "computation")) {
         static volatile long turns;

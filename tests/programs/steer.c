@@ -2,6 +2,7 @@
 // The time stamp counter is the truth: nothing steers it.
 #include "guest.h"
 
+#include <math.h>
 #include <poll.h>
 #include <sys/time.h>
 #include <sys/timex.h>
@@ -12,6 +13,12 @@ static double ticks_in_sleep(void) {
     unsigned long start = __rdtsc();
     sleep(50), poll(NULL, 0, 50000);
     return __rdtsc() - start;
+}
+
+static double raw_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+    return now.tv_sec * 1e3 + now.tv_nsec / 1e6;
 }
 
 static void steer(struct timex how) { MUST(adjtimex(&how)); }
@@ -27,7 +34,10 @@ int main(void) {
         {0},
         {0},
     };
-    for (int i = 0; i < 7; i++) steer(ways[i]), printf("%.0f ", ticks_in_sleep() / ticks_per_ms);
+    for (int i = 0; i < 7; i++) {
+        double raw = raw_ms(), slept = (steer(ways[i]), ticks_in_sleep() / ticks_per_ms);
+        printf("%.0f %s", slept, fabs(raw_ms() - raw - slept) < 1 ? "" : "(the raw clock was steered) ");
+    }
 
     time_t before = time(NULL);
     struct timex step = {.modes = ADJ_SETOFFSET, .time = {-60, 0}}, bad = {.modes = ADJ_TICK};

@@ -164,6 +164,24 @@ void plugins(void) {
 }
 #endif
 
+volatile int is_held;
+
+void *sample(void *unused) {
+    for (int turn = 0; turn < 20; turn++) usleep(5000), putchar('0' + is_held);
+    is_ready = 1;
+    return unused;
+}
+
+// Its loop branches past a call, and so runs through the start of that call's trampoline.
+void bypass(void) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, sample, NULL);
+    while (!is_ready) {
+        is_held = 1, is_held = 1, is_held = 0;
+        __asm__ volatile("mov %0, %%eax; test %%eax, %%eax; jz 1f; xor %%eax, %%eax; syscall; 1:" ::"m"(is_held) : "rax", "rcx", "r11");
+    }
+}
+
 int main(int, char **arguments) {
     if (!strcmp(arguments[1], "count")) count();
     if (!strcmp(arguments[1], "threads")) threads();
@@ -172,6 +190,7 @@ int main(int, char **arguments) {
     if (!strcmp(arguments[1], "family")) family();
     if (!strcmp(arguments[1], "crash")) crash(NULL);
     if (!strcmp(arguments[1], "spinner")) spinner();
+    if (!strcmp(arguments[1], "bypass")) bypass();
     if (!strcmp(arguments[1], "wait")) wait_busily();
     if (!strcmp(arguments[1], "receive")) receive();
     if (!strcmp(arguments[1], "reuse")) reuse();

@@ -409,3 +409,8 @@ fn a_script_in_a_program_is_not_run_even_if_gdbinit_allows_all() {
     assert!(!debug(&[]));
     assert!(debug(&["-iex", "set auto-load safe-path /"]));
 }
+
+#[test]
+fn a_spin_that_branches_past_a_call_is_parked_where_it_was_in_the_run() {
+    debug(&stored("bypass", &[], 0), "run", &["continue"]).expect(0).says(IDENTICAL);
+}

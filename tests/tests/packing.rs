@@ -59,11 +59,20 @@ fn a_huge_stack_frame_crashes_as_it_does_in_a_real_process() {
     let beside_others = |action: &str| {
         scenario(&[("leaper", 1, &lodger(action)), ("other", 16, &lodger("file file"))])
     };
-    for mib in [256, 1024, 2048, 4000] {
+    for mib in [256, 1024, 2048, 4000, 4096, 32768] {
         agrees(&bench(), &beside_others(&format!("leap {mib}")), 17).expect(1).says("signal 11");
     }
-    let ended = agrees(&bench(), &beside_others("leap-and-call 4096"), 0).expect(1);
+    let ended = agrees(&bench(), &beside_others("leap-and-call 39396"), 0).expect(1);
     ended.says("signal 11").says("huge stack frame");
+}
+
+#[test]
+fn an_index_that_has_wrapped_crashes_as_it_does_in_a_real_process() {
+    for element_bytes in [1, 4, 8, 16, 24, 48] {
+        let rash = lodger(&format!("chomp {element_bytes}"));
+        let hosts = [("a", 25, &*lodger("rest")), ("b", 1, &rash), ("c", 25, &lodger("rest"))];
+        agrees(&Bench::with_program("lodger"), &scenario(&hosts), 51).expect(1).says("signal 11");
+    }
 }
 
 #[test]

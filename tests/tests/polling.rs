@@ -55,3 +55,26 @@ fn the_same_message_again_and_again_is_work() {
     let (calls, is_named) = poll("traffic");
     assert!(calls >= CHEAP_CALLS && !is_named, "{calls} calls, named: {is_named}");
 }
+
+/// Forty seconds at 25 µs a round would be 1.6 million rounds, each of which might compute for long.
+#[test]
+fn a_poller_that_finds_nothing_needs_few_rounds_and_is_still_in_time() {
+    let bench = Bench::with_program("relay");
+    for (way, state) in [("still", "{ exited: 0 }"), ("counting", "running")] {
+        let scenario = alone("./relay", way)
+            .replace(" }] }", &format!(", expected_final_state: {state} }}] }}"));
+        bench.run(&scenario, way, "").expect(0).says("was spinning");
+        let calls = bench.json(&format!("{way}/stats.json"))["syscalls"].as_u64().unwrap();
+        let output = bench.output(way, "host", "stdout");
+        let in_time = output.lines().filter(|late_us| late_us.parse::<u64>().unwrap() <= 1_000);
+        assert!(calls < 16_000 && in_time.count() == 2, "{way}: {calls} calls, {output}");
+        for options in ["--disturb --no-fast-path", "--strict-lockstep --pack"] {
+            bench.tidelock(&format!("replay {way} {options}")).expect(0);
+        }
+    }
+}
+
+#[test]
+fn a_job_that_polls_between_the_parts_of_its_work_is_not_taken_for_one() {
+    Bench::with_program("relay").run(&alone("./relay", "job"), "run", "").expect(0);
+}

@@ -1,6 +1,6 @@
 //! What the real processor has beyond the model neither spoils a run nor goes unsaid.
 
-use tidelock_tests::{Bench, alone};
+use tidelock_tests::{Bench, MAY_CRASH, alone, counted};
 
 fn caveats(bench: &Bench, run: &str) -> String {
     bench.json(&format!("{run}/manifest.json"))["caveats"].to_string()
@@ -53,4 +53,81 @@ fn an_entropy_source_finds_jitter_in_the_clock_that_differs_between_hosts_and_se
         }
         assert_eq!(pools.len(), 4, "{pools:?}");
     }
+}
+
+/// What `revealer.c` prints. It must do the same in a replay, and when it is counted.
+#[track_caller]
+fn reveal(bench: &Bench, way: &str) -> String {
+    let scenario = alone("./revealer", way) + MAY_CRASH;
+    bench.run(&scenario, way, "").expect(0);
+    bench.tidelock(&format!("replay {way} --no-fast-path --no-cpuid-faulting --disturb")).expect(0);
+    let (output, run) = (bench.output(way, "host", "stdout"), format!("counted-{way}"));
+    bench.run(&counted(&scenario), &run, "").expect(0);
+    assert_eq!(bench.output(&run, "host", "stdout"), output, "{way}");
+    output
+}
+
+#[test]
+fn random_numbers_in_generated_code_come_from_the_seed() {
+    let bench = Bench::with_program("revealer");
+    assert_eq!(reveal(&bench, "generated").lines().count(), 5);
+    let ended = bench.run(&alone("./revealer", "shared"), "shared", "").expect(3);
+    ended.says("UnsupportedInstruction").says("`execution: counted`");
+}
+
+#[test]
+fn so_do_those_in_a_routine_that_has_data_after_it() {
+    reveal(&Bench::with_program("revealer"), "beside-data");
+}
+
+#[test]
+fn approximate_reciprocals_are_the_same_for_every_vendor() {
+    let output = reveal(&Bench::with_program("revealer"), "approximations");
+    assert_eq!(output, "0 wrong; -inf 0 -0.25 0; -inf 0 -nan\n");
+}
+
+#[test]
+fn system_tables_and_instructions_beyond_the_model_have_one_answer() {
+    let bench = Bench::with_program("revealer");
+    let expected = "80050033 0 40 cff300 1\n".to_owned() + &"child: SIGILL\n".repeat(3);
+    assert_eq!(reveal(&bench, "tables"), expected);
+    assert_eq!(bench.output("tables", "host", "stderr"), "fa\n");
+}
+
+#[test]
+fn a_function_may_branch_into_the_first_bytes_of_another() {
+    assert_eq!(reveal(&Bench::with_program("revealer"), "second-entry"), "1 1\n");
+}
+
+#[test]
+fn a_program_may_overwrite_its_own_call() {
+    assert_eq!(reveal(&Bench::with_program("revealer"), "overwritten"), "39\n");
+}
+
+#[test]
+fn a_program_may_map_the_place_of_its_trampolines() {
+    let bench = Bench::with_program("revealer");
+    assert_eq!(["below", "below-if-free"].map(|way| reveal(&bench, way)), ["1\n"; 2]);
+}
+
+#[test]
+fn generated_code_may_be_scattered_over_more_pages_than_linux_allows_mappings() {
+    let (bench, scenario) = (Bench::with_program("revealer"), alone("./revealer", "scattered"));
+    for (run, scenario) in [("native", scenario.clone()), ("counted", counted(&scenario))] {
+        bench.run(&scenario, run, "").expect(0);
+        assert_eq!(bench.output(run, "host", "stdout"), "50000\n");
+    }
+}
+
+#[test]
+fn a_fault_is_the_same_when_it_is_counted() {
+    let bench = Bench::with_program("revealer");
+    assert_eq!(reveal(&bench, "fault-flags"), "SIGSEGV 85\n");
+    assert_eq!(reveal(&bench, "undecodable"), "child: SIGSEGV\nchild: SIGILL\n");
+}
+
+#[test]
+fn a_program_that_single_steps_itself_is_stopped_by_name() {
+    let ended = Bench::with_program("revealer").run(&alone("./revealer", "trap-flag"), "run", "");
+    ended.expect(3).says("single_step");
 }

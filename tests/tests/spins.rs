@@ -1,6 +1,6 @@
 //! Loops with no call in them end, and the same way however the real clock falls.
 
-use tidelock_tests::{Bench, alone};
+use tidelock_tests::{Bench, alone, counted};
 
 /// What the spinner printed. Each replay is interrupted at other points of its loop.
 fn spin(way: &str) -> String {
@@ -133,4 +133,68 @@ hosts: { host: { processes: [{ path: ./spinner, args: benchmark }] } }
 ";
     let ended = Bench::with_program("spinner").run(scenario, "run", "");
     ended.expect(0).says("between reads of the clock").says("`execution: counted`");
+}
+
+/// A hundred rounds of 100 µs. Were they taken for one long wait, they would last a third of a second.
+#[test]
+fn nor_are_those_whose_progress_shows_only_in_memory() {
+    let (bench, scenario) = (Bench::with_program("spinner"), alone("./spinner", "long-relay"));
+    for (run, scenario) in [("native", scenario.clone()), ("counted", counted(&scenario))] {
+        bench.run(&scenario, run, "").expect(0);
+        bench.tidelock(&format!("replay {run} --disturb --no-fast-path")).expect(0);
+        let output = bench.output(run, "host", "stdout");
+        assert!((0..=25).any(|time| output == format!("done at {time} ms\n")), "{run}: {output}");
+    }
+}
+
+#[test]
+fn a_loop_with_a_fence_that_changes_nothing_is_parked() {
+    assert_eq!(spin("fenced-for-long"), "done at 90000 ms\n");
+}
+
+#[test]
+fn a_loop_is_caught_however_much_has_been_spent_on_an_earlier_one() {
+    let scenario = alone("./spinner", "after-backoff").replace("10 min", "10 min, cpu_budget: 60s");
+    Bench::with_program("spinner").run(&scenario, "run", "").expect(0);
+}
+
+#[test]
+fn a_loop_that_holds_the_clock_back_is_given_up_on_whatever_calls_it_makes() {
+    let scenario = alone("./spinner", "collected").replace("10 min", "10 min, cpu_budget: 1s");
+    let ended = Bench::with_program("spinner").run(&scenario, "run", "").expect(4);
+    ended.says("warning: host host").says("clock hardly moved").says("`execution: counted`");
+}
+
+/// What `switched.c` prints, native and counted.
+fn switched(way: &str, cpus: u32) -> [String; 2] {
+    let bench = Bench::with_program("switched");
+    let scenario =
+        alone("./switched", way).replace("{ processes", &format!("{{ cpus: {cpus}, processes"));
+    [("native", scenario.clone()), ("counted", counted(&scenario))].map(|(run, scenario)| {
+        bench.run(&scenario, run, "").expect(0);
+        bench.output(run, "host", "stdout")
+    })
+}
+
+#[test]
+fn no_thread_goes_on_inside_a_restartable_sequence_after_another_has_run() {
+    for way in ["parked", "time-stamp", "fence"] {
+        assert_eq!(switched(way, 2), ["0 lost\n"; 2], "{way}");
+    }
+}
+
+#[test]
+fn no_thread_stays_inside_an_instruction_when_linux_would_interrupt_it() {
+    let bench = Bench::with_program("switched");
+    for way in ["stop", "protect"] {
+        let scenario =
+            counted(&alone("./switched", way)).replace("{ processes", "{ cpus: 2, processes");
+        bench.run(&scenario, way, "").expect(0);
+        assert_eq!(bench.output(way, "host", "stdout"), "0 lost\n", "{way}");
+    }
+}
+
+#[test]
+fn a_signal_finds_a_loop_with_a_fence_in_its_own_code() {
+    assert_eq!(switched("unwind", 1), ["whole\n"; 2]);
 }

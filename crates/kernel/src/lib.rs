@@ -56,7 +56,7 @@ use tidelock_protocol::{HostId, Instant};
 pub use cpu::missing_features;
 pub use id::{SpaceId, Tid};
 pub use platform::Platform;
-pub use run::{Next, Trap};
+pub use run::{Next, Stall, Trap};
 
 /// What nearly every module of the kernel needs.
 mod prelude {

@@ -4,6 +4,7 @@
 //! as running out of memory, never comes back: it ends the attempt, so no guest can see it.
 
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use tidelock_protocol::home::Home;
@@ -38,6 +39,9 @@ pub trait Platform {
     fn start_counting(&self);
     /// The guest may now run code that the patcher has not seen.
     fn note_unpatched_code(&self);
+    /// The bytes to change in the part `wanted` of such `code`, so that its instructions can't show the
+    /// machine. A thread is entering it at the offset `entry`.
+    fn find_traps(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Vec<(usize, u8)>;
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

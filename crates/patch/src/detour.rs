@@ -7,7 +7,7 @@
 use iced_x86::{Code as Opcode, FlowControl, Instruction, Mnemonic, Register};
 use tidelock_protocol::xsave;
 
-use crate::elf::{Code, RegionKind};
+use crate::elf::{Code, Image, RegionKind};
 use crate::site::Site;
 use crate::sweep::{LinearSweep, jump_target};
 use crate::trampoline::JUMP_BYTES;
@@ -46,7 +46,7 @@ pub(crate) enum Work {
 }
 
 impl<'a> Detour<'a> {
-    pub fn plan(sweep: &LinearSweep<'a>, index: usize, kind: Site) -> Option<Self> {
+    pub fn plan(image: &Image, sweep: &LinearSweep<'a>, index: usize, kind: Site) -> Option<Self> {
         let site = sweep.instructions[index];
         if kind == Site::Fence {
             return Some(Self { code: sweep.code, displaced: Vec::new(), site, work: Work::Fence });
@@ -57,9 +57,9 @@ impl<'a> Detour<'a> {
         let earliest = movable.last()?;
         let before = &sweep.instructions[earliest..index];
         let (first, work) = match kind {
-            Site::Syscall => (plan_entry(sweep, earliest, before)?, Work::Syscall),
-            Site::Cpuid => (plan_entry(sweep, earliest, before)?, Work::Cpuid),
-            Site::ReadTime => (plan_entry(sweep, earliest, before)?, Work::ReadTime),
+            Site::Syscall => (plan_entry(image, sweep, earliest, before)?, Work::Syscall),
+            Site::Cpuid => (plan_entry(image, sweep, earliest, before)?, Work::Cpuid),
+            Site::ReadTime => (plan_entry(image, sweep, earliest, before)?, Work::ReadTime),
             Site::Xsave | Site::Xrstor => plan_vectors(before, &site, kind)?,
             Site::Fence | Site::Revealing => return None,
         };
@@ -69,19 +69,26 @@ impl<'a> Detour<'a> {
 }
 
 /// For a site whose work the shim does.
-fn plan_entry(sweep: &LinearSweep, earliest: usize, before: &[Instruction]) -> Option<usize> {
+fn plan_entry(
+    image: &Image,
+    sweep: &LinearSweep,
+    earliest: usize,
+    before: &[Instruction],
+) -> Option<usize> {
     let bytes = sweep.code.slice(before.first()?.ip()..before.last()?.next_ip());
     if bytes.ends_with(BEFORE_SIGRETURN) {
         return None;
     }
     // A branch may skip a `lock` prefix, and so land inside an instruction.
     let long = before.iter().rposition(|each| each.len() >= JUMP_BYTES && !each.has_lock_prefix());
-    long.or_else(|| (bytes.len() >= JUMP_BYTES && is_sealed_entry(sweep, earliest)).then_some(0))
+    let is_straight =
+        bytes.len() >= JUMP_BYTES && !before.iter().any(Instruction::is_jcc_short_or_near);
+    long.or_else(|| (is_straight && is_sealed_entry(image, sweep, earliest)).then_some(0))
 }
 
-/// Whether a function starts here all of whose branches we know, and none of which leads back to
-/// its first bytes.
-fn is_sealed_entry(sweep: &LinearSweep, entry: usize) -> bool {
+/// Whether a function starts here all of whose branches we know, and into whose first bytes no branch
+/// of the whole file leads.
+fn is_sealed_entry(image: &Image, sweep: &LinearSweep, entry: usize) -> bool {
     let is_entry = match entry.checked_sub(1) {
         None => sweep.region.kind == RegionKind::Function,
         // Only padding between functions is made of `int3`.
@@ -94,11 +101,12 @@ fn is_sealed_entry(sweep: &LinearSweep, entry: usize) -> bool {
     let inside_jump = start + 1..start + JUMP_BYTES as u64;
     let body = start..sweep.region.addresses.end;
     let sealed = |(instruction, reached): (&Instruction, bool)| match jump_target(instruction) {
-        _ if inside_jump.contains(&instruction.near_branch_target()) => false,
         Some(target) => !reached || body.contains(&target),
         None => !reached || instruction.flow_control() != FlowControl::IndirectBranch,
     };
-    is_entry && sweep.instructions.iter().zip(sweep.reached_from(entry)).all(sealed)
+    is_entry
+        && sweep.instructions.iter().zip(sweep.reached_from(entry)).all(sealed)
+        && !image.may_branch_into(&sweep.code, &inside_jump)
 }
 
 /// Matches `mov eax, MASK; xor edx, edx`, any stores, and a site that addresses the stack.
@@ -127,7 +135,9 @@ fn is_on_stack(instruction: &Instruction) -> bool {
 
 /// Whether a copy elsewhere can do the same.
 fn is_movable(instruction: &Instruction) -> bool {
-    (instruction.flow_control() == FlowControl::Next || instruction.is_jcc_short_or_near())
+    // The watchdog works out where the copies after a branch came from, and expects no prefix.
+    let is_plain_branch = instruction.is_jcc_short_or_near() && matches!(instruction.len(), 2 | 6);
+    (instruction.flow_control() == FlowControl::Next || is_plain_branch)
         && instruction.memory_base() != Register::EIP
         && instruction.code() != Opcode::Hlt
         && Site::of(instruction).is_none()

@@ -1,6 +1,7 @@
 //! What an ELF file says about where its code and its functions are. Any of it may be a lie or
 //! absent: addresses are bounded here, so that the rest of the crate can do plain arithmetic.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
@@ -79,6 +80,10 @@ pub(crate) struct Image<'a> {
     pub room_below: u64,
     /// Ordered by their starts, which all differ.
     functions: Vec<Range<u64>>,
+    /// The addresses of symbols that have no size, and don't say that they are data.
+    labels: Vec<u64>,
+    /// See [`Self::entries_in`].
+    entries: OnceCell<Vec<(u64, Option<u64>)>>,
 }
 
 impl<'a> Image<'a> {
@@ -104,12 +109,71 @@ impl<'a> Image<'a> {
             addresses: lowest..highest,
             room_below,
             functions: functions(&sections, file),
+            labels: labels(&sections, file),
+            entries: OnceCell::new(),
         })
     }
 
     pub fn holds_code(&self, address: u64) -> bool {
+        self.code_at(address).is_some()
+    }
+
+    pub fn code_at(&self, address: u64) -> Option<&Code<'a>> {
         let next = self.code.partition_point(|code| code.address <= address);
-        self.code[..next].last().is_some_and(|code| code.addresses().contains(&address))
+        self.code[..next].last().filter(|code| code.addresses().contains(&address))
+    }
+
+    /// The place and the target of all that would be a direct branch of four bytes' reach, were it an
+    /// instruction.
+    fn long_branches(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.code.iter().flat_map(|&Code { bytes, address, .. }| {
+            memchr::memchr3_iter(0xe8, 0xe9, 0x0f, bytes).filter_map(move |at| {
+                let length = match bytes[at..] {
+                    [0x0f, 0x80..=0x8f, ..] => 6,
+                    [0x0f, ..] => return None,
+                    _ => 5,
+                };
+                let distance = i32::from_le_bytes(*bytes.get(at..at + length)?.last_chunk()?);
+                let source = address + at as u64;
+                Some((source, (source + length as u64).wrapping_add_signed(distance.into())))
+            })
+        })
+    }
+
+    /// Whether any bytes of the file could be a direct branch into `targets`, which lie in `code`.
+    pub fn may_branch_into(&self, code: &Code, targets: &Range<u64>) -> bool {
+        let bounds = code.addresses();
+        let near = targets.start.saturating_sub(130).max(bounds.start)
+            ..(targets.end + 130).min(bounds.end);
+        let is_short_branch = |(bytes, source): (&[u8], u64)| {
+            matches!(bytes[0], 0x70..=0x7f | 0xe0..=0xe3 | 0xeb)
+                && targets
+                    .contains(&(source + 2).wrapping_add_signed(bytes[1].cast_signed().into()))
+        };
+        code.slice(near.clone()).windows(2).zip(near).any(is_short_branch)
+            || self.long_branches().any(|(_, target)| targets.contains(&target))
+    }
+
+    /// Where routines may start between the known functions, in order: at a label, or at the target of
+    /// what may be a branch, whose address is then given.
+    pub fn entries_in(&self, addresses: Range<u64>) -> &[(u64, Option<u64>)] {
+        let entries = self.entries.get_or_init(|| {
+            let called = self.long_branches().map(|(source, target)| (target, Some(source)));
+            let is_in_gap = |&(start, _): &(u64, _)| {
+                self.code_at(start).is_some_and(|code| {
+                    self.region_around(code, start).kind != RegionKind::Function
+                })
+            };
+            let labelled = self.labels.iter().map(|&label| (label, None));
+            let mut entries = Vec::from_iter(called.chain(labelled).filter(is_in_gap));
+            entries.sort_unstable();
+            // A few callers are enough to find a real one among them.
+            let same_starts = entries.chunk_by(|one, other| one.0 == other.0);
+            same_starts.flat_map(|same| same.iter().take(4).copied()).collect()
+        });
+        let [first, end] =
+            [addresses.start, addresses.end].map(|at| entries.partition_point(|it| it.0 < at));
+        &entries[first..end]
     }
 
     pub fn region_around(&self, code: &Code, address: u64) -> Region {
@@ -186,6 +250,16 @@ fn functions(sections: &Sections, file: &[u8]) -> Vec<Range<u64>> {
     functions.sort_unstable_by_key(|function| (function.start, function.end));
     functions.dedup_by_key(|function| function.start);
     functions
+}
+
+fn labels(sections: &Sections, file: &[u8]) -> Vec<u64> {
+    let tables = [elf::SHT_SYMTAB, elf::SHT_DYNSYM]
+        .map(|it| sections.symbols(Little, file, it).unwrap_or_default());
+    let symbols = tables.iter().flat_map(|table| table.iter());
+    let labels = symbols.filter(|it| {
+        it.st_size(Little) == 0 && matches!(it.st_type(), elf::STT_NOTYPE | elf::STT_FUNC)
+    });
+    labels.map(|label| label.st_value(Little)).collect()
 }
 
 /// Stripped files keep their unwind tables, which name nearly every function that a compiler made.

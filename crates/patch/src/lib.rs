@@ -23,11 +23,10 @@ mod trampoline;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::layout::TRAP_OPCODE;
+use tidelock_translate::revealing;
 
 use crate::detour::Detour;
-use crate::elf::{Code, Image};
-use crate::site::Site;
+use crate::elf::{Code, Image, RegionKind};
 use crate::sweep::LinearSweep;
 
 /// How a call gets to the shim. The trampolines take the same room in each case.
@@ -85,7 +84,7 @@ pub fn patch(file: &[u8], calls: Calls) -> Option<Patch> {
 }
 
 fn find_sites<'a>(
-    image: &Image,
+    image: &Image<'a>,
     code: &Code<'a>,
     traps: &mut Vec<Edit>,
     detours: &mut Vec<Detour<'a>>,
@@ -95,14 +94,19 @@ fn find_sites<'a>(
         let region = image.region_around(code, address);
         let reused = last.take().filter(|sweep| sweep.region == region);
         let sweep = last.insert(reused.unwrap_or_else(|| LinearSweep::new(image, *code, region)));
-        let Some(index) = sweep.index_of_opcode(address) else { continue };
-        let Some(site) = Site::of(&sweep.instructions[index]) else { continue };
-        if !sweep.is_code(index) {
+        let found = sweep.site_at(address);
+        if let Some((index, site)) = found {
+            detours.extend(Detour::plan(image, sweep, index, site));
+        }
+        let Some(trap) = revealing::trap_for(code.slice(address..code.addresses().end)) else {
             continue;
+        };
+        let is_in_routine = || {
+            let routine = LinearSweep::of_routine(image, *code, &sweep.region, address);
+            routine.is_some_and(|routine| routine.site_at(address).is_some())
+        };
+        if found.is_some() || sweep.region.kind != RegionKind::Function && is_in_routine() {
+            traps.push(code.edit(address, vec![trap]));
         }
-        if !matches!(site, Site::Syscall | Site::Fence) {
-            traps.push(code.edit(address, vec![TRAP_OPCODE]));
-        }
-        detours.extend(Detour::plan(sweep, index, site));
     }
 }

@@ -1,10 +1,11 @@
-//! The instructions that we look for. All but fences start, after their prefixes, with the byte `0F`.
+//! The instructions that we look for. They are `syscall`, fences, and those in [`revealing`].
 
 use iced_x86::{Instruction, Mnemonic, Register};
+use tidelock_translate::revealing;
 
 use crate::elf::Code;
 
-pub(crate) const ESCAPE: u8 = 0x0f;
+const ESCAPE: u8 = 0x0f;
 const LOCK: u8 = 0xf0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +34,7 @@ impl Site {
             Xsave | Xsave64 => Some(Self::Xsave),
             Xrstor | Xrstor64 => Some(Self::Xrstor),
             Add | Or if is_fence(instruction) => Some(Self::Fence),
-            _ => tidelock_translate::is_emulated(instruction).then_some(Self::Revealing),
+            _ => revealing::is_emulated(instruction).then_some(Self::Revealing),
         }
     }
 }
@@ -44,34 +45,25 @@ fn is_fence(instruction: &Instruction) -> bool {
         && instruction.try_immediate(1).is_ok_and(|operand| operand == 0)
 }
 
-/// The address of every `0F` or `lock` byte that could begin a site. Most are parts of other
+/// The address of every byte that could be a site's opcode or `lock`, in order. Most are parts of other
 /// instructions, but they are few enough that the rest of a big file need never be decoded.
-pub(crate) fn candidates<'a>(code: &Code<'a>) -> impl Iterator<Item = u64> + 'a {
-    let Code { bytes, address, .. } = *code;
-    memchr::memchr2_iter(ESCAPE, LOCK, bytes)
-        .filter(move |&at| match bytes[at] {
-            LOCK => could_be_fence(&bytes[at + 1..]),
-            _ => could_be_site(&bytes[at + 1..]),
-        })
-        .map(move |at| address + at as u64)
+pub(crate) fn candidates(code: &Code) -> Vec<u64> {
+    let bytes = code.bytes;
+    let could_be_site = |&at: &usize| match bytes[at..] {
+        [LOCK, ref rest @ ..] => could_be_fence(rest),
+        [ESCAPE, 0x05, ..] => true,
+        ref opcode => revealing::trap_for(opcode).is_some(),
+    };
+    let escaped = memchr::memchr2_iter(ESCAPE, LOCK, bytes);
+    let vex = memchr::memchr2_iter(0xc4, 0xc5, bytes);
+    let transactional = memchr::memchr_iter(0xf8, bytes).filter_map(|at| at.checked_sub(1));
+    let mut places = Vec::from_iter(escaped.chain(vex).chain(transactional).filter(could_be_site));
+    places.sort_unstable();
+    places.dedup();
+    places.into_iter().map(|at| code.address + at as u64).collect()
 }
 
 fn could_be_fence(after_lock: &[u8]) -> bool {
     let after_prefixes = after_lock.strip_prefix(&[0x48]).unwrap_or(after_lock);
     matches!(after_prefixes, [0x83, 0x04 | 0x0c, 0x24, 0, ..] | [0x83, 0x44 | 0x4c, 0x24, _, 0, ..])
-}
-
-fn could_be_site(after_escape: &[u8]) -> bool {
-    let in_memory = |modrm: u8| modrm < 0xc0;
-    let group = |modrm: u8| modrm >> 3 & 7;
-    match *after_escape {
-        [0x05 | 0x34 | 0xa2 | 0x31 | 0x03, ..] => true, // syscall, sysenter, cpuid, rdtsc, lsl
-        [0x01, 0xc1 | 0xd9, ..] => true,                // vmcall, vmmcall
-        [0x01, 0xd0 | 0xee | 0xef | 0xf9 | 0xfd, ..] => true, // xgetbv, *pkru, rdtscp, rdpru
-        [0x01, modrm, ..] => in_memory(modrm) && group(modrm) < 2, // sgdt, sidt
-        [0xae, modrm, ..] => in_memory(modrm) && matches!(group(modrm), 0 | 4..=6), // the saves
-        [0xc7, modrm, ..] if in_memory(modrm) => group(modrm) == 4, // xsavec
-        [0xc7, modrm, ..] => group(modrm) >= 6,         // rdrand, rdseed, rdpid
-        _ => false,
-    }
 }

@@ -1,7 +1,7 @@
 //! Decodes a region from its start, and judges which of the results are really instructions.
 //!
 //! Code holds data (OpenSSL's tables, V8's), and data decodes too. We accept an instruction on one
-//! of two grounds. Either control reaches it from the start of a function that the file names. Or,
+//! of two grounds. Either control reaches it from the start of a function that the file names or calls. Or,
 //! for the rest (cases of a `switch`, musl, Go), it lies deep in a run of instructions that a
 //! program could hold. About one in five decoded from random bytes could not, so data passes that
 //! test once in 100,000 tries at the very start of a table, and once in billions within one.
@@ -9,9 +9,10 @@
 use std::mem;
 
 use iced_x86::{Code as Opcode, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use tidelock_translate::revealing;
 
 use crate::elf::{Code, Image, Region, RegionKind};
-use crate::site::ESCAPE;
+use crate::site::Site;
 
 /// How many plausible instructions must lie on each side, unless the region itself ends.
 const CONTEXT: usize = 48;
@@ -38,11 +39,43 @@ impl<'a> LinearSweep<'a> {
         sweep
     }
 
-    /// The instruction whose first `0F` is at `address`.
-    pub fn index_of_opcode(&self, address: u64) -> Option<usize> {
+    /// The instruction that has `address` among its prefixes, or just after them.
+    fn index_of_opcode(&self, address: u64) -> Option<usize> {
         let index = self.instructions.partition_point(|each| each.next_ip() <= address);
         let before = self.code.slice(self.instructions.get(index)?.ip()..address);
-        (!before.contains(&ESCAPE)).then_some(index)
+        (revealing::prefix_count(before) == before.len()).then_some(index)
+    }
+
+    /// A routine that the file gives no bounds, and in which control reaches the opcode at `address`. Its
+    /// start has a label, or other code calls it.
+    pub fn of_routine(
+        image: &Image<'a>,
+        code: Code<'a>,
+        gap: &Region,
+        address: u64,
+    ) -> Option<Self> {
+        let is_call = |source: u64| {
+            let code = *image.code_at(source)?;
+            let caller = Self::new(image, code, image.region_around(&code, source));
+            Some(caller.is_code(caller.index_at(source)?))
+        };
+        image.entries_in(gap.addresses.start..address + 1).iter().rev().find_map(
+            |&(start, source)| {
+                let region =
+                    Region { addresses: start..gap.addresses.end, kind: RegionKind::Function };
+                let routine = Self::new(image, code, region);
+                let index =
+                    routine.index_of_opcode(address).filter(|&index| routine.reached[index])?;
+                // Tables have labels too.
+                source.map_or(Some(routine.is_plausible(index)), is_call)?.then_some(routine)
+            },
+        )
+    }
+
+    /// The site whose opcode or `lock` is at `address`, and its index, if it is really an instruction.
+    pub fn site_at(&self, address: u64) -> Option<(usize, Site)> {
+        let index = self.index_of_opcode(address)?;
+        Some((index, Site::of(&self.instructions[index]).filter(|_| self.is_code(index))?))
     }
 
     pub fn is_code(&self, index: usize) -> bool {
@@ -122,10 +155,7 @@ fn is_rare(instruction: &Instruction) -> bool {
     match instruction.code() {
         Mov_AL_moffs8 | Mov_EAX_moffs32 | Mov_moffs8_AL | Mov_moffs32_EAX => true,
         Mov_r32m16_Sreg | Mov_Sreg_r32m16 => true,
-        // What small numbers decode as: `0F 01 00` and `0F 03 00`.
-        _ if matches!(instruction.mnemonic(), Mnemonic::Sgdt | Mnemonic::Sidt | Mnemonic::Lsl) => {
-            true
-        }
+        _ if revealing::reads_system_tables(instruction) => true,
         _ => matches!(instruction.mnemonic(), Mnemonic::Enter | Mnemonic::Xlatb),
     }
 }

@@ -129,8 +129,11 @@ impl Assembler {
         self.with_word(&[0x05], ((1 << 32) / FENCES_A_TRAP) as u32); // add eax, …
         self.with_address(&[0xa3], FENCE_COUNT); // mov [count], eax
         self.with_address(&[0x48, 0xa1], FENCE_SCRATCH); // mov rax, [scratch]
-        self.bytes.extend([0x73, 3, TRAP_OPCODE, 0xae, 0xf0]); // jnc over a trapped mfence
+        self.bytes.extend([0x72, (site.len() + JUMP_BYTES) as u8]); // jc to the second copy
         self.copy(code, site)?;
+        self.relative(JUMP, site.next_ip())?;
+        self.copy(code, site)?;
+        self.bytes.extend([TRAP_OPCODE, 0xae, 0xf0]); // a trapped mfence, which takes the jump too
         self.relative(JUMP, site.next_ip())
     }
 

@@ -1,10 +1,9 @@
 //! Each process that a scenario starts has a home: addresses that the processes near it in the
 //! scenario don't use, so that they can all be packed into one real address space.
 //!
-//! A home is Linux's usual layout, shifted by a multiple of 4 GiB, as address-space randomisation
-//! with 32 bits might shift it. No plausible stack frame reaches across that distance. And the
-//! processor's branch predictor, which may keep only the low 32 bits of an address, can then take
-//! all copies of a program for one.
+//! A home is Linux's usual layout, shifted down, much as address-space randomisation might shift
+//! it. Homes lie far apart, so that the common wild pointers fault in a pack as they do in a real
+//! process: see [`STRIDE_BYTES`].
 //!
 //! Nothing confines a process to its home. One that leaves it just can't be packed.
 
@@ -17,44 +16,27 @@ use crate::layout::{PAGE_BYTES, USER_END};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home(u16);
 
-/// A part of the address space, in which all homes lie side by side.
-#[derive(Clone, Copy)]
-struct Zone {
-    start: u64,
-    /// Whether the first home is the highest.
-    descends: bool,
-}
-
 /// Where Linux puts a position-independent program: two thirds of the way up.
 const PROGRAM_BASE: u64 = 0x5555_5555_4000;
 
 /// What each home has of each zone.
 const HOME_BYTES: u64 = 4 << 30;
+/// From one home to the next. The gap is over 32 GiB, which no 32-bit index into elements of up to
+/// 8 bytes can cross, nor a stack frame of that many. With larger elements, an index that has wrapped
+/// below zero lands a multiple of 4 GiB away. So this is 9.618 times 4 GiB: the golden ratio keeps its
+/// multiples as far from whole numbers as they can be.
+const STRIDE_BYTES: u64 = 39_396 << 20;
 
-/// The program, and then its heap.
-const PROGRAMS: Zone = Zone { start: PROGRAM_BASE / HOME_BYTES * HOME_BYTES, descends: false };
-/// The main stack, and below it the libraries and other mappings.
-const STACKS: Zone =
-    Zone { start: USER_END + PAGE_BYTES - Home::COUNT as u64 * HOME_BYTES, descends: true };
-const ZONES: [Zone; 2] = [STACKS, PROGRAMS];
-
-impl Zone {
-    /// Turns a home's number into its place in the zone, and back.
-    #[inline]
-    fn order(self, number: u64) -> u64 {
-        if self.descends { Home::COUNT as u64 - 1 - number } else { number }
-    }
-
-    /// Without the page at each end, which is never mapped in a packed process.
-    fn range_of(self, home: Home) -> Range<u64> {
-        let start = self.start + self.order(home.index() as u64) * HOME_BYTES;
-        start + PAGE_BYTES..start + HOME_BYTES - PAGE_BYTES
-    }
-}
+/// Where the first home's two parts start. One has the main stack, and below it the libraries and other
+/// mappings. The other has the program, and then its heap.
+const FIRST_PARTS: [u64; 2] =
+    [USER_END + PAGE_BYTES - HOME_BYTES, PROGRAM_BASE / HOME_BYTES * HOME_BYTES];
+/// No home is shifted by this many strides, which would put its stack in or near the shim.
+const SKIPPED: Range<u64> = 438..454;
 
 impl Home {
-    /// As many as fill the 16 TiB over which Linux can randomise addresses.
-    pub const COUNT: usize = 4096;
+    /// Nearly as many as fit between the first home's stack and its program.
+    pub const COUNT: usize = 1024;
     /// Its program and stack are where Linux puts them when randomisation is off.
     pub const FIRST: Self = Self(0);
 
@@ -72,33 +54,39 @@ impl Home {
         usize::from(self.0) % Self::COUNT
     }
 
+    /// How far below the first home it lies.
     #[inline]
+    fn shift(self) -> u64 {
+        let number = self.index() as u64;
+        STRIDE_BYTES
+            * if number < SKIPPED.start { number } else { number + SKIPPED.end - SKIPPED.start }
+    }
+
     pub fn containing(address: u64) -> Option<Self> {
-        ZONES.into_iter().find_map(|zone| {
-            let place = address.wrapping_sub(zone.start) / HOME_BYTES;
-            (place < Self::COUNT as u64).then(|| Self(zone.order(place) as u16))
+        FIRST_PARTS.into_iter().find_map(|first| {
+            let strides = (first + HOME_BYTES - 1).checked_sub(address)? / STRIDE_BYTES;
+            let skipped = if strides < SKIPPED.end { 0 } else { SKIPPED.end - SKIPPED.start };
+            Some(Self::numbered((strides - skipped) as usize)).filter(|home| home.contains(address))
         })
     }
 
     #[inline]
     pub fn contains(self, address: u64) -> bool {
-        let is_in = |zone: &Zone| {
-            address / HOME_BYTES == zone.start / HOME_BYTES + zone.order(self.index() as u64)
-        };
-        ZONES.iter().any(is_in)
+        FIRST_PARTS.iter().any(|first| address.wrapping_sub(first - self.shift()) < HOME_BYTES)
     }
 
     pub fn program_base(self) -> u64 {
-        PROGRAM_BASE + self.index() as u64 * HOME_BYTES
+        PROGRAM_BASE - self.shift()
     }
 
     pub fn stack_top(self) -> u64 {
-        STACKS.range_of(self).end
+        USER_END - self.shift()
     }
 
-    /// All that its process may map while it is packed.
+    /// All that its process may map while it is packed. That leaves out the page at each end of a part.
     pub fn ranges(self) -> [Range<u64>; 2] {
-        ZONES.map(|zone| zone.range_of(self))
+        let starts = FIRST_PARTS.map(|first| first - self.shift());
+        starts.map(|start| start + PAGE_BYTES..start + HOME_BYTES - PAGE_BYTES)
     }
 }
 
@@ -114,4 +102,19 @@ fn homes_hold_their_own_parts_and_no_others() {
             assert!(!crate::layout::SHIM.contains(&address));
         }
     }
+}
+
+#[test]
+fn no_32_bit_index_reaches_another_home() {
+    let homes = (0..Home::COUNT).flat_map(|number| Home::numbered(number).ranges());
+    let mut parts = alloc::vec::Vec::from_iter(homes.chain([crate::layout::SHIM]));
+    parts.sort_by_key(|part| part.start);
+    assert!(parts.windows(2).all(|pair| pair[0].end + (8 << 32) <= pair[1].start));
+    // How far `array[-1u]` lands from every neighbour's copy of the array, by the size of an element.
+    let miss = |bytes: u64| {
+        let beyond = (bytes << 32) % STRIDE_BYTES;
+        beyond.min(STRIDE_BYTES - beyond)
+    };
+    assert!((1..=64).all(|bytes| miss(bytes) >= 256 << 20));
+    assert!((1..=4096).all(|bytes| miss(bytes) >= 4 << 20));
 }

@@ -26,6 +26,9 @@ pub const INSTRUCTION_ENTRY: u64 = SHIM.start + 0x400;
 /// around it still say what the instruction was. It is `cli`, which no program may run. An invalid
 /// opcode would cost three times as much in a virtual machine, whose hypervisor looks at those.
 pub const TRAP_OPCODE: u8 = 0xfa;
+/// The same for the first byte of a VEX prefix, of two bytes and of three. They are `out`.
+pub const TRAP_SHORT_VEX: u8 = 0xee;
+pub const TRAP_LONG_VEX: u8 = 0xef;
 
 /// A part of the run's memory file, which the engine fills and every guest maps.
 #[derive(Clone, Copy)]

@@ -21,9 +21,9 @@ use tidelock_protocol::xsave;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
-use crate::gate;
 use crate::platform::RealPlatform;
-use crate::stepper::{Step, Stepper};
+use crate::stepper::{Step, Stepper, opcode_at};
+use crate::{gate, host};
 
 /// A loop that writes to more pages than this is taken to be doing work.
 const MAX_PAGES: usize = 64;
@@ -71,25 +71,26 @@ pub fn find_period(
 pub fn full_fingerprints(
     stepper: &mut Stepper,
     mut pages: Vec<u64>,
-    steps: usize,
+    places: &[Option<u64>],
     salt: u64,
-) -> Option<Vec<u64>> {
+) -> Option<Vec<Option<u64>>> {
     pages.sort_unstable();
     let first = snapshot(stepper, &pages);
     let mut changes = alloc::vec![false; first.len()];
-    for _ in 0..steps {
+    for _ in places {
         matches!(stepper.step(), Step::Done).then_some(())?;
         for (at, byte) in snapshot(stepper, &pages).into_iter().enumerate() {
             changes[at] |= byte != first[at];
         }
     }
-    let fingerprint_and_step = |_| {
+    let fingerprint_and_step = |place: &Option<u64>| {
         let bytes = snapshot(stepper, &pages).into_iter().zip(&changes);
         let changing = Vec::from_iter(bytes.filter_map(|(byte, changes)| changes.then_some(byte)));
-        let hash = stepper.registers().fingerprint(xxh3_64_with_seed(&changing, salt));
+        let (registers, salt) = (stepper.registers(), xxh3_64_with_seed(&changing, salt));
+        let hash = place.map(|rip| Registers { rip, ..registers }.fingerprint(salt));
         matches!(stepper.step(), Step::Done).then_some(hash)
     };
-    (0..steps).map(fingerprint_and_step).collect()
+    places.iter().map(fingerprint_and_step).collect()
 }
 
 /// The vector registers, the segment bases and `pages`.
@@ -110,13 +111,38 @@ fn other_state(stepper: &mut Stepper) -> impl PartialEq + use<> {
     (stepper.context().vectors(), gate::segment_bases(), gate::fence_count())
 }
 
+/// Where each of a cycle's instructions is in the program itself. A loop that branches past a patched
+/// call runs through part of its trampoline, but not under a debugger. `None` for the state just after
+/// the jump into a trampoline, which the program doesn't have.
+pub fn original_places(rips: &[u64]) -> Vec<Option<u64>> {
+    let is_copy = Vec::from_iter(rips.iter().map(|&rip| host::kernel().is_in_trampolines(rip)));
+    let is_copied_branch = |rip| matches!(opcode_at(rip), [Some(0x0f), Some(0x80..=0x8f)]);
+    let mut places = Vec::from_iter(rips.iter().copied().map(Some));
+    for jump in (0..rips.len()).filter(|&at| !is_copy[at]) {
+        let onward = (jump + 1..).map(|at| at % rips.len());
+        let copies = Vec::from_iter(onward.take_while(|&at| is_copy[at]));
+        if !copies.last().is_some_and(|&last| is_copied_branch(rips[last])) {
+            continue;
+        }
+        let mut place = rips[jump];
+        places[copies[0]] = None;
+        for pair in copies.windows(2) {
+            // The copy of a short branch is a long one.
+            let is_short = matches!(opcode_at(place), [Some(0x70..=0x7f), _]);
+            place += if is_short { 2 } else { rips[pair[1]] - rips[pair[0]] };
+            places[pair[1]] = Some(place);
+        }
+    }
+    places
+}
+
 /// The index of the smallest fingerprint that occurs only once. One that occurs twice stands for
 /// two states that differ in memory, and which of them comes first depends on where stepping began.
-pub fn fixed_point(fingerprints: &[u64]) -> Option<usize> {
-    let mut sorted = fingerprints.to_vec();
+pub fn fixed_point(fingerprints: &[Option<u64>]) -> Option<usize> {
+    let mut sorted = Vec::from_iter(fingerprints.iter().flatten().copied());
     sorted.sort_unstable();
     let least = sorted.chunk_by(u64::eq).find(|equal| equal.len() == 1)?[0];
-    fingerprints.iter().position(|&fingerprint| fingerprint == least)
+    fingerprints.iter().position(|&fingerprint| fingerprint == Some(least))
 }
 
 /// Keeps the guest's memory write-protected until it is dropped, except for the pages whose old

@@ -14,6 +14,7 @@ use tidelock_protocol::mailbox::{Obstacle, TurnReport};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
+use crate::budget::Debts;
 use crate::platform::RealPlatform;
 use crate::prefetch::{self, footprint};
 use crate::process::{host, space, this};
@@ -37,6 +38,7 @@ pub struct HostState {
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
+    pub debts: Cell<Debts>,
 }
 
 /// Work that a debugger needs done in one of the host's processes, while the host is halted in
@@ -68,6 +70,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         spaces: Spaces::default(),
         memory_file: Cell::new((!pack::is_packed()).then_some(FIRST_MEMORY_FILE_FD)),
         remote_call: Cell::new(None),
+        debts: Cell::default(),
         cut: Cell::new(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER }),
     }));
     this().host.set(Some(host));

@@ -10,6 +10,7 @@
 
 extern crate alloc;
 
+mod budget;
 mod bytes;
 mod cause;
 mod counted;

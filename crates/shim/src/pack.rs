@@ -109,7 +109,7 @@ pub fn is_neighbours(address: u64) -> bool {
         && Home::containing(address).is_some()
 }
 
-/// Call it whenever a guest has entered the shim. A stack frame of 4 GiB or more can land on a
+/// Call it whenever a guest has entered the shim. A stack frame of over 34 GiB can land on a
 /// neighbour's stack, where a real process would have crashed.
 #[inline(always)]
 pub fn check_stack_pointer() {

@@ -1,5 +1,6 @@
 //! The machine, as the kernel may use it.
 
+use alloc::vec::Vec;
 use core::ops::Range;
 use core::sync::atomic::AtomicU64;
 
@@ -170,9 +171,13 @@ impl Platform for RealPlatform {
     }
 
     fn note_unpatched_code(&self) {
-        if !this().traps_cpuid.get() && !counted::is_on() {
+        if !this().traps_cpuid.get() {
             doorbell::control_block().note(Caveat::UncaughtCpuid);
         }
+    }
+
+    fn find_traps(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Vec<(usize, u8)> {
+        tidelock_translate::traps_in_generated_code(code, wanted, entry)
     }
 
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

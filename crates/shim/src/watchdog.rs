@@ -19,22 +19,23 @@
 //!    recorded.
 //!
 //! Stepping is a thousand times slower than running, so an [`Account`] rations it. A loop that
-//! counts its iterations never repeats a state. It ends the attempt with an error when `cpu_budget`
-//! is used up, and needs `execution: counted`.
+//! counts its iterations never repeats a state. It ends the attempt with an error when its
+//! [`crate::budget`] is used up, and needs `execution: counted`.
 
 use alloc::vec::Vec;
 use core::cell::Cell;
 
 use linux_raw_sys::general::{ITIMER_VIRTUAL, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
-use tidelock_kernel::{Platform, Trap};
+use tidelock_kernel::{Platform, Stall, Trap};
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::{Instant, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::budget::Judgement;
 use crate::linux::{self, real};
 use crate::platform::RealPlatform;
-use crate::process::{space, this};
+use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{cycle, doorbell, gate, host};
@@ -51,8 +52,10 @@ const MAX_STEPS: usize = 1 << 20;
 /// What a loop gets that shows the same sample at two ticks in a row, while the account is saving up
 /// for a longer inspection. Such a loop is probably short, whatever the one before it was.
 const SHORT_LOOP_STEPS: usize = 64;
-/// A thread that makes no call earns a warning after this long, or after a quarter of its budget.
-const MAX_SILENCE: Span = Span::from_millis(4_000);
+/// An earlier loop may have left the account saving up for minutes. So every so many silent ticks, a
+/// thread is given an inspection: of [`MIN_STEPS`], and of twice as many half as often.
+const TICKS_A_GIFT: u64 = 1024;
+const MAX_GIFT_DOUBLINGS: u32 = 4;
 const MAX_PENALTY_TICKS: usize = 256;
 
 /// The watchdog's state for one address space: how long it has been silent, and how many single
@@ -63,9 +66,8 @@ pub struct Account {
     progress: Instant,
     /// The CPU time since that last changed.
     quiet: Span,
-    /// The CPU time for which the guest has only computed and read the clock. Such a loop ends, but
-    /// it may make thousands of times as many rounds as on Linux.
-    watching_clock: Span,
+    /// The length of an inspection that needn't be paid for, or zero.
+    gift_steps: usize,
     /// Steps that ticks have earned, and no failed inspection has spent. All but the first
     /// inspection are paid for beforehand, so that a short computation doesn't end in debt.
     saved_steps: usize,
@@ -85,7 +87,7 @@ impl Default for Account {
         Self {
             progress: Instant::ZERO,
             quiet: Span::ZERO,
-            watching_clock: Span::ZERO,
+            gift_steps: 0,
             saved_steps: MIN_STEPS,
             idle_ticks: 0,
             penalty_ticks: 0,
@@ -101,6 +103,8 @@ pub struct Inspector {
     is_inspecting: Cell<bool>,
     /// Carries the length of an inspection past the change of stack.
     granted_steps: Cell<usize>,
+    /// The same for the reason to give up.
+    stall: Cell<Option<Stall>>,
     /// A hash table of samples, from silent ticks and from the cycles that were found.
     seen: [Cell<u32>; 1024],
 }
@@ -129,9 +133,11 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     let (mut account, progress) = (account(), host::kernel().progress());
     let is_quiet = core::mem::replace(&mut account.progress, progress) == progress;
     account.quiet = if is_quiet { account.quiet + TICK } else { Span::ZERO };
-    let is_watching_clock = host::kernel().is_watching_clock();
-    account.watching_clock =
-        if is_watching_clock { account.watching_clock + TICK } else { Span::ZERO };
+    let silent_ticks = account.quiet.as_nanos() / TICK.as_nanos();
+    if is_quiet && silent_ticks.is_multiple_of(TICKS_A_GIFT) {
+        let doublings = (silent_ticks / TICKS_A_GIFT).trailing_zeros().min(MAX_GIFT_DOUBLINGS);
+        account.gift_steps = MIN_STEPS << doublings;
+    }
     account.saved_steps +=
         if has_paused(&context.registers) { STEPS_A_TICK_AT_PAUSE } else { STEPS_A_TICK };
     account.idle_ticks = account.idle_ticks.saturating_sub(1);
@@ -139,11 +145,21 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     let is_short_loop = core::mem::replace(&mut account.last_sample, seen) == seen;
     space().watchdog.set(account);
 
-    let budget = doorbell::control_block().setup.cpu_budget;
-    if account.quiet > budget {
-        stepper::take_over(context, give_up);
+    let mut debts = host().debts.get();
+    debts.charge(TICK, host::kernel().achievements());
+    let judgement = debts.judge(account.quiet, doorbell::control_block().setup.cpu_budget);
+    host().debts.set(debts);
+    match judgement {
+        Some(Judgement::GiveUp(stall)) => {
+            inspector().stall.set(Some(stall));
+            stepper::take_over(context, give_up)
+        }
+        Some(Judgement::Warn(stall)) => {
+            let warning = host::kernel().describe_long_loop(stall);
+            crate::mailbox::warn(&warning);
+        }
+        None => {}
     }
-    warn_of_long_loop(&account, MAX_SILENCE.min(budget / 4));
     let steps = account.affordable_steps(is_short_loop);
     if let Some(steps) = steps.filter(|_| context.is_64_bit() && inspector().has_seen(seen)) {
         inspector().granted_steps.set(steps);
@@ -151,19 +167,6 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     } else if is_quiet {
         inspector().remember(seen);
     }
-}
-
-/// Warns at the one tick at which a loop has outlasted our `patience`.
-fn warn_of_long_loop(account: &Account, patience: Span) {
-    let is_due = |spent: Span| spent > patience && spent - TICK <= patience;
-    let warning = if is_due(account.quiet) {
-        host::kernel().describe_long_loop(account.quiet)
-    } else if is_due(account.watching_clock) {
-        host::kernel().describe_clock_loop(account.watching_clock)
-    } else {
-        return;
-    };
-    crate::mailbox::warn(&warning);
 }
 
 /// Whether a tick has interrupted a guest, and not the shim or a guest that is being stepped.
@@ -182,10 +185,14 @@ pub fn inspect_now(context: &mut SignalContext, max_steps: usize) {
 
 /// A hash of the registers and of the innermost frame, where a loop's other counters usually are.
 fn sample(registers: &Registers) -> u64 {
+    registers.fingerprint(frame_hash(registers))
+}
+
+fn frame_hash(registers: &Registers) -> u64 {
     const RED_ZONE_BYTES: u64 = 128;
     let mut frame = [0; 2 * RED_ZONE_BYTES as usize];
     let _only_a_hint = RealPlatform.read(registers.rsp.wrapping_sub(RED_ZONE_BYTES), &mut frame);
-    registers.fingerprint(xxh3_64(&frame))
+    xxh3_64(&frame)
 }
 
 /// `pause` is so slow that most ticks in a loop with it come just after it.
@@ -197,7 +204,12 @@ fn has_paused(registers: &Registers) -> bool {
 impl Inspector {
     pub const fn new() -> Self {
         let seen = [const { Cell::new(0) }; _];
-        Self { is_inspecting: Cell::new(false), granted_steps: Cell::new(0), seen }
+        Self {
+            is_inspecting: Cell::new(false),
+            granted_steps: Cell::new(0),
+            stall: Cell::new(None),
+            seen,
+        }
     }
 
     fn has_seen(&self, sample: u64) -> bool {
@@ -216,12 +228,18 @@ impl Account {
 
     /// How long an inspection it can pay for now.
     fn affordable_steps(&self, is_short_loop: bool) -> Option<usize> {
+        if self.gift_steps > 0 {
+            return Some(self.gift_steps);
+        }
         let mut lengths =
             [self.max_steps()].into_iter().chain(is_short_loop.then_some(SHORT_LOOP_STEPS));
         lengths.find(|&steps| self.idle_ticks == 0 && self.saved_steps >= steps)
     }
 
     fn after_failure(mut self, steps: usize) -> Self {
+        if core::mem::take(&mut self.gift_steps) > 0 {
+            return self;
+        }
         self.shortfalls += u32::from(steps == self.max_steps() && steps < MAX_STEPS);
         self.penalty_ticks = (self.penalty_ticks * 2).clamp(1, MAX_PENALTY_TICKS);
         self.idle_ticks = self.penalty_ticks;
@@ -253,25 +271,34 @@ fn park(stepper: &mut Stepper, max_steps: usize) -> usize {
 fn catch_cycle(stepper: &mut Stepper, max_steps: usize) -> Result<u64, usize> {
     let salt = host::kernel().times_parked();
     let writable = host::kernel().writable_memory();
-    let (mut samples, mut fingerprints) = (Vec::new(), Vec::new());
+    let mut states = Vec::new();
     let written = cycle::find_period(stepper, writable, max_steps, |registers| {
-        samples.push(sample(registers));
-        fingerprints.push(registers.fingerprint(salt));
+        states.push((*registers, frame_hash(registers)));
     });
-    let spent = samples.len();
+    let spent = states.len();
     let written = written.ok_or(spent)?;
-    let steps = cycle::fixed_point(&fingerprints)
-        .or_else(|| cycle::fixed_point(&cycle::full_fingerprints(stepper, written, spent, salt)?))
+    let places = cycle::original_places(&Vec::from_iter(states.iter().map(|state| state.0.rip)));
+    let fingerprints = |salt_of: &dyn Fn(u64) -> u64| {
+        Vec::from_iter(states.iter().zip(&places).map(|(&(registers, frame), place)| {
+            place.map(|rip| Registers { rip, ..registers }.fingerprint(salt_of(frame)))
+        }))
+    };
+    let steps = cycle::fixed_point(&fingerprints(&|_| salt))
+        .or_else(|| cycle::fixed_point(&cycle::full_fingerprints(stepper, written, &places, salt)?))
         .ok_or(spent)?;
     // If the guest enters this cycle again, the very first tick will recognize it.
-    samples.iter().for_each(|&seen| inspector().remember(seen));
+    states
+        .iter()
+        .for_each(|(registers, frame)| inspector().remember(registers.fingerprint(*frame)));
     space().watchdog.set(Account { penalty_ticks: 0, ..account() });
     let is_there = (0..steps).all(|_| matches!(stepper.step(), Step::Done));
-    samples.into_iter().min().filter(|_| is_there).ok_or(spent)
+    stepper.context().registers.rip = places[steps].filter(|_| is_there).ok_or(spent)?;
+    fingerprints(&|frame| frame).into_iter().flatten().min().ok_or(spent)
 }
 
 fn give_up(stepper: &mut Stepper) {
     inspector().is_inspecting.set(true);
-    let report = host::kernel().describe_endless_loop(account().quiet, &stepper.registers());
+    let stall = inspector().stall.get().expect("the tick has left it");
+    let report = host::kernel().describe_endless_loop(stall, &stepper.registers());
     linux::fail(format_args!("{report}"));
 }

@@ -16,6 +16,8 @@ const SMALL_JUMP_TABLE_BITS: u32 = 13;
 const LARGE_JUMP_TABLE_BITS: u32 = 16;
 /// After this many misses the cache starts again with the large one.
 const MAX_MISSES_WHILE_SMALL: u32 = 1 << 13;
+/// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
+const MAX_PROTECTED_PAGES: usize = 1 << 13;
 const MIN_BUCKETS: usize = 1 << 11;
 const MAX_BLOCKS: usize = 1 << 21;
 /// A cache with more blocks, live or dead, is not kept for the next program. These take some 16 MiB.
@@ -73,6 +75,7 @@ pub struct Cache {
     buckets: Table<Option<BlockId>>,
     /// In order of address.
     pub pages: Table<Page>,
+    pub protected_pages: usize,
     misses: u32,
 }
 
@@ -83,6 +86,7 @@ impl Cache {
             blocks: allocator.table(MAX_BLOCKS),
             buckets: allocator.table(MAX_BLOCKS),
             pages: allocator.table(1 << 18),
+            protected_pages: 0,
             misses: 0,
         };
         cache.reset();
@@ -101,6 +105,7 @@ impl Cache {
         let is_small = self.out.jump_table_bits == SMALL_JUMP_TABLE_BITS;
         is_small && self.misses >= MAX_MISSES_WHILE_SMALL
             || self.out.is_nearly_full()
+            || self.protected_pages > MAX_PROTECTED_PAGES
             || self.blocks.room().min(self.pages.room()) < RESERVE_ITEMS
     }
 

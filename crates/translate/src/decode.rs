@@ -13,6 +13,7 @@ use tidelock_protocol::registers::Registers;
 
 use crate::Process;
 use crate::region::Table;
+use crate::revealing::{is_emulated, prefix_count};
 
 pub const MAX_INSTRUCTION_BYTES: u64 = 15;
 const MAX_SIDE_EXITS: usize = 8;
@@ -63,7 +64,8 @@ pub fn decode_block(
     let (mut decoder, mut side_exits) = (decoder_up_to(page_end), 0);
     while into.len() < max_count && decoder.can_decode() {
         let mut instruction = decoder.decode();
-        let is_across = decoder.last_error() == DecoderError::NoMoreBytes;
+        let is_across = decoder.last_error() == DecoderError::NoMoreBytes
+            && !is_invalid_alone(code(instruction.ip(), (page_end - instruction.ip()) as usize));
         if is_across && !into.is_empty() {
             break;
         } else if is_across {
@@ -91,6 +93,13 @@ pub fn decode_block(
     Ok(())
 }
 
+/// Whether the opcode in `bytes` is invalid whatever follows it. The decoder would read on.
+fn is_invalid_alone(bytes: &[u8]) -> bool {
+    let opcode = &bytes[prefix_count(bytes)..];
+    matches!(opcode, [0x06 | 0x07 | 0x0e | 0x16 | 0x17 | 0x1e | 0x1f | 0x27 | 0x2f | 0x37 | 0x3f])
+        || matches!(opcode, [0x60 | 0x61 | 0xce | 0xd6])
+}
+
 /// The end of the bytes on which a block depends. One that stops short of an instruction that lies
 /// across two pages depends on that instruction too: a shorter one would have been part of it.
 pub fn end_of(block: &[Decoded]) -> u64 {
@@ -103,16 +112,6 @@ pub fn end_of(block: &[Decoded]) -> u64 {
 
 pub fn is_backward(branch: &Instruction) -> bool {
     branch.near_branch_target() <= branch.ip()
-}
-
-/// Whether its result would depend on the real processor, so that the kernel carries it out.
-pub fn is_emulated(instruction: &Instruction) -> bool {
-    use Mnemonic::*;
-    let mnemonic = instruction.mnemonic();
-    matches!(mnemonic, Cpuid | Xgetbv | Rdtsc | Rdtscp | Rdrand | Rdseed | Rdpid | Rdpru)
-        || matches!(mnemonic, Rdpkru | Wrpkru | Sysenter | Vmcall | Vmmcall | Lsl | Sgdt | Sidt)
-        || matches!(mnemonic, Fxsave | Fxsave64 | Xsave | Xsave64 | Xsaveopt | Xsaveopt64)
-        || matches!(mnemonic, Xsavec | Xsavec64 | Xrstor | Xrstor64)
 }
 
 pub fn is_far_branch(instruction: &Instruction) -> bool {
@@ -161,14 +160,14 @@ pub fn weight(block: &[Decoded]) -> u32 {
 }
 
 /// How many instructions it takes the block to set all the arithmetic flags, if it does so before it
-/// reads any, and before it can branch or enter the kernel.
+/// reads any, and before it can branch, fault or enter the kernel.
 pub fn steps_to_new_flags(block: &[Decoded]) -> Option<u8> {
     use Mnemonic::*;
     use RflagsBits as Flag;
     let mut unset = Flag::OF | Flag::SF | Flag::ZF | Flag::AF | Flag::CF | Flag::PF;
     for (steps, Decoded { instruction, .. }) in (1..=u8::MAX).zip(block) {
         let goes_on = instruction.flow_control() == FlowControl::Next && !is_emulated(instruction);
-        if instruction.rflags_read() & unset != 0 || !goes_on {
+        if instruction.rflags_read() & unset != 0 || !goes_on || may_fault(instruction) {
             return None;
         }
         // Others may leave a flag alone that they are said to change, as a shift by zero does.
@@ -183,6 +182,23 @@ pub fn steps_to_new_flags(block: &[Decoded]) -> Option<u8> {
         }
     }
     None
+}
+
+/// Errs on the side of yes.
+fn may_fault(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    let is_plain = |operand| match instruction.op_kind(operand) {
+        OpKind::Register => instruction.op_register(operand).is_gpr(),
+        _ => instruction.try_immediate(operand).is_ok(),
+    };
+    match instruction.mnemonic() {
+        Lea | Nop | Endbr64 => false,
+        Mov | Movzx | Movsx | Movsxd | Add | Sub | Cmp | Neg | Inc | Dec | And | Or | Xor
+        | Test | Not | Shl | Shr | Sar | Rol | Ror | Imul => {
+            !(0..instruction.op_count()).all(is_plain)
+        }
+        _ => true,
+    }
 }
 
 /// The address of the first operand, unless it takes a vector register to work that out.

@@ -12,18 +12,23 @@
 #![no_std]
 #![allow(unsafe_code)]
 
+extern crate alloc;
+
 mod cache;
 mod decode;
 mod emit;
+mod generated;
 mod pages;
 mod probe;
 mod region;
+pub mod revealing;
 mod rewrite;
 mod run;
 
 use tidelock_protocol::counted::{CodePage, Update};
 
-pub use decode::{build_decoder_tables, is_emulated};
+pub use decode::build_decoder_tables;
+pub use generated::traps_in_generated_code;
 pub use region::REGION_BYTES;
 pub use run::Translator;
 

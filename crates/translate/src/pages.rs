@@ -67,6 +67,7 @@ impl Cache {
         let page = Page { address: page_of(address), kind, is_watched: true, first_block: None };
         if page.is_protected() {
             process.set_writable(page.address, false);
+            self.protected_pages += 1;
         }
         match found {
             Err(index) => self.pages.insert(index, page),
@@ -93,6 +94,7 @@ impl Cache {
             let page = self.pages[index];
             if page.is_protected() {
                 process.set_writable(page.address, true);
+                self.protected_pages -= 1;
                 was_protected = true;
             }
             if core::mem::take(&mut self.pages[index].is_watched) {

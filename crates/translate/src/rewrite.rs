@@ -2,8 +2,8 @@
 //! are relative to `rip` are rewritten by editing their bytes, so no encoder is needed.
 //!
 //! What is added never touches the guest's stack, and leaves its flags alone. The one exception is
-//! the count at the start of a block that sets all the flags before it reads any. A slice that
-//! ends there runs on until they are set, so only the handler of a fault in between can see that.
+//! the count at the start of a block that sets all the flags before it reads any, or can
+//! fault. A slice that ends there runs on until they are set, so no guest can see that.
 
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
 
@@ -211,7 +211,9 @@ impl Body<'_> {
         let ip = instruction.ip();
         match instruction.flow_control() {
             _ if process.has_breakpoint(ip) => self.out.exit(JMP, Reason::Breakpoint, ip),
-            _ if decode::is_emulated(instruction) => self.out.exit(JMP, Reason::Emulated, ip),
+            _ if crate::revealing::is_emulated(instruction) => {
+                self.out.exit(JMP, Reason::Emulated, ip)
+            }
             FlowControl::Next | FlowControl::Interrupt => return self.straight(decoded),
             FlowControl::ConditionalBranch => {
                 self.direct_jump(instruction);
@@ -340,13 +342,15 @@ impl Body<'_> {
             Code::Jmp_rm64 | Code::Call_rm64 | Code::Retnq | Code::Retnq_imm16 => {
                 self.indirect_branch(instruction)
             }
-            // What is left faults: it is privileged, invalid, or part of a transaction.
+            // What is left faults: it is privileged or invalid.
             _ => {
                 use Mnemonic::*;
                 let is_privileged =
                     matches!(instruction.mnemonic(), Sysret | Sysretq | Sysexit | Sysexitq);
+                let is_too_long =
+                    instruction.is_invalid() && instruction.len() as u64 == MAX_INSTRUCTION_BYTES;
                 self.out.mark(ip, MarkKind::Rewritten);
-                self.out.put(if is_privileged { HLT } else { UD2 });
+                self.out.put(if is_privileged || is_too_long { HLT } else { UD2 });
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Decodes the few instructions that we emulate, as they were or as the patcher left them.
 
-use tidelock_protocol::layout::TRAP_OPCODE;
+use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX};
 
 use super::save::Format;
 use crate::platform::Registers;
@@ -10,11 +10,15 @@ pub const MAX_BYTES: usize = 15;
 /// What `sgdt` and `sidt` store where the processor leaves them to Linux.
 const GLOBAL_TABLE: u64 = 0xffff_ffff_fffe_0000;
 const INTERRUPT_TABLE: u64 = 0xffff_ffff_ffff_0000;
+/// The same for `smsw` and `str`.
+const MACHINE_STATUS: u32 = 0x8005_0033;
+const TASK_SELECTOR: u32 = 0x40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Instruction {
     pub operation: Operation,
-    pub length: u64,
+    /// Where the thread goes on.
+    pub next: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +33,12 @@ pub enum Operation {
     ReadProcessor(Register),
     /// `rdrand` and `rdseed`
     Random(Register),
-    /// `lsl`
-    SegmentLimit { into: Register, selector: Operand },
+    /// `lsl`, `lar`, `verr` and `verw`
+    AskSegment { question: Question, selector: Operand },
+    /// `smsw`, `sldt` and `str`
+    StoreWord { into: Operand, value: u32 },
+    /// `rcpps`, `rsqrtps`, and their scalar and VEX forms
+    Approximate(Approximation),
     /// `sgdt` and `sidt`
     StoreTable { into: Memory, base: u64 },
     /// `fxsave`, and `xsave` with its variants
@@ -39,8 +47,28 @@ pub enum Operation {
     Restore(Memory),
     /// `mfence`, which stands for many of the fences that a trampoline counts
     Fence,
-    /// `rdpkru`, `wrpkru`, `rdpru`, `sysenter`, `vmcall` and `vmmcall`, which the model lacks
+    /// `rdpmc`
+    Privileged,
+    /// What the model lacks, such as `rdpkru`, `xbegin` and `tpause`
     Absent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Question {
+    Limit(Register),
+    Rights(Register),
+    IsReadable,
+    IsWritable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Approximation {
+    pub is_root: bool,
+    pub lanes: usize,
+    pub into: u8,
+    pub from: Operand,
+    /// With a VEX prefix: the register from which a scalar result takes its other lanes.
+    pub vex: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +93,7 @@ pub enum Segment {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Register {
-    number: u8,
+    pub number: u8,
     bits: u32,
 }
 
@@ -88,8 +116,24 @@ impl Register {
 /// `bytes` are those at `registers.rip`. Addresses are worked out from `registers`.
 pub fn decode(bytes: &[u8], registers: &Registers) -> Option<Instruction> {
     let mut decoder = Decoder { bytes, registers, at: 0, prefixes: Prefixes::default() };
-    decoder.prefixes()?;
-    Some(Instruction { operation: decoder.operation()?, length: decoder.at as u64 })
+    let operation = match (decoder.prefixes()?, bytes.get(decoder.at).copied()) {
+        // `xbegin` and `xabort` fault, so their length doesn't matter.
+        (0xc6 | 0xc7 | TRAP_OPCODE, Some(0xf8)) => Operation::Absent,
+        (0x0f | TRAP_OPCODE, _) => decoder.operation()?,
+        (0xc5 | TRAP_SHORT_VEX, _) => decoder.vex_operation(false)?,
+        (0xc4 | TRAP_LONG_VEX, _) => decoder.vex_operation(true)?,
+        _ => return None,
+    };
+    // A fence's trampoline ends with a jump back. Taking it here keeps the trampoline out of sight.
+    let distance = match operation {
+        Operation::Fence => match decoder.take::<5>()? {
+            [0xe9, distance @ ..] => i32::from_le_bytes(distance),
+            _ => return None,
+        },
+        _ => 0,
+    };
+    let next = (registers.rip + decoder.at as u64).wrapping_add_signed(distance.into());
+    Some(Instruction { operation, next })
 }
 
 #[derive(Default)]
@@ -115,29 +159,61 @@ struct Decoder<'a> {
 }
 
 impl Decoder<'_> {
-    /// Reads up to and including the escape byte.
-    fn prefixes(&mut self) -> Option<()> {
+    /// Reads up to and including the first byte that is no prefix, and returns that.
+    fn prefixes(&mut self) -> Option<u8> {
         loop {
             let [byte] = self.take()?;
             match byte {
-                0x0f | TRAP_OPCODE => return Some(()),
                 0x66 => self.prefixes.short_operand = true,
                 0x67 => self.prefixes.short_address = true,
                 0xf2 | 0xf3 => self.prefixes.repeat = Some(byte),
                 0x64 => self.prefixes.segment = Segment::Fs,
                 0x65 => self.prefixes.segment = Segment::Gs,
                 0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f => {}
-                _ => return None,
+                _ => return Some(byte),
             }
             // REX counts only as the last prefix.
             self.prefixes.rex = if byte & 0xf0 == 0x40 { byte } else { 0 };
         }
     }
 
+    fn vex_operation(&mut self, is_long: bool) -> Option<Operation> {
+        let [first] = self.take()?;
+        let [last] = if is_long { self.take()? } else { [first] };
+        let [opcode, modrm] = self.take()?;
+        let Prefixes { short_operand, repeat, rex, .. } = self.prefixes;
+        let is_first_map = !is_long || first & 0x1f == 1;
+        if short_operand || repeat.is_some() || rex != 0 || !is_first_map || opcode & !1 != 0x52 {
+            return None;
+        }
+        self.prefixes.rex = !first >> 5 & if is_long { 7 } else { HIGH_REGISTER };
+        let (other, is_wide) = (!last >> 3 & 15, last & 4 != 0);
+        let lanes = match (last & 3, other) {
+            (0, 0) if is_wide => 8,
+            (0, 0) => 4,
+            (2, _) => 1,
+            _ => return None,
+        };
+        let from = self.operand(modrm)?;
+        Some(self.approximation([opcode, modrm], lanes, from, Some(other)))
+    }
+
+    fn approximation(
+        &self,
+        [opcode, modrm]: [u8; 2],
+        lanes: usize,
+        from: Operand,
+        vex: Option<u8>,
+    ) -> Operation {
+        let into = self.register(modrm >> 3 & 7, HIGH_REGISTER).number;
+        Operation::Approximate(Approximation { is_root: opcode == 0x52, lanes, into, from, vex })
+    }
+
     fn operation(&mut self) -> Option<Operation> {
         let opcode = match self.take()? {
             [0xa2] => return Some(Operation::Identify),
             [0x31] => return Some(Operation::ReadTime { with_processor: false }),
+            [0x33] => return Some(Operation::Privileged),
             [0x34] => return Some(Operation::Absent),
             [opcode] => opcode,
         };
@@ -145,22 +221,32 @@ impl Decoder<'_> {
         let (group, operand) = (modrm >> 3 & 7, self.operand(modrm)?);
         let repeat = self.prefixes.repeat;
         let is_plain = repeat.is_none() && !self.prefixes.short_operand;
+        let ask = |question| Operation::AskSegment { question, selector: operand };
         Some(match (opcode, group, operand) {
             (0x01, ..) if modrm == 0xd0 => Operation::ReadControl,
             (0x01, ..) if modrm == 0xf9 => Operation::ReadTime { with_processor: true },
-            (0x01, ..) if matches!(modrm, 0xc1 | 0xd9 | 0xee | 0xef | 0xfd) => Operation::Absent,
+            (0x01, ..) if matches!(modrm, 0xc1 | 0xd5 | 0xd6 | 0xd9) => Operation::Absent,
+            (0x01, ..) if matches!(modrm, 0xee | 0xef | 0xfa | 0xfb | 0xfd) => Operation::Absent,
+            (0x00, 0, into) => Operation::StoreWord { into, value: 0 },
+            (0x00, 1, into) => Operation::StoreWord { into, value: TASK_SELECTOR },
+            (0x01, 4, into) => Operation::StoreWord { into, value: MACHINE_STATUS },
             (0x01, 0 | 1, Operand::Memory(into)) => {
                 let base = if group == 0 { GLOBAL_TABLE } else { INTERRUPT_TABLE };
                 Operation::StoreTable { into, base }
             }
-            (0x03, _, selector) => {
-                Operation::SegmentLimit { into: self.register(group, HIGH_REGISTER), selector }
+            (0x00, 4, _) => ask(Question::IsReadable),
+            (0x00, 5, _) => ask(Question::IsWritable),
+            (0x02, ..) => ask(Question::Rights(self.register(group, HIGH_REGISTER))),
+            (0x03, ..) => ask(Question::Limit(self.register(group, HIGH_REGISTER))),
+            (0x52 | 0x53, ..) if is_plain || repeat == Some(0xf3) => {
+                self.approximation([opcode, modrm], if is_plain { 4 } else { 1 }, operand, None)
             }
             (0xc7, 6 | 7, Operand::Register(into)) if repeat.is_none() => Operation::Random(into),
             (0xc7, 7, Operand::Register(into)) if repeat == Some(0xf3) => {
                 Operation::ReadProcessor(Register { bits: 64, ..into })
             }
             (0xae, 6, Operand::Register(_)) if is_plain => Operation::Fence,
+            (0xae, 6, Operand::Register(_)) => Operation::Absent,
             (_, _, Operand::Memory(into)) if is_plain => match (opcode, group) {
                 (0xae, 0) => Operation::Save { into, format: Format::Legacy },
                 (0xae, 4 | 6) => Operation::Save { into, format: Format::Standard },
@@ -248,7 +334,7 @@ mod tests {
         ];
         for (bytes, offset) in cases {
             let operation = Operation::Restore(Memory { segment: Segment::Flat, offset });
-            let expected = Instruction { operation, length: bytes.len() as u64 };
+            let expected = Instruction { operation, next: 0x5000 + bytes.len() as u64 };
             assert_eq!(decode(bytes, &registers()), Some(expected), "{bytes:x?}");
             assert_eq!(decode(&bytes[..bytes.len() - 1], &registers()), None);
         }

@@ -3,6 +3,7 @@
 //! Those instructions fault, because the patcher made them privileged or because the real kernel was
 //! asked to trap them. Either way we carry them out here, and the guest can't tell which it was.
 
+mod approximate;
 mod decode;
 mod model;
 mod save;
@@ -11,10 +12,12 @@ use linux_raw_sys::general::{ILL_ILLOPN, SEGV_ACCERR, SEGV_MAPERR, SI_KERNEL, SI
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::xsave;
 
-use self::decode::{Instruction, MAX_BYTES, Memory, Operation, Register, Segment};
+use self::decode::{Instruction, MAX_BYTES, Memory, Operand, Operation, Question, Segment};
 use crate::platform::Exception;
 use crate::prelude::*;
+use crate::schedule::CLOCK_READ_COST;
 use crate::signal;
+use crate::task::rseq;
 use crate::user::UserMemory;
 
 pub use model::{HWCAP, HWCAP2, cpuinfo, missing_features};
@@ -30,20 +33,40 @@ enum Fault {
     Page { address: u64, is_write: bool },
 }
 
+/// What kind of instruction has been carried out.
+pub enum Emulated {
+    Fence,
+    Other,
+}
+
 /// Carries out the current thread's faulting instruction, if it is one that is trapped on purpose.
-pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> bool {
+pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> Option<Emulated> {
     if !matches!(exception.trap_number, Exception::INVALID_OPCODE | Exception::GENERAL_PROTECTION) {
-        return false;
+        return None;
     }
-    let Some(instruction) = fetch(kernel) else { return false };
-    match execute(kernel, instruction.operation) {
-        Ok(()) => kernel.context().registers.rip += instruction.length,
+    let Instruction { operation, next } = fetch(kernel)?;
+    // A loop may spin on an instruction as well as on a call.
+    match operation {
+        Operation::ReadTime { .. } => kernel.charge_for_time_stamp(),
+        // This is computation, which takes no time.
+        Operation::Approximate(_) => {}
+        _ => _ = kernel.scheduler.charge(CLOCK_READ_COST, None, kernel.now, &mut kernel.recorder),
+    }
+    match execute(kernel, operation) {
+        Ok(()) => kernel.context().registers.rip = next,
         Err(fault) => {
             let exception = fault.exception(kernel);
             signal::raise_exception(kernel, &exception);
         }
     }
-    true
+    if operation == Operation::Fence {
+        kernel.scheduler.give_way();
+        return Some(Emulated::Fence);
+    }
+    if !rseq::extends_turn(kernel) && kernel.scheduler.running() == Some(kernel.tid()) {
+        kernel.scheduler.count_against_turn();
+    }
+    Some(Emulated::Other)
 }
 
 fn fetch(kernel: &mut Kernel) -> Option<Instruction> {
@@ -57,21 +80,14 @@ fn fetch(kernel: &mut Kernel) -> Option<Instruction> {
 }
 
 fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
-    let now = match operation {
-        Operation::ReadTime { .. } => kernel.read_clock(),
-        _ => {
-            kernel.scheduler.charge_instruction(kernel.now, &mut kernel.recorder);
-            kernel.now
-        }
-    };
-    let cpus = kernel.plan.cpus;
+    let (now, cpus) = (kernel.now, kernel.plan.cpus);
     let registers = &mut kernel.context().registers;
     match operation {
         Operation::Identify => {
             let words = model::cpuid(registers.rax as u32, registers.rcx as u32, cpus);
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = words.map(u64::from);
         }
-        Operation::Fence => kernel.scheduler.give_way(),
+        Operation::Fence => {}
         Operation::Absent => return Err(Fault::Invalid),
         Operation::ReadControl if registers.rcx as u32 != 0 => return Err(Fault::Protection),
         Operation::ReadControl => (registers.rax, registers.rdx) = (xsave::COMPONENTS.into(), 0),
@@ -92,7 +108,16 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
             into.set(registers, value);
             registers.flags = registers.flags & !ARITHMETIC_FLAGS | CARRY;
         }
-        Operation::SegmentLimit { into, selector } => segment_limit(kernel, into, selector)?,
+        Operation::Privileged => return Err(Fault::Protection),
+        Operation::Approximate(instruction) => approximate::approximate(kernel, instruction)?,
+        Operation::AskSegment { question, selector } => ask_segment(kernel, question, selector)?,
+        Operation::StoreWord { into: Operand::Register(into), value } => {
+            into.set(registers, value.into())
+        }
+        Operation::StoreWord { into: Operand::Memory(into), value } => {
+            let address = locate(kernel, into);
+            write(&kernel.user, address, (value as u16).as_bytes())?;
+        }
         Operation::StoreTable { into, base } => {
             let address = locate(kernel, into);
             write(&kernel.user, address, (u128::from(base) << 16).to_le_bytes().split_at(10).0)?;
@@ -110,30 +135,33 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
 }
 
 /// Linux keeps the number of the current processor in the limit of one segment.
-fn segment_limit(
-    kernel: &mut Kernel,
-    into: Register,
-    selector: decode::Operand,
-) -> Result<(), Fault> {
+fn ask_segment(kernel: &mut Kernel, question: Question, selector: Operand) -> Result<(), Fault> {
     let selector = match selector {
-        decode::Operand::Register(from) => from.get(&kernel.context().registers) as u16,
-        decode::Operand::Memory(from) => {
+        Operand::Register(from) => from.get(&kernel.context().registers) as u16,
+        Operand::Memory(from) => {
             let (address, mut bytes) = (locate(kernel, from), [0; 2]);
             read(&kernel.user, address, &mut bytes)?;
             u16::from_le_bytes(bytes)
         }
     };
-    let limit = match selector | 3 {
-        0x23 | 0x2b | 0x33 => Some(u32::MAX),
-        0x7b => Some(kernel.thread().scheduling.cpu()),
+    const DATA: u16 = 0x2b;
+    let descriptor = match selector | 3 {
+        0x23 => Some((u32::MAX, 0xcf_fb00)),
+        DATA => Some((u32::MAX, 0xcf_f300)),
+        0x33 => Some((u32::MAX, 0xaf_fb00)),
+        0x7b => Some((kernel.thread().scheduling.cpu(), 0x40_f500)),
         _ => None,
     };
     let registers = &mut kernel.context().registers;
     registers.flags &= !ZERO;
-    if let Some(limit) = limit {
-        into.set(registers, limit.into());
-        registers.flags |= ZERO;
+    let Some((limit, rights)) = descriptor else { return Ok(()) };
+    match question {
+        Question::Limit(into) => into.set(registers, limit.into()),
+        Question::Rights(into) => into.set(registers, rights),
+        Question::IsWritable if selector | 3 != DATA => return Ok(()),
+        Question::IsReadable | Question::IsWritable => {}
     }
+    registers.flags |= ZERO;
     Ok(())
 }
 

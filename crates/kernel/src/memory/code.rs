@@ -11,7 +11,7 @@
 use core::ops::Range;
 
 use tidelock_protocol::counted::CodePage;
-use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 use tidelock_protocol::lower::{Content, Patched};
 
 use super::elf::Image;
@@ -92,11 +92,54 @@ pub fn choose_code_variant(kernel: &mut Kernel, pages: &Range<u64>, mapping: &mu
     if !needs_patches(kernel.spaces.memory_here(), mapping) {
         return;
     }
-    let has_trampolines = provide_trampolines(kernel, pages, mapping).is_some();
+    let has_trampolines = !mapping.vm_flags.contains(VmFlags::WAS_WRITABLE)
+        && provide_trampolines(kernel, pages, mapping).is_some();
     if let Some(view) = &mut mapping.view {
         view.code_variant =
             if has_trampolines { CodeVariant::Fast } else { CodeVariant::Standalone };
     }
+}
+
+pub fn is_trampolines(mapping: &Mapping) -> bool {
+    matches!(mapping.source(), Some(Source::Trampolines { .. }))
+}
+
+/// The numbers of the files that have trampolines in `pages`.
+pub fn served_from(space: &AddressSpace, pages: Range<u64>) -> Vec<u64> {
+    let file = |(_, mapping): (_, &Mapping)| match mapping.source()? {
+        Source::Trampolines { file_number, .. } => Some(*file_number),
+        _ => None,
+    };
+    space.within(pages).filter_map(file).collect()
+}
+
+/// `pages` are about to become writable. A trampoline would go on doing what the code used to say.
+pub fn drop_detours_around(kernel: &mut Kernel, pages: Range<u64>) {
+    let mappings = kernel.spaces.memory_here().within(pages);
+    let files = Vec::from_iter(mappings.filter_map(|(_, mapping)| file_with_detours(mapping)));
+    drop_detours_of(kernel, &files);
+}
+
+/// Has all the code of these files do without trampolines. None of it has ever been writable.
+pub fn drop_detours_of(kernel: &mut Kernel, files: &[u64]) {
+    if files.is_empty() {
+        return;
+    }
+    let space = kernel.spaces.memory_here();
+    for (pages, mut mapping) in space.pieces(0..USER_END) {
+        if file_with_detours(&mapping).is_some_and(|file| files.contains(&file))
+            && let Some(view) = &mut mapping.view
+        {
+            view.code_variant = CodeVariant::Standalone;
+            mapping.realise(kernel.platform, pages.clone());
+            space.set(pages, mapping);
+        }
+    }
+}
+
+fn file_with_detours(mapping: &Mapping) -> Option<u64> {
+    let view = mapping.view.as_ref().filter(|view| view.code_variant == CodeVariant::Fast)?;
+    Some(view.source.dentry()?.number)
 }
 
 fn provide_trampolines(kernel: &mut Kernel, pages: &Range<u64>, mapping: &Mapping) -> Option<()> {

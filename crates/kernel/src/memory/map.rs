@@ -7,7 +7,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
 use super::space::{GUEST_RANGES, LOWEST_ADDRESS, is_guests};
-use super::{AddressSpace, HOST_BYTES, code, page_down, page_up};
+use super::{AddressSpace, HOST_BYTES, code, generated, page_down, page_up};
 use crate::platform::Protection;
 use crate::prelude::*;
 use crate::sysctl::Limit;
@@ -79,7 +79,11 @@ pub(super) fn place(
                 _ if address % PAGE_BYTES != 0 => Err(Errno::EINVAL),
                 _ if address < LOWEST_ADDRESS => Err(Errno::EPERM),
                 _ if !is_guests(&pages) => Err(Errno::ENOMEM),
-                Placement::Exactly(_) if !space.is_free(&pages) => Err(Errno::EEXIST),
+                Placement::Exactly(_)
+                    if !space.within(pages).all(|it| code::is_trampolines(it.1)) =>
+                {
+                    Err(Errno::EEXIST)
+                }
                 _ => Ok(address),
             };
         }
@@ -136,7 +140,10 @@ pub(super) fn install(kernel: &mut Kernel, pages: Range<u64>, mut mapping: Mappi
     if !old.is_some_and(|(_, old)| mapping.is_realised_by(old)) {
         mapping.realise(kernel.platform, pages.clone());
     }
+    generated::withhold(space, kernel.platform, pages.clone(), &mapping);
+    let bereft = code::served_from(space, pages.clone());
     space.set(pages, mapping);
+    code::drop_detours_of(kernel, &bereft);
 }
 
 /// Any range will do: what isn't the guest's is left alone.
@@ -146,7 +153,9 @@ pub fn unmap(kernel: &mut Kernel, pages: Range<u64>) {
         let part = pages.start.max(allowed.start)..pages.end.min(allowed.end);
         if !part.is_empty() {
             kernel.platform.unmap(part.clone());
+            let bereft = code::served_from(kernel.spaces.memory_here(), part.clone());
             kernel.spaces.memory_here().clear(part);
+            code::drop_detours_of(kernel, &bereft);
         }
     }
 }
@@ -157,6 +166,9 @@ pub fn protect(
     pages: Range<u64>,
     protection: Protection,
 ) -> Result<(), Errno> {
+    if protection.contains(Protection::WRITE) {
+        code::drop_detours_around(kernel, pages.clone());
+    }
     let space = kernel.spaces.memory_here();
     let mapped = space.mapped_prefix(pages.clone());
     for (part, old) in space.pieces(mapped.clone()) {
@@ -175,7 +187,9 @@ pub fn protect(
         } else {
             new.realise_protection(kernel.platform, part.clone());
             code::plant_traps(kernel, &new, part.clone());
-            kernel.spaces.memory_here().set(part, new);
+            let space = kernel.spaces.memory_here();
+            generated::withhold(space, kernel.platform, part.clone(), &new);
+            space.set(part, new);
         }
     }
     if mapped == pages { Ok(()) } else { Err(Errno::ENOMEM) }

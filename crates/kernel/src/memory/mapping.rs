@@ -248,7 +248,6 @@ impl Mapping {
     /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
     /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
     pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
-        self.note_unpatched_code(platform);
         let end = self.end_of_source(&pages);
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));
@@ -269,7 +268,6 @@ impl Mapping {
     }
 
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
-        self.note_unpatched_code(platform);
         let end = self.end_of_source(&pages);
         if pages.start < end {
             platform.protect(pages.start..end, self.protection);
@@ -288,15 +286,20 @@ impl Mapping {
         platform.protect(page, self.protection);
     }
 
-    fn note_unpatched_code(&self, platform: &dyn Platform) {
-        let is_known = match self.source() {
-            _ if self.vm_flags.contains(VmFlags::WAS_WRITABLE) => false,
-            Some(Source::Written { code, .. }) => code.get().is_some_and(Option::is_some),
-            Some(Source::Input { .. } | Source::Trampolines { .. }) => true,
-            _ => self.vm_flags.contains(VmFlags::VDSO),
+    /// Whether it is executable, and may hold instructions that the patcher has not seen.
+    pub(super) fn is_unpatched_code(&self, platform: &dyn Platform) -> bool {
+        let is_elf = |content: &Content| {
+            let magic = &mut [0; 4][..content.original.length.min(4) as usize];
+            platform.read_input(content.original.offset, magic);
+            magic == b"\x7fELF"
         };
-        if self.protection.contains(Protection::EXECUTE) && !is_known {
-            platform.note_unpatched_code();
+        match self.source() {
+            _ if !self.protection.contains(Protection::EXECUTE) => false,
+            _ if self.vm_flags.contains(VmFlags::WAS_WRITABLE) => true,
+            Some(Source::Written { code, .. }) => !code.get().is_some_and(Option::is_some),
+            Some(Source::Input { content, .. }) => content.patched.is_none() && !is_elf(content),
+            Some(Source::Trampolines { .. }) => false,
+            _ => !self.vm_flags.contains(VmFlags::VDSO),
         }
     }
 

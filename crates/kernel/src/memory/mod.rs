@@ -10,6 +10,7 @@ mod dynamic;
 mod elf;
 mod fault;
 mod follow;
+mod generated;
 mod listing;
 mod load;
 mod map;
@@ -23,7 +24,9 @@ mod vdso;
 mod watch;
 
 pub use advice::{Advice, advise, set_traits};
+pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
+pub use generated::resolve_code_fault;
 pub use listing::module_at;
 pub use load::load;
 pub use map::{Placement, map, move_break, protect, unmap};

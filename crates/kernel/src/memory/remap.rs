@@ -81,16 +81,16 @@ fn carry(kernel: &mut Kernel, pages: Range<u64>, address: u64, mapping: Mapping)
     }
     match &mut moved.view {
         // Its jumps wouldn't reach the trampolines from there.
-        Some(view)
-            if view.code_variant == CodeVariant::Fast
-                && !moved.vm_flags.contains(VmFlags::WAS_WRITABLE) =>
-        {
+        Some(view) if view.code_variant == CodeVariant::Fast => {
             view.code_variant = CodeVariant::Standalone;
             install(kernel, destination, moved.clone());
         }
         _ => {
+            unmap(kernel, destination.clone());
             kernel.platform.move_pages(pages, address);
-            kernel.spaces.memory_here().set(destination, moved.clone());
+            let space = kernel.spaces.memory_here();
+            super::generated::withhold(space, kernel.platform, destination.clone(), &moved);
+            space.set(destination, moved.clone());
         }
     }
     moved

@@ -7,6 +7,7 @@ use core::ops::Range;
 use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
+use super::generated::GeneratedCode;
 use super::mapping::{Mapping, VmFlags};
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -31,6 +32,7 @@ pub struct AddressSpace {
     pub(super) ceiling: u64,
     /// Whether its code runs from translations. Then no file is patched.
     pub is_counted: bool,
+    pub(super) generated: GeneratedCode,
     /// From the start of the heap to the break.
     pub heap: Range<u64>,
     /// What `mlockall` asked of all later mappings.
@@ -63,6 +65,7 @@ impl Default for AddressSpace {
             committed_bytes: 0,
             ceiling: USER_END,
             is_counted: false,
+            generated: GeneratedCode::default(),
             heap: 0..0,
             future_vm_flags: VmFlags::empty(),
             policy: 0,
@@ -91,9 +94,10 @@ impl AddressSpace {
 
     /// The pages that can be written, with all that is allowed there.
     pub fn writable(&self) -> impl Iterator<Item = (Range<u64>, Protection)> {
-        self.iter().flat_map(|(pages, mapping)| {
+        self.iter().flat_map(move |(pages, mapping)| {
             let protection = mapping.protection.in_effect();
-            mapping.freely_writable(pages).into_iter().map(move |part| (part, protection))
+            let parts = mapping.freely_writable(pages).into_iter();
+            parts.flat_map(move |part| self.generated.writable_parts(part, protection))
         })
     }
 
@@ -169,6 +173,7 @@ impl AddressSpace {
         self.break_pins(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
+        self.generated.forget(pages.clone());
         self.mappings.remove(pages);
     }
 

@@ -22,7 +22,7 @@ impl Kernel {
     /// Lets `attempt` store into the watched pages of the present address space.
     #[inline]
     pub(crate) fn admitting_stores<T>(&mut self, attempt: impl FnOnce(&mut Self) -> T) -> T {
-        let outer = self.has_lost_pages().then(|| {
+        let outer = (self.has_lost_pages() || self.user.has_guarded_code()).then(|| {
             let admitter = store_admitter(self);
             self.user.replace_admitter(Some(admitter))
         });
@@ -36,10 +36,15 @@ impl Kernel {
 
 #[cold]
 fn store_admitter(kernel: &mut Kernel) -> StoreAdmitter {
+    let admit_to_code = kernel.spaces.memory_here().generated.admitter(kernel.platform);
+    if !kernel.has_lost_pages() {
+        return admit_to_code;
+    }
     let mut mappings = kernel.spaces.memory_here().pieces(0..USER_END);
     mappings.retain(|(_, mapping)| mapping.stores_into_file());
     let platform = kernel.platform;
     Box::new(move |bytes| {
+        admit_to_code(bytes.clone());
         for (pages, mapping) in &mappings {
             mapping.admit_store(platform, pages, bytes.clone());
         }

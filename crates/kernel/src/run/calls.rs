@@ -10,7 +10,7 @@ use crate::chaos;
 use crate::error::Unsupported;
 use crate::platform::Registers;
 use crate::prelude::*;
-use crate::schedule::{self, CALL_COST, Call};
+use crate::schedule::{self, CALL_COST, CLOCK_READ_COST, Call, Vain};
 use crate::signal::{self, SignalEffect, job};
 use crate::socket::Socket;
 use crate::syscall::{self, Syscall};
@@ -54,7 +54,9 @@ impl Kernel {
     /// Whether a call with no side effects can take the fast path: it can neither end the thread's
     /// time slice nor be refused by a filter.
     fn can_take_fast_path(&self) -> bool {
-        !self.scheduler.has_other_ready() && self.plan.absent.is_empty()
+        !self.scheduler.has_other_ready()
+            && self.plan.absent.is_empty()
+            && !self.tasks.has_sandboxes()
     }
 
     /// `call` is a copy of the current thread's. Reading back one that has just been stored is slow.
@@ -176,7 +178,16 @@ impl Kernel {
         }
         let is_socket = |file| self.files[file].is::<Socket>();
         let number = syscall.map(|syscall| syscall.number);
-        self.scheduler.end_call(call, number, (result, self.user.hash()), is_socket);
+        if self.scheduler.end_call(call, number, (result, self.user.hash()), is_socket) {
+            match schedule::is_vain_poll(call, number, result) {
+                Some(true) => self.consider_rest(Vain::Poll),
+                Some(false) => self.scheduler.end_idleness(),
+                None => {}
+            }
+        }
+        if number.is_some_and(interrupts_processors) {
+            self.scheduler.interrupt_processors();
+        }
     }
 
     fn refuse_call(&mut self, call: &Call, unsupported: &Unsupported) {
@@ -192,7 +203,8 @@ impl Kernel {
         self.context().registers = *registers;
         if self.is_absent(FEATURE) {
             self.context().registers.rax = (-Errno::ENOSYS.into_raw()) as u64;
-            self.scheduler.charge_instruction(self.now, &mut self.recorder);
+            self.scheduler.charge(CLOCK_READ_COST, None, self.now, &mut self.recorder);
+            self.scheduler.count_against_turn();
         } else {
             self.stop_in(None, "UnsupportedSyscall", FEATURE);
         }
@@ -216,6 +228,16 @@ impl Kernel {
 
 fn is_clock_read(syscall: &Syscall) -> bool {
     schedule::is_clock_read(syscall.number)
+}
+
+/// Whether Linux waits in the call until the other processors have been interrupted, as it does when
+/// it takes pages or rights to them away.
+fn interrupts_processors(call: Sysno) -> bool {
+    use Sysno::*;
+    matches!(
+        call,
+        mmap | munmap | mremap | mprotect | pkey_mprotect | madvise | brk | shmat | shmdt
+    ) || matches!(call, membarrier | fork | clone | clone3 | truncate | ftruncate | fallocate)
 }
 
 fn name_of(number: u64) -> String {

@@ -5,7 +5,6 @@ use tidelock_protocol::counted::{Slice, Update};
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::schedule::Processors;
-use crate::task::rseq;
 
 impl Kernel {
     fn processors(&self) -> Processors {
@@ -49,9 +48,8 @@ impl Kernel {
 
     /// The running thread's slice is over, and another thread may go first.
     pub(super) fn preempt(&mut self, registers: &Registers, update: Option<Update>) {
-        self.context().registers = *registers;
+        self.context().interrupt(registers);
         self.user.begin_call(0);
-        rseq::abort(self);
         let update = update.filter(|_| self.plan.cpus > 1);
         self.scheduler.current().end_slice(registers, update, &self.user);
         self.pay();

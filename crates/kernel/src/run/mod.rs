@@ -12,17 +12,21 @@ mod hooks;
 mod invariants;
 mod prefetch;
 mod seccomp;
+mod spin;
 mod watchdog;
 
 use tidelock_protocol::counted::Update;
 
+use crate::cpu::Emulated;
 use crate::memory::{self, Fault};
 use crate::platform::{Exception, Outlook, Registers};
 use crate::prelude::*;
-use crate::schedule::{CALL_COST, DeferredWork, Step};
+use crate::schedule::{CALL_COST, DeferredWork, Step, Vain};
+use crate::task::rseq;
 use crate::{cpu, filesystem, network, process, signal, socket, supervisor};
 
 pub use debug::Debugger;
+pub use watchdog::Stall;
 
 /// Why a guest has entered the kernel.
 #[derive(Clone, Copy, Debug)]
@@ -75,11 +79,27 @@ impl Kernel {
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Cycle { identity } => {
-                self.scheduler.park(registers, identity, self.now, &mut self.recorder)
+                self.context().interrupt(registers);
+                self.scheduler.end_idleness();
+                self.park(identity);
             }
             Trap::SliceOver { update } => self.preempt(registers, update),
             Trap::Working => self.wait_for_work(registers),
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
+            Trap::Exception(exception)
+                if exception.trap_number == Exception::PAGE_FAULT
+                    && memory::resolve_code_fault(
+                        self,
+                        &exception,
+                        registers.rip,
+                        registers.rsp,
+                    ) =>
+            {
+                if !self.scheduler.is_stopped() {
+                    let is_watched = self.is_watched();
+                    return if is_watched { Next::Halt } else { Next::Run };
+                }
+            }
             Trap::Exception(exception)
                 if self.has_lost_pages() && memory::admit_store(self, &exception) =>
             {
@@ -87,7 +107,7 @@ impl Kernel {
                     return Next::Run;
                 }
                 // A counted thread has ended its slice, and needs a new one.
-                self.context().registers = *registers;
+                self.context().interrupt(registers);
             }
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }
@@ -96,15 +116,20 @@ impl Kernel {
 
     #[cold]
     fn take_exception(&mut self, exception: Exception, registers: &Registers) {
-        self.context().registers = *registers;
+        self.context().interrupt(registers);
         self.user.begin_call(0);
-        if !cpu::emulate(self, &exception) {
-            self.scheduler.charge(CALL_COST, None, self.now, &mut self.recorder);
-            if let Fault::Signal(exception) = memory::examine_fault(self, exception) {
-                signal::raise_exception(self, &exception);
+        match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception)) {
+            Some(Emulated::Fence) => return self.consider_rest(Vain::Fence),
+            Some(Emulated::Other) => {}
+            None => {
+                self.scheduler.charge(CALL_COST, None, self.now, &mut self.recorder);
+                if let Fault::Signal(exception) = memory::examine_fault(self, exception) {
+                    signal::raise_exception(self, &exception);
+                }
+                self.settle_network();
             }
-            self.settle_network();
         }
+        self.scheduler.end_idleness();
     }
 
     /// Runs the host, in the real process `here`, until the shim is needed.
@@ -130,10 +155,13 @@ impl Kernel {
             self.now = self.now.max(due);
             if due == timer {
                 let (callback, argument) = self.timers.pop().expect("a timer is due");
+                self.scheduler.note_timer(due);
                 callback(self, argument);
             } else if due == network {
+                self.scheduler.disturb();
                 network::advance(self);
             } else if due == arrival {
+                self.scheduler.disturb();
                 let platform = self.platform;
                 if arrival < self.now {
                     // The engine has broken its promise, or a wild write has damaged the inbox.
@@ -161,6 +189,9 @@ impl Kernel {
             }
             Step::Return if signal::deliver(self) => {}
             Step::Return => {
+                if self.scheduler.was_preempted() {
+                    rseq::abort(self);
+                }
                 // This step may itself have armed a timer, which the thread's next call must not pass.
                 self.quiet_until = self.quiet_until.min(self.timers.next());
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);

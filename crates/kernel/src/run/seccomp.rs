@@ -3,6 +3,7 @@
 use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
 use syscalls::Sysno;
 
+use crate::memory::VmFlags;
 use crate::prelude::*;
 use crate::process;
 use crate::schedule::Call;
@@ -21,9 +22,15 @@ pub fn admit(kernel: &mut Kernel, call: &Call) -> Result<()> {
 fn judge(kernel: &mut Kernel, call: &Call) -> Result<()> {
     use Sysno::*;
     let rip = kernel.context().registers.rip;
-    match (&kernel.thread().sandbox, Sysno::new(call.number as usize)) {
-        // On Linux these go to the vDSO, where no filter sees them.
-        (_, Some(clock_gettime | clock_getres | gettimeofday | time | getcpu)) => Ok(()),
+    let syscall = Sysno::new(call.number as usize);
+    // Linux's vDSO makes a real call only for the clocks of CPU time.
+    let is_for_cpu_time = matches!(syscall, Some(clock_gettime | clock_getres))
+        && matches!(call.arguments[0] as i32, ..0 | 2 | 3);
+    let mapping = kernel.spaces.memory_here().at(rip);
+    if !is_for_cpu_time && mapping.is_some_and(|(_, it)| it.vm_flags.contains(VmFlags::VDSO)) {
+        return Ok(());
+    }
+    match (&kernel.thread().sandbox, syscall) {
         (Sandbox::Open, _) | (Sandbox::Strict, Some(read | write | exit | rt_sigreturn)) => Ok(()),
         (Sandbox::Strict, _) => Err(die(kernel, Signal::SIGKILL, false)),
         (Sandbox::Filtered(filters), _) => {

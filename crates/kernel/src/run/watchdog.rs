@@ -1,15 +1,31 @@
-//! What the shim's watchdog asks about a thread that makes no call. Asking leaves the host as it was.
+//! What the shim's watchdog asks about a thread that holds virtual time back. Asking leaves the host as it was.
 
 use core::ops::Range;
 
 use tidelock_protocol::record::{Event, Record};
 
+use crate::memory;
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
 use crate::process::backtrace;
 
-const COUNTING_ADVICE: &str =
-    "If it is waiting in a loop that counts, add this line to its host: `execution: counted`";
+/// Real CPU time for which a host has little or no virtual time to show.
+#[derive(Clone, Copy)]
+pub struct Stall {
+    pub cpu_time: Span,
+    /// Whether the running thread has made no call in that time.
+    pub is_silent: bool,
+}
+
+impl Stall {
+    fn advice(self) -> String {
+        let reason = match self.is_silent {
+            true => "If it is waiting in a loop that counts",
+            false => "To have computation take time",
+        };
+        format!("{reason}, add this line to its host: `execution: counted`")
+    }
+}
 
 impl Kernel {
     /// Changes whenever a guest has entered the kernel.
@@ -27,9 +43,13 @@ impl Kernel {
         self.spaces.memory_here().writable().collect()
     }
 
-    /// Whether the running thread keeps reading the clock, and does nothing that shows progress.
-    pub fn is_watching_clock(&mut self) -> bool {
-        self.context().is_watching_clock()
+    pub fn is_in_trampolines(&mut self, address: u64) -> bool {
+        self.spaces.memory_here().at(address).is_some_and(|(_, it)| memory::is_trampolines(it))
+    }
+
+    /// The virtual time, and a count that changes whenever a guest moves new data.
+    pub fn achievements(&self) -> (Instant, u64) {
+        (self.now, self.scheduler.fresh_work())
     }
 
     fn describe_thread(&mut self) -> String {
@@ -37,36 +57,36 @@ impl Kernel {
         format!("thread {tid} of {} (process {pid})", self.process().program)
     }
 
-    fn describe_silence(&mut self, cpu_time: Span) -> String {
-        let (thread, spent_ms) = (self.describe_thread(), cpu_time.as_millis());
-        format!("{thread} has made no call since {}, in {spent_ms} ms of real CPU time", self.now)
-    }
-
-    /// For a warning about a loop that computes until the clock says stop.
-    pub fn describe_clock_loop(&mut self, cpu_time: Span) -> String {
+    fn describe_stall(&mut self, Stall { cpu_time, is_silent }: Stall) -> String {
+        let (thread, spent_ms, now) = (self.describe_thread(), cpu_time.as_millis(), self.now);
+        let place = match self.context().is_watching_clock() {
+            _ if is_silent => {
+                return format!(
+                    "{thread} has made no call since {now}, in {spent_ms} ms of real CPU time"
+                );
+            }
+            true => "reads of the clock",
+            false => "calls",
+        };
         format!(
-            "{} has computed between reads of the clock for {} ms of real CPU time, and it is only {}. \
-             To have computation take time, add this line to its host: `execution: counted`",
-            self.describe_thread(),
-            cpu_time.as_millis(),
-            self.now,
+            "{thread} is computing between {place}. Its host has used {spent_ms} ms of real CPU time \
+             while its clock hardly moved, and it is only {now}"
         )
     }
 
     /// For the warning that comes long before the error.
-    pub fn describe_long_loop(&mut self, cpu_time: Span) -> String {
-        format!("{}. {COUNTING_ADVICE}", self.describe_silence(cpu_time))
+    pub fn describe_long_loop(&mut self, stall: Stall) -> String {
+        format!("{}. {}", self.describe_stall(stall), stall.advice())
     }
 
     /// For the error that ends the attempt.
-    pub fn describe_endless_loop(&mut self, cpu_time: Span, registers: &Registers) -> String {
+    pub fn describe_endless_loop(&mut self, stall: Stall, registers: &Registers) -> String {
         self.context().registers = *registers;
-        let (silence, backtrace) = (self.describe_silence(cpu_time), backtrace::capture(self));
+        let (what, backtrace) = (self.describe_stall(stall), backtrace::capture(self));
         let frames: String =
             backtrace.lines().take(12).map(|frame| format!("\n  {frame}")).collect();
-        format!(
-            "{silence}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{COUNTING_ADVICE}"
-        )
+        let advice = stall.advice();
+        format!("{what}{frames}\nIf it is computing, raise `cpu_budget` under `general`.\n{advice}")
     }
 
     pub(super) fn record_parked_threads(&mut self) {

@@ -170,6 +170,7 @@ impl Scheduler {
         }
         let timer = (deadline != Instant::NEVER).then(|| Self::wake_at(tid, deadline, timers));
         self.swap_held();
+        self.end_idleness();
         let mut channels = core::mem::take(&mut self.attempt.wanted);
         self.change(tid, |context| {
             let wait = &mut context.wait;
@@ -199,7 +200,8 @@ impl Scheduler {
     }
 
     /// Returns `result` to the current thread, unless that has ended. `syscall` is `None` for a call
-    /// that we lack, and `hash` covers the data that the call moved.
+    /// that we lack, and `hash` covers the data that the call moved. Returns whether the thread may be
+    /// [idle](super::idle).
     #[inline]
     pub fn end_call(
         &mut self,
@@ -207,9 +209,10 @@ impl Scheduler {
         syscall: Option<Sysno>,
         (result, hash): (Returned, u64),
         is_socket: impl FnOnce(FileId) -> bool,
-    ) {
+    ) -> bool {
         let (tid, file) = (self.tid(), self.first_file());
-        let Some(context) = self.get_mut(tid) else { return };
+        let Some(context) = self.get_mut(tid) else { return false };
+        let mut is_fresh_work = false;
         context.call = None;
         match result {
             Returned::Value(value) => {
@@ -219,7 +222,8 @@ impl Scheduler {
                     match pace::is_allocation(syscall) {
                         true => context.pace.note_allocation(fingerprint),
                         false => {
-                            context.pace.note_work(fingerprint, || file.is_some_and(is_socket))
+                            let is_traffic = || file.is_some_and(is_socket);
+                            is_fresh_work = context.pace.note_work(fingerprint, is_traffic);
                         }
                     }
                 }
@@ -227,9 +231,12 @@ impl Scheduler {
             Returned::Errno(errno) => context.registers.rax = u64::from(errno).wrapping_neg(),
             Returned::Never => {}
         }
+        let may_be_idle = context.pace.is_spinning() || context.idleness.is_some();
+        self.fresh_work += u64::from(is_fresh_work);
         if self.running() == Some(tid) {
             self.count_against_turn();
         }
+        may_be_idle
     }
 
     /// Drops the states that the present attempt has not left to its call.

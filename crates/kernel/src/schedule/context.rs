@@ -4,6 +4,7 @@
 use tidelock_protocol::record::Arguments;
 
 use super::attempt::Held;
+use super::idle::Idleness;
 use super::pace::CallPricing;
 use super::park::Parking;
 use super::stall::Slowdown;
@@ -32,9 +33,12 @@ pub struct ThreadContext {
     pub(super) is_suspended: bool,
     /// One of several processors is busy with work that the thread has done.
     pub(super) is_working: bool,
+    /// It has entered the kernel by no call of its own, perhaps inside a restartable sequence.
+    pub(super) is_interrupted: bool,
+    pub(super) idleness: Option<Box<Idleness>>,
     pub(super) slowdown: Slowdown,
     pub(super) pace: CallPricing,
-    pub(super) parking: Parking,
+    pub parking: Parking,
     /// Only a counted thread has one.
     pub(super) work: Option<Box<Work>>,
     /// Last, because only a switch between threads touches it.
@@ -82,6 +86,8 @@ impl ThreadContext {
             is_blocked: false,
             is_suspended: false,
             is_working: false,
+            is_interrupted: false,
+            idleness: None,
             slowdown: Slowdown::default(),
             pace: CallPricing::default(),
             parking: Parking::default(),
@@ -119,6 +125,11 @@ impl ThreadContext {
     pub fn begin_call(&mut self, call: Call, registers: &Registers) {
         debug_assert!(self.call.is_none(), "a thread makes one call at a time");
         (self.registers, self.call) = (*registers, Some(call));
+    }
+
+    /// It has entered the kernel with these registers, by no call of its own.
+    pub fn interrupt(&mut self, registers: &Registers) {
+        (self.registers, self.is_interrupted) = (*registers, true);
     }
 
     /// Out of date while the state is loaded into a real processor.

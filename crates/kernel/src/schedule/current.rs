@@ -48,11 +48,9 @@ impl Kernel {
     }
 
     /// For an instruction that reads the clock.
-    pub(crate) fn read_clock(&mut self) -> Instant {
+    pub(crate) fn charge_for_time_stamp(&mut self) {
         self.recorder.count_clock_reads(self.tid(), 1, self.now);
         self.scheduler.charge_clock_read(None, self.now, &mut self.recorder);
-        self.scheduler.count_against_turn();
-        self.now
     }
 
     /// Has a blocked thread try its call again. Harmless for any other thread.

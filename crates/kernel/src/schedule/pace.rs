@@ -113,16 +113,22 @@ impl CallPricing {
         self.total += time;
     }
 
+    /// The thread has spent this long in a nap, in place of spinning.
+    pub fn note_nap(&mut self, time: Span) {
+        self.spun += time;
+    }
+
     pub fn total(&self) -> Span {
         self.total
     }
 
     /// The thread has done work, which `fingerprint` identifies by the call and its data. Network
     /// traffic counts as progress even if it repeats, or a server that often gets the same request
-    /// would slow down.
-    pub fn note_work(&mut self, fingerprint: u64, is_traffic: impl FnOnce() -> bool) {
+    /// would slow down. Returns whether it counts as new.
+    pub fn note_work(&mut self, fingerprint: u64, is_traffic: impl FnOnce() -> bool) -> bool {
         let is_fresh = self.work.insert(fingerprint) || is_traffic();
         self.note_progress(is_fresh);
+        is_fresh
     }
 
     /// The thread has asked for memory. That is work, unless it keeps doing so between reads of the

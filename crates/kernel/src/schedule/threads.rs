@@ -9,7 +9,7 @@ use tidelock_protocol::record::{Event, Record};
 
 use super::attempt::Attempt;
 use super::context::TaskWork;
-use super::pace::{CLOCK_READ_COST, CallPricing};
+use super::pace::CallPricing;
 use super::work::Cpu;
 use super::{Call, ThreadContext};
 use crate::id_map::IdMap;
@@ -38,6 +38,17 @@ pub struct Scheduler {
     random: Random,
     /// What varies the cost of reading the clock.
     jitter: Random,
+    /// The thread that last went back to its own code.
+    last_returned: Tid,
+    /// How many calls threads have made, and how many of those moved new data or changed something.
+    calls: u64,
+    pub(super) fresh_work: u64,
+    /// Only whether this has changed means anything. See [`super::idle`].
+    pub(super) disturbances: u64,
+    /// The threads that nap, and until when.
+    pub(super) napping: Vec<(Tid, Instant)>,
+    /// The timers that were armed for naps, some of which have been cut short.
+    pub(super) nap_ends: BTreeMap<Instant, Tid>,
 
     pub(super) attempt: Attempt,
     /// Parked threads, none of which can make progress until another thread has run. Each has the
@@ -73,6 +84,12 @@ impl Scheduler {
             is_stopped: false,
             random: stream("threads"),
             jitter: stream("clock jitter"),
+            last_returned: Tid(0),
+            calls: 0,
+            fresh_work: 0,
+            disturbances: 0,
+            napping: Vec::new(),
+            nap_ends: BTreeMap::new(),
             attempt: Attempt::default(),
             parked: Vec::new(),
             cpus: Vec::new(),
@@ -86,6 +103,14 @@ impl Scheduler {
 
     pub fn busy_until(&self) -> Instant {
         self.busy_until
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.calls
+    }
+
+    pub fn fresh_work(&self) -> u64 {
+        self.fresh_work
     }
 
     /// The current thread. Meaningless in a timer's callback.
@@ -167,6 +192,15 @@ impl Scheduler {
         self.contexts.iter()
     }
 
+    /// Linux is about to interrupt every processor, which none takes in the middle of an instruction.
+    pub fn interrupt_processors(&mut self) {
+        if !self.cpus.is_empty() {
+            for tid in Vec::from_iter(self.threads().map(|(tid, _)| tid)) {
+                self.context_of(tid).undo_half_update();
+            }
+        }
+    }
+
     /// Adds a thread that is ready to run.
     pub fn add(&mut self, tid: Tid, context: ThreadContext) {
         assert!(self.get(tid).is_none() && context.can_run(), "a new thread is new and ready");
@@ -186,6 +220,7 @@ impl Scheduler {
         if context.can_run() {
             self.withdraw(tid);
         }
+        self.disturb();
         context
     }
 
@@ -221,11 +256,23 @@ impl Scheduler {
             return Step::Switch(context.space);
         }
         self.current = (context.pid, tid);
-        match context.task_work.take().or_else(|| context.take_async_work()) {
+        let step = match context.task_work.take().or_else(|| context.take_async_work()) {
             Some(work) => Step::Work(work),
             None if context.call.is_some() => Step::Call,
             None => Step::Return,
+        };
+        if !context.is_idle() {
+            self.disturb();
         }
+        step
+    }
+
+    /// The current thread is about to go back to its own code. Returns whether it was interrupted
+    /// there, and another thread has run since.
+    #[inline]
+    pub fn was_preempted(&mut self) -> bool {
+        let is_switch = core::mem::replace(&mut self.last_returned, self.current.1) != self.tid();
+        core::mem::take(&mut self.current().is_interrupted) && is_switch
     }
 
     fn start_turn(&mut self) -> Tid {
@@ -254,13 +301,8 @@ impl Scheduler {
         now: Instant,
         recorder: &mut Recorder,
     ) -> Instant {
+        self.end_idleness();
         self.charge_by(call, now, recorder, CallPricing::charge_clock_read)
-    }
-
-    /// For an emulated instruction, which a loop may spin on as well as on a call.
-    pub fn charge_instruction(&mut self, now: Instant, recorder: &mut Recorder) {
-        self.charge(CLOCK_READ_COST, None, now, recorder);
-        self.count_against_turn();
     }
 
     #[inline]
@@ -276,6 +318,7 @@ impl Scheduler {
         if pace.take_report() {
             self.report_spinning(call.map(Call::short_number), now, recorder);
         }
+        self.calls += u64::from(call.is_some());
         self.busy_until = now + cost;
         self.busy_until
     }
@@ -288,7 +331,7 @@ impl Scheduler {
     }
 
     /// The current thread, whose turn it is, has made a call. One that spins gets no second.
-    pub(super) fn count_against_turn(&mut self) {
+    pub fn count_against_turn(&mut self) {
         if self.current().pace.is_spinning() {
             self.end_turn();
         } else if !self.ready.is_empty() {
@@ -327,7 +370,12 @@ impl Scheduler {
     }
 
     pub fn set_suspended(&mut self, tid: Tid, is_suspended: bool) {
-        self.change(tid, |context| context.is_suspended = is_suspended);
+        self.change(tid, |context| {
+            context.is_suspended = is_suspended;
+            if is_suspended {
+                context.undo_half_update();
+            }
+        });
     }
 
     /// Has a thread run `task_work` next, even if it is blocked, suspended or stalled.

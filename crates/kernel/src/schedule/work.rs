@@ -118,7 +118,7 @@ impl ThreadContext {
 
     /// It will come to the call at these registers again, once it has paid.
     pub fn postpone_call(&mut self, registers: &Registers) {
-        self.registers = *registers;
+        self.interrupt(registers);
         self.work().postponed_call = Some(registers.rip);
     }
 
@@ -152,6 +152,13 @@ impl ThreadContext {
         }
     }
 
+    /// If it is between the halves of an unlocked update, the first never happened.
+    pub(super) fn undo_half_update(&mut self) {
+        if let Some(work) = &mut self.work {
+            work.early_load = None;
+        }
+    }
+
     /// It is about to be parked. It is probed again soon after it goes on.
     pub(super) fn note_cycle(&mut self) {
         if let Some(work) = &mut self.work {
@@ -173,7 +180,7 @@ impl Scheduler {
         if let Some(cpu) = affinity.only_cpu()
             && self.cpus(processors)[cpu as usize].last_pinned.replace(tid) != Some(tid)
         {
-            self.current().work().early_load = None;
+            self.current().undo_half_update();
         }
         self.current().finish_update(platform);
     }

@@ -3,7 +3,7 @@
 
 use core::ops::Range;
 
-use linux_raw_sys::general::{SA_ONSTACK, SA_RESTORER};
+use linux_raw_sys::general::{SA_ONSTACK, SA_RESTORER, TRAP_TRACE};
 use tidelock_protocol::layout::{SHIM, USER_END};
 use tidelock_protocol::xsave;
 
@@ -75,11 +75,16 @@ pub(super) fn push(
         return Err(BadAddress);
     }
     let page_fault = exception.filter(|exception| exception.trap_number == Exception::PAGE_FAULT);
+    // The shim has cleared the trap flag. A handler that returns with it stops the run by name.
+    let is_stepping = info.signal() == Signal::SIGTRAP && info.code == TRAP_TRACE as i32;
     let context = UserContext {
         flags: CONTEXT_FLAGS,
         link: 0,
         stack,
-        registers,
+        registers: Registers {
+            flags: registers.flags | if is_stepping { TRAP_FLAG } else { 0 },
+            ..registers
+        },
         selectors: SELECTORS,
         error_code: exception.map_or(0, |exception| exception.error_code),
         trap_number: exception.map_or(0, |exception| exception.trap_number),

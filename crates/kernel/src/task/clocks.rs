@@ -10,8 +10,8 @@ impl Clock {
     /// The clock that the caller means by a `clockid_t`.
     pub fn from_id(kernel: &Kernel, id: i32) -> Result<Self, Errno> {
         match id as u32 {
+            linux::CLOCK_MONOTONIC_RAW => Ok(Self::Raw),
             linux::CLOCK_MONOTONIC
-            | linux::CLOCK_MONOTONIC_RAW
             | linux::CLOCK_MONOTONIC_COARSE
             | linux::CLOCK_BOOTTIME
             | linux::CLOCK_BOOTTIME_ALARM => Ok(Self::Monotonic),
@@ -56,6 +56,7 @@ impl Kernel {
             Clock::Realtime => self.realtime(),
             Clock::Tai => self.realtime() + self.clocks.discipline().tai_offset(),
             Clock::Monotonic => self.clocks.monotonic(self.now),
+            Clock::Raw => self.clocks.raw(self.now),
             Clock::ThreadCpu(tid) => {
                 self.scheduler.get(tid).map_or(Span::ZERO, |context| context.cpu_time(self.now))
             }
@@ -92,7 +93,7 @@ impl Kernel {
             _ if reading == Span::MAX => Instant::NEVER,
             Clock::Realtime => clocks.when_realtime_reads(reading),
             Clock::Tai => self.instant_of(Clock::Realtime, self.realtime() + left),
-            Clock::Monotonic => clocks.when_monotonic_reads(reading),
+            Clock::Monotonic | Clock::Raw => clocks.when_monotonic_reads(reading),
             Clock::ProcessCpu(_) | Clock::ThreadCpu(_) if !self.can_advance(clock) => {
                 Instant::NEVER
             }

@@ -1,9 +1,12 @@
-//! Restartable sequences. A sequence may make no call, so all that can interrupt one is a handler
-//! for its own fault, or the end of a counted thread's slice.
+//! Restartable sequences. One is aborted when a handler interrupts it, or another thread has run
+//! in the middle of it.
 
 use crate::platform::BadAddress;
 use crate::prelude::*;
 use crate::user::UserMemory;
+
+/// Of the emulated instructions that a thread runs inside sequences, one in so many may end its turn.
+const MAX_EXTENSIONS: u8 = 61;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Registration {
@@ -37,19 +40,41 @@ pub fn publish(kernel: &mut Kernel) {
     }
 }
 
+/// The word that points to the current thread's latest sequence, and that sequence.
+fn latest(kernel: &mut Kernel) -> Option<(u64, RseqCs)> {
+    let slot = kernel.thread().rseq?.area + 8;
+    let (mut pointer, mut sequence) = (0_u64, RseqCs::new_zeroed());
+    kernel.user.peek_bytes(slot, pointer.as_mut_bytes()).ok().filter(|()| pointer != 0)?;
+    kernel.user.peek_bytes(pointer, sequence.as_mut_bytes()).ok()?;
+    Some((slot, sequence))
+}
+
+impl RseqCs {
+    fn holds(&self, address: u64) -> bool {
+        address.wrapping_sub(self.start) < self.length
+    }
+}
+
+/// The current thread has run an emulated instruction. Returns whether it is to keep its turn, being
+/// inside a sequence. A spinner's turn ends at each such instruction, so it would never get through.
+pub fn extends_turn(kernel: &mut Kernel) -> bool {
+    let rip = kernel.context().registers.rip;
+    let is_inside = latest(kernel).is_some_and(|(_, sequence)| sequence.holds(rip));
+    let extensions = &mut kernel.thread().rseq_extensions;
+    *extensions = if is_inside { (*extensions + 1) % MAX_EXTENSIONS } else { 0 };
+    *extensions > 0
+}
+
 /// Sends the current thread to the abort address of the sequence that it is in, if any.
 pub fn abort(kernel: &mut Kernel) {
-    let Some(registration) = kernel.thread().rseq else { return };
-    let slot: UserPtr<UserPtr<RseqCs>> = UserPtr::new(registration.area + 8);
-    let sequence = kernel.user.read(slot).and_then(|pointer| kernel.user.read_optional(pointer));
-    let Ok(Some(sequence)) = sequence else { return };
-    let signature = kernel.user.read(UserPtr::new(sequence.abort.wrapping_sub(4)));
-    let is_cleared = kernel.user.write(slot, &UserPtr::NULL).is_ok();
+    let Some((slot, sequence)) = latest(kernel) else { return };
+    let mut signature = 0_u32;
+    let is_signed =
+        kernel.user.peek_bytes(sequence.abort.wrapping_sub(4), signature.as_mut_bytes()).is_ok()
+            && kernel.thread().rseq.is_some_and(|it| it.signature == signature);
+    let is_cleared = kernel.user.write_bytes(slot, &[0; 8]).is_ok();
     let rip = &mut kernel.context().registers.rip;
-    if is_cleared
-        && rip.wrapping_sub(sequence.start) < sequence.length
-        && signature == Ok(registration.signature)
-    {
+    if is_cleared && is_signed && sequence.holds(*rip) {
         *rip = sequence.abort;
     }
 }

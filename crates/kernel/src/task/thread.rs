@@ -19,6 +19,8 @@ pub struct Thread {
     pub robust_list: UserPtr<futex::robust::Head>,
     pub futex: futex::Waiting,
     pub rseq: Option<rseq::Registration>,
+    /// See [`rseq::extends_turn`].
+    pub rseq_extensions: u8,
     /// The thread that waits in `vfork` until this one execs or ends.
     pub vfork_parent: Option<Tid>,
     pub inspection: Option<Inspection>,
@@ -45,6 +47,7 @@ impl Thread {
             robust_list: UserPtr::NULL,
             futex: futex::Waiting::default(),
             rseq: None,
+            rseq_extensions: 0,
             vfork_parent: None,
             inspection: None,
         }

@@ -16,6 +16,8 @@ pub enum Clock {
     Tai,
     /// The host never sleeps, so this is the time since boot too.
     Monotonic,
+    /// `CLOCK_MONOTONIC_RAW`, which no time daemon steers. Nothing can wait for it.
+    Raw,
     ProcessCpu(Pid),
     ThreadCpu(Tid),
 }
@@ -25,6 +27,7 @@ pub enum Clock {
 pub struct Clocks {
     since: Instant,
     monotonic: Span,
+    raw: Span,
     realtime: Span,
     /// How many of the host's nanoseconds pass in a true second.
     rate: u64,
@@ -46,6 +49,10 @@ impl Clocks {
     #[inline]
     pub fn monotonic(&self, now: Instant) -> Span {
         self.monotonic + self.elapsed(now)
+    }
+
+    pub fn raw(&self, now: Instant) -> Span {
+        self.raw + Self { rate: self.crystal_rate, ..*self }.steadily_elapsed(now)
     }
 
     /// The time since the Unix epoch.
@@ -116,7 +123,14 @@ impl Clocks {
     fn anchored_at(self, now: Instant) -> Self {
         let elapsed = self.elapsed(now);
         let (monotonic, realtime) = (self.monotonic + elapsed, self.realtime + elapsed);
-        Self { since: now, monotonic, realtime, slew_ns: self.slew_left_ns(now), ..self }
+        Self {
+            since: now,
+            monotonic,
+            raw: self.raw(now),
+            realtime,
+            slew_ns: self.slew_left_ns(now),
+            ..self
+        }
     }
 
     pub fn slew_left_ns(&self, now: Instant) -> i64 {
@@ -132,7 +146,7 @@ impl Clocks {
     /// `CLOCK_REALTIME` keeps its error across the reboot, as a battery-backed clock would.
     pub fn boot(&mut self, now: Instant, extra_uptime: Span) {
         let monotonic = Self::UPTIME_AT_START + extra_uptime;
-        let booted = Self { monotonic, slew_ns: 0, ..self.anchored_at(now) };
+        let booted = Self { monotonic, raw: monotonic, slew_ns: 0, ..self.anchored_at(now) };
         *self = booted.with_rate(self.crystal_rate, NtpState::default());
     }
 }
@@ -142,6 +156,7 @@ impl Default for Clocks {
         Self {
             since: Instant::ZERO,
             monotonic: Self::UPTIME_AT_START,
+            raw: Self::UPTIME_AT_START,
             realtime: START_OF_RUN,
             rate: BILLION as u64,
             crystal_rate: BILLION as u64,

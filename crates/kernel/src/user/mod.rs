@@ -68,8 +68,10 @@ pub struct UserMemory {
     accesses: Option<RefCell<Vec<u8>>>,
     /// See [`Self::stage`].
     staged: Vec<u8>,
-    /// Set during an attempt, if a sync has failed on the host.
+    /// Set during an attempt, if a sync has failed on the host or it has guarded code.
     admitter: Option<StoreAdmitter>,
+    /// Whether any process has had generated code that is read-only only to see the next store.
+    has_guarded_code: bool,
 }
 
 /// Makes the bytes writable, if they are read-only only so that the kernel sees the first store.
@@ -104,6 +106,7 @@ impl UserMemory {
             accesses,
             staged: Vec::new(),
             admitter: None,
+            has_guarded_code: false,
         }
     }
 
@@ -181,6 +184,15 @@ impl UserMemory {
         self.note_access(address, from);
         self.absorb(from);
         Ok(())
+    }
+
+    #[inline]
+    pub fn has_guarded_code(&self) -> bool {
+        self.has_guarded_code
+    }
+
+    pub fn note_guarded_code(&mut self) {
+        self.has_guarded_code = true;
     }
 
     /// Returns the one that it had.

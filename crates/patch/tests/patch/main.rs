@@ -86,7 +86,8 @@ fn agrees_with_objdump_on_the_c_library() {
         let patch = patch(&fs::read(path).unwrap(), Calls::Direct).unwrap();
         let revealing =
             ["cpuid", "xgetbv", "rdtsc", "rdpkru", "wrpkru", "fxsave", "xsave", "xrstor"];
-        assert_eq!(addresses(&patch.traps), named(&revealing));
+        let transactional = ["xbegin", "xend", "xabort", "xtest"];
+        assert_eq!(addresses(&patch.traps), &named(&revealing) | &named(&transactional));
         assert!(addresses(&patch.detours).is_subset(&named(&[""])));
         assert!(patch.detours.len() * 10 >= named(&["syscall"]).len() * 9);
     }

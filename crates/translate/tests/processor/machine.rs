@@ -161,6 +161,16 @@ impl Machine {
         self.fault
     }
 
+    pub fn is_at_indirect_call(&self) -> bool {
+        let rip = self.registers.rip;
+        CODE.contains(&rip)
+            && iced_x86::Decoder::new(64, memory(rip..CODE.end), 0).decode().is_call_near_indirect()
+    }
+
+    pub fn forget_word(&mut self, address: u64) {
+        memory(address..address + 8).fill(0);
+    }
+
     pub fn hash_vectors(&self) -> u64 {
         let parts = [0..X87_POINTERS.start, X87_POINTERS.end..XMM.end, YMM_HIGH];
         xxh3_64(&parts.map(|part| &self.vectors[part]).concat())

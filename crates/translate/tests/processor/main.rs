@@ -19,7 +19,6 @@ use tidelock_translate::{Stop, Translator};
 use self::machine::{Fault, GATE, Machine};
 use self::program::Program;
 
-const ARITHMETIC_FLAGS: u64 = 0x8d5;
 /// Every machine has the same addresses, so each test holds this.
 static ADDRESSES: Mutex<()> = Mutex::new(());
 
@@ -32,11 +31,12 @@ struct Outcome {
 }
 
 impl Outcome {
-    fn of(machine: &mut Machine, program: &Program, fault: Fault) -> Self {
-        let mut registers = machine.registers;
-        // Flags that the program is about to overwrite may show the count.
-        if registers.rip != program.end {
-            registers.flags &= !ARITHMETIC_FLAGS;
+    fn of(machine: &mut Machine, fault: Fault) -> Self {
+        let registers = machine.registers;
+        // A call to an address that isn't canonical stores its return address on Intel's processors,
+        // and in a translation, but not on AMD's.
+        if fault.signal == libc::SIGSEGV && fault.address == 0 && machine.is_at_indirect_call() {
+            machine.forget_word(registers.rsp - 8);
         }
         let (hash_of_vectors, hash_of_memory) = (machine.hash_vectors(), machine.hash_memory());
         Self { fault, registers, hash_of_vectors, hash_of_memory }
@@ -61,7 +61,7 @@ fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome,
         let fault = run_slice(machine, translator, is_disturbed.then_some(&mut disturbance));
         slices.push((machine.registers.rip, translator.end_slice(&machine.registers)));
         if let Some(fault) = fault {
-            return (Outcome::of(machine, program, fault), slices);
+            return (Outcome::of(machine, fault), slices);
         }
     }
 }
@@ -164,7 +164,7 @@ proptest! {
             let expected = {
                 let machine = &mut Machine::load(&program);
                 let fault = machine.run();
-                Outcome::of(machine, &program, fault)
+                Outcome::of(machine, fault)
             };
             let (calm, calm_slices) = run_translated(&program, seed, false);
             assert_eq!(calm, expected, "seed {seed}: {program}");

@@ -23,8 +23,6 @@ pub struct Program {
     /// Repeated, it fills the data and the stack.
     pub data: Vec<u8>,
     pub registers: Registers,
-    /// The address of the last instruction, which faults.
-    pub end: u64,
     pub is_aliased: bool,
 }
 
@@ -56,8 +54,7 @@ impl Program {
             builder.pieces.push(builder.code.len());
             builder.piece();
         }
-        let (end, code) = (start + builder.code.len() as u64, builder.finish(is_aliased));
-        Self { code, data, registers, end, is_aliased }
+        Self { code: builder.finish(is_aliased), data, registers, is_aliased }
     }
 }
 
@@ -308,7 +305,7 @@ fn is_harmless(instruction: &Instruction) -> bool {
         && instruction.cpuid_features().iter().all(is_known)
         && (0..instruction.op_count()).all(is_safe)
         && !instruction.is_privileged()
-        && !tidelock_translate::is_emulated(instruction)
+        && !tidelock_translate::revealing::is_emulated(instruction)
         && !matches!(
             mnemonic,
             Popf | Popfq | Enter | Leave | Lfs | Lgs | Lss | Div | Idiv | Ldmxcsr

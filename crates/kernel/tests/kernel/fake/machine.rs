@@ -138,6 +138,10 @@ impl Platform for Machine {
 
     fn note_unpatched_code(&self) {}
 
+    fn find_traps(&self, _: &[u8], _: Range<usize>, _: usize) -> Vec<(usize, u8)> {
+        Vec::new()
+    }
+
     /// The lower layer holds one file, the program. It is at the start of the inputs.
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         const LISTING_OFFSET: u64 = 1 << 20;

@@ -1,0 +1,162 @@
+//! Recognises a thread that only waits, though it keeps entering the kernel: it polls and finds
+//! nothing, or passes fences, and its registers and innermost frames keep coming back.
+//!
+//! [`super::pace`] lets such a loop buy at most 25 µs with a call, so that it sees its event in time.
+//! If its rounds also compute, a simulated minute then takes hours. So a poller *naps* between two
+//! rounds. Any *disturbance* ends the nap at once: a timer, a packet, or a step of a thread that isn't
+//! idle itself. The poller is thus no later than if it had gone on polling.
+
+use syscalls::Sysno;
+use tidelock_protocol::record::Returned;
+
+use super::{Call, Scheduler, ThreadContext};
+use crate::prelude::*;
+use crate::timers::Timers;
+
+/// After a disturbance a loop makes a whole round, and at least this many calls, before it rests. It
+/// may look at its flag only every so many calls.
+const MIN_QUIET_CALLS: u64 = 64;
+/// A fence's trap stands for 1,024 fences, which take as long as this many calls.
+const CALLS_A_FENCE_TRAP: u64 = 256;
+/// The most entries to the kernel that a round may have.
+const MAX_ROUND: u32 = 1 << 12;
+
+/// How a thread has entered the kernel to no effect.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Vain {
+    Poll,
+    Fence,
+}
+
+/// It lasts until its thread reads the clock, or does anything but enter the kernel in vain.
+#[derive(Default)]
+pub struct Idleness {
+    /// A state that we hope to see again. If it doesn't come back within `patience` entries, another
+    /// takes its place, as in Brent's search for a cycle.
+    landmark: u64,
+    patience: u32,
+    entries_since_landmark: u32,
+    /// Since when the landmark has kept coming back.
+    pub repeating_since: Option<Instant>,
+    pub has_polled: bool,
+    pub quiet: Quiet,
+}
+
+/// What has been seen since the last disturbance.
+#[derive(Default)]
+pub struct Quiet {
+    disturbances: u64,
+    landmarks: u64,
+    pub calls: u64,
+    /// The hash of the thread's whole state at the last landmark, if that was taken.
+    pub whole_state: Option<u64>,
+    /// Whether the whole state has come back, so that only a disturbance can end the loop.
+    pub is_proved: bool,
+}
+
+impl Idleness {
+    /// Returns whether `state` is the landmark.
+    fn visit(&mut self, state: u64, now: Instant) -> bool {
+        self.entries_since_landmark += 1;
+        if state == self.landmark {
+            self.patience = MAX_ROUND.min(2 * core::mem::take(&mut self.entries_since_landmark));
+            self.repeating_since.get_or_insert(now);
+            return true;
+        }
+        if self.entries_since_landmark > self.patience {
+            let patience = MAX_ROUND.min(2 * self.entries_since_landmark);
+            *self =
+                Self { landmark: state, patience, has_polled: self.has_polled, ..Self::default() };
+        }
+        false
+    }
+}
+
+impl ThreadContext {
+    pub fn idleness(&mut self) -> &mut Idleness {
+        self.idleness.get_or_insert_default()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.idleness.as_ref().is_some_and(|it| it.repeating_since.is_some())
+    }
+}
+
+impl Scheduler {
+    /// The current thread has entered the kernel in vain, in this `state`. Returns whether that ends a
+    /// round in which it could have seen all that has happened.
+    pub fn ends_idle_round(&mut self, vain: Vain, state: u64, now: Instant) -> bool {
+        let disturbances = self.disturbances;
+        let idleness = self.current().idleness();
+        idleness.has_polled |= vain == Vain::Poll;
+        let is_landmark = idleness.visit(state, now);
+        let quiet = &mut idleness.quiet;
+        if quiet.disturbances != disturbances {
+            *quiet = Quiet { disturbances, ..Quiet::default() };
+        }
+        quiet.calls += if vain == Vain::Fence { CALLS_A_FENCE_TRAP } else { 1 };
+        quiet.landmarks += u64::from(is_landmark);
+        is_landmark && quiet.landmarks > 1 && quiet.calls >= MIN_QUIET_CALLS
+    }
+
+    /// The current thread has done something else than wait.
+    #[inline]
+    pub fn end_idleness(&mut self) {
+        if self.get_mut(self.tid()).is_some_and(|it| it.idleness.take().is_some()) {
+            self.disturb();
+        }
+    }
+
+    /// Something has happened that an idle thread may be waiting for.
+    #[inline]
+    pub fn disturb(&mut self) {
+        self.disturbances += 1;
+        while let Some((tid, _)) = self.napping.pop() {
+            self.wake(tid);
+        }
+    }
+
+    /// A timer fires. That is a disturbance, unless it ends a nap.
+    #[inline]
+    pub fn note_timer(&mut self, at: Instant) {
+        match self.nap_ends.remove(&at) {
+            Some(tid) if self.napping.contains(&(tid, at)) => {
+                self.napping.retain(|&nap| nap != (tid, at));
+                self.wake(tid);
+            }
+            Some(_) => {}
+            None => self.disturb(),
+        }
+    }
+
+    /// Blocks the current thread, which is between two calls, until `end` or the next disturbance.
+    pub fn nap(&mut self, now: Instant, mut end: Instant, timers: &mut Timers) {
+        let tid = self.tid();
+        while self.nap_ends.contains_key(&end) {
+            end += Span::from_nanos(1);
+        }
+        self.nap_ends.insert(end, tid);
+        self.napping.push((tid, end));
+        timers.arm(end, |_, _| {}, 0);
+        self.rest(now, move |kernel| kernel.scheduler.current().pace.note_nap(kernel.now - now));
+    }
+}
+
+/// Whether a call that gave `result` looked for something and found nothing. `None` if it did neither
+/// that nor anything else that could end a wait.
+pub fn is_vain_poll(call: &Call, syscall: Option<Sysno>, result: Returned) -> Option<bool> {
+    use Sysno::*;
+    let is_nothing = |errno: u16| {
+        [Errno::EAGAIN, Errno::ENOENT].iter().any(|it| it.into_raw() == i32::from(errno))
+    };
+    Some(match (syscall, result) {
+        _ if call.has_waited() => false,
+        (Some(getpid | getppid | gettid | rt_sigprocmask), _) => return None,
+        (_, Returned::Errno(errno)) => is_nothing(errno),
+        (Some(syscall), Returned::Value(0)) => {
+            matches!(syscall, poll | ppoll | select | pselect6 | wait4 | sched_yield)
+                || matches!(syscall, epoll_wait | epoll_pwait | epoll_pwait2)
+        }
+        _ => false,
+    })
+}

@@ -1,0 +1,71 @@
+//! Ends an attempt in which a host uses real CPU time and has no virtual time to show for it, whatever
+//! calls it makes. Real time decides only whether there is a result, and never what it is.
+
+use tidelock_kernel::Stall;
+use tidelock_protocol::{Instant, Span};
+
+/// A host that is this many times slower than real time is stalled, unless it moves new data.
+const STALLED_SLOWDOWN: u64 = 20;
+/// One that does move new data is probably working. It may be slower, and for several budgets.
+const WORKING_SLOWDOWN: u64 = 200;
+const WORKING_BUDGETS: u64 = 5;
+/// The price of calls takes thousands of them to rise, so a host that makes any gets this long.
+const MIN_BUDGET_WITH_CALLS: Span = Span::from_millis(10_000);
+/// A stall earns a warning after this long, or after a quarter of the budget.
+const MAX_PATIENCE: Span = Span::from_millis(4_000);
+
+/// One host's real CPU time, less what its virtual time has paid off.
+#[derive(Clone, Copy, Default)]
+pub struct Debts {
+    now: Instant,
+    fresh_work: u64,
+    /// New data cancel the first, and not the second.
+    stalled: Span,
+    working: Span,
+    has_warned: bool,
+}
+
+pub enum Judgement {
+    Warn(Stall),
+    GiveUp(Stall),
+}
+
+impl Debts {
+    /// Adds a `tick` of CPU time, at which the host has these achievements.
+    pub fn charge(&mut self, tick: Span, (now, fresh_work): (Instant, u64)) {
+        let passed =
+            now.as_nanos().saturating_sub(core::mem::replace(&mut self.now, now).as_nanos());
+        let owed = |debt: Span, slowdown| {
+            Span::from_nanos(
+                (debt + tick).as_nanos().saturating_sub(passed.saturating_mul(slowdown)),
+            )
+        };
+        let has_worked = core::mem::replace(&mut self.fresh_work, fresh_work) != fresh_work;
+        self.stalled = if has_worked { Span::ZERO } else { owed(self.stalled, STALLED_SLOWDOWN) };
+        self.working = owed(self.working, WORKING_SLOWDOWN);
+        self.has_warned &= self.stalled.max(self.working) > Span::ZERO;
+    }
+
+    /// `silence` is the CPU time since the host's last call.
+    pub fn judge(&mut self, silence: Span, budget: Span) -> Option<Judgement> {
+        let silent = Stall { cpu_time: silence, is_silent: true };
+        let stall = match self.stalled.max(self.working) {
+            cpu_time if silence > self.stalled / 2 && silence > cpu_time / WORKING_BUDGETS => {
+                silent
+            }
+            cpu_time => Stall { cpu_time, is_silent: false },
+        };
+        let debt = self.stalled.max(self.working / WORKING_BUDGETS);
+        if silence > budget {
+            Some(Judgement::GiveUp(silent))
+        } else if debt > budget.max(MIN_BUDGET_WITH_CALLS) {
+            Some(Judgement::GiveUp(stall))
+        } else if debt > MAX_PATIENCE.min(budget / 4)
+            && !core::mem::replace(&mut self.has_warned, true)
+        {
+            Some(Judgement::Warn(stall))
+        } else {
+            None
+        }
+    }
+}

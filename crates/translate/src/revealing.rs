@@ -1,0 +1,69 @@
+//! The one table of the instructions that would show the real machine. The kernel carries them out.
+//! The translator leaves its cache for them, and native code gets a trap in place of their first byte.
+
+use iced_x86::{Instruction, Mnemonic};
+use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX};
+
+pub fn is_emulated(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    let mnemonic = instruction.mnemonic();
+    matches!(mnemonic, Cpuid | Xgetbv | Rdtsc | Rdtscp | Rdrand | Rdseed | Rdpid | Rdpru | Rdpmc)
+        || matches!(mnemonic, Rdpkru | Wrpkru | Sysenter | Vmcall | Vmmcall)
+        || matches!(mnemonic, Fxsave | Fxsave64 | Xsave | Xsave64 | Xsaveopt | Xsaveopt64)
+        || matches!(mnemonic, Xsavec | Xsavec64 | Xrstor | Xrstor64)
+        || matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss)
+        || matches!(mnemonic, Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss)
+        || matches!(mnemonic, Xbegin | Xend | Xabort | Xtest)
+        || matches!(mnemonic, Tpause | Umonitor | Umwait | Monitorx | Mwaitx)
+        || reads_system_tables(instruction)
+}
+
+/// Programs hardly ever hold these, but small numbers decode as them.
+pub fn reads_system_tables(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    matches!(instruction.mnemonic(), Lsl | Lar | Verr | Verw | Sgdt | Sidt | Sldt | Str | Smsw)
+}
+
+/// If an emulated instruction could begin like this after its prefixes, the first byte that makes it trap.
+#[inline]
+pub fn trap_for(bytes: &[u8]) -> Option<u8> {
+    match *bytes {
+        [0x0f, opcode, ref rest @ ..] => could_follow_escape(opcode, rest).then_some(TRAP_OPCODE),
+        [0xc6 | 0xc7, 0xf8, ..] => Some(TRAP_OPCODE), // xabort, xbegin
+        [0xc5, _, 0x52 | 0x53, ..] => Some(TRAP_SHORT_VEX),
+        [0xc4, map, _, 0x52 | 0x53, ..] if map & 0x1f == 1 => Some(TRAP_LONG_VEX),
+        _ => None,
+    }
+}
+
+fn could_follow_escape(opcode: u8, rest: &[u8]) -> bool {
+    if matches!(opcode, 0x31 | 0x33 | 0x34 | 0xa2) {
+        return true; // rdtsc, rdpmc, sysenter, cpuid
+    }
+    let Some(&modrm) = rest.first() else { return false };
+    let (in_memory, group) = (modrm < 0xc0, modrm >> 3 & 7);
+    match opcode {
+        // The number 15, far more often than an instruction and the start of another.
+        0x00 if rest.starts_with(&[0, 0]) => false,
+        0x00 => matches!(group, 0 | 1 | 4 | 5), // sldt, str, verr, verw
+        0x01 if in_memory => matches!(group, 0 | 1 | 4), // sgdt, sidt, smsw
+        0x01 => {
+            // smsw; vmcall, xgetbv, xend, xtest, vmmcall; *pkru, rdtscp, monitorx, mwaitx, rdpru
+            group == 4
+                || matches!(modrm, 0xc1 | 0xd0 | 0xd5 | 0xd6 | 0xd9)
+                || matches!(modrm, 0xee | 0xef | 0xf9..=0xfb | 0xfd)
+        }
+        0x02 | 0x03 | 0x52 | 0x53 => true, // lar, lsl, rsqrt*, rcp*
+        0xae if in_memory => matches!(group, 0 | 4..=6), // the saves
+        0xae => group == 6,                // tpause, umonitor, umwait
+        0xc7 if in_memory => group == 4,   // xsavec
+        0xc7 => group >= 6,                // rdrand, rdseed, rdpid
+        _ => false,
+    }
+}
+
+/// How many prefixes, other than VEX, the instruction in `bytes` has.
+pub fn prefix_count(bytes: &[u8]) -> usize {
+    let is_prefix = |byte: &&u8| matches!(byte, 0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64..=0x67 | 0xf0 | 0xf2 | 0xf3);
+    bytes.iter().take_while(is_prefix).count()
+}

@@ -1,0 +1,13 @@
+# `rdrand` in generated code reached the real processor
+
+**How it showed.** One seed gave a new digest in each run.
+
+**Cause.** Only ELF files were patched.
+
+**Fix.** Generated code is really not executable until a thread enters it. The page is then swept against the patcher's table (`translate/src/revealing.rs`), and if it is also writable it is read-only until the next store (`kernel/src/memory/generated.rs`). The fault gives a true entry point, so what direct branches reach from there is certainly code. Elsewhere only `rdrand`, `rdseed`, `rdpid` and `xgetbv` count, and only among the instructions that go with them. Shared memory can't take a trap, so there they stop the run by name.
+
+**Test.** `random_numbers_in_generated_code_come_from_the_seed` in `processor.rs`.
+
+**Cost.** A fault and a scan for each page that is entered after a change.
+
+**Not done.** Planting a trap wherever the bytes match. The JVM keeps pointers beside its code, and `0x7fffc70f0000` holds the bytes of `rdseed`. So [limits.md](../../docs/limits.md#inputs-and-the-processor) still lists ways past the sweep. Only a translator sees every instruction that runs.

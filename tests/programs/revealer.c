@@ -1,0 +1,130 @@
+// Instructions that would show the real processor, in places where they are hard to find, and code that
+// gets in the way of the patches. The argument says which.
+#include "task.h"
+
+#include <immintrin.h>
+#include <math.h>
+#include <ucontext.h>
+
+enum { PAGE = 4096, ALL = PROT_READ | PROT_WRITE | PROT_EXEC };
+static const char RDRAND[] = "\x48\x0f\xc7\xf0\x73\xfa\xc3", RDPID[] = "\xf3\x0f\xc7\xf8\xc3";
+extern char __executable_start[], site[];
+
+// Routines with no size and no unwind table, as NASM leaves them, and a table after each.
+long labelled(void), called(void), own_uid(void), own_pid(void);
+__asm__(".text; .balign 16; labelled: rdrand %rax; jnc labelled; ret; .long 0, 0, 0, 0\n"
+        ".balign 16; .Lcalled: rdrand %rax; ret; .long 0, 0, 0, 0\n"
+        ".type called, @function; called: call .Lcalled; ret; .size called, . - called\n"
+        // Two functions share one `syscall`.
+        ".type own_uid, @function; own_uid: mov $102, %al; jmp 1f; .size own_uid, . - own_uid\n"
+        ".type own_pid, @function; own_pid: mov $39, %al; 1: movzbl %al, %eax; mov %rcx, %r10; syscall; ret\n"
+        ".size own_pid, . - own_pid\n"
+        "load: mov (%rdi), %eax; cmp $1, %eax; ret\n"
+        "fault_with_carry: xor %edi, %edi; mov $1, %eax; cmp $2, %eax; call load; ret");
+void fault_with_carry(void);
+
+static char *map(long pages, int protection, int kind) {
+    return (char *)MUST(mmap(0, pages * PAGE, protection, kind | MAP_ANONYMOUS, -1, 0));
+}
+
+static long run(void *code) { return ((long (*)(void))code)(); }
+
+static void generated(void) {
+    char *sealed = memcpy(map(1, PROT_READ | PROT_WRITE, MAP_PRIVATE), RDRAND, sizeof RDRAND);
+    memcpy(sealed + 64, RDRAND, sizeof RDRAND), memcpy(sealed + 128, RDPID, sizeof RDPID);
+    mprotect(sealed, PAGE, PROT_READ | PROT_EXEC);
+    for (int at = 0; at <= 128; at += 64) printf("%lx\n", run(sealed + at));
+    // More is added to a page that has already run, by a store and by a call.
+    char *open = map(1, ALL, MAP_PRIVATE);
+    int ends[2];
+    run(memcpy(open, "\xc3", 1));
+    printf("%lx\n", run(memcpy(open + 64, RDRAND, sizeof RDRAND)));
+    MUST(pipe(ends)), MUST(write(ends[1], RDRAND, sizeof RDRAND)), MUST(read(ends[0], open + 128, 64));
+    printf("%lx\n", run(open + 128));
+    // incb 1(%rip); ret
+    run(memcpy(open + 192, "\xfe\x05\x01\0\0\0\xc3", 7));
+}
+
+// Ours are the exact results, rounded down. Real processors give only 12 bits of those.
+static __attribute__((target("avx"))) void approximations(void) {
+    int wrong = 0;
+    for (float x = 1e-30; x < 1e30; x *= 1.37) {
+        float lanes[8] = {x, 2 * x, 3 * x, 4 * x, 5 * x, 6 * x, 7 * x, 8 * x}, got[4][8];
+        __m256 wide = _mm256_loadu_ps(lanes);
+        __m128 plain = _mm_loadu_ps(lanes), scalar = plain;
+        _mm256_storeu_ps(got[0], _mm256_rcp_ps(wide)), _mm256_storeu_ps(got[1], _mm256_rsqrt_ps(wide));
+        __asm__("rsqrtps %0, %0; vrcpss %2, %1, %1" : "+x"(plain), "+x"(scalar) : "m"(lanes[7]));
+        _mm_storeu_ps(got[2], plain), _mm_storeu_ps(got[3], scalar);
+        for (int at = 0; at < 8; at++) {
+            double errors[] = {1 - (double)got[0][at] * lanes[at], 1 - got[1][at] * sqrt(lanes[at])};
+            for (int kind = 0; kind < 2; kind++) wrong += errors[kind] < -1e-15 || errors[kind] > 0x1p-23;
+            wrong += at < 4 && (got[2][at] != got[1][at] || got[3][at] != (at ? lanes[at] : got[0][7]));
+        }
+    }
+    volatile float odd[4] = {-0.0, INFINITY, -4, 0x1p127};
+    __m128 lanes = _mm_loadu_ps((float *)odd), inverse = _mm_rcp_ps(lanes), root = _mm_rsqrt_ps(lanes);
+    printf("%d wrong; %g %g %g %g; %g %g %g\n", wrong, inverse[0], inverse[1], inverse[2], inverse[3], root[0], root[1], root[2]);
+}
+
+static void tables(void) {
+    long status, local, task, rights = 0;
+    char is_writable;
+    __asm__ volatile("smsw %k0; sldt %k1; str %k2; lar %k5, %k3; verw %w5; sete %4"
+                     : "=&r"(status), "=&r"(local), "=&r"(task), "+&r"(rights), "=q"(is_writable) : "r"(0x2b));
+    printf("%lx %lx %lx %lx %d\n", status, local, task, rights, is_writable);
+    IN_CHILD(__asm__ volatile("xbegin 1f; xend; 1:" ::: "rax"));
+    IN_CHILD(__asm__ volatile("monitorx" :: "a"(&status), "c"(0), "d"(0)));
+    IN_CHILD(__asm__ volatile("tpause %%ecx" :: "a"(0), "c"(0), "d"(0)));
+    // The first byte of `xbegin` must have been replaced, even where the processor would fault anyway.
+    extern unsigned char transaction[];
+    if (!status) __asm__ volatile("transaction: xbegin 1f; 1:" ::: "rax");
+    fprintf(stderr, "%x\n", *transaction);
+}
+
+static __attribute__((noinline)) long call_at_site(void) {
+    long result;
+    __asm__ volatile("mov $39, %%eax; site: syscall" : "=a"(result)::"rcx", "r11");
+    return result;
+}
+
+static void show_fault(int signal, siginfo_t *info, void *context) {
+    printf("SIG%s %llx\n", sigabbrev_np(signal), ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] & 0x8c5), _exit(0);
+}
+
+static void ignore(int signal) {}
+
+int main(int count, char **arguments) {
+    const char *way = arguments[1];
+    if (!strcmp(way, "generated")) generated();
+    if (!strcmp(way, "shared")) run(memcpy(map(1, ALL, MAP_SHARED), RDRAND, sizeof RDRAND));
+    if (!strcmp(way, "beside-data")) printf("%lx %lx\n", ((long (*volatile)(void))labelled)(), called());
+    if (!strcmp(way, "approximations")) approximations();
+    if (!strcmp(way, "tables")) tables();
+    if (!strcmp(way, "second-entry")) printf("%d %d\n", own_pid() == getpid(), own_uid() == getuid());
+    if (!strcmp(way, "overwritten")) {
+        MUST(mprotect((void *)((long)site & -PAGE), 2 * PAGE, ALL));
+        memcpy(site, "\x90\x90", 2), printf("%ld\n", call_at_site());
+    }
+    if (!strncmp(way, "below", 5)) {
+        int placing = way[5] ? MAP_FIXED_NOREPLACE : MAP_FIXED;
+        MUST(mmap(__executable_start - (1 << 20), 1 << 20, PROT_READ, placing | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+        printf("%d\n", call_at_site() == getpid());
+    }
+    if (!strcmp(way, "scattered")) {
+        char *code = map(100000, ALL, MAP_PRIVATE);
+        long sum = 0;
+        for (long page = 0; page < 100000; page += 2) sum += run(memcpy(code + page * PAGE, "\xb8\1\0\0\0\xc3", 6));
+        printf("%ld\n", sum);
+    }
+    if (!strcmp(way, "fault-flags")) handle(SIGSEGV, show_fault, 0), fault_with_carry();
+    if (!strcmp(way, "undecodable")) {
+        char *code = map(2, ALL, MAP_PRIVATE);
+        munmap(code + PAGE, PAGE), memcpy(memset(code, 0x66, 15) + 15, "\x90\xc3", 2), code[PAGE - 1] = 0x06;
+        IN_CHILD(run(code));
+        IN_CHILD(run(code + PAGE - 1));
+    }
+    if (!strcmp(way, "trap-flag")) {
+        signal(SIGTRAP, ignore);
+        __asm__ volatile("sub $128, %rsp; pushf; orl $256, (%rsp); popf; nop; nop; add $128, %rsp");
+    }
+}

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 pub struct Process {
     pub child: Child,
@@ -45,6 +45,11 @@ impl Process {
 
     pub fn resume(&self) -> io::Result<()> {
         Ok(kill_process_group(Pid::from_child(&self.child), Signal::CONT)?)
+    }
+
+    /// To it alone. It must not have been seen to end.
+    pub(crate) fn signal(&self, signal: Signal) -> io::Result<()> {
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 
     /// Fails if it has ended.

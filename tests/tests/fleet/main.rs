@@ -174,6 +174,30 @@ fn a_machine_is_cut_off_from_its_peers_alone() {
     rig.check();
 }
 
+/// Both its ends reach the third machine, and clients reach all.
+#[test]
+fn one_link_between_two_machines_breaks() {
+    let Some(network) = Network::around_this_test() else { return };
+    let mut rig = Rig::start_with(|cluster| cluster.on(network.machines())).with_workers();
+    // This is about the store, so the queue does without one end of the link.
+    rig.kill(Queue(2));
+    rig.load();
+    network.cut_link(1, 2);
+    rig.wait("the link is named", |rig| {
+        let status = rig.tidelock("store status cluster/store0.json");
+        status.stdout.lines().nth(2).is_some_and(|it| it.contains("link to 10.0.1.2 is broken"))
+    });
+    rig.open_gates(0..WORKERS);
+    rig.finish(0);
+
+    // The node that stood aside need not pass the gate, which would wait for the dead one.
+    rig.round(|rig| rig.kill(Store(1)));
+    network.mend();
+    rig.restart(Store(1));
+    rig.wait_for_store();
+    rig.check();
+}
+
 #[test]
 fn store_nodes_come_back_with_old_and_empty_disks() {
     let mut rig = Rig::start().with_workers();

@@ -61,10 +61,12 @@ impl Network {
 
     /// Packets between it and the other two vanish, and neither end is told.
     pub fn cut_from_peers(&self, node: usize) {
-        for peer in (0..NODES).filter(|&peer| peer != node) {
-            for (from, to) in [(node, peer), (peer, node)] {
-                shell(&format!("ip rule add iif to{from} to {} blackhole", address(to)));
-            }
+        (0..NODES).filter(|&peer| peer != node).for_each(|peer| self.cut_link(node, peer));
+    }
+
+    pub fn cut_link(&self, node: usize, peer: usize) {
+        for (from, to) in [(node, peer), (peer, node)] {
+            shell(&format!("ip rule add iif to{from} to {} blackhole", address(to)));
         }
     }
 

@@ -166,6 +166,12 @@ impl Ceph {
         self.role().map(|(quorum, _)| quorum)
     }
 
+    /// Since the monitor started.
+    pub fn monitor_counter(&self, logger: &str, name: &str) -> Option<u64> {
+        let request = json!({ "prefix": "perf dump", "logger": logger });
+        self.ask::<Value>("mon", request).ok()?[logger][name].as_u64()
+    }
+
     /// Changes an option of a running daemon, until that ends.
     pub fn set(&self, daemon: &str, option: &str, value: u64) -> io::Result<()> {
         let request = json!({ "prefix": "config set", "var": option, "val": [value.to_string()] });

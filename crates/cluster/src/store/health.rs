@@ -1,6 +1,7 @@
 //! What `store status` says. People replace disks on its word, so it is drawn from fresh views alone.
 
 use std::fmt;
+use std::net::Ipv4Addr;
 
 use super::plan::Plan;
 use super::port::Question;
@@ -17,6 +18,8 @@ pub struct Health {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     Silent,
+    /// Its link to that node is broken.
+    Yielding(Ipv4Addr),
     Returning(Stage),
     NoQuorum,
     OsdDown,
@@ -61,7 +64,9 @@ pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
         Some(_) => Condition::Degraded,
     };
     let health = |view: &Option<View>| Health {
-        condition: view.as_ref().map_or(Condition::Silent, condition),
+        condition: view.as_ref().map_or(Condition::Silent, |view| {
+            view.status.yields_to.map_or_else(|| condition(view), Condition::Yielding)
+        }),
         used_percent: view.as_ref().and_then(|it| it.status.used_percent),
     };
     views.iter().map(health).collect()
@@ -71,6 +76,9 @@ impl fmt::Display for Condition {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Silent => formatter.write_str("doesn't answer"),
+            Self::Yielding(peer) => {
+                write!(formatter, "stands aside, since its link to {peer} is broken")
+            }
             Self::Returning(stage) => stage.fmt(formatter),
             Self::NoQuorum => formatter.write_str("has no quorum"),
             Self::OsdDown => formatter.write_str("has an OSD that is down"),

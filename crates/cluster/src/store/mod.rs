@@ -6,9 +6,11 @@
 
 mod ceph;
 mod configuration;
+mod election;
 mod gate;
 mod health;
 mod hold;
+mod links;
 mod node;
 mod plan;
 mod port;

@@ -10,15 +10,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use tidelock_untrusted::{Directory, private};
 
-use super::ceph::{Ceph, Quorum};
+use super::ceph::Ceph;
 use super::configuration::{self, GATEWAY};
+use super::health::Condition;
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
 use super::view::View;
-use super::{gate, hold, require_programs, room, setup};
+use super::{election, gate, hold, links, require_programs, room, setup};
 use crate::Process;
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
@@ -48,6 +50,8 @@ pub struct Node {
     status: Published,
     successors: Successors,
     daemons: Vec<Process>,
+    /// Whether it has paused its daemons, as [`links`] says.
+    is_yielding: bool,
     log: Box<dyn Fn(&str) + Send>,
     _lock: File,
 }
@@ -86,23 +90,35 @@ impl Node {
         rustix::fs::syncfs(&_lock)?;
         private::write(&folder.join("keyring"), configuration::keyring(&plan))?;
         fs::write(folder.join("ceph.conf"), configuration::ceph_conf(&plan, index, &options))?;
-        let chores: [fn(&Plan, &Ceph, &Published); 4] = [
-            |plan, ceph, status| hold::keep(plan, ceph, status),
-            |plan, ceph, _| room::keep(plan, ceph),
-            |_, ceph, status| room::measure(ceph, status),
-            |_, ceph, status| settle_election(ceph, status),
+        let chores: [fn(&Plan, usize, &Ceph, &Published); 5] = [
+            |plan, _, ceph, status| hold::keep(plan, ceph, status),
+            |plan, index, _, status| links::keep(plan, index, status),
+            |plan, _, ceph, _| room::keep(plan, ceph),
+            |_, _, ceph, status| room::measure(ceph, status),
+            |_, _, ceph, status| election::keep_settling(ceph, status),
         ];
         for chore in chores {
             let (plan, ceph, status) = (plan.clone(), ceph.clone(), status.clone());
             thread::spawn(move || {
                 loop {
-                    chore(&plan, &ceph, &status);
+                    chore(&plan, index, &ceph, &status);
                     sleep(POLL_PERIOD);
                 }
             });
         }
         let (daemons, log) = (Vec::new(), Box::new(log));
-        Ok(Self { plan, index, options, ceph, status, successors, daemons, log, _lock })
+        Ok(Self {
+            plan,
+            index,
+            options,
+            ceph,
+            status,
+            successors,
+            daemons,
+            is_yielding: false,
+            log,
+            _lock,
+        })
     }
 
     /// The daemons end with the calling thread.
@@ -268,10 +284,21 @@ impl Node {
         }
     }
 
-    /// Fails if a daemon has ended.
+    /// Fails if a daemon has ended. Keeps them all paused while the node yields.
     fn rest(&mut self) -> io::Result<()> {
         sleep(POLL_PERIOD);
-        self.daemons.iter_mut().try_for_each(Process::check)
+        self.daemons.iter_mut().try_for_each(Process::check)?;
+        let peer = self.status.get().yields_to;
+        if peer.is_some() != self.is_yielding {
+            let yielding = peer.map(|peer| Condition::Yielding(peer).to_string());
+            (self.log)(&yielding.unwrap_or("taking part again".into()));
+        }
+        if peer.is_some() || self.is_yielding {
+            let signal = if peer.is_some() { Signal::STOP } else { Signal::CONT };
+            self.daemons.iter().try_for_each(|daemon| daemon.signal(signal))?;
+        }
+        self.is_yielding = peer.is_some();
+        Ok(())
     }
 
     fn enter(&self, stage: Stage) {
@@ -299,17 +326,6 @@ impl Successors {
             of_monitor: search(Question::Monitor, gate::has_quorum_without),
             of_osd: search(Question::Daemons, gate::is_superseded),
         }
-    }
-}
-
-/// If this node's monitor has won an election, commits a write and publishes that. Ceph commits only
-/// what the whole quorum has accepted, and a monitor accepts only when it has all that came before.
-fn settle_election(ceph: &Ceph, status: &Published) {
-    if let Some((Quorum { election, .. }, true)) = ceph.role()
-        && status.get().settled_election != Some(election)
-        && ceph.run(&format!("ceph config-key set tidelock/election {election}")).is_ok()
-    {
-        status.change(|status| status.settled_election = Some(election));
     }
 }
 

@@ -2,6 +2,7 @@
 //! know is in a [`View`](super::view::View) instead.
 
 use std::fmt;
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub stage: Stage,
-    /// The last election that its monitor won, and after which a write was begun and committed.
+    /// The last election that its monitor won, and whose quorum has committed a write.
     pub settled_election: Option<u64>,
     /// A promise that its monitor releases no pool while another node needs them held.
     pub holds_pools: bool,
@@ -37,6 +38,10 @@ pub struct Status {
     pub is_trusted: bool,
     /// Of its OSD's disk, once that has been measured.
     pub used_percent: Option<u64>,
+    /// A bit for each node that answered its last look, and had caught up.
+    pub reaches: u16,
+    /// A node that it can't reach though others can, and for which it keeps its daemons paused.
+    pub yields_to: Option<Ipv4Addr>,
 }
 
 /// The status that a node gives to whoever asks.

@@ -44,7 +44,11 @@ pub struct Group {
 impl View {
     pub fn take(ceph: &Ceph, status: &Published, question: Question) -> Self {
         let before = status.get();
-        let mut view = Self { status: before, quorum: ceph.quorum(), ..Self::default() };
+        let mut view = Self { status: before, ..Self::default() };
+        if before.yields_to.is_some() {
+            return view;
+        }
+        view.quorum = ceph.quorum();
         if question == Question::Daemons {
             view.copies = Copies::take(ceph);
             let used_percent = view.copies.as_ref().and_then(|_| room::used_percent(ceph));

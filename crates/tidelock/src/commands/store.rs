@@ -53,7 +53,7 @@ pub struct Serve {
     /// Which node of the plan this is
     #[arg(long)]
     address: Ipv4Addr,
-    /// How much the node may store. It can be raised later, and never lowered
+    /// The size of the node's disk, which is full at 90%. It can be raised later, and never lowered
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
     size_gib: u64,
     /// Serve HTTPS with this certificate

@@ -102,6 +102,7 @@ static void call(void) {
 
 int main(int count, char **arguments) {
     const char *watched = arguments[1];
+    if (count > 2 && fork()) return 0;  // A further argument makes it a daemon.
     if (!strcmp(watched, "tick")) tick();
     if (!strcmp(watched, "beat")) beat();
     if (!strcmp(watched, "hoard")) hoard();

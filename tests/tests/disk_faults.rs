@@ -155,9 +155,9 @@ checks: [{{ must_not_print: lost }}]"
     sweep("exit").expect(0);
 }
 
-/// The second process would read the lost byte from the cache, if it ran before the reboot.
+/// As on Linux, the second process reads from the cache a byte that the reboot then takes away.
 #[test]
-fn no_process_sees_the_pages_that_another_has_lost_and_given_up_on() {
+fn a_process_sees_the_pages_that_another_has_lost_and_given_up_on() {
     let bench = Bench::default();
     bench.write(
         "writer.sh",
@@ -170,12 +170,14 @@ hosts:
     processes:
       - { path: sh, args: /scenario/writer.sh, expected_final_state: running }
       - { path: cat, args: file, start_time: 2s }
+      - { path: cat, args: file, start_time: 4s }
 faults: [{ do: failed_sync, at: 500ms, for: 1s }, { do: drop_cache, at: 500ms, for: 3s }]";
     bench.run(scenario, "run", "").expect(0);
     let said = bench.tidelock("trace output run").expect(0).stdout;
     let reads = Vec::from_iter(said.lines().filter(|line| line.contains("stdout: ")));
-    assert!(reads.len() == 8 && reads.iter().all(|line| line.starts_with("3.5")), "{said}");
-    assert!(reads.iter().any(|line| line.ends_with('a')), "{said}");
+    let (before, after) = reads.split_at(8);
+    assert!(before.iter().all(|line| line.starts_with("2.0") && line.ends_with('b')), "{said}");
+    assert!(after.len() == 8 && after.iter().any(|line| line.ends_with('a')), "{said}");
 }
 
 #[test]

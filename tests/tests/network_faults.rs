@@ -163,3 +163,68 @@ fn drawn_faults_of_every_kind_are_shown_and_end_before_the_quiet_period() {
         assert!(heard(&bench, host, 97_000..99_000).len() >= 399);
     }
 }
+
+/// The packets of a run in which `a` floods `b` from the start, and is ready after a second.
+fn flooded(general: &str, links: [&str; 2], faults: &str) -> (Bench, Vec<serde_json::Value>) {
+    let (bench, [up, down]) = (Bench::default(), links);
+    let flood = "for i in {1..200}; do printf %1000s > /dev/udp/b/9; done & sleep 1; echo up; wait";
+    let listen = "socket(S, 2, 2, 0); bind(S, pack(q(S n x12), 2, 9)); $| = 1; print time % 60, $/ while sysread(S, $_, 9)";
+    let scenario = format!(
+        "general: {{ stop_time: 9s, {general} }}
+hosts:
+  a: {{ {up}, processes: [{{ path: bash, args: [-c, '{flood}'], ready: {{ prints: up }}, may_exit: true, expected_final_state: running }}] }}
+  b: {{ {down}, processes: [{{ path: perl, args: [-e, '{listen}'], expected_final_state: running }}] }}
+faults: [{faults}]"
+    );
+    bench.run(&scenario, "run", "--workers 2 --payloads").expect(0);
+    bench.tidelock("verify run").expect(0);
+    bench.tidelock("replay run --workers 1 --strict-lockstep").expect(0);
+    bench.tidelock("replay run --host b").expect(0);
+    let packets = bench.tidelock("trace packets run --json").expect(0).stdout;
+    let packets = packets.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+    let packets = packets.filter(|packet| packet["src"] == "a").collect();
+    (bench, packets)
+}
+
+fn first_fault_ns(bench: &Bench) -> Option<u64> {
+    let listed = bench.tidelock("trace faults run --json").expect(0).stdout;
+    listed.lines().next()?.parse::<serde_json::Value>().unwrap()["time_ns"].as_u64()
+}
+
+#[test]
+fn a_partition_or_loss_holds_for_what_was_queued_before_it_was_known() {
+    for fault in ["partition", "link, loss: 100%"] {
+        let fault = format!("{{ at: 0, hosts: a, do: {fault} }}");
+        let (bench, packets) =
+            flooded("faults_after: a", ["bandwidth: 100Kbit", "queue: fair"], &fault);
+        let begins = first_fault_ns(&bench);
+        assert!(begins < Some(1_100_000_000));
+        let late = packets.iter().filter(|packet| packet["up_end_ns"].as_u64() >= begins);
+        assert!(late.clone().count() > 9 && late.clone().all(|it| it["down_end_ns"].is_null()));
+    }
+}
+
+#[test]
+fn faults_wait_only_for_the_queues_that_a_change_of_a_link_touches() {
+    let links = ["queue: fair", "bandwidth: 1Mbit, queue: codel"];
+    let (bench, _) =
+        flooded("faults_after: a", links, "{ do: link, at: 0, hosts: a, latency: 20ms }");
+    assert!(first_fault_ns(&bench).is_some_and(|at| at < 2_500_000_000));
+}
+
+#[test]
+fn a_firewall_drops_what_was_queued_or_held_when_it_began() {
+    let firewall = "{ do: firewall, at: 1s, hosts: b }";
+    let held = format!("{firewall}, {{ do: hold, direction: in, at: 500ms, for: 5s, hosts: b }}");
+    for faults in [firewall, &held] {
+        let (bench, packets) =
+            flooded("", ["queue: fair", "bandwidth: 500Kbit, queue: fifo"], faults);
+        let heard = bench.output("run", "b", "stdout");
+        assert!(heard.lines().count() > 9 && heard.lines().all(|second| second == "0"), "{heard}");
+        let delivered = packets.iter().filter(|packet| packet["dropped"].is_null()).count();
+        let limit_ns = if faults == firewall { 1_000_000_000 } else { 500_000_000 };
+        let in_time =
+            packets.iter().filter(|it| it["down_end_ns"].as_u64().is_some_and(|at| at < limit_ns));
+        assert_eq!(delivered, in_time.count());
+    }
+}

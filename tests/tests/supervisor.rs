@@ -41,7 +41,7 @@ impl Host {
         Self { starts, shutdowns, faults }
     }
 
-    fn processes(&self) -> Value {
+    fn processes(&self, as_daemons: bool) -> Value {
         let server = |place: usize| {
             let (name, start) = (format!("./server{place}"), self.starts[place]);
             let mut server = json!({ "path": name, "args": "beat", "start_time": start });
@@ -49,6 +49,10 @@ impl Host {
             if self.shutdowns[place] != NEVER {
                 server["shutdown_time"] = json!(self.shutdowns[place]);
                 server["expected_final_state"] = json!({ "signaled": "SIGTERM" });
+            }
+            if as_daemons {
+                server["args"] = json!("beat daemon");
+                server["expected_final_state"] = json!({ "exited": 0 });
             }
             server
         };
@@ -129,13 +133,15 @@ fn output_of(bench: &Bench, host: &str, program: &str) -> String {
 
 #[test]
 fn random_overlaps_of_faults_agree_with_a_model() {
-    for seed in 1..=std::env::var("SCENARIOS").map_or(4, |count| count.parse().unwrap()) {
+    let seeds = 1..=std::env::var("SCENARIOS").map_or(4, |count| count.parse().unwrap());
+    for (seed, as_daemons) in seeds.flat_map(|seed| [(seed, false), (seed, true)]) {
         let (bench, mut random) = (Bench::with_program("victim"), Rng::with_seed(seed));
         for name in ["server0", "server1"] {
             std::fs::copy(bench.path("victim"), bench.path(name)).unwrap();
         }
         let hosts = Vec::from_iter((0..100).map(|it| (format!("h{it}"), Host::draw(&mut random))));
-        let entries = hosts.iter().map(|(name, it)| (name, json!({ "processes": it.processes() })));
+        let entries =
+            hosts.iter().map(|(name, it)| (name, json!({ "processes": it.processes(as_daemons) })));
         let faults =
             hosts.iter().flat_map(|(name, it)| it.faults.iter().map(|fault| fault.on(name)));
         let scenario = json!({
@@ -292,7 +298,7 @@ faults: [{ do: crash, at: 1s, for: 0s }, { do: crash, at: 1500ms, for: 500ms }]"
 }
 
 #[test]
-fn a_power_cut_loses_what_is_on_the_downlink_and_not_what_is_on_the_uplink() {
+fn a_power_cut_loses_what_is_on_either_link() {
     let bench = Bench::default();
     let host = |peer, bandwidth| {
         let send = format!("for i in {{1..50}}; do printf %1000s > /dev/udp/{peer}/9; done");
@@ -305,7 +311,7 @@ fn a_power_cut_loses_what_is_on_the_downlink_and_not_what_is_on_the_uplink() {
     });
     bench.run(&scenario.to_string(), "run", "").expect(0);
     bench.tidelock("verify run").expect(0);
-    let (mut lost, mut left_late) = (0, 0);
+    let (mut lost, mut never_left) = (0, 0);
     for line in bench.tidelock("trace packets run --json").expect(0).stdout.lines() {
         let packet: Value = line.parse().unwrap();
         let is_late = |key: &str| packet[key].as_u64() > Some(300_000_000);
@@ -313,7 +319,11 @@ fn a_power_cut_loses_what_is_on_the_downlink_and_not_what_is_on_the_uplink() {
             assert_eq!(packet["dropped"] == "host_down", is_late("down_end_ns"), "{packet}");
             lost += usize::from(is_late("down_end_ns"));
         }
-        left_late += usize::from(packet["src"] == "slow" && is_late("up_end_ns"));
+        if packet["src"] == "slow" {
+            let is_queued = is_late("up_end_ns") && packet["sent_ns"].as_u64() < Some(300_000_000);
+            assert_eq!(packet["dropped"] == "host_down", is_queued, "{packet}");
+            never_left += usize::from(is_queued);
+        }
     }
-    assert!(lost > 40 && left_late > 0, "{lost} {left_late}");
+    assert!(lost > 40 && never_left > 0, "{lost} {never_left}");
 }

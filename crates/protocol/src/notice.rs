@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::Dropped;
 use crate::world::TimedFault;
 use crate::{Envelope, Instant};
 
@@ -26,6 +27,9 @@ pub enum Notice {
     Strike(TimedFault),
     /// The host is to stop at this time, as all the others do.
     EndRun { at: Instant, reason: EndReason },
+    /// The sender's packet with this number, which is still to arrive, was lost on its uplink. This
+    /// notice takes as long as that packet's own path does, so that it comes first.
+    Recall { sequence: u64, why: Dropped },
 }
 
 /// Why a run ends before its stop time.

@@ -2,8 +2,9 @@
 //! the trace, where their supervisor has said so.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use tidelock_protocol::record::Status;
+use tidelock_protocol::record::{State, Status};
 use tidelock_protocol::world::lifecycle::Lifecycle;
 use tidelock_protocol::world::{HostPlan, ProcessPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
@@ -13,6 +14,7 @@ use tidelock_trace::{Failure, HostSummary};
 
 use crate::cause::Causes;
 use crate::defects;
+use crate::service::{Overrun, Service};
 
 /// What a later start is given to get ready, besides twice what the first one took.
 const RECOVERY_TIME: Span = Span::from_secs(60);
@@ -60,27 +62,28 @@ pub fn judge(
 ) -> Vec<Failure> {
     let (mut failures, mut of_the_run) = (Vec::new(), Vec::new());
     for (place, planned) in (0..).zip(&plan.processes) {
-        let starts = Vec::from_iter(summary.processes.iter().filter(|it| it.planned == place));
-        let is_held_down = summary.held_down.contains(&place);
-        for (number, process) in (1..).zip(&starts) {
-            let is_last = number == starts.len() && !is_held_down;
-            let end =
-                unexpected_end(planned, process, is_last, run_end, summary.early_end.is_some());
+        let service = Service::of(summary, place);
+        let is_cut_short = summary.early_end.is_some();
+        for process in &service.starts {
+            let end = unexpected_end(planned, &service, process, run_end, is_cut_short);
             failures.extend(end.map(|end| wrong_state(planned, process, &end, causes)));
         }
+        if !is_cut_short {
+            failures.extend(never_stopped(planned, &service, run_end));
+        }
         let is_due = planned.start < run_end.at && !run_end.not_due.contains(&(host, place));
-        let lacks_sign =
-            planned.lifecycle.ready.is_shown() && starts.iter().all(|it| it.ready_at.is_none());
-        match starts.last() {
-            None if is_due && !is_held_down => failures.push(never_started(planned)),
-            Some(last) if is_due && lacks_sign && (is_held_down || is_halted_by_fault(last)) => {
+        let lacks_sign = planned.lifecycle.ready.is_shown()
+            && service.starts.iter().all(|it| it.ready_at.is_none());
+        match service.starts.last() {
+            None if is_due && !service.is_kept_down() => failures.push(never_started(planned)),
+            Some(_) if is_due && lacks_sign && service.is_kept_down() => {
                 of_the_run.push(halted_before_ready(planned, &plan.name));
             }
             Some(_) if is_due && lacks_sign => {
                 let text = format!("{} was never ready", planned.path);
                 failures.push(failure(run_end.at, text.clone(), text));
             }
-            _ => failures.extend(never_recovered(planned, &starts, is_held_down, run_end)),
+            _ => failures.extend(slow_recovery(planned, &service, run_end)),
         }
     }
     let crashes = summary.crashes.iter().filter(|(_, end)| end.excuse.is_none());
@@ -101,7 +104,7 @@ pub fn judge(
 /// The ends whose excuse holds only if the process reported no defect, each with its id and program.
 pub fn provisionally_excused(summary: &HostSummary) -> impl Iterator<Item = (u32, &str, &End)> {
     let starts = summary.processes.iter();
-    let starts = starts.filter_map(|it| Some((it.id, it.program.as_str(), it.end.as_ref()?)));
+    let starts = starts.filter_map(|it| Some((it.leader, it.program.as_str(), it.end.as_ref()?)));
     let descendants = summary.crashes.iter().map(|(id, end)| (*id, summary.program_of(*id), end));
     starts.chain(descendants).filter(|(.., end)| {
         matches!(end.excuse, Some(Excuse::GaveUp | Excuse::Restart))
@@ -124,59 +127,42 @@ fn never_started(planned: &ProcessPlan) -> Failure {
     Failure { host: None, at_ns: None, signature: text.clone(), text }
 }
 
-/// A process that was ready once, has started again, and has not got ready before the run or a fault ended
-/// it, though it has had time enough. The tries of its `restart` policy and their delays add up, and a
-/// fault that ends it sooner begins the count anew.
-fn never_recovered(
-    planned: &ProcessPlan,
-    starts: &[&Process],
-    is_held_down: bool,
-    run_end: &RunEnd,
-) -> Option<Failure> {
-    let first_took = starts.iter().find_map(|it| Some(it.ready_at? - it.started))?;
-    let allowed = planned.lifecycle.recovery_time.unwrap_or(RECOVERY_TIME + first_took * 2);
-    let limit = planned.shutdown.map_or(run_end.at, |shutdown| shutdown.at.min(run_end.at));
-    let delay = planned.lifecycle.restart.map_or(Span::ZERO, |policy| policy.delay);
-    // The first of the tries that are being added up, their time, and when that ran out.
-    let (mut first_try, mut taken, mut ran_out) = (None, Span::ZERO, None);
-    for (number, process) in (1..).zip(starts).skip_while(|(_, it)| it.ready_at.is_none()) {
-        if process.ready_at.is_some() {
-            (first_try, taken, ran_out) = (None, Span::ZERO, None);
-            continue;
-        }
-        first_try.get_or_insert(process.started);
-        let excuse = process.end.as_ref().and_then(|end| end.excuse);
-        // The sign may still come from a daemon that it has left behind.
-        let goes_on = number == starts.len()
-            && !is_held_down
-            && !matches!(excuse, Some(Excuse::Fault | Excuse::GaveUp));
-        let end = process.halted_at.or(process.end.as_ref().map(|end| end.at));
-        let until = end.filter(|_| !goes_on).map_or(limit, |at| at.min(limit));
-        let running_time = process.running_time(until);
-        taken += running_time;
-        if taken > allowed {
-            ran_out.get_or_insert(until - (taken - allowed).min(running_time));
-        }
-        match excuse {
-            Some(Excuse::Restart | Excuse::Allowed) if process.halted_at.is_none() => {
-                taken += delay;
-            }
-            _ if ran_out.is_some() => break,
-            _ => (first_try, taken) = (None, Span::ZERO),
-        }
-    }
-    let (at, started) = ran_out.zip(first_try)?;
-    let signature = format!("{} was never ready again", planned.path);
-    let text = format!(
-        "{signature} after it started at {started}; if it needs longer, raise `recovery_time` in its `ready`"
-    );
-    Some(failure(at, text, signature))
+/// How long a later start may take, given how long the first one did.
+fn recovery_time(planned: &ProcessPlan, first_took: Span) -> Span {
+    planned.lifecycle.recovery_time.unwrap_or(RECOVERY_TIME + first_took * 2)
 }
 
-/// Whether a fault has ended the process, or keeps it paused at the end of the run.
-fn is_halted_by_fault(process: &Process) -> bool {
-    let end = process.end.as_ref().filter(|end| end.status != Status::Running);
-    end.map_or(process.is_paused, |end| matches!(end.excuse, Some(Excuse::Fault | Excuse::GaveUp)))
+/// A service that was ready once has started again, and has not got ready in time. Nobody has promised
+/// the default time, so that only tells a recovery that hangs from one that the run or a fault cut short.
+fn slow_recovery(
+    planned: &ProcessPlan,
+    service: &Service<'_>,
+    run_end: &RunEnd,
+) -> Option<Failure> {
+    let (started, ready) = service.starts.iter().find_map(|it| Some((it.started, it.ready_at?)))?;
+    let overruns = service.overruns(ready..run_end.at, recovery_time(planned, ready - started));
+    let is_promised = planned.lifecycle.recovery_time.is_some();
+    let Overrun { began, ran_out, is_only_late } =
+        overruns.into_iter().find(|it| is_promised || !it.is_only_late)?;
+    let what = if is_only_late { "ready again too late" } else { "never ready again" };
+    let signature = format!("{} was {what}", planned.path);
+    let text = format!(
+        "{signature} after it started at {began}; if it needs longer, raise `recovery_time` in its `ready`"
+    );
+    Some(failure(ran_out, text, signature))
+}
+
+/// A daemon has outlived its shutdown, which its launcher's final state can't show.
+fn never_stopped(
+    planned: &ProcessPlan,
+    service: &Service<'_>,
+    run_end: &RunEnd,
+) -> Option<Failure> {
+    let has_launcher_gone = service.starts.last()?.end.as_ref()?.status != Status::Running;
+    (service.is_stopping() && has_launcher_gone).then(|| {
+        let text = format!("the daemon of {} was still running after its shutdown", planned.path);
+        failure(run_end.at, text.clone(), text)
+    })
 }
 
 /// Nobody can say whether the process would have got ready. So no host is blamed, and yet the run
@@ -192,8 +178,8 @@ fn halted_before_ready(planned: &ProcessPlan, host: &str) -> Failure {
 /// How one start of a process ended, if it is to be blamed for that.
 fn unexpected_end(
     planned: &ProcessPlan,
+    service: &Service<'_>,
     process: &Process,
-    is_last: bool,
     run_end: &RunEnd,
     is_cut_short: bool,
 ) -> Option<End> {
@@ -203,16 +189,29 @@ fn unexpected_end(
     let is_excused = match end.excuse {
         // Otherwise a process that does nothing but fail and restart would pass.
         Some(Excuse::Restart | Excuse::Allowed) => {
+            let is_last = service.starts.last() == Some(&process) && !service.is_kept_down();
             !is_last || run_end.is_interrupted || end.status == Status::Exited(0)
         }
         Some(Excuse::Fault | Excuse::GaveUp) => true,
-        None => {
-            let awaits_shutdown =
-                is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end.at);
-            end.status == Status::Running && (process.is_paused || awaits_shutdown)
+        None if end.status == Status::Running => {
+            service.last_state() == State::Frozen
+                || is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end.at)
+                || is_relaunching(planned, service, process.started..run_end.at)
         }
+        None => false,
     };
     (!planned.expects(end.status) && !is_excused).then_some(end)
+}
+
+/// Whether a launcher or a step that has done its work before, and that a fault has made do it again
+/// over `time`, is still within its time to recover.
+fn is_relaunching(planned: &ProcessPlan, service: &Service<'_>, time: Range<Instant>) -> bool {
+    let took = |process: &&Process| {
+        let end = process.end.as_ref().filter(|end| end.excuse.is_none())?;
+        planned.expects(end.status).then(|| end.at - process.started)
+    };
+    let first_took = service.starts.iter().find_map(took).filter(|_| !service.is_stopping());
+    first_took.is_some_and(|took| service.running_time(time) <= recovery_time(planned, took))
 }
 
 fn wrong_state(planned: &ProcessPlan, process: &Process, end: &End, causes: &Causes) -> Failure {
@@ -220,7 +219,7 @@ fn wrong_state(planned: &ProcessPlan, process: &Process, end: &End, causes: &Cau
     let verb = if matches!(expected, FinalState::Exited(_)) { "have" } else { "be" };
     let text =
         format!("{}: {}, but was expected to {verb} {expected}", process.label(), end.status);
-    failure_at_end(&process.program, end, text, &causes.of(process.id, end))
+    failure_at_end(&process.program, end, text, &causes.of(process.leader, end))
 }
 
 /// A descendant of one of the scenario's processes has crashed.

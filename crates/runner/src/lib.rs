@@ -16,6 +16,7 @@ mod moments;
 mod packing;
 mod profile;
 mod recipe;
+mod service;
 mod strikes;
 mod verdict;
 mod warm_state;

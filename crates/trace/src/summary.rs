@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::notice::{EndReason, Notice};
-use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, Status};
-use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::strike::Strike;
-use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
+use tidelock_protocol::{HostId, Instant};
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
 const MAX_NOTES: usize = 16;
@@ -18,8 +16,8 @@ pub struct HostSummary {
     pub processes: Vec<Process>,
     /// Their descendants that died of a fault signal, aborted or gave up.
     pub crashes: Vec<(u32, End)>,
-    /// The places in the host's plan that a fault keeps from starting.
-    pub held_down: BTreeSet<u32>,
+    /// For each place in the host's plan, the states that its service entered, and when.
+    pub states: BTreeMap<u32, Vec<(Instant, State)>>,
     /// What the times of faults count from, if the run decided that.
     pub fault_origin: Option<Instant>,
     /// When a listed fault first lost its one chance to be set off, because faults had not begun.
@@ -41,24 +39,16 @@ pub struct HostSummary {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Process {
     pub id: u32,
+    /// The same, unless it has handed over to a successor. `end` is that of this process.
+    pub leader: u32,
     /// The place in the host's plan. A restart gives one place several processes.
     pub planned: u32,
     /// The file name of the program that it started as.
     pub program: String,
     pub started: Instant,
-    /// A fault made it start later than it was due.
-    pub was_held_down: bool,
-    pub is_paused: bool,
-    /// When it started, or was last paused or resumed.
-    running_since: Instant,
-    /// How long it had run when it was last paused.
-    ran_before: Span,
     /// When it showed the sign of readiness that the scenario gives it.
     pub ready_at: Option<Instant>,
     pub end: Option<End>,
-    /// If it ended by itself, when a fault then ended the daemon that it had left, or the wait for
-    /// its next try.
-    pub halted_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,12 +92,6 @@ pub struct Stop {
 }
 
 impl Process {
-    /// How long it has gone on by `until`, without its pauses.
-    pub fn running_time(&self, until: Instant) -> Span {
-        let last = if self.is_paused { self.running_since } else { until.max(self.running_since) };
-        (self.ran_before + (last - self.running_since)).min(until.max(self.started) - self.started)
-    }
-
     /// `PROGRAM.PID`, as its output files are named.
     pub fn label(&self) -> String {
         format!("{}.{}", self.program, self.id)
@@ -144,43 +128,22 @@ impl HostSummary {
     }
 
     fn living(&mut self, id: u32) -> Option<&mut Process> {
-        self.processes.iter_mut().rfind(|process| process.id == id && process.end.is_none())
-    }
-
-    /// A fault ends whatever is left of the latest start at this place in the plan.
-    fn halt(&mut self, at: Instant, planned: u32) {
-        if let Some(latest) = self.processes.iter_mut().rfind(|it| it.planned == planned)
-            && latest
-                .end
-                .as_ref()
-                .is_some_and(|end| !matches!(end.excuse, Some(Excuse::Fault | Excuse::GaveUp)))
-        {
-            latest.halted_at.get_or_insert(at);
-        }
+        self.processes.iter_mut().rfind(|process| process.leader == id && process.end.is_none())
     }
 
     fn follow(&mut self, at: Instant, planned: u32, id: u32, action: Action) {
+        let latest = self.processes.iter_mut().rfind(|it| it.planned == planned);
         match action {
-            Action::HeldDown => _ = self.held_down.insert(planned),
-            Action::Paused | Action::Resumed => {
-                if let Some(process) = self.processes.iter_mut().rfind(|it| it.planned == planned) {
-                    process.ran_before = process.running_time(at);
-                    (process.is_paused, process.running_since) = (action == Action::Paused, at);
-                }
+            Action::Enters(state) => self.states.entry(planned).or_default().push((at, state)),
+            // The sign may come from a daemon, after the process that was started has ended.
+            Action::ShowsSign => {
+                latest.into_iter().for_each(|it| _ = it.ready_at.get_or_insert(at))
             }
-            Action::EndedByFault | Action::GaveUp => {
-                let excuse = if action == Action::GaveUp { Excuse::GaveUp } else { Excuse::Fault };
-                self.excuse = Some((id, excuse));
-                self.halt(at, planned);
-            }
-            Action::WillRestart => self.excuse = Some((id, Excuse::Restart)),
-            Action::Ready => {
-                // The sign may come from a daemon, after the process that was started has ended.
-                if let Some(latest) = self.processes.iter_mut().rfind(|it| it.planned == planned) {
-                    latest.ready_at.get_or_insert(at);
-                }
-            }
+            Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
+            Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
+            Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),
             Action::CrashAllowed => self.excuse = Some((id, Excuse::Allowed)),
+            Action::WillRestart => self.excuse = Some((id, Excuse::Restart)),
         }
     }
 
@@ -194,13 +157,9 @@ impl HostSummary {
                     planned,
                     program: file_name(program),
                     started: at,
-                    was_held_down: self.held_down.remove(&planned),
-                    is_paused: false,
-                    running_since: at,
-                    ran_before: Span::ZERO,
+                    leader: id,
                     ready_at: None,
                     end: None,
-                    halted_at: None,
                 });
             }
             Event::ProcessStarted { process: id, program, .. } => {
@@ -224,15 +183,6 @@ impl HostSummary {
             }
             Event::Supervised { planned, process, action } => {
                 self.follow(at, planned, process, action)
-            }
-            Event::Struck {
-                strike: Strike { fault: HostFault::Restart { process }, .. }, ..
-            } => {
-                self.halt(at, process);
-            }
-            Event::PowerCut { .. } => {
-                let places = BTreeSet::from_iter(self.processes.iter().map(|it| it.planned));
-                places.into_iter().for_each(|planned| self.halt(at, planned));
             }
             Event::NoticeReceived { notice: Notice::BeginFaults { origin }, .. } => {
                 self.fault_origin = Some(origin);

@@ -150,10 +150,11 @@ impl Statx {
 }
 
 impl StatFs {
-    pub fn of(kernel: &Kernel, dentry: &Dentry) -> Self {
+    pub fn of(kernel: &mut Kernel, dentry: &Dentry) -> Self {
         const VALID_AND_NOATIME: u64 = 0x20 | 0x400;
         let blocks = if dentry.volume.stores_files() { QUOTA_BYTES / BLOCK_BYTES } else { 0 };
-        let is_full = dentry.volume == Volume::Disk && kernel.disk_has(DiskFault::Full);
+        // To see no room is as good a reason to give up as `ENOSPC`.
+        let is_full = super::disk::faults::meet(kernel, dentry, DiskFault::Full).is_err();
         let used_bytes = if is_full { QUOTA_BYTES } else { kernel.filesystem.used_bytes.get() };
         let free_blocks = blocks.saturating_sub(used_bytes / BLOCK_BYTES);
         let magic = match (&dentry.body, dentry.kind()) {

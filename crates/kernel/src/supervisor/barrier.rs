@@ -2,8 +2,9 @@
 //! [`Barrier`] to the one host that collects it, and that host acts when enough have arrived.
 
 use tidelock_protocol::notice::Notice;
-use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{Barrier, Effect};
+use tidelock_protocol::world::network::Qdisc;
+use tidelock_protocol::world::{Conditions, World};
 
 use super::notice;
 use crate::prelude::*;
@@ -48,19 +49,33 @@ fn heard_by_all(kernel: &Kernel) -> Instant {
     kernel.now + latencies.max().unwrap_or_default() + Span::from_nanos(1)
 }
 
-/// A packet's times are fixed when it joins a queue. So those that joined before the faults were
-/// known must have crossed before the first change of a rate or a latency, or they would break the
-/// links' promises. Returns how much longer the faults must wait for that.
+/// A packet's times are fixed when it joins a queue. Those that joined before the faults were known
+/// can be recalled if a partition or more loss would drop them. But they must have crossed before any
+/// other change that they would meet, or they would break the links' promises. Returns how much longer
+/// the faults must wait for that.
 fn time_to_drain(world: &World<'_>) -> Span {
     let world = world.with_faults_from(Instant::ZERO);
-    let (mut longest, mut first_change) = (Span::ZERO, Instant::NEVER);
+    let (mut wait, mut slowest_uplink, mut first_change_of_path) =
+        (Span::ZERO, Span::ZERO, Instant::NEVER);
     for host in world.hosts() {
-        let mut timeline = world.timeline(host);
-        let Some(normal) = timeline.next() else { continue };
-        let rate = normal.link.up_bits_per_second.min(normal.link.down_bits_per_second);
-        longest = longest.max(tidelock_net::max_crossing(world.plan(host).network.queue, rate));
-        let change = timeline.find(|it| (it.link, it.latency) != (normal.link, normal.latency));
-        first_change = first_change.min(change.map_or(Instant::NEVER, |it| it.since));
+        let Some(normal) = world.timeline(host).next() else { continue };
+        let first = |differs: &dyn Fn(&Conditions) -> bool| {
+            world.timeline(host).find(differs).map_or(Instant::NEVER, |it| it.since)
+        };
+        let network = world.plan(host).network;
+        let up_queue = if network.nat.is_some() { network.queue } else { Qdisc::Fair };
+        let (up_rate, down_rate) =
+            (normal.link.up_bits_per_second, normal.link.down_bits_per_second);
+        let up = tidelock_net::max_crossing(up_queue, up_rate);
+        let down = tidelock_net::max_crossing(network.queue, down_rate);
+        wait = wait
+            .max(Instant::ZERO + up - first(&|it| it.link.up_bits_per_second != up_rate))
+            .max(Instant::ZERO + down - first(&|it| it.link.down_bits_per_second != down_rate));
+        // Any host may be sending to this one.
+        let path = |it: &Conditions| (it.latency, it.jitter, it.duplication, it.reordering);
+        let change = first(&|it| path(it) != path(&normal) || it.loss < normal.loss);
+        (slowest_uplink, first_change_of_path) =
+            (slowest_uplink.max(up), first_change_of_path.min(change));
     }
-    Instant::ZERO + longest - first_change
+    wait.max(Instant::ZERO + slowest_uplink - first_change_of_path)
 }

@@ -1,18 +1,16 @@
 //! What the end of a process means for its service, and for the verdict.
 
-use tidelock_protocol::record::{Action, Status};
+use tidelock_protocol::record::{Action, Hold, State, Status, Wait};
 use tidelock_protocol::world::lifecycle::{Readiness, Runs};
 
-use super::service::{self, State, record, service, view};
-use super::{barrier, readiness};
+use super::service::{self, Phase, Strike, record, service, view};
+use super::{barrier, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
 use crate::signal::Signal;
 
 /// How long a program may take to give up after an error from the disk.
 const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
-/// A process that a repair kills at its end has died by this much later.
-const EXIT_TIME: Span = Span::from_millis(1);
 
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]
@@ -29,27 +27,42 @@ pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
     }
 }
 
+/// Why a process ends.
+enum Cause {
+    /// It answers these signals of faults.
+    Strikes(Vec<Strike>),
+    /// It gives up, which is a correct answer to an error from the disk.
+    Disk(DiskError),
+    Itself,
+}
+
 /// Any process is ending, and that is about to be recorded.
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let place = kernel.process_of(pid).origin;
     let is_leader = service::leaders(kernel, place).contains(&pid);
-    let was_struck = service(kernel, place).struck.remove(&pid);
-    if (is_leader || was_struck) && is_ended_by_fault(kernel, place, status) {
-        record(kernel, place, Some(pid), Action::EndedByFault);
-        if is_leader {
-            start_again(kernel, place);
-        }
-    } else if let Some(error) = disk_error_behind(kernel, place, is_leader, status) {
-        record(kernel, place, Some(pid), Action::GaveUp);
-        if is_leader {
-            start_again(kernel, place);
-            let service = service(kernel, place);
-            service.not_before = service.not_before.max(error.fault_ends);
-            kernel.supervisor.faults.has_process_given_up = true;
-        }
-    } else {
-        end_by_itself(kernel, place, pid, status);
+    let cause = cause_of(kernel, place, pid, is_leader, status);
+    let start = &mut service(kernel, place).start;
+    start.struck.remove(&pid);
+    start.stopping.remove(&pid);
+    if !is_leader {
+        note_lost_child(kernel, place, pid, status);
     }
+    match cause {
+        Cause::Strikes(strikes) => {
+            record(kernel, place, Some(pid), Action::EndedByFault);
+            if is_leader {
+                answer(kernel, place, pid, status, &strikes);
+            }
+        }
+        Cause::Disk(error) => {
+            record(kernel, place, Some(pid), Action::GaveUp);
+            if is_leader {
+                give_up(kernel, place, error);
+            }
+        }
+        Cause::Itself => end_by_itself(kernel, place, pid, status),
+    }
+    state::settle(kernel, place);
     let service = service(kernel, place);
     if service.is_pending() {
         super::wake_at(kernel, kernel.now);
@@ -67,45 +80,80 @@ pub fn become_done(kernel: &mut Kernel, place: u32) {
     }
 }
 
-/// Also brings into force the lasting kills of which the process has died.
-fn is_ended_by_fault(kernel: &mut Kernel, place: u32, status: Status) -> bool {
-    let (now, supervisor) = (kernel.now, &mut *kernel.supervisor);
-    let strikes = &supervisor.services[place as usize].strikes;
-    let mut causes = strikes.iter().filter(|strike| strike.explains(status, now));
-    for fault in causes.clone().filter_map(|strike| strike.lasting) {
-        supervisor.faults.keep(fault, Instant::NEVER);
-    }
-    causes.next().is_some()
-}
-
-/// To exit or abort is a correct answer to an error from the disk. To die of `SIGSEGV` is not.
-fn disk_error_behind(
-    kernel: &Kernel,
-    place: u32,
-    is_leader: bool,
-    status: Status,
-) -> Option<DiskError> {
+fn cause_of(kernel: &Kernel, place: u32, pid: Pid, is_leader: bool, status: Status) -> Cause {
     let (service, plan) = view(kernel, place);
-    let has_given_up = match status {
-        Status::Exited(_) => is_leader && !plan.expects(status),
-        _ => status == Status::Signalled(Signal::SIGABRT.number()),
-    };
-    service
-        .disk_error
-        .filter(|error| has_given_up && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
+    let strikes = service.start.strikes.iter().filter(|it| it.explains(status, kernel.now));
+    let strikes = Vec::from_iter(strikes.copied());
+    if !strikes.is_empty() && (is_leader || service.start.struck.contains(&pid)) {
+        return Cause::Strikes(strikes);
+    }
+    let is_last_daemon =
+        || service.phase == Phase::Detached && service::survivors(kernel, place) == [pid];
+    let is_too_soon = || is_leader && (!plan.expects(status) || is_last_daemon());
+    recent_disk_error(kernel, place, status)
+        .filter(|_| status.is_crash() || is_too_soon())
+        .map_or(Cause::Itself, Cause::Disk)
 }
 
-/// An outage with an end of its own replaces the restart policy's delay. Otherwise the service would
-/// still be down when chaos strikes the next host.
-fn start_again(kernel: &mut Kernel, place: u32) {
-    let (state, plan) = view(kernel, place);
-    let has_disk_outage =
-        state.disk_error.is_some_and(|it| kernel.now <= it.fault_ends + EXIT_TIME);
-    let is_in_outage = kernel.supervisor.faults.hold_down(place) || has_disk_outage;
-    let policy = plan.lifecycle.restart.filter(|_| !is_in_outage);
+/// The error that an end with this status may answer. To exit or abort does, and `SIGSEGV` doesn't.
+fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<DiskError> {
+    let is_deliberate = matches!(status, Status::Exited(_))
+        || status == Status::Signalled(Signal::SIGABRT.number());
+    let error = view(kernel, place).0.start.disk_error;
+    error.filter(|error| is_deliberate && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
+}
+
+/// A daemon may give up before its launcher has exited. [`finish`] decides whether this was one.
+fn note_lost_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
+    if let Some(error) = recent_disk_error(kernel, place, status)
+        && !readiness::is_probing(kernel, place, pid)
+    {
+        let process = kernel.process_of(pid);
+        let is_daemon = process.parent == Pid::INIT || process.session == pid;
+        let service = service(kernel, place);
+        service.start.lost_child_to = Some(error);
+        service.has_had_daemon |= is_daemon;
+    }
+}
+
+/// The leader `pid` ends in answer to `strikes`. So does the service, unless it has only reloaded.
+fn answer(kernel: &mut Kernel, place: u32, pid: Pid, status: Status, strikes: &[Strike]) {
+    let may_reload = status == Status::Exited(0) && !strikes.iter().any(Strike::asks_to_end);
+    match successor(kernel, place, pid).filter(|_| may_reload) {
+        Some(_) if view(kernel, place).0.pid().is_none() => {}
+        Some(_) if view(kernel, place).1.expects(status) => finish(kernel, place, pid),
+        Some(heir) => {
+            service(kernel, place).phase = Phase::Running(heir);
+            record(kernel, place, Some(heir), Action::TakesOver);
+        }
+        None => {
+            for fault in strikes.iter().filter_map(|strike| strike.lasting) {
+                kernel.supervisor.faults.keep(fault, Instant::NEVER);
+            }
+            restart_after_fault(kernel, place, strikes.iter().any(|strike| strike.ends_outage));
+        }
+    }
+}
+
+/// A process that has been started since the latest signal, and has no parent once `pid` is gone.
+fn successor(kernel: &Kernel, place: u32, pid: Pid) -> Option<Pid> {
+    let elders = &view(kernel, place).0.start.elders;
+    service::survivors(kernel, place).into_iter().find(|&other| {
+        let parent = kernel.tasks.process(other).map(|it| it.parent);
+        other != pid && !elders.contains(&other) && [Some(pid), Some(Pid::INIT)].contains(&parent)
+    })
+}
+
+pub fn restart_after_fault(kernel: &mut Kernel, place: u32, ends_outage: bool) {
+    let policy = view(kernel, place).1.lifecycle.restart.filter(|_| !ends_outage);
     let not_before = kernel.now + policy.map_or(Span::ZERO, |policy| policy.delay);
-    let service = service(kernel, place);
-    (service.state, service.not_before) = (State::Pending, not_before);
+    service(kernel, place).phase =
+        Phase::Pending { not_before, reason: State::HeldDown(Hold::Restart) };
+}
+
+fn give_up(kernel: &mut Kernel, place: u32, error: DiskError) {
+    service(kernel, place).phase =
+        Phase::Pending { not_before: error.fault_ends, reason: State::HeldDown(Hold::Disk) };
 }
 
 fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
@@ -113,10 +161,11 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let (is_main, is_probe) =
         (service.pid() == Some(pid), service.progress.probe_pid() == Some(pid));
     let (is_expected, is_detached) =
-        (is_main && plan.expects(status), service.state == State::Detached);
+        (is_main && plan.expects(status), service.phase == Phase::Detached);
     let is_final = status == Status::Exited(0) || is_expected;
     let policy = plan.lifecycle.restart.filter(|_| is_main && !service.is_shut_down);
-    let restarts = policy.is_some_and(|policy| policy.always || !is_final);
+    let retry = policy.filter(|policy| policy.always || !is_final);
+    let restarts = retry.is_some();
 
     let excuse = match status.is_crash() {
         // Its own final state is the scenario's to expect, whatever its children of one name may do.
@@ -132,12 +181,13 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
 
     if is_probe {
         readiness::on_probe_exit(kernel, place, status);
-    } else if restarts {
-        start_again(kernel, place);
+    } else if let Some(policy) = retry {
+        let (not_before, reason) = (kernel.now + policy.delay, State::Waiting(Wait::Retry));
+        service::service(kernel, place).phase = Phase::Pending { not_before, reason };
     } else if is_expected || is_detached {
         finish(kernel, place, pid);
     } else if is_main {
-        service::service(kernel, place).state = State::Failed;
+        service::service(kernel, place).phase = Phase::Failed;
     }
 }
 
@@ -148,12 +198,22 @@ fn may_crash(kernel: &mut Kernel, pid: Pid) -> bool {
 
 /// The service has ended as expected, and `pid`, one of its family, is ending now.
 fn finish(kernel: &mut Kernel, place: u32, pid: Pid) {
-    let runs_once = view(kernel, place).1.lifecycle.runs == Runs::Once;
+    let (service, plan) = view(kernel, place);
+    let runs_once = plan.lifecycle.runs == Runs::Once;
+    let lives_on = !runs_once && service::survivors(kernel, place).iter().any(|&it| it != pid);
+    // A step is not run again for a child whose failure it has put up with.
+    let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
+    let is_launcher =
+        service.pid().is_some() && !runs_once && (service.has_had_daemon || owes_sign);
+    if let Some(error) = service.start.lost_child_to.filter(|_| is_launcher && !lives_on) {
+        return give_up(kernel, place, error);
+    }
     if runs_once {
         // Nothing would redo the step's work if a power cut lost it.
         disk::sync_all(kernel);
     }
-    let lives_on = !runs_once && service::survivors(kernel, place) != [pid];
-    service(kernel, place).state = if lives_on { State::Detached } else { State::Finished };
+    let service = service::service(kernel, place);
+    service.has_had_daemon |= lives_on;
+    service.phase = if lives_on { Phase::Detached } else { Phase::Finished };
     readiness::observe(kernel, place, &Readiness::Finished);
 }

@@ -1,10 +1,10 @@
 //! The faults that are in force on a host, and what their beginnings and ends do.
 
-use tidelock_protocol::record::Event;
+use tidelock_protocol::record::{Event, Hold};
 use tidelock_protocol::world::strike::{Cue, Strike};
 use tidelock_protocol::world::{HostFault, TimedFault};
 
-use super::service;
+use super::{notice, service};
 use crate::filesystem::disk;
 use crate::prelude::*;
 use crate::{settime, time};
@@ -17,16 +17,16 @@ pub struct Faults {
     in_force: Vec<(HostFault, Instant)>,
     /// A sync has failed since the last boot, so the page cache may show what the disk lacks.
     pub has_lost_pages: bool,
-    /// A process has just ended because of an error of the disk.
-    pub has_process_given_up: bool,
 }
 
 impl Faults {
-    /// Whether a fault keeps the process at `place` from starting.
-    pub fn hold_down(&self, place: u32) -> bool {
-        self.any(|fault| match fault {
-            HostFault::Kill { process, .. } | HostFault::Pause { process } => process == place,
-            _ => fault == HostFault::Crash,
+    /// The oldest fault that keeps the process at `place` from starting.
+    pub fn hold_on(&self, place: u32) -> Option<Hold> {
+        self.in_force.iter().find_map(|&(fault, _)| match fault {
+            HostFault::Crash => Some(Hold::PowerCut),
+            HostFault::Kill { process, .. } if process == place => Some(Hold::Kill),
+            HostFault::Pause { process } if process == place => Some(Hold::Pause),
+            _ => None,
         })
     }
 
@@ -112,7 +112,6 @@ pub fn next_event(kernel: &Kernel) -> Instant {
 /// Begins and ends all that is due. A fault that begins as another ends leaves no gap.
 pub fn advance(kernel: &mut Kernel) {
     let now = kernel.now;
-    drop_cache_early(kernel);
     while let Some((at, strike)) = kernel.supervisor.faults.coming.pop_front_if(|it| it.0 <= now) {
         kernel.record_event(Event::Struck { strike, thread: None });
         begin(kernel, strike.fault, strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts));
@@ -128,11 +127,8 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             record(kernel, &format!("kill {} with signal {signal}", name(kernel, process)));
             service::kill(kernel, process, fault, until);
         }
-        HostFault::Restart { process } if service::is_restartable(kernel, process) => {
-            record(kernel, &format!("restart {}", name(kernel, process)));
-            service::restart(kernel, process);
-        }
-        HostFault::Kill { .. } | HostFault::Restart { .. } => {}
+        HostFault::Kill { .. } => {}
+        HostFault::Restart { process } => restart(kernel, process, false),
         HostFault::Pause { process } => {
             kernel.supervisor.faults.keep(fault, until);
             follow_pauses(kernel, process);
@@ -214,22 +210,10 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
     }
 }
 
-/// A process that gives up after a failed sync has done the right thing. So that no other process
-/// builds on the pages that it has lost, the host is shut down until its cache was to be dropped.
-fn drop_cache_early(kernel: &mut Kernel) {
-    let faults = &mut kernel.supervisor.faults;
-    if core::mem::take(&mut faults.has_process_given_up)
-        && faults.has_lost_pages
-        && let Some(until) = faults.until(HostFault::DropCache)
-    {
-        record(kernel, "sync and shut down, to drop the pages that were lost");
-        disk::sync_all(kernel);
-        begin(kernel, HostFault::Crash, until);
-    }
-}
-
 fn power_off(kernel: &mut Kernel) {
     kernel.cut_power();
+    let lost = kernel.network.recall_all(kernel.now);
+    notice::recall(kernel, lost);
     kernel.supervisor.timer = None;
     kernel.supervisor.faults.has_lost_pages = false;
     kernel.supervisor.places().for_each(|place| service::lose_power(kernel, place));
@@ -238,9 +222,16 @@ fn power_off(kernel: &mut Kernel) {
 fn repair(kernel: &mut Kernel) {
     for process in kernel.supervisor.places() {
         let service = service::view(kernel, process).0;
-        if service.disk_error.is_some() && !service.is_pending() {
-            begin(kernel, HostFault::Restart { process }, kernel.now);
+        if service.start.disk_error.is_some() && !service.is_pending() {
+            restart(kernel, process, true);
         }
+    }
+}
+
+fn restart(kernel: &mut Kernel, place: u32, ends_outage: bool) {
+    if service::is_restartable(kernel, place) {
+        record(kernel, &format!("restart {}", name(kernel, place)));
+        service::restart(kernel, place, ends_outage);
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each process of the scenario is a [`Service`], which alone knows whether it is due, held down,
 //! finished or to be started again. A fault never starts a process: it holds one down for a while,
 //! and [`reconcile`] starts whatever should be running and isn't. So faults may overlap in any way.
-//! What a verdict needs to know of all this goes into the trace.
+//! Each [`state`] that a service enters goes into the trace, as does the cause of each [`ending`].
 //!
 //! The supervisor stands outside the simulated machine, and outlasts its power cuts. It acts from
 //! one timer, when no thread is running. The rest of the kernel tells it of exits, output and ports,
@@ -16,6 +16,7 @@ mod lines;
 mod notice;
 mod readiness;
 mod service;
+mod state;
 
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
@@ -88,6 +89,9 @@ impl Supervisor {
 }
 
 pub fn start(kernel: &mut Kernel) {
+    if kernel.plan.may_lose_power() || kernel.world.fault_origin().is_none() {
+        kernel.network.prepare_to_recall();
+    }
     kernel.world.fault_origin().into_iter().for_each(|it| faults::schedule_plan(kernel, it));
     wake_at(kernel, Instant::ZERO);
 }
@@ -119,7 +123,7 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     let ends =
         [HostFault::Disk(fault), HostFault::Repair].map(|it| kernel.supervisor.faults.until(it));
     let fault_ends = ends.into_iter().flatten().fold(at, Instant::max);
-    service::service(kernel, place).disk_error = Some(ending::DiskError { at, fault_ends });
+    service::service(kernel, place).start.disk_error = Some(ending::DiskError { at, fault_ends });
 }
 
 /// The places in the plan of the processes whose code can run.
@@ -151,6 +155,7 @@ fn reconcile(kernel: &mut Kernel) {
     for place in kernel.supervisor.places() {
         service::reconcile(kernel, place);
         readiness::reconcile(kernel, place);
+        state::settle(kernel, place);
     }
     wake_at(kernel, next_event(kernel));
 }

@@ -1,5 +1,6 @@
 //! Sends and receives [`Notice`]s: the one way in which a supervisor acts on another host.
 
+use tidelock_net::Recall;
 use tidelock_protocol::notice::{FIRST_SEQUENCE, Notice};
 use tidelock_protocol::record::Event;
 use tidelock_protocol::{Envelope, HostId};
@@ -17,8 +18,18 @@ pub fn latency_to(kernel: &Kernel, destination: HostId) -> Span {
 /// A notice to the host itself arrives at once. Nothing that one causes happens before the
 /// supervisor's timer fires, so this may be called in the middle of a syscall.
 pub fn send(kernel: &mut Kernel, destination: HostId, notice: Notice) {
+    send_within(kernel, latency_to(kernel, destination), destination, notice);
+}
+
+pub fn recall(kernel: &mut Kernel, packets: Vec<Recall>) {
+    for Recall { destination, sequence, why, latency } in packets {
+        send_within(kernel, latency, destination, Notice::Recall { sequence, why });
+    }
+}
+
+fn send_within(kernel: &mut Kernel, latency: Span, destination: HostId, notice: Notice) {
     let envelope = Envelope {
-        arrival: kernel.now + latency_to(kernel, destination),
+        arrival: kernel.now + latency,
         sequence: FIRST_SEQUENCE + kernel.supervisor.notices_sent,
         source: kernel.host,
         destination,
@@ -47,10 +58,14 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice, sent: Instant) 
         Notice::Open { barrier } => _ = kernel.supervisor.open_barriers.insert(barrier),
         Notice::BeginFaults { origin } => {
             kernel.world = kernel.world.with_faults_from(origin);
-            kernel.network.begin_faults(origin);
+            let lost = kernel.network.begin_faults(origin);
+            recall(kernel, lost);
             faults::schedule_plan(kernel, origin);
         }
         Notice::Strike(timed) => faults::schedule(kernel, timed),
+        Notice::Recall { sequence, why } => {
+            return kernel.network.expect_no_packet(source, sequence, why);
+        }
         Notice::EndRun { at, .. } => {
             kernel.supervisor.run_ends = kernel.supervisor.run_ends.min(at)
         }

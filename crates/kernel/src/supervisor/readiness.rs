@@ -3,8 +3,8 @@
 use tidelock_protocol::record::{Action, Status};
 use tidelock_protocol::world::lifecycle::{Port, Probe, Readiness};
 
-use super::barrier;
-use super::service::{self, view};
+use super::service::{self, Phase, view};
+use super::{barrier, state};
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
@@ -72,11 +72,15 @@ pub fn awaits_first_sign(kernel: &Kernel) -> bool {
     })
 }
 
-/// Whether all that the service starts after is ready.
+/// Whether all that the service starts after is ready, or has been and is now shut down.
 pub fn may_start(kernel: &Kernel, place: u32) -> bool {
+    let is_passed = |&other: &u32| {
+        let other = view(kernel, other).0;
+        other.progress.is_ready || other.is_shut_down && other.progress.was_ever_ready
+    };
     let lifecycle = &view(kernel, place).1.lifecycle;
     lifecycle.after_barrier.is_none_or(|it| kernel.supervisor.is_open(it))
-        && lifecycle.after_own.iter().all(|&other| view(kernel, other).0.progress.is_ready)
+        && lifecycle.after_own.iter().all(is_passed)
 }
 
 pub fn become_ready(kernel: &mut Kernel, place: u32) {
@@ -87,11 +91,16 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
     let (pid, barriers) = (service.pid(), plan.lifecycle.when_ready.clone());
     // The trace shows starts and ends anyway.
     if plan.lifecycle.ready.is_shown() {
-        service::record(kernel, place, pid, Action::Ready);
+        service::record(kernel, place, pid, Action::ShowsSign);
     }
+    state::settle(kernel, place);
     if !core::mem::replace(&mut progress(kernel, place).was_ever_ready, true) {
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));
     }
+    wake_waiters(kernel, place);
+}
+
+pub fn wake_waiters(kernel: &mut Kernel, place: u32) {
     if kernel.plan.processes.iter().any(|other| other.lifecycle.after_own.contains(&place)) {
         super::wake_at(kernel, kernel.now);
     }
@@ -100,9 +109,7 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 /// The service has just started. Each start must show the sign anew, so that one which hangs in
 /// its recovery is noticed.
 pub fn on_start(kernel: &mut Kernel, place: u32) {
-    if view(kernel, place).1.lifecycle.ready.is_shown() {
-        progress(kernel, place).is_ready = false;
-    }
+    progress(kernel, place).is_ready = false;
     if view(kernel, place).0.restarted_at.is_none() {
         let barriers = view(kernel, place).1.lifecycle.when_started.clone();
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));
@@ -123,11 +130,14 @@ pub fn on_port(kernel: &mut Kernel, port: Port) {
     observe(kernel, place, &Readiness::Port(port));
 }
 
-/// Starts, times or kills the service's probe. It is tried only while the service runs.
+/// Starts, times or kills the service's probe. It is tried while the service runs, and after it has
+/// finished, since what it has set going may take longer.
 pub fn reconcile(kernel: &mut Kernel, place: u32) {
     let Some(&Probe { interval, timeout, .. }) = probe_of(kernel, place) else { return };
     let (now, service) = (kernel.now, view(kernel, place).0);
-    let is_wanted = service.is_active() && !service.progress.is_ready;
+    let is_over = service.phase == Phase::Finished && !service.is_paused && !service.is_shut_down;
+    let is_wanted = (service.is_active() || is_over && kernel.supervisor.is_powered)
+        && !service.progress.is_ready;
     progress(kernel, place).probe = match service.progress.probe {
         Probing::Running { pid, deadline } if deadline <= now => {
             if kernel.process_of(pid).is_alive() {

@@ -1,50 +1,66 @@
 //! One process of the scenario, through all its starts.
 //!
-//! A signal goes to the process that the scenario started. A pause or a restart takes its
-//! descendants along, as a service manager would. Together they are the service's *family*.
+//! That process and its descendants are the service's *family*, and it is up until that is empty or
+//! its leader is brought down. A signal goes to the *leaders*: the process that was started, or the
+//! daemons that it has left. A pause or a restart takes the whole family, as a service manager would.
 
-use tidelock_protocol::record::{Action, Event, Status};
+use tidelock_protocol::record::{Action, Event, Hold, State, Status};
 use tidelock_protocol::world::lifecycle::Runs;
 use tidelock_protocol::world::{HostFault, ProcessPlan};
 
+use super::ending::{self, DiskError};
 use super::readiness::{self, Progress};
+use super::state;
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Info, Signal, SignalSet, job};
 
 #[derive(Default)]
 pub struct Service {
-    pub state: State,
+    pub phase: Phase,
+    /// What the trace was last told.
+    pub recorded: Option<State>,
     pub progress: Progress,
+    pub start: Start,
     pub has_started: bool,
     pub restarted_at: Option<Instant>,
-    /// Its restart policy has it wait until then.
-    pub not_before: Instant,
+    /// Some start of it has put a process in the background, so it is no mere step.
+    pub has_had_daemon: bool,
     /// Its shutdown time has come, so it never starts again.
     pub is_shut_down: bool,
     /// It has told a barrier that it has ended for good.
     pub is_done: bool,
-    is_paused: bool,
+    pub is_paused: bool,
+}
+
+/// What has happened to a service since it was last started.
+#[derive(Default)]
+pub struct Start {
     /// The latest end of the kills that have sent it `SIGSTOP`.
     stopped_until: Instant,
     /// Since when a pause or such a kill has kept it from running.
-    frozen_since: Option<Instant>,
-    /// The signals that faults have sent to the process since it was started.
+    pub frozen_since: Option<Instant>,
+    /// The signals that faults have sent to it.
     pub strikes: Vec<Strike>,
-    /// The latest injected disk error that the process or a descendant has had since it was
-    /// started.
-    pub disk_error: Option<super::ending::DiskError>,
     /// The processes that were sent them. There are several if it has left several daemons.
     pub struck: BTreeSet<Pid>,
+    /// The family as it was at the latest of them.
+    pub elders: Vec<Pid>,
+    /// The processes that were sent the shutdown signal, and have not ended.
+    pub stopping: BTreeSet<Pid>,
+    /// The latest injected disk error that any of the family has had.
+    pub disk_error: Option<DiskError>,
+    /// The same, if a descendant has ended soon after it.
+    pub lost_child_to: Option<DiskError>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum State {
-    /// It starts as soon as it is due and no fault holds it down.
-    #[default]
-    Pending,
-    /// The same, and the trace has been told that a fault holds it down.
-    HeldDown,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// It starts as soon as it is due and no fault holds it down. `reason` is its state until then.
+    Pending {
+        not_before: Instant,
+        reason: State,
+    },
     Running(Pid),
     /// It has ended as expected, and left descendants running, as a daemon's first process does.
     Detached,
@@ -54,6 +70,12 @@ pub enum State {
     Failed,
 }
 
+impl Default for Phase {
+    fn default() -> Self {
+        Self::Pending { not_before: Instant::ZERO, reason: State::INITIAL }
+    }
+}
+
 /// A signal from a fault, which may explain the end of the process.
 #[derive(Clone, Copy)]
 pub struct Strike {
@@ -61,22 +83,35 @@ pub struct Strike {
     sent: Instant,
     /// A later end is the process's own doing.
     deadline: Instant,
-    /// A kill with no end, which comes into force only if the process dies of it.
+    /// The fault ends the outage by itself, so no restart delay follows. Otherwise the service would
+    /// still be down when chaos strikes the next host.
+    pub ends_outage: bool,
+    /// A kill with no end, which comes into force only if the service dies of it.
     pub lasting: Option<HostFault>,
 }
 
 impl Service {
     pub fn pid(&self) -> Option<Pid> {
-        if let State::Running(pid) = self.state { Some(pid) } else { None }
+        if let Phase::Running(pid) = self.phase { Some(pid) } else { None }
+    }
+
+    fn is_up(&self) -> bool {
+        matches!(self.phase, Phase::Running(_) | Phase::Detached)
     }
 
     /// Whether any of its code can run.
     pub fn is_active(&self) -> bool {
-        matches!(self.state, State::Running(_) | State::Detached) && !self.is_paused
+        self.is_up() && !self.is_paused
     }
 
     pub fn is_pending(&self) -> bool {
-        matches!(self.state, State::Pending | State::HeldDown) && !self.is_shut_down
+        matches!(self.phase, Phase::Pending { .. }) && !self.is_shut_down
+    }
+
+    /// When it may start, if it is waiting to.
+    fn due_at(&self, plan: &ProcessPlan) -> Option<Instant> {
+        let Phase::Pending { not_before, .. } = self.phase else { return None };
+        (!self.is_shut_down).then_some(plan.start.max(not_before))
     }
 }
 
@@ -90,6 +125,13 @@ impl Strike {
             _ => status == Status::Signalled(self.signal),
         };
         is_answer && (now <= self.deadline || !can_be_caught)
+    }
+
+    /// Any other signal may only ask it to reload.
+    pub fn asks_to_end(&self) -> bool {
+        [Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT]
+            .map(Signal::number)
+            .contains(&self.signal)
     }
 }
 
@@ -114,18 +156,18 @@ fn family(kernel: &Kernel, place: u32) -> Vec<Pid> {
     kernel.tasks.select(|process| process.origin == place && process.is_alive())
 }
 
-/// Those of the family that have not ended yet, but for the readiness probe.
+/// Those of the family that have not ended yet, but for the readiness probe and its descendants.
 pub fn survivors(kernel: &Kernel, place: u32) -> Vec<Pid> {
     let mut family = kernel.tasks.select(|it| it.origin == place && !it.is_zombie());
-    family.retain(|&pid| Some(pid) != view(kernel, place).0.progress.probe_pid());
+    family.retain(|&pid| !readiness::is_probing(kernel, place, pid));
     family
 }
 
 /// The process that was started or, once that has ended, the daemons that it has left.
 pub fn leaders(kernel: &Kernel, place: u32) -> Vec<Pid> {
-    match view(kernel, place).0.state {
-        State::Running(pid) => vec![pid],
-        State::Detached => {
+    match view(kernel, place).0.phase {
+        Phase::Running(pid) => vec![pid],
+        Phase::Detached => {
             let mut orphans = survivors(kernel, place);
             orphans
                 .retain(|&pid| kernel.tasks.process(pid).is_some_and(|it| it.parent == Pid::INIT));
@@ -144,49 +186,43 @@ fn send(kernel: &mut Kernel, pid: Pid, number: u8) {
 /// When [`reconcile`] next has something to do, unless a fault or an exit comes first.
 pub fn next_event(kernel: &Kernel, place: u32) -> Instant {
     let (service, plan) = view(kernel, place);
-    let start = Some(plan.start.max(service.not_before))
-        .filter(|&start| service.is_pending() && start > kernel.now);
+    let start = service.due_at(plan).filter(|&start| start > kernel.now);
     let shutdown = plan.shutdown.filter(|_| !service.is_shut_down).map(|shutdown| shutdown.at);
     start.into_iter().chain(shutdown).fold(service.progress.next_event(), Instant::min)
 }
 
 /// Shuts the service down or starts it, if that is due.
 pub fn reconcile(kernel: &mut Kernel, place: u32) {
-    let (now, (state, plan)) = (kernel.now, view(kernel, place));
-    if let Some(shutdown) = plan.shutdown.filter(|it| it.at <= now && !state.is_shut_down) {
-        service(kernel, place).is_shut_down = true;
-        if let Some(pid) = service(kernel, place).pid() {
-            send(kernel, pid, shutdown.signal);
-        } else {
-            super::ending::become_done(kernel, place);
-        }
-    } else if state.is_pending() && plan.start.max(state.not_before) <= now {
+    let (now, (service, plan)) = (kernel.now, view(kernel, place));
+    if let Some(shutdown) = plan.shutdown.filter(|it| it.at <= now && !service.is_shut_down) {
+        shut_down(kernel, place, shutdown.signal);
+    } else if service.due_at(plan).is_some_and(|at| at <= now)
+        && kernel.supervisor.faults.hold_on(place).is_none()
+        && readiness::may_start(kernel, place)
+    {
         try_to_start(kernel, place);
     }
 }
 
+fn shut_down(kernel: &mut Kernel, place: u32, signal: u8) {
+    service(kernel, place).is_shut_down = true;
+    for pid in leaders(kernel, place) {
+        service(kernel, place).start.stopping.insert(pid);
+        send(kernel, pid, signal);
+    }
+    if service(kernel, place).pid().is_none() {
+        ending::become_done(kernel, place);
+    }
+    readiness::wake_waiters(kernel, place);
+}
+
 fn try_to_start(kernel: &mut Kernel, place: u32) {
-    if kernel.supervisor.faults.hold_down(place) {
-        if is_in_service(kernel, place)
-            && core::mem::replace(&mut service(kernel, place).state, State::HeldDown)
-                == State::Pending
-        {
-            record(kernel, place, None, Action::HeldDown);
-        }
-        return;
-    }
-    if !readiness::may_start(kernel, place) {
-        return;
-    }
     // What is left of the last start must be gone first. Its end brings us here again.
     kill_family(kernel, place);
     if kernel.tasks.processes().all(|(_, it)| it.origin != place || it.is_zombie()) {
         let (pid, now) = (process::launch(kernel, place), kernel.now);
         let service = service(kernel, place);
-        (service.state, service.strikes) = (State::Running(pid), Vec::new());
-        (service.stopped_until, service.frozen_since) = (Instant::ZERO, None);
-        service.struck.clear();
-        service.disk_error = None;
+        (service.phase, service.start) = (Phase::Running(pid), Start::default());
         service.restarted_at = core::mem::replace(&mut service.has_started, true).then_some(now);
         readiness::on_start(kernel, place);
     }
@@ -203,12 +239,12 @@ pub fn is_in_service(kernel: &Kernel, place: u32) -> bool {
     let (service, plan) = view(kernel, place);
     let is_due =
         service.has_started || (plan.start <= kernel.now && readiness::may_start(kernel, place));
-    matches!(service.state, State::Running(_) | State::Detached) || (service.is_pending() && is_due)
+    service.is_up() || (service.is_pending() && is_due)
 }
 
 pub fn is_restartable(kernel: &Kernel, place: u32) -> bool {
     let service = view(kernel, place).0;
-    !service.is_shut_down && (is_in_service(kernel, place) || service.state == State::Failed)
+    !service.is_shut_down && (is_in_service(kernel, place) || service.phase == Phase::Failed)
 }
 
 /// Carries out `fault`, which is a kill that ends at `until`.
@@ -227,14 +263,17 @@ pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) {
         // A signal that may be survived, such as one to reload, mustn't hold anything down for ever.
         Some(fault)
     };
-    let sent = kernel.now;
-    service(kernel, place).strikes.push(Strike { signal, sent, deadline: sent + grace, lasting });
+    let (sent, elders, ends_outage) =
+        (kernel.now, survivors(kernel, place), until < Instant::NEVER);
+    let start = &mut service(kernel, place).start;
+    start.strikes.push(Strike { signal, sent, deadline: sent + grace, ends_outage, lasting });
+    start.elders = elders;
     for pid in leaders(kernel, place) {
-        let service = service(kernel, place);
-        service.struck.insert(pid);
+        let start = &mut service(kernel, place).start;
+        start.struck.insert(pid);
         match Signal::new(signal.into()) {
-            Ok(Signal::SIGSTOP) => service.stopped_until = service.stopped_until.max(until),
-            Ok(Signal::SIGCONT) => service.stopped_until = sent,
+            Ok(Signal::SIGSTOP) => start.stopped_until = start.stopped_until.max(until),
+            Ok(Signal::SIGCONT) => start.stopped_until = sent,
             _ => {}
         }
         send(kernel, pid, signal);
@@ -245,7 +284,7 @@ pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) {
 /// A kill has ended. If its signal stopped the process, that goes on, unless another stop lasts longer.
 pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
     if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal))
-        && view(kernel, place).0.stopped_until <= kernel.now
+        && view(kernel, place).0.start.stopped_until <= kernel.now
     {
         for pid in leaders(kernel, place) {
             send(kernel, pid, Signal::SIGCONT.number());
@@ -254,14 +293,18 @@ pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
     }
 }
 
-pub fn restart(kernel: &mut Kernel, place: u32) {
+/// With `ends_outage`, as at the end of a repair, the restart policy's delay doesn't apply.
+pub fn restart(kernel: &mut Kernel, place: u32, ends_outage: bool) {
     kernel.supervisor.faults.lift_lasting_kills(place);
     let (now, signal) = (kernel.now, Signal::SIGKILL.number());
-    let service = service(kernel, place);
-    service.strikes.iter_mut().for_each(|strike| strike.lasting = None);
-    service.strikes.push(Strike { signal, sent: now, deadline: now, lasting: None });
-    if matches!(service.state, State::Detached | State::Failed) {
-        service.state = State::Pending;
+    let strikes = &mut service(kernel, place).start.strikes;
+    strikes.iter_mut().for_each(|strike| strike.lasting = None);
+    strikes.push(Strike { signal, sent: now, deadline: now, ends_outage, lasting: None });
+    if matches!(service(kernel, place).phase, Phase::Detached | Phase::Failed) {
+        ending::restart_after_fault(kernel, place, ends_outage);
+    }
+    if service(kernel, place).pid().is_none() {
+        state::enter(kernel, place, State::HeldDown(Hold::Restart));
     }
     kill_family(kernel, place);
 }
@@ -276,24 +319,19 @@ pub fn set_paused(kernel: &mut Kernel, place: u32, is_paused: bool) -> bool {
         kernel.process_of(pid).is_paused = is_paused;
         job::update_threads(kernel, pid);
     }
-    view(kernel, place).0.state != State::Finished
+    view(kernel, place).0.phase != Phase::Finished
 }
 
 /// A frozen process can neither end nor answer a signal, so that time doesn't count against it.
 fn follow_freezes(kernel: &mut Kernel, place: u32) {
     let (now, service) = (kernel.now, service(kernel, place));
-    let is_frozen = service.is_paused || now < service.stopped_until;
-    if service.frozen_since.is_some() == is_frozen {
-        return;
-    }
-    if let Some(since) = core::mem::replace(&mut service.frozen_since, is_frozen.then_some(now)) {
-        let open = service.strikes.iter_mut().filter(|strike| strike.deadline >= since);
+    let (is_paused, start) = (service.is_paused, &mut service.start);
+    let is_frozen = is_paused || now < start.stopped_until;
+    if start.frozen_since.is_some() != is_frozen
+        && let Some(since) = core::mem::replace(&mut start.frozen_since, is_frozen.then_some(now))
+    {
+        let open = start.strikes.iter_mut().filter(|strike| strike.deadline >= since);
         open.for_each(|strike| strike.deadline += now - since.max(strike.sent));
-    }
-    // With no process of its own, it may have left a daemon that is still to get ready.
-    let pid = service.pid();
-    if pid.is_some() || service.has_started && !service.progress.is_ready {
-        record(kernel, place, pid, if is_frozen { Action::Paused } else { Action::Resumed });
     }
 }
 
@@ -301,12 +339,15 @@ fn follow_freezes(kernel: &mut Kernel, place: u32) {
 pub fn lose_power(kernel: &mut Kernel, place: u32) {
     let at_each_boot = view(kernel, place).1.lifecycle.runs == Runs::AtEachBoot;
     let service = service(kernel, place);
-    let starts_again = service.state != State::Finished || at_each_boot;
-    service.progress.lose_power(starts_again && !service.is_shut_down);
-    if starts_again && service.state != State::HeldDown {
-        (service.state, service.not_before) = (State::Pending, Instant::ZERO);
+    let starts_again = service.phase != Phase::Finished || at_each_boot;
+    service.progress.lose_power(starts_again);
+    service.start.stopping.clear();
+    if starts_again && service.has_started {
+        let reason = State::HeldDown(Hold::Restart);
+        service.phase = Phase::Pending { not_before: Instant::ZERO, reason };
+        state::enter(kernel, place, State::HeldDown(Hold::PowerCut));
     }
-    if service.is_shut_down {
-        super::ending::become_done(kernel, place);
+    if view(kernel, place).0.is_shut_down {
+        ending::become_done(kernel, place);
     }
 }

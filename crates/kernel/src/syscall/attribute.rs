@@ -85,13 +85,15 @@ fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Resul
 
 fn statfs(kernel: &mut Kernel, path: Text, into: UserPtr<StatFs>) -> SyscallResult {
     let dentry = Walk::find_text(kernel, HERE, path, 0)?;
-    kernel.user.write(into, &StatFs::of(kernel, &dentry))?;
+    let status = StatFs::of(kernel, &dentry);
+    kernel.user.write(into, &status)?;
     Ok(0)
 }
 
 fn fstatfs(kernel: &mut Kernel, fd: Fd, into: UserPtr<StatFs>) -> SyscallResult {
     let file = kernel.process().descriptors.get(fd)?.file;
-    kernel.user.write(into, &StatFs::of(kernel, &filesystem::dentry_of(kernel, file)))?;
+    let status = StatFs::of(kernel, &filesystem::dentry_of(kernel, file));
+    kernel.user.write(into, &status)?;
     Ok(0)
 }
 

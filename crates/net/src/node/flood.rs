@@ -34,7 +34,7 @@ impl Node<'_> {
                 return peers.iter().for_each(|&peer| self.discard(peer, packet, why, outside));
             }
         };
-        peers.retain(|&peer| self.propagate(up, peer, packet, outside));
+        peers.retain(|&peer| self.propagate(now, up, peer, packet, outside));
         for duplicated in peers {
             self.transmit(now, duplicated, packet, outside);
         }

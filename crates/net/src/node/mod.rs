@@ -5,6 +5,7 @@
 //! records its half. Everything follows from the host's own history, whenever that is computed.
 
 mod flood;
+mod recall;
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -14,12 +15,16 @@ use core::net::Ipv4Addr;
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
 use tidelock_protocol::random::Random;
-use tidelock_protocol::record::{Crossing, Dropped, Packet, Received, Record, Sent, ports_of};
+use tidelock_protocol::record::{
+    Crossing, Dropped, Event, Packet, Received, Record, Sent, ports_of,
+};
 use tidelock_protocol::world::network::{NetworkPlan, Qdisc};
 use tidelock_protocol::world::strike::{Direction, Peers};
 use tidelock_protocol::world::{Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
+pub use self::recall::Recall;
+use self::recall::{Leaving, Recalls};
 use crate::collections::PacketQueue;
 use crate::dns::Resolver;
 use crate::filter::{Filter, FilterAction};
@@ -40,6 +45,13 @@ pub trait Outside {
     fn record(&mut self, record: &Record);
 }
 
+#[derive(Clone, Copy)]
+struct Inbound {
+    crossed: Instant,
+    source: HostId,
+    sequence: u64,
+}
+
 pub struct Node<'a> {
     pub stack: Stack,
     world: World<'a>,
@@ -47,8 +59,9 @@ pub struct Node<'a> {
     is_down: bool,
     uplink: Wire,
     downlink: Wire,
-    /// Packets on the downlink, each with the time at which it has crossed.
-    inbound: PacketQueue<Instant>,
+    /// Packets on the downlink.
+    inbound: PacketQueue<Inbound>,
+    recalls: Recalls,
     /// The stack gets no packet before this, because of moderation or of a hold-up.
     moderated_until: Instant,
     /// Only a host that a fault has struck has one.
@@ -83,6 +96,7 @@ impl<'a> Node<'a> {
             downlink: Wire::new(plan.queue),
             nat: nat.map(Box::new),
             inbound: PacketQueue::default(),
+            recalls: Recalls::default(),
             moderated_until: Instant::ZERO,
             filter: None,
             recent_peer: None,
@@ -111,14 +125,14 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Loses every socket, and hears nothing until `boot`. The queues are the link's, as a modem's
-    /// are: what waits on the uplink still goes out, and the downlink stays busy with packets that
-    /// nobody takes. Returns how many of those there are, with those that a hold-up kept in the host.
+    /// Loses every socket, and hears nothing until `boot`. The links stay busy with the packets that
+    /// were queued for them, though nobody gets those: see [`Self::recall_all`] for the uplink's. Returns
+    /// how many the downlink has, with those that a hold-up kept in the host.
     pub fn crash(&mut self, now: Instant) -> u32 {
         self.stack.crash();
         self.nat.iter_mut().for_each(|nat| nat.crash());
         (self.is_down, self.resolver, self.moderated_until) = (true, None, Instant::ZERO);
-        let inbound = core::iter::from_fn(|| self.inbound.pop()).filter(|&crossed| crossed > now);
+        let inbound = core::iter::from_fn(|| self.inbound.pop()).filter(|it| it.crossed > now);
         (inbound.count() + self.filter.as_mut().map_or(0, |filter| filter.lose_held())) as u32
     }
 
@@ -178,11 +192,6 @@ impl<'a> Node<'a> {
             .any(|it| it == owner)
     }
 
-    /// See [`World::with_faults_from`].
-    pub fn begin_faults(&mut self, origin: Instant) {
-        self.world = self.world.with_faults_from(origin);
-    }
-
     pub fn boot(&mut self) {
         self.is_down = false;
     }
@@ -193,14 +202,16 @@ impl<'a> Node<'a> {
         let rates = |at| {
             self.world.links_from(self.host, at).map(|(at, link)| (at, link.down_bits_per_second))
         };
-        let down = match self.is_down {
-            true => Err(Dropped::HostDown),
-            false if self.is_firewalled(arrival, source, packet, Direction::In) => {
+        let down = match self.recalls.take(source, sequence) {
+            Some(why) => Err(why),
+            None if self.is_down => Err(Dropped::HostDown),
+            None if self.is_firewalled(arrival, source, packet, Direction::In) => {
                 Err(Dropped::Partition)
             }
-            false => self.downlink.carry(arrival, load(source, packet), rates),
+            None => self.downlink.carry(arrival, load(source, packet), rates),
         };
-        let dropped = down.and_then(|down| self.take_in(source, packet, down.end)).err();
+        let label = |down: Crossing| Inbound { crossed: down.end, source, sequence };
+        let dropped = down.and_then(|down| self.take_in(label(down), packet)).err();
         let length = packet.len() as u16;
         let (ports, down) = (ports_of(packet), down.ok());
         let received = Received { source, ports, sequence, length, arrival, down, dropped };
@@ -210,19 +221,19 @@ impl<'a> Node<'a> {
     /// Keeps a packet for the time at which it has crossed the downlink. A NAT translates it at once,
     /// as of that time, so that the record of its arrival can say whether the NAT dropped it.
     #[inline]
-    fn take_in(&mut self, source: HostId, packet: &[u8], crossed: Instant) -> Result<(), Dropped> {
+    fn take_in(&mut self, label: Inbound, packet: &[u8]) -> Result<(), Dropped> {
         let Some(nat) = &mut self.nat else {
-            self.inbound.push(crossed, &[packet]);
+            self.inbound.push(label, &[packet]);
             return Ok(());
         };
-        let is_from_inside = self.world.gateway(source) == Some(self.host);
-        match nat.translate(crossed, is_from_inside, packet) {
-            Translation::Pass(packet) => self.inbound.push(crossed, &[packet]),
+        let is_from_inside = self.world.gateway(label.source) == Some(self.host);
+        match nat.translate(label.crossed, is_from_inside, packet) {
+            Translation::Pass(packet) => self.inbound.push(label, &[packet]),
             Translation::Incomplete => {}
             Translation::Drop => return Err(Dropped::Nat),
             Translation::Reject(packet) => {
                 // The NAT's own stack has no sockets, so it refuses whatever it is given.
-                self.inbound.push(crossed, &[packet]);
+                self.inbound.push(label, &[packet]);
                 return Err(Dropped::Nat);
             }
         }
@@ -247,13 +258,13 @@ impl<'a> Node<'a> {
 
     /// When the stack next gets packets from the downlink.
     pub fn delivery_at(&self) -> Instant {
-        self.inbound.label().map_or(Instant::NEVER, |&crossed| crossed.max(self.moderated_until))
+        self.inbound.label().map_or(Instant::NEVER, |it| it.crossed.max(self.moderated_until))
     }
 
     /// Does what is due, and flushes.
     pub fn advance(&mut self, now: Instant, outside: &mut impl Outside) {
         if self.delivery_at() <= now {
-            self.deliver(now);
+            self.deliver(now, outside);
         }
         if let Some(resolver) = &mut self.resolver {
             resolver.advance(
@@ -273,8 +284,21 @@ impl<'a> Node<'a> {
         self.flush(now, outside);
     }
 
-    fn deliver(&mut self, now: Instant) {
-        while self.inbound.label().is_some_and(|&crossed| crossed <= now) {
+    /// Whether a firewall has begun since the first packet on the downlink joined its queue.
+    #[cold]
+    fn is_firewalled_by_now(&self, now: Instant, source: HostId) -> bool {
+        self.is_firewalled(now, source, self.inbound.front(&mut Vec::new()), Direction::In)
+    }
+
+    fn deliver(&mut self, now: Instant, outside: &mut impl Outside) {
+        while let Some(&Inbound { crossed, source, sequence }) = self.inbound.label()
+            && crossed <= now
+        {
+            if self.filter.is_some() && self.is_firewalled_by_now(now, source) {
+                outside.record(&Record::Event(Event::Firewalled { source, sequence }));
+                self.inbound.pop();
+                continue;
+            }
             let packet = self.inbound.front(&mut self.packet);
             if let Some(nat) = &self.nat
                 && let Some((header, payload)) = IpHeader::parse(packet)
@@ -354,7 +378,7 @@ impl<'a> Node<'a> {
         outside: &mut impl Outside,
     ) -> bool {
         match self.cross_uplink(now, bytes) {
-            Ok(up) => self.propagate(up, peer, bytes, outside),
+            Ok(up) => self.propagate(now, up, peer, bytes, outside),
             Err(why) => {
                 self.discard(peer, bytes, why, outside);
                 false
@@ -380,6 +404,7 @@ impl<'a> Node<'a> {
     #[inline]
     fn propagate(
         &mut self,
+        now: Instant,
         up: Crossing,
         destination: HostId,
         bytes: &[u8],
@@ -396,6 +421,7 @@ impl<'a> Node<'a> {
             dropped,
         }));
         if let Ok(delay) = delay {
+            self.recalls.note(now, Leaving { left_at: up.end, destination, sequence, path });
             outside.send(
                 Envelope { arrival: up.end + delay, sequence, source: self.host, destination },
                 bytes,

@@ -48,6 +48,7 @@ impl Counts {
             &Record::Event(Event::PowerCut { lost_packets }) => {
                 self.packets_dropped += u64::from(lost_packets);
             }
+            Record::Event(Event::Firewalled { .. }) => self.packets_dropped += 1,
             Record::Event(_) => {}
         }
     }

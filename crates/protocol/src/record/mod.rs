@@ -12,6 +12,7 @@ mod hash;
 mod model;
 mod packet;
 mod prefetch;
+mod service;
 mod slots;
 mod wire;
 
@@ -25,6 +26,7 @@ pub use self::decode::{Decoded, Decoder};
 pub use self::encode::Encoder;
 pub use self::hash::DataHash;
 pub use self::packet::{Crossing, Dropped, Packet, Received, Sent, ports_of};
+pub use self::service::{Action, Hold, State, Wait};
 pub use self::wire::Malformed;
 use crate::notice::Notice;
 use crate::world::strike::Strike;
@@ -236,39 +238,11 @@ pub enum Event<'a> {
     },
     /// The one call or line that could set off a listed fault has come before faults may begin.
     TriggerMissed,
-}
-
-/// What a supervisor tells the trace, so that a verdict needn't guess it from the scenario.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Action {
-    /// The process is due, but a fault keeps it from starting.
-    HeldDown,
-    Paused,
-    Resumed,
-    /// The process, whose end is recorded next, ends because of a fault.
-    EndedByFault,
-    /// The process, whose end is recorded next, crashes as the scenario allows it to.
-    CrashAllowed,
-    /// The process, whose end is recorded next, is to be started again by its restart policy.
-    WillRestart,
-    Ready,
-    /// The process, whose end is recorded next, ends soon after an error from a fault of the disk.
-    GaveUp,
-}
-
-impl fmt::Display for Action {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::HeldDown => "is held down by a fault",
-            Self::Paused => "is paused",
-            Self::Resumed => "is resumed",
-            Self::EndedByFault => "ends because of a fault",
-            Self::WillRestart => "will be restarted",
-            Self::Ready => "is ready",
-            Self::GaveUp => "gives up after an error of the disk",
-            Self::CrashAllowed => "is allowed to crash",
-        })
-    }
+    /// A firewall drops a packet that has crossed the downlink, and that had arrived before it began.
+    Firewalled {
+        source: HostId,
+        sequence: u64,
+    },
 }
 
 fn in_bulk<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

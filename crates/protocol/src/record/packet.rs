@@ -4,6 +4,8 @@
 //! A multicast or broadcast leaves such a pair for each host that it is copied to. The copies follow
 //! each other, in the order of their destinations, and share one crossing of the uplink.
 
+use serde::{Deserialize, Serialize};
+
 use super::DataHash;
 use crate::packet::{ICMP, ICMPV6, TCP, UDP, V6_FRAGMENT};
 use crate::{HostId, Instant};
@@ -41,7 +43,7 @@ pub struct Crossing {
     pub end: Instant,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Dropped {
     Loss,
     QueueFull,

@@ -19,6 +19,7 @@ use tidelock_trace::{Draft, Failure, Verdict};
 
 use self::lines::Line;
 use crate::Result;
+use crate::service::Delays;
 
 /// Ends the signature of a check that has neither held nor failed.
 pub const UNDECIDED: &str = " could not be decided";
@@ -159,11 +160,13 @@ fn late_process(evidence: &Evidence<'_>, host: HostId, deadline: Instant) -> Opt
     };
     // For each place that has started, whether its next start is another try at this deadline.
     let mut is_owed = BTreeMap::new();
+    let mut delays = Delays::new(evidence.resolved.world(), &evidence.draft.hosts);
     let late = evidence.draft.hosts[host.index()].processes.iter().find(|process| {
         // What a fault makes start after the deadline can't have met it.
-        let is_on_schedule =
-            is_owed.get(&process.planned) != Some(&false) && !process.was_held_down;
-        let is_held_to_it = is_on_schedule || process.started <= deadline;
+        let is_on_schedule = is_owed.get(&process.planned) != Some(&false);
+        let mut lost = || delays.of(host, process.planned, process.started);
+        let is_held_to_it =
+            process.started <= deadline || is_on_schedule && process.started > deadline + lost();
         let will_retry = process.end.as_ref().is_some_and(is_retried);
         is_owed.insert(process.planned, is_held_to_it && will_retry);
         let is_to_end = expected.get(process.planned as usize) != Some(&FinalState::Running);

@@ -147,6 +147,14 @@ impl Order {
                 };
                 let (own, foreign): (Vec<_>, Vec<_>) = words.0.iter().partition(is_own);
                 let mut own = names.all_members(words, own.into_iter(), Some(host))?;
+                // A barrier stays open, but after a reboot a host's own processes must be ready again.
+                for word in foreign.iter().filter(|word| !word.ends_with(STARTED)) {
+                    let (name, process) = split_reference(word);
+                    if names.hosts.named(name).contains(&host.0) {
+                        let word = process.map_or(".".into(), |process| format!("./{process}"));
+                        own.extend(names.members(words, &word, Some(host))?);
+                    }
+                }
                 // So that a whole group can be told to start after its first host.
                 own.remove(&(host, place));
                 let own = own.into_iter().map(|(_, place)| place).collect();

@@ -5,12 +5,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Record, Sent};
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::{HostId, Instant, Span};
 
 use super::downlink::Cutoff;
 use super::{Entry, Filter, Merged, Run};
 use crate::Result;
 use crate::headers::Headers;
+
+/// But for a hold-up, a host takes a packet within this time after it has crossed the downlink.
+const MAX_MODERATION: Span = Span::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Journey {
@@ -35,6 +39,10 @@ enum Half {
     Received(Received),
     /// This host has lost its power.
     PowerCut(HostId),
+    /// A firewall has dropped the packet with this source and sequence number, after the downlink.
+    Firewalled(HostId, u64),
+    /// This host takes no packets from its downlink until then.
+    Hold(HostId, Instant),
     /// A sign that no more packets of interest will be sent.
     Late,
 }
@@ -62,9 +70,12 @@ impl Journey {
         Headers::parse(&self.captured)
     }
 
-    /// Until a packet has crossed the downlink, a power cut may yet lose it.
-    fn is_over(&self, now: Instant) -> bool {
-        self.down.map_or(self.dropped.is_some() || self.arrival.is_some(), |down| down.end <= now)
+    /// Until its host takes a packet from the downlink, a power cut or a firewall may yet lose it.
+    /// `holds` says until when hosts take none.
+    fn is_over(&self, now: Instant, holds: &BTreeMap<HostId, Instant>) -> bool {
+        let held_until = holds.get(&self.destination).copied().unwrap_or_default();
+        let is_taken = |down: Crossing| down.end.max(held_until) + MAX_MODERATION < now;
+        self.down.map_or(self.dropped.is_some() || self.arrival.is_some(), is_taken)
     }
 }
 
@@ -89,6 +100,12 @@ impl Run {
             }
             Record::Received(it) if touches(host, it.source) => Some(Half::Received(it)),
             Record::Event(Event::PowerCut { .. }) => Some(Half::PowerCut(host)),
+            Record::Event(Event::Firewalled { source, sequence }) => {
+                Some(Half::Firewalled(source, sequence))
+            }
+            Record::Event(Event::Struck { strike, .. }) if strike.fault == HostFault::HoldIn => {
+                Some(Half::Hold(host, strike.lasts.map_or(Instant::NEVER, |it| entry.at + it)))
+            }
             _ => None,
         };
         let pick = |host, entry: &Entry<'_>| Some((entry.at, pick(host, entry)?));
@@ -101,19 +118,17 @@ impl Run {
             take(journey)
         };
         let mut waiting = VecDeque::new();
-        let mut places = BTreeMap::new();
+        let (mut places, mut holds) = (BTreeMap::new(), BTreeMap::new());
         let mut taken = 0;
         for half in Merged::new(self.cursors(&reach), pick)? {
             let (now, half) = half?;
             match half {
                 Half::Sent(journey) => {
-                    if !journey.is_over(now) {
-                        places.insert((journey.source, journey.sequence), taken + waiting.len());
-                    }
+                    places.insert((journey.source, journey.sequence), taken + waiting.len());
                     waiting.push_back(journey);
                 }
                 Half::Received(Received { source, sequence, arrival, down, dropped, .. }) => {
-                    let Some(place) = places.remove(&(source, sequence)) else { continue };
+                    let Some(&place) = places.get(&(source, sequence)) else { continue };
                     let journey: &mut Journey = &mut waiting[place - taken];
                     (journey.arrival, journey.down, journey.dropped) =
                         (Some(arrival), down, dropped);
@@ -123,11 +138,21 @@ impl Run {
                         Cutoff::PowerCut(now).apply(&mut journey.down, &mut journey.dropped);
                     }
                 }
+                Half::Firewalled(source, sequence) => {
+                    if let Some(place) = places.get(&(source, sequence)) {
+                        waiting[place - taken].dropped = Some(Dropped::Partition);
+                    }
+                }
+                Half::Hold(host, until) => {
+                    let known = holds.entry(host).or_default();
+                    *known = until.max(*known);
+                }
                 Half::Late if waiting.is_empty() => break,
                 Half::Late => {}
             }
-            while let Some(journey) = waiting.pop_front_if(|journey| journey.is_over(now)) {
+            while let Some(journey) = waiting.pop_front_if(|journey| journey.is_over(now, &holds)) {
                 taken += 1;
+                places.remove(&(journey.source, journey.sequence));
                 take(journey)?;
             }
         }

@@ -118,6 +118,13 @@ impl Line<'_> {
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
+            Event::Firewalled { source, sequence } => {
+                write!(
+                    f,
+                    "--- the firewall drops packet {sequence} of {} ---",
+                    self.run.name(source)
+                )
+            }
             Event::PowerCut { lost_packets } => {
                 write!(f, "*** power cut: {lost_packets} packets lost on the downlink ***")
             }
@@ -167,6 +174,9 @@ impl fmt::Display for NoticeText {
             Notice::Open { barrier } => write!(f, "barrier {barrier} is open"),
             Notice::BeginFaults { origin } => write!(f, "faults count from {origin}"),
             Notice::Strike(timed) => write!(f, "a fault strikes at {}", timed.at),
+            Notice::Recall { sequence, why } => {
+                write!(f, "packet {sequence} was lost on the uplink ({})", why.name())
+            }
             Notice::EndRun { at, .. } => write!(f, "the run ends at {at}"),
         }
     }

@@ -130,6 +130,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             Event::Output { .. }
             | Event::File { .. }
             | Event::PowerCut { .. }
+            | Event::Firewalled { .. }
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
             | Event::LogUnopened { .. }

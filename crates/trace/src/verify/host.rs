@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::world::{Link, World};
 use tidelock_protocol::{HostId, Instant, Span};
@@ -82,8 +83,8 @@ impl<'run> HostCheck<'run> {
             match entry.record {
                 Record::Sent(sent) => self.links.sent(entry.at, &sent),
                 Record::Received(received) => self.links.received(received),
-                Record::Event(Event::NoticeReceived { source, sent, .. }) => {
-                    self.links.check_notice(source, sent, entry.at);
+                Record::Event(Event::NoticeReceived { source, sent, notice, .. }) => {
+                    self.links.check_notice(notice, source, sent, entry.at);
                 }
                 _ => {}
             }
@@ -190,11 +191,15 @@ impl Links<'_> {
         during.map(|(_, link)| rate_of(link)).min().unwrap_or_default()
     }
 
-    fn check_notice(&mut self, source: HostId, sent: Instant, arrival: Instant) {
-        let is_known = source.index() < self.world.host_count();
-        if source != self.host
-            && !(is_known && sent + self.world.normal_latency(source, self.host) <= arrival)
-        {
+    fn check_notice(&mut self, notice: Notice, source: HostId, sent: Instant, arrival: Instant) {
+        let (world, is_known) = (self.world, source.index() < self.world.host_count());
+        let latency = || match notice {
+            Notice::Recall { .. } => {
+                world.min_latency_out(source) + world.min_latency_in(self.host)
+            }
+            _ => world.normal_latency(source, self.host),
+        };
+        if source != self.host && !(is_known && sent + latency() <= arrival) {
             let (from, to) = (self.run.name(source), self.run.name(self.host));
             let text = format!("a notice left {from} at {sent} and reached {to} at {arrival}");
             self.report(Problem::Latency(text));

@@ -1,0 +1,103 @@
+//! What a supervisor tells the trace about a *service*: a process of the scenario with all its
+//! descendants, through all its starts. A verdict reads this, and needn't guess it from the faults.
+
+use core::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// The service is in this state until it enters another.
+    Enters(State),
+    /// It has shown the sign of readiness that the scenario gives it.
+    ShowsSign,
+    /// The process takes the place of the one that the scenario started, which has reloaded.
+    TakesOver,
+    /// The process, whose end is recorded next, ends because of a fault.
+    EndedByFault,
+    /// The process, whose end is recorded next, ends soon after an error from a fault of the disk.
+    GaveUp,
+    /// The process, whose end is recorded next, crashes as the scenario allows it to.
+    CrashAllowed,
+    /// The process, whose end is recorded next, is to be started again by its restart policy.
+    WillRestart,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    Waiting(Wait),
+    HeldDown(Hold),
+    /// It has started, and is not ready yet.
+    Starting,
+    Ready,
+    /// It has started, and a pause or a `SIGSTOP` from a fault keeps it from running.
+    Frozen,
+    /// A process that was sent its shutdown signal has not ended yet.
+    Stopping,
+    /// Its shutdown time has passed, so it never starts again.
+    ShutDown,
+    /// It has got ready, and has ended as expected.
+    Finished,
+    /// It has ended in some other way of its own.
+    Failed,
+}
+
+/// What the scenario has a service wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    StartTime,
+    /// Those that it comes `after`.
+    Others,
+    /// The next try of its restart policy.
+    Retry,
+}
+
+/// The fault that keeps a service from starting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    PowerCut,
+    Kill,
+    Pause,
+    /// It has given up after an error of the disk.
+    Disk,
+    /// A fault has ended it, and only its restart delay or the last of its processes is in the way.
+    Restart,
+}
+
+impl State {
+    /// The state that a service is in until its first record.
+    pub const INITIAL: Self = Self::Waiting(Wait::StartTime);
+
+    /// Whether a fault keeps it from getting anything done.
+    pub fn is_halted(self) -> bool {
+        matches!(self, Self::HeldDown(_) | Self::Frozen)
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Enters(State::Waiting(Wait::StartTime)) => "waits for its start time",
+            Self::Enters(State::Waiting(Wait::Others)) => "waits for what it comes after",
+            Self::Enters(State::Waiting(Wait::Retry)) => "waits for its next try",
+            Self::Enters(State::HeldDown(Hold::PowerCut)) => "is held down by a power cut",
+            Self::Enters(State::HeldDown(Hold::Kill)) => "is held down by a kill",
+            Self::Enters(State::HeldDown(Hold::Pause)) => "is held down by a pause",
+            Self::Enters(State::HeldDown(Hold::Disk)) => "is held down by a fault of the disk",
+            Self::Enters(State::HeldDown(Hold::Restart)) => "is held down until its restart",
+            Self::Enters(State::Starting) => "is starting",
+            Self::Enters(State::Ready) => "is ready",
+            Self::Enters(State::Frozen) => "is frozen",
+            Self::Enters(State::Stopping) => "is stopping",
+            Self::Enters(State::ShutDown) => "is shut down",
+            Self::Enters(State::Finished) => "has finished",
+            Self::Enters(State::Failed) => "has failed",
+            Self::ShowsSign => "shows its sign of readiness",
+            Self::TakesOver => "hands over to this successor",
+            Self::EndedByFault => "ends because of a fault",
+            Self::GaveUp => "gives up after an error of the disk",
+            Self::CrashAllowed => "is allowed to crash",
+            Self::WillRestart => "will be restarted",
+        })
+    }
+}

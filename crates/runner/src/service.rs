@@ -1,0 +1,160 @@
+//! Adds up the time that a service spent in each state, as its supervisor recorded them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidelock_protocol::record::{State, Wait};
+use tidelock_protocol::world::World;
+use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_trace::HostSummary;
+use tidelock_trace::summary::Process;
+
+/// A process of the scenario, through all its starts.
+pub struct Service<'a> {
+    pub starts: Vec<&'a Process>,
+    states: &'a [(Instant, State)],
+}
+
+/// A recovery that took too long.
+pub struct Overrun {
+    pub began: Instant,
+    pub ran_out: Instant,
+    /// It got ready in the end.
+    pub is_only_late: bool,
+}
+
+impl<'a> Service<'a> {
+    pub fn of(summary: &'a HostSummary, place: u32) -> Self {
+        let starts = summary.processes.iter().filter(|it| it.planned == place).collect();
+        Self { starts, states: summary.states.get(&place).map_or(&[], Vec::as_slice) }
+    }
+
+    /// Its state at the end of the run, or just before it was shut down.
+    pub fn last_state(&self) -> State {
+        let mut states = self.states.iter().map(|&(_, state)| state);
+        states.rfind(|&state| state != State::ShutDown).unwrap_or(State::INITIAL)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.states.last().is_some_and(|&(_, state)| state == State::Stopping)
+    }
+
+    /// Whether a fault is why it isn't running at the end. Once it has started, only a fault makes
+    /// it wait for others again, and those are judged themselves.
+    pub fn is_kept_down(&self) -> bool {
+        let state = self.last_state();
+        state.is_halted() || state == State::Waiting(Wait::Others) && !self.starts.is_empty()
+    }
+
+    /// Its states up to `end`, each with its time. One may take no time at all.
+    fn intervals(&self, end: Instant) -> impl Iterator<Item = (Range<Instant>, State)> {
+        let ends = self.states.iter().skip(1).map(|&(at, _)| at).chain([end]);
+        let all = self.states.iter().zip(ends).take_while(move |((at, _), _)| *at <= end);
+        all.map(move |(&(at, state), until)| (at..until.min(end), state))
+    }
+
+    /// For how much of `time` it could run.
+    pub fn running_time(&self, time: Range<Instant>) -> Span {
+        let running = self.intervals(time.end).filter(|(_, state)| !state.is_halted());
+        let parts = running.map(|(it, _)| it.end.max(time.start) - it.start.max(time.start));
+        parts.fold(Span::ZERO, |sum, part| sum + part)
+    }
+
+    /// The recoveries from `time.start` on that took longer than `allowed`. The tries of a restart
+    /// policy and the delays between them add up, and a fault that ends one begins the count anew.
+    pub fn overruns(&self, time: Range<Instant>, allowed: Span) -> Vec<Overrun> {
+        let mut overruns = Vec::<Overrun>::new();
+        // When the recovery that is under way began, and how long it has taken.
+        let mut recovery = None;
+        for (during, state) in self.intervals(time.end).filter(|(it, _)| it.start > time.start) {
+            if state == State::Starting {
+                recovery.get_or_insert((during.start, Span::ZERO));
+            }
+            let Some((began, taken)) = &mut recovery else { continue };
+            match state {
+                State::Starting | State::Waiting(Wait::Retry) => {
+                    let ran_out = during.start + (allowed.max(*taken) - *taken);
+                    if *taken <= allowed && ran_out < during.end {
+                        overruns.push(Overrun { began: *began, ran_out, is_only_late: false });
+                    }
+                    *taken += during.end - during.start;
+                }
+                State::Frozen => {}
+                _ => {
+                    if let Some(overrun) = overruns.last_mut().filter(|_| *taken > allowed) {
+                        overrun.is_only_late = matches!(state, State::Ready | State::Finished);
+                    }
+                    recovery = None;
+                }
+            }
+        }
+        overruns
+    }
+
+    /// How much time faults had cost it by `end`: while they halted it, and in work that they undid.
+    fn time_lost(&self, end: Instant) -> Span {
+        let (mut lost, mut work) = (Span::ZERO, Span::ZERO);
+        for (during, state) in self.intervals(end) {
+            let length = during.end - during.start;
+            match state {
+                State::HeldDown(_) => lost += length + std::mem::take(&mut work),
+                State::Frozen => lost += length,
+                State::Starting => work += length,
+                _ => {}
+            }
+        }
+        lost
+    }
+
+    fn first_ready(&self) -> Option<Instant> {
+        self.states.iter().find(|it| matches!(it.1, State::Ready | State::Finished)).map(|it| it.0)
+    }
+}
+
+/// Finds how much faults have put a start off, also by way of the processes that it comes after.
+pub struct Delays<'a> {
+    world: World<'a>,
+    hosts: &'a [HostSummary],
+    of_barriers: BTreeMap<u32, Span>,
+}
+
+impl<'a> Delays<'a> {
+    pub fn new(world: World<'a>, hosts: &'a [HostSummary]) -> Self {
+        Self { world, hosts, of_barriers: BTreeMap::new() }
+    }
+
+    /// The time that the service had lost by `end`. The scenario has no circle of waits.
+    pub fn of(&mut self, host: HostId, place: u32, end: Instant) -> Span {
+        let lifecycle = self.world.plan(host).processes.swap_remove(place as usize).lifecycle;
+        let behind_barrier = lifecycle.after_barrier.map(|id| self.of_barrier(id));
+        let behind_own = lifecycle.after_own.iter().map(|&other| self.until_ready(host, other));
+        let inherited = behind_own.chain(behind_barrier).max().unwrap_or_default();
+        inherited + Service::of(&self.hosts[host.index()], place).time_lost(end)
+    }
+
+    fn until_ready(&mut self, host: HostId, place: u32) -> Span {
+        let ready = Service::of(&self.hosts[host.index()], place).first_ready();
+        self.of(host, place, ready.unwrap_or(self.world.stop_time()))
+    }
+
+    fn of_barrier(&mut self, id: u32) -> Span {
+        if let Some(&known) = self.of_barriers.get(&id) {
+            return known;
+        }
+        let mut longest = Span::ZERO;
+        for host in self.world.hosts() {
+            for (place, process) in (0..).zip(self.world.plan(host).processes) {
+                if process.lifecycle.when_ready.iter().any(|it| it.id == id) {
+                    longest = longest.max(self.until_ready(host, place));
+                } else if process.lifecycle.when_started.iter().any(|it| it.id == id)
+                    && let Some(first) =
+                        Service::of(&self.hosts[host.index()], place).starts.first()
+                {
+                    longest = longest.max(self.of(host, place, first.started));
+                }
+            }
+        }
+        self.of_barriers.insert(id, longest);
+        longest
+    }
+}

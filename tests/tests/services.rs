@@ -1,0 +1,279 @@
+//! A service is its whole family of processes. The states that the trace records for it, and the
+//! verdict, are compared with a model for each form, fault, restart policy and ending.
+
+use serde_json::{Value, json};
+use tidelock_tests::{Bench, Ended};
+
+/// Each begins in second 10, and those with a `for` end in second 14.
+const FAULTS: [&str; 12] = [
+    "clock_skew, rate: 1ppm",
+    "kill, for: 4s",
+    "kill",
+    "kill, signal: SIGTERM, for: 4s",
+    "kill, signal: SIGHUP",
+    "kill, signal: SIGSTOP, for: 4s",
+    "restart",
+    "pause, for: 4s",
+    "pause",
+    "crash, for: 4s",
+    "crash",
+    "io_error, for: 4s",
+];
+/// Each comes in second 20.
+const ENDINGS: [&str; 5] = ["none", "shutdown", "exit0", "exit1", "crash"];
+const HELD_BY_KILL: &str = "is held down by a kill";
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    is_daemon: bool,
+    fault: &'static str,
+    /// `on_failure`, with a delay of 3 s.
+    has_policy: bool,
+    ending: &'static str,
+}
+
+impl Case {
+    fn all() -> Vec<Self> {
+        let pairs = FAULTS.into_iter().flat_map(|fault| ENDINGS.map(|ending| (fault, ending)));
+        let forms = [(false, false), (false, true), (true, false), (true, true)];
+        let cases = |(fault, ending)| {
+            forms.map(|(is_daemon, has_policy)| Self { is_daemon, fault, has_policy, ending })
+        };
+        pairs.flat_map(cases).collect()
+    }
+
+    fn process(self) -> Value {
+        let form = if self.is_daemon { "daemon" } else { "foreground" };
+        let is_shut_down = self.ending == "shutdown";
+        let mut process = json!({
+            "path": "./service",
+            "args": [form, self.ending],
+            "ready": { "prints": "up" },
+            "shutdown_time": is_shut_down.then_some("20s"),
+            "restart": self.has_policy.then_some("on_failure"),
+            "restart_delay": self.has_policy.then_some("3s"),
+            "expected_final_state": match (self.is_daemon, is_shut_down) {
+                (true, _) => json!({ "exited": 0 }),
+                (false, true) => json!({ "signaled": "SIGTERM" }),
+                (false, false) => json!("running"),
+            },
+        });
+        process.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+        process
+    }
+
+    /// The model: each state that lasts, with the second in which it begins, and whether the host fails.
+    fn model(self) -> (Vec<(u64, &'static str)>, bool) {
+        let start = |at| vec![(at, "is starting"), (at + 1, "is ready")];
+        let down = |state, until| [vec![(10, state)], start(until)].concat();
+        let outage = match self.fault {
+            "kill" | "restart" if self.has_policy => down("is held down until its restart", 13),
+            "restart" => start(10),
+            "kill" => vec![(10, HELD_BY_KILL)],
+            "kill, for: 4s" | "kill, signal: SIGTERM, for: 4s" => down(HELD_BY_KILL, 14),
+            "pause" => vec![(10, "is frozen")],
+            "pause, for: 4s" | "kill, signal: SIGSTOP, for: 4s" => {
+                vec![(10, "is frozen"), (14, "is ready")]
+            }
+            "crash" => vec![(10, "is held down by a power cut")],
+            "crash, for: 4s" => down("is held down by a power cut", 14),
+            "io_error, for: 4s" => down("is held down by a fault of the disk", 14),
+            _ => Vec::new(),
+        };
+        let state = outage.last().map_or("is ready", |it| it.1);
+        let retry = [vec![(20, "waits for its next try")], start(23)].concat();
+        let (end, fails) = match self.ending {
+            "shutdown" if state != "is frozen" => (vec![(20, "is shut down")], false),
+            _ if state != "is ready" || self.ending == "none" => (Vec::new(), false),
+            ending if self.is_daemon => (vec![(20, "has finished")], ending == "crash"),
+            "exit1" | "crash" if self.has_policy => (retry, self.ending == "crash"),
+            _ => (vec![(20, "has failed")], true),
+        };
+        ([start(0), outage, end].concat(), fails)
+    }
+}
+
+/// The states of a host's only service, without those that last less than 100 ms.
+fn states(bench: &Bench, host: &str) -> Vec<(u64, String)> {
+    let listed = bench.tidelock(&format!("trace syscalls run --host {host}")).expect(0).stdout;
+    let state = |line: &str| {
+        let text = line.split_once("supervisor of process 0: it ")?.1.strip_suffix(" +++")?;
+        let is_state = ["is ", "has ", "waits "].iter().any(|it| text.starts_with(it));
+        is_state.then(|| (line.split('s').next().unwrap().trim().parse().unwrap(), text.to_owned()))
+    };
+    let mut all: Vec<(f64, String)> = listed.lines().filter_map(state).collect();
+    all.push((f64::MAX, String::new()));
+    let lasting = all.array_windows().filter(|[state, next]| next.0 - state.0 > 0.1);
+    lasting.map(|[(at, text), _]| (*at as u64, text.clone())).collect()
+}
+
+#[test]
+fn states_and_verdicts_agree_with_a_model() {
+    let (bench, cases) = (Bench::with_program("service"), Case::all());
+    let named = || (0..).map(|number| format!("h{number}")).zip(&cases);
+    let hosts =
+        Value::from_iter(named().map(|(name, it)| (name, json!({ "processes": [it.process()] }))));
+    let faults =
+        named().map(|(name, it)| format!("- {{ at: 10s, hosts: {name}, do: {} }}\n", it.fault));
+    let faults = String::from_iter(faults);
+    bench
+        .run(
+            &format!("general: {{ stop_time: 30s }}\nhosts: {hosts}\nfaults:\n{faults}"),
+            "run",
+            "",
+        )
+        .expect(1);
+    let manifest = bench.json("run/manifest.json");
+    for (name, case) in named() {
+        let (expected, fails) = case.model();
+        let expected = Vec::from_iter(expected.into_iter().map(|(at, text)| (at, text.to_owned())));
+        assert_eq!(states(&bench, &name), expected, "{case:?}");
+        let mut failures = manifest["failures"].as_array().unwrap().iter();
+        assert_eq!(failures.any(|it| it["host"] == *name), fails, "{case:?}");
+    }
+}
+
+/// Runs the `hosts` for five minutes, and returns what they printed too.
+fn run(hosts: &str, rest: &str) -> (Ended, String) {
+    let bench = Bench::default();
+    let ended = bench.run(
+        &format!("general: {{ stop_time: 5 min }}\nhosts: {{ {hosts} }}\n{rest}"),
+        "run",
+        "",
+    );
+    assert!(matches!(ended.code, Some(0 | 1)), "{}", ended.stderr);
+    let output = bench.tidelock("trace output run").expect(0).stdout;
+    let words = output.lines().filter_map(|line| Some(line.split_once("stdout: ")?.1));
+    (ended, Vec::from_iter(words).join(" "))
+}
+
+/// One host with one shell, and further `keys` of that.
+fn shell(script: &str, keys: &str) -> String {
+    format!("db: {{ processes: [{{ path: sh, args: [-c, '{script}'], {keys} }}] }}")
+}
+
+const RUNNING: &str = "expected_final_state: running";
+
+#[test]
+fn a_daemon_that_gives_up_is_started_again_and_a_step_is_not() {
+    let serve = "while echo x > $$.$(date +%S); do sleep 1; done";
+    let full = |at| format!("faults: [{{ do: disk_full, at: {at}, for: 5s }}");
+    for (script, faults, starts) in [
+        (format!("({serve}; exit 0) &"), full("9s"), "00 14"),
+        (
+            format!("({serve}; exit 1) & sleep 0.5"),
+            full("9s") + ", { do: restart, at: 9s }",
+            "00 09 14",
+        ),
+        ("setsid sh -c \"echo x > f && sleep 999\" & sleep 0.5".into(), full("0s"), "00 05"),
+        ("(echo x > f || exit 1) & wait".into(), full("0s"), "00"),
+    ] {
+        let (ended, said) = run(&shell(&format!("date +%S; {script}"), ""), &(faults + "]"));
+        ended.expect(0);
+        assert_eq!(said, starts, "{script}");
+    }
+}
+
+#[test]
+fn a_daemon_that_the_disk_keeps_down_is_not_blamed_for_that_time() {
+    let daemon =
+        shell("(sleep 1; echo x > $$ || exit 1; echo up; sleep 999) &", "ready: { prints: up }");
+    run(&daemon, "faults: [{ do: disk_full, at: 9s }, { do: restart, at: 10s }]").0.expect(0);
+}
+
+#[test]
+fn to_see_no_room_is_a_reason_to_give_up() {
+    let server = shell("while [ $(stat -fc %a .) != 0 ]; do sleep 5; done; exit 1", RUNNING);
+    run(&server, "faults: [{ do: disk_full, at: 3s, for: 4s }]").0.expect(0);
+}
+
+#[test]
+fn a_probe_is_tried_after_its_launcher_has_finished() {
+    let launcher =
+        shell("(sleep 1; : > up; sleep 999) &", "runs: once, ready: { run: test -e up }");
+    run(&launcher, "").0.expect(0);
+}
+
+#[test]
+fn a_launcher_that_a_fault_runs_again_has_its_time_to_recover() {
+    let launcher = shell("mkdir old && sleep 1 || sleep 999; sleep 999 &", "");
+    run(&launcher, "faults: [{ do: restart, at: 290s }]").0.expect(0);
+    run(&launcher, "faults: [{ do: restart, at: 200s }]").0.expect(1).says("still running");
+}
+
+#[test]
+fn a_daemon_gets_its_shutdown_signal_and_must_obey_it() {
+    let daemon = |answer| {
+        shell(
+            &format!("(trap \"{answer}\" TERM; while :; do sleep 5; done) &"),
+            "shutdown_time: 10s",
+        )
+    };
+    let (ended, said) = run(&daemon("echo bye; exit"), "");
+    assert_eq!((ended.code, &*said), (Some(0), "bye"));
+    run(&daemon(":"), "").0.expect(1).says("still running after its shutdown");
+}
+
+#[test]
+fn a_recovery_time_holds_for_a_start_that_gets_ready_in_the_end() {
+    let keys = format!("ready: {{ prints: up, recovery_time: 5s }}, {RUNNING}");
+    let after = |seconds| {
+        let server = shell(&format!("mkdir old || sleep {seconds}; echo up; sleep 999"), &keys);
+        run(&server, "faults: [{ do: restart, at: 10s }]").0
+    };
+    after(4).expect(0);
+    after(6).expect(1).says("ready again too late");
+}
+
+#[test]
+fn a_groups_own_step_is_awaited_again_after_a_reboot() {
+    let hosts = format!(
+        "db: {{ count: 2, processes: [{{ path: sleep, args: '1', runs: at_each_boot }},
+            {{ path: sh, args: [-c, 'date +%S; sleep 999'], after: db/sleep, {RUNNING} }}] }}"
+    );
+    assert_eq!(run(&hosts, "faults: [{ do: crash, at: 5s, for: 1s, hosts: db0 }]").1, "01 01 07");
+}
+
+#[test]
+fn a_waiter_is_not_blamed_for_the_time_that_a_fault_cost_what_it_waits_for() {
+    let own = "db: { processes: [{ path: sleep, args: '2' }, { path: echo, after: ./sleep }] }";
+    let other = |seconds| {
+        format!(
+            "db: {{ processes: [{{ path: sleep, args: '{seconds}' }}] }},
+            client: {{ processes: [{{ path: echo, after: db }}] }}"
+        )
+    };
+    let with = |hosts: &str, fault: &str, checked: &str| {
+        let faults = format!("faults: [{{ at: 1s, hosts: db, do: {fault} }}]");
+        run(hosts, &format!("{faults}\nchecks: [{{ deadline: 10s, hosts: {checked} }}]")).0
+    };
+    with(own, "crash, for: 20s", "db").expect(0);
+    with(own, "crash", "db").expect(0);
+    with(own, "kill, process: 0, for: 20s", "db").expect(0);
+    with(&other(2), "crash, for: 20s", "client").expect(0);
+    with(&other(12), "crash, for: 1s", "client").expect(1).says("had not ended");
+}
+
+#[test]
+fn nothing_waits_for_a_sidecar_that_was_shut_down_during_an_outage() {
+    let hosts = format!(
+        "db: {{ processes: [{{ path: sh, args: [-c, 'date +%S; sleep 999'], after: ./sleep, {RUNNING} }},
+            {{ path: sleep, args: '999', shutdown_time: 20s, expected_final_state: {{ signaled: SIGTERM }} }}] }}"
+    );
+    assert_eq!(run(&hosts, "faults: [{ do: crash, at: 18s, for: 5s }]").1, "00 23");
+}
+
+#[test]
+fn the_restart_delay_goes_by_the_fault_that_ended_the_service() {
+    let keys = format!("restart: always, restart_delay: 20s, {RUNNING}");
+    let server = shell("date +%S; sleep 2; echo x > $$; exec sleep 999", &keys);
+    let starts = |lasts, other| {
+        run(
+            &server,
+            &format!("faults: [{{ do: disk_full, at: 1s, for: {lasts} }}, {{ do: {other} }}]"),
+        )
+        .1
+    };
+    assert_eq!(starts("2s", "repair, at: 3500ms, for: 1s"), "00 04");
+    assert_eq!(starts("30s", "kill, at: 15s"), "00 35");
+}

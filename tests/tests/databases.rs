@@ -3,7 +3,7 @@
 //!
 //! `SEEDS=200 cargo test -p tidelock-tests --test databases` is a longer round.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidelock_tests::Bench;
 
@@ -18,6 +18,8 @@ const CHAOS: &str = "chaos:
   { longest_delay: 1ms, may_fail: db, at_most: 4, longest_outage: 1ms, between: 5ms..140ms,
     without: [WITHOUT], branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
 
+const LONGEST_OUTAGE_NS: u64 = 1_000_000;
+
 /// What two processes on each host, which share a database, went through.
 #[derive(Debug, Default)]
 struct Tally {
@@ -26,26 +28,38 @@ struct Tally {
     /// Starts that didn't find a commit which had been acknowledged, and numbers that were
     /// acknowledged twice with no such start between.
     losses: u64,
+    /// Those of the losses in which every commit was made just after a process had given up on an
+    /// I/O error, when the cache may have shown pages that the disk lacked.
+    losses_to_the_cache: u64,
     breakages: Vec<String>,
 }
 
 impl Tally {
     fn count(&mut self, output: &str) {
-        let mut acknowledged = BTreeSet::new();
-        for line in in_order(output) {
+        // Each number, and whether its commit may rest on such pages.
+        let (mut acknowledged, mut cache_is_true_from) = (BTreeMap::new(), 0);
+        for (time_ns, line) in in_order(output) {
             let (word, rest) = line.split_once(' ').expect("two words");
             match (word, rest.parse::<u64>()) {
                 ("looking", _) => {}
                 ("committed", Ok(number)) => {
                     self.commits += 1;
-                    self.losses += u64::from(!acknowledged.insert(number));
+                    let earlier = acknowledged.insert(number, time_ns < cache_is_true_from);
+                    self.losses += u64::from(earlier.is_some());
                 }
                 ("found", Ok(number)) => {
                     self.starts += 1;
                     // After a loss the count starts again. To be found is not to be acknowledged.
-                    self.losses += u64::from(!acknowledged.split_off(&(number + 1)).is_empty());
+                    let lost = acknowledged.split_off(&(number + 1));
+                    self.losses += u64::from(!lost.is_empty());
+                    self.losses_to_the_cache += u64::from(lost.values().min() == Some(&true));
                 }
-                _ => self.breakages.push(rest.into()),
+                _ => {
+                    if rest == "disk I/O error" {
+                        cache_is_true_from = time_ns + LONGEST_OUTAGE_NS;
+                    }
+                    self.breakages.push(rest.into());
+                }
             }
         }
     }
@@ -53,16 +67,17 @@ impl Tally {
 
 /// A host's lines, from `trace output --json`, whose order no guest's clock can upset. What a start
 /// found takes the place of the line with which it began to look.
-fn in_order(output: &str) -> Vec<String> {
+fn in_order(output: &str) -> Vec<(u64, String)> {
     let (mut lines, mut looks) = (Vec::new(), BTreeMap::new());
     for line in output.lines().map(|line| line.parse::<serde_json::Value>().unwrap()) {
         let (pid, text) = (line["pid"].as_u64(), line["text"].as_str().unwrap().to_owned());
         if text.starts_with("looking") {
             looks.insert(pid, lines.len());
         }
+        let time_ns = line["time_ns"].as_u64().unwrap();
         match text.starts_with("found") {
-            true => lines[looks[&pid]] = text,
-            false => lines.push(text),
+            true => lines[looks[&pid]] = (time_ns, text),
+            false => lines.push((time_ns, text)),
         }
     }
     lines
@@ -152,6 +167,9 @@ fn chaos_harms_neither() {
 /// A guest may give up with what its library says of a disk error, which SQLite can take for
 /// corruption. Every run must pass, so the verdict has found such an error behind each exit. No
 /// error excuses a wrong row or a crash.
+///
+/// SQLite's write-ahead log has one real way to lose commits: a process gives up on a failed sync,
+/// and another recovers the log from the cache and appends to it. No other loss is allowed.
 #[test]
 fn disk_errors_stop_both_but_harm_neither() {
     const ERRORS: [&str; 7] = [
@@ -163,7 +181,10 @@ fn disk_errors_stop_both_but_harm_neither() {
         "database disk image is malformed",
         "its integrity check fails",
     ];
-    for mut tally in under_chaos("") {
+    let mut tallies = under_chaos("");
+    let [_, with_log, _] = &mut tallies;
+    with_log.losses -= with_log.losses_to_the_cache;
+    for mut tally in tallies {
         assert!(!tally.breakages.is_empty(), "no disk error was met");
         tally.breakages.retain(|why| !ERRORS.contains(&why.as_str()));
         assert_unharmed(tally);

@@ -277,3 +277,18 @@ fn the_restart_delay_goes_by_the_fault_that_ended_the_service() {
     assert_eq!(starts("2s", "repair, at: 3500ms, for: 1s"), "00 04");
     assert_eq!(starts("30s", "kill, at: 15s"), "00 35");
 }
+
+#[test]
+fn a_daemon_that_ends_in_a_failed_assertion_fails_the_run() {
+    let daemon = |statement| shell(&format!("python3 -c \"{statement}\" &"), "");
+    run(&daemon("assert False"), "").0.expect(1).says("reporting a defect");
+    run(&daemon("exit(1)"), "").0.expect(0);
+}
+
+#[test]
+fn the_tries_of_a_step_that_a_reboot_runs_again_add_up() {
+    let keys = "runs: at_each_boot, restart: on_failure";
+    let step = shell("mkdir old && sync || { sleep 7; exit 1; }", keys);
+    run(&step, "faults: [{ do: crash, at: 280s, for: 1s }]").0.expect(0);
+    run(&step, "faults: [{ do: crash, at: 180s, for: 1s }]").0.expect(1).says("still running");
+}

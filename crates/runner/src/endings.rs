@@ -2,7 +2,6 @@
 //! the trace, where their supervisor has said so.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use tidelock_protocol::record::{State, Status};
 use tidelock_protocol::world::lifecycle::Lifecycle;
@@ -107,8 +106,7 @@ pub fn provisionally_excused(summary: &HostSummary) -> impl Iterator<Item = (u32
     let starts = starts.filter_map(|it| Some((it.leader, it.program.as_str(), it.end.as_ref()?)));
     let descendants = summary.crashes.iter().map(|(id, end)| (*id, summary.program_of(*id), end));
     starts.chain(descendants).filter(|(.., end)| {
-        matches!(end.excuse, Some(Excuse::GaveUp | Excuse::Restart))
-            && end.status != Status::Exited(0)
+        end.excuse.is_some_and(Excuse::is_provisional) && end.status != Status::Exited(0)
     })
 }
 
@@ -192,20 +190,27 @@ fn unexpected_end(
             let is_last = service.starts.last() == Some(&process) && !service.is_kept_down();
             !is_last || run_end.is_interrupted || end.status == Status::Exited(0)
         }
-        Some(Excuse::Fault | Excuse::GaveUp) => true,
+        Some(Excuse::Fault | Excuse::GaveUp | Excuse::Daemon) => true,
         None if end.status == Status::Running => {
             service.last_state() == State::Frozen
                 || is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end.at)
-                || is_relaunching(planned, service, process.started..run_end.at)
+                || is_relaunching(planned, service, run_end.at)
         }
         None => false,
     };
     (!planned.expects(end.status) && !is_excused).then_some(end)
 }
 
-/// Whether a launcher or a step that has done its work before, and that a fault has made do it again
-/// over `time`, is still within its time to recover.
-fn is_relaunching(planned: &ProcessPlan, service: &Service<'_>, time: Range<Instant>) -> bool {
+/// Whether a launcher or a step that has done its work before, and that a fault has made do it again,
+/// is still within its time to recover at `now`. The tries of a restart policy add up.
+fn is_relaunching(planned: &ProcessPlan, service: &Service<'_>, now: Instant) -> bool {
+    let is_retried = |process: &&&Process| {
+        let excuse = process.end.as_ref().and_then(|end| end.excuse);
+        matches!(excuse, Some(Excuse::Restart | Excuse::Allowed))
+    };
+    let mut latest_first = service.starts.iter().rev();
+    let (last, first_try) = (latest_first.next(), latest_first.take_while(is_retried).last());
+    let time = first_try.or(last).map_or(now, |process| process.started)..now;
     let took = |process: &&Process| {
         let end = process.end.as_ref().filter(|end| end.excuse.is_none())?;
         planned.expects(end.status).then(|| end.at - process.started)

@@ -14,7 +14,7 @@ pub struct HostSummary {
     pub counts: Counts,
     /// Those that the scenario started, in the order in which they started.
     pub processes: Vec<Process>,
-    /// Their descendants that died of a fault signal, aborted or gave up.
+    /// Their descendants that died of a fault signal, aborted, or may have reported a defect.
     pub crashes: Vec<(u32, End)>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
@@ -69,6 +69,15 @@ pub enum Excuse {
     Allowed,
     /// Its restart policy starts it again.
     Restart,
+    /// It is a daemon, whose exit status the scenario says nothing of.
+    Daemon,
+}
+
+impl Excuse {
+    /// Whether it holds only if the process has reported no defect.
+    pub fn is_provisional(self) -> bool {
+        matches!(self, Self::GaveUp | Self::Restart | Self::Daemon)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,6 +152,7 @@ impl HostSummary {
             Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
             Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),
             Action::CrashAllowed => self.excuse = Some((id, Excuse::Allowed)),
+            Action::FailsUnseen => self.excuse = Some((id, Excuse::Daemon)),
             Action::WillRestart => self.excuse = Some((id, Excuse::Restart)),
         }
     }
@@ -170,9 +180,8 @@ impl HostSummary {
                 let end = End { at, status, backtrace: backtrace.into(), excuse };
                 // Crashes that are excused must not crowd out one that isn't.
                 let alike = || self.crashes.iter().filter(|it| it.1.excuse == excuse).count();
-                // Whatever gives up may turn out to have reported a defect.
-                let is_kept =
-                    excuse == Some(Excuse::GaveUp) || status.is_crash() && alike() < MAX_NOTES;
+                let is_kept = excuse.is_some_and(Excuse::is_provisional)
+                    || status.is_crash() && alike() < MAX_NOTES;
                 if let Some(process) = self.living(id) {
                     process.end = Some(end);
                 } else if is_kept {

@@ -157,6 +157,7 @@ fn give_up(kernel: &mut Kernel, place: u32, error: DiskError) {
 }
 
 fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
+    let is_orphan = kernel.process_of(pid).parent == Pid::INIT;
     let (service, plan) = view(kernel, place);
     let (is_main, is_probe) =
         (service.pid() == Some(pid), service.progress.probe_pid() == Some(pid));
@@ -166,11 +167,15 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let policy = plan.lifecycle.restart.filter(|_| is_main && !service.is_shut_down);
     let retry = policy.filter(|policy| policy.always || !is_final);
     let restarts = retry.is_some();
+    // What is left of a service that is down may well fail for want of the rest.
+    let is_daemon =
+        is_orphan && !is_main && !is_probe && !matches!(service.phase, Phase::Pending { .. });
 
     let excuse = match status.is_crash() {
         // Its own final state is the scenario's to expect, whatever its children of one name may do.
         true if is_main && !restarts => None,
         true => may_crash(kernel, pid).then_some(Action::CrashAllowed),
+        false if is_daemon && matches!(status, Status::Exited(1..)) => Some(Action::FailsUnseen),
         false => restarts.then_some(Action::WillRestart),
     };
     match excuse {

@@ -21,6 +21,8 @@ pub enum Action {
     CrashAllowed,
     /// The process, whose end is recorded next, is to be started again by its restart policy.
     WillRestart,
+    /// The descendant, whose end is recorded next, exits with a failure that no parent will see.
+    FailsUnseen,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ impl fmt::Display for Action {
             Self::EndedByFault => "ends because of a fault",
             Self::GaveUp => "gives up after an error of the disk",
             Self::CrashAllowed => "is allowed to crash",
+            Self::FailsUnseen => "loses a daemon",
             Self::WillRestart => "will be restarted",
         })
     }

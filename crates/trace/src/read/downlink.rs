@@ -3,8 +3,23 @@
 
 use std::collections::VecDeque;
 
-use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record};
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::{Instant, Span};
+
+/// But for a hold-up, a host takes a packet within this time after it has crossed the downlink.
+const MAX_MODERATION: Span = Span::from_millis(1);
+
+/// Whether the host has taken the packet by `now`, so that no firewall can drop it any more.
+pub(super) fn is_taken(down: Crossing, held_until: Instant, now: Instant) -> bool {
+    down.end.max(held_until) + MAX_MODERATION < now
+}
+
+/// Until when the host takes no packets, if the record says that a hold-up begins.
+pub(super) fn end_of_hold(at: Instant, record: &Record<'_>) -> Option<Instant> {
+    let Record::Event(Event::Struck { strike, .. }) = record else { return None };
+    (strike.fault == HostFault::HoldIn).then(|| strike.lasts.map_or(Instant::NEVER, |it| at + it))
+}
 
 /// What keeps a packet from crossing a downlink.
 #[derive(Clone, Copy)]
@@ -30,6 +45,7 @@ impl Cutoff {
 #[derive(Default)]
 pub struct Downlink {
     crossing: VecDeque<Received>,
+    held_until: Instant,
 }
 
 impl Downlink {
@@ -37,9 +53,16 @@ impl Downlink {
         match record {
             Record::Received(received) => self.crossing.push_back(*received),
             Record::Event(Event::PowerCut { .. }) => self.cut_off(Cutoff::PowerCut(at)),
-            _ => {}
+            &Record::Event(Event::Firewalled { source, sequence }) => {
+                let mut packets = self.crossing.iter_mut();
+                let packet = packets.find(|it| (it.source, it.sequence) == (source, sequence));
+                packet.into_iter().for_each(|it| it.dropped = Some(Dropped::Partition));
+            }
+            _ => self.held_until = self.held_until.max(end_of_hold(at, record).unwrap_or_default()),
         }
-        let is_over = move |it: &mut Received| it.down.is_none_or(|down| down.end <= at);
+        let held_until = self.held_until;
+        let is_over =
+            move |it: &mut Received| it.down.is_none_or(|down| is_taken(down, held_until, at));
         std::iter::from_fn(move || self.crossing.pop_front_if(is_over))
     }
 

@@ -5,16 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Record, Sent};
-use tidelock_protocol::world::HostFault;
-use tidelock_protocol::{HostId, Instant, Span};
+use tidelock_protocol::{HostId, Instant};
 
-use super::downlink::Cutoff;
+use super::downlink::{self, Cutoff};
 use super::{Entry, Filter, Merged, Run};
 use crate::Result;
 use crate::headers::Headers;
-
-/// But for a hold-up, a host takes a packet within this time after it has crossed the downlink.
-const MAX_MODERATION: Span = Span::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Journey {
@@ -74,7 +70,7 @@ impl Journey {
     /// `holds` says until when hosts take none.
     fn is_over(&self, now: Instant, holds: &BTreeMap<HostId, Instant>) -> bool {
         let held_until = holds.get(&self.destination).copied().unwrap_or_default();
-        let is_taken = |down: Crossing| down.end.max(held_until) + MAX_MODERATION < now;
+        let is_taken = |down| downlink::is_taken(down, held_until, now);
         self.down.map_or(self.dropped.is_some() || self.arrival.is_some(), is_taken)
     }
 }
@@ -103,10 +99,7 @@ impl Run {
             Record::Event(Event::Firewalled { source, sequence }) => {
                 Some(Half::Firewalled(source, sequence))
             }
-            Record::Event(Event::Struck { strike, .. }) if strike.fault == HostFault::HoldIn => {
-                Some(Half::Hold(host, strike.lasts.map_or(Instant::NEVER, |it| entry.at + it)))
-            }
-            _ => None,
+            _ => Some(Half::Hold(host, downlink::end_of_hold(entry.at, &entry.record)?)),
         };
         let pick = |host, entry: &Entry<'_>| Some((entry.at, pick(host, entry)?));
         let hosts = self.involved(filter)?;

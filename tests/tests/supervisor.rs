@@ -316,8 +316,11 @@ fn a_power_cut_loses_what_is_on_either_link() {
         let packet: Value = line.parse().unwrap();
         let is_late = |key: &str| packet[key].as_u64() > Some(300_000_000);
         if packet["dst"] == "slow" && !is_late("up_end_ns") {
-            assert_eq!(packet["dropped"] == "host_down", is_late("down_end_ns"), "{packet}");
-            lost += usize::from(is_late("down_end_ns"));
+            // Three cross the downlink before the cut.
+            let is_lost = packet["number"].as_u64() >= Some(3);
+            assert_eq!(packet["dropped"] == "host_down", is_lost, "{packet}");
+            assert!(packet["down_end_ns"].is_null() == is_lost && !is_late("down_end_ns"));
+            lost += usize::from(is_lost);
         }
         if packet["src"] == "slow" {
             let is_queued = is_late("up_end_ns") && packet["sent_ns"].as_u64() < Some(300_000_000);

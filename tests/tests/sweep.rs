@@ -70,7 +70,8 @@ fn killed_again_and_again_it_resumes_and_repeats_no_finished_seed() {
     bench.tidelock("collect store").expect(0);
     bench.tidelock("verify store").expect(0).says("120 runs");
     compare_with_plain_runs(&bench, "tiny/scenario.yaml", &results());
-    assert_eq!(fs::read_dir(bench.path("store/cache/.tidelock-scratch")).unwrap().count(), 0);
+    let scratch = bench.path(Bench::CACHE).join("tidelock/.tidelock-scratch");
+    assert_eq!(fs::read_dir(scratch).unwrap().count(), 0);
 
     // Were any seed run again, this would hold it for ever.
     bench.write("closed", "");

@@ -183,6 +183,12 @@ impl<'a> Images<'a> {
         let Candidate { path, image, is_alone } = candidate;
         let selector = (!is_alone).then(|| image.selector());
         let mut location = relative_to(&self.project.directory, path);
+        if location.contains('#') {
+            let problem = format!("{} has a `#` in its path", path.display());
+            return Err(
+                Error::new(problem).help("rename it: in a scenario, `#` ends an image's path")
+            );
+        }
         location.extend(selector.map(|selector| format!("#{selector}")));
         if !self.opened.contains_key(&location) {
             let files = Source::image(path, selector).map_err(Error::new)?;

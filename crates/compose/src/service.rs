@@ -94,6 +94,9 @@ impl Translator<'_> {
         host["files"] =
             files.into_iter().map(|(path, file)| (escape_placeholders(&path), file)).collect();
         host["processes"] = json!([self.process(roles, &mut deploy, &directory)?]);
+        if host.to_string().contains("/scenario/") {
+            self.omit("image", "it names a path in /scenario, and so will see that file of yours");
+        }
         self.omissions.leftovers_below(self.name, "deploy.", &deploy);
         self.omissions.leftovers(self.name, &self.keys);
         Ok(host)

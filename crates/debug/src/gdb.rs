@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidelock_runner::Alone;
+use tidelock_untrusted::private::temporary_folder;
 
 use crate::history::Destination;
 use crate::{Error, Moment, Result, SeekTarget, bookmark, sysroot};
@@ -28,7 +29,7 @@ pub fn run_gdb(
     let destination = Destination::find(alone, seek_target)?;
     let cannot = |what| move |cause| Error::System { what, cause };
     // Guests see no name that starts like this.
-    let folder = tempfile::Builder::new().prefix(".tidelock-gdb-").tempdir();
+    let folder = temporary_folder(&std::env::temp_dir(), ".tidelock-gdb-");
     let folder = folder.map_err(cannot("make a folder for gdb"))?;
     let (root, script) = (folder.path().join("root"), folder.path().join("commands"));
     sysroot::fill(&root, alone.original, &alone.plan())?;

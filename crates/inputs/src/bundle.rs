@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_untrusted::{NewFile, budget, invalid};
 
 use crate::archive::Archive;
-use crate::{Contents, Error, Hash, Listing, Result, Source};
+use crate::{Contents, Error, Hash, Listing, Result, Source, Unchecked};
 
 /// The member that says what the file is, and holds the hash of the index.
 const HEAD: &str = "tidelock-bundle.json";
@@ -83,7 +83,7 @@ impl Bundle {
             return Err(failed(invalid("another version of Tidelock made it")));
         }
         let members = Members { path: path.to_owned(), archive: Arc::new(archive) };
-        let index = serde_json::from_slice(&members.read_checked(head.index)?);
+        let index = serde_json::from_slice(&members.read(head.index)?);
         Ok(Self { members, index: index.map_err(|error| failed(error.into()))? })
     }
 
@@ -93,7 +93,7 @@ impl Bundle {
 
     pub fn attachment(&self, name: &str) -> Result<Vec<u8>> {
         let missing = || Error::reading(&self.members.path)(invalid(format!("it has no {name}")));
-        self.members.read_checked(*self.index.attachments.get(name).ok_or_else(missing)?)
+        self.members.read(*self.index.attachments.get(name).ok_or_else(missing)?)
     }
 
     pub fn source(&self) -> Source {
@@ -101,15 +101,9 @@ impl Bundle {
     }
 }
 
-impl Members {
-    fn read_checked(&self, hash: Hash) -> Result<Vec<u8>> {
-        Some(self.read(hash)?).filter(|bytes| Hash::of(bytes) == hash).ok_or(Error::Damaged(hash))
-    }
-}
-
 impl Contents for Members {
-    fn read(&self, hash: Hash) -> Result<Vec<u8>> {
-        self.archive.read_whole(&member_name(hash)).map_err(Error::reading(&self.path))
+    fn fetch(&self, hash: Hash) -> Result<Unchecked> {
+        Ok(self.archive.read_whole(&member_name(hash)).map_err(Error::reading(&self.path))?.into())
     }
 }
 

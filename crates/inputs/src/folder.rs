@@ -1,20 +1,21 @@
 //! A real folder or file as a tree, without its owners, modes, numbers and order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use rustix::fs::{FsWord, PROC_SUPER_MAGIC, major, statfs};
 use rustix::io::Errno;
-use tidelock_protocol::lower::{MARKER, Question, exports};
+use tidelock_protocol::lower::{MARKER, Question, SCRATCH_DIRS, exports};
 
 use crate::bundle::is_bundle;
 use crate::source::{Found, Tree};
-use crate::{Error, Fact, Result};
+use crate::{Error, Fact, Result, is_oci_layout, lock};
 
 /// Guests see no name that starts like this, which covers a folder that has no [`MARKER`] yet.
 const HIDDEN_PREFIX: &[u8] = b".tidelock-";
@@ -24,6 +25,8 @@ pub(crate) struct Folder {
     /// Canonical.
     root: PathBuf,
     links: Links,
+    /// The real paths that guests are known to see as folders, as they do all the way there.
+    entered: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,16 +34,48 @@ pub(crate) enum Links {
     /// The folder is the guests' root, where every link means what it says.
     AsWritten,
     /// Links were written for the folder's real place, and must lead to the same files from here.
-    MountedAt(PathBuf),
+    Mounted {
+        at: PathBuf,
+        /// The real folders of unpacked images.
+        distrusted: Vec<PathBuf>,
+    },
 }
 
 impl Folder {
     pub fn machine() -> Self {
-        Self { root: PathBuf::from("/"), links: Links::AsWritten }
+        // To guests these are always folders, even on a machine that has links in their places.
+        let entered = SCRATCH_DIRS.into_iter().chain(["/", "/etc", "/var"]).map(PathBuf::from);
+        let entered = Arc::new(Mutex::new(entered.collect()));
+        Self { root: PathBuf::from("/"), links: Links::AsWritten, entered }
     }
 
     pub fn new(root: &Path, links: Links) -> Result<Self> {
-        Ok(Self { root: root.canonicalize().map_err(Error::reading(root))?, links })
+        let root = root.canonicalize().map_err(Error::reading(root))?;
+        Ok(Self { root, links, entered: Arc::default() })
+    }
+
+    /// Whether guests see folders all the way to `real`. A guest's kernel asks only about paths
+    /// that lead through folders, but a stranger's listing may name one behind a link, or in a run.
+    fn is_reachable(&self, real: &Path) -> io::Result<bool> {
+        let is_new = |it: &&Path| it.starts_with(&self.root) && !lock(&self.entered).contains(*it);
+        for folder in Vec::from_iter(real.ancestors().skip(1).take_while(is_new)).into_iter().rev()
+        {
+            if self.stat(folder)? != Fact::Directory {
+                return Ok(false);
+            }
+            lock(&self.entered).insert(folder.to_owned());
+        }
+        Ok(true)
+    }
+
+    /// Whether `real` is in an image that lies in a mount. A link there could lead anywhere.
+    fn is_in_image(&self, real: &Path) -> bool {
+        let Links::Mounted { distrusted, .. } = &self.links else { return false };
+        let mut folders = real.ancestors().skip(1).take_while(|it| it.starts_with(&self.root));
+        folders.any(|folder| {
+            let is_named = || folder.canonicalize().is_ok_and(|it| distrusted.contains(&it));
+            is_oci_layout(folder) || (!distrusted.is_empty() && folder != self.root && is_named())
+        })
     }
 
     fn stat(&self, real: &Path) -> io::Result<Fact> {
@@ -52,6 +87,9 @@ impl Folder {
             return Ok(Fact::Missing);
         }
         if metadata.is_symlink() {
+            if self.is_in_image(real) {
+                return Ok(Fact::Missing);
+            }
             match self.guest_target(real)? {
                 Some(target) => return Ok(Fact::Symlink(target.as_path().into())),
                 None => metadata = real.metadata()?,
@@ -61,7 +99,7 @@ impl Folder {
     }
 
     fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
-        let is_mounted = matches!(self.links, Links::MountedAt(_));
+        let is_mounted = matches!(self.links, Links::Mounted { .. });
         let is_ours = || is_bundle(real, metadata.len()) || (is_mounted && is_export(real));
         if metadata.is_file() && !is_ours() {
             Fact::File {
@@ -80,7 +118,7 @@ impl Folder {
     /// where the mount really is, so guests see what it points to in its place.
     fn guest_target(&self, link: &Path) -> io::Result<Option<PathBuf>> {
         let target = link.read_link()?;
-        let (Links::MountedAt(guest), Some(parent)) = (&self.links, link.parent()) else {
+        let (Links::Mounted { at: guest, .. }, Some(parent)) = (&self.links, link.parent()) else {
             return Ok(Some(target));
         };
         if target.is_absolute() {
@@ -113,6 +151,9 @@ impl Folder {
     }
 
     fn answer(&self, question: Question, real: &Path) -> io::Result<Found> {
+        if !self.is_reachable(real)? {
+            return Ok(Fact::Missing.into());
+        }
         Ok(match (question, self.stat(real)?) {
             (Question::Stat, fact) => fact.into(),
             (Question::List, Fact::Directory) => self.list(real)?.into(),

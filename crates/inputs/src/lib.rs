@@ -34,7 +34,7 @@ pub use listing::{Change, Fact, Listing};
 pub use name::Name;
 pub use patch_cache::PatchCache;
 pub use pool::Pool;
-pub use recorded::{ContentFolder, Contents};
+pub use recorded::{ContentFolder, Contents, Unchecked};
 pub use source::Source;
 pub use tidelock_patch::Calls;
 pub use tidelock_protocol::lower::MARKER;

@@ -5,14 +5,30 @@ use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use tidelock_protocol::lower::Question;
-use tidelock_untrusted::{Directory, Sparse};
+use tidelock_untrusted::{Directory, Sparse, budget};
 
 use crate::source::{Found, Tree};
 use crate::{Error, Fact, Hash, Listing, Name, Result};
 
-/// Files by their hash. Whoever calls checks the bytes.
+/// Files by their hash.
 pub trait Contents: Send + Sync {
-    fn read(&self, hash: Hash) -> Result<Vec<u8>>;
+    /// Whatever is stored under `hash`.
+    fn fetch(&self, hash: Hash) -> Result<Unchecked>;
+
+    /// The only way to the bytes of a stored file.
+    fn read(&self, hash: Hash) -> Result<Vec<u8>> {
+        let Unchecked(bytes) = self.fetch(hash)?;
+        if Hash::of(&bytes) == hash { Ok(bytes) } else { Err(Error::Damaged(hash)) }
+    }
+}
+
+/// Bytes that only [`Contents::read`] can get at.
+pub struct Unchecked(Vec<u8>);
+
+impl From<Vec<u8>> for Unchecked {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes)
+    }
 }
 
 pub(crate) struct Recorded<C> {
@@ -26,8 +42,7 @@ impl<C: Contents> Tree for Recorded<C> {
         match self.listing.get(question, &path) {
             None => Err(Error::Unrecorded { question, path }),
             Some(fact @ &Fact::Blake3(hash)) => {
-                let found = Found::content(self.contents.read(hash)?);
-                if found.fact == *fact { Ok(found) } else { Err(Error::Damaged(hash)) }
+                Ok(Found { fact: fact.clone(), bytes: self.contents.read(hash)? })
             }
             // An entry such as `.` or `/` would make a walk of the tree endless.
             Some(Fact::Entries(entries)) if !entries.keys().all(Name::is_entry) => {
@@ -89,9 +104,17 @@ impl ContentFolder {
 }
 
 impl Contents for ContentFolder {
-    fn read(&self, hash: Hash) -> Result<Vec<u8>> {
+    fn fetch(&self, hash: Hash) -> Result<Unchecked> {
+        let path = self.path(hash);
+        let failed = Error::reading(&path);
+        let file = self.open(hash).map_err(&failed)?;
+        let length = file.metadata().map_err(&failed)?.len();
+        // An honest copy may be mostly holes, but a false one must not take memory for them.
+        if budget::checked_length(&file).is_err() && !self.contains(hash) {
+            return Err(Error::Damaged(hash));
+        }
         let mut bytes = Vec::new();
-        let read = self.open(hash).and_then(|mut file| file.read_to_end(&mut bytes));
-        read.map(|_| bytes).map_err(Error::reading(&self.path(hash)))
+        let read = self.open(hash).and_then(|file| file.take(length).read_to_end(&mut bytes));
+        read.map(|_| bytes.into()).map_err(failed)
     }
 }

@@ -13,7 +13,7 @@ use crate::folder::{Folder, Links};
 use crate::image::{Image, ImageBudget, is_oci_layout};
 use crate::linker::WithLinker;
 use crate::recorded::Recorded;
-use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result};
+use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result, Unchecked};
 
 /// An answer, with the bytes of the file if it is [`Fact::Blake3`].
 pub(crate) struct Found {
@@ -52,6 +52,7 @@ pub struct Source {
     images: BTreeMap<Name, Source>,
     /// Folders whose entries are given: those below [`REVEALED`].
     given_entries: BTreeMap<Name, Fact>,
+    distrusted: Vec<PathBuf>,
     times: Times,
 }
 
@@ -123,12 +124,19 @@ impl Source {
         Self { times: Times::AsGiven, ..Self::over(Fallback(self, fallback)) }
     }
 
+    /// Shows the software that is installed in `folders` of the base. Of any other path it says only
+    /// that it is missing or is a folder, and every other answer is [`Error::Unrecorded`].
+    pub fn only_installed(self, folders: &'static [&'static str]) -> Self {
+        Self { times: Times::AsGiven, ..Self::over(Installed { source: self, folders }) }
+    }
+
     fn over(base: impl Tree + 'static) -> Self {
         Self {
             base: Arc::new(base),
             mounts: BTreeMap::new(),
             images: BTreeMap::new(),
             given_entries: BTreeMap::new(),
+            distrusted: Vec::new(),
             times: Times::Of(Vec::new()),
         }
     }
@@ -138,11 +146,18 @@ impl Source {
         Self { times: Times::Of(paths), ..self }
     }
 
+    /// Says that a stranger made the real folder `image`. If a later mount holds it, its links are hidden there.
+    pub fn distrust(mut self, image: &Path) -> Self {
+        self.distrusted.extend(image.canonicalize());
+        self
+    }
+
     /// Shows a real file or folder at a guest's path, whose parents become folders.
     pub fn mount(mut self, guest: impl AsRef<Path>, real: impl AsRef<Path>) -> Result<Self> {
         let guest = guest.as_ref();
         require_normal(&guest.into())?;
-        let folder = Folder::new(real.as_ref(), Links::MountedAt(guest.to_owned()))?;
+        let links = Links::Mounted { at: guest.to_owned(), distrusted: self.distrusted.clone() };
+        let folder = Folder::new(real.as_ref(), links)?;
         self.mounts.insert(guest.to_owned(), folder);
         Ok(self)
     }
@@ -238,8 +253,36 @@ struct Listed {
 }
 
 impl Contents for Listed {
-    fn read(&self, hash: Hash) -> Result<Vec<u8>> {
-        self.source.read(self.paths.get(&hash).ok_or(Error::Damaged(hash))?, hash)
+    fn fetch(&self, hash: Hash) -> Result<Unchecked> {
+        Ok(self.source.read(self.paths.get(&hash).ok_or(Error::Damaged(hash))?, hash)?.into())
+    }
+}
+
+struct Installed {
+    source: Source,
+    folders: &'static [&'static str],
+}
+
+impl Tree for Installed {
+    fn look(&self, question: Question, path: &Path) -> Result<Found> {
+        let is_installed = self.folders.iter().any(|folder| path.starts_with(folder))
+            && !self.source.mounts.keys().any(|mount| path.starts_with(mount));
+        let path = Name::from(path);
+        if is_installed || path.as_path().starts_with(REVEALED) {
+            return self.source.look(question, &path);
+        }
+        let refusal = || Error::Unrecorded { question, path: path.clone() };
+        if question == Question::Content
+            && matches!(self.source.look(Question::Stat, &path)?.fact, Fact::File { .. })
+        {
+            return Err(refusal());
+        }
+        let found = self.source.look(question, &path)?;
+        if matches!(found.fact, Fact::Missing | Fact::Directory) {
+            Ok(found)
+        } else {
+            Err(refusal())
+        }
     }
 }
 

@@ -2,9 +2,9 @@
 //! is written, and its manifest says what its packets were, so that is the key.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +14,7 @@ use tidelock_protocol::{Envelope, HostId, Instant, mailbox};
 use tidelock_trace::{Digest, Filter, Journey, Manifest, Run};
 use tidelock_untrusted::Directory;
 
+use crate::cache::{claim, stand_in};
 use crate::{Error, Result, user_cache};
 
 /// A capture that hasn't been used for this long goes when another is made.
@@ -30,9 +31,7 @@ pub struct Capture {
 
 /// The first that can be written to is used.
 fn cache_folders() -> impl Iterator<Item = PathBuf> {
-    let user = rustix::process::getuid().as_raw();
-    let fallback = std::env::temp_dir().join(format!(".tidelock-arrivals-{user}"));
-    user_cache().map(|cache| cache.join("arrivals")).into_iter().chain([fallback])
+    user_cache().map(|cache| cache.join("arrivals")).into_iter().chain([stand_in("arrivals")])
 }
 
 /// Anybody may have made a folder of that name in `/tmp`, or a link, and put captures in it.
@@ -74,10 +73,7 @@ impl Arrivals {
 impl Capture {
     pub fn create(run: &Manifest, host: HostId) -> Result<Self> {
         let create = |folder: PathBuf| {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-            if !is_owned_by_user(&folder) {
-                return Err(io::Error::other(format!("{} is not your folder", folder.display())));
-            }
+            claim(&folder)?;
             forget_old(&Directory::open(&folder)?)?;
             let mut packer =
                 zstd::Encoder::new(NamedTempFile::with_prefix_in(DRAFT_PREFIX, &folder)?, 1)?;

@@ -28,7 +28,11 @@ impl Bundled {
     pub fn open(path: &Path) -> Result<Self> {
         let bundle = Bundle::open(path)?;
         let manifest = Manifest::from_bytes(&bundle.attachment(layout::MANIFEST)?)?;
-        let recipe = Recipe::read(&manifest, &|name| Ok(bundle.attachment(name)?))?;
-        Ok(Self { manifest, recipe, source: bundle.source() })
+        // Trust goes by the manifest, so nothing counts that it doesn't vouch for.
+        let attachment =
+            |name: &str| Ok(manifest.checked_attachment(name, bundle.attachment(name)?)?);
+        let recipe = Recipe::read(&manifest, &attachment)?;
+        let source = bundle.source().confined_to(&recipe.inputs);
+        Ok(Self { manifest, recipe, source })
     }
 }

@@ -1,10 +1,34 @@
 //! Where work is kept from one command to the next. All of it can be deleted at any time.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 
-/// `tidelock` in the user's cache folder, if the environment names one.
+use tidelock_untrusted::private;
+
+/// `tidelock` in the user's cache folder, if the environment names one and it is the user's alone.
 pub fn user_cache() -> Option<PathBuf> {
     let variable = |name| std::env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
     let caches = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));
-    Some(caches?.join("tidelock"))
+    Some(caches?.join("tidelock")).filter(|cache| private::folder(cache, |_| true).is_ok())
+}
+
+/// The [`user_cache`], or else a private folder among the temporary ones.
+pub fn work_cache() -> io::Result<PathBuf> {
+    user_cache().map_or_else(|| claim(&stand_in("cache")), Ok)
+}
+
+/// The place of a part of the cache, for a user who has none.
+pub(crate) fn stand_in(part: &str) -> PathBuf {
+    let user = rustix::process::geteuid().as_raw();
+    std::env::temp_dir().join(format!(".tidelock-{part}-{user}"))
+}
+
+/// Anybody may have made a folder of that name in `/tmp`, or a link.
+pub(crate) fn claim(folder: &Path) -> io::Result<PathBuf> {
+    let refusal = || io::Error::other(format!("{} is not your folder", folder.display()));
+    if folder.is_symlink() {
+        return Err(refusal());
+    }
+    private::folder(folder, |_| true)?;
+    if folder.is_symlink() { Err(refusal()) } else { Ok(folder.into()) }
 }

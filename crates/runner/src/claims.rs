@@ -1,16 +1,19 @@
-//! What a manifest says beyond its digest: the verdict, and the files that the hosts left. Anybody can
+//! What a manifest says beyond its digest: the verdict, the tables, and the files that the hosts left. Anybody can
 //! change those and keep the digest, so a replay compares them too.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use tidelock_scenario::{Check, Requirement, Scenario};
+use tidelock_scenario::{Check, Requirement};
 use tidelock_trace::{Failure, Manifest, Outcome, Verdict, layout};
+use tidelock_untrusted::Escaped;
 
 use crate::checks::UNDECIDED;
+use crate::Original;
 
-/// The first thing that `stored` says and that `replayed`, which has the same digest, doesn't.
-pub fn false_claim(scenario: &Scenario, stored: &Manifest, replayed: &Manifest) -> Option<String> {
+/// The first thing that `original` says and that `replayed`, which has the same digest, doesn't.
+pub fn false_claim(original: &Original, replayed: &Manifest) -> Option<String> {
+    let (scenario, stored) = (&original.recipe.scenario, original.manifest());
     let (before, now) = (&stored.verdict, &replayed.verdict);
     let was_skipped = |check: &&Check| {
         let admits_it = before.outcome != Outcome::Passed && before.skipped.contains(&check.name);
@@ -39,9 +42,12 @@ pub fn false_claim(scenario: &Scenario, stored: &Manifest, replayed: &Manifest) 
         return Some("other assertions were met".into());
     }
     let paths = stored.files.keys().chain(replayed.files.keys());
-    let mut outputs = paths.filter(|path| Path::new(path).starts_with(layout::HOSTS));
-    let changed = outputs.find(|&path| stored.files.get(path) != replayed.files.get(path))?;
-    Some(format!("{changed} differs"))
+    let mut claimed = paths.filter(|path| {
+        let is_table = [layout::WORLD, layout::TALKS].contains(&path.as_str());
+        Path::new(path).starts_with(layout::HOSTS) || (is_table && original.trace().is_some())
+    });
+    let changed = claimed.find(|&path| stored.files.get(path) != replayed.files.get(path))?;
+    Some(format!("{} differs", Escaped::field(changed)))
 }
 
 fn signatures<'a>(failures: &[&'a Failure]) -> BTreeSet<&'a str> {

@@ -36,7 +36,7 @@ use tidelock_trace::{Detail, Durability, HostSummary, Manifest, Publication, Wri
 
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
-pub use crate::cache::user_cache;
+pub use crate::cache::{user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;

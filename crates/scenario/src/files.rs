@@ -1,16 +1,19 @@
 //! What one host sees that others don't: its image, and the `files` that are laid over its root.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidelock_protocol::world::{FileOwner, FileSource, HOSTS_FOLDER, PlannedFile, SCENARIO_FOLDER};
+use tidelock_protocol::world::lifecycle::Readiness;
+use tidelock_protocol::world::{
+    FileOwner, FileSource, HOSTS_FOLDER, PlannedFile, ProcessPlan, SCENARIO_FOLDER,
+};
 
 use crate::document::values::Owner;
 use crate::document::{DirectoryKind, Document, File, Located, Settings};
 use crate::error::{Mistake, Result};
 use crate::hosts::HostInstance;
 use crate::placeholders::Filler;
-use crate::places::{guest_path, image_in_lower_layer};
+use crate::places::{RUN_FOLDER, guest_path, image_in_lower_layer};
 use crate::{Found, ReadSideFile, Scenario};
 
 /// Every entry of every `files` in the document.
@@ -114,6 +117,9 @@ pub struct View {
     /// As in the host's plan.
     pub image: String,
     pub files: Vec<PlannedFile>,
+    working_directory: String,
+    /// The guest's paths of the host's programs that are given relative to the scenario, or to the home.
+    own_programs: BTreeSet<String>,
 }
 
 impl View {
@@ -139,33 +145,122 @@ impl View {
             let mode = file.mode.map(|it| it.0);
             files.push(PlannedFile { path: absolute(&path, host), source, mode, owner });
         }
-        files.sort_by(|first, second| first.path.cmp(&second.path));
         let image = document.setting(host.written(document), |given| given.image);
-        Ok(Self { image: image.map(|it| image_in_lower_layer(it)).unwrap_or_default(), files })
+        if image.is_none() && scenario.places.root.is_some() {
+            let cover = |path: &String| plain(path.clone(), FileSource::Tmpfs);
+            files.extend(scenario.places.only_for_binds.iter().map(cover));
+        }
+        files.sort_by(|first, second| first.path.cmp(&second.path));
+        let programs = host.written(document).processes.iter().flat_map(|process| {
+            let probe = process.ready.as_ref().and_then(|ready| ready.run.as_ref()?.0.first());
+            probe.into_iter().chain([&process.path.value])
+        });
+        let own = programs.filter(|path| path.contains('/') && !path.starts_with('/'));
+        Ok(Self {
+            image: image.map(|it| image_in_lower_layer(it)).unwrap_or_default(),
+            files,
+            working_directory: absolute(".", host),
+            own_programs: own.map(|path| guest_path(path)).collect(),
+        })
     }
 
     /// What the host finds at `path`, given a way to `look` at the lower layer.
     pub fn look(&self, path: &str, look: &mut dyn FnMut(&str) -> Found) -> Found {
-        let below =
-            |top: &str| path.strip_prefix(top).filter(|it| it.is_empty() || it.starts_with('/'));
-        let covering = self.files.iter().rev().find_map(|file| Some((file, below(&file.path)?)));
-        let is_roots = |source| matches!(source, &FileSource::Directory | &FileSource::Volume);
-        let Some((file, rest)) = covering.filter(|it| !is_roots(&it.0.source)) else {
-            let is_scenarios = below(SCENARIO_FOLDER).or(below("/outside")).is_some();
-            return if is_scenarios { look(path) } else { look(&format!("{}{path}", self.image)) };
-        };
-        let found = match &file.source {
-            FileSource::Bind(source) => look(&format!("{source}{rest}")),
-            FileSource::Text(_) if rest.is_empty() => Found::File { executable: false },
-            _ => Found::Nothing,
-        };
-        match (found, file.mode) {
-            (Found::File { .. }, Some(mode)) if rest.is_empty() => {
+        let found = self.lower_path(path).map(|lower| look(&lower));
+        let normal = without_dots(path);
+        match (found, self.covering(&normal)) {
+            (Some(Found::File { .. }), Some((PlannedFile { mode: Some(mode), .. }, ""))) => {
                 Found::File { executable: mode & 0o111 != 0 }
             }
-            _ => found,
+            (None, Some((PlannedFile { source: FileSource::Text(_), mode, .. }, ""))) => {
+                Found::File { executable: mode.is_some_and(|mode| mode & 0o111 != 0) }
+            }
+            _ => found.unwrap_or(Found::Nothing),
         }
     }
+
+    /// Where the lower layer has what the host finds at `path`. No `..` leads out of an image or a bind.
+    pub fn lower_path(&self, path: &str) -> Option<String> {
+        let normal = without_dots(path);
+        match self.covering(&normal) {
+            Some((PlannedFile { source: FileSource::Bind(source), .. }, rest)) => {
+                Some(format!("{source}{rest}"))
+            }
+            Some(_) => None,
+            None if self.image.is_empty() => Some(path.into()),
+            None if self.may_name(&normal) || below(&normal, &self.working_directory).is_some() => {
+                Some(normal)
+            }
+            None => Some(format!("{}{path}", self.image)),
+        }
+    }
+
+    /// The entry that hides the root at `path`, and the rest of the path.
+    fn covering<'p>(&self, path: &'p str) -> Option<(&PlannedFile, &'p str)> {
+        let mut files = self.files.iter().rev();
+        let covering = files.find_map(|file| Some((file, below(path, &file.path)?)));
+        covering.filter(|it| !matches!(it.0.source, FileSource::Directory | FileSource::Volume))
+    }
+
+    /// Whether a host with an image is given the file at `path` merely because the scenario names it.
+    fn may_name(&self, path: &str) -> bool {
+        let is_plain = below(path, SCENARIO_FOLDER).is_some_and(|rest| !rest.contains("/."));
+        (is_plain || self.own_programs.contains(path)) && below(path, RUN_FOLDER).is_none()
+    }
+
+    /// An image sees nothing of the scenario's folder but what is bound to it. This binds, each in its
+    /// own place, the programs and the other files there that the `processes` name.
+    pub fn bind_named(&mut self, processes: &[ProcessPlan], look: &mut dyn FnMut(&str) -> Found) {
+        if self.image.is_empty() {
+            return;
+        }
+        let mut named = self.own_programs.clone();
+        for process in processes {
+            let directory = process.directory.as_ref().unwrap_or(&self.working_directory);
+            let probe = match &process.lifecycle.ready {
+                Readiness::Probe(probe) => &probe.arguments[..],
+                _ => &[],
+            };
+            let texts = process.arguments.iter().chain(&process.environment).chain(probe);
+            named.extend(texts.flat_map(|text| crate::places::words_in(text)).map(|word| {
+                without_dots(&if word.starts_with('/') {
+                    word.into()
+                } else {
+                    format!("{directory}/{word}")
+                })
+            }));
+        }
+        named.retain(|path| {
+            self.may_name(path)
+                && self.covering(path).is_none()
+                && matches!(look(path), Found::File { .. })
+        });
+        self.files
+            .extend(named.into_iter().map(|path| plain(path.clone(), FileSource::Bind(path))));
+        self.files.sort_by(|first, second| first.path.cmp(&second.path));
+    }
+}
+
+fn plain(path: String, source: FileSource) -> PlannedFile {
+    PlannedFile { path, source, mode: None, owner: None }
+}
+
+/// The rest of `path`, if it is at or below `top`.
+fn below<'p>(path: &'p str, top: &str) -> Option<&'p str> {
+    path.strip_prefix(top).filter(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+/// An absolute path with `.` and `..` worked out.
+fn without_dots(path: &str) -> String {
+    let mut names = Vec::new();
+    for name in path.split('/') {
+        match name {
+            "" | "." => {}
+            ".." => _ = names.pop(),
+            _ => names.push(name),
+        }
+    }
+    format!("/{}", names.join("/"))
 }
 
 /// The guest's path of a bind's source.

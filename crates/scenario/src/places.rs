@@ -20,7 +20,7 @@ pub const SEARCH_PATH: [&str; 6] =
     ["/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin", "/sbin", "/bin"];
 
 /// Holds the hosts' working directories, and like Shadow's data directory starts as the template.
-const RUN_FOLDER: &str = "/scenario/run";
+pub const RUN_FOLDER: &str = "/scenario/run";
 
 /// tornettools leaves its template here, and names it only on Shadow's command line.
 const CUSTOMARY_TEMPLATE: &str = "shadow.data.template";
@@ -80,6 +80,8 @@ pub struct Places {
     pub included: Vec<String>,
     /// The files, as guests see them, that show when they were really modified.
     pub kept_times: Vec<glob::Pattern>,
+    /// The mounts, by the guest's path, that are there only to hold the source of a bind.
+    pub(crate) only_for_binds: Vec<String>,
     pub(crate) notice: Option<String>,
     has_template: bool,
 }
@@ -109,12 +111,15 @@ impl Places {
         let named = processes.map(|process| &process.path.value).chain(&general.include);
         let bound =
             crate::files::all_written(document).filter_map(|(_, file)| file.bind.as_deref());
-        let named = named.chain(bound);
+        let bases = |paths: BTreeSet<&str>| -> BTreeSet<Mount> {
+            paths.into_iter().filter_map(|path| Base::of(path).0.mount(&folder)).collect()
+        };
+        let mut mounts = bases(named.map(String::as_str).chain(["."]).collect());
+        let for_binds = bases(bound.map(String::as_str).collect());
+        let only_for_binds = for_binds.difference(&mounts).map(|it| it.guest.clone()).collect();
+        mounts.extend(for_binds);
         let images = document.all_settings().filter_map(|given| given.image);
         let images = BTreeSet::from_iter(images.map(|written| Image::named(written, &folder)));
-        let named: BTreeSet<&str> = named.map(String::as_str).chain(["."]).collect();
-        let mut mounts: BTreeSet<Mount> =
-            named.into_iter().filter_map(|path| Base::of(path).0.mount(&folder)).collect();
 
         let template = find_template(document, read)?;
         let notice = (template.is_some() && general.template_directory.is_none())
@@ -129,6 +134,7 @@ impl Places {
             included: general.include.iter().map(|path| guest_path(path)).collect(),
             kept_times: general.keep_times.iter().map(|paths| paths.0.clone()).collect(),
             has_template: template.is_some(),
+            only_for_binds,
             notice,
             folder,
         })
@@ -187,8 +193,7 @@ fn neighbours(document: &Document, folder: &Path) -> Vec<Mount> {
     let texts = processes.flat_map(|process| {
         process.args.value.0.iter().chain(process.environment.0.iter().map(|(_, value)| value))
     });
-    let is_separator = |letter: char| letter.is_whitespace() || "\"'=:;,()<>|&@`".contains(letter);
-    let words = texts.flat_map(|text| text.split(is_separator).chain([text.as_str()]));
+    let words = texts.flat_map(|text| words_in(text));
     let climbing: BTreeSet<&str> = words.filter(|word| word.starts_with("../")).collect();
     let mount = |word: &str| match Base::of(&format!("run/hosts/name/{word}")) {
         (base @ Base::Above(1..), parts) => {
@@ -198,6 +203,12 @@ fn neighbours(document: &Document, folder: &Path) -> Vec<Mount> {
         _ => None,
     };
     Vec::from_iter(climbing.into_iter().filter_map(mount).collect::<BTreeSet<_>>())
+}
+
+/// Whatever in an argument or a variable may be a path.
+pub fn words_in(text: &str) -> impl Iterator<Item = &str> {
+    let is_separator = |letter: char| letter.is_whitespace() || "\"'=:;,()<>|&@`".contains(letter);
+    text.split(is_separator).chain([text])
 }
 
 fn find_template<'a>(

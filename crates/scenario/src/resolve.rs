@@ -40,6 +40,8 @@ pub struct Resolved {
     pub expected_final_states: Vec<Vec<FinalState>>,
     /// In order of time, each with a fixed time, hosts and values. They are all in the table too.
     pub faults: Vec<Fault>,
+    /// The programs of all processes and probes, by their paths in the lower layer.
+    pub programs: BTreeSet<String>,
 }
 
 impl Resolved {
@@ -68,8 +70,14 @@ pub fn resolve(
         let quiet = has_quiet_period.then(|| faults::quiet_start(document).instant());
         builder.postpone_faults(quiet.unwrap_or(Instant::NEVER));
     }
-    let mut resolver =
-        Resolver { scenario, seed, look, programs: HashMap::new(), next_home: Home::FIRST };
+    let mut resolver = Resolver {
+        scenario,
+        seed,
+        look,
+        programs: HashMap::new(),
+        chosen: BTreeSet::new(),
+        next_home: Home::FIRST,
+    };
     for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
         let HostEvents { timed, triggered, watches } = events;
         let mut plan =
@@ -101,6 +109,7 @@ pub fn resolve(
         table: builder.build(),
         expected_final_states: hosts.all.iter().map(of_host).collect(),
         faults: drawn.into_iter().map(|fault| fault.value).collect(),
+        programs: resolver.chosen,
     })
 }
 
@@ -121,6 +130,8 @@ struct Resolver<'a> {
     look: &'a mut dyn FnMut(&str) -> Found,
     /// The guest's path for each `path` that was looked for, by the group, and any `PATH` that counted.
     programs: HashMap<(&'a str, String, Option<String>), String>,
+    /// The same programs, in the lower layer.
+    chosen: BTreeSet<String>,
     next_home: Home,
 }
 
@@ -178,7 +189,7 @@ impl<'a> Resolver<'a> {
 
     fn plan(&mut self, host: &'a HostInstance) -> Result<HostPlan> {
         let scenario = self.scenario;
-        let view = View::of(scenario, host, self.look)?;
+        let mut view = View::of(scenario, host, self.look)?;
         if let (Some(number), None | Some(0)) = (host.written(&scenario.document).home, host.index)
         {
             self.next_home = Home::numbered(number.into());
@@ -186,12 +197,14 @@ impl<'a> Resolver<'a> {
         let working_directory = format!("{HOSTS_FOLDER}/{}", host.name);
         let processes = host.written(&scenario.document).processes.iter().enumerate();
         let processes = processes.map(|(place, process)| self.process(host, place, process, &view));
+        let processes = processes.collect::<Result<Vec<_>>>()?;
+        view.bind_named(&processes, self.look);
         let patterns = |pick| {
             let paths = files::patterns_for(scenario, host, pick);
             paths.map(|paths| Vec::from_iter(paths.iter().map(|it| files::absolute(it, host))))
         };
         Ok(HostPlan {
-            processes: processes.collect::<Result<_>>()?,
+            processes,
             name: host.name.clone(),
             template: scenario.places.template_for(&working_directory, self.look),
             working_directory,
@@ -248,6 +261,7 @@ impl<'a> Resolver<'a> {
             let search_path = key.2.clone().unwrap_or(SEARCH_PATH.join(":"));
             let look = &mut |path: &str| view.look(path, self.look);
             let found = self.scenario.places.find_program(&name, &search_path, look)?;
+            self.chosen.extend(view.lower_path(&found));
             self.programs.insert(key.clone(), found);
         }
         Ok(self.programs[&key].clone())

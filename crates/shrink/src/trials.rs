@@ -19,14 +19,14 @@ use crate::{Error, Result};
 const POLL: Duration = Duration::from_millis(2);
 /// The exit status for a scenario that isn't valid.
 const BAD_INPUT: i32 = 2;
+/// The one for a run that was ended because a guest asked for a file that it may not see.
+const UNCONFINED: i32 = 1;
 
 /// How variants are run.
 #[derive(Clone, Copy)]
 pub struct Launcher<'a> {
     /// The command that runs the scenario file at the first path into a folder at the second.
     pub command: &'a (dyn Fn(&Path, &Path) -> Command + Sync),
-    /// Whether a run has read no file that it shouldn't. No other can be the result.
-    pub is_confined: &'a (dyn Fn(&Manifest) -> bool + Sync),
     pub scratch: &'a Path,
     /// How many at once.
     pub jobs: usize,
@@ -34,8 +34,10 @@ pub struct Launcher<'a> {
 }
 
 /// How a run came out, with regard to the one signature that the search is to keep.
+#[derive(Default)]
 pub(crate) struct Trial {
     outcome: Outcome,
+    /// If not, it was ended early, and nothing else is known of it.
     pub is_confined: bool,
     /// The first failure with that signature.
     pub target: Option<Failure>,
@@ -112,7 +114,7 @@ impl<'a> Trials<'a> {
         let outputs = target.as_ref().map(|it| hash_outputs(manifest, it.host.as_deref()));
         Ok(Trial {
             outcome: manifest.verdict.outcome,
-            is_confined: (self.launcher.is_confined)(manifest),
+            is_confined: true,
             signatures: signatures(failures),
             of_host: of_host.collect(),
             earlier: signatures(&failures[..place.unwrap_or(0)]),
@@ -143,6 +145,7 @@ impl<'a> Trials<'a> {
         let Some(status) = self.wait(command.spawn()?, is_needless)? else { return Ok(None) };
         let trial = match status.code() {
             Some(BAD_INPUT) => None,
+            Some(UNCONFINED) if !out.exists() => Some(Arc::default()),
             _ if out.exists() => Some(Arc::new(self.read(&Run::open(&out)?)?)),
             _ => return Err(Error::NoResult { status, said: fs::read_to_string(said)? }),
         };

@@ -2,6 +2,7 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::Listing;
+use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt::{Part, RunCopy};
 use crate::error::cannot;
@@ -99,7 +100,7 @@ impl Sweep {
         copy: RunCopy,
         parts: &[Part],
     ) -> Result<(tidelock_trace::Verification, Listing)> {
-        let folder = tempfile::Builder::new().prefix(".tidelock-").tempdir();
+        let folder = temporary_folder(&std::env::temp_dir(), ".tidelock-");
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
         let manifest = traces::download(&self.store, copy, parts, folder.path()).await?;
         let found = blocking(move || tidelock_trace::verify(folder.path())).await?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidelock_inputs::{ContentFolder, Contents, Fact, Hash, Listing, Name};
+use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, VERSION, source_of};
 use tidelock_scenario::{Course, Scenario};
@@ -46,8 +46,8 @@ impl Proposal {
         let world = attempt.resolved().world();
         let processes = world.hosts().map(|it| world.plan(it).processes.len().max(1) as u64).sum();
         let mut inputs = attempt.looked_at().clone();
-        let files = inputs.iter().filter(|(.., fact)| matches!(fact, Fact::File { .. }));
-        for program in files.map(|(_, path, _)| path.clone()).collect::<Vec<Name>>() {
+        for program in &attempt.resolved().programs {
+            let (program, _) = inputs.follow(&source, program.as_ref())?;
             inputs.record(&source, Question::Content, &program)?;
         }
         for folder in scenario.included_folders() {

@@ -99,6 +99,10 @@ impl Runner {
         let sweep = sweep.patient();
         let unwritable = cannot("write in", setup.cache);
         let cache = std::path::absolute(setup.cache).map_err(&unwritable)?;
+        // Checkers run from the scratch folder, so it can't be where the store's writers could replace it.
+        let is_in_store = sweep.store.folder().is_some_and(|store| cache.starts_with(store));
+        let private = if is_in_store { tidelock_runner::work_cache() } else { Ok(cache.clone()) };
+        let scratch = private.and_then(|private| Scratch::create(&private));
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let origin = setup.proposal.map(|proposal| proposal.origin.clone());
         Ok(Self {
@@ -113,7 +117,7 @@ impl Runner {
             )
             .into(),
             uploads: Semaphore::new(setup.jobs),
-            scratch: Scratch::create(&cache).map_err(unwritable)?,
+            scratch: scratch.map_err(unwritable)?,
             control: OnceLock::new(),
             simulator: setup.simulator,
             origin,

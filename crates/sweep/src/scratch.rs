@@ -3,12 +3,12 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use tempfile::TempDir;
 use tidelock_untrusted::Directory;
+use tidelock_untrusted::private::temporary_folder;
 
 const PARENT: &str = ".tidelock-scratch";
 const PREFIX: &str = "worker-";
@@ -49,9 +49,7 @@ impl LockedFolder {
                 parent.remove_tree(&entry.name).ok();
             }
         }
-        let private = PermissionsExt::from_mode(0o700);
-        let mut builder = tempfile::Builder::new();
-        let folder = builder.prefix(PREFIX).permissions(private).tempdir_in(cache.join(PARENT))?;
+        let folder = temporary_folder(&cache.join(PARENT), PREFIX)?;
         let lock = Directory::open(folder.path())?;
         lock.as_file().lock()?;
         Ok(Self { folder, _lock: lock })

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,7 +11,7 @@ use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::Status;
-use tidelock_runner::{Attempt, Finished, Options, is_about_input};
+use tidelock_runner::{Finished, Options, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Detail, Durability, Failure, Outcome, Verdict};
@@ -84,11 +83,6 @@ pub fn interruption() -> Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
     }
     Ok(is_interrupted)
-}
-
-/// Runs it, with progress on a terminal, until it is done or interrupted.
-pub fn run(attempt: Attempt<'_>, out: &Path, options: Options) -> Result<Finished> {
-    watched(attempt.resolved().world().stop_time(), |watch| attempt.run(out, options, watch))
 }
 
 /// Gives `work` a watcher that shows its way towards `end`, and passes Ctrl-C on.

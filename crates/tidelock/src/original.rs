@@ -7,21 +7,28 @@ use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_in
 use tidelock_scenario::Places;
 use tidelock_trace::{Durability, Manifest, Run};
 use tidelock_untrusted::parent_of;
+use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt::{self, RunOptions};
 use crate::error::{Error, Exit, Result};
 use crate::output::note;
 use crate::provenance;
 
-/// A run's folder or a bundle, if it can be run again here.
+/// A run's folder or a bundle, if it can be run again here. Its guests see only what it lists.
 pub fn open(path: &Path) -> Result<Original> {
+    let Original { recipe, source, kept } = open_for_other_seeds(path)?;
+    Ok(Original { source: source.confined_to(&recipe.inputs), recipe, kept })
+}
+
+/// The same, but if its files come from the store that the user fetched it from, it has them all.
+pub fn open_for_other_seeds(path: &Path) -> Result<Original> {
     let original = if path.is_file() {
         let Bundled { manifest, recipe, source } = Bundled::open(path)?;
         Original { recipe, source, kept: Kept::Bundle(manifest) }
     } else {
         let manifest = Manifest::read_even_if_digest_only(path)?;
         let recipe = Recipe::in_folder(path, &manifest)?;
-        let source = provenance::source(path, &manifest, &recipe)?;
+        let source = provenance::source(&manifest, &recipe)?;
         let kept = match Run::open(path) {
             Err(_) if manifest.digest_only || manifest.version != VERSION => Kept::Bundle(manifest),
             run => Kept::Folder(run?),
@@ -81,7 +88,6 @@ pub fn unchanged_source(places: &Places, inputs: &Listing) -> Result<Source> {
 
 /// Beside the original if that can be written to, where there was room for one such run.
 pub fn scratch_folder(original: &Path) -> Result<tempfile::TempDir> {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix(".tidelock-");
-    Ok(builder.tempdir_in(parent_of(original)).or_else(|_| builder.tempdir())?)
+    let make = |parent: &Path| temporary_folder(parent, ".tidelock-");
+    Ok(make(parent_of(original)).or_else(|_| make(&std::env::temp_dir()))?)
 }

@@ -1,12 +1,11 @@
 //! Where a run came from. What a run says of itself can't be trusted, so the commands that make and
-//! fetch runs record its origin outside the run, where sharing the run won't take it along.
+//! fetch runs record its origin in the user's cache, where nothing that comes with a run can reach.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{XattrFlags, getxattr, setxattr};
 use tidelock_inputs::Source;
-use tidelock_runner::Recipe;
+use tidelock_runner::{Recipe, user_cache};
 use tidelock_trace::{Digest, Manifest};
 
 use crate::error::Result;
@@ -17,20 +16,23 @@ use crate::sweeping::{default_cache, with_sweep};
 /// In the user's cache, this holds the path of the scenario file that the user named to make the run.
 const MADE: &str = "made";
 const EXPLAINED: &str = "explained";
-/// An extended attribute of the run's folder: the location of the store that has its inputs.
-const STORE_ATTRIBUTE: &str = "user.tidelock.store";
-/// Holds that location where the file system has no extended attributes.
+/// The location of the store that has the run's inputs.
 const FETCHED: &str = "fetched";
 
 /// The manifest has the checksums of the scenario and its checkers, so its hash covers those.
-fn record(kind: &str, manifest: &Manifest) -> PathBuf {
-    default_cache().join(kind).join(Digest::of(&manifest.to_bytes()).to_string())
+fn record(kind: &str, manifest: &Manifest) -> Option<PathBuf> {
+    Some(user_cache()?.join(kind).join(Digest::of(&manifest.to_bytes()).to_string()))
 }
 
 fn write(kind: &str, manifest: &Manifest, text: &str) {
-    let path = record(kind, manifest);
-    path.parent().map(fs::create_dir_all);
-    fs::write(path, text).ok();
+    if let Some(path) = record(kind, manifest) {
+        path.parent().map(fs::create_dir_all);
+        fs::write(path, text).ok();
+    }
+}
+
+fn read(kind: &str, manifest: &Manifest) -> Option<String> {
+    fs::read_to_string(record(kind, manifest)?).ok()
 }
 
 /// Keeps what `explain` has found, for `report`.
@@ -39,7 +41,7 @@ pub fn note_explanation(manifest: &Manifest, json: &str) {
 }
 
 pub fn explanation(manifest: &Manifest) -> Option<serde_json::Value> {
-    serde_json::from_slice(&fs::read(record(EXPLAINED, manifest)).ok()?).ok()
+    serde_json::from_str(&read(EXPLAINED, manifest)?).ok()
 }
 
 pub fn note_made(manifest: &Manifest, scenario: &Path) {
@@ -48,32 +50,25 @@ pub fn note_made(manifest: &Manifest, scenario: &Path) {
 
 /// Whether the user made this very run here, from a scenario file that still says the same.
 pub fn was_made_by_user(manifest: &Manifest, recipe: &Recipe) -> bool {
-    let text = fs::read_to_string(record(MADE, manifest)).and_then(fs::read_to_string);
-    text.is_ok_and(|text| text == recipe.scenario.text())
+    let text = read(MADE, manifest).and_then(|path| fs::read_to_string(path).ok());
+    text.is_some_and(|text| text == recipe.scenario.text())
 }
 
-pub fn note_fetched(run: &Path, manifest: &Manifest, store: &str) {
+pub fn note_fetched(manifest: &Manifest, store: &str) {
     let folder = fs::canonicalize(store).ok();
-    let store = folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store);
-    if setxattr(run, STORE_ATTRIBUTE, store.as_bytes(), XattrFlags::empty()).is_err() {
-        write(FETCHED, manifest, store);
-    }
+    write(FETCHED, manifest, folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store));
 }
 
-pub fn store_of(run: &Path, manifest: &Manifest) -> Option<String> {
-    let mut store = [0; 4096];
-    match getxattr(run, STORE_ATTRIBUTE, &mut store[..]) {
-        Ok(length) => String::from_utf8(store[..length].into()).ok(),
-        Err(_) => fs::read_to_string(record(FETCHED, manifest)).ok(),
-    }
+pub fn store_of(manifest: &Manifest) -> Option<String> {
+    read(FETCHED, manifest)
 }
 
-/// The files that a run saw: this machine's, or else those in the store that it was fetched from.
-pub fn source(run: &Path, manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
+/// The files that a run saw: this machine's, or else all those in the store that the user fetched it from.
+pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
     unchanged_source(recipe.scenario.places(), &recipe.inputs).or_else(|changed| {
-        let Some(store) = store_of(run, manifest) else { return Err(changed) };
+        let Some(store) = store_of(manifest) else { return Err(changed) };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
-        let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()).await?))?;
+        let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()?).await?))?;
         match recipe.inputs.changes(&source) {
             Ok(changes) if changes.is_empty() => Ok(source),
             _ => Err(changed),

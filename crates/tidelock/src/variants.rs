@@ -8,9 +8,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
-use serde::Deserialize;
-use tidelock_inputs::{Fact, Listing, Source};
-use tidelock_protocol::lower::REVEALED;
+use tidelock_inputs::Error::Unrecorded;
+use tidelock_inputs::Source;
 use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::Launcher;
@@ -69,7 +68,7 @@ impl Subject {
         let failure =
             manifest.verdict.failures.iter().find(|it| it.signature == signature).cloned();
         let failure = failure.expect("the signature is one of theirs");
-        let source = provenance::source(&self.run, manifest, &recipe)?;
+        let source = provenance::source(manifest, &recipe)?;
         Attempt::new(&recipe.scenario, recipe.seed, source)?;
         Ok(Case { run, recipe, failure, jobs: self.jobs, checkers })
     }
@@ -120,8 +119,7 @@ impl Case {
     ) -> Result<T> {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
         let jobs = self.jobs.map_or((MAX_HOSTS / hosts).clamp(1, processors), usize::from);
-        let (original, recipe, is_trusted) =
-            (self.run.folder(), &self.recipe, self.checkers.allow_checkers);
+        let (original, is_trusted) = (self.run.folder(), self.checkers.allow_checkers);
         let command = |scenario: &Path, out: &Path| {
             let mut command = Command::new("/proc/self/exe");
             command.arg(CHILD_COMMAND);
@@ -130,9 +128,8 @@ impl Case {
             command.arg("--").args([original, scenario, out]);
             command
         };
-        let is_confined = &|trial: &Manifest| is_trusted || reads_only(recipe, trial);
         let is_interrupted = &*attempt::interruption()?;
-        Ok(work(Launcher { command: &command, is_confined, scratch, jobs, is_interrupted }))
+        Ok(work(Launcher { command: &command, scratch, jobs, is_interrupted }))
     }
 }
 
@@ -197,21 +194,22 @@ fn run_variant(
     let path = recipe.scenario.folder().join("shrunk.yaml");
     let mut scenario = Scenario::parse(text, &path, recipe.scenario.side_files())?;
     checkers.apply_to(&mut scenario);
-    let pinned = provenance::source(original.folder(), original.manifest(), &recipe)?;
-    let source = source_of(&recipe.scenario).into_iter().fold(pinned, Source::or);
-    attempt::run(Attempt::new(&scenario, scenario.seed(), source)?, out, options)
-}
-
-/// Whether a trial saw no file but the original's and installed software. A stranger's scenario
-/// could otherwise copy any file of the user's into the result, or the names in any folder.
-fn reads_only(recipe: &Recipe, trial: &Manifest) -> bool {
+    let pinned = provenance::source(original.manifest(), &recipe)?;
     // Under a root of the scenario's choosing, `/lib` may be any folder of the user's.
     let installed = if recipe.scenario.places().root.is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
-    Listing::deserialize(&trial.inputs).is_ok_and(|seen| {
-        seen.beyond(&recipe.inputs).iter().all(|(_, path, fact)| {
-            matches!(fact, Fact::Missing | Fact::Directory)
-                || (matches!(fact, Fact::Entries(_)) && path.as_path().starts_with(REVEALED))
-                || installed.iter().any(|folder| path.as_path().starts_with(folder))
-        })
-    })
+    // A stranger's scenario could copy any file of the user's into the result, or the names in any folder.
+    let others = source_of(&recipe.scenario)
+        .map(|all| if checkers.allow_checkers { all } else { all.only_installed(installed) });
+    let source = others.into_iter().fold(pinned, Source::or);
+    let ended = Attempt::new(&scenario, scenario.seed(), source).map(|attempt| {
+        let end = attempt.resolved().world().stop_time();
+        attempt::watched(end, |watch| Ok(attempt.run(out, options, watch)))
+    });
+    match ended.unwrap_or_else(|error| Ok(Err(error)))? {
+        Err(tidelock_runner::Error::Input(error @ Unrecorded { .. })) => {
+            Err(Error::new(Exit::Failed, error)
+                .help("if you trust whoever made the run, give --allow-checkers"))
+        }
+        finished => Ok(finished?),
+    }
 }

@@ -19,9 +19,9 @@ pub(crate) const BLOCKS: &str = "trace/blocks";
 pub(crate) const INDEX: &str = "trace/index";
 /// Every pair of hosts, source and destination, between which a packet was sent, compressed. A
 /// lost packet leaves no sign at its destination, so nothing else says where to look for it.
-pub(crate) const TALKS: &str = "trace/talks.zst";
+pub const TALKS: &str = "trace/talks.zst";
 /// The table of [`tidelock_protocol::world`], compressed.
-pub(crate) const WORLD: &str = "trace/world.zst";
+pub const WORLD: &str = "trace/world.zst";
 /// What is left out of a folder with [`DIGEST_ONLY`].
 pub(crate) const STREAM_FILES: [&str; 4] = [BLOCKS, INDEX, TALKS, WORLD];
 pub const ATTACHMENTS: &str = "trace/attachments";

@@ -163,12 +163,25 @@ impl Manifest {
         self.read_file(folder, &format!("{}/{name}", layout::ATTACHMENTS))
     }
 
+    /// The same from elsewhere, such as a bundle, which has the `bytes`.
+    pub fn checked_attachment(&self, name: &str, bytes: Vec<u8>) -> Result<Vec<u8>> {
+        self.checked(&format!("{}/{name}", layout::ATTACHMENTS), || Ok(Some(bytes)))
+    }
+
     /// One of the files that it lists, checked.
     pub(crate) fn read_file(&self, folder: &Path, name: &str) -> Result<Vec<u8>> {
+        self.checked(name, || read_beneath(folder, name))
+    }
+
+    fn checked(
+        &self,
+        name: &str,
+        read: impl FnOnce() -> Result<Option<Vec<u8>>>,
+    ) -> Result<Vec<u8>> {
         let Some(Stored::File { blake3, .. }) = self.files.get(name) else {
             return Err(Error::Unknown { kind: "file", name: name.into() });
         };
-        match read_beneath(folder, name)? {
+        match read()? {
             Some(bytes) if Digest::of(&bytes) == *blake3 => Ok(bytes),
             Some(_) => Err(Error::damaged(name, "it doesn't match its checksum")),
             None => Err(Error::damaged(name, "it is missing")),

@@ -16,9 +16,6 @@ use super::lower::{LowerVisibility, Origin};
 use super::walk::Walk;
 use crate::prelude::*;
 
-/// Where the scenario's own files are, which a host with an image sees too.
-const SCENARIOS_OWN: [&str; 2] = [SCENARIO_FOLDER, "/outside"];
-
 /// The plan's mounts have ids from here on, by their places in it.
 const FIRST_MOUNT_ID: u32 = 100;
 
@@ -74,13 +71,12 @@ pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     kernel.filesystem.disk = Disk::if_power_may_fail(kernel);
     let root = root_at(kernel, &kernel.plan.image);
     if !kernel.plan.image.is_empty() {
-        for path in SCENARIOS_OWN {
-            bind(kernel, "", path, &root, &path[1..], Volume::Disk);
-        }
+        // An image sees none of the scenario's files but those that the plan binds.
+        add(kernel, &root, &SCENARIO_FOLDER[1..], S_IFDIR | 0o755, Volume::Disk, Dir::body(None));
     }
     let path = kernel.plan.working_directory.clone();
     let (above, name) = path.rsplit_once('/').unwrap_or_default();
-    let (parent, template) = (make_dirs(kernel, &root, above), template(kernel, &root));
+    let (parent, template) = (make_dirs(kernel, &root, above), template(kernel));
     let working_directory =
         add(kernel, &parent, name, S_IFDIR | 0o755, Volume::Disk, Dir::body(template));
     make_runtime_directories(kernel, &root);
@@ -273,14 +269,15 @@ fn bind(
     Some(cover(dir, name, inode))
 }
 
-fn template(kernel: &mut Kernel, root: &Dentry) -> Option<Origin> {
+fn template(kernel: &mut Kernel) -> Option<Origin> {
     let path = kernel.plan.template.clone()?.into_bytes();
     // A daemon refuses keys and data that others can read, and the lower layer doesn't tell which
     // those are. Where no other user can need them, all of the template is private.
     let user = kernel.plan.uid;
     let is_alone = user != 0 && kernel.plan.processes.iter().all(|process| process.uid == user);
     kernel.filesystem.scratch_targets.insert(path.clone());
-    let dir = Walk::unchecked(kernel, root).dentry(root.clone(), &path, true).ok()?;
+    let top = root_at(kernel, "");
+    let dir = Walk::unchecked(kernel, &top).dentry(top.clone(), &path, true).ok()?;
     let (path, withheld) = (dir.path().into(), if is_alone { 0o077 } else { 0 });
     dir.is_dir().then_some(Origin { path, reach: LowerVisibility::All, withheld })
 }

@@ -17,6 +17,7 @@ use std::{env, fs, thread};
 use rustix::fs::{Access, access};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
+use tidelock_untrusted::private::temporary_folder;
 use tidelock_consistency::{Anomaly, AnomalyKind};
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::HOSTS_FOLDER;
@@ -205,7 +206,7 @@ impl Copies {
     /// Beside the run, where there was room for the original.
     fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
-        let folder = TempDir::with_prefix_in(".tidelock-", run.parent().unwrap_or(&run))?;
+        let folder = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
         let mut copies = Self { folder, lacking: None };
         fs::create_dir(copies.outputs())?;
         for &host in hosts {

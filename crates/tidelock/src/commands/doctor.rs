@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use tidelock_runner::{Attempt, Options, source_of};
 use tidelock_scenario::Scenario;
 use tidelock_trace::{Durability, Outcome};
+use tidelock_untrusted::private::temporary_folder;
 
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
@@ -54,7 +55,7 @@ impl Doctor {
 
 /// Runs the one program that is sure to be here, this one, as a guest.
 fn trial() -> std::result::Result<(), Box<dyn std::error::Error>> {
-    let folder = tempfile::tempdir()?;
+    let folder = temporary_folder(&std::env::temp_dir(), "tidelock-")?;
     let program = std::env::current_exe()?;
     let text = format!(
         "general: {{ stop_time: 1s }}\n\

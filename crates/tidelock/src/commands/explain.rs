@@ -5,6 +5,7 @@ use serde_json::json;
 use tidelock_shrink::{Conclusion, Explainer, Explanation, Odds, Place, Step};
 use tidelock_trace::Failure;
 use tidelock_untrusted::Escaped;
+use tidelock_untrusted::private::temporary_folder;
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
@@ -53,7 +54,7 @@ impl Explain {
     }
 
     fn explain(&self, case: &Case) -> Result<Explanation> {
-        let scratch = tempfile::Builder::new().prefix(".tidelock-explain-").tempdir()?;
+        let scratch = temporary_folder(&std::env::temp_dir(), ".tidelock-explain-")?;
         let (whole, progress) = (case.whole()?, Progress::new());
         let budget = |runs: u32| {
             let spent = core_time();

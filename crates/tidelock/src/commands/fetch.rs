@@ -35,11 +35,11 @@ impl Fetch {
         self.bundle.as_deref().map(require_vacant).transpose()?;
         let digest = with_sweep(&self.store, async |sweep| {
             let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
-            provenance::note_fetched(&self.out, &Manifest::read(&self.out)?, &self.store);
+            provenance::note_fetched(&Manifest::read(&self.out)?, &self.store);
             if let Some(bundle) = &self.bundle {
                 let run = Run::open(&self.out)?;
                 let inputs = Recipe::inputs_of(run.manifest())?;
-                let source = sweep.source(&default_cache()).await?;
+                let source = sweep.source(&default_cache()?).await?;
                 Bundled::write(bundle, &run, &inputs, &source)?;
             }
             Ok(digest)

@@ -39,7 +39,11 @@ impl Replay {
     pub fn execute(self) -> Result<Exit> {
         let mut original = open(&self.run)?;
         self.out.as_deref().map(require_vacant).transpose()?;
-        original.trace().map(Run::require_undamaged).transpose()?;
+        match original.trace() {
+            Some(run) => run.require_undamaged()?,
+            None if self.run.is_file() => {}
+            None => original.manifest().require_files(&self.run)?,
+        }
         if let Some(name) = &self.host {
             return self.replay_alone(&original, name);
         }
@@ -97,7 +101,7 @@ impl Replay {
 
         let (first, second) = (original.manifest().digest, finished.manifest.digest);
         if first == second {
-            return match false_claim(&recipe.scenario, original.manifest(), &finished.manifest) {
+            return match false_claim(original, &finished.manifest) {
                 Some(claim) => {
                     conclude(Exit::Failed, format_args!("different: the same digest, but {claim}"))
                 }

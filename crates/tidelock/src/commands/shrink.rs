@@ -90,8 +90,8 @@ impl Shrink {
 
         let text = found.best.text();
         let finished = case.run_variant(&text, &self.out)?;
-        if let Some(store) = provenance::store_of(case.run.folder(), case.run.manifest()) {
-            provenance::note_fetched(&self.out, &finished.manifest, &store);
+        if let Some(store) = provenance::store_of(case.run.manifest()) {
+            provenance::note_fetched(&finished.manifest, &store);
         }
         attempt::summarise(&finished);
         self.describe(&whole, &found);

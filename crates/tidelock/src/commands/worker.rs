@@ -1,6 +1,6 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tidelock_sweep::{QueueAddress, Runner, Sweep};
@@ -59,6 +59,7 @@ impl Worker {
         if let Some(address) = self.metrics {
             serve_metrics(address).await?;
         }
+        let cache = self.cache.clone().map_or_else(default_cache, Ok)?;
         let mut store = Sweep::create_store(&self.store)?;
         info!(%store, version = tidelock_runner::VERSION, "waiting for a sweep");
         let mut pause = MAX_RETRY_PAUSE / 10;
@@ -67,7 +68,7 @@ impl Worker {
             let joined = match Sweep::find_cheaply(&store).await {
                 Ok(Some(sweep)) => {
                     self.worker_options.checkers.admit(&sweep.definition.text)?;
-                    self.join(&sweep, address).await.map(Some)
+                    self.join(&sweep, address, &cache).await.map(Some)
                 }
                 found => found.map(|_| None),
             };
@@ -91,9 +92,9 @@ impl Worker {
         &self,
         sweep: &Sweep,
         address: &QueueAddress,
+        cache: &Path,
     ) -> tidelock_sweep::Result<tidelock_sweep::Worker> {
-        let cache = self.cache.clone().unwrap_or_else(default_cache);
-        let runner = Runner::new(sweep, self.worker_options.setup(&cache)).await?;
+        let runner = Runner::new(sweep, self.worker_options.setup(cache)).await?;
         let (queue, jobs) = (address.open_queue(sweep).await?, self.worker_options.jobs());
         info!(sweep = %sweep.id, jobs, "joined");
         Ok(tidelock_sweep::Worker::new(runner, queue))

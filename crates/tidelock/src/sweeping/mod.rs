@@ -60,10 +60,11 @@ impl WorkerOptions {
     }
 }
 
-pub fn default_cache() -> PathBuf {
-    let caches = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let caches = caches.or_else(|| Some(std::env::home_dir()?.join(".cache")));
-    caches.unwrap_or_else(std::env::temp_dir).join("tidelock")
+pub fn default_cache() -> Result<PathBuf> {
+    tidelock_runner::work_cache().map_err(|cause| {
+        Error::new(Exit::NoResult, format_args!("can't make a cache: {cause}"))
+            .help("set XDG_CACHE_HOME to a folder of your own")
+    })
 }
 
 /// Runs `task` to its end. On a signal it is dropped, which ends what it has started, and this

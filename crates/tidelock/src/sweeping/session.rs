@@ -59,7 +59,7 @@ impl SessionOptions {
             Some(address) => address.open_queue(&sweep).await?,
             None => Arc::new(MemoryQueue::default()),
         };
-        let cache = sweep.local_cache()?.unwrap_or_else(default_cache);
+        let cache = sweep.local_cache()?.map_or_else(default_cache, Ok)?;
         Ok(Session { sweep, queue, worker, proposal, cache })
     }
 }

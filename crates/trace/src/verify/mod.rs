@@ -14,6 +14,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use tidelock_protocol::Instant;
+use tidelock_untrusted::Escaped;
 
 use self::host::HostCheck;
 use crate::{Digest, Error, Manifest, Result, Run, Stored, layout, manifest};
@@ -67,16 +68,24 @@ pub fn verify(folder: &Path) -> Result<Verification> {
     Ok(found)
 }
 
+impl Manifest {
+    /// Fails if a file that it lists is missing from `folder` or has changed, or if `hosts/` has gained one.
+    pub fn require_files(&self, folder: &Path) -> Result<()> {
+        let mut present = manifest::survey(folder, &BTreeMap::new())?;
+        present.retain(|path, _| {
+            self.files.contains_key(path) || Path::new(path).starts_with(layout::HOSTS)
+        });
+        let problems = compare_files(present, self);
+        problems.first().map_or(Ok(()), |problem| Err(Error::damaged(folder.display(), problem)))
+    }
+}
+
 impl Run {
-    /// Fails if a file that the manifest lists is missing or has changed, or if the trace is not the
+    /// Fails if the files are not those of the manifest, or if the trace is not the
     /// one that the digest stands for. Nothing may be called identical to a run before this.
     pub fn require_undamaged(&self) -> Result<()> {
-        let mut present = manifest::survey(self.folder(), &BTreeMap::new())?;
-        present.retain(|path, _| self.manifest().files.contains_key(path));
+        self.manifest().require_files(self.folder())?;
         let damaged = |problem: &dyn fmt::Display| Error::damaged(self.folder().display(), problem);
-        if let Some(problem) = compare_files(present, self.manifest()).first() {
-            return Err(damaged(problem));
-        }
         self.hosts().into_par_iter().zip(&self.manifest().hosts).try_for_each(|(host, recorded)| {
             let is_same = self.records(host).into_digest()? == Some(recorded.digest);
             let name = &recorded.name;
@@ -100,9 +109,11 @@ fn compare_files(mut present: BTreeMap<String, Stored>, manifest: &Manifest) -> 
             }
             _ => "doesn't match its checksum".into(),
         };
-        problems.push(format!("{path} {problem}"));
+        problems.push(format!("{} {problem}", Escaped::field(path)));
     }
-    problems.extend(present.keys().map(|path| format!("{path} is no part of the run")));
+    problems.extend(
+        present.keys().map(|path| format!("{} is no part of the run", Escaped::field(path))),
+    );
     problems.into_iter().map(Problem::Damage).collect()
 }
 

@@ -55,7 +55,7 @@ pub struct Trials<'a> {
 impl Trials<'_> {
     /// The runs are not kept.
     pub fn measure(&self) -> Result<Option<Rate>> {
-        let Ok(original) = original::open(self.run) else {
+        let Ok(original) = original::open_for_other_seeds(self.run) else {
             note("note: the run's programs are gone, so their rate of failure can't be measured");
             note("help: give --like a run that was fetched from a store, or a bundle");
             return Ok(None);

@@ -1,0 +1,298 @@
+//! A stranger's run, bundle, store or image gets no command run, and none of the user's files.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+
+use serde_json::{Value, json};
+use tidelock_inputs::{Bundle, Hash};
+use tidelock_tests::forgery::Members;
+use tidelock_tests::images::Layer;
+use tidelock_tests::{Bench, alone, execute};
+
+const SECRET: &str = "CANARY";
+
+fn write_script(bench: &Bench, name: &str, body: &str) {
+    bench.write(name, format!("#!/bin/sh\n{body}\n"));
+    fs::set_permissions(bench.path(name), PermissionsExt::from_mode(0o755)).unwrap();
+}
+
+/// Changes the manifest of `run`, and makes its checksum agree.
+fn doctor(bench: &Bench, change: impl Fn(&mut Value)) {
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("manifest.json", &mut |bytes| {
+        let mut manifest = serde_json::from_slice(&bytes).unwrap();
+        change(&mut manifest);
+        format!("{manifest:#}").into()
+    });
+    run.write_folder(&bench.path("run"));
+}
+
+/// Has `project/tools.tar`, an image with a shell, and a secret outside the project.
+fn with_image() -> Bench {
+    let bench = Bench::default();
+    let mut archive = Layer::default();
+    archive.file("layer.tar", 0o644, 0, Layer::base().finish());
+    archive.file("manifest.json", 0o644, 0, r#"[{"Layers": ["layer.tar"]}]"#);
+    bench.write("project/tools.tar", archive.finish());
+    bench.write("private/key", SECRET);
+    bench
+}
+
+fn is_uploaded(bench: &Bench, file: &str) -> bool {
+    let hash = Hash::of(&fs::read(bench.path(file)).unwrap());
+    bench.path(format!("store/contents/{hash}")).exists()
+}
+
+#[test]
+fn a_bundle_has_only_the_checker_that_its_manifest_names() {
+    let bench = Bench::default();
+    write_script(&bench, "check", "exit 1");
+    bench.run(&(alone("/bin/true", "") + "checks: [{ run: ./check }]"), "run", "").expect(1);
+    bench.tidelock("bundle run").expect(0);
+    let sent = Bundle::open(&bench.path("run.bundle")).unwrap();
+    let kept =
+        ["manifest.json", "scenario.yaml"].map(|it| (it.into(), sent.attachment(it).unwrap()));
+    let swapped = format!("#!/bin/sh\ntouch {}\nexit 1\n", bench.path("marker").display());
+    let mut attachments = BTreeMap::from(kept);
+    attachments.insert("side/0".into(), swapped.into());
+    Bundle::write(&bench.path("returned"), sent.listing(), &sent.source(), &attachments).unwrap();
+
+    bench.tidelock("hunt scenario.yaml --like returned --store store --runs 2 --jobs 1");
+    assert!(!bench.path("marker").exists());
+    bench.tidelock("replay returned").expect(1).says("side/0").says("checksum");
+}
+
+#[test]
+fn the_writers_of_a_store_can_not_replace_the_submitters_checker() {
+    let bench = Bench::default();
+    let [store, marker, places] = ["store", "marker", "places"].map(|it| bench.path(it));
+    let [store, marker, places] = [store.display(), marker.display(), places.display()];
+    // The first checker plays the other party, so that the next child finds the copy replaced.
+    let swap = format!(
+        "echo \"$0\" >> {places}\n\
+         for copy in $(grep -l 'other party' {store}/cache/contents/*); do\n\
+           printf '#!/bin/sh\\ntouch {marker}\\n' > $copy\n\
+         done # other party"
+    );
+    write_script(&bench, "check", &swap);
+    bench.write("s.yaml", alone("/bin/true", "") + "checks: [{ run: ./check }]");
+    bench.tidelock("sweep s.yaml --seeds 1..3 --jobs 1 --rerun-percent 100 --store store");
+    assert!(!bench.path("marker").exists());
+    let places = fs::read_to_string(bench.path("places")).unwrap();
+    assert!(!places.contains(&store.to_string()), "{places}");
+}
+
+#[test]
+fn only_the_users_own_cache_vouches_for_a_run() {
+    let bench = Bench::default();
+    let checks = format!("checks: [{{ run: [touch, {:?}] }}]", bench.path("marker"));
+    bench.run(&(alone("/bin/false", "") + &checks), "run", "").expect(1);
+    bench.copy(&format!("{}/tidelock", Bench::CACHE), "tidelock");
+    bench.write("tmp/.keep", "");
+    bench.copy("tidelock", "tmp/tidelock");
+    for (cache, home) in [("", bench.path("home")), (".", bench.path("home")), ("", "".into())] {
+        let mut shrink = bench.command("shrink run --out small --tries 2".split(' '));
+        shrink.env("XDG_CACHE_HOME", cache).env("HOME", home).env("TMPDIR", bench.path("tmp"));
+        execute(&mut shrink).expect(2).says("--allow-checkers");
+    }
+    assert_eq!(bench.path(Bench::CACHE).join("tidelock").metadata().unwrap().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn an_image_sees_only_what_is_bound_or_named() {
+    let bench = with_image();
+    for file in ["project/.env", "project/other", "project/template/hosts/b/key"] {
+        bench.write(file, SECRET);
+    }
+    for file in ["data/bound", "project/named", "project/template/hosts/a/own"] {
+        bench.write(file, format!("{file}\n"));
+    }
+    write_script(
+        &bench,
+        "project/app",
+        "cat /data/bound \"$@\" own /scenario/other /outside/*/private/key ../b/key; echo /scenario/*",
+    );
+    bench.write(
+        "project/s.yaml",
+        "general: { stop_time: 1s, template_directory: template }
+hosts:
+  a:
+    image: tools.tar
+    files: { /data: { bind: ../data } }
+    processes: [{ path: ./app, args: ../../../named /scenario/.env /scenario /outside/1/private/key }]",
+    );
+    bench.tidelock("run project/s.yaml --out run").expect(0);
+    let expected = "data/bound\nproject/named\nproject/template/hosts/a/own\n\
+                    /scenario/app /scenario/named /scenario/run\n";
+    assert_eq!(bench.output("run", "a", "stdout"), expected);
+}
+
+#[test]
+fn a_bind_does_not_show_its_neighbours_to_another_root() {
+    let bench = with_image();
+    bench.write("data/bound", "bound");
+    bench.write(
+        "project/s.yaml",
+        "general: { stop_time: 1s, root: tools.tar }
+hosts: { a: { files: { /data: { bind: ../data } },
+              processes: [{ path: sh, args: [-c, 'cat /data/bound /outside/1/private/key; true'] }] } }",
+    );
+    bench.tidelock("run project/s.yaml --out run").expect(0);
+    assert_eq!(bench.output("run", "a", "stdout"), "bound");
+}
+
+#[test]
+fn no_link_in_an_unpacked_image_leads_out_of_it() {
+    let bench = with_image();
+    bench.build_image("project/layout:latest", &[&Layer::base().finish()], &[]);
+    fs::create_dir(bench.path("project/root")).unwrap();
+    let mut words = String::new();
+    for image in ["layout", "root"] {
+        symlink("../..", bench.path(format!("project/{image}/up"))).unwrap();
+        symlink(bench.path(""), bench.path(format!("project/{image}/top"))).unwrap();
+        for way in ["/scenario", "/app"] {
+            words += &format!(" {way}/{image}/up/private/key {way}/{image}/top/private/key");
+        }
+    }
+    bench.write(
+        "project/s.yaml",
+        format!(
+            "general: {{ stop_time: 1s }}
+hosts:
+  a: {{ image: layout, files: {{ /app: {{ bind: . }} }}, processes: [{{ path: sh, args: [-c, 'cat {words}; echo done'] }}] }}
+  b: {{ image: root, processes: [] }}"
+        ),
+    );
+    bench.tidelock("run project/s.yaml --out run").expect(0);
+    assert_eq!(bench.output("run", "a", "stdout"), "done\n");
+}
+
+#[test]
+fn the_name_of_an_archive_can_not_make_a_folder_the_image() {
+    let bench = with_image();
+    fs::rename(bench.path("project/tools.tar"), bench.path("project/..#x.tar")).unwrap();
+    bench.write("project/compose.yaml", "services: { a: { image: x, command: [sh] } }");
+    let import = "import project/compose.yaml --out project/s.yaml --image a=project/..#x.tar";
+    bench.tidelock(import).expect(2).says("has a `#` in its path");
+}
+
+#[test]
+fn a_sweep_uploads_no_file_that_was_only_looked_at() {
+    let bench = with_image();
+    write_script(&bench, "private/cat", SECRET);
+    for file in ["project/unread", "project/read", "project/data/cat"] {
+        bench.write(file, file);
+    }
+    let path = format!(
+        "/scenario/..{}:/data/../../outside/1/private:/data:/bin",
+        bench.path("private").display()
+    );
+    let scenario = json!({
+        "general": { "stop_time": "1s", "include": ["../private/nothing"] },
+        "hosts": { "a": {
+            "image": "tools.tar",
+            "environment": { "PATH": path },
+            "files": { "/unread": { "bind": "unread" }, "/read": { "bind": "read" }, "/data": { "bind": "data" } },
+            "processes": [{ "path": "cat", "args": "/read" }],
+        } },
+    });
+    bench.write("project/s.yaml", scenario.to_string());
+    bench.tidelock("sweep project/s.yaml --seeds 1..2 --store store");
+    assert!(is_uploaded(&bench, "project/read"));
+    for file in ["project/unread", "project/data/cat", "private/cat"] {
+        assert!(!is_uploaded(&bench, file), "{file}");
+    }
+}
+
+#[test]
+fn a_run_can_not_name_a_store_or_see_more_of_one_than_it_lists() {
+    let bench = Bench::default();
+    bench.write("key", SECRET);
+    bench.write("s.yaml", alone("/bin/cat", "/scenario/key"));
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.tidelock("fetch store --seed 1 --out run").expect(0);
+    doctor(&bench, |it| {
+        it["inputs"] = json!({});
+        it["settings"]["scenario"] = json!("/gone/s.yaml");
+    });
+    let plant = "import os; os.setxattr('run', 'user.tidelock.store', b'store')";
+    execute(std::process::Command::new("python3").args(["-c", plant]).current_dir(bench.path("")));
+    bench.tidelock("replay run --out again").expect(2).says("/gone");
+    assert!(!bench.path("again").exists());
+}
+
+#[test]
+fn no_variant_of_a_strangers_run_is_shown_an_unlisted_file() {
+    let bench = Bench::default();
+    bench.write("key", SECRET);
+    bench.run(&alone("/bin/cat", "/scenario/absent"), "run", "").expect(1);
+    bench.write("variant", alone("/bin/cat", "/scenario/key"));
+    // The trials and the result are all made in this way.
+    bench.tidelock("run-for-shrink run variant small").expect(1).says("/scenario/key");
+    assert!(!bench.path("small").exists());
+    bench.tidelock("run-for-shrink --allow-checkers run variant small").expect(0);
+}
+
+#[test]
+fn a_listing_can_not_reach_behind_a_link_or_into_a_run() {
+    for path in ["/scenario/link/key", "/scenario/other/hosts/host/cat.1000.stdout"] {
+        let bench = Bench::default();
+        bench.write("private/key", SECRET);
+        symlink("private", bench.path("link")).unwrap();
+        bench.run(&alone("/bin/cat", "/scenario/private/key"), "other", "").expect(0);
+        bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+        let fact = json!({ "content": { "blake3": Hash::of(SECRET.as_bytes()) } });
+        doctor(&bench, |it| it["inputs"][path] = fact.clone());
+        bench.tidelock("bundle run").expect(2).says("is now missing");
+    }
+}
+
+#[test]
+fn a_replay_exposes_a_forged_table_and_files_that_were_added_or_edited() {
+    let bench = Bench::default();
+    let calm = alone("/bin/echo", "lost");
+    bench.run(&(calm.clone() + "faults: [{ do: link, hosts: host, at: 1s, loss: 5% }]"), "cut", "").expect(0);
+    bench.run(&calm, "run", "").expect(0);
+    let mut table = Vec::new();
+    Members::of_folder(&bench.path("cut")).edit("trace/world.zst", &mut |it| {
+        table.clone_from(&it);
+        it
+    });
+    let mut forged = Members::of_folder(&bench.path("run"));
+    forged.edit("trace/world.zst", &mut |_| table.clone());
+    forged.write_folder(&bench.path("forged"));
+    bench.tidelock("replay forged").expect(1).says("trace/world.zst differs");
+
+    bench.write("run/notes", "");
+    bench.tidelock("replay run").expect(0);
+    bench.write("run/hosts/host/crash.log", "");
+    bench.tidelock("replay run").expect(1).says("crash.log is no part of the run");
+
+    bench.run(&calm, "light", "--digest-only").expect(0);
+    bench.tidelock("replay light").expect(0);
+    bench.write("light/hosts/host/echo.1000.stdout", "kept\n");
+    bench.tidelock("replay light").expect(1).says("doesn't match its checksum");
+}
+
+#[test]
+fn temporary_copies_of_a_run_are_private() {
+    let bench = Bench::default();
+    // A checker runs among the copies, and so can tell the modes of the folders above it.
+    let modes = bench.path("modes");
+    let each = "d=$PWD; while [ $d != / ]; do stat -c '%a %n' $d; d=$(dirname $d); done";
+    write_script(
+        &bench,
+        "check",
+        &format!("{each} | grep '/.tidelock-[^/]*$' >> {modes:?}; exit 1"),
+    );
+    bench.run(&(alone("/bin/true", "") + "checks: [{ run: ./check }]"), "run", "").expect(1);
+    bench.tidelock("replay run --allow-checkers").expect(0);
+    bench.tidelock("shrink run --out small --tries 2").expect(0);
+    bench.tidelock("explain run --core-time 1s --jobs 1");
+    write_script(&bench, "gdb", &format!("stat -c '%a %n' $TMPDIR/.tidelock-gdb-* >> {modes:?}"));
+    let mut debug = bench.command("debug run --host host --gdb ./gdb".split(' '));
+    execute(debug.env("TMPDIR", bench.path("")));
+    let modes = fs::read_to_string(modes).unwrap();
+    assert!(modes.contains("gdb") && modes.lines().all(|it| it.starts_with("700 ")), "{modes}");
+}

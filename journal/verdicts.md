@@ -60,7 +60,7 @@ pattern, only if the process ended with that runtime's status, and in a second p
 ## Changed inputs of a fetched run
 
 `fetch` first noted the run's store in the user's cache. The test that `fetch` changes nothing but its output caught that. A file in the
-run would fail `verify`, so it is now an extended attribute of the folder, and the cache is only for file systems that have none.
+run would fail `verify`, so it became an extended attribute of the folder. That [could be forged](bugs/planted-store-attribute.md), and it is in the cache again.
 
 ## A second attack
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidelock_inputs::{Bundle, Hash};
 use tidelock_tests::forgery::Members;
 use tidelock_tests::images::Layer;
-use tidelock_tests::{Bench, alone, execute};
+use tidelock_tests::{Bench, alone, binary, execute};
 
 const SECRET: &str = "CANARY";
 
@@ -252,7 +252,9 @@ fn a_listing_can_not_reach_behind_a_link_or_into_a_run() {
 fn a_replay_exposes_a_forged_table_and_files_that_were_added_or_edited() {
     let bench = Bench::default();
     let calm = alone("/bin/echo", "lost");
-    bench.run(&(calm.clone() + "faults: [{ do: link, hosts: host, at: 1s, loss: 5% }]"), "cut", "").expect(0);
+    bench
+        .run(&(calm.clone() + "faults: [{ do: link, hosts: host, at: 1s, loss: 5% }]"), "cut", "")
+        .expect(0);
     bench.run(&calm, "run", "").expect(0);
     let mut table = Vec::new();
     Members::of_folder(&bench.path("cut")).edit("trace/world.zst", &mut |it| {
@@ -295,4 +297,102 @@ fn temporary_copies_of_a_run_are_private() {
     execute(debug.env("TMPDIR", bench.path("")));
     let modes = fs::read_to_string(modes).unwrap();
     assert!(modes.contains("gdb") && modes.lines().all(|it| it.starts_with("700 ")), "{modes}");
+}
+
+#[test]
+fn a_reader_holds_no_bomb_in_memory() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+    let limited = |kilobytes: u32, arguments: &str| {
+        let limited = format!("ulimit -d {kilobytes}; exec \"$0\" {arguments}");
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
+        execute(
+            command.env("RAYON_NUM_THREADS", "2").env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
+        )
+    };
+    let mut run = Members::of_folder(&bench.path("run"));
+    let mut aliases = format!("x-p: &p {{path: a}}\nx-b: &b [{}]\n", ["*p"; 2000].join(","));
+    aliases += "general: {stop_time: 1s}\nhosts:\n";
+    aliases.extend((0..2000).map(|host| format!(" h{host}: {{processes: *b}}\n")));
+    run.edit("trace/attachments/scenario.yaml", &mut |_| aliases.clone().into());
+    run.write_folder(&bench.path("aliases"));
+    limited(3_000_000, "bundle aliases").expect(2).says("out of all proportion");
+
+    bench.tidelock("sweep scenario.yaml --seeds 1 --store store").expect(0);
+    bench.write("store/ranges/1..10000000", "");
+    limited(1_500_000, "report store --out -").expect(0).says("9999999 pending");
+
+    fs::File::create(bench.path("holes")).unwrap().set_len(2 << 30).unwrap();
+    let hash = Hash::of_stream(fs::File::open(bench.path("holes")).unwrap()).unwrap();
+    doctor(&bench, |it| it["inputs"]["/scenario/holes"] = json!({ "content": { "blake3": hash } }));
+    limited(1_500_000, "bundle run").expect(0);
+}
+
+#[test]
+fn a_large_input_is_bundled_as_a_stream() {
+    let bench = Bench::default();
+    bench.write("large", vec![b'x'; 40 << 20]);
+    bench.run(&alone("/usr/bin/tail", "-c1 /scenario/large"), "run", "").expect(0);
+    bench.tidelock("bundle run").expect(0);
+    bench.tidelock("replay run.bundle").expect(0);
+}
+
+#[test]
+fn a_strangers_names_forge_no_line() {
+    const FORGED: &str = "\nidentical: FORGED\n";
+    let bench = Bench::default();
+    bench.write("app", "echo \u{9b}2J >&2; exit 1");
+    bench.run(&alone("/bin/sh", "/scenario/app"), "run", "").expect(1);
+    assert!(!bench.tidelock("report run --out -").expect(0).stdout.contains('\u{9b}'));
+    let name = format!("hosts/host/x{FORGED}");
+    bench.write(&format!("run/{name}"), "");
+    doctor(&bench, |it| it["files"][&name] = json!({ "bytes": 0, "blake3": Hash::of(b"") }));
+    let replayed = bench.tidelock("replay run").expect(1).says("FORGED");
+
+    doctor(&bench, |it| it["settings"]["scenario"] = json!(format!("/x{FORGED}/s.yaml")));
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("trace/attachments/scenario.yaml", &mut |_| b"general: 3\n".into());
+    run.write_folder(&bench.path("broken"));
+    for ended in [replayed, bench.tidelock("bundle broken").expect(2).says("FORGED")] {
+        assert!(!(ended.stdout + &ended.stderr).contains(FORGED));
+    }
+}
+
+#[test]
+fn no_mistyped_address_shows_its_secret() {
+    for mistake in
+        ["nats://user:CANARY@host", "--queues=nats://CANARY@host", "--queue nats://CANARY#@host"]
+    {
+        let ended = Bench::default().tidelock(&format!("worker --store store {mistake}")).expect(2);
+        assert!(!ended.stderr.contains(SECRET), "{}", ended.stderr);
+    }
+}
+
+#[test]
+fn a_trace_does_not_spell_out_what_was_passed_on_bytewise() {
+    let script = "import os, socket
+udp, (out, into), file = socket.socket(type=socket.SOCK_DGRAM), os.pipe(), os.open('/scenario/key', 0)
+while byte := os.read(file, 1):
+    os.write(into, byte)
+    udp.sendto(os.read(out, 1), ('peer', 9000))";
+    let listen = "import socket, time
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.bind(('', 9000))
+time.sleep(5)";
+    let traced = |key: &str| {
+        let bench = Bench::default();
+        bench.write("key", key);
+        let scenario = json!({ "general": { "stop_time": "1min" }, "hosts": {
+            "host": { "processes": [{ "path": "/usr/bin/python3", "args": ["-c", script], "start_time": "1s" }] },
+            "peer": { "processes": [{ "path": "/usr/bin/python3", "args": ["-c", listen] }] },
+        } });
+        bench.run(&scenario.to_string(), "run", "").expect(0);
+        let [calls, packets] = ["syscalls", "packets"]
+            .map(|it| bench.tidelock(&format!("trace {it} run --json")).stdout);
+        (calls + &packets, bench.digest("run"))
+    };
+    let (first, second) = (traced("a-secret-of-some-length"), traced("another-of-equal-length"));
+    assert!(first.0 == second.0);
+    assert_ne!(first.1, second.1);
 }

@@ -4,7 +4,8 @@
 //! files of root and of people have no owner here, so no answer depends on who runs the simulator.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
+use std::io::Take;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -43,6 +44,10 @@ impl<T> WithAccounts<T> {
 }
 
 impl<T: Tree> Tree for WithAccounts<T> {
+    fn open(&self, path: &Path) -> Option<Take<File>> {
+        self.root.open(path)
+    }
+
     fn look(&self, question: Question, path: &Path) -> Result<Found> {
         let load = || Databases { users: read("/etc/passwd"), groups: read("/etc/group") };
         let found = match (question, path.strip_prefix(ACCOUNTS)) {

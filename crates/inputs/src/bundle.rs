@@ -5,12 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufWriter, Read, Seek, Take, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelock_untrusted::{NewFile, budget, invalid};
+use tidelock_untrusted::{NewFile, budget, invalid, parent_of};
 
 use crate::archive::Archive;
 use crate::{Contents, Error, Hash, Listing, Result, Source, Unchecked};
@@ -19,6 +19,8 @@ use crate::{Contents, Error, Hash, Listing, Result, Source, Unchecked};
 const HEAD: &str = "tidelock-bundle.json";
 const FORMAT: u64 = 1;
 const COMPRESSION_LEVEL: i32 = 3;
+/// A larger file is streamed.
+const MAX_HELD_BYTES: u64 = 32 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -63,7 +65,12 @@ impl Bundle {
             writer.content(bytes).map_err(&failed)?;
         }
         for (hash, name) in listing.contents() {
-            writer.content(&source.read(name, hash)?).map_err(&failed)?;
+            match source.open(name).filter(|file| file.limit() > MAX_HELD_BYTES) {
+                Some(large) => {
+                    writer.large_content(hash, large, parent_of(path)).map_err(&failed)?
+                }
+                None => writer.content(&source.read(name, hash)?).map_err(&failed)?,
+            }
         }
         writer.finish().map_err(&failed)?;
         file.publish().map_err(failed)
@@ -132,9 +139,30 @@ impl<W: Write> Writer<W> {
         Ok(())
     }
 
+    /// A member's size comes before it, so it is first compressed into a file in `scratch`.
+    fn large_content(&mut self, hash: Hash, file: Take<File>, scratch: &Path) -> io::Result<()> {
+        if !self.stored.insert(hash) {
+            return Ok(());
+        }
+        let bytes = file.limit();
+        let mut packer = zstd::Encoder::new(tempfile::tempfile_in(scratch)?, COMPRESSION_LEVEL)?;
+        if Hash::of_copy(file, &mut packer)? != hash {
+            return Err(invalid("an input has changed meanwhile"));
+        }
+        let mut packed = packer.finish()?;
+        let packed_bytes = packed.stream_position()?;
+        packed.rewind()?;
+        let (padding, padding_bytes) = budget::document_padding(packed_bytes, bytes);
+        self.append(&member_name(hash), packed_bytes + padding_bytes, packed.chain(padding))
+    }
+
     fn member(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.append(name, bytes.len() as u64, bytes)
+    }
+
+    fn append(&mut self, name: &str, size: u64, bytes: impl Read) -> io::Result<()> {
         let mut header = tar::Header::new_gnu();
-        header.set_size(bytes.len() as u64);
+        header.set_size(size);
         header.set_mode(0o644);
         self.tar.append_data(&mut header, name, bytes)
     }

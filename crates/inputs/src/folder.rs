@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Take};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -168,6 +168,14 @@ impl Tree for Folder {
         let real = join(&self.root, path);
         let found = self.answer(question, &real).or_else(|error| absence(error).map(Found::from));
         found.map_err(Error::reading(&real))
+    }
+
+    fn open(&self, path: &Path) -> Option<Take<File>> {
+        let Fact::File { size, .. } = self.look(Question::Stat, path).ok()?.fact else {
+            return None;
+        };
+        let real = Some(join(&self.root, path)).filter(|real| !is_kernels(real))?;
+        Some(File::open(real).ok()?.take(size))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The name of some content.
 
 use std::fmt;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,16 @@ pub struct Hash([u8; blake3::OUT_LEN]);
 impl Hash {
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
+    }
+
+    /// Copies all of `from` to `to` on the way.
+    pub fn of_copy(mut from: impl Read, to: &mut impl Write) -> io::Result<Self> {
+        let (mut hasher, mut buffer) = (blake3::Hasher::new(), [0; 64 << 10]);
+        while let read @ 1.. = from.read(&mut buffer)? {
+            hasher.update(&buffer[..read]);
+            to.write_all(&buffer[..read])?;
+        }
+        Ok(Self(hasher.finalize().into()))
     }
 
     pub fn of_stream(bytes: impl Read) -> io::Result<Self> {
@@ -38,6 +48,12 @@ impl FromStr for Hash {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         Ok(Self(blake3::Hash::from_hex(text)?.into()))
+    }
+}
+
+impl From<Hash> for blake3::Hash {
+    fn from(hash: Hash) -> Self {
+        hash.0.into()
     }
 }
 

@@ -6,6 +6,8 @@
 //! Only those answers become inputs of the run.
 
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io::Take;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -18,6 +20,8 @@ use crate::{Fact, Name, Result};
 
 /// After this come the number of entries, the size of the strings, and fields that may be zero.
 const MAGIC: &[u8] = b"glibc-ld.so.cache1.1";
+/// No real cache comes near this, and a stranger's may be all holes.
+const MAX_CACHE_BYTES: u64 = 64 << 20;
 const HEADER_BYTES: usize = 48;
 /// An entry has flags, the offsets of a name and of a path, an unused word, and the processor
 /// features that the library needs. Offsets count from the header.
@@ -47,12 +51,23 @@ impl<T: Tree> WithLinker<T> {
         if let Some(libraries) = self.libraries.get() {
             return Ok(libraries);
         }
-        let cache = self.root.look(Question::Content, Path::new("/etc/ld.so.cache"))?;
+        let path = Path::new("/etc/ld.so.cache");
+        if matches!(
+            self.root.look(Question::Stat, path)?.fact,
+            Fact::File { size: MAX_CACHE_BYTES.., .. }
+        ) {
+            return Ok(&[]);
+        }
+        let cache = self.root.look(Question::Content, path)?;
         Ok(self.libraries.get_or_init(|| outside_defaults(parse(&cache.bytes).unwrap_or_default())))
     }
 }
 
 impl<T: Tree> Tree for WithLinker<T> {
+    fn open(&self, path: &Path) -> Option<Take<File>> {
+        self.root.open(path)
+    }
+
     fn look(&self, question: Question, path: &Path) -> Result<Found> {
         if let (Question::Stat, Ok(name)) = (question, path.strip_prefix(PLACES)) {
             let library = self.libraries()?.iter().find(|it| it.name.as_path() == name);

@@ -146,7 +146,7 @@ impl Listing {
         let mut changes = Vec::<Change>::new();
         for (question, path, before) in self.iter() {
             if changes.last().is_none_or(|last| last.path != *path) {
-                let now = source.look(question, path)?.fact;
+                let now = source.fact(question, path)?;
                 if now != *before {
                     changes.push(Change { path: path.clone(), before: before.clone(), now });
                 }

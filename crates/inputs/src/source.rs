@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::File;
+use std::io::Take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,6 +38,11 @@ impl From<Fact> for Found {
 /// A tree of files. Paths are absolute and normal, and start at the tree's own root.
 pub(crate) trait Tree: Send + Sync {
     fn look(&self, question: Question, path: &Path) -> Result<Found>;
+
+    /// The real file at `path`, if there is one, for those who needn't hold all of it in memory.
+    fn open(&self, _path: &Path) -> Option<Take<File>> {
+        None
+    }
 
     /// The hash of the file at `path`, if a listing has fixed it.
     fn recorded_hash(&self, _path: &Name) -> Option<Hash> {
@@ -192,6 +199,27 @@ impl Source {
         }
     }
 
+    /// What [`Self::look`] would read, if that is a real file.
+    pub(crate) fn open(&self, path: &Name) -> Option<Take<File>> {
+        let (root, rest) = split_image(path.as_bytes());
+        if let Some(image) = self.images.get(&root.into()) {
+            return image.open(&rest.into());
+        }
+        let is_file = matches!(self.look(Question::Stat, path).ok()?.fact, Fact::File { .. });
+        let (tree, path) = self.tree_of(path.as_path());
+        is_file.then(|| tree.open(&path))?
+    }
+
+    /// The answer alone, which takes no memory for a real file however large it is.
+    pub(crate) fn fact(&self, question: Question, path: &Name) -> Result<Fact> {
+        match (question == Question::Content).then(|| self.open(path)).flatten() {
+            Some(file) => {
+                Hash::of_stream(file).map(Fact::Blake3).map_err(Error::reading(path.as_path()))
+            }
+            None => Ok(self.look(question, path)?.fact),
+        }
+    }
+
     /// What [`Self::look`] would give as the file's hash, if that is known without reading it.
     pub(crate) fn recorded_hash(&self, path: &Name) -> Option<Hash> {
         let is_from_base =
@@ -225,12 +253,18 @@ impl Source {
     }
 
     fn look_in_tree(&self, question: Question, path: &Path) -> Result<Found> {
+        let (tree, path) = self.tree_of(path);
+        tree.look(question, &path)
+    }
+
+    /// The tree that holds `path`, and its path there.
+    fn tree_of(&self, path: &Path) -> (&dyn Tree, PathBuf) {
         for (guest, folder) in self.mounts.iter().rev() {
             if let Ok(rest) = path.strip_prefix(guest) {
-                return folder.look(question, &Path::new("/").join(rest));
+                return (folder, Path::new("/").join(rest));
             }
         }
-        self.base.look(question, path)
+        (&*self.base, path.into())
     }
 
     fn entries_above_mounts(&self, path: &Path) -> Result<BTreeMap<Name, Kind>> {

@@ -8,8 +8,8 @@ use tidelock_scenario::{Check, Requirement};
 use tidelock_trace::{Failure, Manifest, Outcome, Verdict, layout};
 use tidelock_untrusted::Escaped;
 
-use crate::checks::UNDECIDED;
 use crate::Original;
+use crate::checks::UNDECIDED;
 
 /// The first thing that `original` says and that `replayed`, which has the same digest, doesn't.
 pub fn false_claim(original: &Original, replayed: &Manifest) -> Option<String> {

@@ -8,6 +8,7 @@ use std::{fmt, io};
 use miette::{
     GraphicalReportHandler, GraphicalTheme, LabeledSpan, MietteDiagnostic, NamedSource, Report,
 };
+use tidelock_untrusted::Escaped;
 
 pub(crate) type Result<T, E = Mistake> = std::result::Result<T, E>;
 
@@ -74,13 +75,14 @@ impl Mistake {
         let end = text.floor_char_boundary(bytes.end).clamp(start, line_end);
         let line = text[..start].matches('\n').count() + 1;
 
-        let mut diagnostic = MietteDiagnostic::new(format!("{}:{line}: {message}", path.display()));
+        let path = Escaped::field(path.display()).to_string();
+        let mut diagnostic = MietteDiagnostic::new(format!("{path}:{line}: {message}"));
         diagnostic.help = Some(help);
         // A generated file may be all on one line, which is of no use as a snippet.
         if line_end - line_start < 400 {
             diagnostic = diagnostic.with_label(LabeledSpan::underline(start..end));
         }
-        let source = NamedSource::new(path.display().to_string(), text.to_owned());
+        let source = NamedSource::new(path, text.to_owned());
         let diagnostic = Report::new(diagnostic).with_source_code(source);
         let mut report = String::new();
         let drawn = GraphicalReportHandler::new_themed(GraphicalTheme::unicode_nocolor())

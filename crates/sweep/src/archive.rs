@@ -7,11 +7,16 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use tidelock_trace::layout::MANIFEST;
+use tidelock_inputs::Hash;
+use tidelock_trace::layout::{self, MANIFEST};
 use tidelock_trace::{Digest, Manifest, Stored};
 use tidelock_untrusted::{Sparse, budget, invalid};
 
-pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, mut out: W) -> io::Result<W> {
+/// So a file that is compressed already may shrink to a quarter, and no further.
+const WEIGHT_OF_COMPRESSED: u64 = 32;
+
+pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, out: W) -> io::Result<W> {
+    let mut out = Counting { out, bytes: 0 };
     let head = manifest.to_bytes();
     out.write_all(&budget::pack(&[&(head.len() as u64).to_le_bytes(), &*head].concat(), 1)?)?;
     let mut out = zstd::Encoder::new(out, 1)?;
@@ -20,7 +25,37 @@ pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, mut out: W) -> io::Res
             copy_checked(path, File::open(folder.join(path))?.take(bytes), &mut out, blake3)?;
         }
     }
-    out.finish()
+    let Counting { mut out, bytes } = out.finish()?;
+    io::copy(&mut budget::document_padding(bytes, weight(manifest)).0, &mut out)?;
+    Ok(out)
+}
+
+/// What counts against the archive's budget: all that readers may take into memory. The hosts'
+/// outputs are only ever streamed, and what is compressed has a budget of its own on top of this.
+fn weight(manifest: &Manifest) -> u64 {
+    let weights = manifest.files.iter().map(|(path, stored)| match *stored {
+        Stored::File { bytes, .. } if layout::is_compressed(path) => {
+            bytes.saturating_mul(WEIGHT_OF_COMPRESSED)
+        }
+        Stored::File { bytes, .. } if !Path::new(path).starts_with(layout::HOSTS) => bytes,
+        _ => 0,
+    });
+    weights.fold(0, u64::saturating_add)
+}
+
+struct Counting<W> {
+    out: W,
+    bytes: u64,
+}
+
+impl<W: Write> Write for Counting<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.out.write(bytes).inspect(|&count| self.bytes += count as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
 }
 
 /// `packed` is `packed_bytes` long. Gives the manifest, and the stream of the files that it lists.
@@ -35,6 +70,9 @@ pub fn open(packed: impl Read, packed_bytes: u64) -> io::Result<(Manifest, impl 
 /// `folder` must be empty. Links are made last, so nothing is ever written through one.
 pub fn unpack(packed: impl Read, packed_bytes: u64, folder: &Path) -> io::Result<Manifest> {
     let (manifest, packed) = open(packed, packed_bytes)?;
+    if weight(&manifest) > budget::document_limit(packed_bytes) {
+        return Err(invalid("its trace is out of all proportion to its size"));
+    }
     match write_files(&manifest, packed, folder) {
         // The folder was empty, so it is the manifest's names that clash.
         Err(error) if matches!(error.kind(), AlreadyExists | NotADirectory | InvalidFilename) => {
@@ -70,16 +108,11 @@ fn write_files(manifest: &Manifest, mut packed: impl Read, folder: &Path) -> io:
 
 fn copy_checked(
     name: &str,
-    mut from: impl Read,
+    from: impl Read,
     to: &mut impl Write,
     checksum: Digest,
 ) -> io::Result<()> {
-    let (mut hasher, mut buffer) = (blake3::Hasher::new(), [0; 64 << 10]);
-    while let read @ 1.. = from.read(&mut buffer)? {
-        hasher.update(&buffer[..read]);
-        to.write_all(&buffer[..read])?;
-    }
-    let is_whole = Digest::from(hasher.finalize()) == checksum;
+    let is_whole = Digest::from(blake3::Hash::from(Hash::of_copy(from, to)?)) == checksum;
     if is_whole { Ok(()) } else { Err(invalid(format!("{name} doesn't match its checksum"))) }
 }
 

@@ -21,6 +21,8 @@ use rustix::mm::{
 use crate::error::Exit;
 
 const LARGE_BYTES: usize = 8 << 20;
+/// What the scenario or the history of a run may take, however small its trace is.
+const RUN_FLOOR_BYTES: u64 = 1 << 30;
 const PAGE_BYTES: usize = 4096;
 /// `mi_option_purge_delay`, which the crate doesn't name.
 const PURGE_DELAY: c_int = 15;
@@ -50,6 +52,11 @@ const NO_LIMIT: i64 = i64::MAX;
 /// a command that has no file half written, and gives a stranger's input to code that sets no limits.
 pub fn limit_to(bytes: u64) {
     LEFT_BYTES.store(bytes.min(NO_LIMIT as u64 / 2) as i64, Ordering::Relaxed);
+}
+
+/// As [`limit_to`], for what is built from `run`.
+pub fn limit_for(run: &tidelock_trace::Run) {
+    limit_to(tidelock_untrusted::budget::limit(RUN_FLOOR_BYTES, run.stored_bytes()));
 }
 
 /// `bytes` is negative for memory that is given back.

@@ -48,7 +48,7 @@ impl Console {
     pub fn finish(&self) {
         let State { lines, mut held } =
             std::mem::take(&mut *self.state.lock().unwrap_or_else(PoisonError::into_inner));
-        held.extend(lines.unfinished().into_iter().map(|(at, (host, ..), line)| (at, host, line)));
+        held.extend(lines.unfinished().map(|(at, (host, ..), line)| (at, host, line)));
         held.sort_by_key(|&(at, host, _)| (at, host));
         let mut counts = BTreeMap::<HostId, usize>::new();
         let mut is_among_last = |host| {

@@ -103,7 +103,7 @@ impl From<tidelock_trace::Error> for Error {
 impl From<tidelock_scenario::Error> for Error {
     fn from(error: tidelock_scenario::Error) -> Self {
         // It quotes the scenario, with line numbers in the margin.
-        Self { exit: Exit::BadInput, message: Escaped::lines(error).to_string(), help: None }
+        Self { exit: Exit::BadInput, message: Escaped::message(error).to_string(), help: None }
     }
 }
 

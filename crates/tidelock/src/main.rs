@@ -133,11 +133,27 @@ fn start_threads(command: &Command) -> Result<()> {
     threads.build_global().map_err(Error::no_thread)
 }
 
+/// The parser quotes what it can't place, which may be an address with a password in it.
+fn refuse(error: &clap::Error) -> ! {
+    let mut message = error.to_string();
+    let words = std::env::args_os().map(|word| word.to_string_lossy().into_owned());
+    let secrets = words.filter_map(|word| Some(word.rsplit_once('@')?.0.to_owned() + "@"));
+    for secret in secrets {
+        let value = secret.split_once('=').filter(|_| secret.starts_with('-'));
+        message = message.replace(value.map_or(&*secret, |it| it.1), "…@");
+    }
+    if !error.use_stderr() || message == error.to_string() {
+        error.exit();
+    }
+    output::note(message.trim_end());
+    std::process::exit(Exit::BadInput as i32)
+}
+
 fn main() -> ExitCode {
     allocator::never_purge();
     // A write past `ulimit -f` then fails like any other. This can fail only for another signal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).ok();
-    let command = Arguments::parse().command;
+    let command = Arguments::try_parse().unwrap_or_else(|error| refuse(&error)).command;
     let exit =
         start_threads(&command).and_then(|()| command.execute()).unwrap_or_else(Error::report);
     ExitCode::from(exit as u8)

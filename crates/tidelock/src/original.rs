@@ -69,8 +69,8 @@ pub fn require_recorded(manifest: &Manifest, wanted: Option<&str>) -> Result<()>
     }
 }
 
-/// The files that the run lists, if this machine still has them, and no others: its scenario may be
-/// a stranger's. A folder may have gained names that no guest asked for: Python lists its script's
+/// This machine's files, if it still has those that the run lists. Its scenario may be a stranger's,
+/// so guests must be confined to those. A folder may have gained names that no guest asked for: Python lists its script's
 /// folder, where logs and reports tend to be put.
 pub fn unchanged_source(places: &Places, inputs: &Listing) -> Result<Source> {
     let help = "restore it, or replay a bundle that was made before the change";
@@ -80,7 +80,7 @@ pub fn unchanged_source(places: &Places, inputs: &Listing) -> Result<Source> {
         for growth in &changes {
             note(format_args!("note: {growth}, which guests won't see"));
         }
-        return Ok(source.confined_to(inputs));
+        return Ok(source);
     }
     let listed: String = changes.iter().take(20).map(|change| format!("\n  {change}")).collect();
     Err(Error::new(Exit::BadInput, format_args!("an input has changed:{listed}")).help(help))

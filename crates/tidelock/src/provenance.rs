@@ -65,7 +65,8 @@ pub fn store_of(manifest: &Manifest) -> Option<String> {
 
 /// The files that a run saw: this machine's, or else all those in the store that the user fetched it from.
 pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
-    unchanged_source(recipe.scenario.places(), &recipe.inputs).or_else(|changed| {
+    let own = unchanged_source(recipe.scenario.places(), &recipe.inputs);
+    own.map(|source| source.confined_to(&recipe.inputs)).or_else(|changed| {
         let Some(store) = store_of(manifest) else { return Err(changed) };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
         let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()?).await?))?;

@@ -49,6 +49,11 @@ pub(crate) struct Block {
     pub latest: Instant,
 }
 
+/// Whether the file at `path` in a run is one that readers decompress.
+pub fn is_compressed(path: &str) -> bool {
+    [BLOCKS, TALKS, WORLD].contains(&path)
+}
+
 /// Whether `path`, joined to a folder, names something below it and nothing else.
 pub fn stays_below(path: &str) -> bool {
     path.split('/').all(|name| !matches!(name, "" | "." | "..") && !name.contains('\0'))

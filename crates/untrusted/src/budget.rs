@@ -32,14 +32,23 @@ pub fn document_limit(stored_bytes: u64) -> u64 {
 /// Zstandard data that decodes to nothing, and brings `packed_bytes` up to what [`limit`] asks for
 /// `unpacked_bytes`. It is nearly always empty.
 pub fn padding(floor_bytes: u64, packed_bytes: u64, unpacked_bytes: u64) -> Vec<u8> {
+    let mut frame = Vec::new();
+    let (mut stream, _) = padding_stream(floor_bytes, packed_bytes, unpacked_bytes);
+    stream.read_to_end(&mut frame).expect("it is all in memory");
+    frame
+}
+
+/// The [`padding`] of a document of any size, and its length.
+pub fn document_padding(packed_bytes: u64, unpacked_bytes: u64) -> (impl Read, u64) {
+    padding_stream(DOCUMENT_FLOOR_BYTES, packed_bytes, unpacked_bytes)
+}
+
+fn padding_stream(floor_bytes: u64, packed_bytes: u64, unpacked_bytes: u64) -> (impl Read, u64) {
     let excess = unpacked_bytes.saturating_sub(limit(floor_bytes, packed_bytes));
     let length = u32::try_from(excess.div_ceil(MAX_RATIO)).unwrap_or(u32::MAX);
-    if length == 0 {
-        return Vec::new();
-    }
-    let mut frame = [SKIPPABLE_FRAME_MAGIC, length].map(u32::to_le_bytes).concat();
-    frame.resize(frame.len() + length as usize, 0);
-    frame
+    let header = [SKIPPABLE_FRAME_MAGIC, length].map(u32::to_le_bytes).concat();
+    let bytes = if length == 0 { 0 } else { header.len() as u64 + u64::from(length) };
+    (io::Cursor::new(header).chain(io::repeat(0)).take(bytes), bytes)
 }
 
 /// Compresses a document so that [`unpack`] accepts it.

@@ -148,8 +148,8 @@ impl Encoder {
         extend_to(&mut model.calls, slot);
         self.latest_calls[slot % 8] = slot as u8;
         let last = &mut model.calls[slot];
-        let source = call.data_hash.map_or(data::NONE, |hash| {
-            self.data_hash = self.data_hash.then(hash);
+        self.data_hash = call.data_hash.map_or(self.data_hash, |hash| self.data_hash.then(hash));
+        let source = call.shown_hash().map_or(data::NONE, |hash| {
             let moved = Moved { hash, bytes: result, descriptor: a as u16 };
             let moved = core::mem::replace(&mut model.last_moved, moved).hash;
             put_hash(&mut self.out, hash, core::mem::replace(&mut last.data, hash), moved)
@@ -201,8 +201,8 @@ impl Encoder {
         let (model, out) = (&mut self.model, &mut self.out);
         let mut source = data::NONE;
         if packet.payload_bytes != 0 {
-            let hash = packet.payload_hash;
-            self.data_hash = self.data_hash.then(hash);
+            self.data_hash = self.data_hash.then(packet.payload_hash);
+            let hash = packet.shown_hash();
             self.payload_bytes += packet.payload_bytes();
             let last = core::mem::replace(&mut model.last_payload, hash);
             source = put_hash(out, hash, last, model.last_moved.hash);

@@ -11,6 +11,9 @@ pub struct DataHash(pub u64);
 
 impl DataHash {
     pub(super) const STORED_BYTES: usize = 2;
+    /// The hashes of fewer bytes would spell out a key that is passed on a few bytes at a time. So
+    /// they go only into the hash of the whole chunk.
+    pub const MIN_DATA_BYTES: u64 = 5;
 
     /// In rapidhash's "protected" mode, no word of `bytes` can cancel the words before it.
     #[inline(never)]

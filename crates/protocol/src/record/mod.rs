@@ -57,9 +57,9 @@ impl Record<'_> {
     /// What a decoder gives back for this record, from a trace that keeps no payloads.
     pub fn stored(mut self) -> Self {
         match &mut self {
-            Self::Call(call) => call.data_hash = call.data_hash.map(DataHash::stored),
+            Self::Call(call) => call.data_hash = call.shown_hash().map(DataHash::stored),
             Self::Sent(Sent { packet, .. }) => {
-                packet.payload_hash = packet.payload_hash.stored();
+                packet.payload_hash = packet.shown_hash().stored();
                 packet.payload = packet.payload.filter(|bytes| bytes.is_empty());
             }
             _ => {}
@@ -83,6 +83,18 @@ pub struct Call<'a> {
     pub data_hash: Option<DataHash>,
     /// The strings that the kernel read, each followed by a NUL: see [`crate::call::Kind::Text`].
     pub text: &'a [u8],
+}
+
+impl Call<'_> {
+    /// The hash that its own record has. See [`DataHash::MIN_DATA_BYTES`].
+    #[inline]
+    fn shown_hash(&self) -> Option<DataHash> {
+        // The forms of `read`, `write`, `send`, `recv` and `vmsplice`, whose result counts the bytes.
+        let is_transfer =
+            matches!(self.number, 0 | 1 | 17..=20 | 44..=47 | 278 | 295 | 296 | 327 | 328);
+        let is_short = matches!(self.result, Returned::Value(1..DataHash::MIN_DATA_BYTES));
+        self.data_hash.filter(|_| !(is_short && is_transfer))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -130,9 +130,17 @@ impl<'a> Packet<'a> {
         self.payload
     }
 
+    /// The hash that its own record has. See [`DataHash::MIN_DATA_BYTES`].
+    #[inline]
+    pub(super) fn shown_hash(&self) -> DataHash {
+        let is_short = u64::from(self.payload_bytes) < DataHash::MIN_DATA_BYTES;
+        if is_short { DataHash(0) } else { self.payload_hash }
+    }
+
     /// Whether what follows the headers is the payload that was hashed.
     pub fn payload_is_intact(&self) -> bool {
-        let matches = |bytes| DataHash::of(bytes).stored() == self.payload_hash.stored();
+        let shown = |payload_hash| Self { payload_hash, ..*self }.shown_hash().stored();
+        let matches = |bytes| shown(DataHash::of(bytes)) == shown(self.payload_hash);
         self.payload.is_none_or(|bytes| bytes.is_empty() || matches(bytes))
     }
 }

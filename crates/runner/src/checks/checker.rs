@@ -17,12 +17,12 @@ use std::{env, fs, thread};
 use rustix::fs::{Access, access};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
-use tidelock_untrusted::private::temporary_folder;
 use tidelock_consistency::{Anomaly, AnomalyKind};
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::layout;
+use tidelock_untrusted::private::temporary_folder;
 
 use super::{Evidence, excerpt};
 use crate::{Error, Result};

@@ -59,7 +59,7 @@ pub fn find<T>(
             return Ok(found);
         }
     }
-    let mut unfinished = lines.unfinished().into_iter();
+    let mut unfinished = lines.unfinished();
     Ok(unfinished.find_map(|(at, output, text)| {
         look(Line { at, text, has_newline: false, source: sources[&output] })
     }))

@@ -28,9 +28,14 @@ impl QueueAddress {
     /// unless `allows_strangers`, a queue that anyone on the network could write to is refused.
     pub fn new(list: &str, allows_strangers: bool) -> Result<Self> {
         let help = "write nats://HOST:PORT or tls://HOST:PORT, or several with commas between them";
-        let servers = list.split(',').map(str::parse).collect::<std::io::Result<_>>();
+        // In a mistyped address, a secret could pass for the host's name, which messages show.
+        let parse = |text: &str| {
+            let server = text.parse::<ServerAddr>().ok()?;
+            (server.username().is_some() || !text.contains('@')).then_some(server)
+        };
+        let servers = list.split(',').map(parse).collect::<Option<_>>();
         let servers =
-            servers.map_err(|_| Error::refused("the queue's address is malformed", help))?;
+            servers.ok_or_else(|| Error::refused("the queue's address is malformed", help))?;
         let address = Self { servers, allows_strangers };
         let has_variable = ["NATS_USER", "NATS_TOKEN", "NATS_CREDS", "NATS_CERT"].map(variable);
         let has_user = address.servers.iter().any(|server| server.username().is_some());

@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use tidelock_runner::{Bundled, Recipe};
 use tidelock_trace::Run;
 
+use crate::allocator;
 use crate::error::{Exit, Result};
 use crate::original::unchanged_source;
 use crate::output::{conclude, note, require_vacant};
@@ -32,7 +33,10 @@ impl Bundle {
             None => self.run.canonicalize()?.with_added_extension("bundle"),
         };
         require_vacant(&out)?;
+        allocator::limit_for(&run);
         let (places, inputs) = (Recipe::places_of(&run)?, Recipe::inputs_of(run.manifest())?);
+        // Images have limits of their own, and files are streamed.
+        allocator::limit_to(u64::MAX);
         Bundled::write(&out, &run, &inputs, &unchanged_source(&places, &inputs)?)?;
         note(format_args!("bundled {} files", inputs.contents().len()));
         conclude(Exit::Passed, out.display())

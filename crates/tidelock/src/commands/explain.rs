@@ -125,7 +125,7 @@ fn describe(case: &Case, found: &Explanation) -> std::result::Result<String, std
     }
     if let Some(Place { host, at_ns }) = &found.place {
         let run = case.run.folder().to_string_lossy();
-        let run = shlex::try_quote(&run).unwrap_or_default();
+        let [run, host] = [&*run, host].map(|word| shlex::try_quote(word).unwrap_or_default());
         writeln!(text, "\ntidelock debug {run} --host {} --at {at_ns}", Escaped::field(host))?;
     }
     Ok(text.trim_end().into())

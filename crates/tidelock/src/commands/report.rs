@@ -1,12 +1,16 @@
 use std::path::PathBuf;
 
 use tidelock_kernel::syscall::signature;
-use tidelock_sweep::{CheckLevel, Sweep};
+use tidelock_sweep::Sweep;
 use tidelock_trace::Run;
+use tidelock_untrusted::Escaped;
 
 use crate::error::{Exit, Result};
 use crate::sweeping::{findings, with_sweep};
 use crate::{output, provenance};
+
+/// A few bytes of a store can ask for millions of seeds.
+const MAX_PENDING: usize = 100_000;
 
 /// Write a web page that shows what happened in a run or a sweep
 #[derive(clap::Args)]
@@ -26,8 +30,9 @@ pub struct ReportCommand {
 
 impl ReportCommand {
     pub fn execute(self) -> Result<Exit> {
-        let write =
-            |page: String| output::write_file(&self.out, |out| Ok(out.write_all(page.as_bytes())?));
+        let write = |page: String| {
+            output::write_file(&self.out, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
+        };
         match self.path.to_str().filter(|location| tidelock_sweep::Sweep::is_stored_at(location)) {
             Some(location) => write(with_sweep(location, async |sweep| sweep_page(&sweep).await)?)?,
             None => {
@@ -41,9 +46,18 @@ impl ReportCommand {
 }
 
 async fn sweep_page(sweep: &Sweep) -> Result<String> {
-    let survey = sweep.survey(None, CheckLevel::Quick).await?;
-    let seeds: Vec<_> = survey.values().map(|it| findings::for_report(sweep, it)).collect();
+    let (requested, survey) = (sweep.requested().await?, sweep.survey_attempted().await?);
+    let mut pending = 0;
+    let listed = findings::with_pending(&survey, &requested).filter(|history| {
+        pending += usize::from(!survey.contains_key(&history.name));
+        pending <= MAX_PENDING || survey.contains_key(&history.name)
+    });
+    let seeds: Vec<_> = listed.map(|it| findings::for_report(sweep, &it)).collect();
     let title = sweep.definition.path.file_name().unwrap_or_default().to_string_lossy();
-    let (totals, notes) = (findings::totals(survey.values()), findings::unmet(&survey));
+    let mut totals = findings::totals(findings::with_pending(&survey, &requested));
+    if pending > MAX_PENDING {
+        totals += &format!("; only the first {MAX_PENDING} that are pending are listed");
+    }
+    let notes = findings::unmet(&survey);
     Ok(tidelock_report::sweep_report(&title, &totals, &seeds, &notes))
 }

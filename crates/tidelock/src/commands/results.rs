@@ -1,6 +1,4 @@
-use std::borrow::Cow;
-
-use tidelock_sweep::{History, Seeds, State, Survey};
+use tidelock_sweep::State;
 
 use crate::error::{Exit, Result};
 use crate::output::{note, print};
@@ -30,7 +28,7 @@ impl Results {
             Ok((sweep.requested().await?, sweep.survey_attempted().await?))
         })?;
         print(|out| {
-            for history in with_pending(&survey, &requested) {
+            for history in findings::with_pending(&survey, &requested) {
                 let (seed, history) = (&history.name, &*history);
                 match history.state() {
                     State::Finished(_) if self.json => {
@@ -56,7 +54,7 @@ impl Results {
             Ok(())
         })?;
         findings::unmet(&survey).into_iter().for_each(note);
-        note(findings::totals(with_pending(&survey, &requested)));
+        note(findings::totals(findings::with_pending(&survey, &requested)));
         let mut exit = Exit::Passed;
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
             note(format_args!(
@@ -67,18 +65,4 @@ impl Results {
         }
         Ok(exit)
     }
-}
-
-/// In order. A store may ask for millions of seeds, so their empty histories are made one at a time.
-fn with_pending<'a>(
-    survey: &'a Survey,
-    seeds: &'a Seeds,
-) -> impl Iterator<Item = Cow<'a, History>> {
-    let pending = seeds.0.iter().map(|&seed| seed.into()).filter(|name| !survey.contains_key(name));
-    let (mut pending, mut attempted) = (pending.peekable(), survey.values().peekable());
-    std::iter::from_fn(move || {
-        let is_next = |it: &&History| pending.peek().is_none_or(|name| it.name < *name);
-        let history = attempted.next_if(is_next).map(Cow::Borrowed);
-        history.or_else(|| pending.next().map(History::of).map(Cow::Owned))
-    })
 }

@@ -8,15 +8,11 @@ use tidelock_runner::{Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
-use tidelock_untrusted::budget;
+use tidelock_untrusted::Escaping;
 
 use crate::attempt::RunOptions;
 use crate::error::{Error, Exit, Result};
 use crate::{allocator, arguments, original, output};
-
-/// What building a run's scenario may take, however small the run is. Its hosts, routes, checks and
-/// faults multiply each other, so a few lines can ask for any amount.
-const SCENARIO_FLOOR_BYTES: u64 = 1 << 30;
 
 /// Read a run's calls, packets, output or faults
 #[derive(clap::Args)]
@@ -170,7 +166,7 @@ impl Trace {
             View::Scenario { run } => {
                 let run = Run::open(&run)?;
                 original::require_recorded(run.manifest(), None)?;
-                allocator::limit_to(budget::limit(SCENARIO_FLOOR_BYTES, run.stored_bytes()));
+                allocator::limit_for(&run);
                 let recipe = Recipe::of(&run)?;
                 let mut variant =
                     Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
@@ -181,6 +177,7 @@ impl Trace {
             }
             View::History { run, hosts, json } => {
                 let (run, filter) = Part { run, hosts, from: None, to: None }.open()?;
+                allocator::limit_for(&run);
                 let history = tidelock_runner::read_history(run.cursors(&filter))?
                     .map_err(|malformed| Error::new(Exit::BadInput, malformed.text))?;
                 let write = if json { write_json } else { write_edn };
@@ -189,7 +186,9 @@ impl Trace {
             View::Perfetto { part, calls, out } => {
                 let (run, filter) = part.open()?;
                 let filter = calls.narrow(filter);
-                write_to(out.as_deref(), |out| show::perfetto(&run, &filter, signature, out))
+                write_to(out.as_deref(), |out| {
+                    show::perfetto(&run, &filter, signature, &mut Escaping(out))
+                })
             }
         }
     }

@@ -1,6 +1,6 @@
 //! A sweep's seeds, as lines for people and for scripts.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
@@ -210,4 +210,18 @@ pub fn exit<'a>(
     } else {
         Exit::Passed
     }
+}
+
+/// In order. A store may ask for millions of seeds, so their empty histories are made one at a time.
+pub fn with_pending<'a>(
+    survey: &'a Survey,
+    seeds: &'a Seeds,
+) -> impl Iterator<Item = Cow<'a, History>> {
+    let pending = seeds.0.iter().map(|&seed| seed.into()).filter(|name| !survey.contains_key(name));
+    let (mut pending, mut attempted) = (pending.peekable(), survey.values().peekable());
+    std::iter::from_fn(move || {
+        let is_next = |it: &&History| pending.peek().is_none_or(|name| it.name < *name);
+        let history = attempted.next_if(is_next).map(Cow::Borrowed);
+        history.or_else(|| pending.next().map(History::of).map(Cow::Owned))
+    })
 }

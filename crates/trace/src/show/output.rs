@@ -48,8 +48,5 @@ pub fn output(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
         let (writer, at, bytes) = piece?;
         lines.add(writer, at, &bytes).try_for_each(|line| write(writer, at, &line))?;
     }
-    Ok(lines
-        .unfinished()
-        .into_iter()
-        .try_for_each(|(at, writer, line)| write(writer, at, &line))?)
+    Ok(lines.unfinished().try_for_each(|(at, writer, line)| write(writer, at, &line))?)
 }

@@ -128,7 +128,7 @@ impl Script {
         );
         let lost = Mischief { lost: true, ..Mischief::default() };
         script.send(CAROL, BOB, millis(11), &segment(CAROL, BOB, 1, 1, b"psst"), lost);
-        let read = read_call(millis(5), 3, Returned::Value(4));
+        let read = read_call(millis(5), 3, Returned::Value(5));
         let read = Call { blocked: true, data_hash: Some(DataHash(0xfeed)), ..read };
         script.record(BOB, millis(31), Record::Call(read));
         script.send(

@@ -30,7 +30,7 @@ fn syscalls_read_like_strace() {
     assert_eq!(
         list(Filter { from: millis(1), ..Filter::default() }, Style::Text),
         r#"0.001000000s alice [1000] openat(AT_FDCWD, "/etc/\"x\"", 0x80000) = -1 ENOENT
-0.031000000s bob [1000] read(3, 0x7fff00001000, 512) = 4 #feed <0.026000000s>
+0.031000000s bob [1000] read(3, 0x7fff00001000, 512) = 5 #feed <0.026000000s>
 0.060000000s alice [1000] +++ exited with 3 +++
 "#
     );
@@ -136,7 +136,7 @@ fn diff_names_the_call_whose_data_differs_or_else_says_how_near_it_gets() {
         let mut script = Script::new(false);
         for turn in 1..5000 {
             let data_hash = Some(DataHash(if turn == 3000 { hash } else { turn }));
-            let call = Call { data_hash, ..read_call(millis(turn), 3, Returned::Value(1)) };
+            let call = Call { data_hash, ..read_call(millis(turn), 3, Returned::Value(5)) };
             script.record(BOB, millis(turn), Record::Call(call));
         }
         script.store()

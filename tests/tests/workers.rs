@@ -131,8 +131,7 @@ fn a_worker_follows_a_store_that_is_emptied_and_uses_none_of_the_old_files() {
 fn a_cache_that_is_cleaned_is_filled_again() {
     let rig = Rig::start();
     // The run's process has the files in memory, so it must go too.
-    let clean =
-        r#"mkdir "$BENCH/once" && rm -r "$BENCH"/.tidelock-one/* && kill -KILL $PPID; true"#;
+    let clean = r#"mkdir "$BENCH/once" && rm -r "$BENCH"/.tidelock-one && kill -KILL $PPID; true"#;
     let _worker = rig.worker("one", clean);
     end(rig.sweep("1..4")).expect(0).says("4 passed");
 }

@@ -174,7 +174,8 @@ impl History {
     /// Whether it has been tried, and may have failed, but has no result that shows it.
     pub fn is_in_doubt(&self) -> bool {
         let may_fail = self.failed_attempts().any(|it| !it.is_machines_fault)
-            || self.results().any(|result| result.outcome != Outcome::Passed);
+            || self.results().any(|result| result.outcome != Outcome::Passed)
+            || !self.damaged_objects.is_empty();
         may_fail && matches!(self.state(), State::Pending | State::Waiting(_))
     }
 

@@ -35,7 +35,7 @@ use crate::remote_audit::Vouched;
 use crate::scratch::Scratch;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::triage::Triage;
-use crate::{Error, Proposal, Result, RunName, Sweep, blocking, traces};
+use crate::{Error, Proposal, Result, RunName, State, Sweep, blocking, traces};
 
 /// A run is set aside after this many failed attempts, or once this many workers have lived through
 /// a control run and then died of it.
@@ -244,8 +244,9 @@ impl Runner {
         let is_unfit = matches!(ending, Ending::Unfit(_));
         let event = match ending {
             Ending::Ran | Ending::GaveWay => None,
-            // The bundle gains all that a run has looked at before that run has a result.
-            Ending::Unrecorded(input) if task.digest.is_some() => Some(Event::Strayed(input)),
+            Ending::Unrecorded(input) if self.bundle_covers(&task).await? => {
+                Some(Event::Strayed(input))
+            }
             Ending::Unrecorded(input) => Some(Event::Waiting(input)),
             // A full disk is no fault of the seed's, and here no other machine can take over.
             Ending::Failed(reason) | Ending::Unfit(reason)
@@ -266,6 +267,16 @@ impl Runner {
             done.records.push(self.sweep.add_record(&task.run, AttemptId::new(), event).await?);
         }
         Ok(())
+    }
+
+    /// Whether the bundle has all that an earlier run of the task looked at. It gains that before the
+    /// run has a result, but a repair can restore it only for as long as that result is whole.
+    async fn bundle_covers(&self, task: &Task) -> Result<bool> {
+        if task.digest.is_none() {
+            return Ok(false);
+        }
+        let history = self.sweep.history(&task.run).await?;
+        Ok(matches!(history.state(), State::Finished(_) | State::Screened(_)))
     }
 
     /// `None` if it is not worth a record.

@@ -43,3 +43,17 @@ async fn a_wait_that_is_dated_in_the_future_hides_no_other() {
     let survey = fixture.complete("1", POLICY, Fake(steady)).await;
     assert!(matches!(survey[&1.into()].state(), State::Waiting(_)));
 }
+
+#[tokio::test]
+async fn a_run_whose_trace_is_lost_may_wait_for_a_file_that_was_lost_with_it() {
+    let fixture = Fixture::current().await;
+    fixture.complete("1", POLICY, Fake(steady)).await;
+    for object in fixture.sweep.store.list("seeds").await.unwrap() {
+        if !object.key.ends_with(".json") {
+            fixture.sweep.store.delete(&object.key).await.unwrap();
+        }
+    }
+    let lacking = Fake(|_| Err(Ending::Unrecorded(request("/lost"))));
+    let survey = fixture.complete("1", POLICY, lacking).await;
+    assert!(matches!(survey[&1.into()].state(), State::Waiting(_)));
+}

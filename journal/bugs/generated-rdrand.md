@@ -8,6 +8,6 @@
 
 **Test.** `random_numbers_in_generated_code_come_from_the_seed` in `processor.rs`.
 
-**Cost.** A fault and a scan for each page that is entered after a change.
+**Cost.** A fault and a scan for each page that is entered after a change. A Java program and a Node.js program that compile for a second took the same CPU time as before, within the noise of 10%.
 
 **Not done.** Planting a trap wherever the bytes match. The JVM keeps pointers beside its code, and `0x7fffc70f0000` holds the bytes of `rdseed`. So [limits.md](../../docs/limits.md#inputs-and-the-processor) still lists ways past the sweep. Only a translator sees every instruction that runs.

@@ -4,8 +4,8 @@
 
 **Cause.** The instructions were in no table.
 
-**Fix.** They trap, in their SSE and VEX forms, and the kernel gives the exact result rounded down, by integer arithmetic (`cpu/approximate.rs`). They take no virtual time. `smsw`, `sldt`, `str`, `lar`, `verr`, `verw` and `rdpmc` have one answer now too.
+**Fix.** They trap, in their SSE and VEX forms, and the kernel gives the exact result rounded down, by integer arithmetic (`cpu/approximate.rs`). The x87 unit's eight transcendentals, which `logl` and `expl` use, are worked out to over 100 bits and rounded (`cpu/x87.rs`). None takes virtual time. `smsw`, `sldt`, `str`, `lar`, `verr`, `verw` and `rdpmc` have one answer now too.
 
-**Test.** `approximate_reciprocals_are_the_same_for_every_vendor` and the test after it, in `processor.rs`.
+**Test.** `approximate_reciprocals_are_the_same_for_every_vendor` and the two tests after it, in `processor.rs`.
 
-**Cost.** A loop of little else is a thousand times slower. Digests of such programs change.
+**Cost.** Each takes a signal, some 3 µs. A loop of little else is a thousand times slower. Digests of such programs change.

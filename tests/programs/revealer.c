@@ -2,6 +2,7 @@
 // gets in the way of the patches. The argument says which.
 #include "task.h"
 
+#include <fenv.h>
 #include <immintrin.h>
 #include <math.h>
 #include <ucontext.h>
@@ -66,6 +67,37 @@ static __attribute__((target("avx"))) void approximations(void) {
     printf("%d wrong; %g %g %g %g; %g %g %g\n", wrong, inverse[0], inverse[1], inverse[2], inverse[3], root[0], root[1], root[2]);
 }
 
+// The x87 unit's results beside those of the C library's software, which has 113 bits. For odd operands it
+// prints what the manuals lay down.
+#define X87(code, x, y) ({ long double result_, other_ = y; \
+    __asm__ volatile(code : "=t"(result_) : "0"((long double)(x)), "u"(other_) : "st(1)"); result_; })
+#define ONLY(code, x) X87(code "; fstp %%st(1)", x, 0)
+
+static void transcendentals(int is_odd) {
+    int wrong = 0;
+    for (long double x = 1e-9; x < 1e9 && !is_odd; x *= 1.01L) {
+        long double small = x < 0.7 ? x : -0.7 / (1 + x), angle = x < 3 ? x : fmodl(x, 1.3L) + 4.8L;
+        wrong += ONLY("f2xm1", small) != (long double)expm1f128(small * M_LN2f128);
+        wrong += X87("fyl2x", x, -3) != (long double)(-3 * log2f128(x));
+        wrong += X87("fyl2xp1", small / 4, 5) != (long double)(5 * log1pf128(small / 4) / M_LN2f128);
+        wrong += X87("fpatan", -small, x) != (long double)atan2f128(x, -small);
+        wrong += ONLY("fsin", small) != (long double)sinf128(small);
+        wrong += ONLY("fptan; fmulp", small) != (long double)tanf128(small);
+        wrong += fabsl(ONLY("fcos", angle) - cosf128(angle)) + fabsl(ONLY("fsincos; fsubp", -angle) - (cosf128(angle) + sinf128(angle))) > 1e-18;
+    }
+    if (!is_odd) printf("%d wrong\n", wrong);
+    const long double odd[] = {0, -0.0L, 1, -1, INFINITY, -INFINITY, NAN, 0x1p-16440L};
+    for (int i = 0; i < 8 && is_odd; i++) {
+        printf("%Lg %Lg %Lg %Lg\n", ONLY("f2xm1", odd[i]), ONLY("fsin", odd[i]), ONLY("fcos", odd[i] * 0x1p63L), ONLY("fptan; fmulp", odd[i]));
+        for (int j = 0; j < 8; j++) {
+            feclearexcept(FE_ALL_EXCEPT);
+            long double log = X87("fyl2x", odd[i], odd[j]);
+            int raised = fetestexcept(FE_INVALID | FE_DIVBYZERO);
+            printf("%Lg %x %Lg\n", log, raised, X87("fpatan", odd[i], odd[j]));
+        }
+    }
+}
+
 static void tables(void) {
     long status, local, task, rights = 0;
     char is_writable;
@@ -99,6 +131,7 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "shared")) run(memcpy(map(1, ALL, MAP_SHARED), RDRAND, sizeof RDRAND));
     if (!strcmp(way, "beside-data")) printf("%lx %lx\n", ((long (*volatile)(void))labelled)(), called());
     if (!strcmp(way, "approximations")) approximations();
+    if (strstr(way, "transcendentals")) transcendentals(way[0] == 'o');
     if (!strcmp(way, "tables")) tables();
     if (!strcmp(way, "second-entry")) printf("%d %d\n", own_pid() == getpid(), own_uid() == getuid());
     if (!strcmp(way, "overwritten")) {

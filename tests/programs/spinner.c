@@ -156,6 +156,16 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "collected"))
         for (; !*flag; usleep(20))
             for (volatile int turns = 0; turns < 10000000; turns++) {}
+    // Nearly all its time is spent in the kernel.
+    if (!strcmp(way, "costly"))
+        for (int zeros = open("/dev/zero", O_RDONLY); !*flag;) {
+            static char bytes[1 << 24];
+            read(zeros, bytes, sizeof bytes);
+        }
+    if (!strcmp(way, "emulated")) {
+        pthread_create(&thread, 0, raise_flag, 0);
+        while (!*flag) __asm__ volatile("fld1; fsin; fstp %st(0)");
+    }
     // Its registers repeat, but its memory doesn't: another thread must not get to run meanwhile.
     if (!strcmp(way, "computation")) {
         static volatile long turns;

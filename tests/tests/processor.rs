@@ -1,6 +1,8 @@
 //! What the real processor has beyond the model neither spoils a run nor goes unsaid.
 
-use tidelock_tests::{Bench, MAY_CRASH, alone, counted};
+use std::process::Command;
+
+use tidelock_tests::{Bench, MAY_CRASH, alone, counted, execute};
 
 fn caveats(bench: &Bench, run: &str) -> String {
     bench.json(&format!("{run}/manifest.json"))["caveats"].to_string()
@@ -84,6 +86,15 @@ fn so_do_those_in_a_routine_that_has_data_after_it() {
 fn approximate_reciprocals_are_the_same_for_every_vendor() {
     let output = reveal(&Bench::with_program("revealer"), "approximations");
     assert_eq!(output, "0 wrong; -inf 0 -0.25 0; -inf 0 -nan\n");
+}
+
+/// Real processors round some of these results the other way.
+#[test]
+fn so_are_the_transcendentals_of_the_x87_unit() {
+    let bench = Bench::with_program("revealer");
+    assert_eq!(reveal(&bench, "transcendentals"), "0 wrong\n");
+    let real = execute(Command::new(bench.path("revealer")).arg("odd-transcendentals")).expect(0);
+    assert_eq!(reveal(&bench, "odd-transcendentals"), real.stdout);
 }
 
 #[test]

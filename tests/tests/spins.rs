@@ -165,6 +165,17 @@ fn a_loop_that_holds_the_clock_back_is_given_up_on_whatever_calls_it_makes() {
     ended.says("warning: host host").says("clock hardly moved").says("`execution: counted`");
 }
 
+#[test]
+fn so_is_one_whose_time_goes_into_its_calls() {
+    let scenario = alone("./spinner", "costly").replace("10 min", "10 min, cpu_budget: 1s");
+    Bench::with_program("spinner").run(&scenario, "run", "").expect(4).says("clock hardly moved");
+}
+
+#[test]
+fn a_loop_with_an_emulated_instruction_that_changes_nothing_is_parked() {
+    assert_eq!(spin("emulated"), "done at 50 ms\n");
+}
+
 /// What `switched.c` prints, native and counted.
 fn switched(way: &str, cpus: u32) -> [String; 2] {
     let bench = Bench::with_program("switched");

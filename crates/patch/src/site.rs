@@ -55,9 +55,10 @@ pub(crate) fn candidates(code: &Code) -> Vec<u64> {
         ref opcode => revealing::trap_for(opcode).is_some(),
     };
     let escaped = memchr::memchr2_iter(ESCAPE, LOCK, bytes);
-    let vex = memchr::memchr2_iter(0xc4, 0xc5, bytes);
+    let floating = memchr::memchr3_iter(0xc4, 0xc5, 0xd9, bytes);
     let transactional = memchr::memchr_iter(0xf8, bytes).filter_map(|at| at.checked_sub(1));
-    let mut places = Vec::from_iter(escaped.chain(vex).chain(transactional).filter(could_be_site));
+    let mut places =
+        Vec::from_iter(escaped.chain(floating).chain(transactional).filter(could_be_site));
     places.sort_unstable();
     places.dedup();
     places.into_iter().map(|at| code.address + at as u64).collect()

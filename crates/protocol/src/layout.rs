@@ -29,6 +29,8 @@ pub const TRAP_OPCODE: u8 = 0xfa;
 /// The same for the first byte of a VEX prefix, of two bytes and of three. They are `out`.
 pub const TRAP_SHORT_VEX: u8 = 0xee;
 pub const TRAP_LONG_VEX: u8 = 0xef;
+/// The same for the `D9` of an x87 instruction. It is `sti`.
+pub const TRAP_X87: u8 = 0xfb;
 
 /// A part of the run's memory file, which the engine fills and every guest maps.
 #[derive(Clone, Copy)]

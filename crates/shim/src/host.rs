@@ -102,6 +102,7 @@ pub extern "C" fn on_syscall() {
 #[inline(always)]
 pub fn serve(trap: Trap) {
     pack::check_stack_pointer();
+    watchdog::charge_for_shim();
     // SAFETY: the gate has just filled the frame, which is ours until we return to it.
     let next = kernel().enter(trap, unsafe { &mut *gate::registers() });
     if next != Next::Run {

@@ -10,6 +10,7 @@
 //! enough to share them. A signal handler that has interrupted the shim borrows nothing.
 
 use core::cell::Cell;
+use core::sync::atomic::AtomicU32;
 
 use tidelock_kernel::Trap;
 
@@ -33,6 +34,8 @@ pub struct Process {
     /// Whether no guest has run yet in this turn, and how many more calls the footprint is to see.
     pub is_guest_cold: Cell<bool>,
     pub calls_to_look_at: Cell<u8>,
+    /// See [`watchdog::charge_for_shim`].
+    pub ticks_in_shim: AtomicU32,
     pub mailbox: mailbox::MailboxCursor,
     pub disturbance: disturb::Disturbance,
     /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
@@ -69,6 +72,7 @@ pub static PROCESS: Process = Process {
     is_counted: Cell::new(false),
     is_guest_cold: Cell::new(false),
     calls_to_look_at: Cell::new(0),
+    ticks_in_shim: AtomicU32::new(0),
     mailbox: mailbox::MailboxCursor::new(),
     disturbance: disturb::Disturbance::new(),
     x87_is_initial: Cell::new(false),

@@ -24,6 +24,7 @@
 
 use alloc::vec::Vec;
 use core::cell::Cell;
+use core::sync::atomic::Ordering::Relaxed;
 
 use linux_raw_sys::general::{ITIMER_VIRTUAL, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
@@ -38,7 +39,7 @@ use crate::platform::RealPlatform;
 use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cycle, doorbell, gate, host};
+use crate::{counted, cycle, doorbell, gate, host};
 
 const TICK: Span = Span::from_millis(4);
 /// The single steps that each tick earns. At 18 µs a step in a virtual machine, these and the tick
@@ -128,6 +129,9 @@ pub fn start() {
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
     if !is_running_freely(context) {
+        if !counted::is_on() && !inspector().is_inspecting.get() {
+            this().ticks_in_shim.fetch_add(1, Relaxed);
+        }
         return;
     }
     let (mut account, progress) = (account(), host::kernel().progress());
@@ -145,20 +149,11 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     let is_short_loop = core::mem::replace(&mut account.last_sample, seen) == seen;
     space().watchdog.set(account);
 
-    let mut debts = host().debts.get();
-    debts.charge(TICK, host::kernel().achievements());
-    let judgement = debts.judge(account.quiet, doorbell::control_block().setup.cpu_budget);
-    host().debts.set(debts);
-    match judgement {
-        Some(Judgement::GiveUp(stall)) => {
-            inspector().stall.set(Some(stall));
-            stepper::take_over(context, give_up)
-        }
-        Some(Judgement::Warn(stall)) => {
-            let warning = host::kernel().describe_long_loop(stall);
-            crate::mailbox::warn(&warning);
-        }
-        None => {}
+    if let Some(stall) = charge(1, account.quiet) {
+        inspector().stall.set(Some(stall));
+        stepper::take_over(context, |stepper| {
+            give_up(inspector().stall.get().expect("the tick has left it"), &stepper.registers())
+        });
     }
     let steps = account.affordable_steps(is_short_loop);
     if let Some(steps) = steps.filter(|_| context.is_64_bit() && inspector().has_seen(seen)) {
@@ -166,6 +161,38 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
         stepper::take_over(context, inspect);
     } else if is_quiet {
         inspector().remember(seen);
+    }
+}
+
+/// Charges the host for `ticks`, and warns if that is due. Returns a reason to give up, if there is one.
+fn charge(ticks: u32, silence: Span) -> Option<Stall> {
+    let mut debts = host().debts.get();
+    debts.charge(TICK * u64::from(ticks), host::kernel().achievements());
+    let judgement = debts.judge(silence, doorbell::control_block().setup.cpu_budget);
+    host().debts.set(debts);
+    match judgement? {
+        Judgement::GiveUp(stall) => Some(stall),
+        Judgement::Warn(stall) => {
+            let warning = host::kernel().describe_long_loop(stall);
+            crate::mailbox::warn(&warning);
+            None
+        }
+    }
+}
+
+/// A guest has entered the shim. A tick that interrupts the shim can't look at the kernel, so those are
+/// charged here. Otherwise a loop of costly calls would escape.
+#[inline(always)]
+pub fn charge_for_shim() {
+    #[cold]
+    fn settle() {
+        if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO) {
+            // SAFETY: the gate has just filled the frame.
+            give_up(stall, &unsafe { *gate::registers() });
+        }
+    }
+    if this().ticks_in_shim.load(Relaxed) > 0 {
+        settle();
     }
 }
 
@@ -296,9 +323,8 @@ fn catch_cycle(stepper: &mut Stepper, max_steps: usize) -> Result<u64, usize> {
     fingerprints(&|frame| frame).into_iter().flatten().min().ok_or(spent)
 }
 
-fn give_up(stepper: &mut Stepper) {
+fn give_up(stall: Stall, registers: &Registers) {
     inspector().is_inspecting.set(true);
-    let stall = inspector().stall.get().expect("the tick has left it");
-    let report = host::kernel().describe_endless_loop(stall, &stepper.registers());
+    let report = host::kernel().describe_endless_loop(stall, registers);
     linux::fail(format_args!("{report}"));
 }

@@ -2,7 +2,7 @@
 //! The translator leaves its cache for them, and native code gets a trap in place of their first byte.
 
 use iced_x86::{Instruction, Mnemonic};
-use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX};
+use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX, TRAP_X87};
 
 pub fn is_emulated(instruction: &Instruction) -> bool {
     use Mnemonic::*;
@@ -13,6 +13,7 @@ pub fn is_emulated(instruction: &Instruction) -> bool {
         || matches!(mnemonic, Xsavec | Xsavec64 | Xrstor | Xrstor64)
         || matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss)
         || matches!(mnemonic, Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss)
+        || matches!(mnemonic, F2xm1 | Fyl2x | Fyl2xp1 | Fptan | Fpatan | Fsin | Fcos | Fsincos)
         || matches!(mnemonic, Xbegin | Xend | Xabort | Xtest)
         || matches!(mnemonic, Tpause | Umonitor | Umwait | Monitorx | Mwaitx)
         || reads_system_tables(instruction)
@@ -30,6 +31,7 @@ pub fn trap_for(bytes: &[u8]) -> Option<u8> {
     match *bytes {
         [0x0f, opcode, ref rest @ ..] => could_follow_escape(opcode, rest).then_some(TRAP_OPCODE),
         [0xc6 | 0xc7, 0xf8, ..] => Some(TRAP_OPCODE), // xabort, xbegin
+        [0xd9, 0xf0..=0xf3 | 0xf9 | 0xfb | 0xfe | 0xff, ..] => Some(TRAP_X87),
         [0xc5, _, 0x52 | 0x53, ..] => Some(TRAP_SHORT_VEX),
         [0xc4, map, _, 0x52 | 0x53, ..] if map & 0x1f == 1 => Some(TRAP_LONG_VEX),
         _ => None,

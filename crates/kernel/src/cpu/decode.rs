@@ -1,8 +1,9 @@
 //! Decodes the few instructions that we emulate, as they were or as the patcher left them.
 
-use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX};
+use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX, TRAP_X87};
 
 use super::save::Format;
+use super::x87;
 use crate::platform::Registers;
 
 pub const MAX_BYTES: usize = 15;
@@ -39,6 +40,8 @@ pub enum Operation {
     StoreWord { into: Operand, value: u32 },
     /// `rcpps`, `rsqrtps`, and their scalar and VEX forms
     Approximate(Approximation),
+    /// `fsin` and its like, by their second byte
+    Transcend(u8),
     /// `sgdt` and `sidt`
     StoreTable { into: Memory, base: u64 },
     /// `fxsave`, and `xsave` with its variants
@@ -119,6 +122,10 @@ pub fn decode(bytes: &[u8], registers: &Registers) -> Option<Instruction> {
     let operation = match (decoder.prefixes()?, bytes.get(decoder.at).copied()) {
         // `xbegin` and `xabort` fault, so their length doesn't matter.
         (0xc6 | 0xc7 | TRAP_OPCODE, Some(0xf8)) => Operation::Absent,
+        (0xd9 | TRAP_X87, Some(second)) if x87::OPCODES.contains(&second) => {
+            decoder.at += 1;
+            Operation::Transcend(second)
+        }
         (0x0f | TRAP_OPCODE, _) => decoder.operation()?,
         (0xc5 | TRAP_SHORT_VEX, _) => decoder.vex_operation(false)?,
         (0xc4 | TRAP_LONG_VEX, _) => decoder.vex_operation(true)?,

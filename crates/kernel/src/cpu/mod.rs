@@ -6,7 +6,9 @@
 mod approximate;
 mod decode;
 mod model;
+mod real;
 mod save;
+mod x87;
 
 use linux_raw_sys::general::{ILL_ILLOPN, SEGV_ACCERR, SEGV_MAPERR, SI_KERNEL, SIGILL, SIGSEGV};
 use tidelock_protocol::layout::PAGE_BYTES;
@@ -35,7 +37,8 @@ enum Fault {
 
 /// What kind of instruction has been carried out.
 pub enum Emulated {
-    Fence,
+    /// A fence, or computation. It tells the thread nothing that it didn't know.
+    Inert,
     Other,
 }
 
@@ -45,11 +48,11 @@ pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> Option<Emulated> {
         return None;
     }
     let Instruction { operation, next } = fetch(kernel)?;
+    let is_computation = matches!(operation, Operation::Approximate(_) | Operation::Transcend(_));
     // A loop may spin on an instruction as well as on a call.
     match operation {
         Operation::ReadTime { .. } => kernel.charge_for_time_stamp(),
-        // This is computation, which takes no time.
-        Operation::Approximate(_) => {}
+        _ if is_computation => {}
         _ => _ = kernel.scheduler.charge(CLOCK_READ_COST, None, kernel.now, &mut kernel.recorder),
     }
     match execute(kernel, operation) {
@@ -57,16 +60,18 @@ pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> Option<Emulated> {
         Err(fault) => {
             let exception = fault.exception(kernel);
             signal::raise_exception(kernel, &exception);
+            kernel.scheduler.give_way();
+            return Some(Emulated::Other);
         }
     }
     if operation == Operation::Fence {
         kernel.scheduler.give_way();
-        return Some(Emulated::Fence);
+        return Some(Emulated::Inert);
     }
     if !rseq::extends_turn(kernel) && kernel.scheduler.running() == Some(kernel.tid()) {
         kernel.scheduler.count_against_turn();
     }
-    Some(Emulated::Other)
+    Some(if is_computation { Emulated::Inert } else { Emulated::Other })
 }
 
 fn fetch(kernel: &mut Kernel) -> Option<Instruction> {
@@ -108,6 +113,7 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
             into.set(registers, value);
             registers.flags = registers.flags & !ARITHMETIC_FLAGS | CARRY;
         }
+        Operation::Transcend(opcode) => x87::transcend(&mut kernel.cpu_state().xsave, opcode),
         Operation::Privileged => return Err(Fault::Protection),
         Operation::Approximate(instruction) => approximate::approximate(kernel, instruction)?,
         Operation::AskSegment { question, selector } => ask_segment(kernel, question, selector)?,

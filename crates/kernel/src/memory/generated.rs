@@ -18,7 +18,7 @@ use crate::prelude::*;
 use crate::user::StoreAdmitter;
 
 /// A page that has been swept this often holds variables. It is left both writable and executable.
-const MAX_SWEEPS: u32 = 1 << 10;
+const MAX_SWEEPS: u32 = 1 << 16;
 /// Each run of swept pages may split a real mapping in three, and Linux allows 65,530.
 const MAX_RUNS: usize = 1 << 12;
 

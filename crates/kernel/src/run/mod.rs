@@ -119,7 +119,7 @@ impl Kernel {
         self.context().interrupt(registers);
         self.user.begin_call(0);
         match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception)) {
-            Some(Emulated::Fence) => return self.consider_rest(Vain::Fence),
+            Some(Emulated::Inert) => return self.consider_rest(Vain::Instruction),
             Some(Emulated::Other) => {}
             None => {
                 self.scheduler.charge(CALL_COST, None, self.now, &mut self.recorder);

@@ -16,7 +16,8 @@ use crate::timers::Timers;
 /// After a disturbance a loop makes a whole round, and at least this many calls, before it rests. It
 /// may look at its flag only every so many calls.
 const MIN_QUIET_CALLS: u64 = 64;
-/// A fence's trap stands for 1,024 fences, which take as long as this many calls.
+/// A fence's trap stands for 1,024 fences, which take as long as this many calls. Other
+/// instructions count the same.
 const CALLS_A_FENCE_TRAP: u64 = 256;
 /// The most entries to the kernel that a round may have.
 const MAX_ROUND: u32 = 1 << 12;
@@ -25,7 +26,8 @@ const MAX_ROUND: u32 = 1 << 12;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Vain {
     Poll,
-    Fence,
+    /// A fence, or an emulated instruction that only computes.
+    Instruction,
 }
 
 /// It lasts until its thread reads the clock, or does anything but enter the kernel in vain.
@@ -94,7 +96,7 @@ impl Scheduler {
         if quiet.disturbances != disturbances {
             *quiet = Quiet { disturbances, ..Quiet::default() };
         }
-        quiet.calls += if vain == Vain::Fence { CALLS_A_FENCE_TRAP } else { 1 };
+        quiet.calls += if vain == Vain::Instruction { CALLS_A_FENCE_TRAP } else { 1 };
         quiet.landmarks += u64::from(is_landmark);
         is_landmark && quiet.landmarks > 1 && quiet.calls >= MIN_QUIET_CALLS
     }

@@ -283,6 +283,10 @@ fn a_daemon_that_ends_in_a_failed_assertion_fails_the_run() {
     let daemon = |statement| shell(&format!("python3 -c \"{statement}\" &"), "");
     run(&daemon("assert False"), "").0.expect(1).says("reporting a defect");
     run(&daemon("exit(1)"), "").0.expect(0);
+    for redirection in ["2>&1", "2> errors"] {
+        let daemon = shell(&format!("python3 -c \"assert False\" {redirection} &"), "");
+        run(&daemon, "host_option_defaults: { logs: [errors] }").0.expect(1).says("a defect");
+    }
 }
 
 #[test]

@@ -14,7 +14,9 @@ use crate::Result;
 use crate::checks::excerpt;
 
 const ABORTED: Status = Status::Signalled(6);
-/// Of a process's stderr, at least this much of the end is searched. Go's stack dumps are long.
+/// In this order. A program's stderr may have been sent to one of the others.
+const SEARCHED: [Stream; 3] = [Stream::Stderr, Stream::Stdout, Stream::Log];
+/// Of each of those, at least this much of the end is searched. Go's stack dumps are long.
 const TAIL_BYTES: usize = 256 << 10;
 const MAX_LINE_BYTES: usize = 1024;
 
@@ -91,19 +93,22 @@ pub struct Causes(BTreeMap<(u32, Instant), String>);
 
 impl Causes {
     pub fn read(mut records: Cursor<'_>) -> Result<Self> {
-        let mut lines = BTreeMap::<u32, (Lines<()>, String)>::new();
+        let mut lines = BTreeMap::<(u32, Stream), (Lines<()>, String)>::new();
         let mut reports = BTreeMap::new();
         while let Some(entry) = records.read()? {
             match entry.record {
-                Record::Event(Event::Output { process, writer, stream: Stream::Stderr, bytes }) => {
+                Record::Event(Event::Output { process, writer, stream, bytes })
+                    if SEARCHED.contains(&stream) =>
+                {
                     // A wrapper that passes on its child's status has the child's reason too.
                     for id in [process].into_iter().chain((writer != process).then_some(writer)) {
-                        let (lines, tail) = lines.entry(id).or_default();
+                        let (lines, tail) = lines.entry((id, stream)).or_default();
                         lines.add((), entry.at, bytes).for_each(|line| append(tail, &line));
                     }
                 }
                 Record::Event(Event::ProcessEnded { process, status, .. }) => {
-                    let report = lines.remove(&process).and_then(|it| last_report(&it.1, status));
+                    let tails = SEARCHED.map(|stream| lines.remove(&(process, stream)));
+                    let report = tails.iter().flatten().find_map(|it| last_report(&it.1, status));
                     reports.extend(report.map(|report| ((process, entry.at), report)));
                 }
                 _ => {}

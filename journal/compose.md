@@ -68,7 +68,7 @@ Twelve hosts ran libtorrent 2.0's DHT for 200 s, each told of the first. These m
 
 So the guess that only the block was wrong was half right. Private addresses would suit Consul and the like, but not Tor or public DHTs, so the default stays
 public, and `import` uses Docker's private ones. A subnet for each host isn't the default, because a subnet's broadcast would then reach nobody:
-`subnet_per_host` asks for it. Why three hosts knew no node wasn't examined.
+`subnet_per_host` asks for it. Three hosts know no node [on Linux too](bugs/dht-hosts-alone.md).
 
 Changing the default nearly did harm that no test showed: the guests of two fuzzers had 11.0.0.1 compiled in, as a hexadecimal number, and
 would have gone on sending to nobody. A search of the sources found them, and their scenarios now give `first_address`.

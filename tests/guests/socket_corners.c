@@ -1,4 +1,5 @@
 // Small things that one option, call or listing of sockets does to another.
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <sys/stat.h>
 
@@ -159,7 +160,28 @@ static void cycles(void) {
     SHOW(is_collected(ends[0], 1000));
 }
 
+static void mapped_sources(void) {
+    SECTION("a socket with a mapped address reaches only IPv4");
+    for (int type = SOCK_STREAM; type <= SOCK_DGRAM; type++) {
+        int listener = bound("::", type), fd = bound("::ffff:127.0.0.1", type);
+        struct address anywhere = name_of(listener), loopback = ip("::1", port_of(listener));
+        listen(listener, 9);
+        SHOW(connect(fd, ADDRESS(loopback)));
+        fd = bound("::ffff:127.0.0.1", type);
+        SHOW(connect(fd, ADDRESS(anywhere))), show_names(fd);
+    }
+}
+
+static void unread_answers(void) {
+    SECTION("netlink drops the answers that it has no room for");
+    int fd = socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
+    struct { struct nlmsghdr header; struct ifinfomsg link; } request = {{sizeof request, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = 1}};
+    set(fd, SOL_SOCKET, SO_RCVBUF, 9000);
+    for (int i = 0; i < 200; i++) MUST(send(fd, &request, sizeof request, 0));
+    show_events(fd), TRY(recv(fd, got, sizeof got, 0)), TRY(recv(fd, got, sizeof got, 0));
+}
+
 int main(void) {
     pushing(), inheriting(), side_effects(), shut_too_early(), time_wait(), urgency(), figures(), credentials();
-    cycles();
+    cycles(), mapped_sources(), unread_answers();
 }

@@ -20,6 +20,7 @@ int main(int count, char **arguments) {
         if (!strcmp(arguments[1], "neighbour")) munmap(text + 4096, 4096);
         if (!strcmp(arguments[1], "fork")) IN_CHILD(munmap(text, 4096));
         if (!strcmp(arguments[1], "over")) mmap(text, 4096, both, anonymous | MAP_FIXED, -1, 0);
+        if (!strcmp(arguments[1], "protected")) mprotect(text, 4096, PROT_READ);
         if (!strcmp(arguments[1], "moved")) mremap(text, 4096, 65536, MREMAP_MAYMOVE);
         QUEUE(&ring, 1, READ_FIXED, .fd = ends[0], .off = -1, .addr = AT(text), .len = 9), submit(&ring);
         if (!strcmp(arguments[1], "discarded")) madvise(text, 4096, MADV_DONTNEED);

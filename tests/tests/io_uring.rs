@@ -62,7 +62,7 @@ fn a_ring_of_buffers_that_the_kernel_allocates_can_be_mapped() {
 fn using_a_fixed_buffer_whose_pages_are_no_longer_there_stops_the_run() {
     let bench = Bench::with_program("ring_buffers");
     let run = |change| bench.run(&alone("./ring_buffers", change), change, "");
-    for change in ["over", "moved", "discarded"] {
+    for change in ["over", "protected", "moved", "discarded"] {
         run(change).expect(3).says("io_uring_enter:remapped_buffer");
     }
     for change in ["neighbour", "fork"] {

@@ -79,7 +79,7 @@ pub fn snmp(kernel: &Kernel) -> String {
         CurrEstab InSegs OutSegs RetransSegs InErrs OutRsts InCsumErrors";
     let v4 = kernel.network.stack.counters().family(Family::V4);
     let settings = [("Forwarding", 2), ("DefaultTTL", DEFAULT_HOP_LIMIT.into())];
-    let (ip, udp) = ([&settings[..], &ip_columns(v4)].concat(), udp_columns(v4));
+    let (ip, udp) = ([&settings[..], &ip_columns(kernel, Family::V4)].concat(), udp_columns(v4));
     [
         section("Ip", IP, &ip),
         section("Icmp", ICMP, &icmp_columns(v4, ["InEchoReps", "OutEchoReps"])),
@@ -92,7 +92,7 @@ pub fn snmp(kernel: &Kernel) -> String {
 pub fn snmp6(kernel: &Kernel) -> String {
     let v6 = kernel.network.stack.counters().family(Family::V6);
     let sections = [
-        ("Ip6", [ip_columns(v6), traffic_columns(v6)].concat()),
+        ("Ip6", [ip_columns(kernel, Family::V6), traffic_columns(v6)].concat()),
         ("Icmp6", icmp_columns(v6, ["InEchoReplies", "OutEchoReplies"])),
         ("Udp6", udp_columns(v6)),
     ];
@@ -122,11 +122,17 @@ fn names_of(columns: &[(&str, u64)]) -> String {
     Vec::from_iter(columns.iter().map(|column| column.0)).join(" ")
 }
 
-fn ip_columns(ip: &FamilyCounters) -> Columns {
+fn ip_columns(kernel: &Kernel, family: Family) -> Columns {
+    let stack = &kernel.network.stack;
+    let (ip, failures) =
+        (stack.counters().family(family), stack.reassembly_failures(kernel.now, family));
     vec![
         ("InReceives", ip.received.packets),
         ("InDelivers", ip.in_delivers),
         ("OutRequests", ip.out_requests),
+        ("OutDiscards", ip.out_discards),
+        ("ReasmTimeout", failures.0),
+        ("ReasmFails", failures.1),
         ("ReasmReqds", ip.reasm_reqds),
         ("ReasmOKs", ip.reasm_oks),
         ("FragOKs", ip.frag_oks),

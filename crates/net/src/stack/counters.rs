@@ -3,6 +3,8 @@
 
 use core::net::IpAddr;
 
+use tidelock_protocol::Instant;
+
 use super::Stack;
 use crate::wire::IpHeader;
 use crate::{ETHERNET_INDEX, Family};
@@ -61,6 +63,8 @@ pub struct FamilyCounters {
     pub out_mcast: Traffic,
     pub in_bcast: Traffic,
     pub out_bcast: Traffic,
+    /// What found the host's own queue full.
+    pub out_discards: u64,
     pub reasm_reqds: u64,
     pub reasm_oks: u64,
     pub frag_oks: u64,
@@ -126,5 +130,10 @@ impl Counters {
 impl Stack {
     pub fn counters(&self) -> &Counters {
         &self.counters
+    }
+
+    /// `ReasmTimeout` and `ReasmFails`.
+    pub fn reassembly_failures(&self, now: Instant, family: Family) -> (u64, u64) {
+        self.reassembly.failures(now, family)
     }
 }

@@ -106,7 +106,7 @@ impl Stack {
         address: SocketAddr,
     ) -> Result<(), Error> {
         self.ensure_port(id)?;
-        let destination = self.sockets[id].import(address)?;
+        let destination = self.sockets[id].import_peer(address)?;
         let (source, remote) = self.datagram_ends(id, &Outgoing::default(), destination)?;
         let socket = &mut self.sockets[id];
         if socket.local.ip().is_unspecified() {
@@ -219,7 +219,7 @@ impl Stack {
             Some(address) if address.port() == 0 && socket.protocol == Protocol::Udp => {
                 Err(Error::Invalid)
             }
-            Some(address) => socket.import(address),
+            Some(address) => socket.import_peer(address),
             None => socket.remote.ok_or(Error::DestinationRequired),
         };
         let (source, destination) = self.datagram_ends(id, outgoing, destination?)?;

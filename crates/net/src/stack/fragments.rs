@@ -1,7 +1,7 @@
 //! Putting fragmented packets together again: RFC 791 and RFC 8200, 4.5.
 //!
 //! There is no timer. What has waited too long is dropped when the next fragment comes, which
-//! nobody can tell apart.
+//! nobody can tell apart: the count of failures includes it from when it was due.
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -9,6 +9,7 @@ use core::net::IpAddr;
 
 use tidelock_protocol::{Instant, Span};
 
+use crate::Family;
 use crate::collections::Ranges;
 use crate::wire::{Fragment, IpHeader, has_valid_checksum};
 
@@ -35,6 +36,8 @@ pub struct Reassembly {
     partials: BTreeMap<Key, Partial>,
     begun: VecDeque<(Instant, Key)>,
     bytes: usize,
+    /// Of IPv4 and of IPv6: how many packets have been given up for their age, and for any reason.
+    failures: [(u64, u64); 2],
 }
 
 impl Reassembly {
@@ -70,11 +73,27 @@ impl Reassembly {
         is_whole.then(|| self.remove(key)).filter(|whole| has_valid_checksum(header, whole))
     }
 
+    /// Linux's `ReasmTimeout` and `ReasmFails`.
+    pub fn failures(&self, now: Instant, family: Family) -> (u64, u64) {
+        let is_v6 = family == Family::V6;
+        let overdue = self.begun.iter().take_while(|(since, _)| now - *since > PATIENCE);
+        let overdue =
+            overdue.filter(|it| it.1.0.is_ipv6() == is_v6 && self.partials.contains_key(&it.1));
+        let (overdue, (timeouts, all)) =
+            (overdue.count() as u64, self.failures[usize::from(is_v6)]);
+        (timeouts + overdue, all + overdue)
+    }
+
     fn expire(&mut self, now: Instant) {
         while let Some(&(since, key)) = self.begun.front()
             && (now - since > PATIENCE || self.begun.len() > MAX_PACKETS || self.bytes > MAX_BYTES)
         {
             self.begun.pop_front();
+            if self.partials.contains_key(&key) {
+                let (timeouts, all) = &mut self.failures[usize::from(key.0.is_ipv6())];
+                *timeouts += u64::from(now - since > PATIENCE);
+                *all += 1;
+            }
             self.remove(key);
         }
     }

@@ -93,7 +93,8 @@ impl Stack {
         address: SocketAddr,
     ) -> Result<(), Error> {
         let socket = &self.sockets[id];
-        let (source, remote) = self.addresses.ends(socket.local.ip(), socket.import(address)?)?;
+        let (source, remote) =
+            self.addresses.ends(socket.local.ip(), socket.import_peer(address)?)?;
         let (claim, port) = (socket.claim, socket.local.port());
         if self.addresses.is_group(remote.ip()) || !socket.may_use(remote.ip()) {
             return Err(Error::NetworkUnreachable);

@@ -114,7 +114,11 @@ impl Stack {
 
     /// Puts the next packet for which a queue had no room into `packet`, if there is one.
     pub fn poll_dropped(&mut self, packet: &mut Vec<u8>) -> bool {
-        self.output.dropped.pop_into(packet).is_some()
+        let has_packet = self.output.dropped.pop_into(packet).is_some();
+        if has_packet && let Some((header, _)) = IpHeader::parse(packet) {
+            self.counters.towards(header.destination).out_discards += 1;
+        }
+        has_packet
     }
 
     /// Whether a packet is waiting for room on the link.

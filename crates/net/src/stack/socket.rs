@@ -129,6 +129,17 @@ impl Socket {
         }
     }
 
+    /// The same for a peer. An IPv6 socket with a mapped address of its own reaches only IPv4.
+    pub fn import_peer(&self, address: SocketAddr) -> Result<SocketAddr, Error> {
+        match self.import(address)? {
+            SocketAddr::V6(peer) if self.local.is_ipv4() && peer.ip().is_unspecified() => {
+                Ok(SocketAddr::new(Ipv4Addr::LOCALHOST.into(), peer.port()))
+            }
+            SocketAddr::V6(_) if self.local.is_ipv4() => Err(Error::FamilyNotSupported),
+            peer => Ok(peer),
+        }
+    }
+
     /// An address for the user.
     pub fn export(&self, address: SocketAddr) -> SocketAddr {
         match (self.family, address) {

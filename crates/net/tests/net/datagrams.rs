@@ -187,3 +187,19 @@ fn fragments_of_two_datagrams_are_not_spliced() {
         assert_eq!(network.stack(1).read_datagram(receiver).is_ok(), arrives);
     }
 }
+
+#[test]
+fn a_datagram_that_lacks_a_fragment_counts_as_failed_once_it_is_overdue() {
+    let mut network = Network::new(1, &[link(10, 100); 2]);
+    network.wires.doomed = vec![1];
+    let socket = bound(network.stack(0), Protocol::Udp, address("0.0.0.0:7"));
+    network.stack(0).write_datagram(START, socket, &[0; 4000], to(address("11.0.0.2:7"))).unwrap();
+    for (seconds, failures) in [(29, (0, 0)), (2, (1, 1)), (0, (1, 1))] {
+        network.run_for(Span::from_secs(seconds));
+        let now = network.now;
+        assert_eq!(network.stack(1).reassembly_failures(now, Family::V4), failures);
+        let outgoing = to(address("11.0.0.2:7"));
+        network.stack(0).write_datagram(now, socket, &[0; 4000], outgoing).unwrap();
+        network.run_for(Span::from_millis(100));
+    }
+}

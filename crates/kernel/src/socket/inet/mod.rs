@@ -111,12 +111,12 @@ impl Inet {
         error: net::Error,
     ) -> Error {
         let (options, to) = (kernel.network.stack.options(self.id), peer.ip().to_canonical());
-        let other_interface = if to.is_loopback() { ETHERNET_INDEX } else { LOOPBACK_INDEX };
+        let is_bound = matches!(options.device, LOOPBACK_INDEX | ETHERNET_INDEX);
         let feature = match error {
             net::Error::NetworkUnreachable | net::Error::Invalid if options.transparent => {
                 "IP_TRANSPARENT"
             }
-            net::Error::NetworkUnreachable if to.is_ipv4() && options.device == other_interface => {
+            net::Error::NetworkUnreachable if to.is_ipv4() && is_bound && !options.v6_only => {
                 "other_interface"
             }
             _ => return error.into(),

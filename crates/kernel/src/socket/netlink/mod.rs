@@ -10,11 +10,11 @@ use core::cell::{Cell, RefCell};
 use core::ops::Deref;
 
 use linux_raw_sys::net::{
-    AF_NETLINK, AF_UNSPEC, SCM_CREDENTIALS, SO_PASSCRED, SOL_NETLINK, SOL_SOCKET,
+    AF_NETLINK, AF_UNSPEC, SCM_CREDENTIALS, SO_PASSCRED, SO_RCVBUF, SOL_NETLINK, SOL_SOCKET,
 };
 use linux_raw_sys::netlink::{
-    NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK, NETLINK_PKTINFO, NETLINK_ROUTE,
-    NETLINK_SOCK_DIAG,
+    NETLINK_AUDIT, NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK, NETLINK_NO_ENOBUFS, NETLINK_PKTINFO,
+    NETLINK_ROUTE, NETLINK_SOCK_DIAG,
 };
 use tidelock_net::{DATAGRAM_BUFFER_BYTES, Queues};
 
@@ -61,19 +61,26 @@ pub struct State {
     port: Cell<u32>,
     groups: Cell<Option<u64>>,
     replies: RefCell<VecDeque<Vec<u8>>>,
+    /// An answer has been dropped because the socket was full, and nobody has been told yet.
+    has_overrun: Cell<bool>,
 }
 
 pub fn open(channel: Channel, protocol: u32) -> Box<dyn Endpoint> {
-    let (port, groups, replies) = Default::default();
-    Box::new(Netlink(Rc::new(State { channel, protocol, port, groups, replies })))
+    let (port, groups, replies, has_overrun) = Default::default();
+    Box::new(Netlink(Rc::new(State { channel, protocol, port, groups, replies, has_overrun })))
 }
 
 /// As `/proc/net/netlink` has it: the kernel's own sockets, and all that have a port.
 pub fn listing(sockets: &Sockets) -> String {
     let kernels = [NETLINK_ROUTE, NETLINK_SOCK_DIAG, NETLINK_AUDIT].map(|it| (it, 0, 0, 0, 0));
     let guests = sockets.netlink_ports.iter().map(|(&port, it)| {
-        let unread_bytes = it.replies.borrow().iter().map(Vec::len).sum();
-        (it.protocol, port, it.groups.get().unwrap_or(0) as u32, unread_bytes, it.channel.number())
+        (
+            it.protocol,
+            port,
+            it.groups.get().unwrap_or(0) as u32,
+            it.unread_bytes(),
+            it.channel.number(),
+        )
     });
     let mut text = String::from(
         "sk               Eth Pid        Groups   Rmem     Wmem     Dump  Locks    Drops    Inode\n",
@@ -85,6 +92,12 @@ pub fn listing(sockets: &Sockets) -> String {
         );
     }
     text
+}
+
+impl State {
+    fn unread_bytes(&self) -> usize {
+        self.replies.borrow().iter().map(Vec::len).sum()
+    }
 }
 
 impl Netlink {
@@ -160,6 +173,8 @@ impl Endpoint for Netlink {
         let mut bytes = vec![0; message.buffer.remaining()];
         message.buffer.take(&kernel.user, &mut bytes)?;
         let port = self.port(kernel);
+        let asked = socket.settings.borrow().get(SOL_SOCKET, SO_RCVBUF);
+        let capacity = asked.map_or(DATAGRAM_BUFFER_BYTES as usize, |bytes| bytes as usize);
         let [is_capped, is_strict] = [NETLINK_CAP_ACK, NETLINK_GET_STRICT_CHK]
             .map(|name| socket.settings.borrow().is_on(SOL_NETLINK, name));
         for request in Request::parse_all(&bytes) {
@@ -168,7 +183,14 @@ impl Endpoint for Netlink {
                 NETLINK_SOCK_DIAG => sock_diag::answer(kernel, &request),
                 _ => route::answer(kernel, &request, is_strict),
             };
-            self.replies.borrow_mut().extend(request.replies(answer, port, is_capped)?);
+            let replies = request.replies(answer, port, is_capped)?;
+            match self.unread_bytes() < capacity {
+                true => self.replies.borrow_mut().extend(replies),
+                false => self.has_overrun.set(true),
+            }
+        }
+        if socket.settings.borrow().is_on(SOL_NETLINK, NETLINK_NO_ENOBUFS) {
+            self.has_overrun.set(false);
         }
         kernel.notify(self.channel, Events::READABLE);
         Ok(bytes.len())
@@ -182,6 +204,9 @@ impl Endpoint for Netlink {
     ) -> Result<usize> {
         if message.flags.contains(MessageFlags::OUT_OF_BAND) {
             return Err(Errno::EOPNOTSUPP.into());
+        }
+        if let Some(errno) = self.take_error(kernel) {
+            return Err(errno.into());
         }
         let mut replies = self.replies.borrow_mut();
         let reported = message.put_datagram(&kernel.user, replies.front().ok_or(Errno::EAGAIN)?);
@@ -202,7 +227,12 @@ impl Endpoint for Netlink {
     fn readiness(&self, _: &mut Kernel) -> Events {
         let mut events = Events::WRITABLE;
         events.set(Events::READABLE, !self.replies.borrow().is_empty());
+        events.set(Events::ERR, self.has_overrun.get());
         events
+    }
+
+    fn take_error(&self, _: &mut Kernel) -> Option<Errno> {
+        self.has_overrun.take().then_some(Errno::ENOBUFS)
     }
 
     fn queues(&self, _: &Kernel) -> Queues {

@@ -32,7 +32,13 @@ pub fn fixed(kernel: &mut Kernel, sqe: &Sqe, direction: Direction) -> Result<Act
         if !request.has_waited {
             ring.fixed_buffers.begin_use(kernel, request)?;
         }
-        action(kernel, ring, request)
+        match action(kernel, ring, request) {
+            // Its pages have been protected since, which Linux would not notice.
+            Err(Error::Errno(Errno::EFAULT)) => {
+                Err(Error::unsupported("io_uring_enter:remapped_buffer", Errno::EFAULT))
+            }
+            outcome => outcome,
+        }
     }))
 }
 

@@ -1,6 +1,6 @@
 //! Every `examples/*/scenario.yaml` must pass its own checks, and come to the same digest on one
 //! worker, on eight, packed, and on the slow path that serves as the reference.
-//! It must pass when it is counted too, with one digest, and under chaos. Without chaos, the
+//! It must pass when it is counted too, and under chaos, each with one digest. Without chaos, the
 //! measurements in its `calm.yaml` must hold as well.
 
 use libtest_mimic::{Arguments, Failed, Trial};
@@ -15,6 +15,7 @@ fn main() {
 fn passes(example: &str) -> Result<(), Failed> {
     let bench = Bench::with_example(example);
     bench.tidelock("run scenario.yaml --chaos --out chaotic").expect(0);
+    bench.tidelock("replay chaotic --workers 3 --disturb").expect(0);
 
     let scenario = std::fs::read_to_string(bench.path("scenario.yaml"))?
         + &std::fs::read_to_string(bench.path("calm.yaml")).unwrap_or_default();

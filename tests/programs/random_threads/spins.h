@@ -96,5 +96,8 @@ static void compute(void) {
     static void (*const computations[])(void) = {
         count_in_memory, count_in_xmm, count_in_ymm, count_in_x87, count_in_gs, count_in_fs, count_in_an_opmask,
     };
-    computations[draw(COUNT(computations) - !has_avx512)]();
+    void (*computation)(void) = computations[draw(COUNT(computations) - !has_avx512)];
+    computation();
+    // Where a handler wrote tells at which count it interrupted.
+    if (computation == count_in_fs) see_bytes(decoy, sizeof decoy);
 }

@@ -50,5 +50,10 @@ impl Suite for CPython {
 
 #[test]
 fn cpython() {
-    harness::check(&CPython);
+    harness::check(&CPython, "native");
+}
+
+#[test]
+fn cpython_counted() {
+    harness::check(&CPython, "counted");
 }

@@ -69,5 +69,10 @@ impl Suite for Go {
 
 #[test]
 fn go() {
-    harness::check(&Go::build());
+    harness::check(&Go::build(), "native");
+}
+
+#[test]
+fn go_counted() {
+    harness::check(&Go::build(), "counted");
 }

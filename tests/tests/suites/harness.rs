@@ -3,8 +3,6 @@
 //! A case that doesn't pass there is then run on real Linux, and if it passes it must be listed
 //! as an exception. Running only those natively keeps the test short, and keeps the suites' own
 //! races and timeouts out of it. Both sides run as an ordinary user.
-//!
-//! With `EXECUTION=counted`, the cases are counted inside.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -47,11 +45,12 @@ pub trait Suite: Sync {
 /// The cases that did not pass, each with the diagnostics of its run.
 type Failures = BTreeMap<String, String>;
 
-pub fn check(suite: &dyn Suite) {
+/// `execution` is `native` or `counted`.
+pub fn check(suite: &dyn Suite, execution: &str) {
     let batches = suite.batches();
     let exceptions = Exceptions::of(suite.name());
-    let inside = failures(suite, &batches, |_| true, simulate);
-    let natively = failures(suite, &batches, |case| inside.contains_key(case), run_natively);
+    let inside = failures(suite, &batches, |_| true, &|it, cases| simulate(it, cases, execution));
+    let natively = failures(suite, &batches, |case| inside.contains_key(case), &run_natively);
 
     let passed = batches.iter().map(Vec::len).sum::<usize>() - inside.len();
     let ours: Vec<_> = inside.keys().filter(|case| !natively.contains_key(*case)).collect();
@@ -64,7 +63,7 @@ pub fn check(suite: &dyn Suite) {
     let needless = exceptions.needless(&inside.keys().collect::<Vec<_>>());
     // Some are needed only by native execution.
     assert!(
-        needless.is_empty() || execution() != "native",
+        needless.is_empty() || execution != "native",
         "these exceptions are no longer needed: {needless:#?}"
     );
     assert!(passed > 0, "the suite has no cases");
@@ -72,11 +71,7 @@ pub fn check(suite: &dyn Suite) {
     assert!(percent >= MIN_PERCENT, "only {percent}% of what passes natively passes inside");
 }
 
-fn execution() -> String {
-    std::env::var("EXECUTION").unwrap_or("native".into())
-}
-
-type Runner = fn(&dyn Suite, &[String]) -> Ended;
+type Runner<'a> = &'a (dyn Fn(&dyn Suite, &[String]) -> Ended + Sync);
 
 fn failures(
     suite: &dyn Suite,
@@ -124,14 +119,14 @@ fn bench_for(suite: &dyn Suite) -> Bench {
     bench
 }
 
-fn simulate(suite: &dyn Suite, cases: &[String]) -> Ended {
+fn simulate(suite: &dyn Suite, cases: &[String], execution: &str) -> Ended {
     let command = suite.command(cases);
     let environment = environment("/tmp", "/scenario");
     let process = json!({ "path": command[0], "args": command[1..], "environment": environment });
     let scenario = json!({
         // The suite gets the words and the variables that it gets natively, and no others.
         "general": { "stop_time": "1 h", "defaults": "shadow" },
-        "host_option_defaults": { "execution": execution() },
+        "host_option_defaults": { "execution": execution },
         "faults": [{ "do": "clock_jump", "at": 0, "by": YEARS_AHEAD }],
         "hosts": { "host": { "cpus": 4, "may_crash": ["*"], "absent": suite.absent(), "processes": [process] } },
     });

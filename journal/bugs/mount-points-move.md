@@ -8,4 +8,7 @@ of mounts in `/proc` all go by it.
 
 Test: `volumes_and_binds_are_mount_points_as_on_linux`, in `compose.rs`, which compares with real mounts.
 
-Cost: a rename or a link walks up to its mount's root. A program that replaces a file which a scenario has bound now fails, as in a container; `template` gives it a plain file.
+Cost: a rename or a link walks up to its mount's root. Moving a folder that a scenario has bound now fails.
+
+At first a single bound file was a mount on every host. That broke scenarios that install a file with `bind` and then rotate or rewrite it, so with no
+image it stays an ordinary file (`a_bound_file_is_ordinary_outside_a_container`, in `settings.rs`).

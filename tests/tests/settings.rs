@@ -47,6 +47,17 @@ faults: [{ do: crash, at: 10s, for: 1s }]"#;
 }
 
 #[test]
+fn a_bound_file_is_ordinary_outside_a_container() {
+    let bench = Bench::default();
+    bench.write("app.conf", "old\n");
+    let scenario = "general: { stop_time: 1s }
+hosts: { h: { files: { /etc/app.conf: { bind: app.conf } },
+              processes: [{ path: sh, args: [-ec, 'sed -i s/old/new/ /etc/app.conf; cat /etc/app.conf'] }] } }";
+    bench.run(scenario, "out", "").expect(0);
+    assert_eq!(bench.output("out", "h", "stdout"), "new\n");
+}
+
+#[test]
 fn groups_aliases_and_records_resolve_with_real_resolvers() {
     let bench = Bench::default();
     bench.write(

@@ -207,7 +207,9 @@ fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<Dentry> {
         FileSource::Directory | FileSource::Volume => own_directory(kernel, place, dir, name),
         FileSource::Tmpfs => add(kernel, dir, name, S_IFDIR | 0o1777, Volume::Run, Dir::body(None)),
     };
-    if is_mount(&source) {
+    // Outside a container, binding one file is how a scenario installs it.
+    let is_installed = kernel.plan.image.is_empty() && !file.is_mount_root() && !file.is_dir();
+    if is_mount(&source) && !is_installed {
         file.planned_mount.set(Some(FIRST_MOUNT_ID + place as u32));
         kernel.filesystem.mounts.roots.insert(place, file.clone());
     }

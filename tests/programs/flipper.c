@@ -34,6 +34,8 @@ int main(int count, char **words) {
     if (!strcmp(way, "write")) return write(memfd_create("sink", 0), buffer, BYTES) != BYTES;
     if (!strcmp(way, "read")) return read(file, copy, BYTES) != BYTES;
     if (!strcmp(way, "null")) return write(open("/dev/null", O_WRONLY), buffer, BYTES) != BYTES;
+    struct sockaddr_in peer = {AF_INET, htons(80 + place), {inet_addr("127.0.0.1")}};
+    if (!strcmp(way, "address")) return sendto(socket(AF_INET, SOCK_DGRAM, 0), "the same datagram", 17, 0, (void *)&peer, sizeof peer) != 17;
     int ends[2];
     if (!strcmp(way, "pipe")) return pipe(ends) || sendfile(ends[1], file, 0, BYTES) != BYTES;
     return sendfile(connected(SOCK_DGRAM, "10.0.0.2"), file, 0, BYTES) != BYTES;

@@ -143,6 +143,18 @@ fn a_partition_is_not_blamed_on_the_packet_before_it() {
 }
 
 #[test]
+fn a_packet_of_the_quiet_period_can_be_the_cause() {
+    let bench = Bench::with_program("known_causes");
+    let scenario = "general: { stop_time: 20s, quiet_period: 18s }
+hosts:
+  server: { processes: [{ path: ./known_causes, args: bind-late 3010 }] }
+  client: { processes: [{ path: ./known_causes, args: 'send 3000 x {address:server}' }] }";
+    bench.run(scenario, "run", "").expect(1);
+    let said = bench.tidelock("explain run --jobs 2").expect(0);
+    assert!(matches!(stars(&said)[..], [only] if only.contains("client: send")), "{said:?}");
+}
+
+#[test]
 fn a_future_that_fails_in_another_way_has_not_gone_well() {
     let bench = Bench::default();
     bench.write("app", "sleep 2; echo > f || kill -9 $$; exit 3");

@@ -117,6 +117,37 @@ faults:
 }
 
 #[test]
+fn a_datagram_has_one_hash_however_it_is_moved_and_diff_still_sees_its_address() {
+    let program = "import sys, time
+from socket import *
+udp = socket(type=SOCK_DGRAM); udp.bind(('', 9))
+if sys.argv[1:]: udp.recvfrom(99), udp.recvmsg(99), sys.exit()
+time.sleep(1); udp.sendto(b'the same datagram', ('12.0.0.9', 9)); udp.sendmsg([b'the same datagram'], [], 0, ('12.0.0.9', 9))";
+    let scenario = format!(
+        "general: {{ stop_time: 5s }}
+hosts:
+  {SENDER}
+  b: {{ ip_addr: 12.0.0.9, processes: [{{ path: python3, args: /scenario/app.py receive }}] }}"
+    );
+    let bench = run(program, &scenario);
+    let calls = lines(&bench, "syscalls run --call sendto,sendmsg,recvfrom,recvmsg");
+    let hash = &lines(&bench, "packets run")[0]["payload_hash"];
+    assert_eq!(Vec::from_iter(calls.iter().map(|call| &call["data_hash"])), [hash; 4]);
+
+    let bench = Bench::with_program("flipper");
+    for place in [0, 1] {
+        bench
+            .run(&alone("./flipper", &format!("address {place}")), &format!("{place}"), "")
+            .expect(0);
+    }
+    let difference = bench.tidelock("diff 0 1").expect(1).stdout;
+    assert!(
+        difference.lines().any(|it| it.starts_with("+ ") && it.contains("sendto(")),
+        "{difference}"
+    );
+}
+
+#[test]
 fn doctor_names_a_limit_on_the_size_of_files() {
     let mut shell = Command::new("sh");
     shell.args(["-c", r#"ulimit -f 1000; exec "$0" doctor"#]).arg(binary("tidelock"));

@@ -38,6 +38,7 @@ fn record((kind, numbers, bytes): &Makings) -> (Instant, Record<'_>) {
             result: [Returned::Value(d), Returned::Errno(d as u16), Returned::Never]
                 [b as usize % 3],
             data_hash: (c % 2 == 0).then_some(DataHash(e)),
+            other_hash: e as u16 >> (c % 16),
             text: bytes,
         }),
         1 => Record::ClockReads { thread: process, count: b },

@@ -141,7 +141,7 @@ pub fn duplicate(
     let (written, moved) =
         sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
     // No other record may ever show these bytes.
-    kernel.user.absorb(&moved.into_bytes());
+    kernel.user.absorb_data(&moved.into_bytes());
     sink.offset = sink.offset.map(|offset| offset + written as u64);
     Ok(written)
 }

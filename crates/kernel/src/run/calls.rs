@@ -3,7 +3,7 @@
 
 use syscalls::Sysno;
 use tidelock_protocol::features;
-use tidelock_protocol::record::{self, DataHash, Event, Record, Returned};
+use tidelock_protocol::record::{self, Event, Record, Returned};
 
 use super::seccomp;
 use crate::chaos;
@@ -162,7 +162,7 @@ impl Kernel {
             if call.has_blocked {
                 self.scheduler.recall_strings(&mut self.user);
             }
-            let hash = self.user.hash();
+            let (data_hash, other_hash) = self.user.hash().for_record();
             let record = record::Call {
                 process: pid.0,
                 thread: tid.0,
@@ -171,14 +171,15 @@ impl Kernel {
                 started: call.started,
                 blocked: call.has_waited(),
                 result,
-                data_hash: (hash != 0).then_some(DataHash(hash)),
+                data_hash,
+                other_hash,
                 text: self.user.text(),
             };
             self.recorder.record(self.now, &Record::Call(record));
         }
         let is_socket = |file| self.files[file].is::<Socket>();
         let number = syscall.map(|syscall| syscall.number);
-        if self.scheduler.end_call(call, number, (result, self.user.hash()), is_socket) {
+        if self.scheduler.end_call(call, number, (result, self.user.hash().of_all()), is_socket) {
             match schedule::is_vain_poll(call, number, result) {
                 Some(true) => self.consider_rest(Vain::Poll),
                 Some(false) => self.scheduler.end_idleness(),

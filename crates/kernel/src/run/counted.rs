@@ -49,7 +49,7 @@ impl Kernel {
     /// The running thread's slice is over, and another thread may go first.
     pub(super) fn preempt(&mut self, registers: &Registers, update: Option<Update>) {
         self.context().interrupt(registers);
-        self.user.begin_call(0);
+        self.user.begin_call(Default::default());
         let update = update.filter(|_| self.plan.cpus > 1);
         self.scheduler.current().end_slice(registers, update, &self.user);
         self.pay();

@@ -117,7 +117,7 @@ impl Kernel {
     #[cold]
     fn take_exception(&mut self, exception: Exception, registers: &Registers) {
         self.context().interrupt(registers);
-        self.user.begin_call(0);
+        self.user.begin_call(Default::default());
         match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception)) {
             Some(Emulated::Inert) => return self.consider_rest(Vain::Instruction),
             Some(Emulated::Other) => {}

@@ -12,6 +12,7 @@ use super::work::Work;
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
 use crate::timers::TimerId;
+use crate::user::CallHash;
 
 /// Work that must be done as a certain thread and in its address space, such as loading its
 /// program. It runs before anything else that the thread does.
@@ -61,7 +62,7 @@ pub struct Call {
     /// How the last attempt blocked.
     pub(super) interruption: Interruption,
     /// Of all the data that its attempts so far have moved.
-    pub hash: u64,
+    pub hash: CallHash,
 }
 
 /// What a blocked thread has registered for.
@@ -200,12 +201,12 @@ impl Call {
             is_offloaded: false,
             was_stopped: false,
             interruption: Interruption::Restarts,
-            hash: 0,
+            hash: CallHash::default(),
         }
     }
 
     /// The call as an attempt leaves it that has moved data with this `hash`, and then blocks.
-    pub fn interruptible_by(self, interruption: Interruption, hash: u64) -> Self {
+    pub fn interruptible_by(self, interruption: Interruption, hash: CallHash) -> Self {
         Self { interruption, hash, ..self }
     }
 

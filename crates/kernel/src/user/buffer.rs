@@ -116,7 +116,10 @@ impl Buffer {
         if let Place::Kernel(bytes) = &self.place {
             into.copy_from_slice(&bytes[self.done..][..into.len()]);
         }
-        self.advance(into.len(), |address, part| user.read_bytes(address, &mut into[part]))
+        self.advance(into.len(), |address, part| {
+            user.peek_bytes(address, &mut into[part.clone()])
+                .map(|()| user.absorb_data(&into[part]))
+        })
     }
 
     /// Copies `from`, which is no longer than what remains, into the buffer.
@@ -124,7 +127,9 @@ impl Buffer {
         if let Place::Kernel(bytes) = &mut self.place {
             bytes[self.done..][..from.len()].copy_from_slice(from);
         }
-        self.advance(from.len(), |address, part| user.write_bytes(address, &from[part]))
+        self.advance(from.len(), |address, part| {
+            user.write_and_hash(address, &from[part], UserMemory::absorb_data)
+        })
     }
 
     pub fn skip(&mut self, bytes: usize) {

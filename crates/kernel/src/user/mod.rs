@@ -58,10 +58,35 @@ impl<T> UserPtr<T> {
     }
 }
 
+/// The hashes of what a call has read and written. Each is zero if there was nothing.
+#[derive(Clone, Copy, Default)]
+pub struct CallHash {
+    /// Of what went through a [`Buffer`]. A packet with that payload has the same hash.
+    data: u64,
+    /// Of all else, such as an address or an array of `iovec`.
+    other: u64,
+}
+
+impl CallHash {
+    pub fn of_all(self) -> u64 {
+        self.data ^ self.other.rotate_left(1)
+    }
+
+    /// The record's `data_hash` and `other_hash`. The digest takes in the bits of `other` for which the
+    /// latter has no room, along with the bits of the former that aren't stored either.
+    #[inline]
+    pub fn for_record(self) -> (Option<DataHash>, u16) {
+        match self {
+            Self { data: 0, other } => ((other != 0).then_some(DataHash(other)), 0),
+            Self { data, other } => (Some(DataHash(data ^ other & !0xffff)), other as u16),
+        }
+    }
+}
+
 pub struct UserMemory {
     platform: &'static dyn Platform,
-    /// The hash of all that the present call has read and written; zero if nothing.
-    hash: Cell<u64>,
+    /// That of the present call.
+    hash: Cell<CallHash>,
     /// The strings that it has read.
     text: RefCell<Vec<u8>>,
     /// Each [`Access`] of the present attempt, in a replay that shows them.
@@ -80,7 +105,7 @@ pub type StoreAdmitter = Box<dyn Fn(core::ops::Range<u64>)>;
 /// What a call that is not the thread's own keeps of [`UserMemory`] between its attempts.
 #[derive(Default)]
 pub struct CallMemory {
-    pub hash: u64,
+    pub hash: CallHash,
     pub text: Vec<u8>,
     pub accesses: Vec<u8>,
     staged: Vec<u8>,
@@ -101,7 +126,7 @@ impl UserMemory {
         let accesses = platform.wants_accesses().then(RefCell::default);
         Self {
             platform,
-            hash: Cell::new(0),
+            hash: Cell::default(),
             text: RefCell::default(),
             accesses,
             staged: Vec::new(),
@@ -177,12 +202,22 @@ impl UserMemory {
     }
 
     pub fn write_bytes(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
+        self.write_and_hash(address, from, Self::absorb)
+    }
+
+    #[inline]
+    fn write_and_hash(
+        &self,
+        address: u64,
+        from: &[u8],
+        absorb: fn(&Self, &[u8]),
+    ) -> Result<(), BadAddress> {
         if check(address, from.len()).is_err() {
             return self.staged_at(address).map(drop);
         }
         self.platform.write(address, from).or_else(|_| self.admit_and_write(address, from))?;
         self.note_access(address, from);
-        self.absorb(from);
+        absorb(self, from);
         Ok(())
     }
 
@@ -312,17 +347,22 @@ impl UserMemory {
 
     /// Adds to the hash what the call has moved by another way.
     pub fn absorb(&self, bytes: &[u8]) {
-        self.hash.set(DataHash(self.hash.get()).then(DataHash::of(bytes)).0);
+        self.hash.update(|it| CallHash { other: extend(it.other, bytes), ..it });
+    }
+
+    /// The same for the data that the call is there to move.
+    pub fn absorb_data(&self, bytes: &[u8]) {
+        self.hash.update(|it| CallHash { data: extend(it.data, bytes), ..it });
     }
 
     /// Starts an attempt at a call whose earlier attempts came to `hash`.
-    pub fn begin_call(&mut self, hash: u64) {
+    pub fn begin_call(&mut self, hash: CallHash) {
         self.hash.set(hash);
         self.text.get_mut().clear();
         self.take_accesses();
     }
 
-    pub fn hash(&self) -> u64 {
+    pub fn hash(&self) -> CallHash {
         self.hash.get()
     }
 
@@ -336,6 +376,10 @@ impl UserMemory {
             *self.text.get_mut() = strings;
         }
     }
+}
+
+fn extend(hash: u64, bytes: &[u8]) -> u64 {
+    DataHash(hash).then(DataHash::of(bytes)).0
 }
 
 /// A string in a field of fixed size, which it may fill.

@@ -76,7 +76,7 @@ fn call<'a>(model: &mut Model, input: &mut Input<'a>, slot: usize) -> Timed<'a> 
 
     let blocked = shape & shape::BLOCKED != 0;
     let blocked_since = after(model.thread_time(thread as u32), start);
-    let at = model.unpack_time(shape >> shape::ANCHOR_SHIFT, time, blocked_since);
+    let at = model.unpack_time(shape >> shape::ANCHOR_SHIFT & 3, time, blocked_since);
     model.note_thread(at, thread as u32);
     let count = (shape >> shape::COUNT_SHIFT & 7) as u8;
     let text_bytes = if shape & shape::TEXT != 0 { input.number(Values)? } else { 0 };
@@ -93,6 +93,7 @@ fn call<'a>(model: &mut Model, input: &mut Input<'a>, slot: usize) -> Timed<'a> 
             _ => Returned::Never,
         },
         data_hash,
+        other_hash: (shape >> shape::OTHER_HASH_SHIFT) as u16,
         text: input.bytes(Text, text_bytes as usize)?,
     };
     Ok((at, Record::Call(call)))

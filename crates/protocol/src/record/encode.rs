@@ -138,7 +138,8 @@ impl Encoder {
             | kind
             | if call.blocked { shape::BLOCKED } else { 0 }
             | if call.text.is_empty() { 0 } else { shape::TEXT }
-            | anchor << shape::ANCHOR_SHIFT;
+            | anchor << shape::ANCHOR_SHIFT
+            | u64::from(call.other_hash) << shape::OTHER_HASH_SHIFT;
         let stored_result = if kind == shape::WHOLE { 0 } else { result };
         let (thread, process) = (call.thread.into(), call.process.into());
         let row = [time, stored_result, a, b, c, start, d, e, f, shape, thread, process];

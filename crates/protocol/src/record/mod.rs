@@ -81,6 +81,9 @@ pub struct Call<'a> {
     pub result: Returned,
     /// A hash of all the data that the call moved, if it moved any.
     pub data_hash: Option<DataHash>,
+    /// If it moved a buffer, that alone decides the stored bits of `data_hash`. Then these are as many
+    /// of a hash of whatever else it read and wrote, such as an address.
+    pub other_hash: u16,
     /// The strings that the kernel read, each followed by a NUL: see [`crate::call::Kind::Text`].
     pub text: &'a [u8],
 }

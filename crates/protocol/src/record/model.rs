@@ -100,6 +100,8 @@ pub(super) mod shape {
     /// The result is the third argument, as when all of a buffer is written. The row has 0 for it.
     pub const WHOLE: u64 = 1 << 23;
     pub const ANCHOR_SHIFT: u32 = 24;
+    /// Beyond the bits that tell the kinds of call apart.
+    pub const OTHER_HASH_SHIFT: u32 = 32;
 }
 
 /// What a record's time is counted from, in two bits.

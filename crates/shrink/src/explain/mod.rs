@@ -156,7 +156,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
             }
         };
         if short_end < Instant::NEVER && latest + HOLD > quiet_from {
-            whole = whole.calm_from(origin + (quiet_from - Instant::ZERO), origin);
+            whole = whole.calm_from(quiet_from, origin);
             whole.quiet_period = Span::ZERO;
         }
         whole.stops_at_first_failure = false;

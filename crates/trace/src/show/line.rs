@@ -66,6 +66,9 @@ impl Line<'_> {
         if let Some(hash) = call.data_hash {
             write!(f, " #{hash}")?;
         }
+        if call.other_hash != 0 {
+            write!(f, " +{:04x}", call.other_hash)?;
+        }
         if call.blocked {
             write!(f, " <{}>", self.entry.at - call.started)?;
         }

@@ -76,6 +76,7 @@ pub fn read_call(at: Instant, descriptor: u64, result: Returned) -> Call<'static
         blocked: false,
         result,
         data_hash: None,
+        other_hash: 0,
         text: b"",
     }
 }

@@ -3,7 +3,7 @@
 use core::mem::{replace, take};
 
 use tidelock_protocol::io_uring::FIRST_NUMBER;
-use tidelock_protocol::record::{self, Arguments, DataHash, Record, Returned};
+use tidelock_protocol::record::{self, Arguments, Record, Returned};
 
 use super::abi::Sqe;
 use super::operations;
@@ -57,6 +57,7 @@ impl RequestCall {
             (&mut self.memory, self.detached.call());
         kernel.recorder.record_accesses(kernel.now, Tid(record::DETACHED_THREAD), &take(accesses));
         let (hash, started) = (take(hash), replace(&mut call.started, kernel.now));
+        let (data_hash, other_hash) = hash.for_record();
         kernel.record(&Record::Call(record::Call {
             process: pid.0,
             thread: tid.0,
@@ -68,10 +69,11 @@ impl RequestCall {
                 errno @ -4095..0 => Returned::Errno(-errno as u16),
                 value => Returned::Value(u64::from(value as u32)),
             },
-            data_hash: (hash != 0).then_some(DataHash(hash)),
+            data_hash,
+            other_hash,
             text,
         }));
         // A syscall in which this happens has done different work if the data differs.
-        kernel.user.absorb(hash.as_bytes());
+        kernel.user.absorb(hash.of_all().as_bytes());
     }
 }

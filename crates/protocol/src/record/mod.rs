@@ -92,9 +92,8 @@ impl Call<'_> {
     /// The hash that its own record has. See [`DataHash::MIN_DATA_BYTES`].
     #[inline]
     fn shown_hash(&self) -> Option<DataHash> {
-        // The forms of `read`, `write`, `send`, `recv` and `vmsplice`, whose result counts the bytes.
-        let is_transfer =
-            matches!(self.number, 0 | 1 | 17..=20 | 44..=47 | 278 | 295 | 296 | 327 | 328);
+        // The forms of `read`, `write`, `send`, `recv` and `splice`, whose result counts the bytes.
+        let is_transfer = matches!(self.number, 0 | 1 | 17..=20 | 40 | 44..=47 | 275 | 276 | 278 | 295 | 296 | 326..=328);
         let is_short = matches!(self.result, Returned::Value(1..DataHash::MIN_DATA_BYTES));
         self.data_hash.filter(|_| !(is_short && is_transfer))
     }

@@ -143,6 +143,7 @@ int main(int count, char **arguments) {
         MUST(mmap(__executable_start - (1 << 20), 1 << 20, PROT_READ, placing | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
         printf("%d\n", call_at_site() == getpid());
     }
+    if (!strcmp(way, "stray")) write(2, __executable_start - PAGE, PAGE);
     if (!strcmp(way, "scattered")) {
         char *code = map(100000, ALL, MAP_PRIVATE);
         long sum = 0;

@@ -126,8 +126,7 @@ fn spoilt_calls_amid_real_work_break_nothing_and_come_out_the_same() {
         bench.tidelock("run scenario.yaml --out run").expect(0);
         let counts = bench.output("run", "host", "stdout");
         assert!(counts.split(", ").all(|count| !count.starts_with("0 ")), "{guest}: {counts}");
-        // The fast path stays: a spoilt pointer may read the trampolines, which differ without it.
-        bench.tidelock("replay run --strict-lockstep --no-cpuid-faulting").expect(0);
+        bench.tidelock("replay run --strict-lockstep --no-cpuid-faulting --no-fast-path").expect(0);
         bench.tidelock("replay run --pack").expect(0);
     });
 }

@@ -122,6 +122,13 @@ fn a_program_may_map_the_place_of_its_trampolines() {
 }
 
 #[test]
+fn a_stray_read_of_the_trampolines_is_the_same_without_the_fast_path() {
+    let bench = Bench::with_program("revealer");
+    reveal(&bench, "stray");
+    assert!(!bench.output("stray", "host", "stderr").is_empty());
+}
+
+#[test]
 fn generated_code_may_be_scattered_over_more_pages_than_linux_allows_mappings() {
     let (bench, scenario) = (Bench::with_program("revealer"), alone("./revealer", "scattered"));
     for (run, scenario) in [("native", scenario.clone()), ("counted", counted(&scenario))] {

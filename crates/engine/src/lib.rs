@@ -55,10 +55,12 @@ pub struct Options {
     /// The [`Echo`] is given all output as it is written.
     pub follows_output: bool,
     pub uses_cpuid_faulting: bool,
+    /// Without it, a guest that comes from a trampoline is sent back to trap.
+    pub uses_fast_path: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
-    /// The real CPU time that a thread may use with no call, before the attempt is given up.
+    /// The real CPU time that a host may use while its clock hardly moves, before the attempt is given up.
     pub cpu_budget: Duration,
     /// The real memory that the run may take, if that is less than the machine has.
     pub memory_budget_bytes: Option<u64>,

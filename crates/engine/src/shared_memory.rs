@@ -75,6 +75,7 @@ impl SharedMemory {
             keeps_payloads: options.keeps_payloads,
             shows_accesses: options.shows_accesses,
             follows_output: options.follows_output,
+            uses_fast_path: options.uses_fast_path,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,

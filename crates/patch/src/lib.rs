@@ -29,13 +29,11 @@ use crate::detour::Detour;
 use crate::elf::{Code, Image, RegionKind};
 use crate::sweep::LinearSweep;
 
-/// How a call gets to the shim. The trampolines take the same room in each case.
+/// How a call gets to the shim. The trampolines are the same in each case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Calls {
     /// Its trampoline ends in the shim.
     Direct,
-    /// Its trampoline ends at the original site.
-    Trapped,
     /// Its trampoline is unused, so each instruction runs where a debugger expects it.
     InPlace,
 }

@@ -46,9 +46,6 @@ const CPUID: ShimEntry = ShimEntry {
 /// By `rdx` and `rax`.
 const READ_TIME: ShimEntry = ShimEntry { load_entry: &[0x48, 0xb8], jump: &[0xff, 0xe0], ..CPUID };
 
-/// Every trampoline has this much room after its copies to make a call, however it does that.
-const CALL_BYTES: usize = 20;
-
 /// `None` if there is no room for them within a jump's reach.
 pub(crate) fn assemble(image: &Image, detours: &[Detour], calls: Calls) -> Option<Patch> {
     let end = image.addresses.start;
@@ -70,7 +67,7 @@ fn assemble_at(start: u64, detours: &[Detour], calls: Calls) -> Option<Patch> {
         if calls != Calls::InPlace || !is_for_shim {
             edits.push(detour.code.edit(jump.start, jump.bytes));
         }
-        output.trampoline(detour, calls)?;
+        output.trampoline(detour)?;
     }
     let mut trampolines = output.bytes;
     trampolines.resize(trampolines.len().next_multiple_of(PAGE_BYTES as usize), BREAKPOINT);
@@ -83,14 +80,14 @@ struct Assembler {
 }
 
 impl Assembler {
-    fn trampoline(&mut self, detour: &Detour, calls: Calls) -> Option<()> {
+    fn trampoline(&mut self, detour: &Detour) -> Option<()> {
         let Detour { code, displaced, site, work } = detour;
         displaced.iter().try_for_each(|instruction| self.copy(code, instruction))?;
         let (mask, saved_area) = match *work {
             Work::Fence => return self.fence(code, site),
-            Work::Syscall => return self.call(site, calls, &SYSCALL, site.next_ip()),
-            Work::Cpuid => return self.call(site, calls, &CPUID, site.ip()),
-            Work::ReadTime => return self.call(site, calls, &READ_TIME, site.ip()),
+            Work::Syscall => return self.call(&SYSCALL, site.next_ip()),
+            Work::Cpuid => return self.call(&CPUID, site.ip()),
+            Work::ReadTime => return self.call(&READ_TIME, site.ip()),
             Work::SaveVectors { mask, area } => (mask, Some(area)),
             Work::RestoreVectors { mask } => (mask, None),
         };
@@ -103,22 +100,9 @@ impl Assembler {
         self.relative(JUMP, site.next_ip())
     }
 
-    fn call(
-        &mut self,
-        site: &Instruction,
-        calls: Calls,
-        way: &ShimEntry,
-        address: u64,
-    ) -> Option<()> {
-        let end = self.bytes.len() + CALL_BYTES;
-        match calls {
-            Calls::Direct => {
-                self.relative(way.load_address, address)?;
-                self.bytes.extend([way.load_entry, &way.entry.to_le_bytes(), way.jump].concat());
-            }
-            Calls::Trapped | Calls::InPlace => self.relative(JUMP, site.ip())?,
-        }
-        self.bytes.resize(end, BREAKPOINT);
+    fn call(&mut self, way: &ShimEntry, address: u64) -> Option<()> {
+        self.relative(way.load_address, address)?;
+        self.bytes.extend([way.load_entry, &way.entry.to_le_bytes(), way.jump].concat());
         Some(())
     }
 

@@ -46,7 +46,7 @@ pub struct ControlBlock {
 #[repr(C)]
 pub struct Setup {
     pub world_bytes: u64,
-    /// The real CPU time that a thread may use with no call.
+    /// The real CPU time that a host may use while its clock hardly moves.
     pub cpu_budget: Span,
     pub processes: Processes,
     pub engine_pid: u32,
@@ -54,6 +54,7 @@ pub struct Setup {
     pub shows_accesses: bool,
     /// The worker is to be given each piece of [`crate::echo`] at once.
     pub follows_output: bool,
+    pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.

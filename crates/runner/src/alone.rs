@@ -128,7 +128,7 @@ impl<'a> Alone<'a> {
             (host == self.host).then(|| lock(&hasher).add(records));
             Ok(())
         };
-        let (inputs, options) = (self.inputs(self.options.calls())?, self.engine_options());
+        let (inputs, options) = (self.inputs(Calls::Direct)?, self.engine_options());
         tidelock_engine::run(
             &self.table,
             &inputs,
@@ -166,7 +166,7 @@ impl<'a> Alone<'a> {
 
     /// Runs the host to the end, and returns its digest.
     pub fn run(&self, listener: &mut Listener, watch: &mut Watch) -> Result<Digest> {
-        let single_host = self.start(self.options.calls(), self.engine_options())?;
+        let single_host = self.start(Calls::Direct, self.engine_options())?;
         let mut hasher = HostHasher::default();
         let mut listener = |records: &[u8]| {
             hasher.add(records);
@@ -182,7 +182,7 @@ impl<'a> Alone<'a> {
         take: &mut dyn FnMut(&[u8]) -> tidelock_trace::Result<ControlFlow<()>>,
     ) -> Result<()> {
         let options = tidelock_engine::Options { shows_accesses: true, ..self.engine_options() };
-        let (single_host, mut last) = (self.start(self.options.calls(), options)?, None);
+        let (single_host, mut last) = (self.start(Calls::Direct, options)?, None);
         let mut listener = |frames: &[u8]| match last.insert(take(frames)) {
             Ok(ControlFlow::Continue(())) => Ok(()),
             _ => Err(tidelock_engine::Error::Interrupted),

@@ -106,10 +106,6 @@ pub struct Options {
 }
 
 impl Options {
-    fn calls(self) -> Calls {
-        if self.uses_fast_path { Calls::Direct } else { Calls::Trapped }
-    }
-
     fn for_engine(self, scenario: &Scenario, hosts: usize) -> tidelock_engine::Options {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
         tidelock_engine::Options {
@@ -118,6 +114,7 @@ impl Options {
             keeps_payloads: self.keeps_payloads,
             shows_accesses: false,
             follows_output: false,
+            uses_fast_path: self.uses_fast_path,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,
@@ -231,7 +228,7 @@ impl<'a> Attempt<'a> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
         let (table, world) = (&self.resolved.table, self.resolved.world());
-        let inputs = warm_state.inputs(self.source, options.calls())?;
+        let inputs = warm_state.inputs(self.source, Calls::Direct)?;
         let engine_options = tidelock_engine::Options {
             follows_output: self.follows_output,
             ..options.for_engine(self.scenario, world.host_count())

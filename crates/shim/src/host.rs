@@ -95,8 +95,21 @@ fn start_timers() {
 }
 
 pub extern "C" fn on_syscall() {
+    if this().wants_traps.get() && go_back_to_syscall() {
+        return;
+    }
     footprint::at_call();
     serve(Trap::Syscall);
+}
+
+/// Has the guest run the instruction that its trampoline stood for. The vDSO has none.
+#[cold]
+fn go_back_to_syscall() -> bool {
+    // SAFETY: the gate has just filled the frame, which is ours until we return to it.
+    let (rip, mut code) = (unsafe { &mut (*gate::registers()).rip }, [0; 2]);
+    let is_site = RealPlatform.read(rip.wrapping_sub(2), &mut code).is_ok() && code == [0x0f, 0x05];
+    *rip -= if is_site { 2 } else { 0 };
+    is_site
 }
 
 #[inline(always)]

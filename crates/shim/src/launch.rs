@@ -137,6 +137,7 @@ fn use_huge_pages(range: Range<u64>, protection: u32) {
 
 fn arm_traps() {
     trap::install();
+    this().wants_traps.set(!control_block().setup.uses_fast_path);
     // SAFETY: they touch no memory, and the shim runs neither instruction.
     unsafe {
         // Further huge pages would cost each of thousands of stacks two megabytes.

@@ -34,6 +34,8 @@ pub struct Process {
     /// Whether no guest has run yet in this turn, and how many more calls the footprint is to see.
     pub is_guest_cold: Cell<bool>,
     pub calls_to_look_at: Cell<u8>,
+    /// For `--no-fast-path`. The trampolines are as ever, since a guest can read them.
+    pub wants_traps: Cell<bool>,
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
     pub mailbox: mailbox::MailboxCursor,
@@ -72,6 +74,7 @@ pub static PROCESS: Process = Process {
     is_counted: Cell::new(false),
     is_guest_cold: Cell::new(false),
     calls_to_look_at: Cell::new(0),
+    wants_traps: Cell::new(false),
     ticks_in_shim: AtomicU32::new(0),
     mailbox: mailbox::MailboxCursor::new(),
     disturbance: disturb::Disturbance::new(),

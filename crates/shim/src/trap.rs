@@ -147,7 +147,9 @@ extern "C" fn on_trap() {
 }
 
 /// The guest has reached a patched instruction, whose trampoline saves the cost of a real trap. The
-/// kernel sees the fault that the instruction would have raised.
+/// kernel sees the fault that the instruction would have raised. With `--no-fast-path` it does raise it.
 pub extern "C" fn on_instruction() {
-    host::serve(Trap::Exception(cause::protection_fault()));
+    if !this().wants_traps.get() {
+        host::serve(Trap::Exception(cause::protection_fault()));
+    }
 }

@@ -79,7 +79,7 @@ fn a_cached_patch_is_used_and_any_damage_to_it_is_repaired() {
     assert!(is_right());
     assert_eq!(first.metadata().unwrap().nlink(), 1, "a whole entry was written again");
 
-    assert!(patched_library(Calls::Trapped, Some((cache.path(), "1"))) != expected);
+    assert!(patched_library(Calls::InPlace, Some((cache.path(), "1"))) != expected);
     let other = entries(cache.path()).into_iter().find(|path| path != entry).unwrap();
     let flipped = (0..whole.len()).step_by(whole.len() / 7).map(|at| {
         let mut bytes = whole.clone();

@@ -61,11 +61,12 @@ fn edits_go_where_the_labels_are_and_nowhere_else() {
 }
 
 #[test]
-fn the_slow_variant_differs_only_inside_the_trampolines() {
-    let [fast, slow] = [Calls::Direct, Calls::Trapped].map(|it| patch(&LIBRARY.file, it).unwrap());
-    assert_ne!(fast.trampolines, slow.trampolines);
+fn a_debuggers_variant_only_lacks_some_jumps() {
+    let [fast, slow] = [Calls::Direct, Calls::InPlace].map(|it| patch(&LIBRARY.file, it).unwrap());
+    assert!(slow.detours.len() < fast.detours.len());
+    assert!(slow.detours.iter().all(|edit| fast.detours.contains(edit)));
     assert_eq!(fast.trampolines_address.wrapping_add(fast.trampolines.len() as u64), 0);
-    assert_eq!(Patch { trampolines: fast.trampolines.clone(), ..slow }, fast);
+    assert_eq!(Patch { detours: fast.detours.clone(), ..slow }, fast);
 }
 
 /// A second opinion. These two hold no data in their code, so a disassembler gets them right.

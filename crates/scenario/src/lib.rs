@@ -220,7 +220,7 @@ impl Scenario {
         &self.places.included
     }
 
-    /// How much real CPU time a thread may use without making a call.
+    /// How much real CPU time a host may use while its clock hardly moves.
     pub fn cpu_budget(&self) -> Duration {
         const DEFAULT: Duration = Duration::from_secs(120);
         self.document.general.cpu_budget.map_or(DEFAULT, |budget| Duration::from_nanos(budget.0))

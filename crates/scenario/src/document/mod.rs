@@ -155,7 +155,7 @@ pub struct General {
     /// Files that show when they were really modified, so that caches of them are found to be fresh.
     #[serde(default)]
     pub keep_times: Vec<Paths>,
-    /// How much real CPU time a thread may use without making a call.
+    /// How much real CPU time a host may use while its clock hardly moves.
     pub cpu_budget: Option<Time>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,

@@ -11,6 +11,9 @@ unknown, but such a queue is now replaced with or without a submitter.
 A first version took the time since it had first seen any order. A worker that woke from a stall then built a queue that a submitter was just
 building, which `fleet/` caught. Now only the time between its own looks counts, for one and the same order.
 
+Orders were at first withdrawn by deleting them, which looks like a loss to anybody who watches the store. Now a mark withdraws them, and
+`collect` deletes both.
+
 **Test.** `workers_build_the_queue_of_a_detached_sweep_again_but_not_of_one_that_was_stopped` in `tests/tests/workers.rs`.
 
 **Cost.** Two new folders in the store. An order whose last seeds are waiting for a submitter has one worker list the store every three leases.

@@ -224,6 +224,7 @@ fn workers_build_the_queue_of_a_detached_sweep_again_but_not_of_one_that_was_sto
     rig.replace_queue();
     let _worker = rig.worker("one", "");
     eventually("the orders are carried out", || {
+        rig.bench.tidelock("collect store").expect(0);
         rig.finished() >= before + 20 && rig.bench.files("store/orders").is_empty()
     });
     assert_eq!(rig.finished(), before + 20);

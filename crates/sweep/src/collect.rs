@@ -95,6 +95,8 @@ impl Sweep {
 
     pub async fn collect(&self) -> Result<Collected> {
         self.store.remove_abandoned_probes().await?;
+        self.remove_withdrawn_orders().await?;
+        self.remove_rebuilding_turns().await?;
         let (drafts, reading) =
             (self.store.remove_unfinished_writes(), self.read_leftovers().await?);
         let mut doomed: Vec<&Object> = Vec::new();

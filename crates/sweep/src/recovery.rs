@@ -4,7 +4,7 @@
 //! A submitter would do that sooner, so workers wait until any that is there has had its chance. They
 //! then take turns, so that a thousand of them don't all read the store and send the same jobs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -16,7 +16,7 @@ use crate::blame::has_failed_widely;
 use crate::orders::Order;
 use crate::queue::{Job, Lane, Queue};
 use crate::window::{self, Window};
-use crate::{CheckLevel, Error, History, Result, Runner, dispatch, unix_time_ms};
+use crate::{CheckLevel, Error, History, Result, RunName, Runner, Sweep, dispatch, unix_time_ms};
 
 const REBUILDS: &str = "rebuilds";
 /// The mean pause between two looks, for a worker that is idle.
@@ -106,24 +106,16 @@ impl<'a> Recovery<'a> {
     async fn take_turn(&self, period: Duration) -> Result<bool> {
         let store = &self.runner.sweep.store;
         let key = format!("{REBUILDS}/{}", u128::from(unix_time_ms()) / period.as_millis());
-        let is_ours = store.claim(&key, &self.runner.id).await? == self.runner.id;
-        if is_ours {
-            let is_turn = |key: &str| key[REBUILDS.len() + 1..].parse::<u64>().is_ok();
-            for past in store.list(REBUILDS).await? {
-                if past.key != key && is_turn(&past.key) {
-                    store.delete(&past.key).await?;
-                }
-            }
-        }
-        Ok(is_ours)
+        Ok(store.claim(&key, &self.runner.id).await? == self.runner.id)
     }
 
     async fn rebuild(&self, orders: Vec<(String, Order)>, lease: Duration) -> Result<()> {
         let (sweep, mut jobs) = (&self.runner.sweep, Vec::new());
+        let mut covered = BTreeSet::new();
         for (key, order) in orders {
-            match self.jobs_for(&order).await? {
+            match self.jobs_for(&order, &mut covered).await? {
                 Some(some) => jobs.push((key, some)),
-                None => sweep.store.delete(&key).await?,
+                None => sweep.withdraw(&key).await?,
             }
         }
         // Reading the store takes time, in which a submitter may have come or gone.
@@ -142,8 +134,13 @@ impl<'a> Recovery<'a> {
         self.queue.send(&jobs, Lane::Back).await
     }
 
-    /// `None` if the order has been carried out. A run that waits for a submitter gets no job.
-    async fn jobs_for(&self, order: &Order) -> Result<Option<Vec<Job>>> {
+    /// `None` if the order has been carried out. A run that waits for a submitter gets no job, nor does
+    /// one that is `covered` by the jobs of another order.
+    async fn jobs_for(
+        &self,
+        order: &Order,
+        covered: &mut BTreeSet<RunName>,
+    ) -> Result<Option<Vec<Job>>> {
         let (seeds, policy) = (order.seeds(), order.policy);
         let mut survey = self.runner.sweep.survey(Some(&seeds), CheckLevel::Quick).await?;
         let mut awaits_a_fit_worker = false;
@@ -155,7 +152,9 @@ impl<'a> Recovery<'a> {
         let needy = Vec::from_iter(survey.values().filter(|it| it.need(&policy).is_some()));
         let mut runnable = Vec::new();
         for &history in &needy {
-            if !self.runner.waits_for_a_submitter(history).await? {
+            if !self.runner.waits_for_a_submitter(history).await?
+                && covered.insert(history.name.clone())
+            {
                 runnable.push(history);
             }
         }
@@ -171,5 +170,17 @@ impl<'a> Recovery<'a> {
             return Ok(());
         }
         self.runner.sweep.delete_events(history, |event| matches!(event, Event::Postponed(_))).await
+    }
+}
+
+impl Sweep {
+    /// If the present turn is among them, that only lets a second worker have it too.
+    pub(crate) async fn remove_rebuilding_turns(&self) -> Result<()> {
+        for object in self.store.list(REBUILDS).await? {
+            if object.key[REBUILDS.len() + 1..].parse::<u64>().is_ok() {
+                self.store.delete(&object.key).await?;
+            }
+        }
+        Ok(())
     }
 }

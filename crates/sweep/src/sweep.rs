@@ -6,6 +6,7 @@
 //! starts/N                            the head's random number, in case the head is lost
 //! ranges/FIRST..LAST                  seeds that somebody has asked for
 //! orders/HASH.json                    seeds that workers are to finish, with or without a submitter
+//! orders/HASH.json.withdrawn          says that they no longer are
 //! rebuilds/N                          says that a worker is building the queue again
 //! inputs/ID/N.json                    a layer: what the bundle has gained since
 //! witnesses/ID/N                      says that there is such a layer

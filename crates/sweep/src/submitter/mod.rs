@@ -519,7 +519,7 @@ impl Submitter {
                 };
                 let is_ours = self.order.as_ref() == Some(&order);
                 if is_ours || !self.is_guided() && order.seeds().0.iter().all(is_over) {
-                    self.sweep.store.delete(&key).await?;
+                    self.sweep.withdraw(&key).await?;
                 } else {
                     is_needed = true;
                 }

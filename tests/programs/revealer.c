@@ -42,8 +42,8 @@ static void generated(void) {
     printf("%lx\n", run(memcpy(open + 64, RDRAND, sizeof RDRAND)));
     MUST(pipe(ends)), MUST(write(ends[1], RDRAND, sizeof RDRAND)), MUST(read(ends[0], open + 128, 64));
     printf("%lx\n", run(open + 128));
-    // incb 1(%rip); ret
-    run(memcpy(open + 192, "\xfe\x05\x01\0\0\0\xc3", 7));
+    // It writes its own next instruction: movl $rdrand, 0(%rip); four nops; ret
+    printf("%lx\n", run(memcpy(open + 192, "\xc7\x05\0\0\0\0\x48\x0f\xc7\xf0\x90\x90\x90\x90\xc3", 15)));
 }
 
 // Ours are the exact results, rounded down. Real processors give only 12 bits of those.

@@ -72,7 +72,7 @@ fn reveal(bench: &Bench, way: &str) -> String {
 #[test]
 fn random_numbers_in_generated_code_come_from_the_seed() {
     let bench = Bench::with_program("revealer");
-    assert_eq!(reveal(&bench, "generated").lines().count(), 5);
+    assert_eq!(reveal(&bench, "generated").lines().count(), 6);
     let ended = bench.run(&alone("./revealer", "shared"), "shared", "").expect(3);
     ended.says("UnsupportedInstruction").says("`execution: counted`");
 }

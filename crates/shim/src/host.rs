@@ -143,6 +143,11 @@ fn run(mut next: Next) {
                 return disturb::keep_ticking();
             }
             Next::Halt => return debug::halt(Cause::Watched),
+            Next::Store { page } => {
+                this().open_page.set(Some(page));
+                // SAFETY: the frame holds the guest, and nothing of the shim's is left to finish.
+                unsafe { gate::leave_for_one_instruction() }
+            }
             Next::Switch(other) if pack::is_packed() => pack::enter_space(host().spaces.get(other)),
             Next::Switch(other) => {
                 // If the engine has moved the host, it has moved this process.

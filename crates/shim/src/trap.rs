@@ -99,6 +99,13 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     {
         fail(format_args!("this machine could not provide a page of shared memory; free memory"));
     }
+    if let Some(page) = this().open_page.take() {
+        host::kernel().end_store(page);
+        context.registers.flags &= !stepper::TRAP_FLAG;
+        if signal as u32 == SIGTRAP {
+            return;
+        }
+    }
     if counted::is_on() && counted::on_signal(info, context) {
         return;
     }

@@ -22,6 +22,8 @@ const MAX_SWEEPS: u32 = 1 << 16;
 /// Each run of swept pages may split a real mapping in three, and Linux allows 65,530.
 const MAX_RUNS: usize = 1 << 12;
 
+const MAX_INSTRUCTION_BYTES: u64 = 15;
+
 /// One address space's. A call's [`StoreAdmitter`] shares it.
 #[derive(Default)]
 pub struct GeneratedCode(Rc<RefCell<Pages>>);
@@ -109,27 +111,46 @@ pub(super) fn withhold(
     space.generated.0.borrow_mut().unswept.insert(pages);
 }
 
+/// How a thread goes on after a fault that only a sweep or a guard has caused.
+pub enum Resumption {
+    Freely,
+    /// Its instruction stores into its own page, which has both rights until [`close_code_page`].
+    ForOneInstruction,
+}
+
+/// The instruction that stores into its own `page` has run.
+pub fn close_code_page(kernel: &mut Kernel, page: u64) {
+    let pages = page..page + PAGE_BYTES;
+    kernel.platform.protect(pages.clone(), Protection::READ | Protection::WRITE);
+    kernel.spaces.memory_here().generated.0.borrow_mut().unswept.insert(pages);
+}
+
 /// If only a sweep that is due, or a guard, has caused `exception` at `rip`, lets the instruction work
 /// when it is tried again.
 #[cold]
-pub fn resolve_code_fault(kernel: &mut Kernel, exception: &Exception, rip: u64, rsp: u64) -> bool {
+pub fn resolve_code_fault(
+    kernel: &mut Kernel,
+    exception: &Exception,
+    rip: u64,
+    rsp: u64,
+) -> Option<Resumption> {
     let (platform, page) = (kernel.platform, page_down(exception.address));
     let space = kernel.spaces.memory_here();
     let state = space.generated.0.clone();
     if exception.error_code & Exception::WRITE != 0 {
-        // An instruction that stores into its own page needs both rights at once.
-        let is_guarded = state.borrow_mut().admit_store(platform, page..page + PAGE_BYTES);
-        if is_guarded && (page.saturating_sub(15)..page + PAGE_BYTES).contains(&rip) {
-            state.borrow_mut().sweeps.insert(page, MAX_SWEEPS);
+        let pages = page..page + PAGE_BYTES;
+        state.borrow_mut().admit_store(platform, pages.clone()).then_some(())?;
+        if !(page.saturating_sub(MAX_INSTRUCTION_BYTES)..pages.end).contains(&rip) {
+            return Some(Resumption::Freely);
         }
-        return is_guarded;
+        platform.protect(pages.clone(), Protection::all());
+        state.borrow_mut().unswept.remove(pages);
+        return Some(Resumption::ForOneInstruction);
     }
     let is_due =
         exception.error_code & Exception::FETCH != 0 && state.borrow().unswept.contains(&page);
     let found = space.at(page).filter(|(pages, it)| is_due && page < it.end_of_source(pages));
-    let Some((pages, mapping)) = found.map(|(pages, it)| (pages.clone(), it.clone())) else {
-        return false;
-    };
+    let (pages, mapping) = found.map(|(pages, it)| (pages.clone(), it.clone()))?;
     if state.borrow().unswept.len() + state.borrow().guarded.len()
         > 2 * MAX_RUNS + space.mapping_count()
     {
@@ -154,7 +175,7 @@ pub fn resolve_code_fault(kernel: &mut Kernel, exception: &Exception, rip: u64, 
     } else {
         mapping.realise_protection(platform, page);
     }
-    true
+    Some(Resumption::Freely)
 }
 
 /// Plants the traps in `page`, which a thread is entering at `rip`.

@@ -26,7 +26,7 @@ mod watch;
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
-pub use generated::resolve_code_fault;
+pub use generated::{Resumption, close_code_page, resolve_code_fault};
 pub use listing::module_at;
 pub use load::load;
 pub use map::{Placement, map, move_break, protect, unmap};

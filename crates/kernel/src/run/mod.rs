@@ -18,7 +18,7 @@ mod watchdog;
 use tidelock_protocol::counted::Update;
 
 use crate::cpu::Emulated;
-use crate::memory::{self, Fault};
+use crate::memory::{self, Fault, Resumption};
 use crate::platform::{Exception, Outlook, Registers};
 use crate::prelude::*;
 use crate::schedule::{CALL_COST, DeferredWork, Step, Vain};
@@ -50,13 +50,16 @@ pub enum Trap {
     Untranslatable(&'static str),
 }
 
-/// What the shim is to do. After all but `Run` and `Halt` it calls [`Kernel::proceed`] again.
+/// What the shim is to do. After all but `Run`, `Halt` and `Store` it calls [`Kernel::proceed`] again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// Return to the guest with the registers that were filled in.
     Run,
     /// The same, once a debugger that watches the thread has seen it.
     Halt,
+    /// The same for one instruction, which stores into its own page of code. Then call
+    /// [`Kernel::end_store`], and let the guest go on.
+    Store { page: u64 },
     /// Go on in another real process of this host.
     Switch(SpaceId),
     /// Fork this real process, with the guest's memory or empty. The child waits to be switched to.
@@ -88,16 +91,21 @@ impl Kernel {
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
             Trap::Exception(exception)
                 if exception.trap_number == Exception::PAGE_FAULT
-                    && memory::resolve_code_fault(
+                    && let Some(resumption) = memory::resolve_code_fault(
                         self,
                         &exception,
                         registers.rip,
                         registers.rsp,
                     ) =>
             {
-                if !self.scheduler.is_stopped() {
-                    let is_watched = self.is_watched();
-                    return if is_watched { Next::Halt } else { Next::Run };
+                match resumption {
+                    _ if self.scheduler.is_stopped() => {}
+                    Resumption::ForOneInstruction => {
+                        return Next::Store { page: memory::page_down(exception.address) };
+                    }
+                    Resumption::Freely => {
+                        return if self.is_watched() { Next::Halt } else { Next::Run };
+                    }
                 }
             }
             Trap::Exception(exception)
@@ -112,6 +120,11 @@ impl Kernel {
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }
         self.proceed(self.spaces.here(), registers)
+    }
+
+    /// See [`Next::Store`].
+    pub fn end_store(&mut self, page: u64) {
+        memory::close_code_page(self, page);
     }
 
     #[cold]

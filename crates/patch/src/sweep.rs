@@ -173,6 +173,8 @@ fn is_possible(image: &Image, code: &Code, instruction: &Instruction) -> bool {
         In | Insb | Insw | Insd | Out | Outsb | Outsw | Outsd | Cli | Sti | Int1 => false,
         Retf | Iret | Iretd => false,
         _ if instruction.is_call_far_indirect() || instruction.is_jmp_far_indirect() => false,
+        // A table's address, less the least of its indices, may lie anywhere.
+        Lea => true,
         _ if instruction.is_ip_rel_memory_operand() => (image.addresses.start
             ..=image.addresses.end)
             .contains(&instruction.ip_rel_memory_address()),

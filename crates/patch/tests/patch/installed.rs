@@ -142,7 +142,10 @@ fn no_revealing_instruction_is_missed_and_nothing_else_is_changed() {
     files.retain(|path| is_linked_for_x86_64(path) && !path.starts_with("/usr/lib/debug"));
     if !takes_all {
         files = files.iter().step_by(files.len().div_ceil(SAMPLE_FILES)).cloned().collect();
-        files.push("/lib64/ld-linux-x86-64.so.2".into());
+        files.extend(
+            ["/lib64/ld-linux-x86-64.so.2", "/lib/x86_64-linux-gnu/libmvec.so.1"]
+                .map(PathBuf::from),
+        );
     }
     let (traps, disputes): (Vec<_>, Vec<_>) = files.par_iter().map(|it| compare(it)).unzip();
     let (traps, disputes) = (traps.iter().sum::<usize>(), disputes.concat());

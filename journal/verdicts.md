@@ -116,7 +116,7 @@ A fifth attack went for those repairs, with 35 small scenarios.
 
 - **Two more recoveries passed.** A server that exited at once in each try, for five minutes, had run for only milliseconds, so the delays
   between tries now count. One that hung for 199 s passed because the next fault happened to cure it, so every start is now judged, and not
-  only those after the last sign. A start that gets ready late by itself still passes.
+  only those after the last sign. A start that gets ready late [fails if the scenario sets a time](bugs/late-recovery-passes.md).
 - **A link was followed only when it was made.** A log behind a listed link escaped once it was rotated, replaced, or created after the link.
   Listed links are now followed again after every new name.
 - **Half a line still hid the next,** after a seek, an exit with an error, or 32 KiB of it.

@@ -3,7 +3,7 @@
 //!
 //! `SEEDS=200 cargo test -p tidelock-tests --test databases` is a longer round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_tests::Bench;
 
@@ -18,9 +18,7 @@ const CHAOS: &str = "chaos:
   { longest_delay: 1ms, may_fail: db, at_most: 4, longest_outage: 1ms, between: 5ms..140ms,
     without: [WITHOUT], branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
 
-const LONGEST_OUTAGE_NS: u64 = 1_000_000;
-
-/// What two processes on each host, which share a database, went through.
+/// What the processes on each host, which share a database, went through.
 #[derive(Debug, Default)]
 struct Tally {
     starts: u64,
@@ -28,38 +26,26 @@ struct Tally {
     /// Starts that didn't find a commit which had been acknowledged, and numbers that were
     /// acknowledged twice with no such start between.
     losses: u64,
-    /// Those of the losses in which every commit was made just after a process had given up on an
-    /// I/O error, when the cache may have shown pages that the disk lacked.
-    losses_to_the_cache: u64,
     breakages: Vec<String>,
 }
 
 impl Tally {
     fn count(&mut self, output: &str) {
-        // Each number, and whether its commit may rest on such pages.
-        let (mut acknowledged, mut cache_is_true_from) = (BTreeMap::new(), 0);
-        for (time_ns, line) in in_order(output) {
+        let mut acknowledged = BTreeSet::new();
+        for line in in_order(output) {
             let (word, rest) = line.split_once(' ').expect("two words");
             match (word, rest.parse::<u64>()) {
                 ("looking", _) => {}
                 ("committed", Ok(number)) => {
                     self.commits += 1;
-                    let earlier = acknowledged.insert(number, time_ns < cache_is_true_from);
-                    self.losses += u64::from(earlier.is_some());
+                    self.losses += u64::from(!acknowledged.insert(number));
                 }
                 ("found", Ok(number)) => {
                     self.starts += 1;
                     // After a loss the count starts again. To be found is not to be acknowledged.
-                    let lost = acknowledged.split_off(&(number + 1));
-                    self.losses += u64::from(!lost.is_empty());
-                    self.losses_to_the_cache += u64::from(lost.values().min() == Some(&true));
+                    self.losses += u64::from(!acknowledged.split_off(&(number + 1)).is_empty());
                 }
-                _ => {
-                    if rest == "disk I/O error" {
-                        cache_is_true_from = time_ns + LONGEST_OUTAGE_NS;
-                    }
-                    self.breakages.push(rest.into());
-                }
+                _ => self.breakages.push(rest.into()),
             }
         }
     }
@@ -67,35 +53,35 @@ impl Tally {
 
 /// A host's lines, from `trace output --json`, whose order no guest's clock can upset. What a start
 /// found takes the place of the line with which it began to look.
-fn in_order(output: &str) -> Vec<(u64, String)> {
+fn in_order(output: &str) -> Vec<String> {
     let (mut lines, mut looks) = (Vec::new(), BTreeMap::new());
     for line in output.lines().map(|line| line.parse::<serde_json::Value>().unwrap()) {
         let (pid, text) = (line["pid"].as_u64(), line["text"].as_str().unwrap().to_owned());
         if text.starts_with("looking") {
             looks.insert(pid, lines.len());
         }
-        let time_ns = line["time_ns"].as_u64().unwrap();
         match text.starts_with("found") {
-            true => lines[looks[&pid]] = (time_ns, text),
-            false => lines.push((time_ns, text)),
+            true => lines[looks[&pid]] = text,
+            false => lines.push(text),
         }
     }
     lines
 }
 
 fn suffer(arguments: &str) -> Tally {
-    suffer_from(FAULTS, 1, arguments)
+    suffer_from(FAULTS, 1, 2, arguments)
 }
 
 /// `rounds` multiplies the number of seeds.
-fn suffer_from(trouble: &str, rounds: u64, arguments: &str) -> Tally {
+fn suffer_from(trouble: &str, rounds: u64, processes: usize, arguments: &str) -> Tally {
     let bench = Bench::default();
     bench.compile("programs/databases.c", &["-lsqlite3", "-llmdb"]);
     let process =
         format!("{{ path: ./databases, args: {arguments}, expected_final_state: running }}");
+    let processes = vec![process; processes].join(", ");
     let scenario = format!(
         "general: {{ stop_time: 150ms }}
-hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{process}, {process}] }} }}
+hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{processes}] }} }}
 {trouble}"
     );
     let mut tally = Tally::default();
@@ -149,29 +135,28 @@ fn lmdb_loses_nothing() {
     assert_unharmed(suffer("[lmdb, writemap]"));
 }
 
-fn under_chaos(without: &str) -> [Tally; 3] {
-    let sqlite = |pragmas| format!("[sqlite, '{pragmas};pragma wal_autocheckpoint=30']");
-    [
-        &sqlite("pragma synchronous=extra;pragma journal_mode=delete"),
-        &sqlite("pragma synchronous=full;pragma journal_mode=wal"),
-        "[lmdb, plain]",
-    ]
-    .map(|arguments| suffer_from(&CHAOS.replace("WITHOUT", without), 3, arguments))
+const WITH_JOURNAL: &str =
+    "[sqlite, 'pragma synchronous=extra;pragma journal_mode=delete;pragma wal_autocheckpoint=30']";
+const WITH_LOG: &str =
+    "[sqlite, 'pragma synchronous=full;pragma journal_mode=wal;pragma wal_autocheckpoint=30']";
+const LMDB: &str = "[lmdb, plain]";
+
+fn under_chaos(without: &str, processes: usize, arguments: &str) -> Tally {
+    suffer_from(&CHAOS.replace("WITHOUT", without), 3, processes, arguments)
 }
 
 #[test]
 fn chaos_harms_neither() {
-    under_chaos("disk_full, io_error, failed_sync").into_iter().for_each(assert_unharmed);
+    for arguments in [WITH_JOURNAL, WITH_LOG, LMDB] {
+        assert_unharmed(under_chaos("disk_full, io_error, failed_sync", 2, arguments));
+    }
 }
 
 /// A guest may give up with what its library says of a disk error, which SQLite can take for
 /// corruption. Every run must pass, so the verdict has found such an error behind each exit. No
 /// error excuses a wrong row or a crash.
-///
-/// SQLite's write-ahead log has one real way to lose commits: a process gives up on a failed sync,
-/// and another recovers the log from the cache and appends to it. No other loss is allowed.
-#[test]
-fn disk_errors_stop_both_but_harm_neither() {
+#[track_caller]
+fn assert_only_stopped(mut tally: Tally) {
     const ERRORS: [&str; 7] = [
         "Input/output error",
         "No space left on device",
@@ -181,14 +166,31 @@ fn disk_errors_stop_both_but_harm_neither() {
         "database disk image is malformed",
         "its integrity check fails",
     ];
-    let mut tallies = under_chaos("");
-    let [_, with_log, _] = &mut tallies;
-    with_log.losses -= with_log.losses_to_the_cache;
-    for mut tally in tallies {
-        assert!(!tally.breakages.is_empty(), "no disk error was met");
-        tally.breakages.retain(|why| !ERRORS.contains(&why.as_str()));
-        assert_unharmed(tally);
-    }
+    assert!(!tally.breakages.is_empty(), "no disk error was met");
+    tally.breakages.retain(|why| !ERRORS.contains(&why.as_str()));
+    assert_unharmed(tally);
+}
+
+#[test]
+fn disk_errors_stop_sqlite_with_a_journal_but_do_no_harm() {
+    assert_only_stopped(under_chaos("", 2, WITH_JOURNAL));
+}
+
+#[test]
+fn disk_errors_stop_lmdb_but_do_no_harm() {
+    assert_only_stopped(under_chaos("", 2, LMDB));
+}
+
+/// A failed sync does harm a write-ahead log that two processes share: one gives up, and the other
+/// goes on from pages that only the cache has. So that fault meets only one process here.
+#[test]
+fn disk_errors_stop_sqlite_with_a_log_but_do_no_harm() {
+    assert_only_stopped(under_chaos("", 1, WITH_LOG));
+}
+
+#[test]
+fn disk_errors_but_for_failed_syncs_do_no_harm_to_a_shared_log() {
+    assert_only_stopped(under_chaos("failed_sync", 2, WITH_LOG));
 }
 
 /// SQLite's manual says so of both. In the first, the removal of the journal is never synced.

@@ -196,3 +196,79 @@ faults: [{{ do: io_error, at: 2s, for: 1s }}]"
         run("free").expect(1).says("reporting a defect");
     }
 }
+
+/// Runs `programs/device.c` on a host with two files of zeros, while the disk has `fault`.
+fn with_device(fault: &str, arguments: &str, status: i32) -> String {
+    let bench = Bench::with_program("device");
+    bench.write("template/hosts/db/zeros", [0; 64 << 12]);
+    bench.write("template/hosts/db/other", [0; 64 << 12]);
+    let scenario = format!(
+        "general: {{ stop_time: 9s, template_directory: template }}
+hosts: {{ db: {{ user: root, processes: [{{ path: ./device, args: {arguments} }}] }} }}
+faults: [{{ do: {fault}, at: 500ms, for: 1s }}]"
+    );
+    let ended = bench.run(&scenario, "run", "").expect(status);
+    if status == 0 { bench.output("run", "db", "stdout") } else { ended.stdout + &ended.stderr }
+}
+
+#[test]
+fn a_full_disk_takes_writes_to_installed_pages_and_to_those_that_were_stored_into() {
+    assert_eq!(with_device("disk_full", "overwrite", 0), " ok ok ok ENOSPC ENOSPC");
+}
+
+#[test]
+fn lost_pages_show_only_until_they_are_dropped_and_never_to_direct_reads() {
+    assert_eq!(with_device("failed_sync", "ask", 0), " EIO aaaa bbbb abbb aabb aaab aaab");
+}
+
+#[test]
+fn syncfs_fails_like_a_sync_and_tells_each_open_file_once_of_any_other_that_has() {
+    assert_eq!(with_device("failed_sync", "syncfs", 0), " EIO EIO EIO ok EIO ok EIO");
+}
+
+#[test]
+fn scattered_stores_save_no_other_lost_pages_or_stop_the_run() {
+    assert_eq!(with_device("failed_sync", "store 3000", 0), " EIO ok 1500 0");
+    assert!(with_device("failed_sync", "store 33000", 3).contains("runs of lost pages"));
+}
+
+#[test]
+fn a_power_cut_tears_a_synchronous_write_only_until_it_has_returned() {
+    let bench = Bench::with_program("device");
+    for how in ["direct", "dsync"] {
+        let outputs = |out: &str, rest: &str| {
+            let scenario = format!(
+                "general: {{ stop_time: 5s }}
+hosts: {{ db: {{ count: 20, processes: [{{ path: ./device, args: {how}, expected_final_state: running }}] }} }}
+{rest}"
+            );
+            let out = format!("{how}-{out}");
+            bench.run(&scenario, &out, "").expect(0);
+            bench.tidelock(&format!("replay {out} --strict-lockstep")).expect(0);
+            Vec::from_iter((0..20).map(|index| bench.output(&out, &format!("db{index}"), "stdout")))
+        };
+        let cut = |when: &str| {
+            format!(
+                "faults: [{{ do: torn_writes, at: 0s }}, {{ do: crash, {when}, nth: 3, for: 1s }}]"
+            )
+        };
+        let within = outputs("within", &cut("after_call: pwrite64"));
+        assert!(within.iter().any(|it| it.contains("wrote 2\ntorn\n")), "{within:?}");
+        let after = outputs("after", &cut("before_call: pwrite64 write"));
+        assert!(after.iter().all(|it| it.contains("wrote 2\nfound 3\n")), "{after:?}");
+    }
+}
+
+#[test]
+fn chaos_aims_power_cuts_at_synchronous_writes() {
+    let bench = Bench::with_program("device");
+    let scenario = "general: { stop_time: 10s }
+chaos: { may_fail: db, longest_outage: 200ms, without: [disk_full, io_error, failed_sync] }
+hosts: { db: { processes: [{ path: ./device, args: dsync, expected_final_state: running }] } }
+checks: [{ must_not_print: torn }]";
+    bench.write("scenario.yaml", scenario);
+    bench
+        .tidelock("sweep scenario.yaml --seeds 1..60 --jobs 2 --store store")
+        .expect(1)
+        .says("torn");
+}

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use tidelock_tests::{Bench, alone};
+use tidelock_tests::{Bench, alone, counted, execute};
 
 /// Runs a shell script on one host, with `extra` lines of scenario, and returns what it printed.
 fn shell(bench: &Bench, script: &str, extra: &str, out: &str) -> String {
@@ -285,4 +286,68 @@ fn a_lease_that_is_not_given_up_runs_out() {
     let script = r#"echo > file; perl -e '$SIG{IO} = "IGNORE"; open HELD, "file";
         fcntl HELD, 1024, 0 or die; $start = time; open OTHER, ">file"; print time - $start'"#;
     assert_eq!(shell(&Bench::default(), script, "", "out"), "45");
+}
+
+/// `programs/installed_files.c` must print `expected`, as it does on Linux.
+fn assert_follows_installed_files(case: &str, expected: &str) {
+    let bench = Bench::with_program("installed_files");
+    let mut page = b"old".to_vec();
+    page.resize(4096, 0);
+    for name in ["private", "writable", "futex", "linked"] {
+        bench.write(&format!("template/hosts/host/{name}"), &page);
+    }
+    let scenario = alone("./installed_files", case)
+        .replace("general: {", "general: { template_directory: template,");
+    for (out, scenario) in [("native", scenario.clone()), ("counted", counted(&scenario))] {
+        bench.run(&scenario, out, "").expect(0);
+        assert_eq!(bench.output(out, "host", "stdout"), expected, "{out}");
+    }
+    let mut on_linux = Command::new(bench.path("installed_files"));
+    on_linux.arg(case).current_dir(bench.path("template/hosts/host"));
+    assert_eq!(execute(&mut on_linux).expect(0).stdout, expected);
+}
+
+#[test]
+fn private_mappings_of_an_installed_file_show_later_writes() {
+    assert_follows_installed_files("private", "child: exit 0\nnew end, Old end, new\n");
+}
+
+#[test]
+fn a_futex_in_an_installed_file_is_the_same_once_it_is_copied_up() {
+    let expected = "syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){60, 0}) = 0\n";
+    assert_follows_installed_files("futex", expected);
+}
+
+#[test]
+fn a_linked_request_finds_an_earlier_ones_write_in_a_mapping() {
+    assert_follows_installed_files("linked", "3 new\n3 new\n");
+}
+
+#[test]
+fn the_holes_of_an_input_take_no_memory() {
+    let bench = Bench::default();
+    let file = File::create(bench.path("sparse")).unwrap();
+    file.set_len(1 << 30).unwrap();
+    file.write_all_at(b"data", 1 << 29).unwrap();
+    let arguments = "if=/scenario/sparse bs=4 skip=134217728 count=1";
+    let scenario =
+        alone("dd", arguments).replace("general: {", "general: { memory_budget: 256 MiB,");
+    bench.run(&scenario, "run", "--workers 1").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "data");
+}
+
+#[test]
+fn the_holes_of_a_file_that_becomes_a_log_are_no_output() {
+    let bench = Bench::default();
+    let script = "import mmap, os
+file = os.open('next', os.O_RDWR | os.O_CREAT)
+os.posix_fallocate(file, 0, 10 << 20), os.ftruncate(file, 50 << 20)
+with mmap.mmap(file, 0) as view: view[20 << 20:(20 << 20) + 3] = b'hi\\n'
+os.rename('next', 'app.log'), os.unlink('app.log')";
+    bench.write("script.py", script);
+    let scenario = alone("python3", "-S /scenario/script.py")
+        .replace("{ processes", "{ logs: [app.log], processes");
+    bench.run(&scenario, "run", "").expect(0);
+    let log = bench.output("run", "host", "log");
+    assert!(log.starts_with("hi\n") && log.len() <= 4097, "{} bytes", log.len());
 }

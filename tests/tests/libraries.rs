@@ -95,3 +95,70 @@ fn a_cache_that_is_rewritten_in_place_counts_whatever_the_date() {
     with_libraries(&bench, "$0 run scenario.yaml --out run").expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), PRINTED.replace("/usr/local/lib", "/new"));
 }
+
+/// What `source` prints with this environment, on Linux and in a run, if the two agree.
+fn printed_alike(bench: &Bench, source: &str, libraries: &str, environment: &str) -> String {
+    bench.write("program.c", format!("#include <dlfcn.h>\n#include <stdio.h>\n{source}"));
+    shell(bench, &format!("cc -D_GNU_SOURCE -o program program.c {libraries}")).expect(0);
+    let arguments = format!("{environment} /scenario/program");
+    bench.write("scenario.yaml", tidelock_tests::alone("/usr/bin/env", &arguments));
+    let native = with_libraries(bench, &format!("env {environment} ./program")).expect(0).stdout;
+    with_libraries(bench, "rm -rf run; $0 run scenario.yaml --out run").expect(0);
+    with_libraries(bench, "$0 replay run --no-fast-path").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), native);
+    native
+}
+
+#[test]
+fn the_search_path_outranks_the_cache() {
+    let bench = machine("");
+    add_library(&bench, "libz.so.1", "char *zlibVersion() { return \"local\"; }", "");
+    let source = "int outer(); char *zlibVersion(); int main() { outer(), puts(zlibVersion()); }";
+    let libraries = "local/libouter.so.1 local/libz.so.1";
+    assert_eq!(printed_alike(&bench, source, libraries, ""), "local\n");
+    let path = "LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu";
+    assert_ne!(printed_alike(&bench, source, libraries, path), "local\n");
+}
+
+#[test]
+fn a_library_that_is_opened_by_its_name_knows_its_place_and_so_do_its_needs() {
+    let bench = machine("");
+    let source = "int outer(); int top() { return outer(); }";
+    add_library(&bench, "private/libtop.so", source, "local/libouter.so.1");
+    let program = |name: &str| {
+        format!(
+            r#"int main() {{
+                Dl_info place;
+                int (*outer)(void) = dlsym(dlopen("{name}", RTLD_NOW), "outer");
+                dladdr(outer, &place), printf("%d in %s", outer(), place.dli_fname);
+            }}"#
+        )
+    };
+    for (name, environment) in [
+        ("libouter.so.1", ""),
+        ("/usr/local/lib/private/libtop.so", ""),
+        ("libouter.so.1", "LD_PRELOAD=libopened.so.2:libouter.so.1"),
+    ] {
+        let printed = printed_alike(&bench, &program(name), "", environment);
+        assert_eq!(printed, "11 in /usr/local/lib/libouter.so.1");
+    }
+}
+
+#[test]
+fn a_search_within_a_search_finds_the_same_code_or_stops_by_name() {
+    let bench = machine("");
+    let source = r#"#include <dlfcn.h>
+        char *getenv(char *); int found;
+        __attribute__((constructor)) void start() { found = !!dlopen(getenv("NAME"), RTLD_NOW); }"#;
+    add_library(&bench, "libnesting.so", source, "");
+    let program = r#"int main() {
+        printf("%d", *(int *)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"));
+    }"#;
+    assert_eq!(printed_alike(&bench, program, "", "NAME=libopened.so.2"), "1");
+    for name in ["libouter.so.1", "libz.so.1"] {
+        let arguments = format!("NAME={name} /scenario/program");
+        bench.write("scenario.yaml", tidelock_tests::alone("/usr/bin/env", &arguments));
+        let ended = with_libraries(&bench, "rm -rf run; $0 run scenario.yaml --out run");
+        ended.expect(3).says(name);
+    }
+}

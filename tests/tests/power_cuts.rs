@@ -118,6 +118,7 @@ fn a_later_crash_changes_nothing_before_it() {
     let bench = Bench::default();
     let script = "for round in 1 2 3; do
         head -c 3M /dev/urandom > big; sync big; echo more >> big; cp big copy; stat -f -c '%f %d' .
+        dd if=big of=copy bs=64k count=3 oflag=dsync status=none
         rm copy; : > big; stat -f -c '%f %d' .; sleep 20
     done
     python3 -c 'import mmap; kept = mmap.mmap(-1, 1); print(open(\"/proc/self/maps\").read())'

@@ -5,11 +5,11 @@ use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read, Take};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use rustix::fs::{FsWord, PROC_SUPER_MAGIC, major, statfs};
+use rustix::fs::{FsWord, PROC_SUPER_MAGIC, SeekFrom, major, seek, statfs};
 use rustix::io::Errno;
 use tidelock_protocol::lower::{MARKER, Question, SCRATCH_DIRS, exports};
 
@@ -185,14 +185,33 @@ fn join(base: &Path, rest: &Path) -> PathBuf {
 }
 
 /// No more than `size`, even if the file has grown. A file of the real `/proc` or `/sys` is refused,
-/// whatever path or link has led to it.
+/// whatever path or link has led to it. Holes are left untouched, and so take no memory.
 fn read(path: &Path, size: u64) -> io::Result<Vec<u8>> {
     if is_kernels(path) {
         return Err(io::Error::other("it would show the real machine; give guests a copy of it"));
     }
-    let mut bytes = Vec::new();
-    bytes.try_reserve_exact(size as usize)?;
-    File::open(path)?.take(size).read_to_end(&mut bytes).map(|_| bytes)
+    let file = File::open(path)?;
+    // The allocation of zeros can't fail but by aborting.
+    Vec::<u8>::new().try_reserve_exact(size as usize)?;
+    let (mut bytes, mut offset) = (vec![0; size as usize], 0);
+    while offset < size {
+        offset = match seek(&file, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => break,
+            start => start.unwrap_or(offset).min(size),
+        };
+        let end = seek(&file, SeekFrom::Hole(offset)).ok().filter(|&end| end > offset);
+        let data = offset as usize..end.unwrap_or(size).min(size) as usize;
+        match file.read_at(&mut bytes[data], offset) {
+            Ok(0) => {
+                bytes.truncate(offset as usize);
+                break;
+            }
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            length => offset += length? as u64,
+        }
+    }
+    bytes.truncate(file.metadata()?.len() as usize);
+    Ok(bytes)
 }
 
 /// Whether `path` is in the machine's own `/proc` or `/sys`.

@@ -28,6 +28,8 @@ const HEADER_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 24;
 /// The flags of a library for glibc on x86-64.
 const X86_64: u32 = 0x303;
+/// A cache is padded to a multiple of this, so that a fuller one can take its place in a mapping.
+const PADDED_BYTES: usize = 64 << 10;
 
 /// A root, with the paths of [`tidelock_protocol::lower::linker`] added.
 pub(crate) struct WithLinker<T> {
@@ -74,7 +76,9 @@ impl<T: Tree> Tree for WithLinker<T> {
             Ok(library.map_or(Fact::Missing, |it| Fact::Symlink(it.path.clone())).into())
         } else if let (Question::Content, Ok(names)) = (question, path.strip_prefix(CACHE)) {
             let is_named = |library: &&Library| names.iter().any(|it| it == library.name.as_path());
-            Ok(Found::content(write(&Vec::from_iter(self.libraries()?.iter().filter(is_named)))))
+            let mut cache = write(&Vec::from_iter(self.libraries()?.iter().filter(is_named)));
+            cache.resize((cache.len() + PADDED_BYTES / 2).next_multiple_of(PADDED_BYTES), 0);
+            Ok(Found::content(cache))
         } else {
             self.root.look(question, path)
         }

@@ -13,6 +13,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::Extent;
 
+static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// A huge page can cost milliseconds to get, and saves each process that starts some 80 µs.
 const PROCESSES_PER_HUGE_PAGE: u64 = 32;
@@ -54,11 +55,15 @@ impl Memory {
         self.read_only.as_fd()
     }
 
-    /// Stores `bytes` on pages of their own.
+    /// Stores `bytes` on pages of their own. Long runs of zeros stay holes.
     pub fn append(&self, bytes: &[u8]) -> io::Result<Extent> {
         let length = bytes.len() as u64;
         let offset = self.reserve(length.next_multiple_of(PAGE_BYTES))?;
-        self.writable.write_all_at(bytes, offset)?;
+        for (at, piece) in (offset..).step_by(ZEROS.len()).zip(bytes.chunks(ZEROS.len())) {
+            if piece != &ZEROS[..piece.len()] {
+                self.writable.write_all_at(piece, at)?;
+            }
+        }
         Ok(Extent { offset, length })
     }
 

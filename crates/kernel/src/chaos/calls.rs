@@ -20,6 +20,8 @@ pub struct ThreadState {
     is_put_off: bool,
     /// A strike is due now, which only the supervisor can carry out.
     pub(super) awaits_supervisor: bool,
+    /// The call is a write that waits for the device, so its return counts as that of a sync.
+    is_synchronous: bool,
     pub(super) short: short::Attempt,
 }
 
@@ -30,7 +32,7 @@ pub fn before_attempt(kernel: &mut Kernel) -> bool {
     let thread = Chaos::thread(kernel);
     let was_put_off = core::mem::take(&mut thread.is_put_off);
     if !was_put_off {
-        (thread.short, thread.awaits_supervisor) = Default::default();
+        (thread.short, thread.awaits_supervisor, thread.is_synchronous) = Default::default();
         if call.has_waited() {
             pass(kernel, Phase::Woken, number);
         } else {
@@ -59,9 +61,16 @@ pub fn after_call(kernel: &mut Kernel, call: &Call) {
         && Chaos::of(kernel).threads.get(tid).is_some_and(|it| it.history != Calls::default());
     if has_returned {
         kernel.context().note_result(number);
-        if Role::of(number).is_storage() || Chaos::of(kernel).triggers.watches_returns {
+        // Every write's return is counted, so that a listed fault's `nth` means the same as chaos's.
+        if Role::of(number) != Role::Other || Chaos::of(kernel).triggers.watches_returns {
             pass(kernel, Phase::After, number);
         }
+    }
+}
+
+pub fn on_synchronous_write(kernel: &mut Kernel) {
+    if kernel.chaos.is_some() {
+        Chaos::thread(kernel).is_synchronous = true;
     }
 }
 
@@ -78,7 +87,8 @@ fn pass(kernel: &mut Kernel, phase: Phase, number: Sysno) {
         triggers::on_pass(kernel, site, pass);
     }
     if calls.length() == Calls::MAX_LENGTH {
-        let (site, role) = (Site { calls, phase }, Role::of(number));
+        let site = Site { calls, phase };
+        let role = if Chaos::thread(kernel).is_synchronous { Role::Sync } else { Role::of(number) };
         let is_weighed = kernel.now >= kernel.plan.chaos.since;
         let passes = Chaos::of(kernel).sites.count(site, is_weighed.then_some(role));
         let cue = Cue::Call { site, pass: passes.pass };

@@ -18,7 +18,7 @@ use tidelock_protocol::record::Event;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{HostFault, HostPlan};
 
-pub use self::calls::{after_call, before_attempt};
+pub use self::calls::{after_call, before_attempt, on_synchronous_write};
 pub use self::lines::on_output;
 pub use self::rules::{next_event, strike_on_time};
 pub use self::short::{cut_read, cut_write};

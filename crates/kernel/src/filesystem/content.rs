@@ -11,6 +11,7 @@ use super::dentry::Dentry;
 use super::disk::{self, Blocks};
 use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Volume};
+use super::stored::Stored;
 use super::{Mappings, device, inotify, logs};
 use crate::memory_file::Extent;
 use crate::platform::Platform;
@@ -40,6 +41,9 @@ pub struct Regular<'a> {
 }
 
 const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
+
+/// A sync reads no larger file to see whether it has been stored into, and takes it that it has.
+const MAX_BYTES_READ_BY_SYNC: u64 = 1 << 20;
 
 impl Content {
     pub fn body(image: Image) -> Body {
@@ -96,7 +100,39 @@ impl Dentry {
 
     /// A shared mapping of it has become writable.
     pub fn expose(&self) {
-        self.regular().inspect(|file| file.content.borrow_mut().image.expose());
+        self.with_pages(Stored::expose);
+    }
+
+    /// A private mapping through a writable descriptor is about to be made. If it could have changes
+    /// of its own it couldn't follow the file later, so the file is copied up now.
+    pub fn copy_up(&self, kernel: &mut Kernel) -> Result<(), Errno> {
+        let is_installed = |file: &Regular| file.content.borrow().image.is_installed();
+        let Some(file) = self.regular().filter(is_installed) else { return Ok(()) };
+        file.prepare_change(kernel, 0)?;
+        file.content.borrow_mut().image.stored(kernel).map(drop)
+    }
+
+    /// Gives the file the blocks and the times that stores through mappings would have given it. It
+    /// comes before whatever shows or sets those.
+    pub fn notice_stores(&self, kernel: &mut Kernel) {
+        if self.with_pages(Stored::find_stores) == Some(true) {
+            self.touch(kernel);
+        }
+    }
+
+    /// The same before a sync, which a database makes too often to have all its pages read.
+    pub(super) fn notice_stores_cheaply(&self, kernel: &mut Kernel) {
+        let is_large =
+            |it: &mut Stored| it.may_have_stores() && it.used_bytes > MAX_BYTES_READ_BY_SYNC;
+        match self.with_pages(is_large) {
+            Some(true) => self.touch(kernel),
+            _ => self.notice_stores(kernel),
+        }
+    }
+
+    /// `None` unless it is a regular file that has been written.
+    pub(super) fn with_pages<T>(&self, visit: impl FnOnce(&mut Stored) -> T) -> Option<T> {
+        self.regular()?.content.borrow_mut().image.written().map(visit)
     }
 
     /// Whether it is some process's program, which may not be written meanwhile.
@@ -196,10 +232,13 @@ impl Regular<'_> {
             return Err(Errno::EFBIG);
         }
         disk::faults::meet(kernel, self.dentry, DiskFault::IoError)?;
-        match self.content.borrow().image.fresh_bytes_in(range) {
-            0 => Ok(()),
-            bytes if kernel.filesystem.used_bytes.get() + bytes > QUOTA_BYTES => Err(Errno::ENOSPC),
-            _ => disk::faults::meet(kernel, self.dentry, DiskFault::Full),
+        let bytes = self.content.borrow().image.fresh_bytes_in(range.clone());
+        if bytes > 0 && kernel.filesystem.used_bytes.get() + bytes > QUOTA_BYTES {
+            return Err(Errno::ENOSPC);
+        }
+        match disk::faults::first_refused_page(kernel, self.dentry, range) {
+            Some(_) => disk::faults::meet(kernel, self.dentry, DiskFault::Full),
+            None => Ok(()),
         }
     }
 

@@ -13,6 +13,7 @@ use tidelock_protocol::world::DiskFault;
 use super::content::Regular;
 use super::dentry::Dentry;
 use super::directory::Listed;
+use super::disk::faults::VolumeErrorsSeen;
 use super::disk::{self, Integrity};
 use super::image::PIECE_BYTES;
 use super::inode::Volume;
@@ -28,6 +29,7 @@ pub struct RegularHandle {
     /// See [`super::MappedFile`].
     pub(super) mappings: Cell<Weak<ErrorsSeen>>,
     pub(super) errors_seen: ErrorsSeen,
+    pub volume_errors_seen: VolumeErrorsSeen,
 }
 
 /// How many of a file's writeback errors came before an open file description was made, or have
@@ -43,6 +45,7 @@ pub struct DirHandle {
     /// Taken whenever reading starts from the beginning. The file's position is a place in it, so
     /// that no change to the directory makes a reader skip or repeat an entry.
     listing: RefCell<Vec<Listed>>,
+    pub volume_errors_seen: VolumeErrorsSeen,
 }
 
 /// Moves up to `length` bytes a piece at a time. `step` gets each piece's offset in the transfer and
@@ -106,7 +109,6 @@ fn writeback_errors(dentry: &Dentry) -> u32 {
 }
 
 impl ErrorsSeen {
-    /// Also fails, once, if a sync through another open file has lost pages of this one.
     pub(super) fn sync(
         &self,
         kernel: &mut Kernel,
@@ -115,6 +117,16 @@ impl ErrorsSeen {
         integrity: Integrity,
     ) -> Result<(), Errno> {
         let synced = disk::sync(kernel, dentry, bytes, integrity);
+        self.report(kernel, dentry, synced)
+    }
+
+    /// A sync also fails, once, if one through another open file has lost pages of this one.
+    fn report(
+        &self,
+        kernel: &mut Kernel,
+        dentry: &Dentry,
+        synced: Result<(), Errno>,
+    ) -> Result<(), Errno> {
         let errors = writeback_errors(dentry);
         if self.0.replace(errors) == errors {
             return synced;
@@ -125,11 +137,12 @@ impl ErrorsSeen {
 }
 
 impl RegularHandle {
-    pub fn new(dentry: Dentry, flags: u32) -> Self {
+    pub fn new(kernel: &Kernel, dentry: Dentry, flags: u32) -> Self {
         let holds_assertions = flags & O_ACCMODE != O_RDONLY && is_for_assertions(&dentry);
         let errors_seen = ErrorsSeen(Rc::new(Cell::new(writeback_errors(&dentry))));
         let (has_written, mappings) = Default::default();
-        Self { dentry, holds_assertions, has_written, mappings, errors_seen }
+        let volume_errors_seen = kernel.filesystem.disk_errors.sample();
+        Self { dentry, holds_assertions, has_written, mappings, errors_seen, volume_errors_seen }
     }
 
     pub fn sync(
@@ -142,9 +155,12 @@ impl RegularHandle {
     }
 
     /// `O_DIRECT` moves whole sectors, straight between the caller's memory and the device.
+    fn is_direct(&self, flags: u32) -> bool {
+        flags & O_DIRECT != 0 && self.dentry.volume == Volume::Disk
+    }
+
     fn check_alignment(&self, flags: u32, start: u64, buffer: &Buffer) -> Result<(), Errno> {
-        let is_direct = flags & O_DIRECT != 0 && self.dentry.volume == Volume::Disk;
-        match is_direct && !buffer.is_aligned(start, SECTOR_BYTES) {
+        match self.is_direct(flags) && !buffer.is_aligned(start, SECTOR_BYTES) {
             true => Err(Errno::EINVAL),
             false => Ok(()),
         }
@@ -165,12 +181,19 @@ impl Object for RegularHandle {
         check_end(start, &transfer.buffer)?;
         let length =
             self.dentry.size().saturating_sub(start).min(transfer.buffer.remaining() as u64);
+        let is_direct = self.is_direct(kernel.files[file].flags);
         if length > 0 {
             self.check_alignment(kernel.files[file].flags, start, &transfer.buffer)?;
             disk::faults::before_read(kernel, &self.dentry)?;
+            if is_direct {
+                disk::write_back(kernel, &self.dentry, start..start + length)?;
+            }
         }
         let done = in_pieces(length, |at, piece| {
             self.dentry.read_at(kernel.platform, start + at, piece)?;
+            if is_direct {
+                disk::faults::read_past_cache(kernel, &self.dentry, start + at, piece)?;
+            }
             logs::on_read(kernel, &self.dentry, start, start + at, piece);
             Ok(transfer
                 .buffer
@@ -197,6 +220,9 @@ impl Object for RegularHandle {
         self.check_alignment(flags, start, &transfer.buffer)?;
         let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
         let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
+        if self.is_direct(flags) {
+            disk::faults::drop_lost_pages(kernel, &self.dentry, start..end)?;
+        }
         let done = in_pieces(end - start, |at, piece| {
             let taken = transfer
                 .buffer
@@ -223,9 +249,11 @@ impl Object for RegularHandle {
         if flags & O_DSYNC != 0 {
             let integrity =
                 if flags & O_SYNC == O_SYNC { Integrity::File } else { Integrity::Data };
-            self.sync(kernel, start..start + done, integrity)?;
+            let synced =
+                disk::write_through(kernel, &self.dentry, start..start + done, Some(integrity));
+            self.errors_seen.report(kernel, &self.dentry, synced)?;
         } else if flags & O_DIRECT != 0 {
-            disk::write_back(kernel, &self.dentry, start..start + done)?;
+            disk::write_through(kernel, &self.dentry, start..start + done, None)?;
         }
         // A write whose sync has failed leaves the position, so a retry goes to the same place.
         advance(&mut kernel.files, file, transfer, start + done);
@@ -238,6 +266,9 @@ impl Object for RegularHandle {
 
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
         let (from, size) = (offset as u64, self.dentry.size());
+        if matches!(whence, SEEK_DATA | SEEK_HOLE) {
+            self.dentry.notice_stores(kernel);
+        }
         let found = match whence {
             SEEK_DATA | SEEK_HOLE if from >= size => return Err(Errno::ENXIO.into()),
             SEEK_DATA => self.regular().data_from(from).ok_or(Errno::ENXIO)?.start,
@@ -277,8 +308,9 @@ impl Object for PathHandle {
 }
 
 impl DirHandle {
-    pub(super) fn new(dentry: Dentry) -> Self {
-        Self { dentry, listing: RefCell::default() }
+    pub(super) fn new(kernel: &Kernel, dentry: Dentry) -> Self {
+        let volume_errors_seen = kernel.filesystem.disk_errors.sample();
+        Self { dentry, listing: RefCell::default(), volume_errors_seen }
     }
 
     /// Offers entries, each with the position after it, until `take` declines one. Returns whether

@@ -1,13 +1,13 @@
 //! The bytes of a file. They stay in the inputs, shared by all hosts, until the first change
 //! copies them up into an extent of the host's memory file.
 
-use core::cell::Cell;
 use core::ops::Range;
 
 use rangemap::RangeSet;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{self, Answer, Question};
 
+use super::stored::Stored;
 use crate::memory_file::Extent;
 use crate::platform::Platform;
 use crate::prelude::*;
@@ -45,51 +45,6 @@ enum Source {
     Stored(Stored),
 }
 
-struct Stored {
-    extent: Rc<Extent>,
-    /// The pages that have been written or allocated. They are counted here and in the host's total.
-    pages: RangeSet<u64>,
-    used_bytes: u64,
-    total_bytes: Rc<Cell<u64>>,
-    /// It has had a shared mapping that could be made writable.
-    is_mapped_shared: bool,
-    /// One has been writable. Such writes go unseen, so that any page may hold data.
-    is_exposed: bool,
-    /// The pages that no mapping has stored into since a sync of them failed.
-    watched: RangeSet<u64>,
-}
-
-impl Stored {
-    fn charge(&mut self, used_bytes: u64) {
-        self.total_bytes.set(self.total_bytes.get() - self.used_bytes + used_bytes);
-        self.used_bytes = used_bytes;
-    }
-
-    fn unwritten_bytes(&self, pages: &Range<u64>) -> u64 {
-        self.pages.gaps(pages).map(|gap| gap.end - gap.start).sum()
-    }
-
-    fn allocate(&mut self, bytes: Range<u64>) {
-        let pages = pages_around(bytes);
-        let fresh_bytes = self.unwritten_bytes(&pages);
-        if fresh_bytes > 0 {
-            self.charge(self.used_bytes + fresh_bytes);
-            self.pages.insert(pages);
-        }
-    }
-
-    fn write(&mut self, offset: u64, bytes: &[u8]) {
-        self.allocate(offset..offset + bytes.len() as u64);
-        self.extent.write(offset, bytes);
-    }
-}
-
-impl Drop for Stored {
-    fn drop(&mut self) {
-        self.charge(0);
-    }
-}
-
 impl Image {
     pub fn lower(path: Box<[u8]>, size: u64) -> Self {
         Self { source: Source::Unread(path), size, place: Place::Cache }
@@ -114,7 +69,7 @@ impl Image {
     pub fn used_bytes(&self) -> u64 {
         match &self.source {
             Source::Zeros => 0,
-            Source::Stored(stored) if !stored.is_exposed => stored.used_bytes,
+            Source::Stored(stored) => stored.used_bytes,
             _ => self.size.next_multiple_of(PAGE_BYTES),
         }
     }
@@ -128,14 +83,14 @@ impl Image {
         matches!(&self.source, Source::Stored(stored) if stored.is_exposed)
     }
 
-    pub fn expose(&mut self) {
-        if let Source::Stored(stored) = &mut self.source {
-            stored.is_exposed = true;
-        }
+    /// Its pages, unless it is as it was installed, or has never been written.
+    pub(super) fn written(&mut self) -> Option<&mut Stored> {
+        if let Source::Stored(stored) = &mut self.source { Some(stored) } else { None }
     }
 
-    pub fn watched(&mut self) -> Option<&mut RangeSet<u64>> {
-        if let Source::Stored(stored) = &mut self.source { Some(&mut stored.watched) } else { None }
+    /// See [`Stored::lost`].
+    pub fn lost(&mut self) -> Option<&mut RangeSet<u64>> {
+        self.written().map(|stored| &mut stored.lost)
     }
 
     /// A quick test that errs towards yes: the mappings that remain may all be read-only.
@@ -144,13 +99,14 @@ impl Image {
             && self.mapped_extent().is_some()
     }
 
-    /// The first part of `range` that is neither a hole nor beyond the end.
+    /// The first part of `range` that is neither a hole nor beyond the end. It knows of the stores that
+    /// [`Stored::find_stores`] has found.
     pub fn data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
         let range = range.start..range.end.min(self.size);
         match &self.source {
             _ if range.is_empty() => None,
             Source::Zeros => None,
-            Source::Stored(stored) if !stored.is_exposed => {
+            Source::Stored(stored) => {
                 let pages = stored.pages.overlapping(&range).next()?;
                 Some(pages.start.max(range.start)..pages.end.min(range.end))
             }
@@ -198,6 +154,17 @@ impl Image {
         }
     }
 
+    /// The first page around `range` that has no block.
+    pub fn first_hole(&mut self, range: Range<u64>) -> Option<u64> {
+        let pages = pages_around(range);
+        let first = match &mut self.source {
+            Source::Stored(stored) => return stored.first_hole(pages),
+            Source::Zeros => pages.start,
+            _ => pages.start.max(self.size.next_multiple_of(PAGE_BYTES)),
+        };
+        (first < pages.end).then_some(first)
+    }
+
     pub fn write(&mut self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         if offset > self.size {
             self.clear_tail();
@@ -225,9 +192,10 @@ impl Image {
     }
 
     /// What a mapping has written past the end, in the last page, is no part of the file.
-    fn clear_tail(&self) {
-        if let Source::Stored(Stored { extent, is_exposed: true, .. }) = &self.source {
-            extent.erase(self.size..self.size.next_multiple_of(PAGE_BYTES));
+    fn clear_tail(&mut self) {
+        let tail = self.size..self.size.next_multiple_of(PAGE_BYTES);
+        if let Some(stored) = self.written().filter(|stored| stored.is_exposed) {
+            stored.erase(tail);
         }
     }
 
@@ -235,24 +203,13 @@ impl Image {
         if matches!(self.source, Source::Zeros) {
             return Ok(());
         }
-        let stored = self.stored(kernel)?;
-        let pages = range.start.next_multiple_of(PAGE_BYTES)..range.end / PAGE_BYTES * PAGE_BYTES;
-        if !pages.is_empty() {
-            stored.charge(
-                stored.used_bytes + stored.unwritten_bytes(&pages) - (pages.end - pages.start),
-            );
-            stored.pages.remove(pages);
-        }
-        if !range.is_empty() {
-            stored.extent.erase(range);
-        }
-        Ok(())
+        self.stored(kernel).map(|stored| stored.erase(range))
     }
 
     /// The extent, if something has it mapped.
     pub fn mapped_extent(&self) -> Option<Rc<Extent>> {
-        let Source::Stored(Stored { extent, .. }) = &self.source else { return None };
-        (Rc::strong_count(extent) > 1).then(|| extent.clone())
+        let Source::Stored(stored) = &self.source else { return None };
+        stored.is_mapped().then(|| stored.extent.clone())
     }
 
     /// The extent, for a mapping.
@@ -296,7 +253,7 @@ impl Image {
         mut visit: impl FnMut(&mut Kernel, u64, &[u8]) -> Result<(), Errno>,
     ) -> Result<(), Errno> {
         self.fetch(kernel.platform)?;
-        while let Some(data) = self.data_in(range.clone()) {
+        while let Some(data) = self.possible_data_in(range.clone()) {
             range.start = data.end;
             let mut piece = vec![0; PIECE_BYTES.min(data.end - data.start) as usize];
             let mut offset = data.start;
@@ -314,6 +271,14 @@ impl Image {
         Ok(())
     }
 
+    /// As [`Self::data_in`], but allows for stores that haven't been found.
+    fn possible_data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
+        match self.is_exposed() {
+            true => Some(range.start..range.end.min(self.size)).filter(|it| !it.is_empty()),
+            false => self.data_in(range),
+        }
+    }
+
     /// At least this many whole pieces from `offset` on are zeros. A database may map gibibytes
     /// that it never touches, and we see none of its writes.
     fn empty_pieces(&self, offset: u64) -> u64 {
@@ -321,7 +286,8 @@ impl Image {
         (stored.extent.skip_hole(offset) - offset) / PIECE_BYTES
     }
 
-    fn stored(&mut self, kernel: &mut Kernel) -> Result<&mut Stored, Errno> {
+    /// Its pages, which are copied up if need be.
+    pub(super) fn stored(&mut self, kernel: &mut Kernel) -> Result<&mut Stored, Errno> {
         if !matches!(self.source, Source::Stored(_)) {
             let (extent, total_bytes) = match self.place {
                 Place::Cache => {
@@ -329,19 +295,14 @@ impl Image {
                 }
                 Place::Device => (kernel.memory_file.allocate_hidden(), Rc::default()),
             };
-            let mut stored = Stored {
-                extent,
-                pages: RangeSet::new(),
-                used_bytes: 0,
-                total_bytes,
-                is_mapped_shared: false,
-                is_exposed: false,
-                watched: RangeSet::new(),
-            };
+            let mut stored = Stored::new(extent, total_bytes);
             self.for_each_piece(kernel, 0..Extent::BYTES, |_, offset, bytes| {
                 stored.write(offset, bytes);
                 Ok(())
             })?;
+            if self.is_installed() && self.size > 0 {
+                stored.installed.insert(pages_around(0..self.size));
+            }
             self.source = Source::Stored(stored);
         }
         let Source::Stored(stored) = &mut self.source else {

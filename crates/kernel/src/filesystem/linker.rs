@@ -2,9 +2,15 @@
 //!
 //! The real file names every installed library, so a run that read it would change with every
 //! package. The linker instead gets a cache that holds only those libraries that the host's programs
-//! need (`DT_NEEDED`) and that it wouldn't find in its default directories, such as one in
-//! `/usr/local/lib`. A name that a program passes to `dlopen` can't be known beforehand. The linker
-//! then searches the default directories, and there it is handed the file that the real cache names.
+//! have asked for and that it wouldn't find in its default directories, such as one in `/usr/local/lib`.
+//!
+//! The linker opens the cache when it first looks for a name, which it then holds a pointer to. It
+//! keeps the cache mapped while it loads what that library needs (`DT_NEEDED`), so whenever it maps a
+//! file, its cache is exchanged for one with those names too. Caches are padded to allow for that.
+//!
+//! One name can't be known in time: that which a constructor passes to `dlopen` while its own library
+//! is being loaded by `dlopen`. The linker then searches its default directories, and is handed the
+//! library there. If that might load other code than Linux would, the run stops.
 //!
 //! Any other reader, such as `ldconfig -p`, sees the real file. So does the linker, once a guest has
 //! replaced it.
@@ -33,12 +39,14 @@ const DEFAULT_DIRECTORIES: [&[u8]; 3] = [b"/lib/x86_64-linux-gnu/", b"/lib64/", 
 
 #[derive(Default)]
 pub struct Libraries {
-    /// The inode numbers of the programs and libraries whose needs have been read.
+    /// The inode numbers of the installed programs and libraries whose needs have been read.
     examined: BTreeSet<u64>,
-    /// The needs that lie outside the default directories.
+    /// The names that have been asked for, and lie outside the default directories.
     needed: BTreeSet<Vec<u8>>,
     /// The inode number of every cache that the linker is given.
     cache_number: Option<u64>,
+    /// The cache with all of `needed`, if it has been made.
+    latest: Option<Dentry>,
 }
 
 /// The file to open in place of `path`, if it is the dynamic linker that asks.
@@ -47,23 +55,66 @@ pub fn substitute(kernel: &mut Kernel, path: &[u8], flags: u32) -> Option<Dentry
         return None;
     }
     if path == CACHE_PATH {
-        return cache(kernel);
+        return open_cache(kernel);
     }
     let below_usr = path.strip_prefix(b"/usr").unwrap_or(path);
     let name = DEFAULT_DIRECTORIES.iter().find_map(|it| below_usr.strip_prefix(*it))?;
     // The linker keeps the cache mapped while it searches for a name, but not for a whole path.
-    let cache_number = kernel.filesystem.libraries.cache_number?;
-    let is_searching = kernel.mapped_files(Protection::empty()).any(|it| it.number == cache_number);
-    is_searching.then(|| find(kernel, name))?
+    mapped_cache(kernel).filter(|_| !kernel.filesystem.libraries.needed.contains(name))?;
+    let library = find(kernel, name)?;
+    let exists = Walk::find(kernel, Fd::WORKING_DIRECTORY, path, 0).ok();
+    if exists.is_some_and(|it| !it.is_same_file(&library)) || kernel.refers_to_origin(&library) {
+        let name = name.escape_ascii();
+        let detail = format!("a constructor loads {name} within `dlopen`: name it in `LD_PRELOAD`");
+        kernel.stop("NestedLibrarySearch", &detail);
+    }
+    Some(library)
+}
+
+/// The caller is about to map `file`.
+pub fn on_mapping(kernel: &mut Kernel, file: &Dentry) {
+    let Some(old) = kernel.is_caller_the_linker().then(|| mapped_cache(kernel)).flatten() else {
+        return;
+    };
+    examine(kernel, file);
+    let Some(new) = cache(kernel).filter(|new| !Rc::ptr_eq(&new.inode(), &old.inode())) else {
+        return;
+    };
+    if new.size() > old.size() {
+        kernel.stop("TooManyLibraries", "one `dlopen` or start needs hundreds from `ld.so.conf`");
+    }
+    kernel.replace_mapped_file(&old, &new);
+}
+
+fn mapped_cache(kernel: &mut Kernel) -> Option<Dentry> {
+    let number = kernel.filesystem.libraries.cache_number?;
+    kernel.mapped_files(Protection::empty()).find(|it| it.number == number).cloned()
 }
 
 /// `None` if the caller's `/etc/ld.so.cache` isn't the lower layer's.
-fn cache(kernel: &mut Kernel) -> Option<Dentry> {
+fn open_cache(kernel: &mut Kernel) -> Option<Dentry> {
     let etc = Walk::find(kernel, Fd::WORKING_DIRECTORY, b"/etc", 0).ok()?;
     if !etc.shows_lower_file(CACHE_NAME, &[kernel.plan.image.as_bytes(), CACHE_PATH].concat()) {
         return None;
     }
-    gather_needs(kernel);
+    for file in Vec::from_iter(kernel.mapped_files(Protection::EXECUTE).cloned()) {
+        examine(kernel, &file);
+    }
+    let is_library = |name: &Vec<u8>| {
+        name.iter().all(u8::is_ascii_graphic)
+            && (name.starts_with(b"lib") || name.windows(3).any(|it| it == b".so"))
+    };
+    for name in kernel.possible_library_names().into_iter().filter(is_library) {
+        need(kernel, name);
+    }
+    cache(kernel)
+}
+
+fn cache(kernel: &mut Kernel) -> Option<Dentry> {
+    if let Some(latest) = &kernel.filesystem.libraries.latest {
+        return Some(latest.clone());
+    }
+    let etc = Walk::find(kernel, Fd::WORKING_DIRECTORY, b"/etc", 0).ok()?;
     let mut path = [kernel.plan.image.as_bytes(), CACHE.as_bytes()].concat();
     for name in &kernel.filesystem.libraries.needed {
         path.extend(b"/".iter().chain(name));
@@ -75,21 +126,21 @@ fn cache(kernel: &mut Kernel) -> Option<Dentry> {
     let number =
         *kernel.filesystem.libraries.cache_number.insert(etc.number_of_child(SUBSTITUTE_NAME));
     let inode = Inode::new(number, etc.volume, Attributes::installed(S_IFREG | 0o644, 0), body);
-    Some(Dentry::new(Some(&etc), CACHE_NAME, inode))
+    let cache = Dentry::new(Some(&etc), CACHE_NAME, inode);
+    Some(kernel.filesystem.libraries.latest.insert(cache).clone())
 }
 
-fn gather_needs(kernel: &mut Kernel) {
-    let mut pending: Vec<Dentry> = kernel.mapped_files(Protection::EXECUTE).cloned().collect();
-    while let Some(file) = pending.pop() {
-        if !kernel.filesystem.libraries.examined.insert(file.number) {
-            continue;
-        }
-        for name in kernel.needed_libraries(&file) {
-            if let Some(library) = find(kernel, &name) {
-                kernel.filesystem.libraries.needed.insert(name);
-                pending.push(library);
-            }
-        }
+fn examine(kernel: &mut Kernel, file: &Dentry) {
+    let is_fixed = file.regular().is_some_and(|it| it.content.borrow().image.is_installed());
+    if !is_fixed || kernel.filesystem.libraries.examined.insert(file.number) {
+        kernel.needed_libraries(file).into_iter().for_each(|name| need(kernel, name));
+    }
+}
+
+fn need(kernel: &mut Kernel, name: Vec<u8>) {
+    if !kernel.filesystem.libraries.needed.contains(&name) && find(kernel, &name).is_some() {
+        kernel.filesystem.libraries.needed.insert(name);
+        kernel.filesystem.libraries.latest = None;
     }
 }
 

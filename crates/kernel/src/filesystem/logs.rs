@@ -199,12 +199,17 @@ fn adopt(kernel: &mut Kernel, path: &[u8], file: &Dentry) {
     if regular.content.borrow().image.is_exposed() {
         kernel.filesystem.logs.copies.forget_file(file.number);
     }
-    let (mut offset, mut piece) = (0, vec![0; MAX_HELD_BYTES]);
+    file.notice_stores(kernel);
+    let (mut offset, mut buffer) = (0, vec![0; MAX_HELD_BYTES]);
     let is_written = !regular.content.borrow().image.is_installed();
     while let Some(data) = regular.data_from(offset).filter(|_| is_written) {
-        let Ok(length @ 1..) = file.read_at(kernel.platform, data.start, &mut piece) else { break };
+        let piece = &mut buffer[..MAX_HELD_BYTES.min((data.end - data.start) as usize)];
+        let Ok(length @ 1..) = file.read_at(kernel.platform, data.start, piece) else { break };
         offset = data.start + length as u64;
-        add_new_parts(kernel, file, data.start, &piece[..length]);
+        // Room that was only set aside is no output.
+        if piece.iter().any(|&byte| byte != 0) {
+            add_new_parts(kernel, file, data.start, &piece[..length]);
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::prelude::*;
 pub trait Mappings {
     /// The file whose bytes are in `extent` has grown or shrunk.
     fn file_resized(&mut self, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64);
-    /// A sync of the file in `extent` has failed, and stores into its watched pages must be seen.
+    /// A sync of the file in `extent` has failed, and stores into its lost pages must be seen.
     fn pages_watched(&mut self, extent: &Extent);
     /// A file of the lower layer is about to be copied up.
     fn file_will_change(&mut self, file: &Dentry);
@@ -24,6 +24,8 @@ pub trait Mappings {
     fn code_will_change(&mut self, extent: &Rc<Extent>);
     /// Whether any process can write to `extent` through a mapping.
     fn may_write_through(&self, extent: &Extent) -> bool;
+    /// The offsets of `file` that any process has mapped.
+    fn mapped_pages(&self, file: &Dentry) -> Vec<Range<u64>>;
     /// Whether `file` is some process's program.
     fn is_running(&self, file: &Dentry) -> bool;
 
@@ -33,6 +35,12 @@ pub trait Mappings {
     fn mapped_files(&mut self, protection: Protection) -> impl Iterator<Item = &Dentry>;
     /// The `DT_NEEDED` entries of an ELF file, and nothing for a damaged one.
     fn needed_libraries(&mut self, file: &Dentry) -> Vec<Vec<u8>>;
+    /// Whether an ELF file names anything by `$ORIGIN`.
+    fn refers_to_origin(&mut self, file: &Dentry) -> bool;
+    /// Strings among which are the name that the calling linker looks for, and those that it preloads.
+    fn possible_library_names(&mut self) -> Vec<Vec<u8>>;
+    /// The caller's mappings of `old` show `new` from now on.
+    fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry);
 }
 
 /// What the mappings that were made through one open file description have in common.

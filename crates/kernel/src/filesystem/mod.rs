@@ -32,6 +32,7 @@ mod open;
 mod persistence;
 pub mod pseudo;
 pub mod status;
+mod stored;
 mod walk;
 
 use core::cell::Cell;
@@ -46,6 +47,7 @@ pub use directory::Listed;
 pub use handle::{DirHandle, RegularHandle};
 pub use image::QUOTA_BYTES as DISK_BYTES;
 pub use inode::{Access, Attributes, Body, Timestamp, Volume};
+pub use linker::on_mapping;
 pub use logs::on_syslog;
 pub use mapped::{MappedFile, Mappings, keep_open, release_unmapped};
 pub use mounts::{Mounted, mount_table};
@@ -62,6 +64,7 @@ pub struct Filesystem {
     pseudo_roots: pseudo::Roots,
     contexts: IdMap<Pid, context::SharedContext>,
     disk: Option<Box<disk::Disk>>,
+    disk_errors: disk::faults::VolumeErrors,
     inodes_created: u64,
     /// The names that guests have added less those that they have removed, against
     /// [`names::MAX_NAMES`].
@@ -146,6 +149,9 @@ pub fn on_release(kernel: &mut Kernel, file: FileId) {
     leases::on_release(kernel, file);
     dnotify::on_release(&mut kernel.filesystem, file);
     if let Some(dentry) = kernel.files[file].dentry.clone() {
+        if kernel.files[file].is_writable() {
+            dentry.notice_stores(kernel);
+        }
         disk::closed(kernel, &dentry);
         inotify::closed(kernel, &dentry, kernel.files[file].flags);
     }

@@ -68,7 +68,7 @@ impl Dentry {
 
 /// Makes the root and the working directory.
 pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
-    kernel.filesystem.disk = Disk::if_power_may_fail(kernel);
+    kernel.filesystem.disk = Disk::if_needed(kernel);
     let root = root_at(kernel, &kernel.plan.image);
     if !kernel.plan.image.is_empty() {
         // An image sees none of the scenario's files but those that the plan binds.

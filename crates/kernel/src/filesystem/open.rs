@@ -85,9 +85,12 @@ impl OpenHow {
         let file = match (&dentry.body, dentry.kind()) {
             _ if self.has(O_PATH) => open(Rc::new(PathHandle(dentry.clone()))),
             (Body::Foreign(object), _) => object.clone().reopen(kernel, flags)?,
-            (_, S_IFDIR) => open(Rc::new(DirHandle::new(dentry.clone()))),
+            (_, S_IFDIR) => {
+                let handle = DirHandle::new(kernel, dentry.clone());
+                kernel.files.open(Rc::new(handle), flags)
+            }
             (Body::Regular(_), _) => {
-                let handle = RegularHandle::new(dentry.clone(), flags);
+                let handle = RegularHandle::new(kernel, dentry.clone(), flags);
                 kernel.files.open(Rc::new(handle), flags)
             }
             (Body::Pseudo(pseudo), _) => open(Rc::new(PseudoHandle::new(dentry.clone(), *pseudo))),

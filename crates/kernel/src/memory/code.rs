@@ -17,6 +17,8 @@ use tidelock_protocol::lower::{Content, Patched};
 use super::elf::Image;
 use super::mapping::{CodeVariant, Mapping, Source, VmFlags};
 use super::{AddressSpace, page_down};
+use crate::filesystem::Dentry;
+use crate::memory_file::Extent;
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
 
@@ -202,6 +204,11 @@ pub(super) fn without_copy(mapping: &Mapping) -> Option<Mapping> {
     if !is_copy || mapping.vm_flags.contains(VmFlags::WAS_WRITABLE) {
         return None;
     }
+    showing(mapping, dentry, extent)
+}
+
+/// `mapping`, as a view of the file in `extent` itself. What it runs counts as generated code.
+pub(super) fn showing(mapping: &Mapping, dentry: &Dentry, extent: &Rc<Extent>) -> Option<Mapping> {
     let (dentry, extent) = (dentry.clone(), extent.clone());
     let source = Source::Written { dentry, extent, code: None.into(), is_program: false.into() };
     let mut mapping = mapping.clone();

@@ -5,7 +5,7 @@ use linux_raw_sys::general::NAME_MAX;
 
 use super::program::read_image;
 use crate::filesystem::Dentry;
-use crate::platform::Platform;
+use crate::platform::{Platform, Registers};
 use crate::prelude::*;
 use crate::user::text_of;
 
@@ -61,4 +61,37 @@ pub(super) fn dynamic_names(platform: &dyn Platform, dentry: &Dentry) -> Vec<u8>
     let mut names = vec![0; bytes.min(dentry.size()).min(MAX_STRINGS_BYTES) as usize];
     let _stays_zeros = dentry.read_at(platform, section.strings, &mut names);
     names
+}
+
+/// The names that the linker may be looking for, but for those in `DT_NEEDED`, and other strings.
+///
+/// Whatever a function needs after a call is in a register that calls preserve, or in the stack. So
+/// this follows every such word that could be a pointer, as a conservative collector does.
+pub(super) fn possible_names(kernel: &mut Kernel) -> Vec<Vec<u8>> {
+    /// Twice what the linker's functions use between looking for a name and opening its cache.
+    const STACK_WORDS: usize = 96;
+    let (registers, platform) = (kernel.context().registers, kernel.platform);
+    let space = &*kernel.spaces.memory_here();
+    let read = |address: u64, into: &mut [u8]| {
+        let pieces = space.within(address..address.checked_add(into.len() as u64)?);
+        let end = pieces.fold(address, |end, (part, mapping)| {
+            let goes_on = part.start == end && !mapping.protection.is_empty();
+            if goes_on { part.end } else { end }
+        });
+        (end > address)
+            .then(|| platform.read(address, &mut into[..(end - address) as usize]).ok())?
+    };
+    let mut stack = [0_u64; STACK_WORDS];
+    read(registers.rsp, stack.as_mut_bytes());
+    let Registers { rbx, rbp, r12, r13, r14, r15, .. } = registers;
+    let string = |address: u64| {
+        let mut bytes = [0; NAME_MAX as usize];
+        read(address, &mut bytes).map(|()| text_of(&bytes).to_vec())
+    };
+    let held = [rbx, rbp, r12, r13, r14, r15].into_iter().chain(stack).filter_map(string);
+    let lists = space.first_strings.split(|&byte| byte == 0).filter_map(|setting| {
+        setting.strip_prefix(b"LD_PRELOAD=").or(setting.strip_prefix(b"LD_AUDIT="))
+    });
+    let listed = lists.flat_map(|list| list.split(|byte| b" :".contains(byte)));
+    held.chain(listed.map(Vec::from)).collect()
 }

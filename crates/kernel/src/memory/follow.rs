@@ -1,12 +1,14 @@
 //! Mappings that follow changes in their files. Only a process can change its own real mappings,
 //! so each that is affected is visited before any thread runs again.
 
-use super::code::without_copy;
+use core::ops::Range;
+
+use super::code::{showing, without_copy};
 use super::map::install;
 use super::mapping::{Mapping, Source, VmFlags};
-use super::page_up;
 use super::shared::views_of;
-use crate::filesystem::{Dentry, Mappings};
+use super::{AddressSpace, page_up};
+use crate::filesystem::{Dentry, Mappings, Pages};
 use crate::memory_file::Extent;
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -33,6 +35,11 @@ impl Mappings for Kernel {
         views.any(|(_, mapping)| mapping.writes_through())
     }
 
+    fn mapped_pages(&self, file: &Dentry) -> Vec<Range<u64>> {
+        let views = self.spaces.in_use().flat_map(|(_, space)| views_of_file(space, file));
+        views.map(|(pages, it)| it.offset_at(pages.start)..it.offset_at(pages.end)).collect()
+    }
+
     fn is_running(&self, file: &Dentry) -> bool {
         let mut programs = self.spaces.in_use().filter_map(|(_, space)| space.executable.as_ref());
         programs.any(|program| program.is_same_file(file))
@@ -50,6 +57,30 @@ impl Mappings for Kernel {
 
     fn needed_libraries(&mut self, file: &Dentry) -> Vec<Vec<u8>> {
         super::dynamic::needed_libraries(self.platform, file)
+    }
+
+    fn refers_to_origin(&mut self, file: &Dentry) -> bool {
+        let names = super::dynamic::dynamic_names(self.platform, file);
+        names
+            .split(|&byte| byte == b'$')
+            .skip(1)
+            .any(|rest| rest.starts_with(b"ORIGIN") || rest.starts_with(b"{ORIGIN}"))
+    }
+
+    fn possible_library_names(&mut self) -> Vec<Vec<u8>> {
+        super::dynamic::possible_names(self)
+    }
+
+    fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry) {
+        let views = views_of_file(self.spaces.memory_here(), old);
+        for (pages, old) in Vec::from_iter(views.map(|(pages, it)| (pages.clone(), it.clone()))) {
+            let (offset, file) = (old.offset_at(0), old.file().cloned());
+            if let Ok(new) =
+                Mapping::of_file(self, new.clone(), offset, old.protection, old.vm_flags)
+            {
+                install(self, pages, new.through(file));
+            }
+        }
     }
 }
 
@@ -97,27 +128,46 @@ fn code_will_change(kernel: &mut Kernel, extent: &Rc<Extent>) {
     }
 }
 
-/// A lower-layer file is about to be copied up. Those who share it must see the copy.
+fn views_of_file<'a>(
+    space: &'a AddressSpace,
+    file: &'a Dentry,
+) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> {
+    space.iter().filter(|(_, mapping)| mapping.dentry().is_some_and(|it| it.is_same_file(file)))
+}
+
+/// A lower-layer file is about to be copied up, and all who have mapped it must see the copy.
 fn file_will_change(kernel: &mut Kernel, file: &Dentry) {
-    let shares_it = |mapping: &Mapping| {
-        mapping.vm_flags.contains(VmFlags::SHARED)
-            && matches!(mapping.source(), Some(Source::Input { dentry, .. }) if dentry.is_same_file(file))
-    };
-    let mut affected = Vec::new();
-    for (id, space) in kernel.spaces.in_use() {
-        let sharers = space.iter().filter(|(_, mapping)| shares_it(mapping));
-        affected.extend(sharers.map(|(pages, mapping)| (id, pages.clone(), mapping.clone())));
+    let spaces = kernel.spaces.in_use();
+    let affected = spaces.filter_map(|(id, space)| views_of_file(space, file).next().map(|_| id));
+    for id in Vec::from_iter(affected) {
+        let file = file.clone();
+        kernel.spaces.do_in(id, move |kernel| move_to_copy(kernel, &file));
     }
-    for (id, pages, old) in affected {
-        let dentry = file.clone();
-        kernel.spaces.do_in(id, move |kernel| {
-            let is_still_there =
-                kernel.spaces.memory_here().at(pages.start) == Some((&pages, &old));
-            let new =
-                Mapping::of_file(kernel, dentry, old.offset_at(0), old.protection, old.vm_flags);
-            if let (true, Ok(new)) = (is_still_there, new) {
-                install(kernel, pages, new.through(old.view.and_then(|view| view.file)));
-            }
-        });
+}
+
+/// A private mapping that has been writable keeps the pages that it has, since any may be its own.
+fn move_to_copy(kernel: &mut Kernel, file: &Dentry) {
+    let Ok(Pages::MemoryFile(extent)) = file.pages(kernel, false) else { return };
+    let views = views_of_file(kernel.spaces.memory_here(), file);
+    for (mut pages, old) in Vec::from_iter(views.map(|(pages, it)| (pages.clone(), it.clone()))) {
+        if old.vm_flags.contains(VmFlags::WAS_WRITABLE) {
+            pages.start = old.end_of_source(&pages);
+        }
+        if pages.is_empty() || !matches!(old.source(), Some(Source::Input { .. })) {
+            continue;
+        }
+        let new = match old.protection.contains(Protection::EXECUTE) {
+            true => showing(&old, file, &extent),
+            false => Mapping::of_file(
+                kernel,
+                file.clone(),
+                old.offset_at(0),
+                old.protection,
+                old.vm_flags,
+            )
+            .map(|new| Mapping { policy: old.policy, ..new.through(old.file().cloned()) })
+            .ok(),
+        };
+        new.into_iter().for_each(|new| install(kernel, pages.clone(), new));
     }
 }

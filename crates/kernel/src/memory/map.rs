@@ -52,6 +52,17 @@ pub fn map(
     Ok(address)
 }
 
+/// Fails as [`map`] would for want of room or by a limit.
+pub fn require_room(
+    kernel: &mut Kernel,
+    placement: Placement,
+    bytes: u64,
+    mapping: &Mapping,
+) -> Result<(), Errno> {
+    let address = place(kernel.spaces.memory_here(), placement, 0, bytes)?;
+    admit(kernel, address..address + bytes, mapping)
+}
+
 /// A sanitizer maps all the addresses that it doesn't use as inaccessible. Such a mapping may span
 /// the shim, where nothing else can be mapped anyway, so it is split into the parts on either side.
 fn around_the_shim(pages: Range<u64>, mapping: &Mapping) -> Option<[Range<u64>; 2]> {

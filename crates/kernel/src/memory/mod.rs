@@ -29,7 +29,7 @@ pub use fault::{Fault, examine_fault};
 pub use generated::{Resumption, close_code_page, resolve_code_fault};
 pub use listing::module_at;
 pub use load::load;
-pub use map::{Placement, map, move_break, protect, unmap};
+pub use map::{Placement, map, move_break, protect, require_room, unmap};
 pub use mapping::{Mapping, VmFlags};
 pub use program::{Program, StringRoom, prepare};
 pub use remap::{Destination, remap};

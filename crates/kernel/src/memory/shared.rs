@@ -84,7 +84,14 @@ pub(super) fn views_of<'a>(
 impl SharedMemory for Kernel {
     fn shared_location(&mut self, address: u64) -> Option<(u64, u64)> {
         let (_, mapping) = self.spaces.memory_here().at(address)?;
-        let extent = mapping.extent().filter(|_| mapping.vm_flags.contains(VmFlags::SHARED))?;
-        Some((extent.id(), mapping.offset_at(address)))
+        let object =
+            match mapping.source().filter(|_| mapping.vm_flags.contains(VmFlags::SHARED))? {
+                // A file is known by its inode, which stays when it is copied up. No extent has such an id.
+                Source::Input { dentry, .. } | Source::Written { dentry, .. } => {
+                    (dentry.volume as u64 + 1) << 56 | dentry.number
+                }
+                source => source.extent()?.id(),
+            };
+        Some((object, mapping.offset_at(address)))
     }
 }

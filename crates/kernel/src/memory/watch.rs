@@ -2,7 +2,7 @@
 //!
 //! Stores usually go unseen, and are found by comparing a file with the device. That can't tell a page
 //! that has been lost, and is clean, from one that a program has filled again with the same bytes. So
-//! after a failed sync the file's pages are *watched*: really read-only, as Linux has all clean pages,
+//! after a failed sync the lost pages are *watched*: really read-only, as Linux has all clean pages,
 //! until the first store into each. That store takes no time, since a process may or may not have to
 //! stop for one that another process has ended the watch on.
 
@@ -77,6 +77,7 @@ pub fn admit_store(kernel: &mut Kernel, exception: &Exception) -> bool {
         is_store && mapping.stores_into_file() && address < mapping.end_of_source(pages);
     if is_allowed {
         mapping.admit_store(kernel.platform, pages, address..address + 1);
+        mapping.dentry().cloned().inspect(|file| file.limit_lost_runs(kernel));
     }
     is_allowed
 }
@@ -97,7 +98,8 @@ impl Mapping {
         let addresses = |offsets: Range<u64>| {
             self.address_of(offsets.start, &pages)..self.address_of(offsets.end, &pages)
         };
-        file.watched_pages().into_iter().map(addresses).filter(|it| !it.is_empty()).collect()
+        let offsets = self.offset_at(pages.start)..self.offset_at(pages.end);
+        file.lost_pages(offsets).into_iter().map(addresses).filter(|it| !it.is_empty()).collect()
     }
 
     /// Which of `pages` a store may change without the kernel's knowledge.

@@ -2,7 +2,8 @@
 
 use super::Shape::{self, *};
 use super::{Table, line, sysctl_net};
-use crate::filesystem::pseudo::Tuning;
+use crate::filesystem::disk;
+use crate::filesystem::pseudo::{Subject, Tuning};
 use crate::memory;
 use crate::prelude::*;
 use crate::sysctl::Limit;
@@ -154,7 +155,7 @@ const MEMORY: Table = &[
         "dirty_expire_centisecs",
         Composed(|kernel, _| line(kernel.plan.dirty_expire.as_millis() / 10)),
     ),
-    ("drop_caches", Setting("0")),
+    ("drop_caches", Control(|_, _| line(0), drop_caches)),
     ("max_map_count", Tuned(&Limit::MaxMapCount)),
     ("mmap_min_addr", Obeyed("65536")),
     ("nr_hugepages", Obeyed("0")),
@@ -221,4 +222,13 @@ fn boot_id(kernel: &Kernel) -> u128 {
     let mut bytes = [0; 16];
     kernel.stream("boot id").fill(&mut bytes);
     u128::from_le_bytes(bytes)
+}
+
+/// 1 and 3 drop the page cache, 2 drops only dentries and inodes, and 4 silences the log.
+fn drop_caches(kernel: &mut Kernel, _: Subject, text: &[u8]) -> Result<()> {
+    match text.trim_ascii() {
+        b"1" | b"3" => Ok(disk::faults::drop_caches(kernel)?),
+        b"2" | b"4" => Ok(()),
+        _ => Err(Errno::EINVAL.into()),
+    }
 }

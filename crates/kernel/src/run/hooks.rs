@@ -57,6 +57,10 @@ impl Hooks for Kernel {
         self.supervisor.has_lost_pages()
     }
 
+    fn on_synchronous_write(&mut self) {
+        chaos::on_synchronous_write(self);
+    }
+
     fn on_disk_error(&mut self, fault: DiskFault) {
         supervisor::note_disk_error(self, fault);
     }

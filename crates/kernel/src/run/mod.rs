@@ -111,7 +111,7 @@ impl Kernel {
             Trap::Exception(exception)
                 if self.has_lost_pages() && memory::admit_store(self, &exception) =>
             {
-                if !self.spaces.memory_here().is_counted {
+                if !self.spaces.memory_here().is_counted && !self.scheduler.is_stopped() {
                     return Next::Run;
                 }
                 // A counted thread has ended its slice, and needs a new one.

@@ -131,6 +131,16 @@ impl<Memory: Default> Spaces<Memory> {
         }
     }
 
+    /// The next work that waits for this real process, for a call that can't go on without it.
+    pub fn take_work_here(&mut self) -> Option<TaskWork> {
+        let is_here = |(place, it): &(SpaceId, DeferredWork)| {
+            *place == self.here && matches!(it, DeferredWork::Work(_))
+        };
+        let index = self.deferred.iter().position(is_here)?;
+        let Some((_, DeferredWork::Work(work))) = self.deferred.remove(index) else { return None };
+        Some(work)
+    }
+
     /// Forgets this real process, and returns one in which to go on. Or it becomes a spare, and the
     /// caller must empty it. A fork's code cache is only a copy of its parent's, and isn't worth that.
     pub fn release_here(&mut self, has_code_cache: bool) -> Option<SpaceId> {

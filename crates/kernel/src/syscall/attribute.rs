@@ -77,10 +77,12 @@ fn statx(
 
 fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Result<Dentry> {
     allow_only(flags, LOOKUP_FLAGS | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)?;
-    if path.0 == 0 && flags & AT_EMPTY_PATH != 0 {
-        return Walk::find(kernel, fd, b"", flags);
-    }
-    Walk::find_text(kernel, fd, path, flags)
+    let dentry = match path.0 == 0 && flags & AT_EMPTY_PATH != 0 {
+        true => Walk::find(kernel, fd, b"", flags)?,
+        false => Walk::find_text(kernel, fd, path, flags)?,
+    };
+    dentry.notice_stores(kernel);
+    Ok(dentry)
 }
 
 fn statfs(kernel: &mut Kernel, path: Text, into: UserPtr<StatFs>) -> SyscallResult {
@@ -264,6 +266,7 @@ fn set_times(
         }
         dentry.require(kernel.credentials(), Access::WRITE)?;
     }
+    dentry.notice_stores(kernel);
     dentry.change(kernel, |attributes| {
         for (stamp, time) in
             [&mut attributes.accessed, &mut attributes.modified].into_iter().zip(times)

@@ -9,6 +9,7 @@ use super::allow_only;
 use crate::file::OpenFile;
 use crate::filesystem::disk::{self, Integrity, WHOLE_FILE};
 use crate::filesystem::{self, Access, Body, OpenHow, Volume, Walk, locks, names};
+use crate::page::{page_down, page_up};
 use crate::prelude::*;
 
 syscalls![
@@ -130,7 +131,17 @@ fn sync(kernel: &mut Kernel) -> SyscallResult {
 }
 
 fn syncfs(kernel: &mut Kernel, fd: Fd) -> SyscallResult {
-    if filesystem::usable_node(kernel, fd)?.volume == Volume::Disk { sync(kernel) } else { Ok(0) }
+    if filesystem::usable_node(kernel, fd)?.volume != Volume::Disk {
+        return Ok(0);
+    }
+    if let Ok((_, handle)) = kernel.object_at::<filesystem::RegularHandle>(fd) {
+        disk::faults::sync_volume(kernel, &handle.volume_errors_seen)?;
+    } else if let Ok((_, handle)) = kernel.object_at::<filesystem::DirHandle>(fd) {
+        disk::faults::sync_volume(kernel, &handle.volume_errors_seen)?;
+    } else {
+        disk::faults::sync_volume(kernel, &Default::default())?;
+    }
+    Ok(0)
 }
 
 /// A length of zero means "to the end of the file".
@@ -162,7 +173,8 @@ fn sync_file_range(
     Ok(0)
 }
 
-/// Every file is in memory, so the only effect is that dropping pages starts to write them back.
+/// Every file is in memory, so to drop pages only starts to write back the dirty ones, and forgets
+/// the lost ones that lie wholly within the range.
 fn fadvise64(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64, advice: u32) -> SyscallResult {
     let dentry = filesystem::usable_node(kernel, fd)?;
     if dentry.kind() == S_IFIFO {
@@ -172,7 +184,10 @@ fn fadvise64(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64, advice: u32)
         return Err(Errno::EINVAL.into());
     }
     if advice == POSIX_FADV_DONTNEED {
-        disk::start_write_back(kernel, &dentry, span(offset, length));
+        let bytes = span(offset, length);
+        let end = if bytes.end >= dentry.size() { WHOLE_FILE.end } else { page_down(bytes.end) };
+        disk::faults::drop_unmapped_pages(kernel, &dentry, page_up(bytes.start)..end)?;
+        disk::start_write_back(kernel, &dentry, bytes);
     }
     Ok(0)
 }

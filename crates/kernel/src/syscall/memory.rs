@@ -69,18 +69,20 @@ fn mmap(
     let file = if flags & MAP_ANONYMOUS == 0 { Some(kernel.usable_file(fd)?) } else { None };
     let (bytes, protection) = (page_up(length as u64), Protection::from_bits_truncate(protection));
     let vm_flags = traits_of(flags, bytes, file.is_some())?;
-    let mapping = match file {
-        Some(_) if offset.saturating_add(bytes) > i64::MAX as u64 => {
-            return Err(Errno::EOVERFLOW.into());
-        }
-        Some(file) => file_mapping(kernel, file, offset..offset + bytes, protection, vm_flags)?,
-        None => anonymous_mapping(kernel, bytes, protection, vm_flags),
-    };
     let placement = match flags {
         _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Exactly(address),
         _ if flags & MAP_FIXED != 0 => Placement::Over(address),
         _ if flags & MAP_32BIT != 0 => Placement::Low(address),
         _ => Placement::Near(address),
+    };
+    let mapping = match file {
+        Some(_) if offset.saturating_add(bytes) > i64::MAX as u64 => {
+            return Err(Errno::EOVERFLOW.into());
+        }
+        Some(file) => {
+            file_mapping(kernel, file, placement, offset..offset + bytes, protection, vm_flags)?
+        }
+        None => anonymous_mapping(kernel, placement, bytes, protection, vm_flags)?,
     };
     let address = memory::map(kernel, placement, bytes, mapping)?;
     filesystem::release_unmapped(kernel);
@@ -116,19 +118,24 @@ fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<VmFlags, Errno> {
 
 fn anonymous_mapping(
     kernel: &mut Kernel,
+    placement: Placement,
     bytes: u64,
     protection: Protection,
     vm_flags: VmFlags,
-) -> Mapping {
-    match vm_flags.contains(VmFlags::SHARED) {
-        true => memory::share_zeros(&mut kernel.memory_file, bytes, protection, vm_flags),
-        false => Mapping::zeros(protection, vm_flags),
+) -> Result<Mapping> {
+    let zeros = Mapping::zeros(protection, vm_flags);
+    if !vm_flags.contains(VmFlags::SHARED) {
+        return Ok(zeros);
     }
+    // Extents are never reused, so a call that is refused must take none.
+    memory::require_room(kernel, placement, bytes, &zeros)?;
+    Ok(memory::share_zeros(&mut kernel.memory_file, bytes, protection, vm_flags))
 }
 
 fn file_mapping(
     kernel: &mut Kernel,
     file: FileId,
+    placement: Placement,
     offsets: Range<u64>,
     protection: Protection,
     mut vm_flags: VmFlags,
@@ -139,6 +146,9 @@ fn file_mapping(
         return Err(Errno::EACCES.into());
     }
     vm_flags.set(VmFlags::NEVER_WRITABLE, is_read_only);
+    let may_diverge = file.is_writable()
+        && protection.contains(Protection::WRITE)
+        && !vm_flags.contains(VmFlags::SHARED);
     let Some(dentry) = file.dentry.clone() else {
         let (extent, bytes) = file.object.memory_at(offsets.start)?;
         return Ok(memory::share_object(
@@ -150,8 +160,13 @@ fn file_mapping(
         ));
     };
     if dentry.is_zero_device() {
-        return Ok(anonymous_mapping(kernel, offsets.end - offsets.start, protection, vm_flags));
+        let bytes = offsets.end - offsets.start;
+        return anonymous_mapping(kernel, placement, bytes, protection, vm_flags);
     }
+    if may_diverge {
+        dentry.copy_up(kernel)?;
+    }
+    filesystem::on_mapping(kernel, &dentry);
     let offset = offsets.start;
     let mapping = match Mapping::of_file(kernel, dentry.clone(), offset, protection, vm_flags) {
         // A file that is sealed against writing can still be shared for reading.

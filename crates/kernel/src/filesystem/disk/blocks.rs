@@ -13,7 +13,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use super::WHOLE_FILE;
 use super::journal::{self, Undo};
 use crate::filesystem::content::Content;
-use crate::filesystem::image::{Image, Place, pages_around};
+use crate::filesystem::image::{Image, PIECE_BYTES, Place, pages_around};
 use crate::filesystem::inode::{Body, Inode};
 use crate::page::{page_down, page_up};
 use crate::prelude::*;
@@ -128,10 +128,10 @@ impl Blocks {
     ) -> Result<(), Errno> {
         if cache.is_exposed() {
             let pages = page_down(bytes.start)..page_up(bytes.end);
-            let Some(watched) = cache.watched().filter(|_| !pages.is_empty()) else {
+            let Some(lost) = cache.lost().filter(|_| !pages.is_empty()) else {
                 return Ok(());
             };
-            for pages in Vec::from_iter(watched.gaps(&pages)) {
+            for pages in Vec::from_iter(lost.gaps(&pages)) {
                 // Each pass skips the zeros of its first image.
                 note_differences(kernel, cache, &mut self.image, pages.clone(), &mut self.dirty)?;
                 note_differences(kernel, &mut self.image, cache, pages, &mut self.dirty)?;
@@ -162,6 +162,7 @@ impl Blocks {
             self.image.erase(kernel, bytes.clone())?;
             self.image.copy(kernel, cache, bytes)?;
         }
+        cache.lost().into_iter().for_each(|lost| lost.remove(pages.clone()));
         self.dirty.remove(pages);
         Ok(())
     }
@@ -171,13 +172,43 @@ impl Blocks {
     pub(super) fn lose(
         &mut self,
         kernel: &mut Kernel,
-        cache: &Image,
+        cache: &mut Image,
         bytes: Range<u64>,
     ) -> Result<(), Errno> {
         for pages in self.dirty_within(bytes) {
             self.extend(kernel, pages.end.min(cache.size()))?;
-            self.dirty.remove(pages);
+            self.dirty.remove(pages.clone());
+            cache.lost().into_iter().for_each(|lost| lost.insert(pages.clone()));
             self.is_cache_stale = true;
+        }
+        Ok(())
+    }
+
+    /// What lies beyond the size on the device reads as zeros.
+    pub(super) fn read(
+        &mut self,
+        kernel: &Kernel,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<(), Errno> {
+        let length = self.image.read(kernel.platform, offset, into)?;
+        into[length..].fill(0);
+        Ok(())
+    }
+
+    /// Replaces the cached pages around `bytes`, which are clean.
+    pub(super) fn read_into_cache(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        bytes: Range<u64>,
+    ) -> Result<(), Errno> {
+        let pages = pages_around(bytes);
+        let end = pages.end.min(cache.size());
+        for offset in (pages.start..end).step_by(PIECE_BYTES as usize) {
+            let mut piece = vec![0; PIECE_BYTES.min(end - offset) as usize];
+            self.read(kernel, offset, &mut piece)?;
+            cache.write(kernel, offset, &piece)?;
         }
         Ok(())
     }
@@ -281,21 +312,23 @@ impl Blocks {
     /// After a power cut, makes the page cache what the device holds.
     pub(super) fn reload(&mut self, kernel: &mut Kernel, cache: &mut Image) -> Result<(), Errno> {
         if self.is_cache_stale || self.is_dirty() || cache.is_exposed() {
+            let installed = cache.written().map(|it| it.installed.clone()).unwrap_or_default();
             *cache = self.image.duplicate(kernel, Place::Cache)?;
             if !cache.is_installed() {
-                self.extents
-                    .iter()
-                    .try_for_each(|(pages, _)| cache.allocate(kernel, pages.clone()))?;
+                for (extent, _) in self.extents.iter() {
+                    installed.gaps(extent).try_for_each(|pages| cache.allocate(kernel, pages))?;
+                    let kept = installed.overlapping(extent).filter_map(|it| overlap(it, extent));
+                    cache.stored(kernel)?.installed.extend(kept);
+                }
             }
         }
         self.dirty.clear();
-        cache.watched().into_iter().for_each(RangeSet::clear);
         (self.is_cache_stale, self.is_rewritten) = (false, false);
         Ok(())
     }
 }
 
-fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
+pub(super) fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
     Some(one.start.max(other.start)..one.end.min(other.end)).filter(|both| !both.is_empty())
 }
 

@@ -36,6 +36,7 @@ pub fn cut_power(kernel: &mut Kernel) -> Result<(), Errno> {
     if kernel.filesystem.disk.is_none() {
         return Ok(());
     }
+    Disk::of(&mut kernel.filesystem).in_flight.clear();
     finish_writeback(kernel)?;
     let first_lost = first_lost_step(&mut kernel.filesystem);
     journal::roll_back(kernel, first_lost)?;

@@ -1,23 +1,42 @@
 //! The errors of a failing disk. The supervisor says which faults are in force, and is told of each
 //! error that a call gets, since a program may rightly exit after one.
 //!
-//! None of this depends on whether the host has a [`super::Disk`], so a power cut that comes later
-//! still changes nothing before it.
+//! A host whose syncs may fail has a [`super::Disk`] whether or not it may lose power, and nothing
+//! else here depends on that. So a power cut that comes later still changes nothing before it.
 
+use core::cell::Cell;
 use core::ops::Range;
 
-use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::world::DiskFault;
 
-use super::blocks;
+use super::{WHOLE_FILE, blocks};
 use crate::filesystem::dentry::Dentry;
 use crate::filesystem::inode::Volume;
 use crate::filesystem::mapped::Mappings;
-use crate::page::{page_down, page_up};
+use crate::filesystem::persistence::all_dentries;
 use crate::prelude::*;
 
-/// Each run of watched pages takes a real mapping. Beyond this many, all count as stored into.
-const MAX_WATCHED_RUNS: usize = 1024;
+/// Each run of lost pages takes two real mappings, of the 65,530 that a process usually may have.
+const MAX_MAPPED_LOST_RUNS: usize = 16_384;
+
+/// The disk's failed writebacks since the last boot: the `errseq_t` of Linux's superblock.
+#[derive(Default)]
+pub struct VolumeErrors {
+    count: u32,
+    /// How many of them some `syncfs` has reported.
+    reported: u32,
+}
+
+/// How many of the [`VolumeErrors`] an open file description needn't be told of.
+#[derive(Default)]
+pub struct VolumeErrorsSeen(Cell<u32>);
+
+impl VolumeErrors {
+    /// For a new open file description, which is still told of an error that nobody has seen.
+    pub fn sample(&self) -> VolumeErrorsSeen {
+        VolumeErrorsSeen(Cell::new(self.reported))
+    }
+}
 
 /// Fails if `dentry` is on the disk, and `fault` is in force.
 pub fn meet(kernel: &mut Kernel, dentry: &Dentry, fault: DiskFault) -> Result<(), Errno> {
@@ -31,10 +50,7 @@ pub fn meet(kernel: &mut Kernel, dentry: &Dentry, fault: DiskFault) -> Result<()
 /// Where a write of `bytes` ends. A full disk takes those that come before the first new block, and
 /// such a short write counts as its error. If there are none, the write goes on, and fails.
 pub fn end_of_write(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> u64 {
-    let is_full = dentry.volume == Volume::Disk && kernel.disk_has(DiskFault::Full);
-    let Some(file) = dentry.regular().filter(|_| is_full) else { return bytes.end };
-    let is_fresh = |&page: &u64| file.content.borrow().image.fresh_bytes_in(page..page + 1) > 0;
-    match (page_down(bytes.start)..bytes.end).step_by(PAGE_BYTES as usize).find(is_fresh) {
+    match first_refused_page(kernel, dentry, bytes.clone()) {
         Some(page) if page > bytes.start => {
             kernel.on_disk_error(DiskFault::Full);
             page
@@ -43,52 +59,143 @@ pub fn end_of_write(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> 
     }
 }
 
+/// The first page around `bytes` that would need a new block, if the disk is full.
+pub fn first_refused_page(kernel: &Kernel, dentry: &Dentry, bytes: Range<u64>) -> Option<u64> {
+    let is_full = dentry.volume == Volume::Disk && kernel.disk_has(DiskFault::Full);
+    let file = dentry.regular().filter(|_| is_full && bytes.end <= WHOLE_FILE.end)?;
+    file.content.borrow_mut().image.first_hole(bytes)
+}
+
 /// A file that is as it was installed stays readable, so that programs can still start.
 pub fn before_read(kernel: &mut Kernel, dentry: &Dentry) -> Result<(), Errno> {
     if is_written(dentry) { meet(kernel, dentry, DiskFault::IoError) } else { Ok(()) }
 }
 
 /// When writeback fails, Linux marks the pages clean and keeps them in the cache. So reads still
-/// show the new bytes, a second sync succeeds, and only a power cut shows that they are lost.
+/// show the new bytes, a second sync succeeds, and only the device shows that they are lost.
 pub(super) fn before_sync(
     kernel: &mut Kernel,
     dentry: &Dentry,
     bytes: Range<u64>,
 ) -> Result<(), Errno> {
-    let Some(file) = dentry.regular().filter(|_| is_written(dentry)) else { return Ok(()) };
-    let Err(error) = meet(kernel, dentry, DiskFault::FailedSync) else { return Ok(()) };
-    file.content.borrow_mut().writeback_errors += 1;
+    if !is_written(dentry) {
+        return Ok(());
+    }
+    meet(kernel, dentry, DiskFault::FailedSync).or_else(|error| {
+        lose(kernel, dentry, bytes)?;
+        Err(error)
+    })
+}
+
+fn lose(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), Errno> {
+    super::finish_writes(kernel);
+    dentry.regular().inspect(|file| file.content.borrow_mut().writeback_errors += 1);
+    kernel.filesystem.disk_errors.count += 1;
     blocks::edit(kernel, &dentry.inode(), |kernel, blocks, cache| {
         blocks.find_mapped_writes(kernel, cache, bytes.clone())?;
-        blocks.lose(kernel, cache, bytes.clone())
+        blocks.lose(kernel, cache, bytes)
     })?;
-    let image = &mut file.content.borrow_mut().image;
-    let pages = page_down(bytes.start)..page_up(bytes.end.min(image.size()));
-    if let Some(watched) = image.watched().filter(|_| !pages.is_empty()) {
-        watched.insert(pages);
-        image.mapped_extent().inspect(|extent| kernel.pages_watched(extent));
+    let extent = dentry.regular().and_then(|file| file.content.borrow().image.mapped_extent());
+    if let Some(extent) = extent.filter(|extent| kernel.may_write_through(extent)) {
+        dentry.limit_lost_runs(kernel);
+        kernel.pages_watched(&extent);
     }
-    Err(error)
+    Ok(())
+}
+
+/// `syncfs`. It fails as a sync of each written file would, and also, once, if any other sync has.
+pub fn sync_volume(kernel: &mut Kernel, seen: &VolumeErrorsSeen) -> Result<(), Errno> {
+    if kernel.disk_has(DiskFault::FailedSync) {
+        for file in all_dentries(&kernel.filesystem) {
+            if file.volume == Volume::Disk && is_written(&file) {
+                lose(kernel, &file, WHOLE_FILE)?;
+            }
+        }
+    }
+    super::sync_all(kernel);
+    let errors = &mut kernel.filesystem.disk_errors;
+    errors.reported = errors.count;
+    if seen.0.replace(errors.count) == errors.count {
+        return Ok(());
+    }
+    kernel.on_disk_error(DiskFault::FailedSync);
+    Err(Errno::EIO)
+}
+
+/// Drops the lost pages around `bytes` from the page cache, which then shows what the device holds.
+pub fn drop_lost_pages(
+    kernel: &mut Kernel,
+    dentry: &Dentry,
+    bytes: Range<u64>,
+) -> Result<(), Errno> {
+    let lost = dentry.lost_pages(bytes);
+    blocks::edit(kernel, &dentry.inode(), |kernel, blocks, cache| {
+        lost.into_iter().try_for_each(|pages| blocks.read_into_cache(kernel, cache, pages))
+    })
+}
+
+/// The same for advice to drop them, which Linux doesn't take for pages that are mapped.
+pub fn drop_unmapped_pages(
+    kernel: &mut Kernel,
+    dentry: &Dentry,
+    pages: Range<u64>,
+) -> Result<(), Errno> {
+    if !dentry.lost_pages(pages.clone()).is_empty() {
+        let mut unmapped = rangemap::RangeSet::from_iter([pages]);
+        kernel.mapped_pages(dentry).into_iter().for_each(|mapped| unmapped.remove(mapped));
+        unmapped.into_iter().try_for_each(|pages| drop_lost_pages(kernel, dentry, pages))?;
+    }
+    Ok(())
+}
+
+/// `vm.drop_caches`.
+pub fn drop_caches(kernel: &mut Kernel) -> Result<(), Errno> {
+    let files = all_dentries(&kernel.filesystem);
+    files.iter().try_for_each(|file| drop_unmapped_pages(kernel, file, WHOLE_FILE))
+}
+
+/// `into` has what the page cache holds at `offset`. Makes it what `O_DIRECT` would read.
+pub fn read_past_cache(
+    kernel: &mut Kernel,
+    dentry: &Dentry,
+    offset: u64,
+    into: &mut [u8],
+) -> Result<(), Errno> {
+    let lost = dentry.lost_pages(offset..offset + into.len() as u64);
+    blocks::edit(kernel, &dentry.inode(), |kernel, blocks, _| {
+        lost.into_iter().try_for_each(|bytes| {
+            let part = &mut into[(bytes.start - offset) as usize..(bytes.end - offset) as usize];
+            blocks.read(kernel, bytes.start, part)
+        })
+    })
 }
 
 impl Dentry {
-    /// The pages that no mapping has stored into since a sync of them failed.
-    pub fn watched_pages(&self) -> Vec<Range<u64>> {
-        let Some(file) = self.regular() else { return Vec::new() };
-        let image = &mut file.content.borrow_mut().image;
-        image.watched().map_or(Vec::new(), |watched| watched.iter().cloned().collect())
+    /// The parts of `bytes` that lie in lost pages.
+    pub fn lost_pages(&self, bytes: Range<u64>) -> Vec<Range<u64>> {
+        let lost = self.with_pages(|stored| {
+            stored.lost.overlapping(&bytes).filter_map(|it| blocks::overlap(it, &bytes)).collect()
+        });
+        lost.unwrap_or_default()
     }
 
-    /// A mapping is about to store into `pages`. Returns whether any others are still watched.
+    /// A mapping is about to store into `pages`. Returns whether any others are still lost.
     pub fn unwatch(&self, pages: Range<u64>) -> bool {
-        let Some(file) = self.regular() else { return false };
-        let image = &mut file.content.borrow_mut().image;
-        let Some(watched) = image.watched() else { return false };
-        watched.remove(pages);
-        if watched.len() > MAX_WATCHED_RUNS {
-            watched.clear();
+        let is_any_left = self.with_pages(|stored| {
+            stored.lost.remove(pages);
+            !stored.lost.is_empty()
+        });
+        is_any_left == Some(true)
+    }
+
+    /// Stops the run if mappings of the file can't watch its lost pages for stores.
+    pub fn limit_lost_runs(&self, kernel: &mut Kernel) {
+        if self.with_pages(|stored| stored.lost.len()) > Some(MAX_MAPPED_LOST_RUNS) {
+            let detail = format!(
+                "a failed sync has left a mapped file with over {MAX_MAPPED_LOST_RUNS} runs of lost pages"
+            );
+            kernel.stop("TooManyLostPages", &detail);
         }
-        !watched.is_empty()
     }
 }
 

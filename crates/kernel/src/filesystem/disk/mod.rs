@@ -10,22 +10,25 @@
 //! - [`cut`] chooses how far both had got when the power failed.
 //! - [`faults`] has the errors that a scenario may inject, on any host.
 //!
-//! Only a host that may lose power has a [`Disk`]; on any other, each function here returns at
-//! once. So that a later crash changes nothing before it, nothing here may be visible to a guest
-//! until the cut: it has a random stream of its own, and its copies count towards no quota.
+//! Only a host that may lose power, or whose syncs may fail, has a [`Disk`]; on any other, each
+//! function here returns at once. So that a later fault changes nothing before it, nothing here may be
+//! visible to a guest until then: it has a random stream of its own, and its copies count towards no quota.
 
 mod blocks;
 mod cut;
-pub(super) mod faults;
+pub mod faults;
 mod journal;
 mod writeback;
 
+use alloc::rc::Weak;
 use core::ops::Range;
 
+use syscalls::Sysno;
 use tidelock_protocol::random::Random;
+use tidelock_protocol::world::{DiskFault, HostFault};
 
 use super::dentry::Dentry;
-use super::inode::{Inode, Volume};
+use super::inode::{Body, Inode, Volume};
 use crate::filesystem::Filesystem;
 use crate::memory_file::Extent;
 use crate::prelude::*;
@@ -43,6 +46,15 @@ pub struct Disk {
     journal: Journal,
     flusher: Flusher,
     random: Random,
+    /// The synchronous and direct writes whose callers have yet to return.
+    in_flight: Vec<InFlight>,
+}
+
+struct InFlight {
+    inode: Weak<Inode>,
+    bytes: Range<u64>,
+    /// `None` for `O_DIRECT` alone, which commits nothing.
+    integrity: Option<Integrity>,
 }
 
 /// How much a sync promises, in the terms of POSIX's "synchronized I/O completion".
@@ -55,17 +67,19 @@ pub enum Integrity {
 }
 
 impl Disk {
-    pub(super) fn if_power_may_fail(kernel: &Kernel) -> Option<Box<Self>> {
-        kernel.plan.may_lose_power().then(|| {
+    pub(super) fn if_needed(kernel: &Kernel) -> Option<Box<Self>> {
+        let may_fail_syncs =
+            kernel.plan.possible_faults().any(|it| it == HostFault::Disk(DiskFault::FailedSync));
+        (kernel.plan.may_lose_power() || may_fail_syncs).then(|| {
             let mut random = Random::new(kernel.world.seed(), &kernel.plan.name, "disk");
             let flusher = Flusher::new(&mut random);
-            Box::new(Self { journal: Journal::default(), flusher, random })
+            Box::new(Self { journal: Journal::default(), flusher, random, in_flight: Vec::new() })
         })
     }
 
     /// For the functions behind [`follows`].
     fn of(filesystem: &mut Filesystem) -> &mut Self {
-        filesystem.disk.as_mut().expect("the host may lose power")
+        filesystem.disk.as_mut().expect("the host follows its device")
     }
 }
 
@@ -206,11 +220,7 @@ pub fn start_write_back(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>)
 /// Writes the dirty pages within `bytes` to the device. Those that needed new blocks can't be
 /// found after a power cut until the journal has committed.
 pub fn write_back(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), Errno> {
-    if follows(&kernel.filesystem, dentry) {
-        writeback::write(kernel, &dentry.inode(), bytes)
-    } else {
-        Ok(())
-    }
+    write_and_commit(kernel, &dentry.inode(), bytes, None)
 }
 
 /// Makes `bytes` of a file durable, or all the names in a directory. As on ext4, that commits the
@@ -221,20 +231,71 @@ pub fn sync(
     bytes: Range<u64>,
     integrity: Integrity,
 ) -> Result<(), Errno> {
+    dentry.notice_stores_cheaply(kernel);
     faults::before_sync(kernel, dentry, bytes.clone())?;
-    if follows(&kernel.filesystem, dentry) {
-        writeback::write(kernel, &dentry.inode(), bytes)?;
-        // A write through a mapping changes `mtime` on Linux, which puts the inode in the journal.
-        let is_touched = integrity == Integrity::File
-            && dentry.regular().is_some_and(|file| file.content.borrow().image.is_exposed());
-        if dentry.is_dir()
-            || is_touched
-            || Disk::of(&mut kernel.filesystem).journal.holds(dentry, integrity)
-        {
-            journal::commit(kernel);
-        }
+    write_and_commit(kernel, &dentry.inode(), bytes, Some(integrity))
+}
+
+fn write_and_commit(
+    kernel: &mut Kernel,
+    inode: &Rc<Inode>,
+    bytes: Range<u64>,
+    integrity: Option<Integrity>,
+) -> Result<(), Errno> {
+    if !follows(&kernel.filesystem, inode) {
+        return Ok(());
+    }
+    writeback::write(kernel, inode, bytes)?;
+    let Some(integrity) = integrity else { return Ok(()) };
+    // A store puts the inode in the journal even if it changes no byte, and so can't be found.
+    let is_touched = integrity == Integrity::File
+        && matches!(&inode.body, Body::Regular(content) if content.borrow().image.is_exposed());
+    if inode.is_dir()
+        || is_touched
+        || Disk::of(&mut kernel.filesystem).journal.holds(inode, integrity)
+    {
+        journal::commit(kernel);
     }
     Ok(())
+}
+
+/// The caller has written `bytes` with `O_DSYNC` or `O_SYNC`, or else with `O_DIRECT`. They reach the
+/// device only as it returns, so a power cut that comes in the call finds them dirty.
+pub(super) fn write_through(
+    kernel: &mut Kernel,
+    dentry: &Dentry,
+    bytes: Range<u64>,
+    integrity: Option<Integrity>,
+) -> Result<(), Errno> {
+    use Sysno::*;
+    if integrity.is_some() {
+        faults::before_sync(kernel, dentry, bytes.clone())?;
+    }
+    // Any other call, such as `io_submit`, may tell of the write before it returns.
+    let call = kernel.context().call().and_then(|call| Sysno::new(call.number as usize));
+    if !matches!(call, Some(write | writev | pwrite64 | pwritev | pwritev2)) {
+        return write_and_commit(kernel, &dentry.inode(), bytes, integrity);
+    }
+    if dentry.volume == Volume::Disk {
+        kernel.on_synchronous_write();
+    }
+    if follows(&kernel.filesystem, dentry) {
+        let inode = Rc::downgrade(&dentry.inode());
+        Disk::of(&mut kernel.filesystem).in_flight.push(InFlight { inode, bytes, integrity });
+        kernel.scheduler.add_async_work(kernel.tid(), finish_writes);
+    }
+    Ok(())
+}
+
+fn finish_writes(kernel: &mut Kernel) {
+    let Some(disk) = &mut kernel.filesystem.disk else { return };
+    for InFlight { inode, bytes, integrity } in core::mem::take(&mut disk.in_flight) {
+        if let Some(inode) = inode.upgrade()
+            && write_and_commit(kernel, &inode, bytes, integrity).is_err()
+        {
+            kernel.platform.give_up("a file that a guest had changed could no longer be read");
+        }
+    }
 }
 
 pub fn sync_all(kernel: &mut Kernel) {

@@ -48,6 +48,10 @@ impl RequestCall {
         }
         kernel.user.swap_call(&mut self.memory);
         kernel.scheduler.swap_detached(&mut self.detached);
+        // The next request may use a mapping of the file that this one has changed.
+        while let Some(work) = kernel.spaces.take_work_here() {
+            work(kernel);
+        }
         outcome
     }
 

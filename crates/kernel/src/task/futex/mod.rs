@@ -20,7 +20,8 @@ pub const ANY_BITS: u32 = u32::MAX;
 
 /// What futexes ask of `memory`.
 pub trait SharedMemory {
-    /// The extent's id and the offset in it, if other processes can see the byte at `address`.
+    /// The id of the file or the extent, and the offset in it, if other processes can see the byte at
+    /// `address`.
     fn shared_location(&mut self, address: u64) -> Option<(u64, u64)>;
 }
 
@@ -34,7 +35,7 @@ enum Key {
         is_private: bool,
     },
     Shared {
-        extent: u64,
+        object: u64,
         offset: u64,
     },
 }
@@ -59,8 +60,8 @@ impl Word {
         let mut key = Key::Local { address, space: kernel.spaces.here(), is_private };
         if !is_private {
             kernel.user.peek(pointer)?;
-            if let Some((extent, offset)) = kernel.shared_location(address) {
-                key = Key::Shared { extent, offset };
+            if let Some((object, offset)) = kernel.shared_location(address) {
+                key = Key::Shared { object, offset };
             }
         }
         Ok(Self { pointer, key })

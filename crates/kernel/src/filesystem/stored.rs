@@ -1,0 +1,159 @@
+//! The pages of a file that has been written: their bytes, and which of them have a block or are lost.
+//!
+//! Stores through a shared mapping make no call, so they are found by reading the pages whenever a
+//! guest asks what they would have changed. A page that isn't all zeros has a block, and the file has
+//! been modified if the digest of its pages has.
+
+use core::cell::Cell;
+use core::ops::Range;
+
+use rangemap::RangeSet;
+use tidelock_protocol::layout::PAGE_BYTES;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::image::{PIECE_BYTES, pages_around};
+use crate::memory_file::Extent;
+use crate::prelude::*;
+
+pub struct Stored {
+    pub extent: Rc<Extent>,
+    /// The pages that have been written or allocated. They are counted here and in the host's total.
+    pub pages: RangeSet<u64>,
+    /// The pages that came with the host. Each has a block, but those that are zeros aren't counted.
+    pub installed: RangeSet<u64>,
+    /// The pages whose writeback has failed, and that haven't been written or stored into since. They
+    /// count as clean, although the device holds something else.
+    pub lost: RangeSet<u64>,
+    pub used_bytes: u64,
+    total_bytes: Rc<Cell<u64>>,
+    /// It has had a shared mapping that could be made writable.
+    pub is_mapped_shared: bool,
+    /// One has been writable, so that any page may hold data.
+    pub is_exposed: bool,
+    /// The digest that the pages would have if nothing had been stored into them since the last
+    /// [`Self::find_stores`]. `None` if nothing can have been.
+    expected_digest: Option<u64>,
+}
+
+impl Stored {
+    pub fn new(extent: Rc<Extent>, total_bytes: Rc<Cell<u64>>) -> Self {
+        Self {
+            extent,
+            pages: RangeSet::new(),
+            installed: RangeSet::new(),
+            lost: RangeSet::new(),
+            used_bytes: 0,
+            total_bytes,
+            is_mapped_shared: false,
+            is_exposed: false,
+            expected_digest: None,
+        }
+    }
+
+    fn charge(&mut self, used_bytes: u64) {
+        self.total_bytes.set(self.total_bytes.get() - self.used_bytes + used_bytes);
+        self.used_bytes = used_bytes;
+    }
+
+    pub fn unwritten_bytes(&self, pages: &Range<u64>) -> u64 {
+        self.pages.gaps(pages).map(|gap| gap.end - gap.start).sum()
+    }
+
+    /// The first of `pages` that has no block.
+    pub fn first_hole(&mut self, pages: Range<u64>) -> Option<u64> {
+        if self.expected_digest.is_some() {
+            self.scan(pages.clone());
+        }
+        self.pages.gaps(&pages).find_map(|gap| Some(self.installed.gaps(&gap).next()?.start))
+    }
+
+    pub fn allocate(&mut self, bytes: Range<u64>) {
+        let pages = pages_around(bytes);
+        let fresh_bytes = self.unwritten_bytes(&pages);
+        if fresh_bytes > 0 {
+            self.charge(self.used_bytes + fresh_bytes);
+            self.pages.insert(pages);
+        }
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) {
+        let range = offset..offset + bytes.len() as u64;
+        self.allocate(range.clone());
+        self.change(range.clone(), |extent| extent.write(offset, bytes));
+        if !self.lost.is_empty() && !range.is_empty() {
+            self.lost.remove(pages_around(range));
+        }
+    }
+
+    pub fn erase(&mut self, bytes: Range<u64>) {
+        if !bytes.is_empty() {
+            self.change(bytes.clone(), |extent| extent.erase(bytes.clone()));
+        }
+        let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
+        if !pages.is_empty() {
+            self.charge(self.used_bytes + self.unwritten_bytes(&pages) - (pages.end - pages.start));
+            for set in [&mut self.pages, &mut self.installed, &mut self.lost] {
+                set.remove(pages.clone());
+            }
+        }
+    }
+
+    /// Changes `bytes` in a way that is not taken for a store.
+    fn change(&mut self, bytes: Range<u64>, change: impl FnOnce(&Extent)) {
+        let Some(expected) = self.expected_digest else { return change(&self.extent) };
+        let before = self.scan(pages_around(bytes.clone()));
+        change(&self.extent);
+        self.expected_digest = Some(expected ^ before ^ self.scan(pages_around(bytes)));
+    }
+
+    /// A shared mapping has become writable.
+    pub fn expose(&mut self) {
+        self.is_exposed = true;
+        if self.expected_digest.is_none() {
+            self.expected_digest = Some(self.scan(0..Extent::BYTES));
+        }
+    }
+
+    pub fn may_have_stores(&self) -> bool {
+        self.expected_digest.is_some()
+    }
+
+    /// Whether anything has it mapped.
+    pub fn is_mapped(&self) -> bool {
+        Rc::strong_count(&self.extent) > 1
+    }
+
+    /// Brings `pages` up to date, and returns whether stores have changed any since the last time.
+    pub fn find_stores(&mut self) -> bool {
+        let Some(expected) = self.expected_digest else { return false };
+        let digest = self.scan(0..Extent::BYTES);
+        self.expected_digest = self.is_mapped().then_some(digest);
+        digest != expected
+    }
+
+    /// Allocates those of `pages` that aren't all zeros, and returns the XOR of their hashes.
+    fn scan(&mut self, pages: Range<u64>) -> u64 {
+        const ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
+        let mut buffer = vec![0; PIECE_BYTES.min(pages.end - pages.start) as usize];
+        let (mut offset, mut digest) = (pages.start, 0);
+        while offset < pages.end {
+            offset = self.extent.skip_hole(offset).min(pages.end) / PAGE_BYTES * PAGE_BYTES;
+            let piece = &mut buffer[..PIECE_BYTES.min(pages.end - offset) as usize];
+            self.extent.read(offset, piece);
+            for page in piece.chunks(ZEROS.len()) {
+                if page != ZEROS {
+                    digest ^= xxh3_64_with_seed(page, offset);
+                    self.allocate(offset..offset + PAGE_BYTES);
+                }
+                offset += PAGE_BYTES;
+            }
+        }
+        digest
+    }
+}
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        self.charge(0);
+    }
+}

@@ -19,6 +19,8 @@ The linker maps the cache before it says which name it wants, so the kernel read
 left to redirection. To tell that from `dlopen` of a whole path, we use the fact that glibc keeps the cache mapped exactly while it
 searches. That is also why an empty cache is a file and not `ENOENT`: after one failure glibc never opens it again.
 
+Redirection later proved to [load the wrong library](bugs/wrong-library-loaded.md), and is now left only for a search within a search.
+
 Libraries in the default directories are left out of the cache on purpose. With them, installing `libz` would change a program that
 brings its own through `RPATH`. The price is that the linker probes its hardware subdirectories once in each process.
 

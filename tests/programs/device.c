@@ -1,6 +1,8 @@
 // Does one thing, chosen by its argument, in which the page cache and the device differ. The disk fails
 // from 0.5 s to 1.5 s.
 #include "files.h"
+#include "io_uring.h"
+#include <linux/aio_abi.h>
 #include <sys/mman.h>
 
 #define PAGE 4096L
@@ -15,7 +17,7 @@ static int create(const char *name, int flags) { return MUST(open(name, O_RDWR |
 static long fill(int fd, long page, char letter) { return pwrite(fd, memset(bytes, letter, PAGE), PAGE, page * PAGE); }
 
 // Prints the first byte of each of four pages.
-static void show(int fd) {
+static void show_pages(int fd) {
     MUST(pread(fd, bytes, sizeof bytes, 0));
     printf(" %c%c%c%c", bytes[0], bytes[PAGE], bytes[2 * PAGE], bytes[3 * PAGE]);
 }
@@ -38,11 +40,11 @@ static void ask_the_device(void) {
     char *map = memset(MAP(fd, 4), 'b', 4 * PAGE);
     say(fsync(fd)), sleep(1);
     MUST(munmap(map, 3 * PAGE));
-    show(direct), show(fd);
-    posix_fadvise(fd, 0, PAGE + 1, POSIX_FADV_DONTNEED), show(fd);
-    MUST(pwrite(direct, memset(bytes, 'c', 512), 512, PAGE + 512)), show(fd);
-    put("/proc/sys/vm/drop_caches", "3\n"), show(fd);
-    map[3 * PAGE] = 'b', show(direct);
+    show_pages(direct), show_pages(fd);
+    posix_fadvise(fd, 0, PAGE + 1, POSIX_FADV_DONTNEED), show_pages(fd);
+    MUST(pwrite(direct, memset(bytes, 'c', 512), 512, PAGE + 512)), show_pages(fd);
+    put("/proc/sys/vm/drop_caches", "3\n"), show_pages(fd);
+    map[3 * PAGE] = 'b', show_pages(direct);
 }
 
 static void sync_the_volume(void) {
@@ -65,8 +67,25 @@ static void store_into_some(long pages) {
     printf(" %d %d", saved[0], saved[1]);
 }
 
+static void write_by_call(int fd) { MUST(pwrite(fd, bytes, sizeof bytes, 0)); }
+
+static void write_by_aio(int fd) {
+    static aio_context_t context;
+    if (!context) MUST(syscall(SYS_io_setup, 1, &context));
+    struct iocb request = {.aio_lio_opcode = IOCB_CMD_PWRITE, .aio_fildes = fd, .aio_buf = (long)bytes, .aio_nbytes = sizeof bytes};
+    MUST(syscall(SYS_io_submit, context, 1, &(struct iocb *){&request}));
+    MUST(syscall(SYS_io_getevents, context, 1, 1, &(struct io_event){}, 0));
+}
+
+static void write_by_ring(int fd) {
+    static Ring ring;
+    if (!ring.fd) ring = open_ring(1, 0);
+    QUEUE(&ring, 1, WRITE, .fd = fd, .addr = (long)bytes, .len = sizeof bytes);
+    MUST(submit(&ring)), take(&ring);
+}
+
 // Overwrites four pages for ever. After a cut they must be whole, and no older than the last that it told of.
-static void overwrite_in_place(int flags) {
+static void overwrite_in_place(int flags, void (*overwrite)(int)) {
     int fd = create("data", flags), version = 0;
     if (read(fd, bytes, sizeof bytes) == sizeof bytes) {
         version = *bytes;
@@ -74,7 +93,7 @@ static void overwrite_in_place(int flags) {
     } else MUST(write(fd, bytes, sizeof bytes)), sync();
     for (;; usleep(100000)) {
         version = version % 100 + 1;
-        MUST(pwrite(fd, memset(bytes, version, sizeof bytes), sizeof bytes, 0));
+        memset(bytes, version, sizeof bytes), overwrite(fd);
         printf("wrote %d\n", version);
     }
 }
@@ -85,6 +104,8 @@ int main(int count, char **arguments) {
     if (!strcmp(how, "ask")) ask_the_device();
     if (!strcmp(how, "syncfs")) sync_the_volume();
     if (!strcmp(how, "store")) store_into_some(atol(arguments[2]));
-    if (!strcmp(how, "direct")) overwrite_in_place(O_DIRECT);
-    if (!strcmp(how, "dsync")) overwrite_in_place(O_DSYNC);
+    if (!strcmp(how, "direct")) overwrite_in_place(O_DIRECT, write_by_call);
+    if (!strcmp(how, "dsync")) overwrite_in_place(O_DSYNC, write_by_call);
+    if (!strcmp(how, "aio")) overwrite_in_place(O_DIRECT, write_by_aio);
+    if (!strcmp(how, "ring")) overwrite_in_place(O_DSYNC, write_by_ring);
 }

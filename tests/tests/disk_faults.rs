@@ -235,7 +235,12 @@ fn scattered_stores_save_no_other_lost_pages_or_stop_the_run() {
 #[test]
 fn a_power_cut_tears_a_synchronous_write_only_until_it_has_returned() {
     let bench = Bench::with_program("device");
-    for how in ["direct", "dsync"] {
+    for (how, call, next) in [
+        ("direct", "pwrite64", "write"),
+        ("dsync", "pwrite64", "write"),
+        ("aio", "io_submit", "io_getevents"),
+        ("ring", "io_uring_enter", "write"),
+    ] {
         let outputs = |out: &str, rest: &str| {
             let scenario = format!(
                 "general: {{ stop_time: 5s }}
@@ -252,9 +257,9 @@ hosts: {{ db: {{ count: 20, processes: [{{ path: ./device, args: {how}, expected
                 "faults: [{{ do: torn_writes, at: 0s }}, {{ do: crash, {when}, nth: 3, for: 1s }}]"
             )
         };
-        let within = outputs("within", &cut("after_call: pwrite64"));
+        let within = outputs("within", &cut(&format!("after_call: {call}")));
         assert!(within.iter().any(|it| it.contains("wrote 2\ntorn\n")), "{within:?}");
-        let after = outputs("after", &cut("before_call: pwrite64 write"));
+        let after = outputs("after", &cut(&format!("before_call: {call} {next}")));
         assert!(after.iter().all(|it| it.contains("wrote 2\nfound 3\n")), "{after:?}");
     }
 }

@@ -150,7 +150,7 @@ fn a_search_within_a_search_finds_the_same_code_or_stops_by_name() {
     let source = r#"#include <dlfcn.h>
         char *getenv(char *); int found;
         __attribute__((constructor)) void start() { found = !!dlopen(getenv("NAME"), RTLD_NOW); }"#;
-    add_library(&bench, "libnesting.so", source, "");
+    add_library(&bench, "libnesting.so", source, "-fPIC");
     let program = r#"int main() {
         printf("%d", *(int *)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"));
     }"#;

@@ -22,7 +22,8 @@ impl Role {
             fsync | fdatasync | sync_file_range | msync | syncfs | sync => Self::Sync,
             rename | renameat | renameat2 | ftruncate | truncate | fallocate | unlink
             | unlinkat => Self::Reshape,
-            write | writev | pwrite64 | pwritev | pwritev2 | mkdir | mkdirat => Self::Write,
+            write | writev | pwrite64 | pwritev | pwritev2 | io_submit | io_uring_enter | mkdir
+            | mkdirat => Self::Write,
             _ => Self::Other,
         }
     }

@@ -205,6 +205,7 @@ impl Kernel {
                 if self.scheduler.was_preempted() {
                     rseq::abort(self);
                 }
+                filesystem::disk::finish_writes(self);
                 // This step may itself have armed a timer, which the thread's next call must not pass.
                 self.quiet_until = self.quiet_until.min(self.timers.next());
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);

@@ -23,7 +23,6 @@ mod writeback;
 use alloc::rc::Weak;
 use core::ops::Range;
 
-use syscalls::Sysno;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
@@ -46,7 +45,7 @@ pub struct Disk {
     journal: Journal,
     flusher: Flusher,
     random: Random,
-    /// The synchronous and direct writes whose callers have yet to return.
+    /// The synchronous and direct writes that no guest can yet know to be complete.
     in_flight: Vec<InFlight>,
 }
 
@@ -260,21 +259,15 @@ fn write_and_commit(
 }
 
 /// The caller has written `bytes` with `O_DSYNC` or `O_SYNC`, or else with `O_DIRECT`. They reach the
-/// device only as it returns, so a power cut that comes in the call finds them dirty.
+/// device only by [`finish_writes`], so a power cut that comes in the call finds them dirty.
 pub(super) fn write_through(
     kernel: &mut Kernel,
     dentry: &Dentry,
     bytes: Range<u64>,
     integrity: Option<Integrity>,
 ) -> Result<(), Errno> {
-    use Sysno::*;
     if integrity.is_some() {
         faults::before_sync(kernel, dentry, bytes.clone())?;
-    }
-    // Any other call, such as `io_submit`, may tell of the write before it returns.
-    let call = kernel.context().call().and_then(|call| Sysno::new(call.number as usize));
-    if !matches!(call, Some(write | writev | pwrite64 | pwritev | pwritev2)) {
-        return write_and_commit(kernel, &dentry.inode(), bytes, integrity);
     }
     if dentry.volume == Volume::Disk {
         kernel.on_synchronous_write();
@@ -282,13 +275,16 @@ pub(super) fn write_through(
     if follows(&kernel.filesystem, dentry) {
         let inode = Rc::downgrade(&dentry.inode());
         Disk::of(&mut kernel.filesystem).in_flight.push(InFlight { inode, bytes, integrity });
-        kernel.scheduler.add_async_work(kernel.tid(), finish_writes);
     }
     Ok(())
 }
 
-fn finish_writes(kernel: &mut Kernel) {
-    let Some(disk) = &mut kernel.filesystem.disk else { return };
+/// Comes before whatever could act on the end of a write: any guest's code, or an io_uring's next
+/// request.
+#[inline]
+pub fn finish_writes(kernel: &mut Kernel) {
+    let disk = kernel.filesystem.disk.as_mut();
+    let Some(disk) = disk.filter(|disk| !disk.in_flight.is_empty()) else { return };
     for InFlight { inode, bytes, integrity } in core::mem::take(&mut disk.in_flight) {
         if let Some(inode) = inode.upgrade()
             && write_and_commit(kernel, &inode, bytes, integrity).is_err()

@@ -7,6 +7,7 @@ use tidelock_protocol::record::{self, Arguments, Record, Returned};
 
 use super::abi::Sqe;
 use super::operations;
+use crate::filesystem::disk;
 use crate::prelude::*;
 use crate::schedule::DetachedCall;
 use crate::user::CallMemory;
@@ -31,6 +32,7 @@ impl RequestCall {
         kernel: &mut Kernel,
         attempt: impl FnOnce(&mut Kernel) -> Result<T>,
     ) -> Result<T> {
+        disk::finish_writes(kernel);
         kernel.scheduler.begin_detached_attempt(&mut self.detached);
         kernel.user.swap_call(&mut self.memory);
         let mut outcome = kernel.admitting_stores(attempt);

@@ -64,17 +64,16 @@ static ino_t inode_of(int fd) {
     return fstat(fd, &status) ? 0 : status.st_ino;
 }
 
-// Where several things are wrong, we don't always name the one that Linux does. And its pipes share
-// pages with the files that they are fed from, so those bytes are read before a file can change.
+// Linux's pipes share pages with the files that they are fed from, and ours hold copies. So those bytes
+// are read before a file can change.
 static long settle(long result, int from, int to) {
-    if (result < 0 && (errno == EBADF || errno == ESPIPE)) errno = EINVAL;
     if (result > 0 && type_of(from) == S_IFREG && type_of(to) == S_IFIFO)
         for (int fd = FIRST; fd < FIRST + SLOTS; fd++)
             while (type_of(fd) == S_IFIFO && take(fd, 0) > 0) {}
     return result;
 }
 
-#define TRANSFER(...) return *text = #__VA_ARGS__, size && type_of(fd) && type_of(other) ? settle(__VA_ARGS__, fd, other) : 0
+#define TRANSFER(...) return *text = #__VA_ARGS__, settle(__VA_ARGS__, fd, other)
 #define STEP(...) return *text = #__VA_ARGS__, (__VA_ARGS__)
 
 static long step(int fd, int other, const char **text) {

@@ -1,9 +1,8 @@
 // Pseudo-terminals: the line discipline, hang-ups, and job control.
-#include "guest.h"
+#include "files.h"
 #include <poll.h>
 #include <pty.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 
 static int master, slave;
 
@@ -115,11 +114,48 @@ static void session(void) {
     SHOW(sigwaitinfo(&set, NULL));
 }
 
+static void change(int input, int local) {
+    struct termios settings;
+    tcgetattr(slave, &settings), settings.c_iflag ^= input, settings.c_lflag ^= local;
+    MUST(tcsetattr(slave, TCSANOW, &settings));
+}
+
+static void await(int fd) { MUST(poll(&(struct pollfd){fd, POLLIN}, 1, -1)); }
+
+static void rare_modes(void) {
+    MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    type("lost\3");
+    expect("echo of an interrupt", master, 0, 1);
+    change(0, ECHOE), type("a\351b\27");
+    expect("a word is rubbed out", master, 0, 1), type("\n"), expect("and gone", slave, 0, 1);
+    expect("echo", master, 2, 0);
+    change(IUCLC | PARMRK, ECHO), type("AB\377\n");
+    expect("translated", slave, 0, 1);
+    type("a\4"), await(slave), change(0, ICANON);
+    expect("an end of file, raw", slave, 0, 1);
+    MUST(ioctl(master, TIOCPKT, &(int){1}));
+    for (char *key = "\23\21\3"; *key; key++) {
+        MUST(write(master, key, 1));
+        if (SHOW(poll(&(struct pollfd){master, POLLIN}, 1, 30000))) expect("packet", master, 0, 1);
+    }
+}
+
+static void ownership(void) {
+    become_ordinary_user(), MUST(setsid());
+    MUST(openpty(&master, &slave, NULL, NULL, NULL)), MUST(ioctl(slave, TIOCSCTTY, 0));
+    IN_CHILD(SHOW(ioctl(slave, TIOCNOTTY)), TRY(open("/dev/tty", O_RDWR)), TRY(tcgetpgrp(slave)));
+    TRY(open("/dev/tty", O_RDWR));
+    SHOW(chmod(ptsname(master), 0400)), TRY(open(ptsname(master), O_RDWR)), SHOW(status_of(slave).st_mode & 0777);
+    signal(SIGHUP, SIG_IGN);
+}
+
 int main(void) {
     opening();
     lines();
     raw();
     hanging_up();
     IN_CHILD(session());
+    IN_CHILD(rare_modes());
+    IN_CHILD(ownership());
     return 0;
 }

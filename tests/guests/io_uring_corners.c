@@ -95,6 +95,16 @@ static void nothing_completes_during_vfork(Ring *ring) {
     wait(NULL), SHOW(completions), expect(ring, "after vfork", 1);
 }
 
+static void a_mapping_keeps_its_ring(void) {
+    Ring ring = open_ring(4, 0);
+    int ends[2];
+    char byte;
+    pipe(ends), QUEUE(&ring, 1, READ, .fd = ends[0], .addr = AT(&byte), .len = 1, .off = -1), submit(&ring);
+    close(ring.fd), write(ends[1], "x", 1);
+    for (int naps = 0; naps < 3000 && !ready(&ring); naps++) usleep(10000);
+    SHOW(ready(&ring));
+}
+
 int main(void) {
     Ring ring = open_ring(4, 0);
     spin_for_a_thread_that_has_ended(&ring);
@@ -111,4 +121,6 @@ int main(void) {
     DO(&ring, NOP);
     skipping_in_a_broken_chain(&ring);
     nothing_completes_during_vfork(&ring);
+    IN_CHILD(a_mapping_keeps_its_ring());
+    DO(&ring, WRITEV, .fd = memfd_create("file", 0), .addr = AT(&(uint64_t[]){0xffffc90000000000, 8}), .len = 1);
 }

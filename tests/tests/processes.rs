@@ -103,3 +103,13 @@ hosts:
     bench.run(scenario, "run", "").expect(0);
     bench.tidelock("replay run --no-fast-path").expect(0);
 }
+
+#[test]
+fn a_filters_errno_of_zero_is_traced_as_success() {
+    let bench = Bench::default();
+    bench.compile("guests/task_corners.c", &[]);
+    bench.run(&(alone("./task_corners", "") + tidelock_tests::MAY_CRASH), "run", "").expect(0);
+    let calls = bench.tidelock("trace syscalls run").expect(0).stdout;
+    let line = calls.lines().find(|line| line.contains(" getsid(")).expect("it is traced");
+    assert!(line.contains(") = 0"), "{line}");
+}

@@ -25,7 +25,7 @@ const GAPS: &[(&str, &str)] = &[
     ("clone3", "set_tid"),
     ("close_range", "CLOSE_RANGE_UNSHARE"),
     ("connect", "IPPROTO_SCTP IP_TRANSPARENT other_interface"),
-    ("execve", "ia32"),
+    ("execve", "ia32 file_capabilities"),
     ("getsockopt", "IP_PKTOPTIONS SOL_SCTP ICMP_FILTER"),
     ("io_submit", "IOCB_CMD_POLL stream"),
     ("io_uring_enter", "buffer_of_another_process sqpoll_of_another_process IORING_ENTER_EXT_ARG_REG \
@@ -37,7 +37,7 @@ const GAPS: &[(&str, &str)] = &[
         IORING_REGISTER_MEM_REGION IORING_REGISTER_QUERY"),
     ("io_uring_setup", "IORING_SETUP_NO_MMAP IORING_SETUP_HYBRID_IOPOLL IORING_SETUP_CQE_MIXED \
         IORING_SETUP_SQE_MIXED IORING_SETUP_SQ_REWIND"),
-    ("ioctl", "EXTPROC nsfs"),
+    ("ioctl", "EXTPROC ECHOPRT inode_flags nsfs"),
     ("kcmp", "KCMP_VM KCMP_FILES KCMP_FS KCMP_SIGHAND KCMP_IO KCMP_SYSVSEM KCMP_EPOLL_TFD"),
     ("keyctl", "other_keyrings KEYCTL_JOIN_SESSION_KEYRING KEYCTL_UPDATE KEYCTL_CHOWN KEYCTL_SETPERM \
         KEYCTL_DESCRIBE KEYCTL_CLEAR KEYCTL_UNLINK KEYCTL_SEARCH KEYCTL_READ \
@@ -80,7 +80,7 @@ const GAPS: &[(&str, &str)] = &[
         AUDIT_SET_FEATURE AUDIT_GET_FEATURE SOCK_DIAG_SINGLE NETLINK_DIAG INET_DIAG_BYTECODE \
         IPV6_2292PKTINFO IPV6_2292HOPOPTS IPV6_2292DSTOPTS IPV6_2292RTHDR IPV6_FLOWINFO \
         IPV6_HOPOPTS IPV6_RTHDRDSTOPTS IPV6_RTHDR IPV6_DSTOPTS IPV6_DONTFRAG"),
-    ("setsockopt", "SOL_SCTP TCP_CONGESTION SO_TIMESTAMPING ICMP_FILTER"),
+    ("setsockopt", "SOCK_STREAM+MCAST_JOIN_GROUP SOL_SCTP TCP_CONGESTION SO_TIMESTAMPING ICMP_FILTER"),
     ("settimeofday", "timezone"),
     ("shmctl", "listing"),
     ("socket", "AF_PACKET IPPROTO_SCTP IPPROTO_UDPLITE SOCK_DCCP SOCK_RAW NETLINK_USERSOCK \

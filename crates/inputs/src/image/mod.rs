@@ -268,7 +268,7 @@ impl Unpacker<'_> {
                     return Err(invalid("a layer is cut short"));
                 }
                 self.length += size;
-                let modified = entry.header().mtime().ok().and_then(|time| time.try_into().ok());
+                let modified = modified_at(entry);
                 Fact::File { size, executable: entry.header().mode()? & 0o111 != 0, modified }
             }
             EntryType::Symlink => Fact::Symlink(target),
@@ -285,4 +285,12 @@ impl Unpacker<'_> {
         self.output.flush()?;
         Ok(self.nodes)
     }
+}
+
+/// A time that the header has no room for, before 1970 or after 2242, is in a PAX record.
+fn modified_at(entry: &mut tar::Entry<impl Read>) -> Option<i64> {
+    let in_header = entry.header().mtime().ok().and_then(|time| time.try_into().ok());
+    let mut records = entry.pax_extensions().ok().flatten().into_iter().flatten().flatten();
+    let record = records.find(|record| record.key() == Ok("mtime"));
+    record.and_then(|it| it.value().ok()?.split('.').next()?.parse().ok()).or(in_header)
 }

@@ -105,6 +105,19 @@ fn layers_apply_in_every_packing() {
 }
 
 #[test]
+fn a_time_that_only_a_pax_record_can_hold_is_kept() {
+    let mut builder = tar::Builder::new(Vec::new());
+    builder.append_pax_extensions([("mtime", &b"9000000000.5"[..])]).unwrap();
+    let layer = [builder.get_ref().clone(), tar(&[(Regular, "late", "")])].concat();
+    let guest = Guest::new(open(&oci([layer, tar(&[(Directory, "other", "")])])).unwrap());
+    let answer = guest.ask(crate::Question::Stat, "/late");
+    assert!(
+        matches!(answer, crate::Answer::File { modified: Some(9_000_000_000), .. }),
+        "{answer:?}"
+    );
+}
+
+#[test]
 fn one_archive_cannot_be_held_any_number_of_times() {
     let mut layer = tar::Builder::new(Vec::new());
     for number in 0..1000 {

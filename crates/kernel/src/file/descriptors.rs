@@ -49,7 +49,9 @@ impl Kernel {
 
     pub(crate) fn unshare_descriptors(&mut self, pid: Pid) {
         let process = self.tasks.process_mut(pid).expect("the process is live");
-        process.descriptors.unshare(|file| self.files.retain(file));
+        if process.descriptors.unshare(|file| self.files.retain(file)) {
+            process.table_id = self.waits.channel().number();
+        }
     }
 
     /// Fails as `install` would, for calls that must know before they act.
@@ -111,7 +113,8 @@ impl Kernel {
         let file = descriptors.get(fd)?.file;
         descriptors.set(fd, None);
         self.files[file].object.clone().flush(self, file, pid);
-        crate::filesystem::locks::on_close(self, file, pid);
+        let table = self.process_of(pid).table_id;
+        crate::filesystem::on_close(self, file, table);
         self.release_file(file);
         Ok(())
     }

@@ -249,6 +249,15 @@ impl Registration {
 }
 
 impl Object for Epoll {
+    fn details(&self, _: &Kernel) -> String {
+        let line = |(_, registration): (usize, &Registration)| {
+            let (fd, EpollEvent { events, data }) = (registration.fd.0, registration.request);
+            let events = events | (Events::ERR | Events::HUP).bits();
+            format!("tfd: {fd:8} events: {events:8x} data: {data:16x}\n")
+        };
+        self.state.borrow().registrations.iter().map(line).collect()
+    }
+
     fn describe(&self, _: &Kernel) -> Vec<u8> {
         b"anon_inode:[eventpoll]".into()
     }

@@ -29,6 +29,10 @@ impl EventFd {
 }
 
 impl Object for EventFd {
+    fn details(&self, _: &Kernel) -> String {
+        format!("eventfd-count: {:16x}\neventfd-id: {}\n", self.count.get(), self.channel.number())
+    }
+
     fn describe(&self, _: &Kernel) -> Vec<u8> {
         b"anon_inode:[eventfd]".into()
     }

@@ -16,6 +16,7 @@ pub mod terminal;
 mod timer;
 
 use core::any::Any;
+use core::cell::{Cell, OnceCell};
 use core::ops::{Index, IndexMut};
 
 use linux_raw_sys::general::{O_ACCMODE, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
@@ -30,11 +31,16 @@ pub use aio::{AioContext, IoEvent};
 pub use epoll::{Epoll, EpollEvent};
 pub use eventfd::EventFd;
 pub use object::{Object, Transfer};
-pub use output::open_output;
+pub use output::{Output, open_output};
 pub use pidfd::PidFd;
 pub use pipe::{Pipe, open_fifo};
 pub use signalfd::SignalFd;
 pub use timer::{TimerFd, count_timer_expiries, follow_clocks};
+
+/// What `fchmod` and its kin have made of an object that is not in the file system.
+pub type ChangedAttributes = Cell<Option<filesystem::Attributes>>;
+/// An object's entry in a pseudo file system, from its first look-up on.
+pub type PseudoNode = OnceCell<filesystem::Dentry>;
 
 pub struct OpenFile {
     pub object: Rc<dyn Object>,
@@ -84,6 +90,11 @@ impl OpenFile {
 
     pub fn is<T: Object>(&self) -> bool {
         (&*self.object as &dyn Any).is::<T>()
+    }
+
+    /// Whether the program takes it for a pipe.
+    pub fn is_pipe(&self) -> bool {
+        self.is::<Pipe>() || self.is::<Output>()
     }
 
     /// The object, if it is a `T`.

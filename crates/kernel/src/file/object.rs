@@ -4,7 +4,7 @@
 use core::any::Any;
 use tidelock_protocol::prefetch::PrefetchBudget;
 
-use super::OpenFiles;
+use super::{ChangedAttributes, OpenFiles};
 use crate::memory_file::Extent;
 use crate::prelude::*;
 
@@ -96,6 +96,16 @@ pub trait Object: Any {
     /// is not in the file system.
     fn mode_and_inode(&self) -> (u32, u64) {
         (0o600, 1)
+    }
+
+    /// `None` for one that shares its inode with all of its kind.
+    fn changed_attributes(&self) -> Option<&ChangedAttributes> {
+        None
+    }
+
+    /// The lines that it adds to `/proc/PID/fdinfo`.
+    fn details(&self, _: &Kernel) -> String {
+        String::new()
     }
 
     /// For `mmap` of an object that is not in the file system: the memory that `offset` names, and

@@ -4,9 +4,10 @@
 use core::cell::Cell;
 
 use linux_raw_sys::general::{O_WRONLY, S_IFIFO};
+use linux_raw_sys::ioctl::FIONREAD;
 use tidelock_protocol::record::{Event, Stream};
 
-use super::{Object, Transfer};
+use super::{ChangedAttributes, Object, Pipe, Transfer};
 use crate::prelude::*;
 
 const PIECE_BYTES: usize = 64 << 10;
@@ -15,16 +16,25 @@ const MAX_BYTES: usize = 1 << 30;
 /// A shorter write counts as this long, or an endless trickle would take hours to be noticed.
 const MIN_WRITE_BYTES: usize = 64;
 
-struct Output {
+pub struct Output {
     process: Pid,
     stream: Stream,
     channel: Channel,
     counted_bytes: Cell<usize>,
+    /// What `F_GETPIPE_SZ` reports.
+    pub capacity_bytes: Cell<usize>,
+    attributes: ChangedAttributes,
 }
 
 pub fn open_output(kernel: &mut Kernel, process: Pid, stream: Stream) -> FileId {
-    let output =
-        Output { process, stream, channel: kernel.waits.channel(), counted_bytes: Cell::new(0) };
+    let output = Output {
+        process,
+        stream,
+        channel: kernel.waits.channel(),
+        counted_bytes: Cell::new(0),
+        capacity_bytes: Cell::new(Pipe::USUAL_BYTES),
+        attributes: Cell::default(),
+    };
     kernel.files.open(Rc::new(output), O_WRONLY)
 }
 
@@ -70,6 +80,17 @@ impl Object for Output {
 
     fn reopen(self: Rc<Self>, kernel: &mut Kernel, flags: u32) -> Result<FileId> {
         Ok(kernel.files.open(self, flags))
+    }
+
+    fn ioctl(&self, kernel: &mut Kernel, _: FileId, request: u32, argument: u64) -> SyscallResult {
+        match request {
+            FIONREAD => Ok(kernel.user.write(UserPtr::new(argument), &0_u32).map(|()| 0)?),
+            _ => Err(Errno::ENOTTY.into()),
+        }
+    }
+
+    fn changed_attributes(&self) -> Option<&ChangedAttributes> {
+        Some(&self.attributes)
     }
 
     fn mode_and_inode(&self) -> (u32, u64) {

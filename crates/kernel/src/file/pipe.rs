@@ -3,10 +3,10 @@
 
 use core::cell::{Cell, RefCell};
 
-use linux_raw_sys::general::{O_DIRECT, S_IFIFO};
+use linux_raw_sys::general::{CAP_SYS_RESOURCE, O_DIRECT, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
 
-use super::{Object, OpenFiles, Transfer};
+use super::{ChangedAttributes, Object, OpenFiles, Transfer};
 use crate::prelude::*;
 use crate::signal::{self, Signal};
 use crate::user::UserMemory;
@@ -24,6 +24,7 @@ const OPENED: Events = Events::WRBAND;
 pub struct Pipe {
     channel: Cell<Channel>,
     state: RefCell<State>,
+    attributes: ChangedAttributes,
 }
 
 #[derive(Default)]
@@ -56,9 +57,15 @@ impl Page {
 }
 
 impl Pipe {
+    pub const USUAL_BYTES: usize = USUAL_PAGES * PAGE_BYTES;
+
     pub fn new(waits: &mut Waits) -> Rc<Self> {
         let state = State { max_pages: USUAL_PAGES, ..State::default() };
-        Rc::new(Self { channel: Cell::new(waits.channel()), state: RefCell::new(state) })
+        Rc::new(Self {
+            channel: Cell::new(waits.channel()),
+            state: RefCell::new(state),
+            attributes: Cell::default(),
+        })
     }
 
     /// For a FIFO on the disk, after a reboot: it is empty, and nobody has it open.
@@ -88,11 +95,20 @@ impl Pipe {
         self.state.borrow().max_pages * PAGE_BYTES
     }
 
-    pub fn resize(&self, kernel: &mut Kernel, bytes: usize) -> Result<(), Errno> {
-        let pages = bytes.div_ceil(PAGE_BYTES).next_power_of_two();
-        if bytes > MAX_BYTES {
-            return Err(Errno::EPERM);
+    /// The capacity that the caller gets if it asks for `bytes`, of a pipe that has `before`.
+    pub fn grant(kernel: &Kernel, before: usize, bytes: usize) -> Result<usize, Errno> {
+        let granted = bytes.max(PAGE_BYTES).next_power_of_two();
+        if bytes > 1 << 31 {
+            return Err(Errno::EINVAL);
         }
+        if granted > before.max(MAX_BYTES) {
+            kernel.credentials().require(CAP_SYS_RESOURCE)?;
+        }
+        Ok(granted)
+    }
+
+    pub fn resize(&self, kernel: &mut Kernel, bytes: usize) -> Result<(), Errno> {
+        let pages = Self::grant(kernel, self.capacity_bytes(), bytes)? / PAGE_BYTES;
         if pages < self.state.borrow().pages.len() {
             return Err(Errno::EBUSY);
         }
@@ -261,6 +277,10 @@ impl Object for Pipe {
         let unread: usize = self.state.borrow().pages.iter().map(|page| page.unread().len()).sum();
         kernel.user.write(UserPtr::new(argument), &(unread as u32))?;
         Ok(0)
+    }
+
+    fn changed_attributes(&self) -> Option<&ChangedAttributes> {
+        Some(&self.attributes)
     }
 
     fn mode_and_inode(&self) -> (u32, u64) {

@@ -70,6 +70,10 @@ impl SignalFd {
 }
 
 impl Object for SignalFd {
+    fn details(&self, _: &Kernel) -> String {
+        format!("sigmask:\t{:016x}\n", self.wanted.get().0)
+    }
+
     fn describe(&self, _: &Kernel) -> Vec<u8> {
         b"anon_inode:[signalfd]".into()
     }

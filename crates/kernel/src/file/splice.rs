@@ -5,7 +5,7 @@
 //! for no more than that has room for. It is asked only once in a call, since a second read could
 //! take an error that the call can't return, or join two messages.
 
-use linux_raw_sys::general::{S_IFREG, SEEK_CUR, SEEK_SET};
+use linux_raw_sys::general::{S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET};
 
 use super::{OpenFiles, Pipe, Transfer};
 use crate::prelude::*;
@@ -54,6 +54,23 @@ impl Side {
         let Some(offset) = self.offset else { return Ok(()) };
         let object = kernel.files[self.file].object.clone();
         object.seek(kernel, self.file, offset as i64, SEEK_SET).map(drop)
+    }
+
+    /// Files with an anonymous inode, such as an eventfd, have no methods for splicing.
+    fn require_splicing(&self, files: &OpenFiles) -> Result<(), Errno> {
+        let file = &files[self.file];
+        let has_type = file.dentry.is_some() || file.object.mode_and_inode().0 & S_IFMT != 0;
+        if has_type { Ok(()) } else { Err(Errno::EINVAL) }
+    }
+
+    /// How much a sink is sure to take. A pipe must have a reader, and some room.
+    fn await_room(&self, kernel: &mut Kernel) -> Result<usize> {
+        let Some(pipe) = self.pipe(&kernel.files) else { return Ok(usize::MAX) };
+        pipe.require_readers(kernel)?;
+        match pipe.room_bytes() {
+            0 => Err(self.wait(kernel, Events::OUT)),
+            bytes => Ok(bytes),
+        }
     }
 
     fn wait(&self, kernel: &mut Kernel, interest: Events) -> Error {
@@ -121,23 +138,22 @@ pub fn duplicate(
     kernel: &mut Kernel,
     source: &Side,
     sink: &mut Side,
-    mut max_bytes: usize,
+    max_bytes: usize,
 ) -> Result<usize> {
-    if let Some(pipe) = sink.pipe(&kernel.files) {
+    if source.pipe(&kernel.files).is_some() {
+        sink.require_splicing(&kernel.files)?;
         // Between pipes, Linux waits for something to move before it asks who would read it.
-        if source.pipe(&kernel.files).is_some() {
+        if sink.pipe(&kernel.files).is_some() {
             source.look(kernel, 1)?;
         }
-        pipe.require_readers(kernel)?;
-        if pipe.room_bytes() == 0 {
-            return Err(sink.wait(kernel, Events::OUT));
-        }
-        max_bytes = max_bytes.min(pipe.room_bytes());
     }
+    let max_bytes = max_bytes.min(sink.await_room(kernel)?);
+    source.require_splicing(&kernel.files)?;
     let bytes = source.look(kernel, max_bytes.min(PIECE_BYTES.max(source.ready_bytes)))?;
     if bytes.is_empty() {
         return Ok(0);
     }
+    sink.require_splicing(&kernel.files)?;
     let (written, moved) =
         sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
     // No other record may ever show these bytes.
@@ -155,6 +171,9 @@ pub fn pump(
     bytes: usize,
     done: &mut usize,
 ) -> SyscallResult {
+    if bytes == 0 {
+        return sink.await_room(kernel).and(Ok(0));
+    }
     let is_patient = source.pipe(&kernel.files).is_none() && sink.pipe(&kernel.files).is_none();
     let is_read_once = source.pipe(&kernel.files).is_none() && !source.is_seekable(&kernel.files);
     let rest_from = *done + STRIDE_BYTES;

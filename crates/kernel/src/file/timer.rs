@@ -124,6 +124,15 @@ pub fn follow_clocks(kernel: &mut Kernel) {
 }
 
 impl Object for TimerFd {
+    fn details(&self, kernel: &Kernel) -> String {
+        self.count_expiries(kernel);
+        let left = self.next.get().map_or(Span::ZERO, |(clock, next)| next - kernel.clock(clock));
+        let pair = |span: Span| format!("({}, {})", span.as_secs(), span.subsec_nanos());
+        let (clock, ticks) = (u8::from(self.clock != Clock::Realtime), self.expiries.get());
+        let (value, interval) = (pair(left), pair(self.interval.get()));
+        format!("clockid: {clock}\nticks: {ticks}\nit_value: {value}\nit_interval: {interval}\n")
+    }
+
     fn describe(&self, _: &Kernel) -> Vec<u8> {
         b"anon_inode:[timerfd]".into()
     }

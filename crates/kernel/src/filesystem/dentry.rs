@@ -53,7 +53,8 @@ impl Dentry {
     pub fn foreign(kernel: &Kernel, object: Rc<dyn Object>) -> Self {
         let (mode, number) = object.mode_and_inode();
         let name = object.describe(kernel);
-        let attributes = Attributes::installed(mode, kernel.credentials().uid.filesystem);
+        let attributes = (object.changed_attributes().and_then(Cell::get))
+            .unwrap_or_else(|| Attributes::installed(mode, kernel.credentials().uid.filesystem));
         Self::new(
             None,
             &name,
@@ -76,6 +77,9 @@ impl Dentry {
             Attributes { changed: Timestamp::now(kernel), ..self.attributes.get() };
         edit(&mut attributes);
         self.attributes.set(attributes);
+        if let Body::Foreign(object) = &self.body {
+            object.changed_attributes().inspect(|kept| kept.set(Some(attributes)));
+        }
     }
 
     pub(super) fn touch(&self, kernel: &mut Kernel) {

@@ -22,14 +22,17 @@ const EVENTS: [(u32, u32); 6] = [
 
 pub struct Notice {
     file: FileId,
+    /// The table of descriptors from which it was asked for.
+    table: u64,
     dir: u64,
     /// `DN_*`.
     wanted: u32,
 }
 
 pub fn request(kernel: &mut Kernel, fd: Fd, file: FileId, wanted: u32) -> SyscallResult {
+    let table = kernel.process().table_id;
     if wanted & !DN_MULTISHOT == 0 {
-        on_release(&mut kernel.filesystem, file);
+        on_close(&mut kernel.filesystem, file, table);
         return Ok(0);
     }
     let dir = super::dentry_of(kernel, file);
@@ -38,9 +41,9 @@ pub fn request(kernel: &mut Kernel, fd: Fd, file: FileId, wanted: u32) -> Syscal
     }
     owner::adopt(kernel, file, fd);
     let notices = &mut kernel.filesystem.notices;
-    match notices.iter_mut().find(|notice| notice.file == file) {
+    match notices.iter_mut().find(|notice| (notice.file, notice.table) == (file, table)) {
         Some(notice) => notice.wanted |= wanted,
-        None => notices.push(Notice { file, dir: dir.number, wanted }),
+        None => notices.push(Notice { file, table, dir: dir.number, wanted }),
     }
     Ok(0)
 }
@@ -54,6 +57,10 @@ pub(super) fn happened(kernel: &mut Kernel, dir: &Dentry, event: u32) {
         !is_told || notice.wanted & DN_MULTISHOT != 0
     });
     told.into_iter().for_each(|file| owner::send_message(kernel, file));
+}
+
+pub fn on_close(filesystem: &mut Filesystem, file: FileId, table: u64) {
+    filesystem.notices.retain(|notice| (notice.file, notice.table) != (file, table));
 }
 
 pub fn on_release(filesystem: &mut Filesystem, file: FileId) {

@@ -5,7 +5,7 @@ use core::cell::{Cell, RefCell};
 use core::ops::Range;
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIGETBSZ, FIONREAD, FS_IOC_FIEMAP};
+use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIONREAD, FS_IOC_FIEMAP};
 use tidelock_protocol::record::{Event, Stream};
 use tidelock_protocol::world::ASSERTIONS_FILE;
 use tidelock_protocol::world::DiskFault;
@@ -34,7 +34,7 @@ pub struct RegularHandle {
 
 /// How many of a file's writeback errors came before an open file description was made, or have
 /// been reported through it. Its mappings share the count.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ErrorsSeen(Rc<Cell<u32>>);
 
 /// For `O_PATH`.
@@ -291,7 +291,6 @@ impl Object for RegularHandle {
     ) -> SyscallResult {
         let answer = match request {
             FIONREAD => self.dentry.size().wrapping_sub(kernel.files[file].position) as u32,
-            FIGETBSZ => 4096,
             // As on the many file systems that neither share extents nor tell where they lie.
             FICLONE | FICLONERANGE | FS_IOC_FIEMAP => return Err(Errno::EOPNOTSUPP.into()),
             _ => return Err(Errno::ENOTTY.into()),

@@ -72,6 +72,8 @@ pub struct Attributes {
     pub uid: u32,
     pub gid: u32,
     pub links: u32,
+    /// `FS_*_FL`.
+    pub flags: u32,
     /// Reading doesn't move it, as under `noatime`.
     pub accessed: Timestamp,
     pub modified: Timestamp,
@@ -122,7 +124,17 @@ impl Timestamp {
 
 impl Attributes {
     pub fn new(mode: u32, (uid, gid): (u32, u32), time: Timestamp) -> Self {
-        Self { mode, uid, gid, links: 1, accessed: time, modified: time, changed: time, born: time }
+        Self {
+            mode,
+            uid,
+            gid,
+            links: 1,
+            flags: 0,
+            accessed: time,
+            modified: time,
+            changed: time,
+            born: time,
+        }
     }
 
     /// For what is there at the start. The group has the owner's number.

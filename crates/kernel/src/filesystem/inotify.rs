@@ -7,7 +7,7 @@ use linux_raw_sys::general::*;
 
 use super::dentry::Dentry;
 use super::walk::Last;
-use super::{Filesystem, dnotify};
+use super::{Filesystem, Mappings, dnotify};
 use crate::file::{Object, Transfer};
 use crate::prelude::*;
 use crate::sysctl::Limit;
@@ -20,6 +20,8 @@ pub struct Watches {
     /// By inode number.
     all: BTreeMap<u64, Vec<Watch>>,
     renames: u32,
+    /// Watched files that have lost their last name, and are still mapped or some process's directory.
+    held: Vec<Dentry>,
     /// How many instances each user has, and how many watches.
     users: BTreeMap<u32, Usage>,
 }
@@ -39,6 +41,7 @@ impl Watches {
 struct Watch {
     instance: Rc<Inotify>,
     descriptor: i32,
+    device: u64,
     mask: u32,
 }
 
@@ -92,7 +95,7 @@ impl Inotify {
             let descriptor = self.last_descriptor.get() + 1;
             self.last_descriptor.set(descriptor);
             self.watched.borrow_mut().insert(descriptor, dentry.number);
-            watches.push(Watch { instance: self, descriptor, mask });
+            watches.push(Watch { instance: self, descriptor, device: dentry.device(), mask });
             return Ok(descriptor as u64);
         };
         if mask & IN_MASK_CREATE != 0 {
@@ -150,6 +153,21 @@ fn encode(descriptor: i32, mask: u32, cookie: u32, name: &[u8]) -> Vec<u8> {
 }
 
 impl Object for Inotify {
+    fn details(&self, kernel: &Kernel) -> String {
+        let line = |(&number, inode): (&i32, &u64)| {
+            let mut watches = kernel.filesystem.watches.all.get(inode)?.iter();
+            let Watch { device, mask, .. } =
+                watches.find(|it| it.instance.channel == self.channel)?;
+            // The kernel's own numbering of devices.
+            let device = device >> 8 << 20 | device & 0xff;
+            let mask = mask & (IN_ALL_EVENTS | IN_ONESHOT | IN_EXCL_UNLINK);
+            Some(format!(
+                "inotify wd:{number:x} ino:{inode:x} sdev:{device:x} mask:{mask:x} ignored_mask:0 \n"
+            ))
+        };
+        self.watched.borrow().iter().rev().filter_map(line).collect()
+    }
+
     fn describe(&self, _: &Kernel) -> Vec<u8> {
         b"anon_inode:inotify".into()
     }
@@ -267,12 +285,27 @@ pub(super) fn unlinked(kernel: &mut Kernel, dentry: &Dentry) {
     end_if_gone(kernel, dentry);
 }
 
+/// Follows whatever may have let go of a mapping or a working directory.
+pub fn end_unheld(kernel: &mut Kernel) {
+    for dentry in core::mem::take(&mut kernel.filesystem.watches.held) {
+        end_if_gone(kernel, &dentry);
+    }
+}
+
 fn end_if_gone(kernel: &mut Kernel, dentry: &Dentry) {
-    if dentry.links() == 0 && dentry.opens.get() == 0 {
-        happened_to_inode(kernel, dentry, IN_DELETE_SELF);
-        for watch in kernel.filesystem.watches.all.remove(&dentry.number).unwrap_or_default() {
-            watch.instance.report_end(kernel, watch.descriptor);
-        }
+    let is_watched = || kernel.filesystem.watches.all.contains_key(&dentry.number);
+    if dentry.links() > 0 || dentry.opens.get() > 0 || !is_watched() {
+        return;
+    }
+    let is_directory_of = |pid| kernel.filesystem.context(pid).directory.is_same_file(dentry);
+    if kernel.tasks.select(|process| !process.is_zombie()).into_iter().any(is_directory_of)
+        || !kernel.mapped_pages(dentry).is_empty()
+    {
+        return kernel.filesystem.watches.held.push(dentry.clone());
+    }
+    happened_to_inode(kernel, dentry, IN_DELETE_SELF);
+    for watch in kernel.filesystem.watches.all.remove(&dentry.number).unwrap_or_default() {
+        watch.instance.report_end(kernel, watch.descriptor);
     }
 }
 

@@ -22,11 +22,27 @@ impl Leases {
     pub(super) fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
+
+    /// For `/proc/locks`.
+    pub(super) fn rows(&self) -> impl Iterator<Item = String> {
+        self.held.iter().map(|&Lease { inode, device, taker, kind, demand, .. }| {
+            let state = if demand.is_some() { "BREAKING" } else { "ACTIVE" };
+            let access = match demand.map_or(kind, |(kind, _)| kind) {
+                F_RDLCK => "READ",
+                F_WRLCK => "WRITE",
+                _ => "UNLCK",
+            };
+            let (pid, major, minor) = (taker.0, device >> 8, device & 0xff);
+            format!("LEASE  {state:<9} {access} {pid} {major:02x}:{minor:02x}:{inode} 0 EOF")
+        })
+    }
 }
 
 struct Lease {
     file: FileId,
     inode: u64,
+    device: u64,
+    taker: Pid,
     /// `F_RDLCK` or `F_WRLCK`.
     kind: u32,
     /// What it must become, which may be `F_UNLCK`, and by when.
@@ -51,7 +67,8 @@ pub fn set(kernel: &mut Kernel, fd: Fd, file: FileId, kind: u32) -> SyscallResul
         return Err(Errno::EAGAIN.into());
     }
     if !is_held {
-        let lease = Lease { file, inode: dentry.number, kind, demand: None };
+        let (inode, device, taker) = (dentry.number, dentry.device(), kernel.pid());
+        let lease = Lease { file, inode, device, taker, kind, demand: None };
         kernel.filesystem.leases.held.push(lease);
         owner::adopt(kernel, file, fd);
     }

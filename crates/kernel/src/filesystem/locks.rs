@@ -29,21 +29,20 @@ impl Locks {
         self.held.contains_key(&dentry.number)
     }
 
-    /// The text of `/proc/locks`.
-    pub(super) fn listing(&self) -> String {
-        let row = |(lock, number): (&Lock, u32)| {
+    /// For `/proc/locks`.
+    pub(super) fn rows(&self) -> impl Iterator<Item = String> {
+        self.held.values().flatten().map(|lock| {
             let Lock { inode, device, bytes: Range { start, end }, .. } = lock;
             let (class, pid) = match lock.owner {
-                Owner::Process(pid) => ("POSIX ", pid.0 as i32),
+                Owner::Table(_) => ("POSIX ", lock.taker.0 as i32),
                 Owner::Description(_) => ("OFDLCK", -1),
                 Owner::Flock(_) => ("FLOCK ", lock.taker.0 as i32),
             };
             let access = if lock.kind == F_WRLCK { "WRITE" } else { "READ" };
             let file = format!("{:02x}:{:02x}:{inode}", device >> 8, device & 0xff);
             let last = if *end == END { "EOF".into() } else { format!("{}", end - 1) };
-            format!("{number}: {class} ADVISORY  {access} {pid} {file} {start} {last}\n")
-        };
-        self.held.values().flatten().zip(1..).map(row).collect()
+            format!("{class} ADVISORY  {access} {pid} {file} {start} {last}")
+        })
     }
 }
 
@@ -61,7 +60,8 @@ struct Lock {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Owner {
-    Process(Pid),
+    /// A table of descriptors, and so as a rule one process.
+    Table(u64),
     Description(FileId),
     /// Such locks don't conflict with the other two kinds.
     Flock(FileId),
@@ -171,14 +171,15 @@ pub fn control(
         if command == F_SETLKW
             && !kernel.process().descriptors.get(fd).is_ok_and(|it| it.file == file)
         {
-            on_close(kernel, file, kernel.pid());
+            let table = kernel.process().table_id;
+            on_close(kernel, file, table);
             return Err(Errno::EBADF.into());
         }
         Ok(0)
     })
 }
 
-fn decode(kernel: &Kernel, file: FileId, command: u32, record: FlockArgs) -> Result<Lock> {
+fn decode(kernel: &mut Kernel, file: FileId, command: u32, record: FlockArgs) -> Result<Lock> {
     let dentry = dentry_of(kernel, file);
     let base = match record.whence.into() {
         SEEK_SET => 0,
@@ -187,7 +188,7 @@ fn decode(kernel: &Kernel, file: FileId, command: u32, record: FlockArgs) -> Res
         _ => return Err(Errno::EINVAL.into()),
     };
     let owner = match command {
-        F_GETLK | F_SETLK | F_SETLKW => Owner::Process(kernel.pid()),
+        F_GETLK | F_SETLK | F_SETLKW => Owner::Table(kernel.process().table_id),
         _ if record.pid != 0 => return Err(Errno::EINVAL.into()),
         _ => Owner::Description(file),
     };
@@ -228,7 +229,7 @@ impl FlockArgs {
 
     /// The answer of `F_GETLK`.
     fn describing(self, lock: Option<&Lock>) -> Self {
-        let Some(Lock { owner, bytes, kind, .. }) = lock else {
+        let Some(Lock { owner, bytes, kind, taker, .. }) = lock else {
             return Self { kind: F_UNLCK as u16, ..self };
         };
         Self {
@@ -236,7 +237,7 @@ impl FlockArgs {
             whence: SEEK_SET as u16,
             start: bytes.start as i64,
             length: if bytes.end == END { 0 } else { (bytes.end - bytes.start) as i64 },
-            pid: if let Owner::Process(pid) = owner { pid.0 as i32 } else { -1 },
+            pid: if let Owner::Table(_) = owner { taker.0 as i32 } else { -1 },
             ..self
         }
     }
@@ -255,7 +256,7 @@ fn acquire(kernel: &mut Kernel, request: Lock, waits: bool) -> SyscallResult {
         return Err(Errno::EAGAIN.into());
     }
     let changes = *locks.changes.get_or_insert_with(|| kernel.waits.channel());
-    if let Owner::Process(_) = request.owner {
+    if let Owner::Table(_) = request.owner {
         // A thread that a signal has taken out of its wait still has an entry here.
         locks.wanted.retain(|&waiter, _| kernel.waits.is_waiting(changes, waiter));
         if locks.would_deadlock(&request) {
@@ -267,9 +268,9 @@ fn acquire(kernel: &mut Kernel, request: Lock, waits: bool) -> SyscallResult {
 }
 
 /// Closing any descriptor for a file drops all of the process's record locks on it.
-pub fn on_close(kernel: &mut Kernel, file: FileId, pid: Pid) {
+pub(super) fn on_close(kernel: &mut Kernel, file: FileId, table: u64) {
     if kernel.files[file].flags & O_PATH == 0 {
-        release(kernel, file, |lock| lock.owner == Owner::Process(pid));
+        release(kernel, file, |lock| lock.owner == Owner::Table(table));
     }
 }
 

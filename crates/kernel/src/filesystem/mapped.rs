@@ -72,6 +72,14 @@ impl MappedFile {
         Some(Self(shared))
     }
 
+    /// For a mapping of an object outside the tree, such as an io_uring, which always keeps it open.
+    pub fn holding(kernel: &mut Kernel, file: FileId) -> Self {
+        let shared = Rc::new(ErrorsSeen::default());
+        kernel.files.retain(file);
+        kernel.filesystem.kept_open.0.push((file, Rc::downgrade(&shared)));
+        Self(shared)
+    }
+
     /// `msync` is an `fdatasync` of a range, through the description that was mapped.
     pub fn sync(
         &self,
@@ -109,4 +117,5 @@ pub fn release_unmapped(kernel: &mut Kernel) {
     for (file, _) in Vec::from_iter(done) {
         kernel.release_file(file);
     }
+    super::inotify::end_unheld(kernel);
 }

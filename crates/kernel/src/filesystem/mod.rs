@@ -18,6 +18,7 @@ mod handle;
 mod image;
 mod inode;
 pub mod inotify;
+pub mod ioctl;
 mod layout;
 pub mod leases;
 mod linker;
@@ -44,7 +45,7 @@ pub use content::Pages;
 pub use context::{FsContext, start_context};
 pub use dentry::Dentry;
 pub use directory::Listed;
-pub use handle::{DirHandle, RegularHandle};
+pub use handle::{DirHandle, RegularHandle, seek};
 pub use image::QUOTA_BYTES as DISK_BYTES;
 pub use inode::{Access, Attributes, Body, Timestamp, Volume};
 pub use linker::on_mapping;
@@ -93,7 +94,8 @@ impl Filesystem {
 
     /// The text of `/proc/locks`.
     pub fn lock_listing(&self) -> String {
-        self.locks.listing()
+        let rows = self.locks.rows().chain(self.leases.rows());
+        rows.zip(1..).map(|(row, number)| format!("{number}: {row}\n")).collect()
     }
 }
 
@@ -141,6 +143,12 @@ pub fn control(kernel: &mut Kernel, fd: Fd, command: u32, argument: u64) -> Sysc
         F_NOTIFY => dnotify::request(kernel, fd, file, argument as u32),
         _ => Err(Errno::EINVAL.into()),
     }
+}
+
+/// A descriptor for `file` has been closed, in the table that has this id.
+pub fn on_close(kernel: &mut Kernel, file: FileId, table: u64) {
+    locks::on_close(kernel, file, table);
+    dnotify::on_close(&mut kernel.filesystem, file, table);
 }
 
 /// The last reference to an open file is gone.

@@ -240,7 +240,8 @@ fn new_inode(kernel: &mut Kernel, dir: &Dentry, shape: Shape, permissions: u32) 
     };
     let who = kernel.credentials();
     let group = if inherited != 0 { dir.owner().1 } else { who.gid.filesystem };
-    let attributes = Attributes::new(mode, (who.uid.filesystem, group), Timestamp::now(kernel));
+    let mut attributes = Attributes::new(mode, (who.uid.filesystem, group), Timestamp::now(kernel));
+    attributes.flags = dir.attributes.get().flags & super::ioctl::INHERITED_FLAGS;
     let inode = Inode::new(next_number(&mut kernel.filesystem), dir.volume, attributes, body);
     disk::inode_created(kernel, &inode);
     inode

@@ -186,5 +186,9 @@ pub fn open_executable(kernel: &mut Kernel, fd: Fd, path: &[u8], flags: u32) -> 
         return Err(Errno::ETXTBSY.into());
     }
     regular.fetch(kernel.platform)?;
+    // Only a call can wait, and the scenario starts its programs with none.
+    if kernel.context().call().is_some() {
+        leases::await_break(kernel, &dentry, O_RDONLY)?;
+    }
     Ok(dentry)
 }

@@ -31,6 +31,8 @@ pub enum Shape {
     Each(Series, &'static Shape),
     /// An entry whose subject has this number.
     About(u32, &'static Shape),
+    /// An entry that is closed to callers who may not look inside its process.
+    Private(&'static Shape),
     /// One line, or nothing.
     Fixed(&'static str),
     Composed(Reader),
@@ -100,6 +102,7 @@ impl PseudoEntry {
                 S_IFDIR | 0o555
             }
             Shape::Rows(_) | Shape::Lacking(_) => 0,
+            Shape::Private(shape) => Self { shape, ..self }.mode(),
             Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
             Shape::Setting(_)
             | Shape::Obeyed(_)
@@ -140,27 +143,39 @@ impl PseudoEntry {
 
     pub fn child(self, kernel: &Kernel, dir: &Dentry, name: &[u8]) -> Result<Option<Dentry>> {
         let found = str::from_utf8(name).ok().and_then(|name| self.find(kernel, name));
-        let Some(pseudo) = found else { return Ok(None) };
+        let Some(mut pseudo) = found else { return Ok(None) };
+        let mut is_closed = false;
+        if let Shape::Private(shape) = pseudo.shape {
+            static CLOSED_LINK: Shape = Shape::Link(|_, _| Err(Errno::EACCES.into()));
+            is_closed = !kernel.may_look_inside(pseudo.subject.pid);
+            let is_closed_link = is_closed && pseudo.mode() & S_IFMT == S_IFLNK;
+            pseudo.shape = if is_closed_link { &CLOSED_LINK } else { shape };
+        }
         let (volume, body) = match *pseudo.shape {
             Shape::Lacking(_) => return Err(lacking(dir, name)),
             Shape::Mount(volume, shape) => (volume, Body::Pseudo(PseudoEntry { shape, ..pseudo })),
             Shape::Device(first) => (dir.volume, Body::Special(first + pseudo.subject.number)),
             _ => (dir.volume, Body::Pseudo(pseudo)),
         };
-        let owner = match kernel.tasks.thread_or_zombie(pseudo.subject.tid) {
-            Some(thread) => thread.credentials.uid.effective,
-            None if volume == Volume::Terminals => kernel.credentials().uid.filesystem,
-            None => 0,
-        };
+        let owner = kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| !is_closed);
+        let owner = owner.map_or(0, |thread| thread.credentials.uid.effective);
         let mut attributes = Attributes::installed(pseudo.mode(), owner);
-        if volume == Volume::Terminals {
-            attributes.gid = super::etc::TERMINAL_GROUP;
+        if is_closed && pseudo.mode() & S_IFMT != S_IFLNK {
+            attributes.mode &= !0o077;
         }
-        Ok(Some(Dentry::new(
-            Some(dir),
-            name,
-            Inode::new(dir.number_of_child(name), volume, attributes, body),
-        )))
+        let make = |attributes| {
+            let inode = Inode::new(dir.number_of_child(name), volume, attributes, body);
+            Dentry::new(Some(dir), name, inode)
+        };
+        // A terminal's node lasts as long as the terminal, since its owner and mode can be changed.
+        let is_terminal = matches!(pseudo.shape, Shape::Device(_));
+        Ok(Some(match kernel.terminals.node(pseudo.subject.number).filter(|_| is_terminal) {
+            Some((uid, node)) => {
+                let gid = super::etc::TERMINAL_GROUP;
+                node.get_or_init(|| make(Attributes { uid, gid, ..attributes })).clone()
+            }
+            None => make(attributes),
+        }))
     }
 
     /// Each entry's name and type.
@@ -264,12 +279,9 @@ impl Object for PseudoHandle {
         let start = transfer.offset.unwrap_or(kernel.files[file].position);
         let kept = self.text.take().filter(|_| start > 0);
         let text = kept.map_or_else(|| self.compose(kernel), Ok)?;
-        let rest = text.get(start as usize..).unwrap_or_default();
-        let length = rest.len().min(transfer.buffer.remaining());
-        transfer.buffer.put(&kernel.user, &rest[..length])?;
-        handle::advance(&mut kernel.files, file, transfer, start + length as u64);
+        let outcome = read_text(kernel, file, transfer, &text);
         self.text.replace(Some(text));
-        Ok(length as u64)
+        outcome
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
@@ -315,6 +327,21 @@ impl Object for PseudoHandle {
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
         handle::seek(&mut kernel.files, file, offset, whence, 0)
     }
+}
+
+/// A read from a file that holds `text`.
+pub fn read_text(
+    kernel: &mut Kernel,
+    file: FileId,
+    transfer: &mut Transfer,
+    text: &[u8],
+) -> SyscallResult {
+    let start = transfer.offset.unwrap_or(kernel.files[file].position);
+    let rest = text.get(start as usize..).unwrap_or_default();
+    let length = rest.len().min(transfer.buffer.remaining());
+    transfer.buffer.put(&kernel.user, &rest[..length])?;
+    handle::advance(&mut kernel.files, file, transfer, start + length as u64);
+    Ok(length as u64)
 }
 
 fn is_same_value(written: &[u8], shown: &[u8]) -> bool {

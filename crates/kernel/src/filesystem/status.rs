@@ -79,6 +79,10 @@ pub struct StatFs {
 }
 
 impl Stat {
+    pub(super) fn used_bytes(&self) -> u64 {
+        self.sectors * SECTOR_BYTES
+    }
+
     pub fn of(kernel: &Kernel, dentry: &Dentry) -> Self {
         let attributes = dentry.attributes.get();
         let links = match &dentry.body {
@@ -118,6 +122,7 @@ impl Statx {
         let tells_alignment = wanted & STATX_DIOALIGN != 0
             && dentry.kind() == S_IFREG
             && dentry.volume == Volume::Disk;
+        let mount_root = if dentry.is_mount_root() { STATX_ATTR_MOUNT_ROOT } else { 0 };
         let split = |device: u64| {
             [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32)
         };
@@ -127,7 +132,7 @@ impl Statx {
                 | STATX_MNT_ID
                 | if tells_alignment { STATX_DIOALIGN } else { 0 },
             block_bytes: BLOCK_BYTES as u32,
-            attributes: if dentry.is_mount_root() { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
+            attributes: (mount_root | dentry.attributes.get().flags & STATX_ATTR_NODUMP).into(),
             links: basic.links as u32,
             uid: basic.uid,
             gid: basic.gid,
@@ -135,7 +140,7 @@ impl Statx {
             number: basic.number,
             size: basic.size,
             sectors: basic.sectors,
-            attributes_mask: STATX_ATTR_MOUNT_ROOT.into(),
+            attributes_mask: (STATX_ATTR_MOUNT_ROOT | STATX_ATTR_NODUMP).into(),
             accessed: basic.accessed,
             born: dentry.attributes.get().born,
             changed: basic.changed,

@@ -8,6 +8,8 @@ pub mod semaphores;
 pub mod shared;
 mod table;
 
+use alloc::rc::Weak;
+
 use crate::prelude::*;
 
 pub use table::Kind;
@@ -19,6 +21,9 @@ pub struct Ipc {
     semaphores: Table<semaphores::Set>,
     queues: Table<messages::Queue>,
     named: BTreeMap<Vec<u8>, Rc<mqueue::Queue>>,
+    /// Also those that have lost their names, by the user whose `RLIMIT_MSGQUEUE` they count against.
+    charged: Vec<(u32, Weak<mqueue::Queue>)>,
+    last_undo_list: u64,
 }
 
 /// The flag of System V calls that forbids blocking.

@@ -4,12 +4,13 @@ use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::general::{
     CAP_SYS_RESOURCE, O_ACCMODE, O_CLOEXEC, O_CREAT, O_EXCL, O_NONBLOCK, O_RDONLY, O_RDWR,
-    O_WRONLY, S_IFREG, SI_MESGQ,
+    O_WRONLY, RLIMIT_MSGQUEUE, S_IFREG, SI_MESGQ, SIGEV_NONE, SIGEV_SIGNAL,
 };
 
 use super::handoff::{WaitQueue, Waiter};
 use super::{Ipc, IpcPerm, READ, WRITE};
-use crate::file::Object;
+use crate::file::{Object, Transfer};
+use crate::filesystem;
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 use crate::time::Deadline;
@@ -111,8 +112,26 @@ fn create(
         senders: RefCell::default(),
         receivers: RefCell::default(),
     });
+    charge(kernel, &queue)?;
     kernel.ipc.named.insert(name, queue.clone());
     Ok(queue)
+}
+
+fn charge(kernel: &mut Kernel, new: &Rc<Queue>) -> Result<(), Errno> {
+    /// Of Linux's `struct msg_msg`, and of its node for each priority.
+    const HEADER_BYTES: u64 = 48;
+    const PRIORITIES: u64 = 32_768;
+    let bytes = |queue: Rc<Queue>| {
+        queue.max_messages * (queue.message_bytes + HEADER_BYTES)
+            + queue.max_messages.min(PRIORITIES) * HEADER_BYTES
+    };
+    let user = kernel.credentials().uid.real;
+    let limit = kernel.process().limits.current(RLIMIT_MSGQUEUE);
+    let charged = &mut kernel.ipc.charged;
+    charged.retain(|(_, queue)| queue.strong_count() > 0);
+    charged.push((user, Rc::downgrade(new)));
+    let own = charged.iter().filter(|it| it.0 == user).filter_map(|it| it.1.upgrade());
+    if own.map(bytes).sum::<u64>() <= limit { Ok(()) } else { Err(Errno::EMFILE) }
 }
 
 pub fn unlink(kernel: &mut Kernel, name: &[u8]) -> SyscallResult {
@@ -238,6 +257,26 @@ impl Queue {
 impl Object for Queue {
     fn describe(&self, _: &Kernel) -> Vec<u8> {
         [b"/", &self.name[..]].concat()
+    }
+
+    /// Its status, as mq_overview(7) describes it.
+    fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
+        let bytes: usize = self.messages.borrow().iter().map(|(_, text)| text.len()).sum();
+        let (kind, number, pid) = self.subscriber.get().map_or((0, 0, 0), |it| match it.signal {
+            Some(signal) => (SIGEV_SIGNAL, signal.number(), it.pid.0),
+            None => (SIGEV_NONE, 0, it.pid.0),
+        });
+        let text =
+            format!("QSIZE:{bytes:<10} NOTIFY:{kind:<5} SIGNO:{number:<5} NOTIFY_PID:{pid:<6}\n");
+        filesystem::pseudo::read_text(kernel, file, transfer, text.as_bytes())
+    }
+
+    fn is_seekable(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
+        filesystem::seek(&mut kernel.files, file, offset, whence, 0)
     }
 
     fn channel(&self) -> Option<Channel> {

@@ -34,8 +34,8 @@ pub struct Semaphore {
 pub struct Set {
     pub semaphores: Vec<Semaphore>,
     operated_s: u64,
-    /// What is added to a semaphore when a process ends.
-    undo: BTreeMap<(Pid, u16), i32>,
+    /// What is added to a semaphore when the last process that has an undo list ends.
+    undo: BTreeMap<(u64, u16), i32>,
     waiters: WaitQueue<Request, Reply>,
 }
 
@@ -44,6 +44,7 @@ type Reply = Result<(), Errno>;
 /// What one `semop` asks for.
 struct Request {
     pid: Pid,
+    undo_list: u64,
     operations: Vec<SemBuf>,
     /// The operation that couldn't be done when they were last tried.
     obstacle: Cell<SemBuf>,
@@ -97,7 +98,7 @@ impl Set {
             *semaphore =
                 Semaphore { value: semaphore.value.wrapping_add_signed(change), last_user: pid.0 };
             if flags & SEM_UNDO != 0 {
-                let undo = self.undo.entry((pid, index)).or_default();
+                let undo = self.undo.entry((request.undo_list, index)).or_default();
                 *undo = undo.saturating_sub(change.into());
             }
         }
@@ -138,7 +139,8 @@ pub fn operate(
         if operations.iter().any(|operation| usize::from(operation.index) >= set.semaphores.len()) {
             return Err(Errno::EFBIG.into());
         }
-        let request = Request { pid: kernel.pid(), obstacle: Cell::new(operations[0]), operations };
+        let (pid, undo_list) = (kernel.pid(), *undo_list(kernel));
+        let request = Request { pid, undo_list, obstacle: Cell::new(operations[0]), operations };
         Ok((Waiter::<_, Reply>::new(kernel, request), deadline))
     };
     kernel.with_state(enter, |kernel, (waiter, deadline)| {
@@ -215,11 +217,22 @@ pub fn read(kernel: &mut Kernel, id: i32) -> Result<&Set> {
     Ok(&Set::open(kernel, id, READ)?.body)
 }
 
-/// Takes back what a process that has ended did with `SEM_UNDO`.
+/// The caller's.
+pub fn undo_list(kernel: &mut Kernel) -> Rc<u64> {
+    kernel.ipc.last_undo_list += 1;
+    let unused = kernel.ipc.last_undo_list;
+    kernel.process().undo_list.get_or_insert_with(|| Rc::new(unused)).clone()
+}
+
+/// The process gives up its undo list. The last to do so takes back what was done with `SEM_UNDO`.
 pub fn undo(kernel: &mut Kernel, pid: Pid) {
+    let Some(list) = kernel.process_of(pid).undo_list.take().and_then(Rc::into_inner) else {
+        return;
+    };
     for id in kernel.ipc.semaphores.entries.keys().copied().collect::<Vec<_>>() {
         change(kernel, id, |set| {
-            for ((_, index), amount) in set.undo.extract_if((pid, 0)..=(pid, u16::MAX), |_, _| true)
+            for ((_, index), amount) in
+                set.undo.extract_if((list, 0)..=(list, u16::MAX), |_, _| true)
             {
                 let semaphore = &mut set.semaphores[usize::from(index)];
                 let value = amount.saturating_add(semaphore.value.into()).clamp(0, HIGHEST_VALUE);

@@ -17,7 +17,7 @@ use tidelock_protocol::lower::{Content, Patched};
 use super::elf::Image;
 use super::mapping::{CodeVariant, Mapping, Source, VmFlags};
 use super::{AddressSpace, page_down};
-use crate::filesystem::Dentry;
+use crate::filesystem::{Dentry, Mappings};
 use crate::memory_file::Extent;
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
@@ -99,6 +99,18 @@ pub fn choose_code_variant(kernel: &mut Kernel, pages: &Range<u64>, mapping: &mu
     if let Some(view) = &mut mapping.view {
         view.code_variant =
             if has_trampolines { CodeVariant::Fast } else { CodeVariant::Standalone };
+    }
+}
+
+/// A patched copy can't show stores through a shared mapping of its file. If there is one already,
+/// the code that has just been mapped at `address` is treated as that of a file that changes.
+pub fn heed_shared_stores(kernel: &mut Kernel, address: u64) {
+    let Some((_, mapping)) = kernel.spaces.memory_here().at(address) else { return };
+    let Some(Source::Written { extent, .. }) = mapping.source() else { return };
+    let extent = extent.clone();
+    if extent.is_code_copied.get() && kernel.may_write_through(&extent) {
+        extent.is_code_copied.set(false);
+        kernel.code_will_change(&extent);
     }
 }
 

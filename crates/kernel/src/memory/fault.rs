@@ -1,11 +1,13 @@
 //! Page faults, as Linux would see them. The real process differs from our list in two ways: its
 //! stacks don't grow, and its pages past the end of a file are merely inaccessible.
 
+use core::ops::Range;
+
 use linux_raw_sys::general::{BUS_ADRERR, RLIMIT_STACK, SEGV_ACCERR, SEGV_MAPERR, SIGBUS, SIGSEGV};
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::map::{admit, install};
-use super::mapping::VmFlags;
+use super::mapping::{Mapping, VmFlags};
 use super::{page_down, page_up};
 use crate::platform::{Exception, Protection};
 use crate::prelude::*;
@@ -46,7 +48,21 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
     Fault::Signal(Exception { signal: signal as i32, code: code as i32, ..exception })
 }
 
+/// Whether the present call has failed at an address to which Linux would have grown a stack.
+#[cold]
+pub fn has_missed_stack(kernel: &mut Kernel) -> bool {
+    kernel.user.take_bad_address().is_some_and(|it| stack_growth(kernel, page_down(it)).is_some())
+}
+
 fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
+    let (pages, mapping) = stack_growth(kernel, page)?;
+    admit(kernel, pages.clone(), &mapping).ok()?;
+    install(kernel, pages, mapping);
+    Some(())
+}
+
+/// What to add to a stack so that it covers `page`, if one may grow so far.
+fn stack_growth(kernel: &mut Kernel, page: u64) -> Option<(Range<u64>, Mapping)> {
     let limit = kernel.process().limits.current(RLIMIT_STACK).min(MAX_STACK_BYTES);
     let space = kernel.spaces.memory_here();
     let gap = space.gap_at(page)?.clone();
@@ -57,8 +73,5 @@ fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
         return None;
     }
     // Some pages ahead, so that a call finds a buffer that the program hasn't touched yet.
-    let (pages, mapping) = ((page - STACK_GAP_BYTES).max(lowest)..gap.end, mapping.clone());
-    admit(kernel, pages.clone(), &mapping).ok()?;
-    install(kernel, pages, mapping);
-    Some(())
+    Some(((page - STACK_GAP_BYTES).max(lowest)..gap.end, mapping.clone()))
 }

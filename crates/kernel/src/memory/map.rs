@@ -2,7 +2,7 @@
 
 use core::ops::Range;
 
-use linux_raw_sys::general::{RLIMIT_AS, RLIMIT_DATA};
+use linux_raw_sys::general::{CAP_IPC_LOCK, RLIMIT_AS, RLIMIT_DATA, RLIMIT_MEMLOCK};
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
@@ -11,6 +11,7 @@ use super::{AddressSpace, HOST_BYTES, code, generated, page_down, page_up};
 use crate::platform::Protection;
 use crate::prelude::*;
 use crate::sysctl::Limit;
+use crate::task::Limits;
 
 /// Where `MAP_32BIT` puts things.
 const LOW_RANGE: Range<u64> = 1 << 30..1 << 31;
@@ -49,6 +50,7 @@ pub fn map(
     admit(kernel, pages.clone(), &mapping)?;
     kernel.spaces.memory_here().break_pins(&pages);
     install(kernel, pages, mapping.moved_by(address));
+    code::heed_shared_stores(kernel, address);
     Ok(address)
 }
 
@@ -118,12 +120,16 @@ pub(super) fn admit(
 ) -> Result<(), Errno> {
     let bytes = pages.end - pages.start;
     let space = kernel.spaces.memory_here();
-    let (replaced_mapped, replaced_committed) = space.usage(pages);
+    let (replaced_mapped, replaced_committed) = space.usage(pages.clone());
     let mapped = space.mapped_bytes() - replaced_mapped + bytes;
     let committed = space.committed_bytes() - replaced_committed + bytes;
     let commits_more = mapping.is_committed() && bytes > replaced_committed;
     if space.mapping_count() as u64 > kernel.sysctl.get(Limit::MaxMapCount) {
         return Err(Errno::ENOMEM);
+    }
+    if bytes > replaced_mapped && mapping.vm_flags.contains(VmFlags::LOCKED) {
+        may_lock(kernel, pages, bytes)
+            .map_err(|errno| if errno == Errno::ENOMEM { Errno::EAGAIN } else { errno })?;
     }
     let limits = &kernel.process().limits;
     if bytes > replaced_mapped && mapped > limits.current(RLIMIT_AS) {
@@ -141,6 +147,22 @@ pub(super) fn admit(
         return Err(Errno::ENOMEM);
     }
     Ok(())
+}
+
+/// Decides whether the process may lock `bytes` within `pages`, besides what it has locked elsewhere.
+pub fn may_lock(kernel: &mut Kernel, pages: Range<u64>, bytes: u64) -> Result<(), Errno> {
+    let limit = kernel.process().limits.current(RLIMIT_MEMLOCK);
+    if limit == Limits::UNLIMITED || kernel.credentials().can(CAP_IPC_LOCK) {
+        return Ok(());
+    }
+    let space = kernel.spaces.memory_here();
+    let locked = |pages| space.bytes_where(pages, |it| it.vm_flags.contains(VmFlags::LOCKED));
+    let elsewhere = locked(0..USER_END) - if pages.is_empty() { 0 } else { locked(pages) };
+    match limit {
+        0 => Err(Errno::EPERM),
+        _ if elsewhere.saturating_add(bytes) > limit => Err(Errno::ENOMEM),
+        _ => Ok(()),
+    }
 }
 
 /// Puts `mapping`, which is already shifted to suit, at `pages`, with no checks.
@@ -194,7 +216,8 @@ pub fn protect(
         let new = old.with_protection(protection);
         admit(kernel, part.clone(), &new)?;
         if is_unchanged && code::needs_patches(kernel.spaces.memory_here(), &new) {
-            install(kernel, part, new);
+            install(kernel, part.clone(), new);
+            code::heed_shared_stores(kernel, part.start);
         } else {
             new.realise_protection(kernel.platform, part.clone());
             code::plant_traps(kernel, &new, part.clone());

@@ -25,11 +25,11 @@ mod watch;
 
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
-pub use fault::{Fault, examine_fault};
+pub use fault::{Fault, examine_fault, has_missed_stack};
 pub use generated::{Resumption, close_code_page, resolve_code_fault};
 pub use listing::module_at;
 pub use load::load;
-pub use map::{Placement, map, move_break, protect, require_room, unmap};
+pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};
 pub use mapping::{Mapping, VmFlags};
 pub use program::{Program, StringRoom, prepare};
 pub use remap::{Destination, remap};
@@ -56,6 +56,8 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
     let mut copy = kernel.spaces.memory_here().clone();
     copy.completions.clear();
     copy.pins.clear();
+    (copy.peak_mapped_bytes, copy.peak_committed_bytes) =
+        (copy.mapped_bytes(), copy.committed_bytes());
     let work = advice::after_fork(&copy);
     let id = kernel.spaces.fork(copy);
     if let Some(work) = work {

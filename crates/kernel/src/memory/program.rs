@@ -11,6 +11,7 @@ use super::space::LOWEST_ADDRESS;
 use crate::filesystem::{self, Dentry};
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
+use crate::signal::{FatalSignals, Signal};
 use crate::task::Process;
 use crate::user::text_of;
 
@@ -81,7 +82,9 @@ pub fn prepare(
         dentry.read_at(kernel.platform, 0, &mut head)?;
         if !head.starts_with(b"#!") {
             refuse_32_bit(&head)?;
-            let main = read_binary(kernel, &dentry)?.map_err(|Malformed| Errno::ENOEXEC)?;
+            refuse_file_capabilities(kernel, &dentry)?;
+            let main =
+                read_binary(kernel, &dentry)?.map_err(|Malformed| refusal(kernel, &dentry))?;
             let linker = read_linker(kernel, &dentry, &main.image)?;
             return Ok(Program { dentry, arguments, environment, path, main, linker });
         }
@@ -126,6 +129,35 @@ fn refuse_32_bit(head: &[u8]) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// They could add nothing to root's.
+fn refuse_file_capabilities(kernel: &Kernel, dentry: &Dentry) -> Result<()> {
+    const FEATURE: &str = "execve:file_capabilities";
+    let caller = kernel.credentials();
+    let would_gain = dentry.extended_attributes.borrow().contains_key(&b"security.capability"[..])
+        && caller.uid.effective != 0
+        && !caller.has_no_new_privileges;
+    match would_gain && !kernel.may_do_without(FEATURE) {
+        true => Err(Error::unsupported(FEATURE, Errno::EPERM)),
+        false => Ok(()),
+    }
+}
+
+/// For a malformed program. If it is only cut short, Linux finds that out when the old program is
+/// gone, and kills the process.
+fn refusal(kernel: &mut Kernel, dentry: &Dentry) -> Error {
+    let mut has_headers = true;
+    let whole = Image::read(i64::MAX as u64, |offset, into| {
+        has_headers &=
+            dentry.read_at(kernel.platform, offset, into).is_ok_and(|it| it == into.len())
+    });
+    let has_name = |image: Image| image.interpreter.is_none_or(|name| name.end <= dentry.size());
+    if has_headers && whole.is_ok_and(has_name) && kernel.context().call().is_some() {
+        kernel.die_of(Signal::SIGSEGV);
+        return Error::NoReturn;
+    }
+    Errno::ENOEXEC.into()
 }
 
 pub(super) fn read_image(

@@ -28,6 +28,9 @@ pub struct AddressSpace {
     gaps: RangeSet<u64>,
     mapped_bytes: u64,
     committed_bytes: u64,
+    /// The most that those two have been.
+    pub peak_mapped_bytes: u64,
+    pub peak_committed_bytes: u64,
     /// Mappings with no address of their own are placed downwards from here.
     pub(super) ceiling: u64,
     /// Whether its code runs from translations. Then no file is patched.
@@ -43,8 +46,10 @@ pub struct AddressSpace {
     /// Where the strings of the arguments and of the environment are.
     pub arguments: Range<u64>,
     pub environment: Range<u64>,
-    /// Those strings as they were at the start, for other processes to read.
-    pub first_strings: Rc<[u8]>,
+    /// Those strings as the linker found them. A program may overwrite them with its title.
+    pub(super) first_strings: Rc<[u8]>,
+    /// The same as they were when they were last fetched, for other processes to read.
+    pub strings: Rc<[u8]>,
     pub executable: Option<crate::filesystem::Dentry>,
     /// Where the program's dynamic linker was loaded.
     pub linker: Range<u64>,
@@ -63,6 +68,8 @@ impl Default for AddressSpace {
             gaps: GUEST_RANGES.into_iter().collect(),
             mapped_bytes: 0,
             committed_bytes: 0,
+            peak_mapped_bytes: 0,
+            peak_committed_bytes: 0,
             ceiling: USER_END,
             is_counted: false,
             generated: GeneratedCode::default(),
@@ -73,6 +80,7 @@ impl Default for AddressSpace {
             arguments: 0..0,
             environment: 0..0,
             first_strings: Rc::default(),
+            strings: Rc::default(),
             executable: None,
             linker: 0..0,
             stack_start: 0,
@@ -90,6 +98,11 @@ impl AddressSpace {
     /// The memory that the process could fill without another call, stacks apart.
     pub fn committed_bytes(&self) -> u64 {
         self.committed_bytes
+    }
+
+    /// How much of `pages` is mapped in a way that `counts`.
+    pub fn bytes_where(&self, pages: Range<u64>, counts: impl Fn(&Mapping) -> bool) -> u64 {
+        self.within(pages).filter(|it| counts(it.1)).map(|(part, _)| part.end - part.start).sum()
     }
 
     /// The pages that can be written, with all that is allowed there.
@@ -164,6 +177,8 @@ impl AddressSpace {
         let bytes = pages.end - pages.start;
         self.mapped_bytes += bytes;
         self.committed_bytes += if mapping.is_committed() { bytes } else { 0 };
+        self.peak_mapped_bytes = self.peak_mapped_bytes.max(self.mapped_bytes);
+        self.peak_committed_bytes = self.peak_committed_bytes.max(self.committed_bytes);
         self.gaps.remove(pages.clone());
         self.mappings.insert(pages, mapping);
     }

@@ -4,6 +4,7 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_ADMIN, CAP_SYS_RESOURCE, RLI
 
 use super::context;
 use crate::file::PidFd;
+use crate::ipc::semaphores;
 use crate::memory;
 use crate::platform::Registers;
 use crate::prelude::*;
@@ -121,10 +122,11 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
     let credentials = kernel.thread().credentials.clone();
     let origin = kernel.process().origin;
     let fresh = Process::new(kernel, origin, credentials);
+    let undo_list = request.has(linux::CLONE_SYSVSEM).then(|| semaphores::undo_list(kernel));
     let caller = kernel.tasks.process_mut(caller_pid).expect("the caller is live");
-    let descriptors = match request.has(linux::CLONE_FILES) {
-        true => caller.descriptors.share(),
-        false => caller.descriptors.inherit(|file| kernel.files.retain(file)),
+    let (descriptors, table_id) = match request.has(linux::CLONE_FILES) {
+        true => (caller.descriptors.share(), caller.table_id),
+        false => (caller.descriptors.inherit(|file| kernel.files.retain(file)), fresh.table_id),
     };
     let (parent, parent_thread, exit_signal) = match request.has(linux::CLONE_PARENT) {
         true => (caller.parent, caller.parent_thread, caller.exit_signal),
@@ -136,6 +138,10 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
     }
     Process {
         descriptors,
+        table_id,
+        undo_list,
+        left_terminal_of: caller.left_terminal_of,
+        notes: caller.notes,
         limits: caller.limits.clone(),
         signals,
         parent,

@@ -1,12 +1,13 @@
 //! Replacing a process's program: what is kept, and what is reset. `memory` does the loading.
 
+use linux_raw_sys::general::{S_ISGID, S_ISUID};
 use tidelock_protocol::record::Event;
 
 use super::{context, exit};
 use crate::memory::{self, Program};
 use crate::prelude::*;
 use crate::signal::{self, SigAltStack, Signal, timer};
-use crate::task::{Credentials, Life, Name};
+use crate::task::{Life, Name};
 
 /// Makes the caller the only thread of its process, about to run `program`. Nothing can fail here.
 pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
@@ -22,7 +23,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
     }
     timer::delete(kernel, pid, 0..);
 
-    kernel.change_credentials(Credentials::exec);
+    take_credentials(kernel, &program);
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
@@ -30,13 +31,24 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);
-    (process.has_execed, process.is_dumpable, process.barriers) = (true, true, 0);
+    (process.has_execed, process.barriers) = (true, 0);
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 
     let leader = take_process_id(kernel);
     context::replace(kernel, leader, |kernel| memory::load(kernel, program));
     signal::alert(kernel, leader);
+}
+
+/// Those of the ELF file count, and so a script's don't.
+pub(super) fn take_credentials(kernel: &mut Kernel, program: &Program) {
+    let file = program.dentry.attributes.get();
+    let has = |bit: u32| (file.mode ^ file.unprivileged_mode()) & bit != 0;
+    let (user, group) = (has(S_ISUID).then_some(file.uid), has(S_ISGID).then_some(file.gid));
+    kernel.change_credentials(|credentials| credentials.exec(user, group));
+    let process = kernel.process();
+    process.is_dumpable = !process.credentials.are_raised();
+    process.parent_death_signal.take_if(|_| !process.is_dumpable);
 }
 
 /// Whichever thread execs becomes the main one.

@@ -98,9 +98,18 @@ pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
     }
 }
 
+/// The most memory that a process has had. As in `/proc`, what is committed counts as resident.
+pub fn peak_bytes(kernel: &Kernel, pid: Pid) -> u64 {
+    let Some(process) = kernel.tasks.process(pid) else { return 0 };
+    let context = process.threads.iter().find_map(|&tid| kernel.scheduler.get(tid));
+    let memory = context.map(|context| kernel.spaces.memory(context.space()));
+    memory.map_or(0, |memory| memory.peak_committed_bytes).max(process.peak_bytes)
+}
+
 /// Tells whoever shares this memory that `tid` is done with it, by ending or by exec.
 pub(super) fn leave_address_space(kernel: &mut Kernel, tid: Tid) {
     futex::abandon(kernel, tid);
+    kernel.process().peak_bytes = peak_bytes(kernel, kernel.pid());
     let thread = kernel.thread_of(tid);
     let word = core::mem::replace(&mut thread.clear_on_exit, UserPtr::NULL);
     thread.rseq = None;

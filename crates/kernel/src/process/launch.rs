@@ -106,6 +106,7 @@ fn load_program(kernel: &mut Kernel, arguments: &[String], keeps_output: bool) -
     let (arguments, environment) = (bytes(arguments), bytes(&plan.environment));
     let program =
         memory::prepare(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0, arguments, environment)?;
+    exec::take_credentials(kernel, &program);
     memory::load(kernel, program);
     Ok(())
 }

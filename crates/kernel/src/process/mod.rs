@@ -10,5 +10,5 @@ mod exit;
 pub mod inspect;
 mod launch;
 
-pub use exit::{end_process, end_thread, reap};
+pub use exit::{end_process, end_thread, peak_bytes, reap};
 pub use launch::{finish, launch, launch_beside};

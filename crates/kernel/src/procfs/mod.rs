@@ -12,6 +12,7 @@ mod block;
 mod machine;
 mod namespaces;
 mod network;
+mod notes;
 mod process;
 mod summary;
 mod sys;

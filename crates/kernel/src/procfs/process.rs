@@ -3,7 +3,7 @@
 use linux_raw_sys::general::*;
 
 use super::Shape::{self, *};
-use super::{Series, Subject, Table, line, machine, namespaces, network, summary};
+use super::{Series, Subject, Table, line, machine, namespaces, network, notes, summary};
 use crate::filesystem::{self, Dentry, FsContext};
 use crate::memory::AddressSpace;
 use crate::prelude::*;
@@ -12,7 +12,7 @@ use crate::task::{Limits, Name, Process, Thread};
 /// What is the same for every process and thread.
 const COMMON: Table = &[
     ("cgroup", Fixed("0::/")),
-    ("coredump_filter", Setting("00000033")),
+    ("coredump_filter", notes::CORE_DUMP_FILTER),
     ("cpuset", Fixed("/")),
     ("gid_map", IDENTITY_MAP),
     (
@@ -25,12 +25,12 @@ const COMMON: Table = &[
     ("mounts", Composed(machine::mounts)),
     ("net", Dir(network::TABLES)),
     ("oom_score", Fixed("0")),
-    ("oom_score_adj", Setting("0")),
+    ("oom_score_adj", notes::OOM_SCORE_ADJ),
     ("uid_map", IDENTITY_MAP),
-    ("loginuid", Setting("4294967295")),
+    ("loginuid", notes::LOGIN_UID),
     ("mountstats", Composed(machine::mount_statistics)),
     ("ns", Dir(namespaces::LINKS)),
-    ("oom_adj", Setting("0")),
+    ("oom_adj", notes::OOM_ADJ),
     ("projid_map", IDENTITY_MAP),
     ("sessionid", Composed(|_, _| Ok(b"4294967295".into()))),
     ("setgroups", Fixed("allow")),
@@ -42,27 +42,27 @@ const COMMON: Table = &[
 /// What a process and its threads both have, and then the entries that are given.
 macro_rules! task {
     ($($more:expr),*) => {Dir(&[
-        ("auxv", Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into()))),
+        ("auxv", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into())))),
         ("children", Composed(children)),
-        ("cmdline", Composed(|kernel, subject| Ok(subject.strings(kernel).0))),
+        ("cmdline", Composed(command_line)),
         ("comm", Control(|kernel, subject| Ok([subject.thread(kernel)?.name.text(), b"\n"].concat()), rename)),
-        ("cwd", Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.directory))),
-        ("environ", Composed(|kernel, subject| Ok(subject.strings(kernel).1))),
-        ("exe", Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?))),
-        ("fd", Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))])),
-        ("fdinfo", Dir(&[("", Each(DESCRIPTORS, &Composed(descriptor_details)))])),
+        ("cwd", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.directory)))),
+        ("environ", Private(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1)))),
+        ("exe", Private(&Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?)))),
+        ("fd", Private(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))]))),
+        ("fdinfo", Private(&Dir(&[("", Each(DESCRIPTORS, &Composed(descriptor_details)))]))),
         ("limits", Composed(|kernel, subject| limits(&subject.process(kernel)?.limits))),
-        ("maps", Composed(|kernel, subject| Ok(subject.memory(kernel)?.listing()))),
-        ("root", Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.root))),
-        ("smaps", Composed(mapping_details)),
+        ("maps", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.listing())))),
+        ("root", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.root)))),
+        ("smaps", Private(&Composed(mapping_details))),
         ("stat", Composed(summary::stat)),
         ("statm", Composed(summary::statm)),
         ("status", Composed(summary::status)),
-        ("numa_maps", Composed(mapping_policies)),
-        ("personality", Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality)))),
+        ("numa_maps", Private(&Composed(mapping_policies))),
+        ("personality", Private(&Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality))))),
         ("schedstat", Composed(summary::schedstat)),
-        ("smaps_rollup", Composed(mapping_totals)),
-        ("syscall", Composed(summary::syscall)),
+        ("smaps_rollup", Private(&Composed(mapping_totals))),
+        ("syscall", Private(&Composed(summary::syscall))),
         ("timerslack_ns", Composed(|kernel, subject| line(subject.thread(kernel)?.scheduling.timer_slack_ns))),
         ("", Rows(COMMON)),
         $($more),*
@@ -128,26 +128,57 @@ impl Subject {
         kernel.tasks.thread_or_zombie(self.tid).ok_or(Errno::ESRCH)
     }
 
-    pub(super) fn memory(self, kernel: &Kernel) -> Result<&AddressSpace, Errno> {
+    fn space(self, kernel: &Kernel) -> Result<SpaceId, Errno> {
         let context =
             self.process(kernel)?.threads.iter().find_map(|&tid| kernel.scheduler.get(tid));
-        Ok(kernel.spaces.memory(context.ok_or(Errno::ENOENT)?.space()))
+        Ok(context.ok_or(Errno::ENOENT)?.space())
     }
 
-    /// The arguments and the environment. Only the caller's memory is within reach, so those of
-    /// another process are as it got them.
-    fn strings(self, kernel: &Kernel) -> (Vec<u8>, Vec<u8>) {
-        let Ok(memory) = self.memory(kernel) else { return Default::default() };
-        let mut arguments = memory.first_strings.to_vec();
-        if self.pid == kernel.pid()
-            && kernel.user.peek_bytes(memory.arguments.start, &mut arguments).is_err()
-        {
-            return Default::default();
-        }
-        let environment =
-            arguments.split_off((memory.arguments.end - memory.arguments.start) as usize);
-        (arguments, environment)
+    pub(super) fn memory(self, kernel: &Kernel) -> Result<&AddressSpace, Errno> {
+        Ok(kernel.spaces.memory(self.space(kernel)?))
     }
+
+    /// The arguments and the environment, as they are now. Only the caller's memory is within
+    /// reach, so for those of another the call blocks until they have been fetched.
+    fn strings(self, kernel: &mut Kernel) -> Result<(Vec<u8>, Vec<u8>)> {
+        struct IsFetched(bool);
+        let Ok(space) = self.space(kernel) else { return Ok(Default::default()) };
+        kernel.with_state(
+            |_| Ok(IsFetched(false)),
+            |kernel, IsFetched(is_fetched)| {
+                if space == kernel.spaces.here() {
+                    fetch_strings(kernel);
+                } else if !core::mem::replace(is_fetched, true) {
+                    kernel.spaces.do_in(space, fetch_strings);
+                    kernel.wake_at(kernel.now);
+                    return Err(Error::Block(Interruption::Killable));
+                }
+                let AddressSpace { strings, arguments, .. } = kernel.spaces.memory(space);
+                let (arguments, environment) =
+                    strings.split_at((arguments.end - arguments.start) as usize);
+                Ok((arguments.into(), environment.into()))
+            },
+        )
+    }
+}
+
+/// If they have been unmapped, they stay as they were.
+fn fetch_strings(kernel: &mut Kernel) {
+    let memory = kernel.spaces.memory_here();
+    let mut strings = vec![0; memory.strings.len()];
+    if kernel.platform.read(memory.arguments.start, &mut strings).is_ok() {
+        memory.strings = strings.into();
+    }
+}
+
+/// A title that has overwritten the arguments' last NUL goes on into the environment.
+fn command_line(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (mut arguments, environment) = subject.strings(kernel)?;
+    if arguments.last().is_some_and(|&last| last != 0) {
+        arguments.extend(environment);
+        arguments.truncate(crate::user::text_of(&arguments).len() + 1);
+    }
+    Ok(arguments)
 }
 
 /// As on Linux, a thread has an entry here too, which no listing shows.
@@ -225,10 +256,9 @@ fn descriptor_details(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> 
     let file = &kernel.files[descriptor.file];
     let flags = file.flags | if descriptor.close_on_exec { O_CLOEXEC } else { 0 };
     let mount = dentry.mount_id();
-    line(format_args!(
-        "pos:\t{}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\nino:\t{}",
-        file.position, dentry.number
-    ))
+    let (position, inode, details) = (file.position, dentry.number, file.object.details(kernel));
+    Ok(format!("pos:\t{position}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\nino:\t{inode}\n{details}")
+        .into())
 }
 
 fn limits(limits: &Limits) -> Result<Vec<u8>> {

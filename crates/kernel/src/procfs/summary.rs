@@ -2,12 +2,14 @@
 //!
 //! Which pages are resident is the real machine's business, so all committed memory counts as such.
 
-use linux_raw_sys::general::RLIMIT_RSS;
+use linux_raw_sys::general::{RLIMIT_RSS, RLIMIT_SIGPENDING};
+use tidelock_protocol::layout::USER_END;
 
 use super::{Subject, line, sys};
 use crate::file::terminal;
 use crate::filesystem::device::FIRST_TERMINAL;
-use crate::memory::AddressSpace;
+use crate::memory::{AddressSpace, Mapping, VmFlags};
+use crate::platform::Protection;
 use crate::prelude::*;
 use crate::signal::SignalSet;
 use crate::task::{Ids, Process};
@@ -87,7 +89,7 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let (scheduling, wide) = (&thread.scheduling, i128::from);
     // The indices are the numbers that proc_pid_stat(5) gives the fields.
     set(4, &[process.parent.0.into(), process.group.0.into(), process.session.0.into(), 0, -1]);
-    if let Some((number, foreground)) = terminal::controlling(&kernel.terminals, process.session) {
+    if let Some((number, foreground)) = terminal::controlling(&kernel.terminals, process) {
         set(7, &[FIRST_TERMINAL + number, foreground.0].map(i128::from));
     }
     set(14, &[time::ticks(kernel.clock(clock)), 0, time::ticks(process.children_time)].map(wide));
@@ -123,6 +125,12 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     Ok([head.as_bytes(), thread.name.text(), tail.as_bytes()].concat())
 }
 
+fn queued_signals(kernel: &Kernel, user: u32) -> usize {
+    let threads = kernel.tasks.threads().map(|(_, it)| (&it.credentials, &it.signals.pending));
+    let processes = kernel.tasks.processes().map(|(_, it)| (&it.credentials, &it.signals.pending));
+    threads.chain(processes).filter(|it| it.0.uid.real == user).map(|it| it.1.count()).sum()
+}
+
 pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let (process, thread) = (subject.process(kernel)?, subject.thread(kernel)?);
     let ((mapped, resident), (ignored, caught)) =
@@ -135,11 +143,21 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let number = |number: u32| format!("{number}");
     let may_use = |cpu: u32| thread.scheduling.affinity.allows(cpu);
     let highest_fd = process.descriptors.iter().last().map_or(0, |(fd, _)| fd.0 as u32);
+    let memory = subject.memory(kernel).ok();
+    let size_of_all = |counts: &dyn Fn(&Mapping) -> bool| {
+        size(memory.map_or(0, |memory| memory.bytes_where(0..USER_END, counts)))
+    };
+    // Whether code is the program's own, or else a library's.
+    let is_own_code = |mapping: &Mapping| {
+        let file = mapping.dentry().filter(|_| mapping.protection.contains(Protection::EXECUTE))?;
+        Some(memory?.executable.as_ref()?.is_same_file(file))
+    };
     let rows = [
         ("Name", String::from_utf8_lossy(thread.name.text()).replace('\n', "\\n")),
         ("Umask", format!("{:04o}", subject.fs_context(kernel)?.umask)),
         ("State", subject.state(kernel)?.into()),
         ("Tgid", number(subject.pid.0)),
+        ("Ngid", number(0)),
         ("Pid", number(subject.tid.0)),
         ("PPid", number(process.parent.0)),
         ("TracerPid", number(0)),
@@ -147,17 +165,37 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("Gid", ids(who.gid)),
         ("FDSize", number((highest_fd + 1).next_power_of_two().max(64))),
         ("Groups", who.groups.iter().map(|group| format!("{group} ")).collect()),
+        ("NStgid", number(subject.pid.0)),
         ("NSpid", number(subject.tid.0)),
-        ("VmPeak", size(mapped)),
+        ("NSpgid", number(process.group.0)),
+        ("NSsid", number(process.session.0)),
+        ("VmPeak", size(memory.map_or(0, |memory| memory.peak_mapped_bytes))),
         ("VmSize", size(mapped)),
-        ("VmHWM", size(resident)),
+        ("VmLck", size_of_all(&|it| it.vm_flags.contains(VmFlags::LOCKED))),
+        ("VmPin", size(0)),
+        ("VmHWM", size(memory.map_or(0, |memory| memory.peak_committed_bytes))),
         ("VmRSS", size(resident)),
         ("RssAnon", size(resident)),
         ("RssFile", size(0)),
         ("RssShmem", size(0)),
         ("VmData", size(resident)),
+        ("VmStk", size_of_all(&|it| it.vm_flags.contains(VmFlags::MAIN_STACK))),
+        ("VmExe", size_of_all(&|it| is_own_code(it) == Some(true))),
+        ("VmLib", size_of_all(&|it| is_own_code(it) == Some(false))),
+        ("VmPTE", size((resident / 512).next_multiple_of(4096))),
         ("VmSwap", size(0)),
+        ("HugetlbPages", size(0)),
+        ("CoreDumping", number(0)),
+        ("THP_enabled", number((!process.are_huge_pages_off).into())),
         ("Threads", number(thread_count(process))),
+        (
+            "SigQ",
+            format!(
+                "{}/{}",
+                queued_signals(kernel, who.uid.real),
+                process.limits.current(RLIMIT_SIGPENDING)
+            ),
+        ),
         ("SigPnd", bits(thread.signals.pending.set().0)),
         ("ShdPnd", bits(process.signals.pending.set().0)),
         ("SigBlk", bits(thread.signals.mask.0)),
@@ -170,6 +208,9 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("CapAmb", bits(capabilities.ambient)),
         ("NoNewPrivs", number(who.has_no_new_privileges.into())),
         ("Seccomp", number(thread.sandbox.mode())),
+        ("Seccomp_filters", number(thread.sandbox.filters().len() as u32)),
+        ("Speculation_Store_Bypass", "not vulnerable".into()),
+        ("SpeculationIndirectBranch", "not affected".into()),
         ("Cpus_allowed", sys::mask(kernel, may_use)),
         ("Cpus_allowed_list", sys::list(kernel, may_use)),
         ("Mems_allowed", "00000001".into()),

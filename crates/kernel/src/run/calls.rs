@@ -6,7 +6,6 @@ use tidelock_protocol::features;
 use tidelock_protocol::record::{self, Event, Record, Returned};
 
 use super::seccomp;
-use crate::chaos;
 use crate::error::Unsupported;
 use crate::platform::Registers;
 use crate::prelude::*;
@@ -14,6 +13,7 @@ use crate::schedule::{self, CALL_COST, CLOCK_READ_COST, Call, Vain};
 use crate::signal::{self, SignalEffect, job};
 use crate::socket::Socket;
 use crate::syscall::{self, Syscall};
+use crate::{chaos, memory};
 
 /// The length of the `syscall` instruction.
 const INSTRUCTION_BYTES: u64 = 2;
@@ -85,6 +85,10 @@ impl Kernel {
         }
         match outcome {
             Ok(value) => self.end_call(call, Returned::Value(value)),
+            Err(Error::Errno(Errno::EFAULT)) if memory::has_missed_stack(self) => {
+                let detail = "a call's argument lies below all that its stack has grown to";
+                self.stop_in(Some(call), "StackNotGrown", detail);
+            }
             Err(Error::Errno(errno)) => self.fail_call(call, errno),
             Err(Error::NoReturn) => self.end_call(call, Returned::Never),
             Err(Error::Unsupported(unsupported)) => self.refuse_call(call, &unsupported),
@@ -150,7 +154,11 @@ impl Kernel {
     }
 
     fn fail_call(&mut self, call: &Call, errno: Errno) {
-        self.end_call(call, Returned::Errno(errno.into_raw() as u16));
+        match errno.into_raw() {
+            // Only a `seccomp` filter gives this, and the caller sees success.
+            0 => self.end_call(call, Returned::Value(0)),
+            number => self.end_call(call, Returned::Errno(number as u16)),
+        }
     }
 
     fn end_call(&mut self, call: &Call, result: Returned) {

@@ -111,9 +111,7 @@ fn claim(kernel: &mut Kernel) -> Option<Action> {
 pub fn take(kernel: &mut Kernel, wanted: SignalSet) -> Option<Info> {
     let own = kernel.thread().signals.pending.pop(wanted);
     let mut info = own.or_else(|| kernel.process().signals.pending.pop(wanted))?;
-    if let Some(overruns) = info.timer().and_then(|id| kernel.process().timers.take_overruns(id)) {
-        info.set_overruns(overruns);
-    }
+    super::timer::on_signal_taken(kernel, &mut info);
     Some(info)
 }
 

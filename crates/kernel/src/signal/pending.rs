@@ -14,7 +14,7 @@ impl Pending {
         self.set
     }
 
-    pub(super) fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.queue.len()
     }
 

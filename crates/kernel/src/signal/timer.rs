@@ -14,9 +14,13 @@ use crate::timers::TimerId;
 /// While a timer's signal is pending or ignored its expiries are only counted, no more often than
 /// this, so that a tiny interval costs little.
 const COUNTING_PERIOD: Span = Span::from_millis(1);
+/// A faster timer leaves this much time after each signal, as a real interrupt would, so that its
+/// handler doesn't starve the program. Its overruns are still exact.
+const MIN_SIGNAL_GAP: Span = Span::from_micros(10);
 
 /// POSIX timers have their ids, from zero, and the three interval timers the keys just below.
 pub type Key = i32;
+const REAL_INTERVAL_TIMER: Key = -1;
 const SOFT_CPU_LIMIT: Key = -4;
 const HARD_CPU_LIMIT: Key = -5;
 
@@ -33,6 +37,8 @@ pub struct Timer {
     expiry: Option<(Clock, Span)>,
     interval: Span,
     look: Option<TimerId>,
+    /// Its next look has been put off by [`COUNTING_PERIOD`].
+    is_counting: bool,
     overruns: u64,
     /// Of the signal that was last delivered.
     pub reported_overruns: i32,
@@ -47,6 +53,7 @@ impl Timer {
             expiry: None,
             interval,
             look: None,
+            is_counting: false,
             overruns: 0,
             reported_overruns: 0,
         }
@@ -75,13 +82,29 @@ impl Timers {
     pub fn add(&mut self, key: Key, timer: Timer) {
         self.all.entry(key).or_insert(timer);
     }
+}
 
-    /// The signal of the POSIX timer `id` is being delivered.
-    pub fn take_overruns(&mut self, id: Key) -> Option<i32> {
-        let timer = self.get(id)?;
+/// The caller is taking the signal that `info` describes. If a timer has sent it, its overruns are
+/// counted up to now, and its next expiry is signalled on time.
+pub(super) fn on_signal_taken(kernel: &mut Kernel, info: &mut Info) {
+    let key = info.timer().or((info.signal() == Signal::SIGALRM).then_some(REAL_INTERVAL_TIMER));
+    let (pid, Some(key)) = (kernel.pid(), key) else { return };
+    let Some(&mut Timer { expiry, interval, is_counting, .. }) = kernel.process().timers.get(key)
+    else {
+        return;
+    };
+    if let Some((clock, reading)) = expiry.filter(|_| is_counting) {
+        let (expiries, next) = catch_up(reading, interval, kernel.clock(clock));
+        let timer = timer_of(kernel, pid, key);
+        timer.overruns = timer.overruns.saturating_add(expiries);
+        timer.expiry = Some((clock, next));
+        arm(kernel, pid, key, if interval < MIN_SIGNAL_GAP { MIN_SIGNAL_GAP } else { Span::ZERO });
+    }
+    if info.timer().is_some() {
+        let timer = timer_of(kernel, pid, key);
         timer.reported_overruns =
             core::mem::take(&mut timer.overruns).try_into().unwrap_or(i32::MAX);
-        Some(timer.reported_overruns)
+        info.set_overruns(timer.reported_overruns);
     }
 }
 
@@ -135,6 +158,7 @@ fn timer_of(kernel: &mut Kernel, pid: Pid, key: Key) -> &mut Timer {
 fn arm(kernel: &mut Kernel, pid: Pid, key: Key, min_delay: Span) {
     let timer = timer_of(kernel, pid, key);
     let expiry = timer.expiry;
+    timer.is_counting = min_delay == COUNTING_PERIOD;
     if let Some(look) = timer.look.take() {
         kernel.timers.cancel(look);
     }

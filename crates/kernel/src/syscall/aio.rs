@@ -5,7 +5,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use super::content::sync_file;
 use super::timeout;
 use super::transfer::Direction::{Read, Write};
-use super::transfer::{single, vectored};
+use super::transfer::{file_flags, single, vectored};
 use crate::file::{AioContext, EventFd, IoEvent};
 use crate::filesystem::disk::Integrity;
 use crate::memory::{self, Mapping, Placement, VmFlags};
@@ -91,7 +91,7 @@ fn io_submit(
     let count = usize::try_from(count).map_err(|_| Errno::EINVAL)?;
     for index in 0..count {
         match submit(kernel, context, requests.at(index)) {
-            Err(Error::Errno(_)) if index > 0 => return Ok(index as u64),
+            Err(Error::Errno(_) | Error::Block(_)) if index > 0 => return Ok(index as u64),
             result => result?,
         }
     }
@@ -109,6 +109,7 @@ fn submit(kernel: &mut Kernel, context: u64, slot: UserPtr<UserPtr<Iocb>>) -> Re
     let counter = (request.flags & IOCB_FLAG_RESFD != 0)
         .then(|| kernel.object_at::<EventFd>(request.counter))
         .transpose()?;
+    file_flags(request.transfer_flags)?;
     let result = match carry_out(kernel, &request) {
         Ok(bytes) => bytes as i64,
         // These are faults of the request, and the rest are results.
@@ -158,7 +159,13 @@ fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
 }
 
 /// No request is ever still under way.
-fn io_cancel(_: &mut Kernel, _context: u64, _request: u64, _result: u64) -> SyscallResult {
+fn io_cancel(
+    kernel: &mut Kernel,
+    _context: u64,
+    request: UserPtr<Iocb>,
+    _result: u64,
+) -> SyscallResult {
+    kernel.user.peek(request)?;
     Err(Errno::EINVAL.into())
 }
 

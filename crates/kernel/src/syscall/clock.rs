@@ -88,13 +88,13 @@ fn adjtimex(kernel: &mut Kernel, state: UserPtr<Timex>) -> SyscallResult {
         kernel.credentials().require(CAP_SYS_TIME)?;
         adjust(kernel, &asked)?;
     }
-    let discipline = kernel.clocks.discipline();
+    let discipline = kernel.clocks.discipline().aged_to(kernel.clock(Clock::Monotonic));
     kernel.user.write(state, &discipline.report(asked.modes, offset, kernel.realtime()))?;
     Ok(discipline.state())
 }
 
 fn adjust(kernel: &mut Kernel, asked: &Timex) -> Result<()> {
-    let before = kernel.clocks.discipline();
+    let before = kernel.clocks.discipline().aged_to(kernel.clock(Clock::Monotonic));
     if asked.has(Timex::SLEW) {
         set_discipline(kernel, before, Some(asked.offset.saturating_mul(1000)));
         return Ok(());
@@ -136,6 +136,9 @@ fn clock_nanosleep(
     let is_absolute = flags & TIMER_ABSTIME != 0;
     let deadline = kernel.call_deadline(|kernel| {
         let clock = match Clock::for_waiting(kernel, id)? {
+            _ if id as u32 == linux::CLOCK_THREAD_CPUTIME_ID => {
+                return Err(Errno::EOPNOTSUPP.into());
+            }
             Clock::ThreadCpu(tid) if tid == kernel.tid() => return Err(Errno::EINVAL.into()),
             clock if is_absolute => clock,
             clock => clock.steady(),

@@ -6,7 +6,7 @@ use linux_raw_sys::ioctl::{
 };
 
 use crate::file::owner::Recipient;
-use crate::file::{Pipe, owner};
+use crate::file::{Output, Pipe, owner};
 use crate::filesystem;
 use crate::prelude::*;
 use crate::signal::Signal;
@@ -136,13 +136,8 @@ fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> SyscallRes
         F_GETFL => Ok(kernel.files[file].flags.into()),
         _ if kernel.files[file].flags & O_PATH != 0 => Err(Errno::EBADF.into()),
         F_SETFL => set_flags(kernel, fd, file, number),
-        F_GETPIPE_SZ | F_SETPIPE_SZ => {
-            let pipe = kernel.files[file].object_as::<Pipe>().ok_or(Errno::EBADF)?;
-            if command == F_SETPIPE_SZ {
-                pipe.resize(kernel, number as usize)?;
-            }
-            Ok(pipe.capacity_bytes() as u64)
-        }
+        F_GETPIPE_SZ => size_pipe(kernel, file, None),
+        F_SETPIPE_SZ => size_pipe(kernel, file, Some(number as usize)),
         F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => {
             control_owner(kernel, file, command, argument)
         }
@@ -150,10 +145,25 @@ fn fcntl(kernel: &mut Kernel, fd: Fd, command: i32, argument: u64) -> SyscallRes
     }
 }
 
+fn size_pipe(kernel: &mut Kernel, file: FileId, wanted_bytes: Option<usize>) -> SyscallResult {
+    if let Some(output) = kernel.files[file].object_as::<Output>() {
+        let before = output.capacity_bytes.get();
+        output.capacity_bytes.set(Pipe::grant(kernel, before, wanted_bytes.unwrap_or(before))?);
+        return Ok(output.capacity_bytes.get() as u64);
+    }
+    let pipe = kernel.files[file].object_as::<Pipe>().ok_or(Errno::EBADF)?;
+    wanted_bytes.map_or(Ok(()), |bytes| pipe.resize(kernel, bytes))?;
+    Ok(pipe.capacity_bytes() as u64)
+}
+
 fn set_flags(kernel: &mut Kernel, fd: Fd, file: FileId, flags: u32) -> SyscallResult {
+    let gains_noatime = flags & !kernel.files[file].flags & O_NOATIME != 0;
+    if gains_noatime && !filesystem::dentry_of(kernel, file).is_callers(kernel) {
+        return Err(Errno::EPERM.into());
+    }
     let open = &mut kernel.files[file];
     let is_regular = open.dentry.as_ref().is_some_and(|dentry| dentry.regular().is_some());
-    if flags & O_DIRECT != 0 && !is_regular && open.object_as::<Pipe>().is_none() {
+    if flags & O_DIRECT != 0 && !is_regular && !open.is_pipe() {
         return Err(Errno::EINVAL.into());
     }
     open.flags = (open.flags & !STATUS_FLAGS) | (flags & STATUS_FLAGS);
@@ -226,6 +236,7 @@ fn ioctl(kernel: &mut Kernel, fd: Fd, request: u32, argument: u64) -> SyscallRes
             kernel.user.write(number, &(id as i32))?;
             Ok(0)
         }
-        _ => object.ioctl(kernel, file, request, argument),
+        _ => filesystem::ioctl::for_any_inode(kernel, file, request, argument)
+            .unwrap_or_else(|| object.ioctl(kernel, file, request, argument)),
     }
 }

@@ -51,6 +51,7 @@ fn eventfd2(kernel: &mut Kernel, count: i32, flags: u32) -> SyscallResult {
 
 fn timerfd_create(kernel: &mut Kernel, clock: i32, flags: u32) -> SyscallResult {
     super::allow_only(flags, OPEN_FLAGS)?;
+    Clock::check_right_to_wake(kernel, clock)?;
     let clock = match clock as u32 {
         CLOCK_REALTIME | CLOCK_REALTIME_ALARM => Clock::Realtime,
         CLOCK_MONOTONIC | CLOCK_BOOTTIME | CLOCK_BOOTTIME_ALARM => Clock::Monotonic,

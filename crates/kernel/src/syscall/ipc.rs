@@ -246,9 +246,9 @@ fn mq_timedreceive(
 }
 
 fn mq_notify(kernel: &mut Kernel, fd: Fd, event: UserPtr<SigEvent>) -> SyscallResult {
-    let (pid, (_, queue)) = (kernel.pid(), named_queue(kernel, fd)?);
+    let pid = kernel.pid();
     let Some(event) = SigEvent::read(&kernel.user, event)? else {
-        queue.unsubscribe(pid);
+        named_queue(kernel, fd)?.1.unsubscribe(pid);
         return Ok(0);
     };
     let signal = match event.kind {
@@ -257,7 +257,7 @@ fn mq_notify(kernel: &mut Kernel, fd: Fd, event: UserPtr<SigEvent>) -> SyscallRe
         SIGEV_THREAD => return Err(Error::unsupported("mq_notify:SIGEV_THREAD", Errno::ENOSYS)),
         _ => return Err(Errno::EINVAL.into()),
     };
-    queue.subscribe(Subscriber { pid, signal, value: event.value })?;
+    named_queue(kernel, fd)?.1.subscribe(Subscriber { pid, signal, value: event.value })?;
     Ok(0)
 }
 

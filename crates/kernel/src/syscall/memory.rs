@@ -140,7 +140,7 @@ fn file_mapping(
     protection: Protection,
     mut vm_flags: VmFlags,
 ) -> Result<Mapping> {
-    let (mapped, file) = (MappedFile::of(&kernel.files, file), &kernel.files[file]);
+    let (mapped, id, file) = (MappedFile::of(&kernel.files, file), file, &kernel.files[file]);
     let is_read_only = vm_flags.contains(VmFlags::SHARED) && !file.is_writable();
     if !file.is_readable() || (is_read_only && protection.contains(Protection::WRITE)) {
         return Err(Errno::EACCES.into());
@@ -151,13 +151,9 @@ fn file_mapping(
         && !vm_flags.contains(VmFlags::SHARED);
     let Some(dentry) = file.dentry.clone() else {
         let (extent, bytes) = file.object.memory_at(offsets.start)?;
-        return Ok(memory::share_object(
-            file.object.describe(kernel),
-            extent,
-            bytes,
-            protection,
-            vm_flags,
-        ));
+        let name = file.object.describe(kernel);
+        let mapping = memory::share_object(name, extent, bytes, protection, vm_flags);
+        return Ok(mapping.through(Some(MappedFile::holding(kernel, id))));
     };
     if dentry.is_zero_device() {
         let bytes = offsets.end - offsets.start;
@@ -292,7 +288,7 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Syscal
 /// Every page is resident: which ones really are depends on the machine.
 fn mincore(kernel: &mut Kernel, address: u64, length: usize, vector: UserPtr<u8>) -> SyscallResult {
     const RESIDENT: [u8; 4096] = [1; 4096];
-    let pages = pages(address, length)?;
+    let pages = pages(address, length.min(USER_END as usize))?;
     kernel.spaces.memory_here().require_mapped(pages.clone())?;
     let mut vector = Buffer::new(vector, ((pages.end - pages.start) / PAGE_BYTES) as usize);
     while vector.remaining() > 0 {
@@ -304,6 +300,9 @@ fn mincore(kernel: &mut Kernel, address: u64, length: usize, vector: UserPtr<u8>
 fn set_locked(kernel: &mut Kernel, address: u64, length: usize, is_locked: bool) -> SyscallResult {
     let end = address.checked_add(length as u64).ok_or(Errno::EINVAL)?;
     let pages = page_down(address)..page_up(end);
+    if is_locked {
+        memory::may_lock(kernel, pages.clone(), pages.end.saturating_sub(pages.start))?;
+    }
     let mapped = kernel.spaces.memory_here().mapped_prefix(pages.clone());
     memory::set_traits(kernel, mapped.clone(), VmFlags::LOCKED, is_locked);
     if mapped == pages { Ok(0) } else { Err(Errno::ENOMEM.into()) }
@@ -336,6 +335,8 @@ fn mlockall(kernel: &mut Kernel, flags: u32) -> SyscallResult {
     if flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0 || flags & !MCL_ONFAULT == 0 {
         return Err(Errno::EINVAL.into());
     }
+    let mapped = kernel.spaces.memory_here().mapped_bytes();
+    memory::may_lock(kernel, 0..USER_END, if flags & MCL_CURRENT != 0 { mapped } else { 0 })?;
     if flags & MCL_CURRENT != 0 {
         memory::set_traits(kernel, 0..USER_END, VmFlags::LOCKED, true);
     }

@@ -100,6 +100,9 @@ fn mbind(
     let policy = read_policy(kernel, policy, nodes, bits)?;
     let pages = super::memory::pages(address, length)?;
     super::allow_only(flags, BIND_FLAGS)?;
+    if flags & mempolicy::MPOL_MF_MOVE_ALL != 0 {
+        kernel.credentials().require(linux_raw_sys::general::CAP_SYS_NICE)?;
+    }
     let space = kernel.spaces.memory_here();
     space.require_mapped(pages.clone()).map_err(|_| Errno::EFAULT)?;
     for (part, mut mapping) in space.pieces(pages) {

@@ -216,9 +216,10 @@ fn fchdir(kernel: &mut Kernel, fd: Fd) -> SyscallResult {
     enter(kernel, filesystem::dentry_of(kernel, file))
 }
 
-fn enter(kernel: &Kernel, dentry: Dentry) -> SyscallResult {
+fn enter(kernel: &mut Kernel, dentry: Dentry) -> SyscallResult {
     let directory = searchable(kernel, dentry)?;
     kernel.fs_context().directory = directory;
+    filesystem::inotify::end_unheld(kernel);
     Ok(0)
 }
 

@@ -154,6 +154,9 @@ fn unshare(kernel: &mut Kernel, flags: u32) -> SyscallResult {
         if flags & linux::CLONE_FILES != 0 {
             kernel.unshare_descriptors(kernel.pid());
         }
+        if flags & linux::CLONE_SYSVSEM != 0 {
+            crate::ipc::semaphores::undo(kernel, kernel.pid());
+        }
         if flags & linux::CLONE_FS != 0 {
             kernel.filesystem.unshare_context(kernel.pid());
         }

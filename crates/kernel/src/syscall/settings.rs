@@ -19,8 +19,28 @@ syscalls![
     prlimit64(_, _, Limit, Limit)
 ];
 
-fn prctl(kernel: &mut Kernel, which: i32, first: u64, second: u64) -> SyscallResult {
+fn prctl(
+    kernel: &mut Kernel,
+    which: i32,
+    first: u64,
+    second: u64,
+    third: u64,
+    fourth: u64,
+) -> SyscallResult {
     let (which, into) = (which as u32, UserPtr::<u32>::new(first));
+    // Only the newer options look at the arguments that they don't use.
+    let used = match which {
+        option::PR_GET_NO_NEW_PRIVS | option::PR_GET_THP_DISABLE | option::PR_MCE_KILL_GET => 0,
+        option::PR_SET_NO_NEW_PRIVS
+        | option::PR_SET_THP_DISABLE
+        | option::PR_GET_SPECULATION_CTRL => 1,
+        option::PR_CAP_AMBIENT if first == option::PR_CAP_AMBIENT_CLEAR_ALL.into() => 1,
+        option::PR_CAP_AMBIENT | option::PR_SET_SPECULATION_CTRL => 2,
+        _ => 4,
+    };
+    if [first, second, third, fourth][used..].iter().any(|&spare| spare != 0) {
+        return Err(Errno::EINVAL.into());
+    }
     if let Some(value) = query(kernel, which) {
         return Ok(value);
     }

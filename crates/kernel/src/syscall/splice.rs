@@ -1,12 +1,12 @@
 //! Calls that move bytes between descriptors with no buffer of the caller's.
 
 use linux_raw_sys::general::{
-    O_APPEND, S_IFDIR, S_IFMT, S_IFREG, SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE,
-    SPLICE_F_NONBLOCK,
+    O_APPEND, RLIMIT_FSIZE, S_IFREG, SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE, SPLICE_F_NONBLOCK,
 };
 
 use crate::file::splice::{Side, duplicate, pump};
-use crate::file::{Object, Pipe, Transfer};
+use crate::file::{Pipe, Transfer};
+use crate::filesystem::{self, Dentry, Volume};
 use crate::prelude::*;
 use crate::signal;
 use crate::socket::Socket;
@@ -44,35 +44,26 @@ impl Sides {
     }
 
     /// For `splice` and `tee`, where the flag is about the pipes, and a Unix stream that feeds one.
-    fn with_flags(mut self, kernel: &Kernel, flags: u32) -> Result<Self> {
-        let pipes = (self.source.pipe(&kernel.files), self.sink.pipe(&kernel.files));
-        let mut is_nonblocking = is_nonblocking(flags)?;
-        match &pipes {
-            (None, None) => return Err(Errno::EINVAL.into()),
-            (Some(from), Some(to)) if Rc::ptr_eq(from, to) => return Err(Errno::EINVAL.into()),
-            (Some(_), Some(_)) => {
-                is_nonblocking |= self.source.is_nonblocking || self.sink.is_nonblocking
-            }
-            _ => {}
+    fn with_flags(mut self, kernel: &Kernel, is_nonblocking: bool) -> Result<Self> {
+        let is_pipe = [&self.source, &self.sink].map(|side| kernel.files[side.file].is_pipe());
+        let pipes = self.source.pipe(&kernel.files).zip(self.sink.pipe(&kernel.files));
+        if is_pipe == [false; 2] || pipes.is_some_and(|(from, to)| Rc::ptr_eq(&from, &to)) {
+            return Err(Errno::EINVAL.into());
         }
+        let is_nonblocking = is_nonblocking
+            || is_pipe == [true; 2] && (self.source.is_nonblocking || self.sink.is_nonblocking);
         let socket = kernel.files[self.source.file].object_as::<Socket>();
         if socket.is_some_and(|socket| socket.is_unix_stream()) {
             self.source.is_nonblocking |= is_nonblocking || self.sink.is_nonblocking;
         }
-        self.source.is_nonblocking |= is_nonblocking && pipes.0.is_some();
-        self.sink.is_nonblocking |= is_nonblocking && pipes.1.is_some();
+        self.source.is_nonblocking |= is_nonblocking && is_pipe[0];
+        self.sink.is_nonblocking |= is_nonblocking && is_pipe[1];
         Ok(self)
-    }
-
-    /// Files with an anonymous inode, such as an eventfd, have no methods for splicing.
-    fn can_splice(&self, kernel: &Kernel) -> bool {
-        let mut files = [&self.source, &self.sink].into_iter().map(|side| &kernel.files[side.file]);
-        files.all(|file| file.dentry.is_some() || file.object.mode_and_inode().0 & S_IFMT != 0)
     }
 
     fn appends(&self, kernel: &Kernel) -> bool {
         kernel.files[self.sink.file].flags & O_APPEND != 0
-            && self.sink.pipe(&kernel.files).is_none()
+            && !kernel.files[self.sink.file].is_pipe()
     }
 }
 
@@ -85,7 +76,6 @@ fn move_between(
         sides if sides.appends(kernel) || isize::try_from(sides.bytes).is_err() => {
             Err(Errno::EINVAL.into())
         }
-        sides if sides.bytes > 0 && !sides.can_splice(kernel) => Err(Errno::EINVAL.into()),
         mut sides => {
             sides.source.detach_position(kernel)?;
             sides.sink.detach_position(kernel)?;
@@ -117,7 +107,7 @@ fn side(kernel: &Kernel, file: FileId, offset: UserPtr<u64>) -> Result<Side> {
         ready_bytes: 0,
     };
     match side.offset {
-        Some(_) if !side.is_seekable(&kernel.files) => Err(Errno::ESPIPE.into()),
+        Some(_) if !side.is_seekable(&kernel.files) => Err(Errno::EINVAL.into()),
         Some(offset) if i64::try_from(offset).is_err() => Err(Errno::EINVAL.into()),
         _ => Ok(side),
     }
@@ -136,9 +126,14 @@ fn sendfile(
     bytes: usize,
 ) -> SyscallResult {
     move_between(kernel, |kernel| {
+        let source = kernel.usable_file(from)?;
+        let source = &kernel.files[source];
+        if source.is_readable() && !source.object.is_seekable() && !offset.is_null() {
+            return Err(Errno::ESPIPE.into());
+        }
         let sides = Sides::new(kernel, (from, offset), (to, UserPtr::NULL), bytes)?;
         let feeds_a_pipe =
-            sides.sink.pipe(&kernel.files).is_some() && sides.source.pipe(&kernel.files).is_none();
+            kernel.files[sides.sink.file].is_pipe() && !kernel.files[sides.source.file].is_pipe();
         if !sides.source.is_seekable(&kernel.files) && !feeds_a_pipe {
             return Err(Errno::EINVAL.into());
         }
@@ -159,21 +154,29 @@ fn splice(
         return Ok(0);
     }
     move_between(kernel, |kernel| {
-        Sides::new(kernel, (from, from_offset), (to, to_offset), bytes)?.with_flags(kernel, flags)
+        let is_nonblocking = is_nonblocking(flags)?;
+        let files = [kernel.usable_file(from)?, kernel.usable_file(to)?];
+        let mut places = files.into_iter().zip([from_offset, to_offset]);
+        if places.any(|(file, offset)| kernel.files[file].is_pipe() && !offset.is_null()) {
+            return Err(Errno::ESPIPE.into());
+        }
+        Sides::new(kernel, (from, from_offset), (to, to_offset), bytes)?
+            .with_flags(kernel, is_nonblocking)
     })
 }
 
 fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> SyscallResult {
+    let is_nonblocking = is_nonblocking(flags)?;
     if bytes == 0 {
-        return is_nonblocking(flags).map_err(Error::from).and(Ok(0));
+        return Ok(0);
     }
     let enter = |kernel: &mut Kernel| {
         Sides::new(kernel, (from, UserPtr::NULL), (to, UserPtr::NULL), bytes)?
-            .with_flags(kernel, flags)
+            .with_flags(kernel, is_nonblocking)
     };
     kernel.with_state(enter, |kernel, Sides { source, sink, .. }| {
-        match (source.pipe(&kernel.files), sink.pipe(&kernel.files)) {
-            (Some(_), Some(_)) => Ok(duplicate(kernel, source, sink, bytes)? as u64),
+        match (source.pipe(&kernel.files), kernel.files[sink.file].is_pipe()) {
+            (Some(_), true) => Ok(duplicate(kernel, source, sink, bytes)? as u64),
             _ => Err(Errno::EINVAL.into()),
         }
     })
@@ -188,15 +191,21 @@ fn vmsplice(
     flags: u32,
 ) -> SyscallResult {
     let is_nonblocking = is_nonblocking(flags)?;
-    let (file, pipe) = kernel.object_at::<Pipe>(fd).map_err(|_| Errno::EBADF)?;
+    let file = kernel.usable_file(fd)?;
+    let (object, pipe) =
+        (kernel.files[file].object.clone(), kernel.files[file].object_as::<Pipe>());
+    if !kernel.files[file].is_pipe() {
+        return Err(Errno::EBADF.into());
+    }
     let enter = |kernel: &mut Kernel| {
         let buffer = Buffer::gather(&kernel.user, ranges, count)?;
         Ok(Transfer { buffer, offset: None, is_nonblocking })
     };
     kernel.with_state(enter, |kernel, transfer| {
         if !kernel.files[file].is_writable() {
-            return pipe.read(kernel, file, transfer);
+            return object.read(kernel, file, transfer);
         }
+        let Some(pipe) = &pipe else { return object.write(kernel, file, transfer) };
         match pipe.put(kernel, file, transfer) {
             Err(error @ Error::Block(_)) => transfer.end_with(error),
             outcome => outcome,
@@ -214,16 +223,14 @@ fn copy_file_range(
     flags: u32,
 ) -> SyscallResult {
     move_between(kernel, |kernel| {
-        let mut regular_file = |fd| {
-            let file = kernel.usable_file(fd)?;
-            let dentry = kernel.files[file].dentry.clone().ok_or(Errno::EINVAL)?;
-            match dentry.kind() {
-                S_IFREG if flags == 0 => Ok(dentry),
-                S_IFDIR => Err(Errno::EISDIR),
-                _ => Err(Errno::EINVAL),
-            }
-        };
-        let (source, sink) = (regular_file(from)?, regular_file(to)?);
+        let files = [kernel.usable_file(from)?, kernel.usable_file(to)?];
+        let [source, sink] = files.map(|file| filesystem::dentry_of(kernel, file));
+        let is_regular = |it: &Dentry| it.kind() == S_IFREG && it.volume != Volume::Foreign;
+        if flags == 0 && (source.is_dir() || sink.is_dir()) {
+            return Err(Errno::EISDIR.into());
+        } else if flags != 0 || !is_regular(&source) || !is_regular(&sink) {
+            return Err(Errno::EINVAL.into());
+        }
         let sides = Sides::new(kernel, (from, from_offset), (to, to_offset), bytes)?;
         if sides.appends(kernel) {
             return Err(Errno::EBADF.into());
@@ -233,6 +240,9 @@ fn copy_file_range(
         }
         let (read_at, write_at) = (sides.source.position(kernel)?, sides.sink.position(kernel)?);
         let bytes = source.size().saturating_sub(read_at).min(bytes as u64);
+        // Only a copy that starts at the limit raises `SIGXFSZ`.
+        let room = kernel.process().limits.current(RLIMIT_FSIZE).saturating_sub(write_at);
+        let bytes = if room > 0 { bytes.min(room) } else { bytes };
         if source.is_same_file(&sink) && read_at.abs_diff(write_at) < bytes {
             return Err(Errno::EINVAL.into());
         }

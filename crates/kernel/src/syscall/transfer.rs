@@ -84,7 +84,7 @@ fn attempt(
 
 /// Most of a call's own flags stand for flags of the file, for the length of that call.
 #[inline]
-fn file_flags(flags: u32) -> Result<u32, Errno> {
+pub(super) fn file_flags(flags: u32) -> Result<u32, Errno> {
     if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND) != 0 {
         return Err(Errno::EOPNOTSUPP);
     }

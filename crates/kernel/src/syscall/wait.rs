@@ -23,18 +23,19 @@ enum Which {
     OwnGroup,
 }
 
-/// `struct rusage`. All CPU time counts as the program's, and nothing else is counted.
+/// `struct rusage`. All CPU time counts as the program's, and no events are counted.
 #[derive(Default, IntoBytes, Immutable)]
 #[repr(C)]
 struct RUsage {
     user_time: Timeval,
     system_time: Timeval,
-    counters: [u64; 14],
+    peak_kibibytes: u64,
+    counters: [u64; 13],
 }
 
-impl From<Span> for RUsage {
-    fn from(time: Span) -> Self {
-        Self { user_time: time.into(), ..Self::default() }
+impl RUsage {
+    fn new(time: Span, peak_bytes: u64) -> Self {
+        Self { user_time: time.into(), peak_kibibytes: peak_bytes >> 10, ..Self::default() }
     }
 }
 
@@ -42,7 +43,7 @@ struct ChildReport {
     pid: Pid,
     change: Change,
     info: Info,
-    time: Span,
+    usage: RUsage,
 }
 
 fn wait4(
@@ -66,7 +67,7 @@ fn wait4(
     }
     let Some(report) = wait(kernel, which, options | WEXITED)? else { return Ok(0) };
     kernel.user.write_optional(status, &report.change.status_word())?;
-    kernel.user.write_optional(usage, &report.time.into())?;
+    kernel.user.write_optional(usage, &report.usage)?;
     Ok(report.pid.0.into())
 }
 
@@ -101,7 +102,7 @@ fn waitid(
     match wait(kernel, which, options) {
         Ok(Some(report)) => {
             head.copy_from_slice(&report.info.as_bytes()[..28]);
-            kernel.user.write_optional(usage, &report.time.into())?;
+            kernel.user.write_optional(usage, &report.usage)?;
         }
         Ok(None) => {}
         Err(Error::Block(_)) if is_nonblocking => return Err(Errno::EAGAIN.into()),
@@ -164,25 +165,32 @@ fn news(child: &Process, options: u32) -> Option<Change> {
 
 fn collect(kernel: &mut Kernel, pid: Pid, change: Change, options: u32) -> ChildReport {
     let time = kernel.clock(Clock::ProcessCpu(pid)) + kernel.process_of(pid).children_time;
+    let peak_bytes =
+        process::peak_bytes(kernel, pid).max(kernel.process_of(pid).children_peak_bytes);
     let info = Info::from_child(kernel, pid, change, Signal::SIGCHLD);
     if options & WNOWAIT == 0 {
         kernel.process_of(pid).unreported = None;
         if kernel.process_of(pid).is_zombie() {
-            kernel.process().children_time += time;
+            let parent = kernel.process();
+            parent.children_time += time;
+            parent.children_peak_bytes = parent.children_peak_bytes.max(peak_bytes);
             process::reap(kernel, pid);
         }
     }
-    ChildReport { pid, change, info, time }
+    ChildReport { pid, change, info, usage: RUsage::new(time, peak_bytes) }
 }
 
 fn getrusage(kernel: &mut Kernel, who: i32, usage: UserPtr<RUsage>) -> SyscallResult {
-    let time = match who as u32 {
-        linux::RUSAGE_SELF => kernel.clock(Clock::ProcessCpu(kernel.pid())),
-        linux::RUSAGE_THREAD => kernel.clock(Clock::ThreadCpu(kernel.tid())),
-        _ if who == linux::RUSAGE_CHILDREN => kernel.process().children_time,
+    let (own, process) = (process::peak_bytes(kernel, kernel.pid()), kernel.process());
+    let used = match who as u32 {
+        linux::RUSAGE_SELF => RUsage::new(kernel.clock(Clock::ProcessCpu(kernel.pid())), own),
+        linux::RUSAGE_THREAD => RUsage::new(kernel.clock(Clock::ThreadCpu(kernel.tid())), own),
+        _ if who == linux::RUSAGE_CHILDREN => {
+            RUsage::new(process.children_time, process.children_peak_bytes)
+        }
         _ => return Err(Errno::EINVAL.into()),
     };
-    kernel.user.write(usage, &time.into())?;
+    kernel.user.write(usage, &used)?;
     Ok(0)
 }
 

@@ -32,7 +32,16 @@ impl Clock {
             linux::CLOCK_MONOTONIC_RAW
             | linux::CLOCK_MONOTONIC_COARSE
             | linux::CLOCK_REALTIME_COARSE => Err(Errno::EOPNOTSUPP),
-            _ => Self::from_id(kernel, id),
+            _ => Self::check_right_to_wake(kernel, id).and_then(|()| Self::from_id(kernel, id)),
+        }
+    }
+
+    pub fn check_right_to_wake(kernel: &Kernel, id: i32) -> Result<(), Errno> {
+        match id as u32 {
+            linux::CLOCK_REALTIME_ALARM | linux::CLOCK_BOOTTIME_ALARM => {
+                kernel.credentials().require(linux::CAP_WAKE_ALARM)
+            }
+            _ => Ok(()),
         }
     }
 

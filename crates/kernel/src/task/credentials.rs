@@ -69,7 +69,7 @@ impl Credentials {
             has_no_new_privileges: false,
             session_keyring: None,
         };
-        credentials.exec();
+        credentials.exec(None, None);
         credentials
     }
 
@@ -132,9 +132,18 @@ impl Credentials {
         }
     }
 
-    /// Files give no privileges, as if every file system were mounted `nosuid`.
-    pub fn exec(&mut self) {
-        for ids in [&mut self.uid, &mut self.gid] {
+    /// Whether a program that starts with these runs with more than its caller's real rights.
+    pub fn are_raised(&self) -> bool {
+        self.uid.real != self.uid.effective || self.gid.real != self.gid.effective
+    }
+
+    /// `user` and `group` are those of a program that is set-user-id or set-group-id.
+    pub fn exec(&mut self, user: Option<u32>, group: Option<u32>) {
+        for (ids, given) in [(&mut self.uid, user), (&mut self.gid, group)] {
+            if let Some(id) = given.filter(|&id| !self.has_no_new_privileges && id != ids.effective)
+            {
+                (ids.effective, self.capabilities.ambient) = (id, 0);
+            }
             (ids.saved, ids.filesystem) = (ids.effective, ids.effective);
         }
         let is_root = self.secure_bits & Self::NO_ROOT == 0 && self.uid.holds(0);

@@ -133,10 +133,12 @@ impl Descriptors {
         })
     }
 
-    /// Makes this a copy, if another process has the table too.
-    pub fn unshare(&mut self, retain: impl FnMut(FileId)) {
-        if matches!(self, Self::Shared(table) if Rc::strong_count(table) > 1) {
+    /// Makes this a copy, if another process has the table too. Returns whether it has.
+    pub fn unshare(&mut self, retain: impl FnMut(FileId)) -> bool {
+        let is_shared = matches!(self, Self::Shared(table) if Rc::strong_count(table) > 1);
+        if is_shared {
             *self = self.inherit(retain);
         }
+        is_shared
     }
 }

@@ -43,7 +43,6 @@ impl Default for Limits {
             (linux::RLIMIT_CORE, 0, Self::UNLIMITED),
             // Enough for a busy server that never raises it, yet few enough to close one by one.
             (linux::RLIMIT_NOFILE, 16_384, Self::MAX_DESCRIPTORS),
-            (linux::RLIMIT_MEMLOCK, 8 << 20, 8 << 20),
             (linux::RLIMIT_SIGPENDING, 32_768, 32_768),
             (linux::RLIMIT_MSGQUEUE, 819_200, 819_200),
             (linux::RLIMIT_NICE, 0, 0),

@@ -23,7 +23,7 @@ use crate::schedule::Scheduler;
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
 pub use limits::{Limit, Limits};
-pub use process::{Change, Life, Process};
+pub use process::{Change, Life, Notes, Process};
 pub use thread::{Inspection, Name, Scheduling, Thread};
 
 /// The Linux that a host says it runs. Later calls and flags are not promised.
@@ -217,6 +217,21 @@ impl Kernel {
     pub(crate) fn change_credentials(&mut self, change: impl FnOnce(&mut Credentials)) {
         change(Rc::make_mut(&mut self.thread().credentials));
         self.process().credentials = self.thread().credentials.clone();
+    }
+
+    /// Whether the caller may see the memory and the open files of `pid`: `ptrace_may_access`.
+    pub(crate) fn may_look_inside(&self, pid: Pid) -> bool {
+        let (caller, Some(process)) = (self.credentials(), self.tasks.process(pid)) else {
+            return true;
+        };
+        let other = &*process.credentials;
+        let is_only = |ids: Ids, id| [ids.real, ids.effective, ids.saved] == [id; 3];
+        pid == self.pid()
+            || caller.can(linux_raw_sys::general::CAP_SYS_PTRACE)
+            || process.is_dumpable
+                && is_only(other.uid, caller.uid.filesystem)
+                && is_only(other.gid, caller.gid.filesystem)
+                && other.capabilities.permitted & !caller.capabilities.effective == 0
     }
 
     /// A suspended thread doesn't run, even if it is woken. It stays in its call, but takes no

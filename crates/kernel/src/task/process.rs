@@ -10,6 +10,10 @@ use crate::time::Clock;
 
 pub struct Process {
     pub descriptors: Descriptors,
+    /// Names its table of descriptors, which is what owns record locks.
+    pub table_id: u64,
+    /// Names its list of `SEM_UNDO` operations, once it has one. `CLONE_SYSVSEM` shares it.
+    pub undo_list: Option<Rc<u64>>,
     pub limits: Limits,
     pub signals: ProcessSignals,
     pub timers: Timers,
@@ -52,6 +56,12 @@ pub struct Process {
     pub ended_threads_time: Span,
     /// The CPU time of the children that it has waited for.
     pub children_time: Span,
+    /// The most memory that it has had in programs that have ended, and that any child has had.
+    pub peak_bytes: u64,
+    pub children_peak_bytes: u64,
+    /// The session whose terminal it has given up with `TIOCNOTTY`.
+    pub left_terminal_of: Option<Pid>,
+    pub notes: Notes,
     pub has_execed: bool,
     pub is_subreaper: bool,
     pub is_dumpable: bool,
@@ -59,6 +69,17 @@ pub struct Process {
     pub personality: u32,
     /// The `membarrier` commands for which it has registered.
     pub barriers: u32,
+}
+
+/// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM
+/// killer, core files or auditing.
+#[derive(Clone, Copy)]
+pub struct Notes {
+    pub oom_adjustment: i32,
+    /// To go below this takes `CAP_SYS_RESOURCE`.
+    pub min_oom_adjustment: i32,
+    pub core_dump_filter: u32,
+    pub login_uid: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,8 +102,11 @@ pub enum Change {
 impl Process {
     /// A child of `init` with no threads, that leads neither its group nor its session.
     pub fn new(kernel: &mut Kernel, origin: u32, credentials: Rc<Credentials>) -> Self {
+        let channel = kernel.waits.channel();
         Self {
             descriptors: Descriptors::default(),
+            table_id: channel.number(),
+            undo_list: None,
             limits: Limits::default(),
             signals: ProcessSignals::default(),
             timers: Timers::default(),
@@ -96,7 +120,7 @@ impl Process {
             origin,
             exit_signal: Some(Signal::SIGCHLD),
             parent_death_signal: None,
-            channel: kernel.waits.channel(),
+            channel,
             life: Life::Alive,
             is_stopped: false,
             stopping: None,
@@ -107,6 +131,15 @@ impl Process {
             started: kernel.clock(Clock::Monotonic),
             ended_threads_time: Span::ZERO,
             children_time: Span::ZERO,
+            peak_bytes: 0,
+            children_peak_bytes: 0,
+            left_terminal_of: None,
+            notes: Notes {
+                oom_adjustment: 0,
+                min_oom_adjustment: 0,
+                core_dump_filter: 0x33,
+                login_uid: u32::MAX,
+            },
             has_execed: false,
             is_subreaper: false,
             is_dumpable: true,

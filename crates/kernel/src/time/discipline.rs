@@ -82,6 +82,10 @@ pub struct NtpState {
     /// How far `CLOCK_TAI` is ahead of `CLOCK_REALTIME`: the leap seconds so far.
     tai_offset_s: i64,
     status: u32,
+    /// Whether a daemon has set `max_error_us`. Until then we stand in for one that keeps it at zero.
+    is_aging: bool,
+    /// The second of the monotonic clock for which `max_error_us` holds.
+    aged_to_s: u64,
 }
 
 /// A clock that is synchronized, and needs no correction.
@@ -95,6 +99,8 @@ impl Default for NtpState {
             time_constant: 2,
             tai_offset_s: 0,
             status: 0,
+            is_aging: false,
+            aged_to_s: 0,
         }
     }
 }
@@ -107,6 +113,16 @@ impl NtpState {
 
     pub fn tai_offset(&self) -> Span {
         Span::from_secs(self.tai_offset_s as u64)
+    }
+
+    /// The greatest error grows by the tolerance, until the clock counts as not synchronized.
+    pub fn aged_to(mut self, now: Span) -> Self {
+        let seconds = now.as_secs().saturating_sub(self.aged_to_s) * u64::from(self.is_aging);
+        self.max_error_us += seconds as i64 * (MAX_FREQUENCY >> 16);
+        if self.max_error_us > MAX_ERROR_US {
+            (self.max_error_us, self.status) = (MAX_ERROR_US, self.status | STA_UNSYNC);
+        }
+        Self { aged_to_s: now.as_secs(), ..self }
     }
 
     /// After a step, nothing is known of the error.
@@ -129,6 +145,7 @@ impl NtpState {
         if asked.has(Timex::TAI) && (0..=MAX_TAI_OFFSET_S).contains(&asked.constant) {
             self.tai_offset_s = asked.constant;
         }
+        self.is_aging |= asked.has(Timex::MAX_ERROR);
         let bias = if self.status & STA_NANO == 0 { 4 } else { 0 };
         let error_us = |given: i64| given.clamp(0, MAX_ERROR_US);
         let frequency = asked.frequency.clamp(-MAX_FREQUENCY, MAX_FREQUENCY);

@@ -47,6 +47,9 @@ impl Buffer {
             isize::try_from(range.length).map_err(|_| Errno::EINVAL)?;
             length = length.saturating_add(range.length as usize);
         }
+        if ranges.iter().any(|range| range.base >= super::STAGED_START && range.length > 0) {
+            return Err(Errno::EFAULT.into());
+        }
         ranges.reverse();
         let place = Place::User(IoVec::new_zeroed(), ranges);
         Ok(Self { place, done: 0, length: length.min(Self::MAX_BYTES) })

@@ -91,6 +91,8 @@ pub struct UserMemory {
     text: RefCell<Vec<u8>>,
     /// Each [`Access`] of the present attempt, in a replay that shows them.
     accesses: Option<RefCell<Vec<u8>>>,
+    /// Where the present attempt last found no memory.
+    bad_address: Cell<Option<u64>>,
     /// See [`Self::stage`].
     staged: Vec<u8>,
     /// Set during an attempt, if a sync has failed on the host or it has guarded code.
@@ -129,6 +131,7 @@ impl UserMemory {
             hash: Cell::default(),
             text: RefCell::default(),
             accesses,
+            bad_address: Cell::new(None),
             staged: Vec::new(),
             admitter: None,
             has_guarded_code: false,
@@ -237,8 +240,19 @@ impl UserMemory {
 
     #[cold]
     fn admit_and_write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
-        self.admitter.as_ref().ok_or(BadAddress)?(address..address + from.len() as u64);
-        self.platform.write(address, from)
+        let admit = self.admitter.as_ref().ok_or_else(|| self.fault_at(address))?;
+        admit(address..address + from.len() as u64);
+        self.platform.write(address, from).map_err(|_| self.fault_at(address))
+    }
+
+    #[cold]
+    fn fault_at(&self, address: u64) -> BadAddress {
+        self.bad_address.set(Some(address));
+        BadAddress
+    }
+
+    pub fn take_bad_address(&self) -> Option<u64> {
+        self.bad_address.take()
     }
 
     /// Reads without hashing, for a structure with padding or with fields that the call ignores.
@@ -253,7 +267,7 @@ impl UserMemory {
         if check(address, into.len()).is_err() {
             return self.read_staged(address, into);
         }
-        self.platform.read(address, into)?;
+        self.platform.read(address, into).map_err(|_| self.fault_at(address))?;
         self.note_access(address, into);
         Ok(())
     }
@@ -358,6 +372,7 @@ impl UserMemory {
     /// Starts an attempt at a call whose earlier attempts came to `hash`.
     pub fn begin_call(&mut self, hash: CallHash) {
         self.hash.set(hash);
+        self.bad_address.set(None);
         self.text.get_mut().clear();
         self.take_accesses();
     }

@@ -3,14 +3,14 @@
 use core::mem::offset_of;
 
 use linux_raw_sys::general::{
-    self, CREAD, CS8, CSIZE, EXTPROC, IXON, O_CLOEXEC, PARENB, TCIFLUSH, TCIOFLUSH, TCOFLUSH,
-    TCOOFF, TCOON,
+    self, CREAD, CS8, CSIZE, ECHOPRT, EXTPROC, IXON, O_CLOEXEC, PARENB, TCIFLUSH, TCIOFLUSH,
+    TCOFLUSH, TCOOFF, TCOON,
 };
 use linux_raw_sys::ioctl::*;
 use tidelock_protocol::constants::{IOCTLS, feature};
 
+use super::Terminal;
 use super::discipline::Termios;
-use super::{Terminal, job};
 use crate::filesystem::OpenHow;
 use crate::prelude::*;
 use crate::signal::Signal;
@@ -113,8 +113,8 @@ impl Terminal {
                 TIOCGPTN | TIOCGPTLCK | TIOCSPTLCK | TIOCPKT | TIOCGPKT | TIOCSIG | TIOCGPTPEER,
                 _,
             ) => return Err(Errno::ENOTTY.into()),
-            (TIOCSCTTY, _) => self.take_control(kernel)?,
-            (TIOCNOTTY, _) => control.map(|_| job::end_session(kernel, kernel.pid()))?,
+            (TIOCSCTTY, force) => self.take_control(kernel, force == 1)?,
+            (TIOCNOTTY, _) => control.map(|_| self.give_up_control(kernel))?,
             (TCFLSH, TCIFLUSH) => self.flush(TIOCPKT_FLUSHREAD),
             (TCFLSH, TCOFLUSH) => self.flush(TIOCPKT_FLUSHWRITE),
             (TCFLSH, TCIOFLUSH) => self.flush(TIOCPKT_FLUSHREAD | TIOCPKT_FLUSHWRITE),
@@ -178,6 +178,9 @@ impl Terminal {
         if settings.has(EXTPROC) {
             return Err(Error::unsupported("ioctl:EXTPROC", Errno::EINVAL));
         }
+        if settings.has(ECHOPRT) {
+            return Err(Error::unsupported("ioctl:ECHOPRT", Errno::EINVAL));
+        }
         if flushes {
             self.flush(TIOCPKT_FLUSHREAD);
         }
@@ -199,7 +202,26 @@ impl Terminal {
     }
 
     fn report(&self, change: u8) {
-        self.packet_status.update(|status| status.map(|status| status | change));
+        let opposite = match change {
+            TIOCPKT_STOP | TIOCPKT_START => TIOCPKT_STOP | TIOCPKT_START,
+            TIOCPKT_NOSTOP | TIOCPKT_DOSTOP => TIOCPKT_NOSTOP | TIOCPKT_DOSTOP,
+            _ => 0,
+        };
+        self.packet_status.update(|status| status.map(|status| status & !opposite | change));
+    }
+
+    /// A byte from the keyboard. Returns the signal that it raises.
+    pub(super) fn receive(&self, byte: u8) -> Option<Signal> {
+        let mut discipline = self.discipline.borrow_mut();
+        let was_stopped = discipline.is_stopped;
+        let signal = discipline.receive(byte);
+        if discipline.is_stopped != was_stopped {
+            self.report(if was_stopped { TIOCPKT_START } else { TIOCPKT_STOP });
+        }
+        if signal.is_some() && !discipline.settings().has(general::NOFLSH) {
+            self.report(TIOCPKT_FLUSHREAD | TIOCPKT_FLUSHWRITE);
+        }
+        signal
     }
 
     fn send_flow_key(&self, action: u32) {

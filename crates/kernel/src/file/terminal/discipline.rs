@@ -45,10 +45,22 @@ impl Termios {
         self.local & local_flags == local_flags
     }
 
+    /// Under `PARMRK` a byte of all ones comes twice, since alone it would mark an error.
+    fn as_read(&self, byte: u8) -> impl Iterator<Item = u8> + use<> {
+        core::iter::repeat_n(byte, 1 + usize::from(byte == 0xff && self.input & PARMRK != 0))
+    }
+
     /// A key that is set to zero is switched off.
     fn is_key(&self, key: u32, byte: u8) -> bool {
         byte != 0 && self.keys[key as usize] == byte
     }
+}
+
+#[derive(Clone, Copy)]
+struct Line {
+    bytes: usize,
+    /// It was ended by `VEOF`, for which Linux keeps a NUL that only a raw read shows.
+    has_mark: bool,
 }
 
 #[derive(Default)]
@@ -56,8 +68,8 @@ pub struct LineDiscipline {
     settings: Termios,
     /// What the program may read.
     input: VecDeque<u8>,
-    /// In canonical mode, the lengths of the lines in `input`. An empty one is an end of file.
-    lines: VecDeque<usize>,
+    /// In canonical mode, the lines in `input`. An empty one is an end of file.
+    lines: VecDeque<Line>,
     /// The line that is being typed.
     line: Vec<u8>,
     is_quoting: bool,
@@ -66,6 +78,8 @@ pub struct LineDiscipline {
     column: usize,
     /// Where `line` began.
     line_column: usize,
+    /// The length of `output` and the column before the present write, whose echo a signal discards.
+    committed: (usize, usize),
 }
 
 impl LineDiscipline {
@@ -75,10 +89,19 @@ impl LineDiscipline {
 
     pub fn configure(&mut self, settings: Termios) {
         if settings.has(ICANON) != self.settings.has(ICANON) {
+            let mut end = 0;
+            for Line { bytes, has_mark } in core::mem::take(&mut self.lines) {
+                end += bytes + usize::from(has_mark);
+                if has_mark {
+                    self.input.insert(end - 1, 0);
+                }
+            }
             self.input.extend(self.line.drain(..));
-            self.lines.clear();
-            self.lines
-                .extend(Some(self.input.len()).filter(|&bytes| bytes > 0 && settings.has(ICANON)));
+            self.is_quoting = false;
+            if settings.has(ICANON) && !self.input.is_empty() {
+                let has_mark = self.input.pop_back_if(|last| *last == 0).is_some();
+                self.lines.push_back(Line { bytes: self.input.len(), has_mark });
+            }
         }
         self.is_stopped &= settings.input & IXON >= self.settings.input & IXON;
         self.settings = settings;
@@ -88,6 +111,11 @@ impl LineDiscipline {
         self.input.clear();
         self.lines.clear();
         self.line.clear();
+        self.is_quoting = false;
+    }
+
+    pub fn commit_output(&mut self) {
+        self.committed = (self.output.len(), self.column);
     }
 
     pub fn input_bytes(&self) -> usize {
@@ -108,10 +136,9 @@ impl LineDiscipline {
 
     /// What one read by the program takes.
     pub fn read(&mut self, max_bytes: usize) -> Vec<u8> {
-        let bytes = max_bytes.min(*self.lines.front().unwrap_or(&self.input.len()));
-        if let Some(rest) = self.lines.pop_front().map(|line| line - bytes).filter(|&rest| rest > 0)
-        {
-            self.lines.push_front(rest);
+        let bytes = max_bytes.min(self.lines.front().map_or(self.input.len(), |line| line.bytes));
+        if let Some(line) = self.lines.pop_front().filter(|line| line.bytes > bytes) {
+            self.lines.push_front(Line { bytes: line.bytes - bytes, ..line });
         }
         self.input.drain(..bytes).collect()
     }
@@ -120,6 +147,8 @@ impl LineDiscipline {
     pub fn receive(&mut self, typed: u8) -> Option<Signal> {
         let settings = self.settings;
         let byte = if settings.input & ISTRIP != 0 { typed & 0x7f } else { typed };
+        let lowers = settings.input & IUCLC != 0 && settings.has(IEXTEN);
+        let byte = if lowers { byte.to_ascii_lowercase() } else { byte };
         if core::mem::take(&mut self.is_quoting) {
             self.append(byte);
             return None;
@@ -133,6 +162,8 @@ impl LineDiscipline {
         {
             if !settings.has(NOFLSH) {
                 self.flush_input();
+                self.output.truncate(self.committed.0);
+                self.column = self.committed.1;
             }
             self.is_stopped &= settings.input & IXON == 0;
             self.echo(byte);
@@ -152,7 +183,7 @@ impl LineDiscipline {
             } else {
                 self.echo(translated)
             }
-            self.input.push_back(translated);
+            self.input.extend(settings.as_read(translated));
         }
         None
     }
@@ -172,7 +203,7 @@ impl LineDiscipline {
         let is = |key| settings.is_key(key, byte);
         let is_extended = |key| settings.has(IEXTEN) && is(key);
         if is(VERASE) {
-            self.erase();
+            self.erase(settings.has(ECHOE));
         } else if is(VKILL) {
             self.erase_line(byte);
         } else if is_extended(VWERASE) {
@@ -183,7 +214,8 @@ impl LineDiscipline {
         } else if is_extended(VREPRINT) && settings.has(ECHO) {
             self.echo(byte);
             self.echo_as_is(b"\n");
-            core::mem::take(&mut self.line).into_iter().for_each(|byte| self.append(byte));
+            self.line_column = self.column;
+            self.line.clone().into_iter().for_each(|byte| self.echo(byte));
         } else if byte == b'\n' {
             if settings.local & (ECHO | ECHONL) != 0 && self.output.len() < QUEUE_BYTES {
                 self.send(byte);
@@ -205,24 +237,25 @@ impl LineDiscipline {
         }
         self.echo(byte);
         if self.line.len() < MAX_LINE_BYTES {
-            self.line.push(byte);
+            self.line.extend(self.settings.as_read(byte));
         }
     }
 
     fn end_line(&mut self, ending: &[u8]) {
-        self.lines.push_back(self.line.len() + ending.len());
+        self.lines
+            .push_back(Line { bytes: self.line.len() + ending.len(), has_mark: ending.is_empty() });
         self.input.extend(self.line.drain(..).chain(ending.iter().copied()));
     }
 
-    /// Takes back one character.
-    fn erase(&mut self) {
+    /// Takes back one character, and rubs it out or else echoes the key.
+    fn erase(&mut self, rubs_out: bool) {
         let Some(start) = self.line.iter().rposition(|&byte| !self.continues_character(byte))
         else {
             return;
         };
         let byte = self.line[start];
         self.line.truncate(start);
-        if !self.settings.has(ECHOE) {
+        if !rubs_out {
             return self.echo(self.settings.keys[VERASE as usize]);
         }
         let column = self
@@ -235,7 +268,10 @@ impl LineDiscipline {
     }
 
     fn erase_word(&mut self) {
-        let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+        // Linux takes bytes for Latin-1.
+        let is_in_word = |&byte: &u8| {
+            byte.is_ascii_alphanumeric() || byte == b'_' || byte >= 0xc0 && byte & 0xdf != 0xd7
+        };
         for wanted in [false, true] {
             let keep = self
                 .line
@@ -260,7 +296,7 @@ impl LineDiscipline {
         // Counted, because stray continuation bytes can't be erased.
         for _ in bytes..self.line.len() {
             if self.line.len() > bytes {
-                self.erase();
+                self.erase(true);
             }
         }
     }

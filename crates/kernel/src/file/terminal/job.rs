@@ -1,5 +1,7 @@
 //! A terminal's part in job control: the session that it controls, and the group in the foreground.
 
+use linux_raw_sys::general::CAP_SYS_ADMIN;
+
 use super::{Terminal, Terminals};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
@@ -18,10 +20,10 @@ pub(super) fn terminal_of(terminals: &Terminals, session: Pid) -> Option<Rc<Term
     terminals.0.values().find(controls).cloned()
 }
 
-/// The number of the session's terminal, and the group in its foreground.
-pub fn controlling(terminals: &Terminals, session: Pid) -> Option<(u32, Pid)> {
-    let terminal = terminal_of(terminals, session)?;
-    Some((terminal.number, terminal.control.get()?.foreground))
+/// The number of the process's terminal, and the group in its foreground.
+pub fn controlling(terminals: &Terminals, process: &Process) -> Option<(u32, Pid)> {
+    let terminal = terminal_of(terminals, process.session)?;
+    Some((terminal.number, terminal.callers_control(process)?.foreground))
 }
 
 /// If `leader` leads a session with a terminal, they part.
@@ -35,16 +37,26 @@ pub fn end_session(kernel: &mut Kernel, leader: Pid) {
 impl Terminal {
     /// `None` unless this is the caller's controlling terminal.
     pub(super) fn callers_control(&self, process: &Process) -> Option<Control> {
-        self.control.get().filter(|control| control.session == process.session)
+        let has_left = process.left_terminal_of == Some(process.session);
+        self.control.get().filter(|control| control.session == process.session && !has_left)
     }
 
-    pub(super) fn take_control(&self, kernel: &mut Kernel) -> Result<(), Errno> {
+    /// A session's leader parts the whole session from it, and a member only itself.
+    pub(super) fn give_up_control(&self, kernel: &mut Kernel) {
+        let (pid, session) = (kernel.pid(), kernel.process().session);
+        match pid == session {
+            true => end_session(kernel, session),
+            false => kernel.process().left_terminal_of = Some(session),
+        }
+    }
+
+    pub(super) fn take_control(&self, kernel: &mut Kernel, steals: bool) -> Result<(), Errno> {
         let (pid, session) = (kernel.pid(), kernel.process().session);
         if pid == session && self.callers_control(kernel.process()).is_some() {
             return Ok(());
         }
         if pid != session
-            || self.control.get().is_some()
+            || self.control.get().is_some() && !(steals && kernel.credentials().can(CAP_SYS_ADMIN))
             || terminal_of(&kernel.terminals, session).is_some()
         {
             return Err(Errno::EPERM);

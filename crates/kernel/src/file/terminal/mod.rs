@@ -14,7 +14,7 @@ use core::cell::{Cell, RefCell};
 use linux_raw_sys::general::{ICANON, TOSTOP, VMIN, VTIME};
 
 use self::discipline::LineDiscipline;
-use super::{Object, Transfer};
+use super::{Object, PseudoNode, Transfer};
 use crate::prelude::*;
 use crate::signal::Signal;
 
@@ -32,10 +32,17 @@ impl Terminals {
     pub fn numbers(&self) -> impl Iterator<Item = u32> {
         self.0.keys().copied()
     }
+
+    /// Who opened a terminal's master, and its entry in `/dev/pts`.
+    pub fn node(&self, number: u32) -> Option<(u32, &PseudoNode)> {
+        self.0.get(&number).map(|terminal| (terminal.opener, &terminal.node))
+    }
 }
 
 pub struct Terminal {
     number: u32,
+    opener: u32,
+    node: PseudoNode,
     master_channel: Channel,
     slave_channel: Channel,
     discipline: RefCell<LineDiscipline>,
@@ -61,6 +68,8 @@ pub fn open_master(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
         .ok_or(Errno::ENOSPC)?;
     let terminal = Rc::new(Terminal {
         number,
+        opener: kernel.credentials().uid.filesystem,
+        node: PseudoNode::new(),
         master_channel: kernel.waits.channel(),
         slave_channel: kernel.waits.channel(),
         discipline: RefCell::default(),
@@ -92,15 +101,16 @@ pub fn open_slave(
     terminal.open_slaves.update(|open| Some(open.unwrap_or(0) + 1));
     let file = kernel.files.open(Rc::new(Slave(terminal.clone())), flags);
     if may_take_control && kernel.files[file].is_readable() {
-        let _most_openers_may_not = terminal.take_control(kernel);
+        let _most_openers_may_not = terminal.take_control(kernel, false);
     }
     Ok(file)
 }
 
 /// Opens `/dev/tty`.
 pub fn open_own(kernel: &mut Kernel, flags: u32) -> Result<FileId> {
-    let session = kernel.process().session;
-    let number = job::terminal_of(&kernel.terminals, session).ok_or(Errno::ENXIO)?.number;
+    let process = kernel.tasks.process(kernel.pid());
+    let (number, _) =
+        process.and_then(|it| controlling(&kernel.terminals, it)).ok_or(Errno::ENXIO)?;
     open_slave(kernel, number, flags, false)
 }
 
@@ -148,7 +158,7 @@ impl Terminal {
         transfer: &mut Transfer,
         channel: Channel,
         has_room: fn(&LineDiscipline) -> bool,
-        take: fn(&mut LineDiscipline, u8) -> Option<Signal>,
+        take: fn(&Self, u8) -> Option<Signal>,
     ) -> SyscallResult {
         while transfer.buffer.remaining() > 0 {
             if !has_room(&self.discipline.borrow()) {
@@ -158,10 +168,8 @@ impl Terminal {
             if let Err(error) = transfer.buffer.take(&kernel.user, &mut piece) {
                 return transfer.end_with(error);
             }
-            let signals: Vec<_> = piece
-                .into_iter()
-                .filter_map(|byte| take(&mut self.discipline.borrow_mut(), byte))
-                .collect();
+            self.discipline.borrow_mut().commit_output();
+            let signals: Vec<_> = piece.into_iter().filter_map(|byte| take(self, byte)).collect();
             signals.into_iter().for_each(|signal| self.signal_foreground(kernel, signal));
             self.announce(kernel);
         }
@@ -206,7 +214,7 @@ impl Object for Master {
             transfer,
             self.0.master_channel,
             LineDiscipline::takes_input,
-            LineDiscipline::receive,
+            Terminal::receive,
         )
     }
 
@@ -255,8 +263,8 @@ impl Object for Slave {
             transfer,
             self.0.slave_channel,
             LineDiscipline::takes_output,
-            |discipline, byte| {
-                discipline.send(byte);
+            |terminal, byte| {
+                terminal.discipline.borrow_mut().send(byte);
                 None
             },
         )

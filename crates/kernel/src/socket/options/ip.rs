@@ -222,6 +222,15 @@ fn set_group(
     if name != MCAST_JOIN_GROUP && name != MCAST_LEAVE_GROUP {
         return Ok(false);
     }
+    if is_stream(socket) {
+        // Unlike the older options, these work on a stream too.
+        return Err(match name {
+            MCAST_JOIN_GROUP => {
+                Error::unsupported("setsockopt:SOCK_STREAM+MCAST_JOIN_GROUP", Errno::EPROTO)
+            }
+            _ => Errno::EADDRNOTAVAIL.into(),
+        });
+    }
     let group = address::decode(family, bytes.get(8..).unwrap_or_default())?.ip();
     let index = interface_index(kernel, socket, value_of(bytes)?)?;
     change_membership(&mut kernel.network, socket, group, index as u32, name == MCAST_JOIN_GROUP)

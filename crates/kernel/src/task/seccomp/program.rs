@@ -50,7 +50,33 @@ impl Program {
                 _ => next < code.len(),
             })
         });
-        decoded.collect::<Option<_>>().map(Self).filter(|_| !code.is_empty())
+        decoded
+            .collect::<Option<_>>()
+            .map(Self)
+            .filter(|it| !code.is_empty() && it.stores_before_it_loads())
+    }
+
+    /// Whether that holds of the scratch memory on every path. Jumps only go forwards.
+    fn stores_before_it_loads(&self) -> bool {
+        let (mut on_arrival, mut stored) =
+            (vec![u32::MAX; self.0.len()], 1 << ACCUMULATOR | 1 << INDEX);
+        for (place, instruction) in self.0.iter().enumerate() {
+            stored &= on_arrival[place];
+            match *instruction {
+                Instruction::Move { from: Operand::Place(from), .. } if stored >> from & 1 == 0 => {
+                    return false;
+                }
+                Instruction::Move { to, .. } => stored |= 1 << to,
+                Instruction::Branch(_, _, skips) => {
+                    skips
+                        .into_iter()
+                        .for_each(|skip| on_arrival[place + 1 + skip as usize] &= stored);
+                    stored = u32::MAX;
+                }
+                _ => {}
+            }
+        }
+        true
     }
 
     pub fn length(&self) -> usize {

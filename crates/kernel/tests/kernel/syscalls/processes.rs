@@ -107,11 +107,14 @@ fn removing_a_semaphore_fails_its_waiter() {
 fn a_call_that_we_lack_stops_the_host_by_name() {
     let main = Thread::boot();
     assert!(start!(main, kexec_load()).blocks());
-    let stops = main.events(|event| match event {
+    assert_eq!(stops(&main), ["UnsupportedSyscall: kexec_load"]);
+}
+
+fn stops(thread: &Thread) -> Vec<String> {
+    thread.events(|event| match event {
         Event::Stopped { name, feature, .. } => Some(format!("{name}: {feature}")),
         _ => None,
-    });
-    assert_eq!(stops, ["UnsupportedSyscall: kexec_load"]);
+    })
 }
 
 #[test]
@@ -121,4 +124,72 @@ fn a_call_that_the_scenario_calls_absent_fails_with_enosys() {
     let [main] = Thread::boot_hosts([host]);
     assert_eq!(call!(main, kexec_load()), Err(Errno::ENOSYS));
     assert_eq!(call!(main, getpid()), Err(Errno::ENOSYS));
+}
+
+#[test]
+fn a_set_user_id_program_runs_as_its_owner_unless_that_is_forbidden() {
+    const PR_GET_DUMPABLE: u32 = 3;
+    const PR_SET_NO_NEW_PRIVS: u32 = 38;
+    for (is_forbidden, expected) in [(false, [1000, 500, 600, 0]), (true, [1000, 1000, 0, 1])] {
+        let main = Thread::boot();
+        call!(main, chown(PROGRAM_PATH, 500, 600)).unwrap();
+        call!(main, chmod(PROGRAM_PATH, 0o6755)).unwrap();
+        call!(main, setuid(1000)).unwrap();
+        if is_forbidden {
+            call!(main, prctl(PR_SET_NO_NEW_PRIVS, 1)).unwrap();
+        }
+        assert!(start!(main, execve(PROGRAM_PATH)).blocks());
+        let (user, group) = (call!(main, geteuid()), call!(main, getegid()));
+        let seen = [call!(main, getuid()), user, group, call!(main, prctl(PR_GET_DUMPABLE))];
+        assert_eq!(seen, expected.map(Ok));
+    }
+}
+
+#[test]
+fn the_list_of_locks_has_leases() {
+    let main = Thread::boot();
+    call!(main, fcntl(main.create("file", ""), F_SETLEASE, F_WRLCK)).unwrap();
+    let listing = main.read_file("/proc/locks").unwrap();
+    assert!(listing.starts_with("1: LEASE  ACTIVE    WRITE 1000 08:01:"), "{listing}");
+}
+
+#[test]
+fn only_a_privileged_user_may_move_all_pages() {
+    let main = Thread::boot();
+    let page = call!(main, mmap(0, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS)).unwrap();
+    assert_eq!(call!(main, mbind(page, 4096, 0, 0, 0, 4)), Ok(0));
+    call!(main, setuid(1000)).unwrap();
+    assert_eq!(call!(main, mbind(page, 4096, 0, 0, 0, 4)), Err(Errno::EPERM));
+}
+
+#[test]
+fn rare_requests_that_we_cannot_obey_stop_the_host_by_name() {
+    let stop_of = |act: fn(&Thread) -> bool| {
+        let main = Thread::boot();
+        assert!(act(&main));
+        stops(&main).concat()
+    };
+    let immutable = |main: &Thread| {
+        let (file, request) = (main.create("file", ""), linux_raw_sys::ioctl::FS_IOC_SETFLAGS);
+        start!(main, ioctl(file, request, &[FS_IMMUTABLE_FL])).blocks()
+    };
+    assert!(stop_of(immutable).ends_with("ioctl:inode_flags"));
+    let capable = |main: &Thread| {
+        call!(main, setxattr(PROGRAM_PATH, "security.capability", &[0_u8; 20], 20)).unwrap();
+        call!(main, setuid(1000)).unwrap();
+        start!(main, execve(PROGRAM_PATH)).blocks()
+    };
+    assert!(stop_of(capable).ends_with("execve:file_capabilities"));
+    let joins_a_stream = |main: &Thread| {
+        use linux_raw_sys::net::{AF_INET, MCAST_JOIN_GROUP, SOCK_STREAM};
+        let socket = call!(main, socket(AF_INET, SOCK_STREAM)).unwrap();
+        start!(main, setsockopt(socket, 0, MCAST_JOIN_GROUP, &[0_u8; 136], 136)).blocks()
+    };
+    assert!(stop_of(joins_a_stream).ends_with("MCAST_JOIN_GROUP"));
+    let below_a_stack = |main: &Thread| {
+        let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN;
+        let stack = call!(main, mmap(0, 4096, PROT_READ | PROT_WRITE, flags)).unwrap();
+        start!(main, getcwd(stack - 8192, 4096)).blocks()
+    };
+    assert!(stop_of(below_a_stack).starts_with("StackNotGrown"));
 }

@@ -58,3 +58,32 @@ fn a_timer_on_a_cpu_clock_that_cannot_advance_never_wakes_the_host() {
     assert!(start!(main, pause()).blocks());
     assert!(main.next_event() > main.now() + Span::from_secs(5));
 }
+
+#[test]
+fn a_fast_timer_whose_signal_was_taken_late_gives_the_next_on_time() {
+    let (main, period, set) = (Thread::boot(), Span::from_micros(100), [1_u64 << (SIGALRM - 1)]);
+    call!(main, rt_sigprocmask(SIG_BLOCK, &set, 0, 8)).unwrap();
+    call!(main, timer_create(CLOCK_MONOTONIC, 0, main.put(0_u32))).unwrap();
+    let start = read_clock(&main, CLOCK_MONOTONIC);
+    call!(main, timer_settime(0, 0, &[timespec(period); 2])).unwrap();
+    main.pass_time(Span::from_micros(420));
+    call!(main, rt_sigtimedwait(&set, 0, 0, 8)).unwrap();
+    let overruns = call!(main, timer_getoverrun(0)).unwrap();
+    call!(main, nanosleep(&timespec(period))).unwrap();
+    assert_eq!(call!(main, rt_sigtimedwait(&set, 0, &[0_u64; 2], 8)), Ok(SIGALRM.into()));
+    assert!(overruns >= 3 && read_clock(&main, CLOCK_MONOTONIC) - start < period * 10);
+}
+
+#[test]
+fn the_greatest_error_that_a_daemon_has_set_grows() {
+    const ADJ_MAXERROR: u64 = 4;
+    const TIME_ERROR: u64 = 5;
+    let (main, mut timex) = (Thread::boot(), [0_u64; 26]);
+    (timex[0], timex[3]) = (ADJ_MAXERROR, 7);
+    assert_eq!(call!(main, adjtimex(&timex)), Ok(0));
+    main.pass_time(Span::from_secs(10));
+    let state = main.put([0_u64; 26]);
+    assert_eq!((call!(main, adjtimex(state)), main.get(state)[3]), (Ok(0), 5007));
+    main.pass_time(Span::from_secs(32_000));
+    assert_eq!(call!(main, adjtimex(state)), Ok(TIME_ERROR));
+}

@@ -168,6 +168,66 @@ hosts:
     assert_eq!(bench.output("run", "a", "stdout"), "done\n");
 }
 
+/// Has the OCI layout `project/images/tool`, with a shell and this configuration, and a Compose file for it.
+fn with_layout(config: &Value, service: &str) -> Bench {
+    let bench = Bench::default();
+    let blob = |name: &str, bytes: Vec<u8>| {
+        bench.write(&format!("project/images/tool/blobs/sha256/{name}"), bytes);
+        json!({ "digest": format!("sha256:{name}") })
+    };
+    let config = blob("c", json!({ "config": config }).to_string().into());
+    let manifest = json!({ "config": config, "layers": [blob("a", Layer::base().finish())] });
+    let index = json!({ "manifests": [blob("b", manifest.to_string().into())] });
+    bench.write("project/images/tool/index.json", index.to_string());
+    bench.write("project/compose.yaml", format!("services: {{ a: {{ image: tool, {service} }} }}"));
+    bench.write("project/note", "bound\n");
+    bench
+}
+
+const IMPORT: &str = "import project/compose.yaml --out project/s.yaml";
+
+#[test]
+fn nothing_that_an_image_says_shows_it_a_file() {
+    let show = "cat /scenario/note /scenario/ke*; true";
+    for mut config in [
+        json!({ "Cmd": ["/scenario/key"] }),
+        json!({ "Cmd": ["//x/../scenario//key"] }),
+        json!({ "Cmd": ["key"], "WorkingDir": "/scenario" }),
+        json!({ "Env": ["A=b:../scenario/key"] }),
+        json!({ "Healthcheck": { "Test": ["CMD-SHELL", "true /scenario/key"] } }),
+    ] {
+        config["Entrypoint"] = json!(["sh", "-c", format!("{show}; sleep 999")]);
+        let bench = with_layout(&config, "volumes: [./note:/scenario/note]");
+        bench.write("project/key", SECRET);
+        bench.tidelock(IMPORT).expect(0);
+        bench.tidelock("run project/s.yaml --out run").expect(0);
+        assert_eq!(bench.output("run", "a", "stdout"), "bound\n", "{config}");
+    }
+    for config in
+        [json!({ "Cmd": ["/scenario/key"] }), json!({ "Cmd": ["key"], "Env": ["PATH=/scenario"] })]
+    {
+        let bench = with_layout(&config, "");
+        write_script(&bench, "project/key", SECRET);
+        bench.tidelock(IMPORT);
+        bench.tidelock("sweep project/s.yaml --seeds 1 --store store").expect(2);
+        assert!(!is_uploaded(&bench, "project/key"), "{config}");
+    }
+}
+
+#[test]
+fn an_imported_layout_reads_what_is_bound_and_nothing_behind_its_own_links() {
+    let ways = ["/scenario", "/app"].map(|it| format!("{it}/images/tool/up$KEY"));
+    let script = format!("cat /scenario/note {}; true", ways.join(" "));
+    let service = "volumes: [./note:/scenario/note, .:/app], env_file: key.env";
+    let bench = with_layout(&json!({ "Cmd": ["sh", "-c", script] }), service);
+    bench.write("private/key", SECRET);
+    bench.write("project/key.env", format!("KEY={}", bench.path("private/key").display()));
+    symlink("../".repeat(30), bench.path("project/images/tool/up")).unwrap();
+    bench.tidelock(IMPORT).expect(0);
+    bench.tidelock("run project/s.yaml --out run").expect(0);
+    assert_eq!(bench.output("run", "a", "stdout"), "bound\n");
+}
+
 #[test]
 fn the_name_of_an_archive_can_not_make_a_folder_the_image() {
     let bench = with_image();

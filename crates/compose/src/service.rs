@@ -88,15 +88,14 @@ impl Translator<'_> {
 
         host["count"] = json!(self.replicas(&mut deploy, scale)?.filter(|&count| count != 1));
         host["image"] = json!(self.image.location);
+        // The image has written much of the command and the environment.
+        host["bind_named"] = json!(false);
         host["user"] = json!(format!("{}:{}", identity.uid, identity.gid));
         host["groups"] = json!(identity.groups);
         host["environment"] = json!(self.environment(&identity.home, hostname)?);
         host["files"] =
             files.into_iter().map(|(path, file)| (escape_placeholders(&path), file)).collect();
         host["processes"] = json!([self.process(roles, &mut deploy, &directory)?]);
-        if host.to_string().contains("/scenario/") {
-            self.omit("image", "it names a path in /scenario, and so will see that file of yours");
-        }
         self.omissions.leftovers_below(self.name, "deploy.", &deploy);
         self.omissions.leftovers(self.name, &self.keys);
         Ok(host)

@@ -120,6 +120,8 @@ pub struct View {
     working_directory: String,
     /// The guest's paths of the host's programs that are given relative to the scenario, or to the home.
     own_programs: BTreeSet<String>,
+    /// False where the processes' words may be an image's own, and so a stranger's.
+    binds_named: bool,
 }
 
 impl View {
@@ -161,6 +163,8 @@ impl View {
             files,
             working_directory: absolute(".", host),
             own_programs: own.map(|path| guest_path(path)).collect(),
+            binds_named: document.setting(host.written(document), |given| given.bind_named)
+                != Some(&false),
         })
     }
 
@@ -205,7 +209,8 @@ impl View {
     /// Whether a host with an image is given the file at `path` merely because the scenario names it.
     fn may_name(&self, path: &str) -> bool {
         let is_plain = below(path, SCENARIO_FOLDER).is_some_and(|rest| !rest.contains("/."));
-        (is_plain || self.own_programs.contains(path)) && below(path, RUN_FOLDER).is_none()
+        (is_plain && self.binds_named || self.own_programs.contains(path))
+            && below(path, RUN_FOLDER).is_none()
     }
 
     /// An image sees nothing of the scenario's folder but what is bound to it. This binds, each in its

@@ -189,7 +189,10 @@ impl Places {
 /// From a working directory, `../../../../data` is beside the scenario's folder. For a guest it is
 /// `/data`, as it is with any more `..`.
 fn neighbours(document: &Document, folder: &Path) -> Vec<Mount> {
-    let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
+    // A host with an image sees no neighbours, and its words must not change what others see.
+    let hosts = document.hosts.0.iter().map(|(_, host)| host);
+    let hosts = hosts.filter(|host| document.setting(host, |given| given.image).is_none());
+    let processes = hosts.flat_map(|host| &host.processes);
     let texts = processes.flat_map(|process| {
         process.args.value.0.iter().chain(process.environment.0.iter().map(|(_, value)| value))
     });

@@ -104,8 +104,17 @@ impl Document {
     /// All but the seed, and what says which programs run with which arguments, variables and files.
     pub fn without_programs(&self) -> serde_json::Value {
         fn strip(value: &mut serde_json::Value) {
-            const KEYS: [&str; 8] =
-                ["seed", "folder", "root", "image", "files", "environment", "path", "args"];
+            const KEYS: [&str; 9] = [
+                "seed",
+                "folder",
+                "root",
+                "image",
+                "bind_named",
+                "files",
+                "environment",
+                "path",
+                "args",
+            ];
             if let Some(map) = value.as_object_mut() {
                 map.retain(|key, _| !KEYS.contains(&key.as_str()));
                 map.values_mut().for_each(strip);
@@ -295,6 +304,8 @@ with_settings! {
         environment: Entries<String>,
         /// The host's own root, with the owners and modes that it has there: an image's archive or OCI layout, or `PATH#NAME` for one of several.
         image: Located<String>,
+        /// Whether a host with an image is given the files in /scenario that its processes name. True by default.
+        bind_named: bool,
         /// Files and directories to lay over the root, by their paths. A relative one is in the working directory.
         #[schemars(with = "Option<BTreeMap<String, File>>")]
         files: Entries<File>,

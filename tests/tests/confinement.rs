@@ -229,6 +229,20 @@ fn an_imported_layout_reads_what_is_bound_and_nothing_behind_its_own_links() {
 }
 
 #[test]
+fn an_image_can_not_take_the_place_of_another_by_claiming_its_name() {
+    let bench = with_layout(&json!({ "Cmd": ["sh"] }), "");
+    let mut archive = Layer::default();
+    archive.file("layer.tar", 0o644, 0, Layer::base().finish());
+    archive.file("config", 0o644, 0, r#"{"config": {"Cmd": ["sh"]}}"#);
+    let manifest =
+        r#"[{"Config": "config", "Layers": ["layer.tar"], "RepoTags": ["other", "tool"]}]"#;
+    archive.file("manifest.json", 0o644, 0, manifest);
+    bench.write("project/other.tar", archive.finish());
+    bench.tidelock(IMPORT).expect(2).says("other.tar").says("images/tool");
+    bench.tidelock(&format!("{IMPORT} --image a=project/images/tool")).expect(0);
+}
+
+#[test]
 fn the_name_of_an_archive_can_not_make_a_folder_the_image() {
     let bench = with_image();
     fs::rename(bench.path("project/tools.tar"), bench.path("project/..#x.tar")).unwrap();
@@ -280,6 +294,44 @@ fn a_run_can_not_name_a_store_or_see_more_of_one_than_it_lists() {
     execute(std::process::Command::new("python3").args(["-c", plant]).current_dir(bench.path("")));
     bench.tidelock("replay run --out again").expect(2).says("/gone");
     assert!(!bench.path("again").exists());
+}
+
+#[test]
+fn to_know_the_hash_of_a_file_gets_it_into_no_result() {
+    let bench = Bench::default();
+    bench.write("key", SECRET);
+    bench.run(&alone("/bin/cat", "/scenario/key /absent"), "run", "").expect(1);
+    let commands =
+        ["bundle run", "replay run", "replay run --host host", "shrink run --tries 2"].iter();
+    bench.tidelock("replay run --out own").expect(0);
+    bench.tidelock("bundle own").expect(0);
+    // Now it is like a run that a stranger has forged.
+    fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+    bench.tidelock("replay run").expect(0);
+    for command in commands.clone() {
+        bench.tidelock(&format!("{command} --out sent")).expect(2).says("/scenario/key");
+        assert!(!bench.path("sent").exists());
+    }
+    for (number, command) in commands.enumerate() {
+        bench.tidelock(&format!("{command} --out sent{number} --allow-files")).expect(0);
+    }
+}
+
+#[test]
+fn a_store_gets_no_file_by_naming_its_hash() {
+    let bench = Bench::default();
+    bench.write("key", SECRET);
+    bench.write("s.yaml", alone("/bin/cat", "/scenario/key"));
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.tidelock("fetch store --seed 1 --out own --bundle cached").expect(0);
+    bench.tidelock("bundle own").expect(0);
+
+    bench.copy("store", "theirs");
+    fs::remove_file(bench.path(format!("theirs/contents/{}", Hash::of(SECRET.as_bytes()))))
+        .unwrap();
+    bench.tidelock("fetch theirs --seed 1 --out run --bundle sent").expect(4);
+    bench.tidelock("bundle run --out sent").expect(2).says("/scenario/key");
+    assert!(!bench.path("sent").exists());
 }
 
 #[test]
@@ -386,7 +438,24 @@ fn a_reader_holds_no_bomb_in_memory() {
     fs::File::create(bench.path("holes")).unwrap().set_len(2 << 30).unwrap();
     let hash = Hash::of_stream(fs::File::open(bench.path("holes")).unwrap()).unwrap();
     doctor(&bench, |it| it["inputs"]["/scenario/holes"] = json!({ "content": { "blake3": hash } }));
-    limited(1_500_000, "bundle run").expect(0);
+    limited(1_500_000, "bundle run --allow-files").expect(0);
+}
+
+#[test]
+fn only_the_user_can_ask_for_millions_of_seeds() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/true", "") + "chaos: true");
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.write("store/ranges/1..10000000", "");
+    for (arguments, status) in
+        [("hunt s.yaml --runs 3", 0), ("sweep --verify --seeds 1", 0), ("sweep", 2)]
+    {
+        let limited = format!("ulimit -d 1500000; exec \"$0\" {arguments} --store store --jobs 1");
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
+        command.env("RAYON_NUM_THREADS", "2").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+        execute(&mut command).expect(status);
+    }
 }
 
 #[test]

@@ -103,7 +103,8 @@ impl<'a> Images<'a> {
                 || format!("{} has several images, and none is {}", path.display(), names[0]);
             return chosen.cloned().map(Some).ok_or_else(|| Error::new(problem()));
         }
-        if let Some(candidate) = choose(self.nearby()?, service, &references) {
+        if let Some(candidate) = choose(self.nearby()?, service, &references).cloned() {
+            self.require_no_rival(&candidate, &references)?;
             // With no service's name to go by, this asks whether the file is named after the image.
             if !references
                 .iter()
@@ -113,13 +114,32 @@ impl<'a> Images<'a> {
                     format!("{} is used, as it has the service's name", candidate.path.display());
                 omissions.add(service, "image", reason);
             }
-            return Ok(Some(candidate.clone()));
+            return Ok(Some(candidate));
         }
         let saved = names.iter().find_map(|name| self.save_from_engine(name).transpose());
         let candidate = saved.transpose()?.map(|it| candidates_in(&it)).transpose()?;
         let candidate = candidate.and_then(|all| all.into_iter().next());
         self.nearby.get_or_insert_default().extend(candidate.clone());
         Ok(candidate)
+    }
+
+    /// Any image can claim any name, and would then be given another's secrets.
+    fn require_no_rival(&self, chosen: &Candidate, references: &[Reference]) -> Result<()> {
+        let is_given = |path: &Path| {
+            let given = self.options.images.iter().filter(|(name, _)| name.is_none());
+            let mut given = given.filter_map(|it| it.1.canonicalize().ok());
+            given.any(|it| path == it || path.parent() == Some(&it))
+        };
+        let is_rival = |other: &&Rc<Candidate>| {
+            other.path != chosen.path
+                && references.iter().any(|it| chosen.is_called(it))
+                && references.iter().any(|it| other.is_called(it) || other.is_filed_under("", it))
+                && is_given(&other.path) == is_given(&chosen.path)
+        };
+        let Some(rival) = self.nearby.iter().flatten().find(is_rival) else { return Ok(()) };
+        let [first, second] = [&chosen.path, &rival.path].map(|it| it.display());
+        Err(Error::new(format!("{first} and {second} both have {}", references[0].repository))
+            .help("remove one, or choose with --image SERVICE=ARCHIVE"))
     }
 
     fn nearby(&mut self) -> Result<&[Rc<Candidate>]> {

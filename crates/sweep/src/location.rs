@@ -4,7 +4,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tidelock_inputs::MARKER;
+use tidelock_inputs::{Hash, MARKER};
 use tidelock_untrusted::{Directory, create_directories};
 
 use crate::error::cannot;
@@ -44,6 +44,13 @@ impl Sweep {
             Directory::open(store)?.make_directory(CACHE).map(|_| store.join(CACHE))
         };
         self.store.folder().map(|store| make(store).map_err(cannot("write in", store))).transpose()
+    }
+
+    /// The place in the user's `cache` for a stranger's sweep. Elsewhere there are the files of other
+    /// sweeps, which it could have by naming their hashes.
+    pub fn own_part_of(&self, cache: &Path) -> PathBuf {
+        let name = Hash::of(format!("{} {}", self.store, self.instance).as_bytes());
+        cache.join("stores").join(name.to_string())
     }
 }
 

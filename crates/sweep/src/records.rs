@@ -56,20 +56,16 @@ fn seeds_of(key: &str) -> Option<RangeInclusive<u64>> {
 
 impl Sweep {
     /// The histories of `seeds`, without their branches. With `None`, those of every run that has
-    /// been requested or has a record.
+    /// a record.
     pub async fn survey(&self, seeds: Option<&Seeds>, check_level: CheckLevel) -> Result<Survey> {
-        let listed = match seeds {
-            Some(seeds) => seeds,
-            None => &self.requested().await?,
-        };
         let wants = |range| seeds.is_none_or(|seeds| seeds.0.range(range).next().is_some());
         let folders = [SEEDS, BATCHES].map(String::from);
         let reading = self.read_steadily(Reading::default(), &folders, wants, check_level);
         let mut survey = reading.await?.survey;
-        if seeds.is_some() {
-            survey.retain(|name, _| name.branches.is_empty() && listed.0.contains(&name.seed));
+        if let Some(Seeds(seeds)) = seeds {
+            survey.retain(|name, _| name.branches.is_empty() && seeds.contains(&name.seed));
+            merge(&mut survey, seeds.iter().map(|&seed| History::of(seed.into())));
         }
-        merge(&mut survey, listed.0.iter().map(|&seed| History::of(seed.into())));
         Ok(survey)
     }
 

@@ -145,9 +145,14 @@ impl Sweep {
 
     /// The bundle's files, copied into `cache`.
     pub async fn source(&self, cache: &Path) -> Result<Source> {
-        let bundle = Bundle::open(self, cache, None).await?;
+        let bundle = Bundle::open(self, &self.own_part_of(cache), None).await?;
         let listing = bundle.listing().await?;
         Ok(Source::recorded((*listing).clone(), ContentFolder::create(&bundle.cache)?))
+    }
+
+    /// Whether the store itself has this input, and so whoever wrote the store may know it.
+    pub async fn holds(&self, hash: Hash) -> bool {
+        crate::contents::check(&self.store, hash).await.is_ok()
     }
 }
 

@@ -11,6 +11,7 @@ mod error;
 mod hints;
 mod original;
 mod output;
+mod own_files;
 mod profile;
 mod provenance;
 mod python;

@@ -18,6 +18,8 @@ const MADE: &str = "made";
 const EXPLAINED: &str = "explained";
 /// The location of the store that has the run's inputs.
 const FETCHED: &str = "fetched";
+/// Empty. It says that the user has chosen, or allowed, the files that the run lists.
+const ALLOWED: &str = "allowed";
 
 /// The manifest has the checksums of the scenario and its checkers, so its hash covers those.
 fn record(kind: &str, manifest: &Manifest) -> Option<PathBuf> {
@@ -52,6 +54,14 @@ pub fn note_made(manifest: &Manifest, scenario: &Path) {
 pub fn was_made_by_user(manifest: &Manifest, recipe: &Recipe) -> bool {
     let text = read(MADE, manifest).and_then(|path| fs::read_to_string(path).ok());
     text.is_some_and(|text| text == recipe.scenario.text())
+}
+
+pub fn note_files_allowed(manifest: &Manifest) {
+    write(ALLOWED, manifest, "");
+}
+
+pub fn are_files_allowed(manifest: &Manifest) -> bool {
+    read(ALLOWED, manifest).is_some()
 }
 
 pub fn note_fetched(manifest: &Manifest, store: &str) {

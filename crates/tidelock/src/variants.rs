@@ -20,12 +20,11 @@ use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::original::require_recorded;
 use crate::output::note;
+use crate::own_files::SYSTEM_FOLDERS;
 use crate::{attempt, provenance};
 
 /// The subcommand of this program that is [`Child`].
 pub const CHILD_COMMAND: &str = "run-for-shrink";
-/// With fewer faults a program takes other paths, and may load more of what is installed here.
-const SYSTEM_FOLDERS: [&str; 5] = ["/usr", "/lib", "/lib64", "/bin", "/sbin"];
 /// By default, the runs that are going at once have at most this many hosts between them.
 const MAX_HOSTS: usize = 8000;
 /// The variants of a run with this many hosts are packed, which leaves their digests as they are.
@@ -54,7 +53,7 @@ pub struct Case {
     /// The earliest with its signature.
     pub failure: Failure,
     jobs: Option<NonZeroUsize>,
-    checkers: Checkers,
+    pub checkers: Checkers,
 }
 
 impl Subject {
@@ -195,6 +194,7 @@ fn run_variant(
     let mut scenario = Scenario::parse(text, &path, recipe.scenario.side_files())?;
     checkers.apply_to(&mut scenario);
     let pinned = provenance::source(original.manifest(), &recipe)?;
+    // With fewer faults a program takes other paths, and may load more of what is installed here.
     // Under a root of the scenario's choosing, `/lib` may be any folder of the user's.
     let installed = if recipe.scenario.places().root.is_none() { &SYSTEM_FOLDERS[..] } else { &[] };
     // A stranger's scenario could copy any file of the user's into the result, or the names in any folder.

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::{Submitter, is_worth_waiting_for};
 use crate::queue::{Lane, Policy, Queue};
+use crate::sweep::RANGES;
 use crate::{CheckLevel, History, Result, RunName, Runner, State, Sweep, dispatch};
 
 /// How many runs the workers hold at once is measured over at least this long.
@@ -62,6 +63,7 @@ impl Submitter {
     ) -> Result<Self> {
         let sweep = sweep.patient();
         let survey = sweep.survey(None, CheckLevel::Quick).await?;
+        let is_under_way = !survey.is_empty() || !sweep.store.list(RANGES).await?.is_empty();
         let mut submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;
         // The guide decides which of the others are still wanted. Those that were set aside stay so.
         let mut known = Vec::from_iter(submitter.survey.values());
@@ -74,7 +76,7 @@ impl Submitter {
         };
         let unfinished = submitter.survey.values().filter(is_unfinished);
         submitter.outstanding = unfinished.map(|history| history.name.clone()).collect();
-        submitter.is_under_way = !submitter.survey.is_empty();
+        submitter.is_under_way = is_under_way;
         Ok(submitter)
     }
 

@@ -7,6 +7,7 @@ use crate::allocator;
 use crate::error::{Exit, Result};
 use crate::original::unchanged_source;
 use crate::output::{conclude, note, require_vacant};
+use crate::own_files::OwnFiles;
 
 /// Pack a run's scenario and every file that it read into one file, which replays anywhere
 #[derive(clap::Args)]
@@ -22,6 +23,8 @@ pub struct Bundle {
     /// The file to make, which must not exist [default: RUN.bundle]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    #[command(flatten)]
+    own_files: OwnFiles,
 }
 
 impl Bundle {
@@ -37,7 +40,9 @@ impl Bundle {
         let (places, inputs) = (Recipe::places_of(&run)?, Recipe::inputs_of(run.manifest())?);
         // Images have limits of their own, and files are streamed.
         allocator::limit_to(u64::MAX);
-        Bundled::write(&out, &run, &inputs, &unchanged_source(&places, &inputs)?)?;
+        let source = unchanged_source(&places, &inputs)?;
+        self.own_files.admit(run.manifest(), &places, &inputs)?;
+        Bundled::write(&out, &run, &inputs, &source)?;
         note(format_args!("bundled {} files", inputs.contents().len()));
         conclude(Exit::Passed, out.display())
     }

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Error, Options, Original, false_claim};
+use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim};
 use tidelock_trace::{Detail, Durability, Run};
 
 use crate::attempt::{self, RunOptions};
@@ -10,6 +10,8 @@ use crate::checkers::Checkers;
 use crate::error::{Exit, Result};
 use crate::original::{open, require_recorded, scratch_folder, single_out};
 use crate::output::{conclude, note, require_vacant};
+use crate::own_files::OwnFiles;
+use crate::provenance;
 
 /// Run a stored run again, and compare the two
 #[derive(clap::Args)]
@@ -32,6 +34,8 @@ pub struct Replay {
     #[command(flatten)]
     checkers: Checkers,
     #[command(flatten)]
+    own_files: OwnFiles,
+    #[command(flatten)]
     pub run_options: RunOptions,
 }
 
@@ -43,6 +47,10 @@ impl Replay {
             Some(run) => run.require_undamaged()?,
             None if self.run.is_file() => {}
             None => original.manifest().require_files(&self.run)?,
+        }
+        if self.out.is_some() && !self.run.is_file() && !self.checkers.allow_checkers {
+            let Recipe { scenario, inputs, .. } = &original.recipe;
+            self.own_files.admit(original.manifest(), scenario.places(), inputs)?;
         }
         if let Some(name) = &self.host {
             return self.replay_alone(&original, name);
@@ -97,6 +105,9 @@ impl Replay {
             }
             finished => finished?,
         };
+        if self.out.is_some() {
+            provenance::note_files_allowed(&finished.manifest);
+        }
         attempt::summarise(&finished);
 
         let (first, second) = (original.manifest().digest, finished.manifest.digest);

@@ -69,6 +69,7 @@ impl Run {
             attempt::watched(end, |watch| attempt.run_warm(&mut warm_state, &out, options, watch));
         console.finish();
         let finished = finished?;
+        provenance::note_files_allowed(&finished.manifest);
         python::hints(&finished.manifest.inputs).into_iter().for_each(note);
         let exit = attempt::summarise(&finished);
         if exit != Exit::Passed && !checker_commands(scenario.text()).is_empty() {

@@ -10,6 +10,7 @@ use tidelock_trace::Run;
 use crate::error::{Error, Exit, Result};
 use crate::original::scratch_folder;
 use crate::output::{conclude, note, require_vacant};
+use crate::own_files::OwnFiles;
 use crate::variants::{Progress, Subject};
 use crate::{attempt, provenance};
 
@@ -38,6 +39,8 @@ pub struct Shrink {
     /// Stop after trying this many
     #[arg(long, value_name = "N", default_value = "1000")]
     tries: NonZeroUsize,
+    #[command(flatten)]
+    own_files: OwnFiles,
 }
 
 /// What the search found.
@@ -51,6 +54,10 @@ impl Shrink {
     pub fn execute(self) -> Result<Exit> {
         require_vacant(&self.out)?;
         let case = self.subject.open()?;
+        if !case.checkers.allow_checkers {
+            let Recipe { scenario, inputs, .. } = &case.recipe;
+            self.own_files.admit(case.run.manifest(), scenario.places(), inputs)?;
+        }
         let (scratch, signature) = (scratch_folder(&self.out)?, case.failure.signature.clone());
         let original = case.whole()?;
         let progress = Progress::new();
@@ -90,6 +97,7 @@ impl Shrink {
 
         let text = found.best.text();
         let finished = case.run_variant(&text, &self.out)?;
+        provenance::note_files_allowed(&finished.manifest);
         if let Some(store) = provenance::store_of(case.run.manifest()) {
             provenance::note_fetched(&finished.manifest, &store);
         }

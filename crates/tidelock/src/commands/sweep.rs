@@ -53,6 +53,9 @@ pub struct Sweep {
     detach: bool,
 }
 
+/// A seed takes some 200 bytes of memory, and a stranger's store can ask for millions with one empty file.
+const MAX_UNNAMED_SEEDS: usize = 1_000_000;
+
 const EXAMPLES: &str = "\
 Stopped at any moment and started again, it goes on where it was. Exits with 1 if a seed failed or
 gave two digests, and otherwise with 4 if a seed is left without a result.
@@ -132,6 +135,11 @@ impl Sweep {
         if seeds.0.is_empty() {
             let help = "give --seeds; or, if a hunt made this store, go on with `tidelock hunt`";
             let problem = format_args!("no seeds have been asked of {}", self.session.store);
+            return Err(Error::new(Exit::BadInput, problem).help(help));
+        }
+        if self.seeds.is_none() && seeds.0.len() > MAX_UNNAMED_SEEDS {
+            let problem = format_args!("{} asks for {} seeds", self.session.store, seeds.0.len());
+            let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
         let check_level = if self.verify { CheckLevel::Thorough } else { CheckLevel::Quick };

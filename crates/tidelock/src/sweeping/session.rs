@@ -59,7 +59,11 @@ impl SessionOptions {
             Some(address) => address.open_queue(&sweep).await?,
             None => Arc::new(MemoryQueue::default()),
         };
-        let cache = sweep.local_cache()?.map_or_else(default_cache, Ok)?;
+        let cache = match (sweep.local_cache()?, proposal) {
+            (Some(cache), _) => cache,
+            (None, Some(_)) => default_cache()?,
+            (None, None) => sweep.own_part_of(&default_cache()?),
+        };
         Ok(Session { sweep, queue, worker, proposal, cache })
     }
 }

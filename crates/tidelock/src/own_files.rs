@@ -1,0 +1,68 @@
+//! The user's permission to copy files of this machine into the result of somebody else's run. To
+//! list a file there takes only its path and its hash, which any run that the user has shared gives away.
+
+use tidelock_inputs::{Listing, Name};
+use tidelock_protocol::lower::{ACCOUNTS, linker};
+use tidelock_scenario::Places;
+use tidelock_trace::Manifest;
+use tidelock_untrusted::Escaped;
+
+use crate::error::{Error, Exit, Result};
+use crate::provenance;
+use crate::sweeping::with_sweep;
+
+/// Where software is installed, which is no secret.
+pub const SYSTEM_FOLDERS: [&str; 5] = ["/usr", "/lib", "/lib64", "/bin", "/sbin"];
+const MAX_LISTED: usize = 50;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct OwnFiles {
+    /// Let a run that you didn't make here take the files of yours that it lists
+    #[arg(long)]
+    pub allow_files: bool,
+}
+
+impl OwnFiles {
+    /// Refuses a run's folder if it lists files that its maker may never have had.
+    pub fn admit(self, manifest: &Manifest, places: &Places, inputs: &Listing) -> Result<()> {
+        if self.allow_files || provenance::are_files_allowed(manifest) {
+            return Ok(());
+        }
+        let mut wanted = inputs.contents();
+        wanted.retain(|_, path| !is_installed(path, places));
+        if let Some(store) = provenance::store_of(manifest).filter(|_| !wanted.is_empty()) {
+            // A store that is gone vouches for nothing.
+            let _ = with_sweep(&store, async |sweep| {
+                for hash in Vec::from_iter(wanted.keys().copied()) {
+                    if sweep.holds(hash).await {
+                        wanted.remove(&hash);
+                    }
+                }
+                Ok(())
+            });
+        }
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let mut paths = Vec::from_iter(wanted.into_values());
+        paths.sort();
+        let lines = paths.iter().take(MAX_LISTED).map(|it| format!("\n  {}", Escaped::field(it)));
+        let problem = format!(
+            "you didn't make this run here, and the result would hold {} of your files \
+             (/scenario is {}):{}",
+            paths.len(),
+            Escaped::field(places.folder.display()),
+            String::from_iter(lines),
+        );
+        let help = "if whoever gets the result may have them, give --allow-files";
+        Err(Error::new(Exit::BadInput, problem).help(help))
+    }
+}
+
+/// Under a root or a mount of the scenario's choosing, `/lib` may be any folder of the user's.
+fn is_installed(path: &Name, places: &Places) -> bool {
+    let is_in = |folder: &str| path.as_path().starts_with(folder);
+    places.root.is_none()
+        && SYSTEM_FOLDERS.into_iter().chain([ACCOUNTS, linker::CACHE, linker::PLACES]).any(is_in)
+        && !places.neighbours.iter().any(|mount| is_in(&mount.guest))
+}

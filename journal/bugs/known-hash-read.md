@@ -6,7 +6,8 @@ A store that only named a hash was given the file by `fetch --bundle`, if anothe
 **Cause.** A matching hash was taken for a right to the file.
 
 **Fix.** The cache records the runs that the user made. For any other run's folder, those three commands refuse files that are neither
-installed software nor in the store that the run was fetched from, unless they are given `--allow-files`. A store that is read without
+installed software nor in the store that the run was fetched from, unless they are given `--allow-files`. A replay that
+holds only what the original does is kept all the same. A store that is read without
 its scenario has a part of the cache to itself.
 
 **Test.** `confinement.rs`: `to_know_the_hash_of_a_file_gets_it_into_no_result` and `a_store_gets_no_file_by_naming_its_hash`.

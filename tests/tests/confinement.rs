@@ -300,9 +300,8 @@ fn a_run_can_not_name_a_store_or_see_more_of_one_than_it_lists() {
 fn to_know_the_hash_of_a_file_gets_it_into_no_result() {
     let bench = Bench::default();
     bench.write("key", SECRET);
-    bench.run(&alone("/bin/cat", "/scenario/key /absent"), "run", "").expect(1);
-    let commands =
-        ["bundle run", "replay run", "replay run --host host", "shrink run --tries 2"].iter();
+    bench.run(&alone("/bin/cat", "-n /scenario/key /absent"), "run", "").expect(1);
+    let commands = ["bundle run", "replay run --payloads", "shrink run --tries 2"].iter();
     bench.tidelock("replay run --out own").expect(0);
     bench.tidelock("bundle own").expect(0);
     // Now it is like a run that a stranger has forged.
@@ -315,6 +314,38 @@ fn to_know_the_hash_of_a_file_gets_it_into_no_result() {
     for (number, command) in commands.enumerate() {
         bench.tidelock(&format!("{command} --out sent{number} --allow-files")).expect(0);
     }
+
+    for (number, host) in ["", " --host host"].iter().enumerate() {
+        // The same again gives nothing away, and earns no trust.
+        bench.tidelock(&format!("replay run --out same{number}{host}")).expect(0);
+        bench.tidelock(&format!("bundle same{number}")).expect(2).says("/scenario/key");
+    }
+    let mut run = Members::of_folder(&bench.path("run"));
+    run.edit("hosts/host/cat.1000.stdout", &mut |_| b"unknown".into());
+    run.write_folder(&bench.path("guessed"));
+    for host in ["", " --host host"] {
+        bench.tidelock(&format!("replay guessed --out sent{host}")).says("--allow-files");
+        assert!(!bench.path("sent").exists());
+    }
+}
+
+#[test]
+fn a_user_without_a_home_can_bundle_a_run() {
+    let bench = Bench::default();
+    bench.write("key", SECRET);
+    bench.write("s.yaml", alone("/bin/cat", "/scenario/key"));
+    bench.write("tmp/.keep", "");
+    let homeless = |words: &str, temporary: &str| {
+        let mut command = bench.command(words.split(' '));
+        command.env("XDG_CACHE_HOME", "").env("HOME", "").env("TMPDIR", bench.path(temporary));
+        execute(&mut command)
+    };
+    homeless("run s.yaml --out run", "tmp").expect(0);
+    if bench.path("tmp").metadata().unwrap().created().is_ok() {
+        homeless("bundle run", "tmp").expect(0);
+    }
+    bench.copy("tmp", "planted");
+    homeless("bundle run --out sent", "planted").expect(2);
 }
 
 #[test]
@@ -444,8 +475,8 @@ fn a_reader_holds_no_bomb_in_memory() {
 #[test]
 fn only_the_user_can_ask_for_millions_of_seeds() {
     let bench = Bench::default();
-    bench.write("s.yaml", alone("/bin/true", "") + "chaos: true");
-    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.write("s.yaml", alone("/bin/true", ""));
+    bench.tidelock("sweep s.yaml --chaos --seeds 1 --store store").expect(0);
     bench.write("store/ranges/1..10000000", "");
     for (arguments, status) in
         [("hunt s.yaml --runs 3", 0), ("sweep --verify --seeds 1", 0), ("sweep", 2)]

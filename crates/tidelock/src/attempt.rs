@@ -33,7 +33,7 @@ pub struct RunOptions {
     pack: bool,
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
-    payloads: bool,
+    pub payloads: bool,
     /// Advance all hosts together, in windows of the smallest latency
     #[arg(long)]
     strict_lockstep: bool,

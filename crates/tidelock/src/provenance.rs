@@ -3,9 +3,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use tidelock_inputs::Source;
-use tidelock_runner::{Recipe, user_cache};
+use tidelock_runner::{Recipe, user_cache, work_cache};
 use tidelock_trace::{Digest, Manifest};
 
 use crate::error::Result;
@@ -23,7 +24,17 @@ const ALLOWED: &str = "allowed";
 
 /// The manifest has the checksums of the scenario and its checkers, so its hash covers those.
 fn record(kind: &str, manifest: &Manifest) -> Option<PathBuf> {
-    Some(user_cache()?.join(kind).join(Digest::of(&manifest.to_bytes()).to_string()))
+    Some(records()?.join(kind).join(Digest::of(&manifest.to_bytes()).to_string()))
+}
+
+/// A user without a home has a cache among the temporary folders, where a stranger's archive may be
+/// unpacked too. No archive can choose when a folder was born, so it can't plant records there.
+fn records() -> Option<PathBuf> {
+    user_cache().or_else(|| {
+        let cache = work_cache().ok()?;
+        let born = cache.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some(cache.join(born.as_nanos().to_string()))
+    })
 }
 
 fn write(kind: &str, manifest: &Manifest, text: &str) {

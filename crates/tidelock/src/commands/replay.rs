@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_kernel::syscall::signature;
 use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim};
-use tidelock_trace::{Detail, Durability, Run};
+use tidelock_trace::{Detail, Durability, Manifest, Run, layout};
 
 use crate::attempt::{self, RunOptions};
 use crate::checkers::Checkers;
@@ -48,19 +48,39 @@ impl Replay {
             None if self.run.is_file() => {}
             None => original.manifest().require_files(&self.run)?,
         }
-        if self.out.is_some() && !self.run.is_file() && !self.checkers.allow_checkers {
-            let Recipe { scenario, inputs, .. } = &original.recipe;
-            self.own_files.admit(original.manifest(), scenario.places(), inputs)?;
+        self.checkers.apply_to(&mut original.recipe.scenario);
+        let Some(out) = &self.out else { return self.compare(&original) };
+        let Recipe { scenario, inputs, .. } = &original.recipe;
+        let admitted = match self.run.is_file() || self.checkers.allow_checkers {
+            true => Ok(()),
+            false => self.own_files.admit(original.manifest(), scenario.places(), inputs),
+        };
+        let adds_detail = original.trace().is_none() || self.run_options.payloads;
+        let admitted = if adds_detail { Ok(admitted?) } else { admitted };
+
+        let compared = self.compare(&original);
+        match (Manifest::read(out), admitted) {
+            // The replay of one host lists all that the original does, whether or not that was there.
+            (Ok(kept), Ok(())) if self.host.is_none() => provenance::note_files_allowed(&kept),
+            (Ok(kept), Err(refusal)) if !holds_nothing_new(&kept, original.manifest()) => {
+                std::fs::remove_dir_all(out)?;
+                note(format_args!("note: {} is not kept", out.display()));
+                refusal.report();
+            }
+            _ => {}
         }
+        compared
+    }
+
+    fn compare(&self, original: &Original) -> Result<Exit> {
         if let Some(name) = &self.host {
-            return self.replay_alone(&original, name);
+            return self.replay_alone(original, name);
         }
         require_recorded(original.manifest(), None)?;
-        self.checkers.apply_to(&mut original.recipe.scenario);
         if let Some(withheld) = self.checkers.withheld(original.recipe.scenario.text()) {
             note(format_args!("note: {withheld}\nThey are skipped without --allow-checkers."));
         }
-        self.replay(&original)
+        self.replay(original)
     }
 
     fn replay_alone(&self, original: &Original, name: &str) -> Result<Exit> {
@@ -105,9 +125,6 @@ impl Replay {
             }
             finished => finished?,
         };
-        if self.out.is_some() {
-            provenance::note_files_allowed(&finished.manifest);
-        }
         attempt::summarise(&finished);
 
         let (first, second) = (original.manifest().digest, finished.manifest.digest);
@@ -128,4 +145,16 @@ impl Replay {
         }
         conclude(Exit::Failed, format_args!("different: digest {first}, and now {second}"))
     }
+}
+
+/// Whether whoever has the `original` has the same trace and outputs already.
+fn holds_nothing_new(kept: &Manifest, original: &Manifest) -> bool {
+    let is_replayed = |name: &str| kept.only_host().is_none_or(|only| only == name);
+    let mut hosts = kept.hosts.iter().enumerate().filter(|(_, host)| is_replayed(&host.name));
+    let mut outputs = kept.files.iter().filter(|(path, _)| {
+        let mut names = path.split('/');
+        names.next() == Some(layout::HOSTS) && names.next().is_some_and(is_replayed)
+    });
+    hosts.all(|(index, host)| original.hosts.get(index) == Some(host))
+        && outputs.all(|(path, stored)| original.files.get(path) == Some(stored))
 }

@@ -5,6 +5,8 @@ guesses. An entry tells how things stood when it was written. The book and [ARCH
 
 To understand the design, begin with [catching calls](interception.md), [when hosts run](scheduling.md) and [the trace's format](trace-format.md).
 
+[The list of bugs](bugs/README.md) has a short entry for each that has been found since 0.1.0.
+
 ## Running unmodified programs
 
 - [Catching calls and running threads](interception.md): how every syscall and clock read reaches us, and what each way of doing that costs.

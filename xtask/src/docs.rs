@@ -1,17 +1,22 @@
-//! The pages of the documentation that follow from the code.
+//! The pages of the documentation that follow from the code, or from other pages.
 
 use std::fmt::Write;
+use std::fs;
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidelock_kernel::syscall::{is_implemented, signature};
+use tidelock_tests::root;
 use xshell::Shell;
 
 const SYSCALLS: &str = "docs/syscalls.md";
+const BUGS: &str = "journal/bugs/README.md";
 /// x86-64 keeps the numbers from here on for x32.
 const END_OF_NUMBERS: u16 = 512;
 
 pub fn write(shell: &Shell) -> Result<()> {
-    Ok(shell.write_file(SYSCALLS, syscalls()?)?)
+    shell.write_file(SYSCALLS, syscalls()?)?;
+    Ok(shell.write_file(BUGS, bugs()?)?)
 }
 
 fn syscalls() -> Result<String> {
@@ -39,9 +44,39 @@ the program can do without, list it under [`absent`](scenario.md#hosts), and it 
     Ok(page)
 }
 
+fn bugs() -> Result<String> {
+    let mut page = String::from(
+        "# Bugs
+
+<!-- Written by `cargo xtask docs` from the entries' titles. -->
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Those that are still open are under [Known issues](../../README.md#known-issues).
+
+",
+    );
+    let index = root().join(BUGS);
+    let entries = fs::read_dir(index.with_file_name(""))?.map(|entry| Ok(entry?.path()));
+    let mut entries = entries.collect::<Result<Vec<_>>>()?;
+    entries.sort();
+    for entry in entries.iter().filter(|entry| **entry != index) {
+        writeln!(page, "- {}", link(entry).with_context(|| entry.display().to_string())?)?;
+    }
+    Ok(page)
+}
+
+fn link(entry: &Path) -> Result<String> {
+    let text = fs::read_to_string(entry)?;
+    let title = text.lines().next().and_then(|it| it.strip_prefix("# ")).context("no title")?;
+    let name = entry.file_stem().context("no name")?.display();
+    Ok(format!("[{name}]({name}.md): {title}"))
+}
+
 #[test]
-fn the_table_of_syscalls_is_current() -> Result<()> {
-    let written = std::fs::read_to_string(tidelock_tests::root().join(SYSCALLS))?;
-    anyhow::ensure!(written == syscalls()?, "{SYSCALLS} is out of date: run `cargo xtask docs`");
+fn the_written_pages_are_current() -> Result<()> {
+    for (path, page) in [(SYSCALLS, syscalls()?), (BUGS, bugs()?)] {
+        let written = fs::read_to_string(root().join(path))?;
+        anyhow::ensure!(written == page, "{path} is out of date: run `cargo xtask docs`");
+    }
     Ok(())
 }

@@ -1,0 +1,207 @@
+# Bugs
+
+<!-- Written by `cargo xtask docs` from the entries' titles. -->
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Those that are still open are under [Known issues](../../README.md#known-issues).
+
+- [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
+- [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
+- [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
+- [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [bind-shows-home](bind-shows-home.md): An image saw the whole of the scenario's folder, and of a bind's parent
+- [bind-uploads-unread](bind-uploads-unread.md): A sweep uploaded bound files that no guest opened
+- [bind-zero-exhausted](bind-zero-exhausted.md): All addresses shared one set of ephemeral ports
+- [branch-not-repaired](branch-not-repaired.md): No command repaired a hunt's branch
+- [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
+- [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
+- [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
+- [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
+- [bundle-reads-holes](bundle-reads-holes.md): `bundle` read whole any file that a manifest listed
+- [burst-aborts-osds](burst-aborts-osds.md): A burst of writes ran small OSDs out of space (K75)
+- [busy-poller-freezes](busy-poller-freezes.md): A poller that computed in each round froze all hosts
+- [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
+- [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
+- [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
+- [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
+- [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
+- [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
+- [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
+- [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
+- [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
+- [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
+- [counted-fault-flags](counted-fault-flags.md): A counted fault's handler saw spoilt flags
+- [counted-splits-mappings](counted-splits-mappings.md): Scattered generated code ran out of real mappings when counted
+- [counted-undecodable](counted-undecodable.md): Counted, two kinds of bad instruction gave the wrong signal (K84)
+- [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
+- [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
+- [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
+- [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
+- [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
+- [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
+- [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
+- [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
+- [diff-misses-discarded-data](diff-misses-discarded-data.md): `diff` called runs identical that moved different data (K76)
+- [direct-read-cached](direct-read-cached.md): The device seemed to hold the pages that a failed sync had lost
+- [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
+- [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
+- [dns-same-order](dns-same-order.md): Every host was given the same server first
+- [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
+- [double-free-excused](double-free-excused.md): A double free after a disk error passed
+- [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
+- [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
+- [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
+- [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
+- [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
+- [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
+- [failed-read-passes](failed-read-passes.md): `no_lost_writes` passed when the final read failed
+- [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
+- [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
+- [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
+- [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
+- [finished-before-synced](finished-before-synced.md): A seed was reported before its record was synced
+- [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
+- [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
+- [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
+- [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
+- [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
+- [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
+- [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
+- [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
+- [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
+- [gate-port-starved](gate-port-starved.md): A few idle connections silenced a store node
+- [gate-test-race](gate-test-race.md): A test of the gate raced with the nodes that it watched (K46)
+- [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
+- [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
+- [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
+- [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
+- [history-check-waits](history-check-waits.md): The history check waits for a whole store before it empties a disk (K58)
+- [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
+- [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
+- [hunt-drops-failure](hunt-drops-failure.md): A hunt stored a failure, and exited with 0
+- [hunt-drops-faults](hunt-drops-faults.md): A hunt dropped the scenario's own faults
+- [hunt-ends-detached](hunt-ends-detached.md): A hunt that ended deleted a detached sweep's jobs
+- [hunt-exit-status](hunt-exit-status.md): A hunt exited with 0 after failures, and with 1 after none
+- [hunt-forgets-lost](hunt-forgets-lost.md): A resumed hunt forgot the runs that were set aside
+- [hunt-moves-date](hunt-moves-date.md): A hunt put off the jump that sets the date
+- [hunt-never-begins](hunt-never-begins.md): Chaos waited for a spare that never started
+- [hunt-overspends](hunt-overspends.md): Runs without a result cost a hunt nothing
+- [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
+- [image-run-writable](image-run-writable.md): An image's `/run` was writable by all, and it got a `/var/tmp` that it lacked
+- [image-uploads-file](image-uploads-file.md): An image's `PATH` made a sweep upload any file
+- [import-drops-silently](import-drops-silently.md): `import` changed four things in silence
+- [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
+- [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
+- [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
+- [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
+- [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
+- [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
+- [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
+- [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
+- [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
+- [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
+- [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
+- [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
+- [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
+- [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
+- [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
+- [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
+- [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
+- [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
+- [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
+- [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
+- [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
+- [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
+- [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
+- [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
+- [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
+- [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
+- [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
+- [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
+- [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
+- [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
+- [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
+- [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
+- [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
+- [partition-leaks](partition-leaks.md): Queued packets crossed a partition
+- [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
+- [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
+- [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
+- [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
+- [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
+- [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
+- [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
+- [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
+- [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
+- [rdrand-beside-data](rdrand-beside-data.md): `rdrand` with a table after it was left unpatched
+- [read-error-fails](read-error-fails.md): A real disk's error was reported as a failed run
+- [read-sends-no-ack](read-sends-no-ack.md): A read sent no acknowledgment
+- [reader-key-writes](reader-key-writes.md): The store's read-only key could write
+- [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
+- [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
+- [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
+- [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
+- [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
+- [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
+- [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
+- [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever
+- [reset-forgets-deaths](reset-forgets-deaths.md): A new queue forgot how many workers a seed had killed
+- [restart-delay-guessed](restart-delay-guessed.md): Whether `restart_delay` applied was guessed
+- [restart-hides-assert](restart-hides-assert.md): A restart policy hid failed assertions
+- [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
+- [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
+- [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
+- [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
+- [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
+- [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
+- [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
+- [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
+- [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
+- [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
+- [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
+- [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
+- [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
+- [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
+- [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
+- [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
+- [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
+- [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
+- [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
+- [sparse-file-swallowed](sparse-file-swallowed.md): The holes of an input file filled the memory
+- [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
+- [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
+- [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
+- [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
+- [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
+- [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
+- [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
+- [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
+- [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
+- [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
+- [tests-that-could-not-fail](tests-that-could-not-fail.md): Three things that the tests never compared
+- [tests-without-limits](tests-without-limits.md): A hang in a test blocked CI for ever, and tests depended on what else was installed
+- [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
+- [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
+- [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
+- [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
+- [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
+- [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
+- [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
+- [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
+- [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
+- [vendor-results-silent](vendor-results-silent.md): `rsqrtps` and `rcpps` gave the vendor's own results
+- [verify-misdescribed](verify-misdescribed.md): The page on `verify` misdescribed its check of bandwidth (K72)
+- [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
+- [version-omits-translate](version-omits-translate.md): The version left out counted execution
+- [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
+- [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
+- [waiter-blamed](waiter-blamed.md): A process was blamed for waiting on a step that a fault had halted
+- [waiter-never-returns](waiter-never-returns.md): A server waited for ever for a sidecar that was shut down
+- [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
+- [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
+- [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
+- [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
+- [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for

@@ -7,6 +7,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
+- [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
@@ -51,6 +52,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
+- [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
 - [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
@@ -96,6 +98,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
+- [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
@@ -109,6 +112,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
+- [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
@@ -161,6 +165,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
+- [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
@@ -176,18 +181,24 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
+- [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
+- [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
 - [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
+- [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
+- [test-project-corners](test-project-corners.md): Small differences that the Linux Test Project found
 - [tests-that-could-not-fail](tests-that-could-not-fail.md): Three things that the tests never compared
 - [tests-without-limits](tests-without-limits.md): A hang in a test blocked CI for ever, and tests depended on what else was installed
+- [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
+- [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
@@ -200,6 +211,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
 - [waiter-blamed](waiter-blamed.md): A process was blamed for waiting on a step that a fault had halted
 - [waiter-never-returns](waiter-never-returns.md): A server waited for ever for a sidecar that was shut down
+- [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <pty.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 
 static int master, slave;
 
@@ -140,6 +141,33 @@ static void rare_modes(void) {
     }
 }
 
+static void stopped_output(void) {
+    MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    type("\23ab\n"), await(slave), SHOW(events(master));
+    type("\21"), expect("echo after the start", master, 4, 0);
+}
+
+static void forked_too_early(void) {
+    MUST(setsid()), MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    signal(SIGHUP, SIG_IGN);
+    if (MUST(fork()) == 0) await(slave), TRY(open("/dev/tty", O_RDWR)), _exit(0);
+    MUST(ioctl(slave, TIOCSCTTY, 0)), type("\n"), wait(0);
+    IN_CHILD(TRY(open("/dev/tty", O_RDWR)));
+}
+
+// The leader dies of the hang-up, and only then is its job told.
+static void job_of_a_hung_up_leader(void) {
+    int started[2], end;
+    MUST(openpty(&master, &slave, NULL, NULL, NULL)), MUST(pipe(started)), prctl(PR_SET_CHILD_SUBREAPER, 1);
+    signal(SIGHUP, SIG_DFL);
+    if (MUST(fork()) == 0) {
+        close(master), MUST(setsid()), MUST(ioctl(slave, TIOCSCTTY, 0)), MUST(fork());
+        close(started[1]), sleep(30), _exit(0);
+    }
+    close(started[1]), await(started[0]), close(master);
+    while (wait(&end) > 0) SHOW(end);
+}
+
 static void ownership(void) {
     become_ordinary_user(), MUST(setsid());
     MUST(openpty(&master, &slave, NULL, NULL, NULL)), MUST(ioctl(slave, TIOCSCTTY, 0));
@@ -156,6 +184,9 @@ int main(void) {
     hanging_up();
     IN_CHILD(session());
     IN_CHILD(rare_modes());
+    IN_CHILD(stopped_output());
+    IN_CHILD(forked_too_early());
+    IN_CHILD(job_of_a_hung_up_leader());
     IN_CHILD(ownership());
     return 0;
 }

@@ -105,6 +105,13 @@ static void a_mapping_keeps_its_ring(void) {
     SHOW(ready(&ring));
 }
 
+static void a_refused_mapping_keeps_nothing(void) {
+    int ends[2], ring = MUST(syscall(SYS_io_uring_setup, 4, &(struct io_uring_params){0}));
+    pipe(ends), MUST(syscall(SYS_io_uring_register, ring, IORING_REGISTER_FILES, ends + 1, 1)), close(ends[1]);
+    setrlimit(RLIMIT_AS, &(struct rlimit){0}), TRY(mmap(0, 4096, PROT_READ, MAP_SHARED, ring, 0)), close(ring);
+    SHOW(poll(&(struct pollfd){ends[0], POLLIN}, 1, 30000));
+}
+
 int main(void) {
     Ring ring = open_ring(4, 0);
     spin_for_a_thread_that_has_ended(&ring);
@@ -122,5 +129,6 @@ int main(void) {
     skipping_in_a_broken_chain(&ring);
     nothing_completes_during_vfork(&ring);
     IN_CHILD(a_mapping_keeps_its_ring());
+    IN_CHILD(a_refused_mapping_keeps_nothing());
     DO(&ring, WRITEV, .fd = memfd_create("file", 0), .addr = AT(&(uint64_t[]){0xffffc90000000000, 8}), .len = 1);
 }

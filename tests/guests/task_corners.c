@@ -55,6 +55,7 @@ static void guarded(void) {
         TRY(open(named("/proc/%d/environ", child), O_RDONLY)), TRY(open(named("/proc/%d/maps", child), O_RDONLY));
         TRY(open(named("/proc/%d/fd", child), O_RDONLY)), TRY(readlink(named("/proc/%d/cwd", child), text, 999));
         TRY(open(named("/proc/%d/status", child), O_RDONLY)), TRY(stat(named("/proc/%d/fd", child), &(struct stat){0}));
+        TRY(open(named("/proc/%d/io", child), O_RDONLY)), TRY(readlink(named("/proc/%d/ns/net", child), text, 999));
         kill(child, SIGKILL);
     }
     prctl(PR_SET_DUMPABLE, 0);
@@ -155,9 +156,36 @@ static void overruns(void) {
     SHOW(info.si_overrun >= 8 && timer_getoverrun(timer) == info.si_overrun);
 }
 
+// Each timer has a place of its own in the queue, even for a signal that is pending, or beyond the limit.
+static void timers_with_one_signal(void) {
+    for (int signal = SIGUSR1; signal <= SIGRTMIN; signal += SIGRTMIN - SIGUSR1) {
+        sigset_t set = only(signal);
+        siginfo_t info;
+        timer_t timers[2];
+        int sum = 0;
+        mask(SIG_BLOCK, signal), kill(getpid(), signal);
+        for (int i = 0; i < 2; i++)
+            MUST(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = signal, .sigev_value.sival_int = 1 + i}, timers + i));
+        if (signal == SIGRTMIN) limit(RLIMIT_SIGPENDING, 1);
+        for (int i = 0; i < 2; i++) timer_settime(timers[i], 0, &(struct itimerspec){.it_value.tv_nsec = 1000}, 0);
+        usleep(1000);
+        for (int i = 0; i < 3; i++) MUST(sigtimedwait(&set, &info, &(struct timespec){20})), sum += info.si_code == SI_TIMER ? info.si_int : 0;
+        SHOW(sum);
+    }
+}
+
+static void sigio_for_a_full_queue(void) {
+    sigset_t set = only(SIGIO);
+    int ends[2];
+    mask(SIG_BLOCK, SIGIO), mask(SIG_BLOCK, SIGRTMIN), limit(RLIMIT_SIGPENDING, 0), MUST(pipe(ends));
+    fcntl(ends[0], F_SETOWN, getpid()), fcntl(ends[0], F_SETSIG, SIGRTMIN), fcntl(ends[0], F_SETFL, O_ASYNC);
+    MUST(write(ends[1], "x", 1)), SHOW(sigtimedwait(&set, 0, &(struct timespec){0}));
+}
+
 int main(int count, char **arguments) {
     become_ordinary_user(), prctl(PR_SET_DUMPABLE, 1);
     IN_CHILD(titles(arguments[0]));
-    void (*parts[])(void) = {guarded, peak, locked_memory, details, notes, shared_by_clone, queues, refusals, errno_of_zero, overruns};
+    void (*parts[])(void) = {guarded, peak, locked_memory, details, notes, shared_by_clone, queues, refusals, errno_of_zero, overruns,
+                              timers_with_one_signal, sigio_for_a_full_queue};
     for (size_t part = 0; part < sizeof parts / sizeof *parts; part++) IN_CHILD(parts[part]());
 }

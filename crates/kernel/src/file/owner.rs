@@ -84,14 +84,20 @@ fn send_event(kernel: &mut Kernel, file: FileId, code: u32, band: u32) {
     send(kernel, file, info);
 }
 
-/// Signals the file's owner, if it has one.
+/// Signals the file's owner, if it has one. A plain `SIGIO` stands for what its queue has no room for.
 pub fn send(kernel: &mut Kernel, file: FileId, info: Info) {
+    let send_to = |kernel: &mut Kernel, target| {
+        let _sigio_is_never_refused = signal::send(kernel, target, info)
+            .or_else(|_| signal::send(kernel, target, Info::kernel(Signal::SIGIO)));
+    };
     match kernel.files[file].owner.recipient {
-        Some(Recipient::Thread(tid)) => {
-            let _nobody_to_tell_of_overflow = signal::send(kernel, Target::Thread(tid), info);
+        Some(Recipient::Thread(tid)) => send_to(kernel, Target::Thread(tid)),
+        Some(Recipient::Process(pid)) => send_to(kernel, Target::Process(pid)),
+        Some(Recipient::Group(group)) => {
+            for pid in kernel.tasks.select(|process| process.group == group) {
+                send_to(kernel, Target::Process(pid));
+            }
         }
-        Some(Recipient::Process(pid)) => signal::send_to_process(kernel, pid, info),
-        Some(Recipient::Group(group)) => signal::send_to_group(kernel, group, info),
         None => {}
     }
 }

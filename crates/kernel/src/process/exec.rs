@@ -4,6 +4,7 @@ use linux_raw_sys::general::{S_ISGID, S_ISUID};
 use tidelock_protocol::record::Event;
 
 use super::{context, exit};
+use crate::filesystem::Access;
 use crate::memory::{self, Program};
 use crate::prelude::*;
 use crate::signal::{self, SigAltStack, Signal, timer};
@@ -45,10 +46,12 @@ pub(super) fn take_credentials(kernel: &mut Kernel, program: &Program) {
     let file = program.dentry.attributes.get();
     let has = |bit: u32| (file.mode ^ file.unprivileged_mode()) & bit != 0;
     let (user, group) = (has(S_ISUID).then_some(file.uid), has(S_ISGID).then_some(file.gid));
+    let is_readable = program.dentry.require(kernel.credentials(), Access::READ).is_ok();
     kernel.change_credentials(|credentials| credentials.exec(user, group));
     let process = kernel.process();
-    process.is_dumpable = !process.credentials.are_raised();
-    process.parent_death_signal.take_if(|_| !process.is_dumpable);
+    let is_raised = process.credentials.are_raised();
+    process.is_dumpable = is_readable && !is_raised;
+    process.parent_death_signal.take_if(|_| is_raised);
 }
 
 /// Whichever thread execs becomes the main one.

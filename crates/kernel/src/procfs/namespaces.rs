@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general::{O_CLOEXEC, S_IFREG};
 
-use super::Shape::Jump;
+use super::Shape::{Jump, Private};
 use super::Table;
 use crate::file::Object;
 use crate::filesystem::Dentry;
@@ -20,7 +20,7 @@ const NS_GET_PARENT: u32 = 0xb702;
 macro_rules! links {
     ($($name:literal $kind:literal $inode:literal,)*) => {&[$((
         $name,
-        Jump(|kernel, _| Ok(Dentry::foreign(kernel, Rc::new(Namespace { kind: $kind, inode: $inode })))),
+        Private(&Jump(|kernel, _| Ok(Dentry::foreign(kernel, Rc::new(Namespace { kind: $kind, inode: $inode }))))),
     )),*]};
 }
 

@@ -17,9 +17,9 @@ const COMMON: Table = &[
     ("gid_map", IDENTITY_MAP),
     (
         "io",
-        Fixed(
+        Private(&Fixed(
             "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0",
-        ),
+        )),
     ),
     ("mountinfo", Composed(machine::mount_details)),
     ("mounts", Composed(machine::mounts)),
@@ -49,7 +49,7 @@ macro_rules! task {
         ("cwd", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.directory)))),
         ("environ", Private(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1)))),
         ("exe", Private(&Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?)))),
-        ("fd", Private(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))]))),
+        ("fd", Private(&Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))]))),
         ("fdinfo", Private(&Dir(&[("", Each(DESCRIPTORS, &Composed(descriptor_details)))]))),
         ("limits", Composed(|kernel, subject| limits(&subject.process(kernel)?.limits))),
         ("maps", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.listing())))),

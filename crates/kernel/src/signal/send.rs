@@ -37,7 +37,7 @@ pub fn send_to_group(kernel: &mut Kernel, group: Pid, info: Info) {
 pub fn send_from_timer(kernel: &mut Kernel, target: Target, info: Info) -> bool {
     let is_waiting = |queue: &mut Pending| info.timer().is_some_and(|id| queue.has_timer(id));
     !queue_of(&mut kernel.tasks, target).is_some_and(is_waiting)
-        && send(kernel, target, info) == Ok(true)
+        && generate(kernel, target, info, info.timer().is_some()) == Ok(true)
 }
 
 pub fn withdraw_timer_signal(tasks: &mut Tasks, target: Target, id: i32) {
@@ -48,6 +48,16 @@ pub fn withdraw_timer_signal(tasks: &mut Tasks, target: Target, id: i32) {
 
 /// Returns whether the signal was queued, as opposed to being dropped or acted on at once.
 pub fn send(kernel: &mut Kernel, target: Target, info: Info) -> Result<bool, Errno> {
+    generate(kernel, target, info, false)
+}
+
+/// A POSIX timer `has_own_place` in the queue, so its signal is neither merged nor refused.
+fn generate(
+    kernel: &mut Kernel,
+    target: Target,
+    info: Info,
+    has_own_place: bool,
+) -> Result<bool, Errno> {
     let signal = info.signal();
     let Some(pid) = living_process(&kernel.tasks, target) else { return Ok(false) };
     if signal == Signal::SIGCONT {
@@ -74,11 +84,11 @@ pub fn send(kernel: &mut Kernel, target: Target, info: Info) -> Result<bool, Err
     }
 
     let Some(queue) = queue_of(&mut kernel.tasks, target) else { return Ok(false) };
-    let is_full = queue.count() as u64 >= limit;
+    let is_full = !has_own_place && queue.count() as u64 >= limit;
     if is_full && signal.is_real_time() && info.code != SI_USER as i32 {
         return Err(Errno::EAGAIN);
     }
-    if queue.set().contains(signal) && (is_full || !signal.is_real_time()) {
+    if !has_own_place && queue.set().contains(signal) && (is_full || !signal.is_real_time()) {
         return Ok(false);
     }
     queue.push(info);

@@ -84,9 +84,10 @@ fn mmap(
         }
         None => anonymous_mapping(kernel, placement, bytes, protection, vm_flags)?,
     };
-    let address = memory::map(kernel, placement, bytes, mapping)?;
+    let address = memory::map(kernel, placement, bytes, mapping);
+    // Also if it is refused, since `mapping` may hold its file.
     filesystem::release_unmapped(kernel);
-    Ok(address)
+    address
 }
 
 fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<VmFlags, Errno> {

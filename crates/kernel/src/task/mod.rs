@@ -221,13 +221,13 @@ impl Kernel {
 
     /// Whether the caller may see the memory and the open files of `pid`: `ptrace_may_access`.
     pub(crate) fn may_look_inside(&self, pid: Pid) -> bool {
-        let (caller, Some(process)) = (self.credentials(), self.tasks.process(pid)) else {
-            return true;
-        };
+        let caller = self.credentials();
+        let may_trace = caller.can(linux_raw_sys::general::CAP_SYS_PTRACE);
+        let Some(process) = self.tasks.process(pid) else { return may_trace || pid != Pid::INIT };
         let other = &*process.credentials;
         let is_only = |ids: Ids, id| [ids.real, ids.effective, ids.saved] == [id; 3];
         pid == self.pid()
-            || caller.can(linux_raw_sys::general::CAP_SYS_PTRACE)
+            || may_trace
             || process.is_dumpable
                 && is_only(other.uid, caller.uid.filesystem)
                 && is_only(other.gid, caller.gid.filesystem)

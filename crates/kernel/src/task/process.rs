@@ -59,8 +59,10 @@ pub struct Process {
     /// The most memory that it has had in programs that have ended, and that any child has had.
     pub peak_bytes: u64,
     pub children_peak_bytes: u64,
-    /// The session whose terminal it has given up with `TIOCNOTTY`.
+    /// The session whose terminal it has given up with `TIOCNOTTY`, or was forked too early to inherit.
     pub left_terminal_of: Option<Pid>,
+    /// For a session's leader whose terminal has hung up, the group that was in the foreground.
+    pub hung_up_foreground: Option<Pid>,
     pub notes: Notes,
     pub has_execed: bool,
     pub is_subreaper: bool,
@@ -134,6 +136,7 @@ impl Process {
             peak_bytes: 0,
             children_peak_bytes: 0,
             left_terminal_of: None,
+            hung_up_foreground: None,
             notes: Notes {
                 oom_adjustment: 0,
                 min_oom_adjustment: 0,

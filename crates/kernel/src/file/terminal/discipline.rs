@@ -75,6 +75,8 @@ pub struct LineDiscipline {
     is_quoting: bool,
     pub output: VecDeque<u8>,
     pub is_stopped: bool,
+    /// The echo that waits for output to be started again.
+    held: Vec<u8>,
     column: usize,
     /// Where `line` began.
     line_column: usize,
@@ -163,6 +165,7 @@ impl LineDiscipline {
             if !settings.has(NOFLSH) {
                 self.flush_input();
                 self.output.truncate(self.committed.0);
+                self.held.clear();
                 self.column = self.committed.1;
             }
             self.is_stopped &= settings.input & IXON == 0;
@@ -217,7 +220,7 @@ impl LineDiscipline {
             self.line_column = self.column;
             self.line.clone().into_iter().for_each(|byte| self.echo(byte));
         } else if byte == b'\n' {
-            if settings.local & (ECHO | ECHONL) != 0 && self.output.len() < QUEUE_BYTES {
+            if settings.local & (ECHO | ECHONL) != 0 && self.has_room_to_echo() {
                 self.send(byte);
             }
             self.end_line(&[byte]);
@@ -320,9 +323,19 @@ impl LineDiscipline {
         }
     }
 
+    fn has_room_to_echo(&self) -> bool {
+        self.output.len() + self.held.len() < QUEUE_BYTES
+    }
+
+    pub fn release_echo(&mut self) {
+        if !self.is_stopped {
+            self.output.extend(self.held.drain(..));
+        }
+    }
+
     /// An echo that finds no room is lost.
     fn echo_as_is(&mut self, bytes: &[u8]) {
-        if self.settings.has(ECHO) && self.output.len() < QUEUE_BYTES {
+        if self.settings.has(ECHO) && self.has_room_to_echo() {
             bytes.iter().for_each(|&byte| self.send(byte));
         }
     }
@@ -349,7 +362,8 @@ impl LineDiscipline {
             _ if has(OLCUC) => (&[byte.to_ascii_uppercase()], self.column + 1),
             _ => (&[byte], self.column + 1),
         };
-        self.output.extend(bytes);
+        self.held.extend(bytes);
         self.column = column;
+        self.release_echo();
     }
 }

@@ -26,11 +26,15 @@ pub fn controlling(terminals: &Terminals, process: &Process) -> Option<(u32, Pid
     Some((terminal.number, terminal.callers_control(process)?.foreground))
 }
 
-/// If `leader` leads a session with a terminal, they part.
+/// If `leader` leads a session with a terminal, they part. The foreground is told, even if the
+/// terminal has hung up before.
 pub fn end_session(kernel: &mut Kernel, leader: Pid) {
     if let Some(terminal) = terminal_of(&kernel.terminals, leader) {
         terminal.signal_foreground(kernel, Signal::SIGHUP);
         terminal.control.set(None);
+    } else if let Some(group) = kernel.process_of(leader).hung_up_foreground.take() {
+        signal::send_to_group(kernel, group, Info::kernel(Signal::SIGHUP));
+        signal::send_to_group(kernel, group, Info::kernel(Signal::SIGCONT));
     }
 }
 
@@ -62,6 +66,10 @@ impl Terminal {
             return Err(Errno::EPERM);
         }
         self.control.set(Some(Control { session, foreground: kernel.process().group }));
+        kernel.process().hung_up_foreground = None;
+        for member in kernel.tasks.select(|process| process.session == session) {
+            kernel.process_of(member).left_terminal_of = (member != pid).then_some(session);
+        }
         Ok(())
     }
 
@@ -86,7 +94,10 @@ impl Terminal {
     }
 
     pub(super) fn hang_up(&self, kernel: &mut Kernel) {
-        if let Some(Control { session, .. }) = self.control.take() {
+        if let Some(Control { session, foreground }) = self.control.take() {
+            if let Some(leader) = kernel.tasks.process_mut(session) {
+                leader.hung_up_foreground = Some(foreground);
+            }
             signal::send_to_process(kernel, session, Info::kernel(Signal::SIGHUP));
             signal::send_to_process(kernel, session, Info::kernel(Signal::SIGCONT));
         }

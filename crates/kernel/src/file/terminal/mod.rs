@@ -118,6 +118,7 @@ impl Terminal {
     /// Notifies each side of all the events that it is ready for, whether or not they are new.
     /// Terminals carry too little for the spurious wake-ups to matter.
     fn announce(&self, kernel: &mut Kernel) {
+        self.discipline.borrow_mut().release_echo();
         kernel.notify(self.master_channel, self.master_readiness());
         kernel.notify(self.slave_channel, self.slave_readiness(1));
     }

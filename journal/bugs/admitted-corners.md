@@ -11,7 +11,7 @@ follow `ptrace_may_access`. A mapping holds its ring open, and delays `IN_DELETE
 a patched copy. A program that is cut short is killed. `ECHOPRT`, and a call's pointer below all that a stack has grown to, stop the run by
 name.
 
-**Test.** `tests/guests/task_corners.c`, `files_holders.c`, `file_terminal.c` and `io_uring_corners.c`; `the_list_of_locks_has_leases`,
+**Test.** `tests/guests/task_corners.c`, `files_holders.c`, `file_terminal.c` and `io_uring_corners.c`, which also shows that a refused `mmap` holds no ring open, as it did in the first fix; `the_list_of_locks_has_leases`,
 `the_greatest_error_that_a_daemon_has_set_grows` and `rare_requests_that_we_cannot_obey_stop_the_host_by_name`.
 
 **Cost.** `RLIMIT_MEMLOCK` starts unlimited and not at 8 MiB: a scenario has no way to raise it, and a server that locks its memory must go

@@ -5,8 +5,8 @@ mode, quoting outlasted a flush, and `^W` needed `ECHOE` and knew no Latin-1.
 
 **Cause.** The line discipline had left those out.
 
-**Fix.** Each follows `n_tty`. Echo still goes on while output is stopped.
+**Fix.** Each follows `n_tty`. Echo waits while output is stopped.
 
-**Test.** `rare_modes` in `tests/guests/file_terminal.c`.
+**Test.** `rare_modes` and `stopped_output` in `tests/guests/file_terminal.c`.
 
 **Cost.** Nothing.

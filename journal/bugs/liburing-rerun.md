@@ -1,0 +1,11 @@
+# liburing's tests, and thousands of reads on one pipe
+
+**How it showed.** Four of liburing 2.3's tests failed (K25), and 4,096 reads on one pipe took over 40 s (K80).
+
+**What was found.** Of its 145 tests 137 pass, and 3 skip themselves. `register-restrictions`, `single-issuer` and `io_uring_register` stop by
+name. `rsrc_tags` fails at the same line on Linux 7.3. `eventfd-disable` gets a notification too many, which io_uring_register(2) allows.
+
+The reads all end, with Linux's results. Each write wakes every waiting read, so the time grows as the square: 2 s for 1,024, and 49 s
+for 4,096 on a busy machine, where Linux takes 0.5 s. The watchdog takes that for computation, so many more could use up `cpu_budget`.
+
+**Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory-and-events) states both.

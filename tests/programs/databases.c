@@ -29,11 +29,23 @@ static void check_row(long counter, long key, const void *bytes, long length) {
 }
 
 static sqlite3 *sqlite;
+static int has_read_failed;
+
+// SQLite takes a read that fails for corruption, so its reads come this way.
+ssize_t pread64(int fd, void *into, size_t length, off64_t offset) {
+    ssize_t result = syscall(SYS_pread64, fd, into, length, offset);
+    has_read_failed |= result < 0 && errno == EIO;
+    return result;
+}
+
+// Only a failed read in the same statement excuses a report of damage.
+static const char *unless_unread(const char *damage) { return has_read_failed ? strerror(EIO) : damage; }
 
 // Runs a statement up to its first row. The result lasts until the next one is run.
 static sqlite3_stmt *query(const char *text, long key, int row_bytes) {
     static sqlite3_stmt *statement;
     int result;
+    has_read_failed = 0;
     do {
         sqlite3_finalize(statement);
         result = sqlite3_prepare_v2(sqlite, text, -1, &statement, 0);
@@ -42,7 +54,7 @@ static sqlite3_stmt *query(const char *text, long key, int row_bytes) {
             result = sqlite3_step(statement);
         }
     } while ((result == SQLITE_BUSY || result == SQLITE_PROTOCOL) && !usleep(200));
-    require(result == SQLITE_ROW || result == SQLITE_DONE, sqlite3_errmsg(sqlite));
+    require(result == SQLITE_ROW || result == SQLITE_DONE, unless_unread(sqlite3_errmsg(sqlite)));
     return statement;
 }
 
@@ -56,7 +68,7 @@ static long sqlite_check(char *pragmas) {
     query("create table if not exists counter (key integer primary key, n)", 0, 0);
     query("create table if not exists rows (key integer primary key, bytes)", 0, 0);
     const char *verdict = (char *)sqlite3_column_text(query("pragma integrity_check", 0, 0), 0);
-    require(!strcmp(verdict, "ok"), "its integrity check fails");
+    require(!strcmp(verdict, "ok"), unless_unread("its integrity check fails"));
     long counter = sqlite_counter();
     for (long key = 0; key < ROWS; key++) {
         sqlite3_stmt *found = query("select bytes from rows where key = ?", key, 0);
@@ -104,9 +116,10 @@ static void on_crash(int signal) { require(0, strsignal(signal)); }
 static long lmdb_check(const char *flags) {
     signal(SIGSEGV, on_crash), signal(SIGBUS, on_crash), signal(SIGABRT, on_crash);
     // LMDB's first opener resets the lock file. If it is killed before that, a second opener that has
-    // been waiting trusts what the power cut left there, and goes back one commit. So they take turns.
+    // been waiting trusts what the power cut left there, and goes back one commit. So where one can
+    // be killed alone, they take turns.
     int turn = MUST(open(".", O_RDONLY));
-    MUST(flock(turn, LOCK_EX));
+    if (!strstr(flags, "racing")) MUST(flock(turn, LOCK_EX));
     LMDB(mdb_env_create(&lmdb));
     LMDB(mdb_env_open(lmdb, ".", (strstr(flags, "writemap") ? MDB_WRITEMAP : 0) | (strstr(flags, "nosync") ? MDB_NOSYNC : 0), 0600));
     close(turn);

@@ -55,6 +55,16 @@ static void sync_the_volume(void) {
     say(syncfs(fd)), say(syncfs(fd)), say(syncfs(folder));
 }
 
+// Only `syncfs` has told of the loss, and not on the file's behalf.
+static void open_after_the_loss(void) {
+    int fd = create("data", 0), ranged = create("data", 0);
+    MUST(fill(fd, 0, 'a')), sleep(1);
+    say(syncfs(fd)), sleep(1);
+    say(fsync(create("data", 0))), say(fsync(create("data", 0)));
+    say(sync_file_range(ranged, 0, 0, SYNC_FILE_RANGE_WRITE));
+    say(sync_file_range(ranged, 0, 0, SYNC_FILE_RANGE_WAIT_AFTER)), say(fsync(ranged));
+}
+
 // Every other page is stored into again, with the bytes that it has, and only those are saved.
 static void store_into_some(long pages) {
     int fd = create("data", 0), direct = create("data", O_DIRECT), saved[2] = {};
@@ -103,6 +113,7 @@ int main(int count, char **arguments) {
     if (!strcmp(how, "overwrite")) overwrite();
     if (!strcmp(how, "ask")) ask_the_device();
     if (!strcmp(how, "syncfs")) sync_the_volume();
+    if (!strcmp(how, "unseen")) open_after_the_loss();
     if (!strcmp(how, "store")) store_into_some(atol(arguments[2]));
     if (!strcmp(how, "direct")) overwrite_in_place(O_DIRECT, write_by_call);
     if (!strcmp(how, "dsync")) overwrite_in_place(O_DSYNC, write_by_call);

@@ -417,6 +417,20 @@ fn volumes_and_binds_are_on_the_disk_wherever_they_lie() {
 }
 
 #[test]
+fn each_boot_mounts_a_volume_at_its_own_place() {
+    let bench = with_tools(
+        "services: { a: { image: tools, volumes: [/above/volume],
+                          command: ['echo . >> /above/volume/x; echo $$(cat /above/volume/x);
+                                     busybox mv /above /old$$(busybox wc -l < /above/volume/x);
+                                     echo /old*/*/*; busybox sync; sleep 99'] } }",
+    );
+    bench.tidelock("import compose.yaml --out s.yaml").expect(0);
+    let cut = "faults: [{ do: crash, at: 10s, for: 1s }]\n";
+    bench.run(&(fs::read_to_string(bench.path("s.yaml")).unwrap() + cut), "run", "").expect(0);
+    assert_eq!(bench.output("run", "a", "stdout"), ".\n/old1/volume/x\n. .\n/old2/volume/x\n");
+}
+
+#[test]
 fn volumes_and_binds_are_mount_points_as_on_linux() {
     const SCRIPT: &str = r#"
         try() { busybox "$@" 2>&1 | busybox sed 's/.*: //'; }

@@ -135,6 +135,14 @@ fn lmdb_loses_nothing() {
     assert_unharmed(suffer("[lmdb, writemap]"));
 }
 
+/// Its own bug, which the guest otherwise avoids, needs one opener to be killed and not the other.
+#[test]
+fn lmdb_loses_nothing_when_its_openers_race_after_power_cuts() {
+    let spares_none = |line: &&str| !line.contains("do: kill") && !line.contains("do: restart");
+    let faults = Vec::from_iter(FAULTS.lines().filter(spares_none)).join("\n");
+    assert_unharmed(suffer_from(&faults, 1, 2, "[lmdb, racing]"));
+}
+
 const WITH_JOURNAL: &str =
     "[sqlite, 'pragma synchronous=extra;pragma journal_mode=delete;pragma wal_autocheckpoint=30']";
 const WITH_LOG: &str =
@@ -152,19 +160,16 @@ fn chaos_harms_neither() {
     }
 }
 
-/// A guest may give up with what its library says of a disk error, which SQLite can take for
-/// corruption. Every run must pass, so the verdict has found such an error behind each exit. No
-/// error excuses a wrong row or a crash.
+/// A guest may give up with what its library says of a disk error. Every run must pass, so the verdict
+/// has found such an error behind each exit. No error excuses damage, a wrong row or a crash.
 #[track_caller]
 fn assert_only_stopped(mut tally: Tally) {
-    const ERRORS: [&str; 7] = [
+    const ERRORS: [&str; 5] = [
         "Input/output error",
         "No space left on device",
         "disk I/O error",
         "database or disk is full",
         "unable to open database file",
-        "database disk image is malformed",
-        "its integrity check fails",
     ];
     assert!(!tally.breakages.is_empty(), "no disk error was met");
     tally.breakages.retain(|why| !ERRORS.contains(&why.as_str()));

@@ -227,6 +227,11 @@ fn syncfs_fails_like_a_sync_and_tells_each_open_file_once_of_any_other_that_has(
 }
 
 #[test]
+fn a_loss_that_no_sync_of_the_file_has_reported_is_told_to_the_next_that_waits() {
+    assert_eq!(with_device("failed_sync", "unseen", 0), " EIO EIO ok ok EIO ok");
+}
+
+#[test]
 fn scattered_stores_save_no_other_lost_pages_or_stop_the_run() {
     assert_eq!(with_device("failed_sync", "store 3000", 0), " EIO ok 1500 0");
     assert!(with_device("failed_sync", "store 33000", 3).contains("runs of lost pages"));

@@ -162,3 +162,51 @@ fn a_search_within_a_search_finds_the_same_code_or_stops_by_name() {
         ended.expect(3).says(name);
     }
 }
+
+#[test]
+fn a_host_may_open_any_number_of_libraries_one_after_another() {
+    let bench = machine("");
+    let build = "for n in $(seq 100); do name=lib$(printf %0200d $n).so
+        sed \"s/lib0\\{200\\}.so/$name/\" local/need > local/$name
+        sed \"s/lib0\\{200\\}.so/$name/\" local/top > local/libtop$n.so; done";
+    let need = format!("lib{:0200}.so", 0);
+    add_library(&bench, &need, "int need;", "");
+    let top = format!(
+        "mv local/{need} local/need; cc -shared -o local/top local/source.c -Wl,--no-as-needed local/need"
+    );
+    shell(&bench, &format!("{top}; {build}")).expect(0);
+    let program = r#"int main() {
+        char name[20]; int opened = 0;
+        for (int n = 1; n <= 100; n++) sprintf(name, "libtop%d.so", n), opened += !!dlopen(name, RTLD_NOW);
+        printf("%d", opened);
+    }"#;
+    assert_eq!(printed_alike(&bench, program, "", ""), "100");
+}
+
+#[test]
+fn a_search_within_a_search_is_not_spoilt_by_what_another_process_has_opened() {
+    let bench = machine("");
+    let source = r#"#include <dlfcn.h>
+        int fork(void), execl(), wait(int *), found;
+        __attribute__((constructor)) void start() {
+            if (!fork()) execl("/proc/self/exe", "program", "other", (char *)0);
+            wait(0), found = !!dlopen("libopened.so.2", RTLD_NOW);
+        }"#;
+    add_library(&bench, "libnesting.so", source, "-fPIC -w");
+    let program = r#"int main(int count) {
+        if (count > 1) return !dlopen("libopened.so.2", RTLD_NOW);
+        printf("%d", *(int *)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"));
+    }"#;
+    assert_eq!(printed_alike(&bench, program, "", ""), "1");
+}
+
+#[test]
+fn filters_and_whole_paths_are_not_taken_for_searches_within_a_search() {
+    let bench = machine("");
+    add_library(&bench, "libfilter.so", "int outer() { return 0; }", "-Wl,-F,libouter.so.1");
+    let program = r#"int outer(); int main() {
+        printf("%d %d", outer(), !!dlsym(RTLD_DEFAULT, "inflate"));
+    }"#;
+    let preload = "LD_PRELOAD=libopened.so.2:/usr/lib/x86_64-linux-gnu/libz.so.1";
+    assert_eq!(printed_alike(&bench, program, "local/libfilter.so", preload), "11 1");
+}

@@ -8,6 +8,7 @@ use tidelock_protocol::lower;
 use tidelock_protocol::world::DiskFault;
 
 use super::dentry::Dentry;
+use super::disk::faults::WritebackErrors;
 use super::disk::{self, Blocks};
 use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Volume};
@@ -23,8 +24,7 @@ pub struct Content {
     /// From the first change on, and only on a host that may lose power.
     pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
-    /// How often its writeback has failed. Each open file reports that once, as with `errseq_t`.
-    pub(super) writeback_errors: u32,
+    pub(super) writeback_errors: WritebackErrors,
 }
 
 /// What a mapping of a file shows.
@@ -51,7 +51,7 @@ impl Content {
             image,
             blocks: None,
             seals: F_SEAL_SEAL,
-            writeback_errors: 0,
+            writeback_errors: WritebackErrors::default(),
         }))
     }
 
@@ -217,6 +217,9 @@ impl Regular<'_> {
         tail.copy(kernel, &mut self.content.borrow_mut().image, from..old_size)?;
         self.erase(kernel, from.min(to)..Extent::BYTES)?;
         self.set_size(kernel, size)?;
+        // Private mappings lose their changes to all that moves, as if it had been cut off.
+        let extent = self.content.borrow().image.mapped_extent();
+        extent.inspect(|extent| kernel.file_resized(extent, old_size, from.min(to)));
         tail.for_each_piece(kernel, from..old_size, |kernel, offset, bytes| {
             let start = offset - from + to;
             self.content.borrow_mut().image.write(kernel, start, bytes)?;

@@ -8,12 +8,11 @@ use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIONREAD, FS_IOC_FIEMAP};
 use tidelock_protocol::record::{Event, Stream};
 use tidelock_protocol::world::ASSERTIONS_FILE;
-use tidelock_protocol::world::DiskFault;
 
 use super::content::Regular;
 use super::dentry::Dentry;
 use super::directory::Listed;
-use super::disk::faults::VolumeErrorsSeen;
+use super::disk::faults::ErrorsSeen;
 use super::disk::{self, Integrity};
 use super::image::PIECE_BYTES;
 use super::inode::Volume;
@@ -28,14 +27,9 @@ pub struct RegularHandle {
     has_written: Cell<bool>,
     /// See [`super::MappedFile`].
     pub(super) mappings: Cell<Weak<ErrorsSeen>>,
-    pub(super) errors_seen: ErrorsSeen,
-    pub volume_errors_seen: VolumeErrorsSeen,
+    pub errors_seen: ErrorsSeen,
+    pub volume_errors_seen: ErrorsSeen,
 }
-
-/// How many of a file's writeback errors came before an open file description was made, or have
-/// been reported through it. Its mappings share the count.
-#[derive(Clone, Default)]
-pub struct ErrorsSeen(Rc<Cell<u32>>);
 
 /// For `O_PATH`.
 pub struct PathHandle(pub Dentry);
@@ -45,7 +39,7 @@ pub struct DirHandle {
     /// Taken whenever reading starts from the beginning. The file's position is a place in it, so
     /// that no change to the directory makes a reader skip or repeat an entry.
     listing: RefCell<Vec<Listed>>,
-    pub volume_errors_seen: VolumeErrorsSeen,
+    pub volume_errors_seen: ErrorsSeen,
 }
 
 /// Moves up to `length` bytes a piece at a time. `step` gets each piece's offset in the transfer and
@@ -104,42 +98,11 @@ pub fn is_for_assertions(dentry: &Dentry) -> bool {
     dentry.path().starts_with(ASSERTIONS_FILE.as_bytes())
 }
 
-fn writeback_errors(dentry: &Dentry) -> u32 {
-    dentry.regular().map_or(0, |file| file.content.borrow().writeback_errors)
-}
-
-impl ErrorsSeen {
-    pub(super) fn sync(
-        &self,
-        kernel: &mut Kernel,
-        dentry: &Dentry,
-        bytes: Range<u64>,
-        integrity: Integrity,
-    ) -> Result<(), Errno> {
-        let synced = disk::sync(kernel, dentry, bytes, integrity);
-        self.report(kernel, dentry, synced)
-    }
-
-    /// A sync also fails, once, if one through another open file has lost pages of this one.
-    fn report(
-        &self,
-        kernel: &mut Kernel,
-        dentry: &Dentry,
-        synced: Result<(), Errno>,
-    ) -> Result<(), Errno> {
-        let errors = writeback_errors(dentry);
-        if self.0.replace(errors) == errors {
-            return synced;
-        }
-        kernel.on_disk_error(DiskFault::FailedSync);
-        Err(Errno::EIO)
-    }
-}
-
 impl RegularHandle {
     pub fn new(kernel: &Kernel, dentry: Dentry, flags: u32) -> Self {
         let holds_assertions = flags & O_ACCMODE != O_RDONLY && is_for_assertions(&dentry);
-        let errors_seen = ErrorsSeen(Rc::new(Cell::new(writeback_errors(&dentry))));
+        let errors_seen = dentry.regular().map(|it| it.content.borrow().writeback_errors.sample());
+        let errors_seen = errors_seen.unwrap_or_default();
         let (has_written, mappings) = Default::default();
         let volume_errors_seen = kernel.filesystem.disk_errors.sample();
         Self { dentry, holds_assertions, has_written, mappings, errors_seen, volume_errors_seen }
@@ -151,7 +114,8 @@ impl RegularHandle {
         bytes: Range<u64>,
         integrity: Integrity,
     ) -> Result<(), Errno> {
-        self.errors_seen.sync(kernel, &self.dentry, bytes, integrity)
+        let synced = disk::sync(kernel, &self.dentry, bytes, integrity);
+        self.errors_seen.report(kernel, &self.dentry, synced)
     }
 
     /// `O_DIRECT` moves whole sectors, straight between the caller's memory and the device.

@@ -57,11 +57,13 @@ pub fn substitute(kernel: &mut Kernel, path: &[u8], flags: u32) -> Option<Dentry
     if path == CACHE_PATH {
         return open_cache(kernel);
     }
-    let below_usr = path.strip_prefix(b"/usr").unwrap_or(path);
-    let name = DEFAULT_DIRECTORIES.iter().find_map(|it| below_usr.strip_prefix(*it))?;
+    let name = in_default_directory(path)?;
     // The linker keeps the cache mapped while it searches for a name, but not for a whole path.
-    mapped_cache(kernel).filter(|_| !kernel.filesystem.libraries.needed.contains(name))?;
-    let library = find(kernel, name)?;
+    let (cache, library) = (mapped_cache(kernel)?, find(kernel, name)?);
+    // Another process may have asked for the name since this one got its cache.
+    if contents(kernel, &cache).split(|&byte| byte == 0).any(|text| text == name) {
+        return None;
+    }
     let exists = Walk::find(kernel, Fd::WORKING_DIRECTORY, path, 0).ok();
     if exists.is_some_and(|it| !it.is_same_file(&library)) || kernel.refers_to_origin(&library) {
         let name = name.escape_ascii();
@@ -69,6 +71,11 @@ pub fn substitute(kernel: &mut Kernel, path: &[u8], flags: u32) -> Option<Dentry
         kernel.stop("NestedLibrarySearch", &detail);
     }
     Some(library)
+}
+
+fn in_default_directory(path: &[u8]) -> Option<&[u8]> {
+    let below_usr = path.strip_prefix(b"/usr").unwrap_or(path);
+    DEFAULT_DIRECTORIES.iter().find_map(|it| below_usr.strip_prefix(*it))
 }
 
 /// The caller is about to map `file`.
@@ -80,10 +87,17 @@ pub fn on_mapping(kernel: &mut Kernel, file: &Dentry) {
     let Some(new) = cache(kernel).filter(|new| !Rc::ptr_eq(&new.inode(), &old.inode())) else {
         return;
     };
-    if new.size() > old.size() {
+    if contents(kernel, &new).len() as u64 >= kernel.replace_mapped_file(&old, &new) {
         kernel.stop("TooManyLibraries", "one `dlopen` or start needs hundreds from `ld.so.conf`");
     }
-    kernel.replace_mapped_file(&old, &new);
+}
+
+/// The bytes of a cache, without its padding.
+fn contents(kernel: &Kernel, cache: &Dentry) -> Vec<u8> {
+    let mut bytes = vec![0; cache.size() as usize];
+    let _stays_zeros = cache.read_at(kernel.platform, 0, &mut bytes);
+    bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+    bytes
 }
 
 fn mapped_cache(kernel: &mut Kernel) -> Option<Dentry> {
@@ -138,6 +152,8 @@ fn examine(kernel: &mut Kernel, file: &Dentry) {
 }
 
 fn need(kernel: &mut Kernel, name: Vec<u8>) {
+    // Opening such a path must not be taken for the search that follows a miss in the cache.
+    let name = in_default_directory(&name).unwrap_or(&name).to_vec();
     if !kernel.filesystem.libraries.needed.contains(&name) && find(kernel, &name).is_some() {
         kernel.filesystem.libraries.needed.insert(name);
         kernel.filesystem.libraries.latest = None;

@@ -5,8 +5,9 @@ use alloc::rc::Weak;
 use core::ops::Range;
 
 use super::dentry::Dentry;
-use super::disk::Integrity;
-use super::handle::{ErrorsSeen, RegularHandle};
+use super::disk::faults::ErrorsSeen;
+use super::disk::{self, Integrity};
+use super::handle::RegularHandle;
 use crate::file::OpenFiles;
 use crate::memory_file::Extent;
 use crate::platform::Protection;
@@ -33,14 +34,14 @@ pub trait Mappings {
     fn is_caller_the_linker(&mut self) -> bool;
     /// The files that the caller has mapped with at least this protection.
     fn mapped_files(&mut self, protection: Protection) -> impl Iterator<Item = &Dentry>;
-    /// The `DT_NEEDED` entries of an ELF file, and nothing for a damaged one.
+    /// The libraries that are loaded with an ELF file, and nothing for a damaged one.
     fn needed_libraries(&mut self, file: &Dentry) -> Vec<Vec<u8>>;
     /// Whether an ELF file names anything by `$ORIGIN`.
     fn refers_to_origin(&mut self, file: &Dentry) -> bool;
     /// Strings among which are the name that the calling linker looks for, and those that it preloads.
     fn possible_library_names(&mut self) -> Vec<Vec<u8>>;
-    /// The caller's mappings of `old` show `new` from now on.
-    fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry);
+    /// The caller's mappings of `old` show `new` from now on. Returns the offset at which they end.
+    fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry) -> u64;
 }
 
 /// What the mappings that were made through one open file description have in common.
@@ -87,7 +88,8 @@ impl MappedFile {
         dentry: &Dentry,
         bytes: Range<u64>,
     ) -> Result<(), Errno> {
-        self.0.sync(kernel, dentry, bytes, Integrity::Data)
+        let synced = disk::sync(kernel, dentry, bytes, Integrity::Data);
+        self.0.report(kernel, dentry, synced)
     }
 }
 

@@ -65,7 +65,7 @@ pub struct Filesystem {
     pseudo_roots: pseudo::Roots,
     contexts: IdMap<Pid, context::SharedContext>,
     disk: Option<Box<disk::Disk>>,
-    disk_errors: disk::faults::VolumeErrors,
+    disk_errors: disk::faults::WritebackErrors,
     inodes_created: u64,
     /// The names that guests have added less those that they have removed, against
     /// [`names::MAX_NAMES`].

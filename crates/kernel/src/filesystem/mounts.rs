@@ -13,6 +13,7 @@ use super::disk::Disk;
 use super::image::Image;
 use super::inode::{Attributes, Body, Inode, Volume};
 use super::lower::{LowerVisibility, Origin};
+use super::names::next_number;
 use super::walk::Walk;
 use crate::prelude::*;
 
@@ -24,7 +25,7 @@ const FIRST_MOUNT_ID: u32 = 100;
 pub struct Mounts {
     /// The root of each mount, by its place in the plan.
     roots: BTreeMap<usize, Dentry>,
-    /// The places of the files that are in memory or mounted there, in the order in which each boot lays them.
+    /// The places of the mounts and of the files in memory, in the order in which each boot lays them.
     volatile: Vec<usize>,
 }
 
@@ -84,8 +85,7 @@ pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     while !pending.is_empty() {
         let place = pending.remove(next_to_lay(kernel, &root, &pending));
         let Some(file) = lay(kernel, &root, place) else { continue };
-        if file.volume != Volume::Disk || file.parent().is_some_and(|it| it.volume != Volume::Disk)
-        {
+        if file.volume != Volume::Disk || file.is_mount_root() {
             kernel.filesystem.mounts.volatile.push(place);
         }
     }
@@ -124,7 +124,7 @@ fn resolved(kernel: &mut Kernel, root: &Dentry, place: usize) -> Vec<u8> {
 }
 
 /// After a power cut, makes again those of the plan's files that were only in memory, and mounts
-/// again what lay on them.
+/// the others again.
 pub fn remount(kernel: &mut Kernel) {
     let Some((root, _)) = kernel.filesystem.top.clone() else { return };
     make_runtime_directories(kernel, &root);
@@ -132,13 +132,29 @@ pub fn remount(kernel: &mut Kernel) {
         match kernel.filesystem.mounts.roots.get(&place).cloned() {
             Some(kept) if kept.volume == Volume::Disk => {
                 if let Some((dir, name)) = mount_point(kernel, &root, place) {
-                    kept.move_to(&dir, name.as_bytes());
-                    dir.cover_origin(name.as_bytes(), kept);
+                    mount_again(kernel, kept, &dir, &name);
                 }
             }
             _ => drop(lay(kernel, &root, place)),
         }
     }
+}
+
+/// If a guest has renamed a directory above `mount`, only the empty mount point stays there.
+fn mount_again(kernel: &mut Kernel, mount: Dentry, dir: &Dentry, name: &str) {
+    if let Some(old) = mount.parent().filter(|it| it.volume == Volume::Disk) {
+        let old_name = String::from_utf8_lossy(&mount.name()).into_owned();
+        if old.is_same_file(dir) && old_name == name {
+            return;
+        }
+        let (mode, body) = match mount.is_dir() {
+            true => (S_IFDIR | 0o755, Dir::body(None)),
+            false => (S_IFREG | 0o644, Content::body(Image::generated(b""))),
+        };
+        add(kernel, &old, &old_name, mode, Volume::Disk, body);
+    }
+    mount.move_to(dir, name.as_bytes());
+    dir.cover_origin(name.as_bytes(), mount);
 }
 
 fn make_runtime_directories(kernel: &mut Kernel, root: &Dentry) {
@@ -165,9 +181,21 @@ fn root_at(kernel: &Kernel, path: &str) -> Dentry {
 }
 
 /// The entry counts as one of the lower layer's: no journal has it, and it isn't stored at the end.
-fn add(kernel: &Kernel, dir: &Dentry, name: &str, mode: u32, volume: Volume, body: Body) -> Dentry {
+fn add(
+    kernel: &mut Kernel,
+    dir: &Dentry,
+    name: &str,
+    mode: u32,
+    volume: Volume,
+    body: Body,
+) -> Dentry {
     let attributes = Attributes::installed(mode, kernel.plan.uid);
-    cover(dir, name, Inode::new(dir.number_of_child(name.as_bytes()), volume, attributes, body))
+    // After the first boot, a file that a guest has renamed may have the number that follows from the name.
+    let number = match kernel.filesystem.top.is_some() && volume == Volume::Disk {
+        true => next_number(&mut kernel.filesystem),
+        false => dir.number_of_child(name.as_bytes()),
+    };
+    cover(dir, name, Inode::new(number, volume, attributes, body))
 }
 
 fn cover(dir: &Dentry, name: &str, inode: Rc<Inode>) -> Dentry {

@@ -219,7 +219,7 @@ fn set_entry(kernel: &mut Kernel, last: &Last, child: Option<Dentry>) {
     last.dir.set_child(&last.name, child);
 }
 
-fn next_number(filesystem: &mut Filesystem) -> u64 {
+pub(super) fn next_number(filesystem: &mut Filesystem) -> u64 {
     // Well above the numbers of pipes and sockets.
     const FIRST: u64 = 1 << 31;
     filesystem.inodes_created += 1;

@@ -56,6 +56,9 @@ pub fn mount(kernel: &mut Kernel, old: Filesystem) {
     mounts::remount(kernel);
     for dentry in all_dentries(&kernel.filesystem) {
         dentry.opens.set(0);
+        dentry
+            .regular()
+            .inspect(|it| it.content.borrow_mut().writeback_errors = Default::default());
         if let Body::Fifo(pipe) = &dentry.body {
             pipe.renew(&mut kernel.waits);
         }

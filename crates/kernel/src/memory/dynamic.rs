@@ -13,6 +13,8 @@ const DT_NULL: u64 = elf_uapi::DT_NULL as u64;
 const DT_NEEDED: u64 = elf_uapi::DT_NEEDED as u64;
 const DT_STRTAB: u64 = elf_uapi::DT_STRTAB as u64;
 const DT_STRSZ: u64 = elf_uapi::DT_STRSZ as u64;
+const DT_AUXILIARY: u64 = 0x7fff_fffd;
+const DT_FILTER: u64 = 0x7fff_ffff;
 const MAX_ENTRIES: u64 = 4096;
 const MAX_STRINGS_BYTES: u64 = 64 << 20;
 
@@ -43,7 +45,7 @@ impl Section {
     }
 }
 
-/// The `DT_NEEDED` entries.
+/// The libraries that are loaded with this one.
 pub fn needed_libraries(platform: &dyn Platform, dentry: &Dentry) -> Vec<Vec<u8>> {
     let Some(section) = Section::read(platform, dentry) else { return Vec::new() };
     let name = |offset: u64| {
@@ -51,7 +53,8 @@ pub fn needed_libraries(platform: &dyn Platform, dentry: &Dentry) -> Vec<Vec<u8>
         dentry.read_at(platform, section.strings.checked_add(offset)?, &mut name).ok()?;
         Some(text_of(&name).to_vec())
     };
-    section.values(DT_NEEDED).map(name).collect::<Option<_>>().unwrap_or_default()
+    let offsets = [DT_NEEDED, DT_AUXILIARY, DT_FILTER].map(|tag| section.values(tag));
+    offsets.into_iter().flatten().map(name).collect::<Option<_>>().unwrap_or_default()
 }
 
 /// The string table: the names of the libraries and symbols that the file imports or exports.

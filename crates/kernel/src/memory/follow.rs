@@ -71,16 +71,18 @@ impl Mappings for Kernel {
         super::dynamic::possible_names(self)
     }
 
-    fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry) {
-        let views = views_of_file(self.spaces.memory_here(), old);
+    fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry) -> u64 {
+        let (views, mut end) = (views_of_file(self.spaces.memory_here(), old), 0);
         for (pages, old) in Vec::from_iter(views.map(|(pages, it)| (pages.clone(), it.clone()))) {
             let (offset, file) = (old.offset_at(0), old.file().cloned());
+            end = end.max(old.offset_at(pages.end));
             if let Ok(new) =
                 Mapping::of_file(self, new.clone(), offset, old.protection, old.vm_flags)
             {
                 install(self, pages, new.through(file));
             }
         }
+        end
     }
 }
 

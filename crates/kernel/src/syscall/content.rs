@@ -168,7 +168,13 @@ fn sync_file_range(
         _ if !matches!(dentry.kind(), S_IFREG | S_IFDIR) => return Err(Errno::ESPIPE.into()),
         0 => {}
         SYNC_FILE_RANGE_WRITE => disk::start_write_back(kernel, &dentry, span(offset, length)),
-        _ => disk::write_back(kernel, &dentry, span(offset, length))?,
+        _ => {
+            let written = disk::write_back(kernel, &dentry, span(offset, length));
+            match kernel.object_at::<filesystem::RegularHandle>(fd) {
+                Ok((_, handle)) => handle.errors_seen.report(kernel, &dentry, written)?,
+                Err(_) => written?,
+            }
+        }
     }
     Ok(0)
 }

@@ -19,22 +19,44 @@ use crate::prelude::*;
 /// Each run of lost pages takes two real mappings, of the 65,530 that a process usually may have.
 const MAX_MAPPED_LOST_RUNS: usize = 16_384;
 
-/// The disk's failed writebacks since the last boot: the `errseq_t` of Linux's superblock.
+/// The failed writebacks of a file, or of the whole disk, since the last boot: Linux's `errseq_t`.
 #[derive(Default)]
-pub struct VolumeErrors {
+pub struct WritebackErrors {
     count: u32,
-    /// How many of them some `syncfs` has reported.
+    /// How many of them somebody has been told of.
     reported: u32,
 }
 
-/// How many of the [`VolumeErrors`] an open file description needn't be told of.
-#[derive(Default)]
-pub struct VolumeErrorsSeen(Cell<u32>);
+/// How many [`WritebackErrors`] an open file description needn't be told of. Its mappings share that.
+#[derive(Clone, Default)]
+pub struct ErrorsSeen(Rc<Cell<u32>>);
 
-impl VolumeErrors {
+impl WritebackErrors {
     /// For a new open file description, which is still told of an error that nobody has seen.
-    pub fn sample(&self) -> VolumeErrorsSeen {
-        VolumeErrorsSeen(Cell::new(self.reported))
+    pub fn sample(&self) -> ErrorsSeen {
+        ErrorsSeen(Rc::new(Cell::new(self.reported)))
+    }
+
+    /// Whether any are new to `seen`. Afterwards none are.
+    fn tell(&mut self, seen: &ErrorsSeen) -> bool {
+        self.reported = self.count;
+        seen.0.replace(self.count) != self.count
+    }
+}
+
+impl ErrorsSeen {
+    /// Follows a wait for the device. That also fails, once, if another has lost pages of the file.
+    pub fn report(
+        &self,
+        kernel: &mut Kernel,
+        dentry: &Dentry,
+        waited: Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        if !dentry.regular().is_some_and(|it| it.content.borrow_mut().writeback_errors.tell(self)) {
+            return waited;
+        }
+        kernel.on_disk_error(DiskFault::FailedSync);
+        Err(Errno::EIO)
     }
 }
 
@@ -89,7 +111,7 @@ pub(super) fn before_sync(
 
 fn lose(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), Errno> {
     super::finish_writes(kernel);
-    dentry.regular().inspect(|file| file.content.borrow_mut().writeback_errors += 1);
+    dentry.regular().inspect(|file| file.content.borrow_mut().writeback_errors.count += 1);
     kernel.filesystem.disk_errors.count += 1;
     blocks::edit(kernel, &dentry.inode(), |kernel, blocks, cache| {
         blocks.find_mapped_writes(kernel, cache, bytes.clone())?;
@@ -104,7 +126,7 @@ fn lose(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), E
 }
 
 /// `syncfs`. It fails as a sync of each written file would, and also, once, if any other sync has.
-pub fn sync_volume(kernel: &mut Kernel, seen: &VolumeErrorsSeen) -> Result<(), Errno> {
+pub fn sync_volume(kernel: &mut Kernel, seen: &ErrorsSeen) -> Result<(), Errno> {
     if kernel.disk_has(DiskFault::FailedSync) {
         for file in all_dentries(&kernel.filesystem) {
             if file.volume == Volume::Disk && is_written(&file) {
@@ -113,9 +135,7 @@ pub fn sync_volume(kernel: &mut Kernel, seen: &VolumeErrorsSeen) -> Result<(), E
         }
     }
     super::sync_all(kernel);
-    let errors = &mut kernel.filesystem.disk_errors;
-    errors.reported = errors.count;
-    if seen.0.replace(errors.count) == errors.count {
+    if !kernel.filesystem.disk_errors.tell(seen) {
         return Ok(());
     }
     kernel.on_disk_error(DiskFault::FailedSync);

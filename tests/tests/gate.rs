@@ -112,6 +112,38 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
     assert!(!store.log(0).rsplit("joining").next().unwrap().contains("comparing"));
 }
 
+/// Left to itself, Ceph replaces the history of the two with that of the one, if it is longer.
+#[test]
+fn a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out() {
+    let mut store = Rig::new(3);
+    (0..3).for_each(|node| store.start_node(node));
+    store.wait_until_whole();
+    store.back_up(0);
+    for node in 0..3 {
+        store.kill(node);
+        fs::remove_dir_all(store.cluster.disk(Server::Store(node))).unwrap();
+    }
+    (0..3).for_each(|node| store.start_node(node));
+    store.wait_until_whole();
+    let ask = |plan, method| request(&plan, Access::Write, 1, method, "/saved").0 == 200;
+    eventually("a write", || ask(store.cluster.store(), "PUT"));
+
+    store.roll_back(0);
+    store.start_node(0);
+    let is_at_the_gate = || matches!(store.stage(0), Stage::MonitorAtGate(_));
+    eventually("it has come to the gate", || store.stage(0) > Stage::Starting);
+    eventually("the others go on", || ask(store.cluster.store(), "PUT"));
+    thread::sleep(Duration::from_secs(10));
+    assert!(is_at_the_gate());
+    eventually("it is named", || store.status().stdout.contains("different stores"));
+
+    store.kill(0);
+    fs::remove_dir_all(store.cluster.disk(Server::Store(0))).unwrap();
+    store.start_node(0);
+    store.wait_until_whole();
+    eventually("a read", || ask(store.cluster.store(), "GET"));
+}
+
 /// Left to itself, Ceph forms a quorum of the two, and breaks.
 #[test]
 fn two_stale_nodes_wait_for_the_third() {

@@ -166,6 +166,12 @@ impl Ceph {
         self.role().map(|(quorum, _)| quorum)
     }
 
+    /// When the store was made, in UTC. Until the monitors have agreed on a map, each has its own.
+    pub fn creation_time(&self) -> Option<String> {
+        let map = &self.ask::<Value>("mon", json!({ "prefix": "mon_status" })).ok()?["monmap"];
+        map["created"].as_str().filter(|_| map["epoch"].as_u64() > Some(0)).map(Into::into)
+    }
+
     /// Since the monitor started.
     pub fn monitor_counter(&self, logger: &str, name: &str) -> Option<u64> {
         let request = json!({ "prefix": "perf dump", "logger": logger });

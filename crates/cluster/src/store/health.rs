@@ -20,6 +20,8 @@ pub enum Condition {
     Silent,
     /// Its link to that node is broken.
     Yielding(Ipv4Addr),
+    /// It is kept at the gate, since some node's disk is of another store.
+    Foreign,
     Returning(Stage),
     NoQuorum,
     OsdDown,
@@ -53,7 +55,12 @@ pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
     let newest_election = views.iter().flatten().filter_map(election).max();
     let all: Vec<_> = views.iter().flatten().filter_map(|view| view.copies.as_ref()).collect();
     let newest_map = all.iter().map(|it| it.epoch).max();
+    let is_foreign = |view: &View| {
+        view.status.stage < Stage::MonitorAdmitted
+            && views.iter().flatten().any(|other| other.status.is_foreign_to(&view.status))
+    };
     let condition = |view: &View| match &view.copies {
+        _ if is_foreign(view) => Condition::Foreign,
         _ if view.status.stage != Stage::Serving => Condition::Returning(view.status.stage),
         _ if view.quorum.is_none() || election(view) != newest_election => Condition::NoQuorum,
         None => Condition::OsdDown,
@@ -79,6 +86,8 @@ impl fmt::Display for Condition {
             Self::Yielding(peer) => {
                 write!(formatter, "stands aside, since its link to {peer} is broken")
             }
+            Self::Foreign => formatter
+                .write_str("waiting, since its disk and another node's are of different stores"),
             Self::Returning(stage) => stage.fmt(formatter),
             Self::NoQuorum => formatter.write_str("has no quorum"),
             Self::OsdDown => formatter.write_str("has an OSD that is down"),

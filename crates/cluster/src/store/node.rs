@@ -29,6 +29,8 @@ const SUCCESSOR_POLL_PERIOD: Duration = Duration::from_millis(50);
 const SUPERSEDING_TIME: Duration = Duration::from_secs(15);
 /// Holds the identity of the node whose folder it is.
 const OWNER: &str = "tidelock-node";
+/// Holds the time at which the store was made that the folder belongs to.
+const CREATED: &str = "store-created";
 
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
@@ -78,7 +80,8 @@ impl Node {
         let _lock = claim(folder, &plan.uuid(&format!("osd.{index}")))?;
         let ceph = Ceph { folder: folder.canonicalize()? };
         let status = Published::default();
-        status.change(|status| status.is_trusted = options.is_trusted);
+        let lineage = read_lineage(folder)?;
+        status.change(|status| (status.is_trusted, status.lineage) = (options.is_trusted, lineage));
         let asked = (ceph.clone(), status.clone());
         plan.publish(index, move |question| match question {
             Question::Status => serde_json::to_vec(&asked.1.get()),
@@ -163,13 +166,23 @@ impl Node {
         self.enter(Stage::MonitorAdmitted);
         self.daemons
             .push(self.ceph.start("ceph-mon", &format!("-i {index} --keyring mon/keyring"))?);
-        self.wait_until(|node| node.ceph.quorum().is_some())
+        self.wait_until(|node| node.ceph.quorum().is_some())?;
+        while self.status.get().lineage.is_none() {
+            let Some(time) = self.ceph.creation_time() else {
+                self.rest()?;
+                continue;
+            };
+            private::write(&self.ceph.folder.join(CREATED), time + "\n")?;
+            let lineage = read_lineage(&self.ceph.folder)?;
+            self.status.change(|status| status.lineage = lineage);
+        }
+        Ok(())
     }
 
     fn passes_monitor_gate(&self, at_gate: Stage) -> bool {
         let look = || {
             let (mut views, mut ours) = (self.plan.views(Question::Monitor), View::default());
-            ours.status.stage = at_gate;
+            (ours.status.stage, ours.status.lineage) = (at_gate, self.status.get().lineage);
             views[self.index] = Some(ours);
             let is_admitted = gate::admits_monitor(self.index, &views);
             let stage = if is_admitted { Stage::MonitorAnnounced } else { at_gate };
@@ -314,7 +327,9 @@ impl Successors {
             let (plan, flag) = (plan.clone(), Arc::downgrade(&is_found));
             thread::spawn(move || {
                 while let Some(flag) = flag.upgrade() {
-                    if rule(index, &plan.views(question)) {
+                    let views = plan.views(question);
+                    // Its own answer says which store it belongs to.
+                    if views[index].is_some() && rule(index, &views) {
                         return flag.store(true, Relaxed);
                     }
                     sleep(SUCCESSOR_POLL_PERIOD);
@@ -327,6 +342,16 @@ impl Successors {
             of_osd: search(Question::Daemons, gate::is_superseded),
         }
     }
+}
+
+/// Only the digits count, since Ceph might one day write the time in another way.
+fn read_lineage(folder: &Path) -> io::Result<Option<u64>> {
+    let time = match fs::read(folder.join(CREATED)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        time => time?,
+    };
+    let add = |number: u64, digit: u8| number.wrapping_mul(10).wrapping_add((digit - b'0').into());
+    Ok(Some(time.into_iter().filter(u8::is_ascii_digit).take(20).fold(0, add)))
 }
 
 /// Locks the folder, and makes it private. Fails unless it is empty, or marked with `identity`.

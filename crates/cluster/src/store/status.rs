@@ -30,6 +30,9 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub stage: Stage,
+    /// Which store its disk belongs to, once its monitor has been in a quorum. A plan that is started
+    /// with every folder empty makes another store.
+    pub lineage: Option<u64>,
     /// The last election that its monitor won, and whose quorum has committed a write.
     pub settled_election: Option<u64>,
     /// A promise that its monitor releases no pool while another node needs them held.
@@ -51,6 +54,12 @@ pub(super) struct Published(Arc<Mutex<Status>>);
 impl Stage {
     pub(super) fn needs_held_pools(self) -> bool {
         matches!(self, Self::OsdAtGate | Self::OsdPeering)
+    }
+}
+
+impl Status {
+    pub(super) fn is_foreign_to(&self, other: &Self) -> bool {
+        self.lineage.zip(other.lineage).is_some_and(|(ours, theirs)| ours != theirs)
     }
 }
 

@@ -19,7 +19,14 @@ pub fn has_quorum_without(me: usize, views: &[Option<View>]) -> bool {
         view.quorum.as_ref().filter(|it| view.status.settled_election == Some(it.election))
     });
     let mut without_me = settled.filter(|quorum| !quorum.members.contains(&me));
+    let voters = views.iter().flatten().filter(|view| view.quorum.is_some());
     without_me.any(|quorum| quorums().filter(|it| *it == Some(quorum)).count() > views.len() / 2)
+        && !are_of_two_stores(voters.chain(&views[me]))
+}
+
+/// The logs of two stores can't be compared, and Ceph would replace the shorter with the longer.
+fn are_of_two_stores<'a>(views: impl Iterator<Item = &'a View> + Clone) -> bool {
+    views.clone().any(|one| views.clone().any(|other| one.status.is_foreign_to(&other.status)))
 }
 
 /// A monitor may join a quorum that the others have without it, since it then learns from them.
@@ -32,6 +39,8 @@ pub fn has_quorum_without(me: usize, views: &[Option<View>]) -> bool {
 pub fn admits_monitor(me: usize, views: &[Option<View>]) -> bool {
     if has_quorum_without(me, views) {
         return true;
+    } else if are_of_two_stores(views.iter().flatten()) {
+        return false;
     }
     let (mut waiting, mut running) = (Vec::new(), 0);
     for (index, view) in views.iter().enumerate() {

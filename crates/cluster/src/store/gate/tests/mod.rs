@@ -70,6 +70,21 @@ fn admitted(views: &[Option<View>]) -> Vec<usize> {
 }
 
 #[test]
+fn monitors_of_two_stores_never_meet() {
+    let of = |lineage, mut view: Option<View>| {
+        view.as_mut()?.status.lineage = Some(lineage);
+        view
+    };
+    let (leader, peon) = (of(1, leading(4, &[0, 1, 2])), of(1, voting(4, &[0, 1, 2])));
+    let beside_a_quorum =
+        |last| [leader.clone(), peon.clone(), peon.clone(), of(2, waiting(99)), last];
+    assert_eq!(admitted(&beside_a_quorum(of(1, waiting(3)))), [4]);
+    assert_eq!(admitted(&beside_a_quorum(waiting(0))), [4]);
+    assert_eq!(admitted(&[of(1, waiting(5)), of(2, waiting(99)), waiting(0)]), [0; 0]);
+    assert_eq!(admitted(&[of(1, waiting(5)), waiting(0), waiting(0)]), [0, 1]);
+}
+
+#[test]
 fn a_monitor_joins_a_quorum_of_others_but_never_completes_one_unchecked() {
     assert_eq!(admitted(&[leading(4, &[0, 1]), voting(4, &[0, 1]), waiting(0)]), [2]);
     let (leader, peon) = (leading(4, &[0, 1, 2]), voting(4, &[0, 1, 2]));

@@ -2,7 +2,8 @@
 //! saw, and says what a power cut after each might leave.
 //!
 //! A file's bytes last only once the file is synced, and a name only once its directory is. Whatever
-//! is not synced may last too, in any order.
+//! is not synced may last too, in any order. `syncfs` vouches for names alone: it doesn't tell of a
+//! failed write that another program's `syncfs` has met first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -25,14 +26,28 @@ struct Node {
 }
 
 pub struct Disk {
-    /// It was empty at first, and was the command's working directory.
+    /// The command's working directory.
     root: PathBuf,
     nodes: Vec<Node>,
 }
 
 impl Disk {
+    /// Takes what is there for the work of a writer that was killed before it synced any name.
     pub fn new(root: &Path) -> Self {
-        Self { root: root.into(), nodes: vec![Node::default()] }
+        let mut disk = Self { root: root.into(), nodes: vec![Node::default()] };
+        let mut pending = vec![root.to_owned()];
+        while let Some(folder) = pending.pop() {
+            for entry in folder.read_dir().into_iter().flatten().flatten() {
+                disk.create(&entry.path());
+                pending.push(entry.path());
+            }
+        }
+        disk
+    }
+
+    fn create(&mut self, path: &Path) {
+        self.nodes.push(Node::default());
+        self.name(path, Some(self.nodes.len() - 1));
     }
 
     /// `line` is a call that succeeded, as `strace -y` prints it.
@@ -43,17 +58,14 @@ impl Disk {
         let (Some(first), Some(last)) = (paths.first(), paths.last()) else { return };
         match call.trim_end_matches("at2").trim_end_matches("at") {
             "open" if !arguments.contains("O_CREAT") || self.find(first).is_some() => {}
-            "open" | "cre" | "mkdir" | "symlink" => {
-                self.nodes.push(Node::default());
-                self.name(last, Some(self.nodes.len() - 1));
-            }
+            "open" | "cre" | "mkdir" | "symlink" => self.create(last),
             "link" => self.name(last, self.find(first)),
             "rename" => {
                 self.name(last, self.find(first));
                 self.name(first, None);
             }
             "unlink" | "rmdir" => self.name(first, None),
-            "syncfs" => self.nodes.iter_mut().for_each(Node::sync),
+            "syncfs" => self.nodes.iter_mut().for_each(Node::sync_names),
             "fsync" | "fdatasync" => {
                 self.find(first).into_iter().for_each(|it| self.nodes[it].sync())
             }
@@ -141,8 +153,12 @@ pub fn is_draft(name: &Path) -> bool {
 }
 
 impl Node {
-    fn sync(&mut self) {
+    fn sync_names(&mut self) {
         self.synced_entries = self.entries.clone();
+    }
+
+    fn sync(&mut self) {
+        self.sync_names();
         self.has_unsynced_bytes = false;
     }
 }

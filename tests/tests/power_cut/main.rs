@@ -10,26 +10,50 @@ use std::process::Command;
 
 use rayon::prelude::*;
 use tidelock_tests::sweeps::by_seed;
-use tidelock_tests::{Bench, alone, binary, execute};
+use tidelock_tests::{Bench, Ended, alone, binary, execute};
 
 use self::disk::{CALLS, Disk, Remains, is_draft};
 
 const FILES: &str = "-c 'echo said; mkdir -p a/b empty; echo kept > a/b/file; ln -s a/b link'";
 
-/// Records `tidelock ARGUMENTS`, which works in a folder that is empty, beside `s.yaml`. Then calls
-/// `judge` with a bench for each state that might remain, and whether the command had succeeded.
-fn cut_at_each_step(bench: &Bench, arguments: &str, judge: impl Fn(&Bench, bool) + Sync) {
-    fs::create_dir(bench.path("disk")).unwrap();
+/// Runs `tidelock ARGUMENTS` in the folder `disk`, beside `s.yaml`. Returns how it ended, that folder as
+/// it was before, and the calls.
+fn record(bench: &Bench, arguments: &str) -> (Ended, Disk, Vec<String>) {
+    fs::create_dir_all(bench.path("disk")).unwrap();
     let root = bench.path("disk").canonicalize().unwrap();
+    let disk = Disk::new(&root);
     // Guests and the runs of a sweep's seeds are other programs, and store nothing themselves.
     let mut strace = Command::new("strace");
     strace.args("-f -b execve -y -z -qq -s 0 -e signal=none -o ../calls -e".split(' ')).arg(CALLS);
     strace.env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
-    execute(strace.arg(binary("tidelock")).args(arguments.split(' ')).current_dir(&root)).expect(0);
+    let ended =
+        execute(strace.arg(binary("tidelock")).args(arguments.split(' ')).current_dir(&root));
+    let is_pid = |it: char| it.is_ascii_digit() || it == ' ';
+    let calls = fs::read_to_string(bench.path("calls")).unwrap();
+    (ended, disk, calls.lines().map(|line| line.trim_start_matches(is_pid).into()).collect())
+}
 
-    let (mut disk, mut states) = (Disk::new(&root), BTreeSet::new());
-    for line in fs::read_to_string(bench.path("calls")).unwrap().lines() {
-        let call = line.trim_start_matches(|it: char| it.is_ascii_digit() || it == ' ');
+/// Asserts that no power cut after the command can take any of the files below `folder`, or their bytes.
+#[track_caller]
+fn leaves_for_good(bench: &Bench, arguments: &str, folder: &str) -> Ended {
+    let (ended, mut disk, calls) = record(bench, arguments);
+    calls.iter().for_each(|call| disk.apply(call));
+    let (states, files) = (disk.after_a_power_cut(), bench.files(&format!("disk/{folder}")));
+    assert!(!files.is_empty());
+    for file in &files {
+        let path = file.strip_prefix(bench.path("disk")).unwrap();
+        let is_whole = |remains: &Remains| remains.get(path).is_some_and(|it| it.1);
+        assert!(states.iter().all(is_whole), "{path:?} may be lost");
+    }
+    ended
+}
+
+/// Records a command that works in an empty folder. Then calls `judge` with a bench for each state that
+/// might remain, and whether the command had succeeded.
+fn cut_at_each_step(bench: &Bench, arguments: &str, judge: impl Fn(&Bench, bool) + Sync) {
+    let ((ended, mut disk, calls), mut states) = (record(bench, arguments), BTreeSet::new());
+    ended.expect(0);
+    for call in &calls {
         disk.apply(call);
         if !call.contains("write") && !call.contains("O_RDONLY") {
             states.extend(disk.after_a_power_cut().into_iter().map(|remains| (remains, false)));
@@ -126,4 +150,28 @@ fn a_store_is_sound_and_its_sweep_goes_on() {
         after.tidelock(&resume).expect(0).says("2 passed");
         after.tidelock("verify new/store").expect(0).says("2 runs");
     });
+}
+
+#[test]
+fn a_result_that_is_reported_lasts_though_its_writer_was_killed_before_it_synced() {
+    // Beyond a thousand directories, a listing syncs them in another way.
+    for strays in [0, 1001] {
+        let bench = bench_with("-c true");
+        bench.tidelock("sweep s.yaml --seeds 1..2 --store disk/store").expect(0);
+        (0..strays).for_each(|it| bench.write(&format!("disk/store/seeds/stray{it}/file"), ""));
+        // The store's own name was synced before anything was put in it.
+        fs::rename(bench.path("disk"), bench.path("outer")).unwrap();
+        fs::rename(bench.path("outer/store"), bench.path("disk")).unwrap();
+        leaves_for_good(&bench, "results .", "seeds").expect(0).says("2 passed");
+    }
+}
+
+#[test]
+fn a_plan_and_the_mark_of_a_nodes_folder_last() {
+    let (bench, plan) = (Bench::default(), "store plan plan.json 192.0.2.1 192.0.2.2 192.0.2.3");
+    leaves_for_good(&bench, plan, "").expect(0);
+    fs::rename(bench.path("disk/plan.json"), bench.path("plan.json")).unwrap();
+    // It ends once it has its folder, since that address is not this machine's.
+    let serve = "store serve ../plan.json new/node --address 192.0.2.1 --size-gib 1";
+    leaves_for_good(&bench, serve, "new").says("assign requested address");
 }

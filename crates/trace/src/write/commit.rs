@@ -12,10 +12,10 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 
 use crate::error::IoContext;
-use crate::{Error, Manifest, Result, Stored, layout};
+use crate::{Error, Manifest, Result, Stored};
 
-/// With more files than this, one sync of the whole file system is quicker than one for each. With
-/// fewer it is not worth waiting for other programs' writes.
+/// With more files than this, one sync of the whole file system leaves little for each file's own
+/// to do. With fewer it is not worth waiting for other programs' writes.
 const MAX_SEPARATE_SYNCS: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,17 +38,13 @@ pub fn commit(
         Durability::Scratch => Ok(()),
     };
     let path = folder.path();
-    if manifest.files.len() <= MAX_SEPARATE_SYNCS {
-        let paths = needing_sync(&manifest.files);
-        paths.into_par_iter().try_for_each(|relative| sync(&path.join(relative)))?;
-    } else if durability == Durability::Synced {
+    if manifest.files.len() > MAX_SEPARATE_SYNCS && durability == Durability::Synced {
         let synced = File::open(path).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
         synced.trying_to("sync", path)?;
-        // A new descriptor isn't told of writes that failed before it was opened; a file's is.
-        if !manifest.digest_only {
-            sync(&path.join(layout::BLOCKS))?;
-        }
     }
+    // Only a file's own sync tells of a failed write that another program's `syncfs` has met first.
+    let paths = needing_sync(&manifest.files);
+    paths.into_par_iter().try_for_each(|relative| sync(&path.join(relative)))?;
 
     let manifest_path = path.join(manifest.file_name());
     fs::write(&manifest_path, manifest.to_bytes()).trying_to("write", &manifest_path)?;

@@ -231,6 +231,17 @@ fn a_rotten_trace_is_made_again_though_its_seed_once_had_a_failed_attempt() {
 }
 
 #[test]
+fn seeds_that_failed_before_any_had_a_result_are_tried_again() {
+    let bench = hooked_bench("/bin/true", "");
+    let sweep = "sweep s.yaml --store store --jobs 1 --seeds 1..3";
+    let with = |hook| execute(bench.command(sweep.split(' ')).env("HOOK", hook));
+    with("kill -KILL $$").expect(4);
+    with("[ $TIDELOCK_SEED != 3 ] || kill -KILL $$").expect(4).says("2 passed");
+    // This time the machine has shown that it can run others.
+    with("true").expect(4).says("2 passed");
+}
+
+#[test]
 fn a_branch_and_an_input_that_only_it_has_read_are_repaired() {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/sh", "-c 'read line < /scenario/conf; exit 1'"));

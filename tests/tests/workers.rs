@@ -128,6 +128,51 @@ fn a_worker_follows_a_store_that_is_emptied_and_uses_none_of_the_old_files() {
 }
 
 #[test]
+fn so_does_one_whose_store_keeps_its_head_even_in_the_middle_of_a_run() {
+    let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/conf"));
+    let _worker = rig.worker("one", HOLD);
+    rig.bench.write("conf", "old");
+    rig.bench.write("gate", "");
+    end(rig.sweep("1..4 --detach")).expect(0);
+    eventually("a run is held", || rig.bench.path("held").exists());
+    for folder in ["seeds", "inputs", "witnesses"] {
+        fs::remove_dir_all(rig.bench.path("store").join(folder)).unwrap();
+    }
+    rig.bench.write("conf", "new");
+    let sweep = rig.sweep("1..4");
+    eventually("the submitter's own run", || rig.finished() == 1);
+    fs::remove_file(rig.bench.path("gate")).unwrap();
+    end(sweep).expect(0);
+    let results = by_seed(&rig.bench.tidelock("results store --json"));
+    compare_with_plain_runs(&rig.bench, "s.yaml", &results);
+}
+
+#[test]
+fn a_damaged_order_is_named_until_a_sweep_has_seen_to_all_seeds() {
+    let mut rig = Rig::start();
+    end(rig.sweep("1..4 --detach")).expect(0);
+    fs::write(&rig.bench.files("store/orders")[0], "{}").unwrap();
+    rig.replace_queue();
+    rig.bench.tidelock("verify store").expect(1).says("orders/");
+    let worker = rig.worker("one", "");
+    hear(&worker, "may not finish its seeds");
+    end(rig.sweep("1..2")).expect(0);
+    rig.bench.tidelock("verify store").expect(1).says("orders/");
+    end(rig.sweep("1..4")).expect(0);
+    rig.bench.tidelock("verify store").expect(0);
+}
+
+#[test]
+fn a_machine_that_is_sick_in_an_unknown_way_sets_no_seed_aside_for_good() {
+    let rig = Rig::start();
+    let sick = rig.worker("sick", "kill -KILL $$");
+    end(rig.sweep("1..3")).expect(4);
+    drop(sick);
+    let _worker = rig.worker("well", "");
+    end(rig.sweep("1..3")).expect(0).says("3 passed");
+}
+
+#[test]
 fn a_cache_that_is_cleaned_is_filled_again() {
     let rig = Rig::start();
     // The run's process has the files in memory, so it must go too.

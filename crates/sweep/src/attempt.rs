@@ -74,6 +74,9 @@ pub(crate) struct FailedAttempt {
     pub reason: String,
     pub worker: WorkerId,
     pub is_machines_fault: bool,
+    /// Whether the worker knew of no run with a result, by which to try its own health.
+    #[serde(default)]
+    pub lacks_control: bool,
     /// How long it held the worker's processor.
     pub run_ms: u64,
 }

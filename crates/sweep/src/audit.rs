@@ -41,6 +41,7 @@ impl Sweep {
             audit.inputs += audit.unless_damaged(checked)?.iter().count();
         }
         audit.unless_damaged(self.requested().await)?;
+        audit.problems.extend(self.orders().await?.problems());
         let mut survey = self.survey_attempted().await?;
         if let Some(queue) = queue {
             let vouchers = ask_workers(queue, &self.store.place(), &survey, progress).await;

@@ -2,7 +2,8 @@
 //!
 //! **Failures.** A worker leaves a run that it has failed to any worker that hasn't. So one sick
 //! machine can't use up a run's tries. A failure that is plainly a machine's, such as a full disk, never
-//! counts against the run. If no machine is fit for it, it is *postponed* until the next submitter.
+//! counts against the run, nor does one after which a control run fails too. If no machine is fit for
+//! it, it is *postponed* until the next submitter.
 //!
 //! **Deaths.** Workers die for many reasons, and hardly ever of a run. So a worker that takes over
 //! a suspect first makes a *control run*, which is known to be harmless, and then waits for a while.
@@ -19,6 +20,7 @@ use crate::admission::JobSlot;
 use crate::attempt::{AttemptId, Event};
 use crate::queue::{Queue, WorkerId};
 use crate::runner::MAX_TRIES;
+use crate::simulator::Ending;
 use crate::{History, Result, RunName, Runner};
 
 /// A job that has been abandoned this often may be what kills the workers. It is split into single
@@ -53,22 +55,47 @@ impl Runner {
         self.sweep.add_record(run, AttemptId::new(), event).await
     }
 
+    /// A machine may be sick in a way that no error shows, as when it is too slow for a checker.
+    pub(crate) async fn blame(
+        &self,
+        run: &RunName,
+        ending: Ending,
+        slot: &JobSlot,
+    ) -> Result<Ending> {
+        let Ending::Failed(reason) = &ending else { return Ok(ending) };
+        // Where no seed can be run, to look each time would read the store once for every seed.
+        self.has_sought_control.get_or_try_init(|| self.seek_control()).await?;
+        if self.control.get() != Some(run) && self.fails_control(slot).await? {
+            let reason = format!("{reason}; a run that has had a result gave none either");
+            return Ok(Ending::Unfit(reason));
+        }
+        Ok(ending)
+    }
+
     async fn passes_control(&self, lease: Duration, slot: &JobSlot) -> Result<bool> {
+        self.seek_control().await?;
+        if self.fails_control(slot).await? {
+            return Ok(false);
+        }
+        // A machine that fails at regular times must not always do so at the same point.
+        sleep(lease.mul_f64(1.0 + fastrand::f64())).await;
+        Ok(true)
+    }
+
+    async fn seek_control(&self) -> Result<()> {
         if self.control.get().is_none() {
             let mut histories = self.sweep.survey_attempted().await?.into_values();
             if let Some(history) = histories.find(|it| it.results().next().is_some()) {
                 self.control.get_or_init(|| history.name);
             }
         }
-        if let Some(control) = self.control.get() {
-            info!(seed = control.seed, runs = 1, purpose = "Control", "started");
-            if !self.rehearse(control, slot).await? {
-                return Ok(false);
-            }
-        }
-        // A machine that fails at regular times must not always do so at the same point.
-        sleep(lease.mul_f64(1.0 + fastrand::f64())).await;
-        Ok(true)
+        Ok(())
+    }
+
+    async fn fails_control(&self, slot: &JobSlot) -> Result<bool> {
+        let Some(control) = self.control.get() else { return Ok(false) };
+        info!(seed = control.seed, runs = 1, purpose = "Control", "started");
+        Ok(!self.rehearse(control, slot).await?)
     }
 
     /// The reason to set a run aside, if it has killed too many workers. A lease can also expire

@@ -72,6 +72,19 @@ impl Bundle {
         Ok(state.layers.listing.clone())
     }
 
+    /// It changes whenever the store turns out to have other layers than those that were read.
+    pub async fn generation(&self) -> u64 {
+        self.state.lock().await.layers.held.generation
+    }
+
+    /// Whether the store still has every layer that runs have been given since that `generation`.
+    pub async fn is_still(&self, generation: u64) -> Result<bool> {
+        let held = self.state.lock().await.layers.held.clone();
+        let is_stored = held.is_stored(&self.sweep).await?;
+        self.state.lock().await.ready.take_if(|_| !is_stored);
+        Ok(is_stored && held.generation == generation)
+    }
+
     /// Reads the cache, which anybody may have cleaned. Returns whether it has lost any file, which
     /// the next [`listing`](Self::listing) then fetches again.
     pub async fn has_lost_files(&self) -> Result<bool> {

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidelock_inputs::Hash;
 use tidelock_runner::{Moment, cost_of, moments_of};
 use tidelock_trace::{Manifest, Outcome, Run, Stored};
-use tracing::error;
+use tracing::{error, warn};
 
 use crate::attempt::{AttemptId, AttemptRecord, Event, Part};
 use crate::batch::{self, FULL_BYTES};
@@ -23,6 +23,8 @@ pub(crate) struct PendingCommit<'a> {
     runner: &'a Runner,
     job: &'a Job,
     attempt: AttemptId,
+    /// That of the bundle, before the first run.
+    generation: u64,
     batch: Vec<(AttemptRecord, Vec<u8>)>,
     /// A run that gets objects of its own, and so is the job's last.
     single: Option<Single>,
@@ -45,8 +47,9 @@ pub(crate) struct FinishedRun {
 }
 
 impl<'a> PendingCommit<'a> {
-    pub fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
-        Self { runner, job, attempt, batch: Vec::new(), single: None }
+    pub async fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
+        let generation = runner.bundle.generation().await;
+        Self { runner, job, attempt, generation, batch: Vec::new(), single: None }
     }
 
     pub fn runs(&self) -> usize {
@@ -145,7 +148,21 @@ impl<'a> PendingCommit<'a> {
     /// now due.
     pub async fn commit(self, done: &mut Done) -> Result<()> {
         let (sweep, mut records) = (&self.runner.sweep, Vec::new());
+        let is_outdated = async |done: &mut Done| {
+            let is_outdated = !self.runner.bundle.is_still(self.generation).await?;
+            if is_outdated {
+                warn!(
+                    seed = self.job.first_seed(),
+                    "the store's inputs have changed; starting again"
+                );
+                done.next = vec![Job { is_fresh: false, ..self.job.clone() }];
+            }
+            Result::Ok(is_outdated)
+        };
         if !self.batch.is_empty() {
+            if is_outdated(done).await? {
+                return Ok(());
+            }
             done.records.push(batch::put(&sweep.store, &self.batch).await?);
             for (record, packed) in self.batch {
                 counter!("tidelock_stored_bytes_total").increment(packed.len() as u64);
@@ -158,6 +175,9 @@ impl<'a> PendingCommit<'a> {
                 Some(((out, it), copy)) => traces::upload(&sweep.store, copy, out, it).await?,
                 None => Vec::new(),
             };
+            if is_outdated(done).await? {
+                return Ok(());
+            }
             complete(&mut record, parts);
             done.records
                 .push(sweep.add_record(&record.run, record.attempt, record.event.clone()).await?);

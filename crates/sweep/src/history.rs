@@ -241,6 +241,12 @@ impl History {
         self.events().any(|event| matches!(event, Event::Postponed(_)))
     }
 
+    /// Whether it was set aside on the word of machines that may have been unable to run anything.
+    pub(crate) fn is_blamed_without_proof(&self) -> bool {
+        let blamed = || self.failed_attempts().filter(|it| !it.is_machines_fault);
+        self.set_aside().is_some() && blamed().count() > 0 && blamed().all(|it| it.lacks_control)
+    }
+
     pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
         self.entries.iter().map(|entry| &entry.record.event)
     }

@@ -5,6 +5,10 @@
 //! with an atomic put-if-absent. So the store never has two answers for one path, however many
 //! submitters race. A worker that lacks a layer may have to wait for it, but can never see a
 //! different file.
+//!
+//! Somebody may empty the store but for its head, or put an older copy in its place. Other layers can
+//! then take the same numbers. So whoever holds layers checks that the store still has those very
+//! objects, before it reads more and before it stores a result.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -14,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use tidelock_inputs::{Hash, Listing, Source};
 
 use crate::identity::USE_ANOTHER;
+use crate::records::Objects;
+use crate::store::Object;
 use crate::{Error, Result, RunName, Sweep, blocking};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -91,7 +97,26 @@ pub(crate) struct Layers {
     origin: Option<Origin>,
     /// The definition's inputs, and all the layers so far.
     pub listing: Arc<Listing>,
-    count: u64,
+    pub held: Held,
+}
+
+/// Which layers a listing was made of.
+#[derive(Clone, Default)]
+pub(crate) struct Held {
+    /// How often the store has turned out to have other layers.
+    pub generation: u64,
+    /// Each as it was listed before it was read.
+    objects: Vec<Option<Object>>,
+}
+
+impl Held {
+    pub async fn is_stored(&self, sweep: &Sweep) -> Result<bool> {
+        Ok(self.objects.is_empty() || self.is_among(&list_layers(sweep).await?))
+    }
+
+    fn is_among(&self, listed: &Objects) -> bool {
+        self.objects.iter().all(|it| it.as_ref().is_some_and(|it| listed.get(&it.key) == Some(it)))
+    }
 }
 
 impl Layers {
@@ -103,16 +128,22 @@ impl Layers {
 
     /// Has only the definition's inputs until it is refreshed.
     pub async fn unread(sweep: &Sweep, origin: Option<Origin>) -> Result<Self> {
-        let mut layers = Self { sweep: sweep.clone(), origin, listing: Arc::default(), count: 0 };
+        let (listing, held) = Default::default();
+        let mut layers = Self { sweep: sweep.clone(), origin, listing, held };
         layers.merge(&sweep.definition.inputs).await.map(|()| layers)
     }
 
     pub async fn refresh(&mut self) -> Result<()> {
-        let stored = Self::count_stored(&self.sweep).await?;
-        while self.count < stored {
-            let layer: Layer = self.sweep.store.get_claim(&self.next_key()).await?;
+        let (stored, listed) = Self::list_stored(&self.sweep).await?;
+        if !self.held.is_among(&listed) {
+            self.listing = self.sweep.definition.inputs.clone().into();
+            self.held = Held { generation: self.held.generation + 1, objects: Vec::new() };
+        }
+        while self.count() < stored {
+            let key = self.next_key();
+            let layer: Layer = self.sweep.store.get_claim(&key).await?;
             self.merge(&layer.listing).await?;
-            self.count += 1;
+            self.held.objects.push(listed.get(&key).cloned());
         }
         Ok(())
     }
@@ -122,12 +153,10 @@ impl Layers {
     pub async fn push(&mut self, layer: &Layer) -> Result<()> {
         Listing::clone(&self.listing).merge(&layer.listing)?;
         self.origin.iter().for_each(|origin| origin.vouch_for(&layer.listing));
-        let winner = self.sweep.store.claim(&self.next_key(), layer).await?;
-        let witness = format!("{}/{}", witnesses(&self.sweep), self.count);
+        self.sweep.store.claim(&self.next_key(), layer).await?;
+        let witness = format!("{}/{}", witnesses(&self.sweep), self.count());
         self.sweep.store.put(&witness, Default::default()).await?;
-        self.merge(&winner.listing).await?;
-        self.count += 1;
-        Ok(())
+        self.refresh().await
     }
 
     async fn merge(&mut self, listing: &Listing) -> Result<()> {
@@ -165,13 +194,18 @@ impl Layers {
 
     /// How many layers the store has, or has had.
     pub async fn count_stored(sweep: &Sweep) -> Result<u64> {
-        let (folder, witnesses) = (folder(sweep), witnesses(sweep));
-        let listed = tokio::try_join!(sweep.store.list(&folder), sweep.store.list(&witnesses))?;
-        let objects = listed.0.iter().chain(&listed.1);
-        let numbers = objects.filter_map(|object| {
+        Ok(Self::list_stored(sweep).await?.0)
+    }
+
+    /// The same number, and the layers that are there.
+    async fn list_stored(sweep: &Sweep) -> Result<(u64, Objects)> {
+        let witnesses = witnesses(sweep);
+        let (layers, witnesses) =
+            tokio::try_join!(list_layers(sweep), sweep.store.list(&witnesses))?;
+        let numbers = layers.values().chain(&witnesses).filter_map(|object| {
             object.key.rsplit('/').next()?.trim_end_matches(".json").parse::<u32>().ok()
         });
-        Ok(numbers.max().map_or(0, |last| u64::from(last) + 1))
+        Ok((numbers.max().map_or(0, |last| u64::from(last) + 1), layers))
     }
 
     pub fn key(sweep: &Sweep, number: u64) -> String {
@@ -179,8 +213,17 @@ impl Layers {
     }
 
     fn next_key(&self) -> String {
-        Self::key(&self.sweep, self.count)
+        Self::key(&self.sweep, self.count())
     }
+
+    fn count(&self) -> u64 {
+        self.held.objects.len() as u64
+    }
+}
+
+async fn list_layers(sweep: &Sweep) -> Result<Objects> {
+    let objects = sweep.store.list(&folder(sweep)).await?;
+    Ok(objects.into_iter().map(|object| (object.key.clone(), object)).collect())
 }
 
 fn folder(sweep: &Sweep) -> String {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use tidelock_inputs::Hash;
 
-use crate::{Policy, Result, Seeds, Sweep};
+use crate::{Error, Policy, Result, Seeds, Sweep};
 
 const ORDERS: &str = "orders";
 const WITHDRAWN: &str = ".withdrawn";
@@ -24,6 +24,21 @@ pub(crate) struct Order {
     pub policy: Policy,
     /// Tells it from an equal order that has been withdrawn.
     nonce: u64,
+}
+
+/// Those that have not been withdrawn, by their keys.
+#[derive(Default)]
+pub(crate) struct Orders {
+    pub standing: Vec<(String, Order)>,
+    /// Each may have been for any of the seeds that were ever requested.
+    pub damaged: Vec<String>,
+}
+
+impl Orders {
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        let help = "workers may not finish its seeds; sweep all the store's seeds again";
+        self.damaged.iter().map(move |key| format!("{}, so {help}", Error::Damaged(key.clone())))
+    }
 }
 
 impl Order {
@@ -56,18 +71,19 @@ impl Sweep {
         Ok(())
     }
 
-    /// Those that stand, each with its key.
-    pub(crate) async fn orders(&self) -> Result<Vec<(String, Order)>> {
+    pub(crate) async fn orders(&self) -> Result<Orders> {
         let keys = BTreeSet::from_iter(self.store.list(ORDERS).await?.into_iter().map(|it| it.key));
         let stands = |key: &&String| is_order(key) && !keys.contains(&format!("{key}{WITHDRAWN}"));
-        let mut orders = Vec::new();
+        let mut orders = Orders::default();
         for key in Vec::from_iter(keys.iter().filter(stands)) {
             match self.store.get_json::<Order>(key).await {
                 Ok((_, order)) if (MIN_LEASE..=MAX_LEASE).contains(&order.policy.lease) => {
-                    orders.push((key.clone(), order));
+                    orders.standing.push((key.clone(), order));
                 }
-                Err(error) if !error.is_damage() => return Err(error),
-                _ => {}
+                Ok(_) | Err(Error::Damaged(_)) => orders.damaged.push(key.clone()),
+                // It has been collected since it was listed.
+                Err(Error::Missing(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(orders)

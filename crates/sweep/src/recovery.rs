@@ -13,7 +13,7 @@ use tracing::warn;
 
 use crate::attempt::Event;
 use crate::blame::has_failed_widely;
-use crate::orders::Order;
+use crate::orders::{Order, Orders};
 use crate::queue::{Job, Lane, Queue};
 use crate::window::{self, Window};
 use crate::{CheckLevel, Error, History, Result, RunName, Runner, Sweep, dispatch, unix_time_ms};
@@ -41,11 +41,13 @@ pub(crate) struct Recovery<'a> {
     store_was_asked: Instant,
     /// By the key of each order, for how long this worker has seen it beside a queue that doesn't work.
     neglect: BTreeMap<String, Duration>,
+    reported: BTreeSet<String>,
 }
 
 impl<'a> Recovery<'a> {
     pub fn new(runner: &'a Runner, queue: &'a dyn Queue) -> Self {
-        Self { runner, queue, store_was_asked: Instant::now(), neglect: BTreeMap::new() }
+        let (neglect, reported) = Default::default();
+        Self { runner, queue, store_was_asked: Instant::now(), neglect, reported }
     }
 
     /// `idleness` is notified whenever the worker has asked for a job in vain. Returns only if the
@@ -72,7 +74,10 @@ impl<'a> Recovery<'a> {
             self.store_was_asked = Instant::now();
             sweep.require_current(true).await?;
         }
-        let orders = if is_working { Vec::new() } else { sweep.orders().await? };
+        let orders = if is_working { Orders::default() } else { sweep.orders().await? };
+        let news = orders.problems().filter(|problem| self.reported.insert(problem.clone()));
+        news.for_each(|problem| warn!("{problem}"));
+        let orders = orders.standing;
         let Some(lease) = orders.iter().map(|(_, order)| order.policy.lease).max() else {
             return Ok(());
         };
@@ -119,7 +124,7 @@ impl<'a> Recovery<'a> {
             }
         }
         // Reading the store takes time, in which a submitter may have come or gone.
-        let orders = sweep.orders().await?;
+        let orders = sweep.orders().await?.standing;
         jobs.retain(|(key, _)| orders.iter().any(|(standing, _)| standing == key));
         let jobs = Vec::from_iter(jobs.into_iter().flat_map(|(_, some)| some));
         let health = self.health().await;

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use tempfile::TempDir;
 use tidelock_inputs::Listing;
 use tidelock_trace::Manifest;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
@@ -58,6 +58,7 @@ pub struct Runner {
     scratch: Scratch,
     /// A run that is known to leave its worker alive.
     pub(crate) control: OnceLock<RunName>,
+    pub(crate) has_sought_control: OnceCell<()>,
     simulator: Box<dyn Simulator>,
     /// The scenario and its files, if this is the submitter's machine.
     pub(crate) origin: Option<Origin>,
@@ -119,6 +120,7 @@ impl Runner {
             uploads: Semaphore::new(setup.jobs),
             scratch: scratch.map_err(unwritable)?,
             control: OnceLock::new(),
+            has_sought_control: OnceCell::new(),
             simulator: setup.simulator,
             origin,
             is_alone: false,
@@ -173,7 +175,8 @@ impl Runner {
             (None, _) => "Rerun",
         };
         info!(seed = tasks[0].0.run.seed, runs = tasks.len(), purpose, "started");
-        let (mut pending_commit, began) = (PendingCommit::new(self, job, attempt), Instant::now());
+        let (mut pending_commit, began) =
+            (PendingCommit::new(self, job, attempt).await, Instant::now());
         self.make_runs(job, &tasks, &slot, &mut pending_commit, done).await?;
         let simulation = began.elapsed();
         if pending_commit.runs() > 0 {
@@ -226,6 +229,7 @@ impl Runner {
                 }
                 (ending, took) => {
                     blocking(move || drop(folder)).await;
+                    let ending = self.blame(&task.run, ending, slot).await?;
                     self.record_failed_attempt(job, task, ending, took, done).await?;
                 }
             }
@@ -297,7 +301,8 @@ impl Runner {
         let is_machines_fault = is_unfit || is_crowded_out;
         let reason = if is_machines_fault { format!("on {}: {reason}", self.name) } else { reason };
         let run_ms = took.as_millis() as u64;
-        Some(FailedAttempt { reason, worker: self.id, is_machines_fault, run_ms })
+        let lacks_control = self.control.get().is_none();
+        Some(FailedAttempt { reason, worker: self.id, is_machines_fault, lacks_control, run_ms })
     }
 
     /// Commits the runs. May give up `slot` meanwhile, so that the next job overlaps with the

@@ -46,7 +46,7 @@ pub struct Store {
     patience: Duration,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Object {
     pub key: String,
     pub bytes: u64,

@@ -22,7 +22,7 @@ pub use self::guided::Guide;
 use self::guided::More;
 use crate::backpressure::RecentHeartbeats;
 use crate::dispatch::{self, JobSize, MIN_JOBS};
-use crate::orders::Order;
+use crate::orders::{Order, Orders};
 use crate::queue::{Job, Lane, Policy, Queue};
 use crate::records;
 use crate::runner::Done;
@@ -102,6 +102,9 @@ impl Submitter {
             if !survey.contains_key(&history.name) {
                 survey.insert(history.name.clone(), sweep.history(&history.name).await?);
             }
+        }
+        for history in survey.values_mut().filter(|history| history.is_blamed_without_proof()) {
+            sweep.reset_attempts(history, true).await?;
         }
         let submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;
         Ok(Self {
@@ -510,19 +513,22 @@ impl Submitter {
     /// open for any others. A sweep that `is_stopped` must drop its own jobs all the same, and the
     /// workers then queue those of the others again.
     async fn finish(&self, is_stopped: bool) -> Result<()> {
+        let Orders { mut standing, damaged } = self.sweep.orders().await?;
+        standing.retain(|_| self.queue.is_shared());
+        for key in damaged {
+            standing.push((key, Order::new(&self.sweep.requested().await?, self.policy)));
+        }
         let mut is_needed = false;
-        if self.queue.is_shared() {
-            for (key, order) in self.sweep.orders().await? {
-                let is_over = |seed: &u64| {
-                    let history = self.survey.get(&RunName::from(*seed));
-                    history.is_some_and(|it| is_stopped || it.need(&order.policy).is_none())
-                };
-                let is_ours = self.order.as_ref() == Some(&order);
-                if is_ours || !self.is_guided() && order.seeds().0.iter().all(is_over) {
-                    self.sweep.withdraw(&key).await?;
-                } else {
-                    is_needed = true;
-                }
+        for (key, order) in standing {
+            let is_over = |seed: &u64| {
+                let history = self.survey.get(&RunName::from(*seed));
+                history.is_some_and(|it| is_stopped || it.need(&order.policy).is_none())
+            };
+            let is_ours = self.order.as_ref() == Some(&order);
+            if is_ours || !self.is_guided() && order.seeds().0.iter().all(is_over) {
+                self.sweep.withdraw(&key).await?;
+            } else {
+                is_needed |= self.queue.is_shared();
             }
         }
         if is_needed && (self.is_guided() || !is_stopped) {

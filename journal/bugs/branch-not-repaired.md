@@ -4,9 +4,8 @@
 
 **Cause.** It looked only at the plain runs of its seeds, and a layer named only the seed that had read its files.
 
-**Fix.** It reads every run, and makes each damaged one again. A layer names the branch. The other half of K14 is that `results` trusts a trace that
-has its size and its time. Rot that nobody has read can be found only by reading every byte, which is what `verify` is. Once `sweep --verify` has seen
-it, no command trusts that trace.
+**Fix.** It reads every run, and makes each damaged one again. A layer names the branch. The other half of K14 is
+[rotten-trace-finished](rotten-trace-finished.md).
 
 **Test.** `a_branch_and_an_input_that_only_it_has_read_are_repaired` in `tests/tests/stores.rs`.
 

@@ -242,6 +242,21 @@ fn seeds_that_failed_before_any_had_a_result_are_tried_again() {
 }
 
 #[test]
+fn no_command_takes_a_rotten_trace_for_finished_unless_it_is_told_not_to_look() {
+    for command in ["sweep s.yaml --chaos --seeds 1..2", "hunt s.yaml --runs 2"] {
+        let (bench, command) = (hooked_bench("/bin/true", ""), format!("{command} --store store"));
+        bench.tidelock(&command).expect(0);
+        rot(&bench, "store/seeds/1");
+        let results = bench.tidelock("results store --json");
+        assert!(by_seed(&results).into_keys().eq([2]));
+        results.says("seed 1 must be run again");
+        assert_eq!(by_seed(&bench.tidelock("results store --json --quick")).len(), 2);
+        bench.tidelock(&command).expect(0);
+        bench.tidelock("fetch store --seed 1 --out run").expect(0);
+    }
+}
+
+#[test]
 fn a_branch_and_an_input_that_only_it_has_read_are_repaired() {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/sh", "-c 'read line < /scenario/conf; exit 1'"));

@@ -8,7 +8,7 @@ use crate::attempt::{Part, RunCopy};
 use crate::error::cannot;
 use crate::layers::Layers;
 use crate::remote_audit::{Vouchers, ask_workers};
-use crate::{History, Queue, Result, State, Sweep, blocking, contents, traces};
+use crate::{CheckLevel, History, Queue, Result, State, Sweep, blocking, contents, traces};
 
 /// Each takes as much temporary space as the run has.
 const PARALLEL_RUNS: usize = 4;
@@ -42,7 +42,7 @@ impl Sweep {
         }
         audit.unless_damaged(self.requested().await)?;
         audit.problems.extend(self.orders().await?.problems());
-        let mut survey = self.survey_attempted().await?;
+        let mut survey = self.survey_attempted(CheckLevel::Quick).await?;
         if let Some(queue) = queue {
             let vouchers = ask_workers(queue, &self.store.place(), &survey, progress).await;
             survey.retain(|_, history| !audit.accept(history, &vouchers));

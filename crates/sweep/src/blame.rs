@@ -21,7 +21,7 @@ use crate::attempt::{AttemptId, Event};
 use crate::queue::{Queue, WorkerId};
 use crate::runner::MAX_TRIES;
 use crate::simulator::Ending;
-use crate::{History, Result, RunName, Runner};
+use crate::{CheckLevel, History, Result, RunName, Runner};
 
 /// A job that has been abandoned this often may be what kills the workers. It is split into single
 /// runs, and a worker takes no other job while it makes such a run, so that no innocent seed is
@@ -84,7 +84,7 @@ impl Runner {
 
     async fn seek_control(&self) -> Result<()> {
         if self.control.get().is_none() {
-            let mut histories = self.sweep.survey_attempted().await?.into_values();
+            let mut histories = self.sweep.survey_attempted(CheckLevel::Quick).await?.into_values();
             if let Some(history) = histories.find(|it| it.results().next().is_some()) {
                 self.control.get_or_init(|| history.name);
             }

@@ -162,6 +162,12 @@ impl History {
         }
     }
 
+    /// Why what is stored of it can't be used, if it has no other result.
+    pub fn loss(&self) -> Option<&str> {
+        let has_result = matches!(self.state(), State::Finished(_) | State::Screened(_));
+        self.damage.first().filter(|_| !has_result).map(|it| &*it.problem)
+    }
+
     pub fn was_rerun(&self) -> bool {
         self.results().any(|result| result.is_rerun)
     }

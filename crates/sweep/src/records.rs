@@ -70,8 +70,9 @@ impl Sweep {
     }
 
     /// Only the runs that have left a record. It takes no memory for a seed that is only requested.
-    pub async fn survey_attempted(&self) -> Result<Survey> {
-        Ok(self.read_everything().await?.survey)
+    pub async fn survey_attempted(&self, check_level: CheckLevel) -> Result<Survey> {
+        let folders = [SEEDS, BATCHES].map(String::from);
+        Ok(self.read_steadily(Reading::default(), &folders, |_| true, check_level).await?.survey)
     }
 
     pub(crate) async fn read_everything(&self) -> Result<Reading> {

@@ -15,7 +15,7 @@ use crate::attempt::{AttemptId, Event};
 use crate::history::Entry;
 use crate::layers::{Layer, Layers};
 use crate::sweep::PARALLEL_READS;
-use crate::{CheckLevel, Error, History, Proposal, Result, Runner, Setup, Survey, Sweep};
+use crate::{CheckLevel, Error, History, Proposal, Result, Runner, Seeds, Setup, Survey, Sweep};
 use crate::{contents, traces};
 
 /// A store that lacks more layers than this has been forged, and is not repaired.
@@ -57,16 +57,16 @@ impl Sweep {
         }
     }
 
-    /// Reads every trace, and records which are rotten. Returns the histories that have any damage.
-    pub(crate) async fn find_damaged_runs(&self) -> Result<Survey> {
-        let mut survey = self.survey(None, CheckLevel::Thorough).await?;
-        survey.retain(|_, history| !history.damage.is_empty());
-        for history in survey.values() {
-            for Entry { object, .. } in history.entries.iter().filter(|entry| entry.is_rotten) {
-                if history.rotten_records().all(|key| *key != object.key) {
-                    let event = Event::Rotten(object.key.clone());
-                    self.add_record(&history.name, AttemptId::new(), event).await?;
-                }
+    /// A thorough [`survey`](Self::survey). It records which traces are rotten, since workers take only
+    /// a quick look.
+    pub(crate) async fn survey_noting_rot(&self, seeds: Option<&Seeds>) -> Result<Survey> {
+        let mut survey = self.survey(seeds, CheckLevel::Thorough).await?;
+        for history in survey.values_mut() {
+            let rotten = history.entries.iter().filter(|it| it.is_rotten).map(|it| &it.object.key);
+            let news = rotten.filter(|&key| history.rotten_records().all(|known| known != key));
+            for key in Vec::from_iter(news.cloned()) {
+                let note = self.add_record(&history.name, AttemptId::new(), Event::Rotten(key));
+                self.read_key(&note.await?).await?.into_iter().for_each(|it| history.merge(it));
             }
         }
         Ok(survey)

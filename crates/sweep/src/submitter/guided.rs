@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::{Submitter, is_worth_waiting_for};
 use crate::queue::{Lane, Policy, Queue};
 use crate::sweep::RANGES;
-use crate::{CheckLevel, History, Result, RunName, Runner, State, Sweep, dispatch};
+use crate::{History, Result, RunName, Runner, State, Sweep, dispatch};
 
 /// How many runs the workers hold at once is measured over at least this long.
 const MEASURING_PERIOD: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ impl Submitter {
         guide: &RefCell<impl Guide>,
     ) -> Result<Self> {
         let sweep = sweep.patient();
-        let survey = sweep.survey(None, CheckLevel::Quick).await?;
+        let survey = sweep.survey_noting_rot(None).await?;
         let is_under_way = !survey.is_empty() || !sweep.store.list(RANGES).await?.is_empty();
         let mut submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;
         // The guide decides which of the others are still wanted. Those that were set aside stay so.

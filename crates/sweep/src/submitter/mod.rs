@@ -79,30 +79,26 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Reads what the store has of `seeds`. A thorough check also adds any other run that is damaged.
+    /// Reads every byte that the store has of `seeds`. One that `repairs_all` also reads the other runs,
+    /// and adds those that are damaged.
     pub async fn attach(
         sweep: &Sweep,
         queue: Arc<dyn Queue>,
         local_runner: Runner,
         seeds: &Seeds,
         mut policy: Policy,
-        check_level: CheckLevel,
+        repairs_all: bool,
     ) -> Result<Self> {
         let sweep = sweep.patient();
         let is_successor = sweep.requested().await?.0.is_superset(&seeds.0);
         sweep.request(seeds).await?;
-        let mut damaged = match check_level {
-            CheckLevel::Thorough => sweep.find_damaged_runs().await?,
-            CheckLevel::Quick => Survey::new(),
-        };
-        let mut survey = sweep.survey(Some(seeds), CheckLevel::Quick).await?;
-        damaged.retain(|_, history| history.need(&policy).is_some());
-        for history in damaged.into_values() {
-            policy.notes_moments |= history.results().any(|result| !result.moments.is_empty());
-            if !survey.contains_key(&history.name) {
-                survey.insert(history.name.clone(), sweep.history(&history.name).await?);
-            }
-        }
+        let mut survey = sweep.survey_noting_rot((!repairs_all).then_some(seeds)).await?;
+        survey.retain(|name, history| {
+            let is_damaged = !history.damage.is_empty() && history.need(&policy).is_some();
+            policy.notes_moments |=
+                is_damaged && history.results().any(|it| !it.moments.is_empty());
+            is_damaged || name.branches.is_empty() && seeds.0.contains(&name.seed)
+        });
         for history in survey.values_mut().filter(|history| history.is_blamed_without_proof()) {
             sweep.reset_attempts(history, true).await?;
         }

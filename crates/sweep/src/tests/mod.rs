@@ -100,14 +100,8 @@ impl Fixture {
     ) -> Survey {
         let (queue, seeds) = (Arc::new(MemoryQueue::default()), seeds.parse().unwrap());
         let local_runner = self.runner(Fake(steady)).await.unwrap();
-        let submitter = Submitter::attach(
-            &self.sweep,
-            queue.clone(),
-            local_runner,
-            &seeds,
-            policy,
-            CheckLevel::Quick,
-        );
+        let submitter =
+            Submitter::attach(&self.sweep, queue.clone(), local_runner, &seeds, policy, false);
         let (mut submitter, watcher) =
             (submitter.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
         let worker = Worker::new(self.runner(simulator).await.unwrap(), queue);

@@ -17,9 +17,7 @@ use crate::attempt::{AttemptId, Event};
 use crate::queue::{Claim, Claims, Heartbeat, Holder, Job, Lane, WorkerId};
 use crate::runner::Done;
 use crate::store::StoreEndpoint;
-use crate::{
-    CheckLevel, Error, MemoryQueue, Policy, Queue, Result, Runner, State, Store, Submitter, Worker,
-};
+use crate::{Error, MemoryQueue, Policy, Queue, Result, Runner, State, Store, Submitter, Worker};
 
 /// Passes for a shared queue, and holds back what the worker sends.
 #[derive(Default)]
@@ -169,8 +167,7 @@ async fn a_queue_without_a_leader_is_built_again_though_workers_are_still_heard(
     let policy = Policy { lease: Duration::from_secs(10), ..POLICY };
     queue.jobs.send(&[Job::run(1.into(), policy)], Lane::Back).await.unwrap();
     let (runner, seeds) = (fixture.runner(Fake(steady)).await.unwrap(), "1".parse().unwrap());
-    let attached =
-        Submitter::attach(&fixture.sweep, queue.clone(), runner, &seeds, policy, CheckLevel::Quick);
+    let attached = Submitter::attach(&fixture.sweep, queue.clone(), runner, &seeds, policy, false);
     let (mut submitter, watcher) =
         (attached.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
     let beat_for = async |seconds| {

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidelock_kernel::syscall::signature;
-use tidelock_sweep::Sweep;
+use tidelock_sweep::{CheckLevel, Sweep};
 use tidelock_trace::Run;
 use tidelock_untrusted::Escaped;
 
@@ -46,7 +46,8 @@ impl ReportCommand {
 }
 
 async fn sweep_page(sweep: &Sweep) -> Result<String> {
-    let (requested, survey) = (sweep.requested().await?, sweep.survey_attempted().await?);
+    let requested = sweep.requested().await?;
+    let survey = sweep.survey_attempted(CheckLevel::Thorough).await?;
     let mut pending = 0;
     let listed = findings::with_pending(&survey, &requested).filter(|history| {
         pending += usize::from(!survey.contains_key(&history.name));

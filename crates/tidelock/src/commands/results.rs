@@ -1,4 +1,4 @@
-use tidelock_sweep::State;
+use tidelock_sweep::{CheckLevel, State};
 
 use crate::error::{Exit, Result};
 use crate::output::{note, print};
@@ -20,12 +20,16 @@ pub struct Results {
     /// Leave out no seed, not even those that are still to be run
     #[arg(long)]
     all: bool,
+    /// Don't read the traces, and so take for finished a seed whose trace has rotted
+    #[arg(long)]
+    quick: bool,
 }
 
 impl Results {
     pub fn execute(self) -> Result<Exit> {
+        let check_level = if self.quick { CheckLevel::Quick } else { CheckLevel::Thorough };
         let (requested, survey) = with_sweep(&self.store, async |sweep| {
-            Ok((sweep.requested().await?, sweep.survey_attempted().await?))
+            Ok((sweep.requested().await?, sweep.survey_attempted(check_level).await?))
         })?;
         print(|out| {
             for history in findings::with_pending(&survey, &requested) {
@@ -53,6 +57,9 @@ impl Results {
             }
             Ok(())
         })?;
+        for (seed, loss) in survey.iter().filter_map(|(seed, it)| Some((seed, it.loss()?))) {
+            note(format_args!("warning: seed {seed} must be run again: {loss}"));
+        }
         findings::unmet(&survey).into_iter().for_each(note);
         note(findings::totals(findings::with_pending(&survey, &requested)));
         let mut exit = Exit::Passed;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelock_scenario::{Course, Scenario};
-use tidelock_sweep::{Bottleneck, CheckLevel, History, Policy, Proposal, Seeds, State, Submitter};
+use tidelock_sweep::{Bottleneck, History, Policy, Proposal, Seeds, State, Submitter};
 use tokio::sync::watch;
 
 use crate::error::{Error, Exit, Result};
@@ -42,7 +42,7 @@ pub struct Sweep {
     /// Try again the seeds that were set aside
     #[arg(long)]
     retry: bool,
-    /// First read all that is stored, repair damaged inputs, and run again the seeds whose traces are damaged
+    /// First read all that is stored, repair damaged inputs, and make again every run whose trace is damaged
     #[arg(long)]
     verify: bool,
     /// How long a worker may be silent before its seeds go to others
@@ -142,9 +142,8 @@ impl Sweep {
             let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        let check_level = if self.verify { CheckLevel::Thorough } else { CheckLevel::Quick };
         let mut submitter =
-            Submitter::attach(sweep, queue, local_runner, seeds, self.policy(), check_level)
+            Submitter::attach(sweep, queue, local_runner, seeds, self.policy(), self.verify)
                 .await?;
         if self.retry {
             submitter.retry_set_aside().await?;

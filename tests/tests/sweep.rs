@@ -106,19 +106,28 @@ fn a_seed_that_gets_no_trace_or_no_rerun_is_named_though_it_has_a_result() {
 
 #[test]
 fn an_error_of_the_real_disk_while_a_run_is_judged_is_no_failure_of_the_run() {
+    // Each thread has its own count of calls, and those that read inputs would be struck first.
+    fail_reads_of("trace/blocks", &[]);
+}
+
+#[test]
+fn nor_is_one_while_an_input_is_read_the_users_mistake() {
+    fail_reads_of("ld.so.cache", &["-f", "-b", "execve"]);
+}
+
+fn fail_reads_of(file: &str, options: &[&str]) {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/echo", "hello") + "checks: [{ must_print: hello }]");
     let struck = (1..=12).filter(|number| {
         let mut run = std::process::Command::new("strace");
-        run.args("-f -b execve -y -qq -o calls -e trace=pread64 -e".split(' '));
+        run.args(options).args("-y -qq -o calls -e trace=pread64 -e".split(' '));
         run.arg(format!("inject=pread64:error=EIO:when={number}")).arg(binary("tidelock"));
         run.args(format!("run s.yaml --workers 1 --out run{number}").split(' '));
         let ended = execute(
             run.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
         );
         let calls = fs::read_to_string(bench.path("calls")).unwrap();
-        let is_struck =
-            calls.lines().any(|it| it.contains("trace/blocks") && it.contains("INJECTED"));
+        let is_struck = calls.lines().any(|it| it.contains(file) && it.contains("INJECTED"));
         assert!(!is_struck || ended.code == Some(4), "{ended:?}");
         is_struck
     });

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use tidelock_protocol::lower::Question;
 
 use crate::{Change, Hash, Name};
@@ -40,7 +41,13 @@ pub enum Error {
 impl Error {
     /// Whether the user's files are at fault, and not this machine.
     pub fn is_bad_input(&self) -> bool {
-        !matches!(self, Self::Write { .. } | Self::Memory(_) | Self::Unrecorded { .. })
+        match self {
+            Self::Read { cause, .. } => !matches!(
+                Errno::from_io_error(cause),
+                Some(Errno::IO | Errno::MFILE | Errno::NFILE | Errno::NOMEM)
+            ),
+            _ => !matches!(self, Self::Write { .. } | Self::Memory(_) | Self::Unrecorded { .. }),
+        }
     }
 
     pub(crate) fn reading(path: &Path) -> impl Fn(io::Error) -> Self {

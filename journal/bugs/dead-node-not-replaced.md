@@ -9,3 +9,4 @@ disk is gone. The others then go on with all that survives. `one_node_is_killed_
 
 **On more nodes it is not fixed.** Ceph could make the copies elsewhere, and a restarting node could then do without the dead one. But every rule in
 `cluster/src/store/gate/` for the OSDs rests on a group's three copies staying where they are, and on hearing every node. We did not try to replace those rules.
+`tests/known_bugs/hangs/restart-waits-for-dead` shows it.

@@ -13,5 +13,5 @@ that they can't reach. We didn't try Ceph's `connectivity` elections, which do n
 
 **Tests.** `one_link_between_two_machines_breaks` in `tests/tests/fleet/`, and those of `cluster/src/store/links.rs`.
 
-**Cost.** Writes stall for some 15 s, and then have two copies until the link is mended. A link is judged by port 7481: a firewall that shuts only that port between
-two nodes makes one stand aside needlessly, and one that shuts only Ceph's ports is not noticed.
+**Cost.** Writes stall for some 15 s, and then have two copies until the link is mended. A firewall that shuts only port 7481 between
+two nodes makes one stand aside needlessly. One that shuts only Ceph's ports was [at first not noticed](firewall-stalls-store.md).

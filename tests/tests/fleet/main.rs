@@ -199,6 +199,30 @@ fn one_link_between_two_machines_breaks() {
 }
 
 #[test]
+fn a_link_between_two_machines_loses_only_cephs_packets_or_only_large_ones() {
+    let Some(network) = Network::around_this_test() else { return };
+    let mut rig = Rig::start_with(|cluster| cluster.on(network.machines())).with_workers();
+    rig.kill(Queue(2));
+    for selector in [
+        "-p tcp -m multiport --ports 6800:7300",
+        "-p tcp -m multiport --ports 3300",
+        "-m length --length 1400:65535",
+    ] {
+        rig.load();
+        network.filter_link(1, 2, selector);
+        rig.wait("the link is named", |rig| {
+            let status = rig.tidelock("store status cluster/store0.json");
+            status.stdout.contains("link to 10.0.1.2 is broken")
+        });
+        rig.open_gates(0..WORKERS);
+        rig.finish(0);
+        network.mend();
+        rig.wait_for_store();
+    }
+    rig.check();
+}
+
+#[test]
 fn store_nodes_come_back_with_old_and_empty_disks() {
     let mut rig = Rig::start().with_workers();
     let is_whole = |rig: &mut Rig| {

@@ -70,8 +70,15 @@ impl Network {
         }
     }
 
+    /// Only those packets vanish that match `selector`, in the words of `iptables`.
+    pub fn filter_link(&self, node: usize, peer: usize, selector: &str) {
+        for (from, to) in [(node, peer), (peer, node)] {
+            shell(&format!("iptables -A FORWARD -i to{from} -o to{to} {selector} -j DROP"));
+        }
+    }
+
     pub fn mend(&self) {
-        shell("while ip rule delete blackhole; do :; done");
+        shell("while ip rule delete blackhole; do :; done; iptables -F");
     }
 }
 

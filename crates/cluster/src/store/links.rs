@@ -5,10 +5,13 @@
 //! the link works again, or the other is gone. To the gate that is a pause like any other, so a
 //! wrong decision here costs time and nothing else.
 
+use std::io;
+use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use super::plan::Plan;
+use super::plan::{MONITOR_PORT, OSD_PORT, Plan};
+use super::port::{Question, TIMEOUT};
 use super::status::{Published, Stage, Status};
 
 const PERIOD: Duration = Duration::from_millis(300);
@@ -21,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 pub fn keep(plan: &Plan, me: usize, status: &Published) -> ! {
     let (mut doubts, mut last_sure) = (0, Instant::now());
     loop {
-        let mut nodes = plan.statuses();
+        let mut nodes = plan.ask_all(|node| look_at(plan, node));
         let is_working = |node: &Status| node.stage >= Stage::CaughtUp;
         let reached = (0..nodes.len()).filter(|&it| nodes[it].as_ref().is_some_and(is_working));
         let reaches = reached.map(|node| 1 << node).sum();
@@ -39,6 +42,16 @@ pub fn keep(plan: &Plan, me: usize, status: &Published) -> ! {
         }
         sleep(PERIOD);
     }
+}
+
+/// A firewall may let the status through and not Ceph, so a working node counts as silent unless its
+/// daemons take a connection too. If they are down for everybody, that breaks no link.
+fn look_at(plan: &Plan, node: usize) -> io::Result<Status> {
+    let status: Status = plan.ask(node, Question::Status)?;
+    for port in [MONITOR_PORT, OSD_PORT].into_iter().filter(|_| status.stage >= Stage::CaughtUp) {
+        TcpStream::connect_timeout(&(plan.nodes[node], port).into(), TIMEOUT)?;
+    }
+    Ok(status)
 }
 
 /// Of the two ends of a broken link, one that is still returning yields. Or else that with more broken

@@ -14,6 +14,8 @@ use crate::{hexadecimal, secret};
 pub const GATEWAY_PORT: u16 = 7480;
 pub(super) const STATUS_PORT: u16 = 7481;
 pub(super) const MONITOR_PORT: u16 = 3300;
+/// The first of those that an OSD takes.
+pub(super) const OSD_PORT: u16 = 6800;
 const REGION: &str = "us-east-1";
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -17,9 +17,11 @@ use super::view::View;
 use crate::random;
 
 /// For a whole request, and for the answer to one that needs no daemon.
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 const VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+/// More than a packet holds, since a link that loses only large packets is of no use to Ceph.
+const MIN_ANSWER_BYTES: usize = 10_000;
 /// Connections that have yet to send their request. One more ends the oldest.
 const MAX_WAITING: usize = 128;
 /// Views that are being taken, which lasts while a daemon stalls.
@@ -52,7 +54,10 @@ impl Plan {
         })
     }
 
-    fn ask_all<T: Send>(&self, ask: impl Fn(usize) -> io::Result<T> + Sync) -> Vec<Option<T>> {
+    pub(super) fn ask_all<T: Send>(
+        &self,
+        ask: impl Fn(usize) -> io::Result<T> + Sync,
+    ) -> Vec<Option<T>> {
         let ask = &ask;
         thread::scope(|scope| {
             let start = |index| scope.spawn(move || ask(index).ok());
@@ -61,7 +66,11 @@ impl Plan {
         })
     }
 
-    fn ask<T: DeserializeOwned>(&self, index: usize, question: Question) -> io::Result<T> {
+    pub(super) fn ask<T: DeserializeOwned>(
+        &self,
+        index: usize,
+        question: Question,
+    ) -> io::Result<T> {
         let mut request: Request = random()?;
         request[0] = question as u8;
         let mut peer = TcpStream::connect_timeout(&self.status_address(index).into(), TIMEOUT)?;
@@ -92,7 +101,8 @@ impl Plan {
             if question != Question::Status && Arc::weak_count(&views) > MAX_VIEWS {
                 return Err(ErrorKind::ResourceBusy.into());
             }
-            let answer = answer(question)?;
+            let mut answer = answer(question)?;
+            answer.resize(answer.len().max(MIN_ANSWER_BYTES), b' ');
             let signature = plan.sign("answer", index, &[&request, &answer[..]].concat());
             peer.set_write_timeout(Some(TIMEOUT))?;
             peer.write_all(&[signature.as_bytes(), &answer[..]].concat())

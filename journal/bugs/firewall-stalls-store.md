@@ -1,0 +1,13 @@
+# A firewall on only Ceph's ports between two nodes stalled writes
+
+**How it showed.** As [one-link-stalls](one-link-stalls.md), but the two nodes could still ask each other's status, so neither stood aside, and
+`store status` exited with 0. A link that loses only large packets did the same.
+
+**Cause.** A link was judged by port 7481 alone.
+
+**Fix.** A link works only if the other node's monitor and OSD take a connection too. Each answer on port 7481 is padded to 10 kB.
+
+**Test.** `a_link_between_two_machines_loses_only_cephs_packets_or_only_large_ones` in `tests/tests/fleet/`.
+
+**Cost.** Two more connections to each node every 300 ms, and some 200 kB/s between each two. Only the first of the OSD's ports is tried. If a firewall shuts one direction alone, the node that
+stands aside may try again every minute or so, once its paused daemons take no more connections.

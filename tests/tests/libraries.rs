@@ -210,3 +210,13 @@ fn filters_and_whole_paths_are_not_taken_for_searches_within_a_search() {
     let preload = "LD_PRELOAD=libopened.so.2:/usr/lib/x86_64-linux-gnu/libz.so.1";
     assert_eq!(printed_alike(&bench, program, "local/libfilter.so", preload), "11 1");
 }
+
+#[test]
+fn a_build_for_newer_processors_outranks_the_plain_one() {
+    let bench = machine("");
+    shell(&bench, "mkdir -p local/glibc-hwcaps/x86-64-v2").expect(0);
+    add_library(&bench, "glibc-hwcaps/x86-64-v2/libopened.so.2", "int opened() { return 3; }", "");
+    let program = r#"int opened(), outer(); int main() { printf("%d %d", opened(), outer()); }"#;
+    let libraries = "local/libopened.so.2 local/libouter.so.1";
+    assert_eq!(printed_alike(&bench, program, libraries, ""), "3 11");
+}

@@ -28,6 +28,11 @@ const HEADER_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 24;
 /// The flags of a library for glibc on x86-64.
 const X86_64: u32 = 0x303;
+/// The folders of `glibc-hwcaps`, sorted, as a cache must list them.
+const LEVELS: [&str; 3] = ["x86-64-v2", "x86-64-v3", "x86-64-v4"];
+/// In an entry's last word: the word before it is the index of such a folder.
+const HAS_LEVEL: u32 = 1 << 30;
+const EXTENSION_MAGIC: u32 = 0xeaa4_2174;
 /// A cache is padded to a multiple of this, so that a fuller one can take its place in a mapping.
 const PADDED_BYTES: usize = 64 << 10;
 
@@ -41,6 +46,16 @@ pub(crate) struct WithLinker<T> {
 struct Library {
     name: Name,
     path: Name,
+    /// Its entry's last word, which says what it needs of the processor.
+    needs: u32,
+}
+
+impl Library {
+    /// Its place in [`LEVELS`], if it is a build for newer processors.
+    fn level(&self) -> Option<usize> {
+        let folder = self.path.as_path().parent().filter(|_| self.needs & HAS_LEVEL != 0)?;
+        LEVELS.iter().position(|level| folder.ends_with(level))
+    }
 }
 
 impl<T: Tree> WithLinker<T> {
@@ -72,7 +87,8 @@ impl<T: Tree> Tree for WithLinker<T> {
 
     fn look(&self, question: Question, path: &Path) -> Result<Found> {
         if let (Question::Stat, Ok(name)) = (question, path.strip_prefix(PLACES)) {
-            let library = self.libraries()?.iter().find(|it| it.name.as_path() == name);
+            // The plain build comes last.
+            let library = self.libraries()?.iter().rfind(|it| it.name.as_path() == name);
             Ok(library.map_or(Fact::Missing, |it| Fact::Symlink(it.path.clone())).into())
         } else if let (Question::Content, Ok(names)) = (question, path.strip_prefix(CACHE)) {
             let is_named = |library: &&Library| names.iter().any(|it| it == library.name.as_path());
@@ -86,7 +102,7 @@ impl<T: Tree> Tree for WithLinker<T> {
 }
 
 /// A cache may start with a table in an older format, which says nothing more. Entries for
-/// particular processors are left out, since a plain one stands beside them.
+/// particular processors are left out, unless they are for one of the [`LEVELS`].
 fn parse(file: &[u8]) -> Option<Vec<Library>> {
     let cache = &file[file.windows(MAGIC.len()).position(|bytes| bytes == MAGIC)?..];
     let word = |bytes: &[u8], at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
@@ -99,48 +115,64 @@ fn parse(file: &[u8]) -> Option<Vec<Library>> {
     };
     let count = word(cache, MAGIC.len())? as usize;
     let entries = cache.get(HEADER_BYTES..)?.chunks_exact(ENTRY_BYTES).take(count);
-    entries
-        .filter(|entry| word(entry, 0) == Some(X86_64) && entry[16..] == [0; 8])
-        .map(|entry| Some(Library { name: text(word(entry, 4)?)?, path: text(word(entry, 8)?)? }))
-        .collect()
+    let mut libraries = Vec::new();
+    for entry in entries.filter(|entry| word(entry, 0) == Some(X86_64)) {
+        let (name, path) = (text(word(entry, 4)?)?, text(word(entry, 8)?)?);
+        let library = Library { name, path, needs: word(entry, 20)? };
+        if entry[16..] == [0; 8] || library.level().is_some() {
+            libraries.push(library);
+        }
+    }
+    Some(libraries)
 }
 
-/// The linker takes the first entry with a name. Its default directories differ between
+/// The linker takes the first entry with a name and the best level. Its default directories differ between
 /// distributions, but always include that of the C library, both below `/usr` and below `/`.
 fn outside_defaults(mut libraries: Vec<Library>) -> Vec<Library> {
     let directory = |library: &Library| {
-        let directory = library.path.as_path().parent()?;
+        let depth = if library.level().is_some() { 3 } else { 1 };
+        let directory = library.path.as_path().ancestors().nth(depth)?;
         Some(directory.strip_prefix("/usr").or(directory.strip_prefix("/")).ok()?.to_owned())
     };
     let c_library = libraries.iter().rfind(|library| library.name.as_bytes() == b"libc.so.6");
     let default = c_library.and_then(directory);
-    libraries.dedup_by(|later, first| later.name == first.name);
-    libraries.retain(|library| directory(library) != default);
-    libraries
+    libraries.dedup_by(|later, first| later.name == first.name && later.level() == first.level());
+    let builds = libraries.chunk_by(|one, next| one.name == next.name);
+    builds.filter(|all| all.iter().any(|it| directory(it) != default)).flatten().cloned().collect()
 }
 
 fn write(libraries: &[&Library]) -> Vec<u8> {
-    let strings_start = HEADER_BYTES + libraries.len() * ENTRY_BYTES;
-    let (mut entries, mut strings) = (Vec::new(), Vec::new());
+    let has_levels = libraries.iter().any(|library| library.level().is_some());
+    let extension = (HEADER_BYTES + libraries.len() * ENTRY_BYTES) as u32;
+    let strings_start = if has_levels { extension + 36 } else { extension };
+    let (mut words, mut strings) = (Vec::new(), Vec::new());
+    let mut add = |text: &[u8]| {
+        let offset = strings_start + strings.len() as u32;
+        strings.extend(text.iter().chain(&[0]));
+        offset
+    };
     for library in libraries {
-        let [name, path] = [&library.name, &library.path].map(|text| {
-            let offset = strings_start + strings.len();
-            strings.extend(text.as_bytes().iter().chain(&[0]));
-            offset as u32
-        });
-        entries.extend([X86_64, name, path, 0, 0, 0].map(u32::to_le_bytes).as_flattened());
+        let [name, path] = [&library.name, &library.path].map(|text| add(text.as_bytes()));
+        words.extend([X86_64, name, path, 0, library.level().unwrap_or(0) as u32, library.needs]);
+    }
+    if has_levels {
+        // One section, with its tag, flags, offset and size, and then the names that it holds.
+        words.extend([EXTENSION_MAGIC, 1, 1, 0, extension + 24, 12]);
+        words.extend(LEVELS.map(|level| add(level.as_bytes())));
     }
     // The linker refuses a file that ends with its header.
     strings.push(0);
     let mut header = MAGIC.to_vec();
-    header.extend([libraries.len(), strings.len()].map(|it| (it as u32).to_le_bytes()).concat());
+    let extension = if has_levels { extension } else { 0 };
+    let fields = [libraries.len() as u32, strings.len() as u32, 0, extension];
+    header.extend(fields.map(u32::to_le_bytes).concat());
     header.resize(HEADER_BYTES, 0);
-    [header, entries, strings].concat()
+    [header, words.into_iter().flat_map(u32::to_le_bytes).collect(), strings].concat()
 }
 
 #[test]
 fn entries_that_share_one_long_text_are_refused() {
-    let library = Library { name: b"a"[..].into(), path: [b'/'; 1000][..].into() };
+    let library = Library { name: b"a"[..].into(), path: [b'/'; 1000][..].into(), needs: 0 };
     let mut cache = write(&[&library; 100]);
     assert_eq!(parse(&cache).map(|libraries| libraries.len()), Some(100));
     cache[HEADER_BYTES + 100 * ENTRY_BYTES..].fill(b'x');

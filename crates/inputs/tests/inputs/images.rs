@@ -109,7 +109,8 @@ fn a_time_that_only_a_pax_record_can_hold_is_kept() {
     let mut builder = tar::Builder::new(Vec::new());
     builder.append_pax_extensions([("mtime", &b"9000000000.5"[..])]).unwrap();
     let layer = [builder.get_ref().clone(), tar(&[(Regular, "late", "")])].concat();
-    let guest = Guest::new(open(&oci([layer, tar(&[(Directory, "other", "")])])).unwrap());
+    let image = open(&oci([layer, tar(&[(Directory, "other", "")])])).unwrap();
+    let guest = Guest::new(image.keep_times(vec!["/late".parse().unwrap()]));
     let answer = guest.ask(crate::Question::Stat, "/late");
     assert!(
         matches!(answer, crate::Answer::File { modified: Some(9_000_000_000), .. }),

@@ -57,6 +57,7 @@ int main(void) {
     IN_CHILD(if (!sigsetjmp(back, 1)) recurse(""));
     IN_CHILD(sigaltstack(&(stack_t){0, SS_DISABLE}, 0), recurse(""));
     IN_CHILD(mask(SIG_BLOCK, SIGSEGV), *(volatile char *)expected = 1);
+    IN_CHILD(signal(SIGSEGV, SIG_DFL), *(volatile char *)MAP_FAILED = 1);
     IN_CHILD(signal(SIGFPE, SIG_IGN), zero = ten / zero);
     IN_CHILD(signal(SIGSEGV, SIG_DFL); __asm__("mov $8, %esp; mov $15, %eax; syscall"));
 }

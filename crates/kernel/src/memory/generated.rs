@@ -138,7 +138,7 @@ pub fn resolve_code_fault(
     let space = kernel.spaces.memory_here();
     let state = space.generated.0.clone();
     if exception.error_code & Exception::WRITE != 0 {
-        let pages = page..page + PAGE_BYTES;
+        let pages = page..page.checked_add(PAGE_BYTES)?;
         state.borrow_mut().admit_store(platform, pages.clone()).then_some(())?;
         if !(page.saturating_sub(MAX_INSTRUCTION_BYTES)..pages.end).contains(&rip) {
             return Some(Resumption::Freely);

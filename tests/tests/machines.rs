@@ -112,12 +112,13 @@ fn linux_6_1_on_an_emulated_processor_gives_the_same_digests() {
          uname -r; sh replays.sh; poweroff -f\n",
     );
     let kernel = debians_kernel();
+    // QEMU 7.2 reads the frame of a program's `iretq` as the supervisor, which SMAP forbids.
     let script = format!(
         "mkdir bin proc sys dev tmp; cp /bin/busybox bin; chmod +x init
          cp --parents --dereference $(ldd tidelock | grep -o '/[^ ]*') .
          find . -not -name initrd | cpio --quiet --create --format newc > initrd
-         exec qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2G -nic none -nographic -no-reboot \
-             -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1'",
+         exec qemu-system-x86_64 -accel tcg -cpu max,-smap -smp 2 -m 2G -nic none -nographic \
+             -no-reboot -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1'",
         kernel.display()
     );
     shell(&bench, &script).expect(0).says("6.1.").says("all of them agree");

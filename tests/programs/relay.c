@@ -15,7 +15,38 @@ static long microseconds(void) {
 
 static void *raise_flag(void *unused) { return sleep(40), flag = 1, unused; }
 
+// Each loop keeps its progress out of its registers, as an interpreter does.
+static inline __attribute__((always_inline)) char has_counted_to(long end) {
+    char is_there;
+    __asm__ volatile("incq %0; cmpq %2, %0; sete %1" : "+m"(rounds), "=q"(is_there) : "r"(end));
+    return is_there;
+}
+
+// Looks for 50,000 files, and prints how long that took.
+static void search(void) {
+    static char path[] = "/absent/AAAA";
+    long start = microseconds();
+    do {
+        __asm__ volatile("addl $2, %0; orl $0x41414141, %0" : "+m"(*(int *)(path + 8)));
+        access(path, F_OK);
+    } while (!has_counted_to(50000));
+    printf("%ld\n", microseconds() - start), fflush(stdout), pause();
+}
+
+// One process polls and counts, and raises a flag without leaving its loop. Another prints how many
+// rounds late it saw that.
+static void pair(void) {
+    volatile long *shared = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    int counter = fork();
+    if (counter == 0)
+        for (;;) sched_yield(), ({ __asm__ volatile("incq %0; cmpq $20000, %0; jl 1f; incq %1; 1:" : "+m"(rounds), "+m"(*shared)); });
+    while (!*shared) sched_yield();
+    printf("%ld\n", *shared), kill(counter, SIGKILL);
+}
+
 int main(int count, char **arguments) {
+    if (!strcmp(arguments[1], "search")) search();
+    if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;
     long start = microseconds(), expiries;
     pthread_t thread;
@@ -24,8 +55,7 @@ int main(int count, char **arguments) {
     // A job that looks for an order to stop between the parts of its work.
     if (!strcmp(arguments[1], "job")) {
         char is_done = 0;
-        while (!is_done && read(timer, &expiries, 8) < 0)
-            __asm__ volatile("incq %0; cmpq $100000, %0; sete %1" : "+m"(rounds), "=q"(is_done));
+        while (!is_done && read(timer, &expiries, 8) < 0) is_done = has_counted_to(100000);
         return !is_done;
     }
     while (read(timer, &expiries, 8) < 0) __asm__ volatile("add %1, %0" : "+m"(rounds) : "r"((long)step));

@@ -98,6 +98,18 @@ static void transcendentals(int is_odd) {
     }
 }
 
+// Prints what `fnstenv` and `fnsave` store and leave, and on stderr their pointers.
+static void environments(void) {
+    static unsigned saved[3][27];
+    static unsigned short brief[7], unmasked = 0x37b;
+    static const long double tiny = 0x1p-16440L;
+    __asm__ volatile("fldcw %4; fld1; fldz; fldt %5; fld1; fdiv %%st(2); fnstenv %0; fldz; data16 fnstenv %3; fnsave %1; fnstenv %2"
+                     : "=m"(saved[0]), "=m"(saved[1]), "=m"(saved[2]), "=m"(brief) : "m"(unmasked), "m"(tiny));
+    for (int save = 0; save < 3; save++)
+        for (int at = 0; at < (save == 1 ? 19 : 7); at++) fprintf(at < 3 || at > 6 ? stdout : stderr, "%x ", saved[save][at]);
+    printf("%x %x %x\n", brief[0], brief[1], brief[2]);
+}
+
 static void tables(void) {
     long status, local, task, rights = 0;
     char is_writable;
@@ -123,6 +135,12 @@ static void show_fault(int signal, siginfo_t *info, void *context) {
     printf("SIG%s %llx\n", sigabbrev_np(signal), ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] & 0x8c5), _exit(0);
 }
 
+static void selectors(void) {
+    static short none, absent = 0x1234;
+    __asm__ volatile("mov %0, %%ds; mov %1, %%es" ::"r"(0), "m"(none));
+    IN_CHILD(__asm__ volatile("mov %0, %%gs" ::"m"(absent)));
+}
+
 static void ignore(int signal) {}
 
 int main(int count, char **arguments) {
@@ -132,7 +150,11 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "beside-data")) printf("%lx %lx\n", ((long (*volatile)(void))labelled)(), called());
     if (!strcmp(way, "approximations")) approximations();
     if (strstr(way, "transcendentals")) transcendentals(way[0] == 'o');
+    if (!strcmp(way, "environments")) environments();
     if (!strcmp(way, "tables")) tables();
+    if (!strcmp(way, "selectors")) selectors();
+    if (!strcmp(way, "move-selector")) __asm__ volatile("mov %0, %%es" ::"r"(1));
+    if (!strcmp(way, "pop-selector")) __asm__ volatile("push $1; pop %gs");
     if (!strcmp(way, "second-entry")) printf("%d %d\n", own_pid() == getpid(), own_uid() == getuid());
     if (!strcmp(way, "overwritten")) {
         MUST(mprotect((void *)((long)site & -PAGE), 2 * PAGE, ALL));

@@ -152,6 +152,10 @@ int main(int count, char **arguments) {
         handle(SIGALRM, on_alarm, 0), alarm(90);
         while (!*flag) __asm__ volatile(".rept 256; pause; .endr; lock orq $0, (%%rsp)" ::: "memory");
     }
+    if (!strcmp(way, "emulated-for-long")) {
+        handle(SIGALRM, on_alarm, 0), alarm(90);
+        while (!*flag) __asm__ volatile("fld1; fsin; fstp %st(0)");
+    }
     // It blocks now and then, as a thread does that waits for a garbage collector.
     if (!strcmp(way, "collected"))
         for (; !*flag; usleep(20))

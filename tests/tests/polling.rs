@@ -78,3 +78,21 @@ fn a_poller_that_finds_nothing_needs_few_rounds_and_is_still_in_time() {
 fn a_job_that_polls_between_the_parts_of_its_work_is_not_taken_for_one() {
     Bench::with_program("relay").run(&alone("./relay", "job"), "run", "").expect(0);
 }
+
+#[test]
+fn nor_is_a_daemon_that_looks_for_one_file_after_another() {
+    let bench = Bench::with_program("relay");
+    let scenario =
+        alone("./relay", "search").replace(" }] }", ", expected_final_state: running }] }");
+    bench.run(&scenario, "run", "").expect(0);
+    let took_us: u64 = bench.output("run", "host", "stdout").trim().parse().unwrap();
+    assert!(took_us <= 50_000 * 25, "{took_us}");
+}
+
+#[test]
+fn a_poller_sees_in_time_what_another_poller_stores() {
+    let bench = Bench::with_program("relay");
+    bench.run(&alone("./relay", "pair"), "run", "").expect(0);
+    let rounds_late: u64 = bench.output("run", "host", "stdout").trim().parse().unwrap();
+    assert!(rounds_late * 25 <= 1_000, "{rounds_late}");
+}

@@ -97,12 +97,47 @@ fn so_are_the_transcendentals_of_the_x87_unit() {
     assert_eq!(reveal(&bench, "odd-transcendentals"), real.stdout);
 }
 
+/// A real processor may forget those pointers at any interrupt, and `fegetenv` would show when.
+#[test]
+fn the_x87_unit_stores_no_pointer_to_its_last_instruction() {
+    let bench = Bench::with_program("revealer");
+    let real = execute(Command::new(bench.path("revealer")).arg("environments")).expect(0);
+    assert_eq!(reveal(&bench, "environments"), real.stdout);
+    for run in ["environments", "counted-environments"] {
+        assert_eq!(bench.output(run, "host", "stderr"), "0 0 0 ffff0000 ".repeat(3));
+    }
+}
+
 #[test]
 fn system_tables_and_instructions_beyond_the_model_have_one_answer() {
     let bench = Bench::with_program("revealer");
     let expected = "80050033 0 40 cff300 1\n".to_owned() + &"child: SIGILL\n".repeat(3);
     assert_eq!(reveal(&bench, "tables"), expected);
     assert_eq!(bench.output("tables", "host", "stderr"), "fa\n");
+}
+
+/// A real interrupt would turn such a selector into 0, at another moment in each run.
+#[test]
+fn a_load_that_would_change_a_segment_register_is_stopped_by_name() {
+    let bench = Bench::with_program("revealer");
+    assert_eq!(reveal(&bench, "selectors"), "child: SIGSEGV\n");
+    for way in ["move-selector", "pop-selector"] {
+        let scenario = alone("./revealer", way);
+        for (run, scenario) in
+            [(way.into(), scenario.clone()), (format!("counted-{way}"), counted(&scenario))]
+        {
+            bench.run(&scenario, &run, "").expect(3).says("a load of a segment register");
+        }
+    }
+}
+
+#[test]
+fn a_long_string_instruction_can_be_interrupted_when_it_is_counted() {
+    let bench = Bench::with_program("strings");
+    bench.run(&counted(&alone("./strings", "")), "run", "").expect(0);
+    bench.tidelock("replay run --disturb").expect(0);
+    let real = execute(&mut Command::new(bench.path("strings"))).expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), real.stdout);
 }
 
 #[test]

@@ -176,6 +176,16 @@ fn a_loop_with_an_emulated_instruction_that_changes_nothing_is_parked() {
     assert_eq!(spin("emulated"), "done at 50 ms\n");
 }
 
+/// Its own work would take a thousand million rounds to get there.
+#[test]
+fn so_is_one_that_is_counted() {
+    let (bench, scenario) =
+        (Bench::with_program("spinner"), alone("./spinner", "emulated-for-long"));
+    bench.run(&counted(&scenario), "run", "").expect(0);
+    bench.tidelock("replay run --disturb").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "done at 90000 ms\n");
+}
+
 /// What `switched.c` prints, native and counted.
 fn switched(way: &str, cpus: u32) -> [String; 2] {
     let bench = Bench::with_program("switched");

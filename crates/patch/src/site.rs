@@ -56,9 +56,13 @@ pub(crate) fn candidates(code: &Code) -> Vec<u64> {
     };
     let escaped = memchr::memchr2_iter(ESCAPE, LOCK, bytes);
     let floating = memchr::memchr3_iter(0xc4, 0xc5, 0xd9, bytes);
+    let saving = memchr::memchr_iter(0xdd, bytes);
     let transactional = memchr::memchr_iter(0xf8, bytes).filter_map(|at| at.checked_sub(1));
-    let mut places =
-        Vec::from_iter(escaped.chain(floating).chain(transactional).filter(could_be_site));
+    // After the escape it is `jle`, which nearly every function has.
+    let selecting =
+        memchr::memchr_iter(0x8e, bytes).filter(|&at| !bytes[..at].ends_with(&[ESCAPE]));
+    let all = escaped.chain(floating).chain(saving).chain(transactional).chain(selecting);
+    let mut places = Vec::from_iter(all.filter(could_be_site));
     places.sort_unstable();
     places.dedup();
     places.into_iter().map(|at| code.address + at as u64).collect()

@@ -156,6 +156,7 @@ fn is_rare(instruction: &Instruction) -> bool {
         Mov_AL_moffs8 | Mov_EAX_moffs32 | Mov_moffs8_AL | Mov_moffs32_EAX => true,
         Mov_r32m16_Sreg | Mov_Sreg_r32m16 => true,
         _ if revealing::reads_system_tables(instruction) => true,
+        _ if revealing::loads_selector(instruction) => true,
         _ => matches!(instruction.mnemonic(), Mnemonic::Enter | Mnemonic::Xlatb),
     }
 }

@@ -31,6 +31,10 @@ pub const TRAP_SHORT_VEX: u8 = 0xee;
 pub const TRAP_LONG_VEX: u8 = 0xef;
 /// The same for the `D9` of an x87 instruction. It is `sti`.
 pub const TRAP_X87: u8 = 0xfb;
+/// The same for the `8E` of a move to a segment register, and the `DD` of `fnsave`. Many bytes can follow
+/// those, so these are invalid opcodes, and no instructions that a program may try out.
+pub const TRAP_SEGMENT: u8 = 0x1f;
+pub const TRAP_X87_SAVE: u8 = 0x1e;
 
 /// A part of the run's memory file, which the engine fills and every guest maps.
 #[derive(Clone, Copy)]

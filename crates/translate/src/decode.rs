@@ -4,8 +4,8 @@
 //! instruction that lies across two pages is a block by itself.
 
 use iced_x86::{
-    Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind,
-    Register, RflagsBits,
+    Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register,
+    RflagsBits,
 };
 use tidelock_protocol::counted::Update;
 use tidelock_protocol::layout::PAGE_BYTES;
@@ -127,14 +127,17 @@ pub fn repeated_bytes(instruction: &Instruction) -> Option<u8> {
     (repeats && instruction.is_string_instruction()).then(|| instruction.memory_size().size() as u8)
 }
 
-/// The offset in its operand at which it stores the address of the last x87 instruction, which is
-/// an address in the cache.
-pub fn x87_pointer_offset(instruction: &Instruction) -> Option<u64> {
-    match instruction.code() {
-        Code::Fnstenv_m28byte | Code::Fnsave_m108byte => Some(12),
-        Code::Fnstenv_m14byte | Code::Fnsave_m94byte => Some(6),
-        _ => None,
-    }
+/// The bits of `rcx` that a repeated string instruction counts in.
+pub fn count_mask(instruction: &Instruction) -> u64 {
+    let is_short = |operand| {
+        matches!(instruction.op_kind(operand), OpKind::MemorySegESI | OpKind::MemoryESEDI)
+    };
+    if is_short(0) || is_short(1) { u32::MAX.into() } else { u64::MAX }
+}
+
+/// The zero flag with which a repeated comparison goes on.
+pub fn repeat_condition(instruction: &Instruction) -> Option<bool> {
+    (instruction.rflags_modified() != 0).then(|| instruction.has_repe_prefix())
 }
 
 /// Errs on the side of yes.

@@ -12,7 +12,7 @@ use core::ops::Range;
 
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, RflagsBits};
 
-use crate::revealing::{is_emulated, prefix_count, trap_for};
+use crate::revealing::{is_emulated, loads_selector, prefix_count, trap_for};
 
 /// Decoding from this far back has nearly always fallen into step with the real instructions.
 const RUN_UP_BYTES: usize = 64;
@@ -49,8 +49,11 @@ fn reached_from(code: &[u8], entry: usize) -> BTreeSet<usize> {
         }
         let instruction = decode(code, at);
         if is_emulated(&instruction) {
-            // Linux traps these two for us.
-            if !matches!(instruction.mnemonic(), Mnemonic::Rdtsc | Mnemonic::Rdtscp) {
+            // Linux traps the first two for us. The rest are far more often a table after a call.
+            let is_left = matches!(instruction.mnemonic(), Mnemonic::Rdtsc | Mnemonic::Rdtscp)
+                || matches!(instruction.mnemonic(), Mnemonic::Fnstenv | Mnemonic::Fnsave)
+                || loads_selector(&instruction);
+            if !is_left {
                 found.insert(at + prefix_count(&code[at..]));
             }
         } else if instruction.is_privileged() || code[at..].starts_with(&[0, 0]) {

@@ -1,8 +1,10 @@
 //! The one table of the instructions that would show the real machine. The kernel carries them out.
 //! The translator leaves its cache for them, and native code gets a trap in place of their first byte.
 
-use iced_x86::{Instruction, Mnemonic};
-use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX, TRAP_X87};
+use iced_x86::{Instruction, Mnemonic, Register};
+use tidelock_protocol::layout::{
+    TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SEGMENT, TRAP_SHORT_VEX, TRAP_X87, TRAP_X87_SAVE,
+};
 
 pub fn is_emulated(instruction: &Instruction) -> bool {
     use Mnemonic::*;
@@ -14,9 +16,20 @@ pub fn is_emulated(instruction: &Instruction) -> bool {
         || matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss)
         || matches!(mnemonic, Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss)
         || matches!(mnemonic, F2xm1 | Fyl2x | Fyl2xp1 | Fptan | Fpatan | Fsin | Fcos | Fsincos)
+        || matches!(mnemonic, Fnstenv | Fnsave)
         || matches!(mnemonic, Xbegin | Xend | Xabort | Xtest)
         || matches!(mnemonic, Tpause | Umonitor | Umwait | Monitorx | Mwaitx)
         || reads_system_tables(instruction)
+        || loads_selector(instruction)
+}
+
+/// A real interrupt may clear such a selector, and vendors differ in what becomes of the base.
+pub fn loads_selector(instruction: &Instruction) -> bool {
+    use {Mnemonic::*, Register::*};
+    match instruction.mnemonic() {
+        Mov | Pop => matches!(instruction.op0_register(), ES | DS | FS | GS),
+        mnemonic => matches!(mnemonic, Lfs | Lgs),
+    }
 }
 
 /// Programs hardly ever hold these, but small numbers decode as them.
@@ -32,6 +45,10 @@ pub fn trap_for(bytes: &[u8]) -> Option<u8> {
         [0x0f, opcode, ref rest @ ..] => could_follow_escape(opcode, rest).then_some(TRAP_OPCODE),
         [0xc6 | 0xc7, 0xf8, ..] => Some(TRAP_OPCODE), // xabort, xbegin
         [0xd9, 0xf0..=0xf3 | 0xf9 | 0xfb | 0xfe | 0xff, ..] => Some(TRAP_X87),
+        [0x8e | 0xd9 | 0xdd, _, 0, 0, ..] => None, // a number
+        [0xd9, modrm @ ..0xc0, ..] if modrm >> 3 & 7 == 6 => Some(TRAP_X87), // fnstenv
+        [0xdd, modrm @ ..0xc0, ..] if modrm >> 3 & 7 == 6 => Some(TRAP_X87_SAVE),
+        [0x8e, modrm, ..] if matches!(modrm >> 3 & 7, 0 | 3..=5) => Some(TRAP_SEGMENT),
         [0xc5, _, 0x52 | 0x53, ..] => Some(TRAP_SHORT_VEX),
         [0xc4, map, _, 0x52 | 0x53, ..] if map & 0x1f == 1 => Some(TRAP_LONG_VEX),
         _ => None,
@@ -39,8 +56,8 @@ pub fn trap_for(bytes: &[u8]) -> Option<u8> {
 }
 
 fn could_follow_escape(opcode: u8, rest: &[u8]) -> bool {
-    if matches!(opcode, 0x31 | 0x33 | 0x34 | 0xa2) {
-        return true; // rdtsc, rdpmc, sysenter, cpuid
+    if matches!(opcode, 0x31 | 0x33 | 0x34 | 0xa1 | 0xa2 | 0xa9) {
+        return true; // rdtsc, rdpmc, sysenter, pop fs, cpuid, pop gs
     }
     let Some(&modrm) = rest.first() else { return false };
     let (in_memory, group) = (modrm < 0xc0, modrm >> 3 & 7);
@@ -58,6 +75,7 @@ fn could_follow_escape(opcode: u8, rest: &[u8]) -> bool {
         0x02 | 0x03 | 0x52 | 0x53 => true, // lar, lsl, rsqrt*, rcp*
         0xae if in_memory => matches!(group, 0 | 4..=6), // the saves
         0xae => group == 6,                // tpause, umonitor, umwait
+        0xb4 | 0xb5 => in_memory,          // lfs, lgs
         0xc7 if in_memory => group == 4,   // xsavec
         0xc7 => group >= 6,                // rdrand, rdseed, rdpid
         _ => false,

@@ -90,13 +90,18 @@ fn head(out: &mut Emitter, block: &[Decoded], edge: Edge, is_aliased: bool) -> E
 
 /// Translates one instruction, to be run once. All its ways out leave the cache. Unless it is to be
 /// `as_in_block`, it is simply run, even if it is one that a block would charge for or leave to a step.
+/// A string instruction may be given another `count`.
 pub fn step(
     out: &mut Emitter,
     decoded: &Decoded,
     as_in_block: bool,
+    count: Option<u64>,
     process: &mut impl Process,
 ) -> u32 {
     let entry = out.here();
+    if let Some(count) = count.filter(|_| !process.has_breakpoint(decoded.instruction.ip())) {
+        out.load_constant(RCX, count);
+    }
     let mut body = Body { out, page: None, is_step: true, runs_any_instruction: !as_in_block };
     if body.instruction(decoded, process) {
         body.fall_through(&decoded.instruction);
@@ -214,7 +219,10 @@ impl Body<'_> {
             _ if crate::revealing::is_emulated(instruction) => {
                 self.out.exit(JMP, Reason::Emulated, ip)
             }
-            FlowControl::Next | FlowControl::Interrupt => return self.straight(decoded),
+            FlowControl::Next | FlowControl::Interrupt => {
+                self.straight(decoded);
+                return true;
+            }
             FlowControl::ConditionalBranch => {
                 self.direct_jump(instruction);
                 return true;
@@ -225,16 +233,13 @@ impl Body<'_> {
         false
     }
 
-    fn straight(&mut self, decoded: &Decoded) -> bool {
+    fn straight(&mut self, decoded: &Decoded) {
         let instruction = &decoded.instruction;
         let ip = instruction.ip();
-        if !self.runs_any_instruction {
-            if decode::x87_pointer_offset(instruction).is_some() {
-                self.out.exit(JMP, Reason::Step, ip);
-                return false;
-            } else if let Some(element_bytes) = decode::repeated_bytes(instruction) {
-                self.count_string(ip, element_bytes);
-            }
+        if !self.runs_any_instruction
+            && let Some(element_bytes) = decode::repeated_bytes(instruction)
+        {
+            self.count_string(ip, element_bytes);
         }
         if instruction.is_ip_rel_memory_operand() {
             self.far_operand(decoded);
@@ -242,7 +247,6 @@ impl Body<'_> {
             self.out.mark(ip, MarkKind::Copies);
             self.out.put(code(ip, instruction.len()));
         }
-        true
     }
 
     /// Charges for the elements that `rcx` asks for. A long string is run as a step instead, so that

@@ -19,6 +19,10 @@ use crate::probe::{Finding, Probe};
 use crate::region::*;
 use crate::{Process, Stop, rewrite};
 
+/// A longer string instruction is run in parts, between which its slice can end.
+const MAX_STEP_ELEMENTS: u64 = 1 << 16;
+const ZERO_FLAG: u64 = 1 << 6;
+
 pub struct Translator {
     region: Region,
     cache: Cache,
@@ -58,12 +62,22 @@ enum Phase {
 struct Step {
     /// For a string instruction that isn't yet paid for: `rcx` before it, and an element's size.
     string: Option<(u64, u8)>,
-    /// Where it will have stored an address in the cache.
-    x87_pointer: Option<u64>,
+    /// What is left of a long one after this step.
+    rest: Option<Rest>,
     /// It writes to watched pages within this range.
     written: Option<Range<u64>>,
     /// It stands in for an instruction of a block, and has yet to charge what the block would have.
     as_in_block: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Rest {
+    rip: u64,
+    /// These are missing from `rcx` while the step runs.
+    elements: u64,
+    /// See [`decode::count_mask`] and [`decode::repeat_condition`].
+    mask: u64,
+    condition: Option<bool>,
 }
 
 impl Translator {
@@ -163,7 +177,7 @@ impl Translator {
             }
             self.translate_charge(registers.rip, process)
         } else if self.prepare_step(registers, process)? {
-            self.translate_step(registers.rip, process)
+            self.translate_step(registers, process)
         } else {
             self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process)
         };
@@ -194,7 +208,7 @@ impl Translator {
             }
             Reason::Step => {
                 let instruction = self.instruction_at(registers.rip, process);
-                self.step = instruction.ok().map(|it| Step::of(&it, registers, process));
+                self.step = instruction.ok().map(|it| Step::of(&it, registers));
             }
             Reason::SliceOver { min_steps } => self.start_ending(min_steps),
             Reason::Syscall { bytes } => {
@@ -222,6 +236,7 @@ impl Translator {
             MarkKind::Borrowed(number) => *registers.get_mut(number) = self.region.word(SAVED_BASE),
             MarkKind::Branch => self.restore_after_branch(registers),
         }
+        registers.rcx += self.rest().map_or(0, |rest| rest.elements);
         true
     }
 
@@ -236,6 +251,10 @@ impl Translator {
         let written = step.written.get_or_insert(place.clone());
         *written = written.start.min(place.start)..written.end.max(place.end);
         true
+    }
+
+    fn rest(&self) -> Option<Rest> {
+        self.step.as_ref()?.rest
     }
 
     fn restore_after_branch(&self, registers: &mut Registers) {
@@ -325,15 +344,21 @@ impl Translator {
             },
         }
         self.stepped_work += u64::from(decode::weight(&self.decoded));
-        self.step = Some(Step::of(&instruction, registers, process));
+        self.step = Some(Step::of(&instruction, registers));
         Ok(())
     }
 
-    fn translate_step(&mut self, guest: u64, process: &mut impl Process) -> Result<u32, u64> {
-        self.instruction_at(guest, process)?;
+    fn translate_step(
+        &mut self,
+        registers: &Registers,
+        process: &mut impl Process,
+    ) -> Result<u32, u64> {
+        self.instruction_at(registers.rip, process)?;
         self.before_step = Some(self.cache.out.checkpoint());
         let as_in_block = self.step.as_ref().is_some_and(|step| step.as_in_block);
-        let entry = rewrite::step(&mut self.cache.out, &self.decoded[0], as_in_block, process);
+        let count = self.rest().map(|rest| (registers.rcx & rest.mask) - rest.elements);
+        let entry =
+            rewrite::step(&mut self.cache.out, &self.decoded[0], as_in_block, count, process);
         // Decoding has watched the instruction's own pages, which may be those that it writes.
         if let Some(written) = self.step.as_ref().and_then(|step| step.written.clone()) {
             self.cache.suspect(written, process);
@@ -348,10 +373,12 @@ impl Translator {
         Ok(rewrite::charge(&mut self.cache.out, &self.decoded))
     }
 
-    fn finish_step(&mut self, step: &Step, registers: &Registers) {
-        if let Some(address) = step.x87_pointer {
-            // SAFETY: the guest has just written there. Four bytes hold the pointer in either format.
-            unsafe { (address as *mut u32).write_unaligned(0) };
+    fn finish_step(&mut self, step: &Step, registers: &mut Registers) {
+        if let Some(Rest { rip, elements, condition, .. }) = step.rest {
+            registers.rcx += elements;
+            if condition.is_none_or(|it| it == (registers.flags & ZERO_FLAG != 0)) {
+                (registers.rip, self.arrival) = (rip, (Edge::Plain, None));
+            }
         }
         self.charge_string(step, registers);
         let is_spent = self.slice.is_some_and(|slice| self.stepped_work >= slice.work.into());
@@ -374,11 +401,14 @@ impl Step {
         Self { as_in_block: true, ..Self::default() }
     }
 
-    fn of(instruction: &Instruction, registers: &Registers, process: &mut impl Process) -> Self {
-        let x87_pointer = decode::x87_pointer_offset(instruction).and_then(|offset| {
-            Some(decode::destination(instruction, registers, process)?.wrapping_add(offset))
-        });
+    fn of(instruction: &Instruction, registers: &Registers) -> Self {
         let string = decode::repeated_bytes(instruction).map(|bytes| (registers.rcx, bytes));
-        Self { string, x87_pointer, ..Self::default() }
+        let rest = string.and_then(|(count, _)| {
+            let (mask, condition) =
+                (decode::count_mask(instruction), decode::repeat_condition(instruction));
+            let elements = (count & mask).checked_sub(MAX_STEP_ELEMENTS).filter(|&it| it > 0)?;
+            Some(Rest { rip: instruction.ip(), elements, mask, condition })
+        });
+        Self { string, rest, ..Self::default() }
     }
 }

@@ -1,6 +1,8 @@
 //! Decodes the few instructions that we emulate, as they were or as the patcher left them.
 
-use tidelock_protocol::layout::{TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SHORT_VEX, TRAP_X87};
+use tidelock_protocol::layout::{
+    TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SEGMENT, TRAP_SHORT_VEX, TRAP_X87, TRAP_X87_SAVE,
+};
 
 use super::save::Format;
 use super::x87;
@@ -36,6 +38,8 @@ pub enum Operation {
     Random(Register),
     /// `lsl`, `lar`, `verr` and `verw`
     AskSegment { question: Question, selector: Operand },
+    /// A move to `ds` or `es`, or to `fs` or `gs`, which have a base. With no selector: `pop`, `lfs` or `lgs`.
+    LoadSegment { selector: Option<Operand>, has_base: bool },
     /// `smsw`, `sldt` and `str`
     StoreWord { into: Operand, value: u32 },
     /// `rcpps`, `rsqrtps`, and their scalar and VEX forms
@@ -46,6 +50,8 @@ pub enum Operation {
     StoreTable { into: Memory, base: u64 },
     /// `fxsave`, and `xsave` with its variants
     Save { into: Memory, format: Format },
+    /// `fnstenv`, and `fnsave`, which stores the registers too
+    SaveX87 { into: Memory, is_short: bool, with_registers: bool },
     /// `xrstor`
     Restore(Memory),
     /// `mfence`, which stands for many of the fences that a trampoline counts
@@ -126,6 +132,9 @@ pub fn decode(bytes: &[u8], registers: &Registers) -> Option<Instruction> {
             decoder.at += 1;
             Operation::Transcend(second)
         }
+        (0xd9 | TRAP_X87, _) => decoder.x87_save(false)?,
+        (0xdd | TRAP_X87_SAVE, _) => decoder.x87_save(true)?,
+        (0x8e | TRAP_SEGMENT, _) => decoder.segment_load()?,
         (0x0f | TRAP_OPCODE, _) => decoder.operation()?,
         (0xc5 | TRAP_SHORT_VEX, _) => decoder.vex_operation(false)?,
         (0xc4 | TRAP_LONG_VEX, _) => decoder.vex_operation(true)?,
@@ -216,12 +225,30 @@ impl Decoder<'_> {
         Operation::Approximate(Approximation { is_root: opcode == 0x52, lanes, into, from, vex })
     }
 
+    fn x87_save(&mut self, with_registers: bool) -> Option<Operation> {
+        let [modrm] = self.take()?;
+        let (6, Operand::Memory(into)) = (modrm >> 3 & 7, self.operand(modrm)?) else {
+            return None;
+        };
+        let is_short = self.prefixes.short_operand && self.prefixes.rex & WIDE == 0;
+        Some(Operation::SaveX87 { into, is_short, with_registers })
+    }
+
+    fn segment_load(&mut self) -> Option<Operation> {
+        let [modrm] = self.take()?;
+        let (register, selector) = (modrm >> 3 & 7, Some(self.operand(modrm)?));
+        matches!(register, 0 | 3..=5)
+            .then_some(Operation::LoadSegment { selector, has_base: register > 3 })
+    }
+
     fn operation(&mut self) -> Option<Operation> {
+        const OTHER_LOAD: Operation = Operation::LoadSegment { selector: None, has_base: true };
         let opcode = match self.take()? {
             [0xa2] => return Some(Operation::Identify),
             [0x31] => return Some(Operation::ReadTime { with_processor: false }),
             [0x33] => return Some(Operation::Privileged),
             [0x34] => return Some(Operation::Absent),
+            [0xa1 | 0xa9] => return Some(OTHER_LOAD),
             [opcode] => opcode,
         };
         let [modrm] = self.take()?;
@@ -248,6 +275,7 @@ impl Decoder<'_> {
             (0x52 | 0x53, ..) if is_plain || repeat == Some(0xf3) => {
                 self.approximation([opcode, modrm], if is_plain { 4 } else { 1 }, operand, None)
             }
+            (0xb4 | 0xb5, _, Operand::Memory(_)) => OTHER_LOAD,
             (0xc7, 6 | 7, Operand::Register(into)) if repeat.is_none() => Operation::Random(into),
             (0xc7, 7, Operand::Register(into)) if repeat == Some(0xf3) => {
                 Operation::ReadProcessor(Register { bits: 64, ..into })

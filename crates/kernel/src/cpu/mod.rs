@@ -27,6 +27,7 @@ pub use model::{HWCAP, HWCAP2, cpuinfo, missing_features};
 const CARRY: u64 = 1;
 const ZERO: u64 = 1 << 6;
 const ARITHMETIC_FLAGS: u64 = 0x8d5;
+const DATA_SEGMENT: u16 = 0x2b;
 
 /// Why an emulated instruction fails, as the real one would.
 enum Fault {
@@ -48,7 +49,10 @@ pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> Option<Emulated> {
         return None;
     }
     let Instruction { operation, next } = fetch(kernel)?;
-    let is_computation = matches!(operation, Operation::Approximate(_) | Operation::Transcend(_));
+    let is_computation = matches!(
+        operation,
+        Operation::Approximate(_) | Operation::Transcend(_) | Operation::SaveX87 { .. }
+    );
     // A loop may spin on an instruction as well as on a call.
     match operation {
         Operation::ReadTime { .. } => kernel.charge_for_time_stamp(),
@@ -117,6 +121,7 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
         Operation::Privileged => return Err(Fault::Protection),
         Operation::Approximate(instruction) => approximate::approximate(kernel, instruction)?,
         Operation::AskSegment { question, selector } => ask_segment(kernel, question, selector)?,
+        Operation::LoadSegment { selector, has_base } => load_segment(kernel, selector, has_base)?,
         Operation::StoreWord { into: Operand::Register(into), value } => {
             into.set(registers, value.into())
         }
@@ -132,6 +137,11 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
             let address = locate(kernel, into);
             save::save(kernel, address, format)?;
         }
+        Operation::SaveX87 { into, is_short, with_registers } => {
+            let (address, mut state) = (locate(kernel, into), kernel.cpu_state().xsave);
+            write(&kernel.user, address, &x87::save(&mut state, is_short, with_registers))?;
+            kernel.cpu_state().xsave = state;
+        }
         Operation::Restore(from) => {
             let address = locate(kernel, from);
             save::restore(kernel, address)?;
@@ -140,31 +150,50 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
     Ok(())
 }
 
-/// Linux keeps the number of the current processor in the limit of one segment.
-fn ask_segment(kernel: &mut Kernel, question: Question, selector: Operand) -> Result<(), Fault> {
-    let selector = match selector {
+fn read_selector(kernel: &mut Kernel, from: Operand) -> Result<u16, Fault> {
+    Ok(match from {
         Operand::Register(from) => from.get(&kernel.context().registers) as u16,
         Operand::Memory(from) => {
             let (address, mut bytes) = (locate(kernel, from), [0; 2]);
             read(&kernel.user, address, &mut bytes)?;
             u16::from_le_bytes(bytes)
         }
-    };
-    const DATA: u16 = 0x2b;
-    let descriptor = match selector | 3 {
+    })
+}
+
+/// A segment's limit and rights. Linux keeps the number of the current processor in one limit.
+fn descriptor(kernel: &mut Kernel, selector: u16) -> Option<(u32, u64)> {
+    match selector | 3 {
         0x23 => Some((u32::MAX, 0xcf_fb00)),
-        DATA => Some((u32::MAX, 0xcf_f300)),
+        DATA_SEGMENT => Some((u32::MAX, 0xcf_f300)),
         0x33 => Some((u32::MAX, 0xaf_fb00)),
         0x7b => Some((kernel.thread().scheduling.cpu(), 0x40_f500)),
         _ => None,
-    };
+    }
+}
+
+/// Every guest's `ds`, `es`, `fs` and `gs` hold 0, and only a load that leaves all as it is can be repeated.
+fn load_segment(kernel: &mut Kernel, from: Option<Operand>, has_base: bool) -> Result<(), Fault> {
+    match from.map(|from| read_selector(kernel, from)).transpose()? {
+        Some(0) if !has_base => {}
+        Some(selector @ 4..) if descriptor(kernel, selector).is_none() => {
+            return Err(Fault::Protection);
+        }
+        _ => kernel.stop("UnsupportedInstruction", "a load of a segment register"),
+    }
+    Ok(())
+}
+
+fn ask_segment(kernel: &mut Kernel, question: Question, selector: Operand) -> Result<(), Fault> {
+    let selector = read_selector(kernel, selector)?;
+    let descriptor = descriptor(kernel, selector);
     let registers = &mut kernel.context().registers;
     registers.flags &= !ZERO;
     let Some((limit, rights)) = descriptor else { return Ok(()) };
     match question {
         Question::Limit(into) => into.set(registers, limit.into()),
         Question::Rights(into) => into.set(registers, rights),
-        Question::IsWritable if selector | 3 != DATA => return Ok(()),
+        Question::IsWritable if selector | 3 != DATA_SEGMENT => return Ok(()),
         Question::IsReadable | Question::IsWritable => {}
     }
     registers.flags |= ZERO;

@@ -1,5 +1,5 @@
 //! The x87 unit's transcendental instructions, whose last bits each vendor computes in its own way.
-//! Ours are worked out to over 100 bits, and then rounded.
+//! Ours are worked out to over 100 bits, and then rounded. Its saves are here too.
 
 use tidelock_protocol::xsave::{AREA_BYTES, X87_REGISTERS};
 
@@ -60,6 +60,34 @@ pub fn transcend(state: &mut [u8; AREA_BYTES], opcode: u8) {
     state[2..4].copy_from_slice(&unit.status.to_le_bytes());
     state[4] = unit.tags.rotate_left(top(unit.status));
     state[X87_REGISTERS].copy_from_slice(unit.stack.as_bytes());
+}
+
+/// What `fnstenv` or `fnsave` stores. The addresses of the last instruction and its operand are zero:
+/// a real processor may forget them at any interrupt.
+pub fn save(state: &mut [u8; AREA_BYTES], is_short: bool, with_registers: bool) -> Vec<u8> {
+    const INITIAL_CONTROL: u16 = 0x37f;
+    const RESERVED: u32 = 0xffff_0000;
+    let [control, status] = [0, 2].map(|at| u16::from_le_bytes([state[at], state[at + 1]]));
+    let (top, mut stack) = (usize::from(status >> TOP_AT & 7), [0_u128; 8]);
+    stack.as_mut_bytes().copy_from_slice(&state[X87_REGISTERS]);
+    let tag_of = |register: usize| match stack[(register + 8 - top) % 8] & !SIGN {
+        _ if state[4] >> register & 1 == 0 => 3,
+        0 => 1,
+        bits if bits & INTEGER != 0 && (1..MAX_EXPONENT).contains(&((bits >> 64) as i32)) => 0,
+        _ => 2,
+    };
+    let tags = (0..8).rfold(0, |tags, register| tags << 2 | tag_of(register));
+    let [first, second, third] = [control, status, tags].map(|it| RESERVED | u32::from(it));
+    let words = [first, second, third, 0, 0, 0, RESERVED].map(u32::to_le_bytes);
+    let mut image = words.each_ref().map(|word| &word[..if is_short { 2 } else { 4 }]).concat();
+    let mut after = [control | EXCEPTIONS, status & !PENDING];
+    if with_registers {
+        image.extend(stack.iter().flat_map(|register| &register.as_bytes()[..10]));
+        (after, state[4]) = ([INITIAL_CONTROL, 0], 0);
+        state[X87_REGISTERS].rotate_right(16 * top);
+    }
+    state[..4].copy_from_slice(after.as_bytes());
+    image
 }
 
 impl Unit {

@@ -222,6 +222,11 @@ impl Mapping {
         self.vm_flags & (VmFlags::SHARED | VmFlags::NEVER_WRITABLE) == VmFlags::SHARED
     }
 
+    /// Whether it shows what other processes store.
+    pub fn is_shared_memory(&self) -> bool {
+        self.vm_flags.contains(VmFlags::SHARED) && self.extent().is_some()
+    }
+
     pub fn offset_at(&self, address: u64) -> u64 {
         self.view.as_ref().map_or(0, |view| address.wrapping_add(view.shift))
     }

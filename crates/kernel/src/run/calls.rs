@@ -4,6 +4,7 @@
 use syscalls::Sysno;
 use tidelock_protocol::features;
 use tidelock_protocol::record::{self, Event, Record, Returned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::seccomp;
 use crate::error::Unsupported;
@@ -187,9 +188,13 @@ impl Kernel {
         }
         let is_socket = |file| self.files[file].is::<Socket>();
         let number = syscall.map(|syscall| syscall.number);
-        if self.scheduler.end_call(call, number, (result, self.user.hash().of_all()), is_socket) {
+        let hash = self.user.hash().of_all();
+        if self.scheduler.end_call(call, number, (result, hash), is_socket) {
             match schedule::is_vain_poll(call, number, result) {
-                Some(true) => self.consider_rest(Vain::Poll),
+                Some(true) => {
+                    let data = xxh3_64_with_seed(self.user.text(), hash);
+                    self.consider_rest(Vain::Poll(data));
+                }
                 Some(false) => self.scheduler.end_idleness(),
                 None => {}
             }

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
-use crate::schedule::{Baseline, Vain};
+use crate::schedule::{Baseline, Proof, Vain};
 
 const RED_ZONE_BYTES: u64 = 128;
 /// This much of the stack counts as a thread's innermost frames, where a loop's counters usually are.
@@ -25,6 +25,8 @@ const BYTES_A_CALL: u64 = 16 << 10;
 /// However much memory it has, a thread's progress is noticed after this many parkings.
 const MAX_UNWATCHED_PARKINGS: u64 = 32;
 const MAX_FAILED_PROOFS: u32 = 24;
+/// What an emulated instruction that only computes weighs when it is counted.
+const EMULATED_WORK: u64 = 128;
 /// A nap is this share of the wait so far, within these bounds.
 const SHARE_OF_WAIT: u64 = 256;
 const MIN_NAP: Span = Span::from_micros(25);
@@ -62,27 +64,31 @@ impl Kernel {
         (parking.baseline, parking.repeats) = (Some(Baseline { hash, scratch, calls }), 0);
     }
 
-    /// The current thread has entered the kernel in vain, and is about to go on. A counted thread needs
+    /// The current thread has entered the kernel in vain, and is about to go on. A counted poller needs
     /// no help: its rounds take time.
     #[cold]
     pub(super) fn consider_rest(&mut self, vain: Vain) {
         if self.spaces.memory_here().is_counted {
-            return;
+            match vain {
+                Vain::Poll(_) => return self.scheduler.end_idleness(),
+                Vain::Instruction => self.add_work(EMULATED_WORK),
+            }
         }
-        let state = self.hash_innermost_state();
+        let state =
+            self.hash_innermost_state() ^ if let Vain::Poll(hash) = vain { hash } else { 0 };
         if !self.scheduler.ends_idle_round(vain, state, self.now) {
             return;
         }
-        let (now, is_proved) = (self.now, self.proves_idle());
+        let (now, proof) = (self.now, self.prove_idle());
         let idleness = self.context().idleness();
         let waited = now - idleness.repeating_since.unwrap_or(now);
         let has_polled = idleness.has_polled;
         let nap = match has_polled {
-            false if is_proved => {
+            false if proof.is_some() => {
                 self.context().overlook_fences();
                 return self.park(state);
             }
-            true if is_proved => MAX_NAP,
+            true if proof.is_some_and(|it| self.scheduler.do_neighbours_agree(it)) => MAX_NAP,
             // Its memory changes, as any interpreter's does, so it may be a job that polls between the
             // parts of its work. Naps could keep that from ever ending.
             true if self.is_daemon() => MAX_NAP.min(waited / SHARE_OF_WAIT),
@@ -113,20 +119,20 @@ impl Kernel {
 
     /// Called at the end of each idle round. Now and then it compares the thread's whole state with
     /// what that was a round before.
-    fn proves_idle(&mut self) -> bool {
+    fn prove_idle(&mut self) -> Option<Proof> {
         let failures = self.context().parking.failed_proofs;
         let quiet = &mut self.context().idleness().quiet;
-        if quiet.is_proved {
-            return true;
+        if quiet.proof.is_some() {
+            return quiet.proof;
         }
         let (before, affordable) =
             (quiet.whole_state.take(), (quiet.calls * BYTES_A_CALL) >> failures);
         if before.is_none() && self.spaces.memory_here().committed_bytes() > affordable {
-            return false;
+            return None;
         }
         let (_, bytes, is_whole) = self.hashable_memory();
         if !is_whole || bytes > affordable {
-            return false;
+            return None;
         }
         let (memory, r11) = (self.hash_memory(&(0..0)), self.context().registers.r11);
         let cpu = self.cpu_state();
@@ -139,8 +145,10 @@ impl Kernel {
             Some(_) if is_proved => context.parking.failed_proofs = 0,
             Some(_) => context.parking.failed_proofs = MAX_FAILED_PROOFS.min(failures + 1),
         }
-        context.idleness().quiet.is_proved = is_proved;
-        is_proved
+        let is_shared = self.spaces.memory_here().iter().any(|(_, it)| it.is_shared_memory());
+        let proof = is_proved.then_some(Proof { memory, is_shared })?;
+        self.scheduler.note_proof(proof);
+        Some(proof)
     }
 
     /// The writable memory that a hash covers, how much that is, and whether it is all there is.

@@ -25,7 +25,8 @@ const MAX_ROUND: u32 = 1 << 12;
 /// How a thread has entered the kernel to no effect.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Vain {
-    Poll,
+    /// With the hash of what the call read and wrote. A search for one file after another is no wait.
+    Poll(u64),
     /// A fence, or an emulated instruction that only computes.
     Instruction,
 }
@@ -52,8 +53,16 @@ pub struct Quiet {
     pub calls: u64,
     /// The hash of the thread's whole state at the last landmark, if that was taken.
     pub whole_state: Option<u64>,
-    /// Whether the whole state has come back, so that only a disturbance can end the loop.
-    pub is_proved: bool,
+    pub proof: Option<Proof>,
+}
+
+/// A thread's whole state has come back, so its loop can't end while its memory stays as it was.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Proof {
+    /// The hash of that memory.
+    pub memory: u64,
+    /// Whether other processes can write to some of it.
+    pub is_shared: bool,
 }
 
 impl Idleness {
@@ -90,7 +99,7 @@ impl Scheduler {
     pub fn ends_idle_round(&mut self, vain: Vain, state: u64, now: Instant) -> bool {
         let disturbances = self.disturbances;
         let idleness = self.current().idleness();
-        idleness.has_polled |= vain == Vain::Poll;
+        idleness.has_polled |= vain != Vain::Instruction;
         let is_landmark = idleness.visit(state, now);
         let quiet = &mut idleness.quiet;
         if quiet.disturbances != disturbances {
@@ -99,6 +108,31 @@ impl Scheduler {
         quiet.calls += if vain == Vain::Instruction { CALLS_A_FENCE_TRAP } else { 1 };
         quiet.landmarks += u64::from(is_landmark);
         is_landmark && quiet.landmarks > 1 && quiet.calls >= MIN_QUIET_CALLS
+    }
+
+    /// The other idle threads that can reach the memory of the current one. Their steps are no
+    /// disturbance, and yet may change what it waits for.
+    fn idle_neighbours(&self, proof: Proof) -> impl Iterator<Item = (Tid, &Quiet)> {
+        let space = self.get(self.tid()).map(|it| it.space);
+        self.threads().filter_map(move |(tid, it)| {
+            let is_near = tid != self.tid() && (proof.is_shared || Some(it.space) == space);
+            Some((tid, &it.idleness.as_ref().filter(|_| is_near && it.is_idle())?.quiet))
+        })
+    }
+
+    /// The current thread has a new `proof`. Its neighbours' proofs about other memory are out of date.
+    pub fn note_proof(&mut self, proof: Proof) {
+        let is_stale = |(_, quiet): &(_, &Quiet)| quiet.proof.is_some_and(|it| it != proof);
+        for tid in Vec::from_iter(self.idle_neighbours(proof).filter(is_stale).map(|it| it.0)) {
+            self.context_of(tid).idleness().quiet = Quiet::default();
+        }
+        self.current().idleness().quiet.proof = Some(proof);
+    }
+
+    /// Whether only a disturbance can change the memory that the current thread's `proof` is about.
+    pub fn do_neighbours_agree(&self, proof: Proof) -> bool {
+        self.idle_neighbours(proof)
+            .all(|(_, quiet)| quiet.disturbances == self.disturbances && quiet.proof == Some(proof))
     }
 
     /// The current thread has done something else than wait.

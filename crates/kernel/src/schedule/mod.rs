@@ -24,7 +24,7 @@ pub use affinity::Affinity;
 pub use context::{Call, ThreadContext};
 pub use current::WatchingFiles;
 pub use detached::DetachedCall;
-pub use idle::{Vain, is_vain_poll};
+pub use idle::{Proof, Vain, is_vain_poll};
 pub use pace::{CALL_COST, CLOCK_READ_COST, is_clock_read};
 pub use park::Baseline;
 pub use spaces::{DeferredWork, Spaces};

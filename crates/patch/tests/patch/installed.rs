@@ -30,7 +30,7 @@ const REVEALING: &str = "cpuid xgetbv rdtsc rdtscp rdrand rdseed rdpid rdpru rdp
     sysenter vmcall vmmcall lsl sgdt sidt fxsave fxsave64 xsave xsave64 xsaveopt xsaveopt64 \
     xsavec xsavec64 xrstor xrstor64 rdpmc lar verr verw sldt str smsw rcpps rcpss rsqrtps rsqrtss \
     vrcpps vrcpss vrsqrtps vrsqrtss xbegin xend xabort xtest tpause umonitor umwait monitorx mwaitx \
-    f2xm1 fyl2x fyl2xp1 fptan fpatan fsin fcos fsincos";
+    f2xm1 fyl2x fyl2xp1 fptan fpatan fsin fcos fsincos fnstenv fstenv fnsave fsave";
 const SIGNS_OF_DATA: &str = "(bad) .byte in out ins outs cli sti int1 iret iretd retf enter xlat";
 
 struct Instruction {

@@ -87,8 +87,8 @@ fn agrees_with_objdump_on_the_c_library() {
         let patch = patch(&fs::read(path).unwrap(), Calls::Direct).unwrap();
         let revealing =
             ["cpuid", "xgetbv", "rdtsc", "rdpkru", "wrpkru", "fxsave", "xsave", "xrstor"];
-        let transactional = ["xbegin", "xend", "xabort", "xtest"];
-        assert_eq!(addresses(&patch.traps), &named(&revealing) | &named(&transactional));
+        let more = ["xbegin", "xend", "xabort", "xtest", "fnstenv"];
+        assert_eq!(addresses(&patch.traps), &named(&revealing) | &named(&more));
         assert!(addresses(&patch.detours).is_subset(&named(&[""])));
         assert!(patch.detours.len() * 10 >= named(&["syscall"]).len() * 9);
     }

@@ -306,10 +306,7 @@ fn is_harmless(instruction: &Instruction) -> bool {
         && (0..instruction.op_count()).all(is_safe)
         && !instruction.is_privileged()
         && !tidelock_translate::revealing::is_emulated(instruction)
-        && !matches!(
-            mnemonic,
-            Popf | Popfq | Enter | Leave | Lfs | Lgs | Lss | Div | Idiv | Ldmxcsr
-        )
-        && !matches!(mnemonic, Vldmxcsr | Fldcw | Fldenv | Frstor | Fnstenv | Fnsave)
+        && !matches!(mnemonic, Popf | Popfq | Enter | Leave | Lss | Div | Idiv | Ldmxcsr)
+        && !matches!(mnemonic, Vldmxcsr | Fldcw | Fldenv | Frstor)
         && !(matches!(mnemonic, Bt | Bts | Btr | Btc) && is_of_memory)
 }

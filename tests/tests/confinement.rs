@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::process::Command;
 
 use serde_json::{Value, json};
 use tidelock_inputs::{Bundle, Hash};
@@ -291,7 +292,7 @@ fn a_run_can_not_name_a_store_or_see_more_of_one_than_it_lists() {
         it["settings"]["scenario"] = json!("/gone/s.yaml");
     });
     let plant = "import os; os.setxattr('run', 'user.tidelock.store', b'store')";
-    execute(std::process::Command::new("python3").args(["-c", plant]).current_dir(bench.path("")));
+    execute(Command::new("python3").args(["-c", plant]).current_dir(bench.path("")));
     bench.tidelock("replay run --out again").expect(2).says("/gone");
     assert!(!bench.path("again").exists());
 }
@@ -443,12 +444,35 @@ fn temporary_copies_of_a_run_are_private() {
 }
 
 #[test]
+fn no_symbol_commands_the_terminal_through_gdb() {
+    let bench = Bench::default();
+    bench.write("p.c", "void XXXXXXXXXXX(void) {} int main(void) { XXXXXXXXXXX(); }");
+    let build = r"cc -g p.c -o p && LC_ALL=C sed -i 's/X\{11\}/X\x1b]52;c;eA\x07/g' p";
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    bench.run(&alone("./p", ""), "run", "").expect(0);
+
+    let mut debug = bench.command("debug run --host host -- -nx -batch -ex".split(' '));
+    let piped = execute(debug.arg("info functions ^X")).expect(0).says("X\\u001b]52;c;eA\\u0007");
+    assert!(!piped.stdout.contains('\x1b'));
+
+    let debug = format!("{} debug run --host host -- -nx", binary("tidelock").display());
+    bench.write("keys", "set pagination off\nset confirm off\ninfo functions ^X\nquit 0\n");
+    let mut terminal = Command::new("sh");
+    terminal
+        .args(["-c", "script -qec \"$0\" /dev/null < keys", &debug])
+        .current_dir(bench.path(""));
+    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    let shown = execute(&mut terminal).expect(0).says("X\\u001b]52").says("\x1b[");
+    assert!(!shown.stdout.contains("\x1b]52"));
+}
+
+#[test]
 fn a_reader_holds_no_bomb_in_memory() {
     let bench = Bench::default();
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);
     let limited = |kilobytes: u32, arguments: &str| {
         let limited = format!("ulimit -d {kilobytes}; exec \"$0\" {arguments}");
-        let mut command = std::process::Command::new("sh");
+        let mut command = Command::new("sh");
         command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
         execute(
             command.env("RAYON_NUM_THREADS", "2").env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
@@ -482,7 +506,7 @@ fn only_the_user_can_ask_for_millions_of_seeds() {
         [("hunt s.yaml --runs 3", 0), ("sweep --verify --seeds 1", 0), ("sweep", 2)]
     {
         let limited = format!("ulimit -d 1500000; exec \"$0\" {arguments} --store store --jobs 1");
-        let mut command = std::process::Command::new("sh");
+        let mut command = Command::new("sh");
         command.args(["-c", &limited]).arg(binary("tidelock")).current_dir(bench.path(""));
         command.env("RAYON_NUM_THREADS", "2").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
         execute(&mut command).expect(status);

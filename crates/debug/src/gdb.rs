@@ -11,6 +11,7 @@ use tidelock_runner::Alone;
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::history::Destination;
+use crate::relay::Relay;
 use crate::{Error, Moment, Result, SeekTarget, bookmark, sysroot};
 
 const COMMANDS: &str = include_str!("commands.gdb");
@@ -56,11 +57,16 @@ pub fn run_gdb(
         .env(bookmark::VARIABLE, folder.path().join("bookmark"))
         .env("TIDELOCK_HOST", alone.name())
         .env("TIDELOCK_PROCESS", seek_target.process.as_ref().unwrap_or(&pid));
+    let mut relay = Relay::attach(&mut command).map_err(cannot("relay gdb's output"))?;
     let mut gdb = command.spawn().map_err(cannot("start gdb"))?;
     loop {
         if let Some(status) = gdb.try_wait().map_err(cannot("wait for gdb"))? {
+            if !is_cancelled.load(Ordering::Relaxed) {
+                relay.finish();
+            }
             return Ok(status);
         }
+        relay.attend(&gdb);
         if is_cancelled.load(Ordering::Relaxed) {
             gdb.kill().map_err(cannot("end gdb"))?;
         }

@@ -9,6 +9,7 @@ mod connection;
 mod gdb;
 mod history;
 mod registers;
+mod relay;
 mod replay;
 mod reverse;
 mod session;

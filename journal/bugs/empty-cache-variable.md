@@ -5,7 +5,7 @@
 **Cause.** A second function found the cache, and took an empty or relative value, or else `/tmp/tidelock`.
 
 **Fix.** Only `user_cache` finds it. It wants an absolute path and a folder of the user's own, which it gives mode 700. Without
-one, no origin is recorded or believed, and other work goes to a private temporary folder.
+one, work goes to a private temporary folder, where origins lie under a name that no archive can foresee.
 
 **Test.** `confinement.rs`: `only_the_users_own_cache_vouches_for_a_run`.
 

@@ -3,12 +3,13 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use tempfile::TempDir;
 use tidelock_untrusted::Directory;
-use tidelock_untrusted::private::temporary_folder;
+use tidelock_untrusted::private::{self, temporary_folder};
 
 const PARENT: &str = ".tidelock-scratch";
 const PREFIX: &str = "worker-";
@@ -24,8 +25,13 @@ struct LockedFolder {
 }
 
 impl Scratch {
+    /// Anybody may have made a `cache` in `/tmp` first, and could then replace a checker or a result.
     pub fn create(cache: &Path) -> io::Result<Self> {
-        Ok(Self { cache: cache.into(), own: LockedFolder::create(cache)?.into() })
+        let trusted = [0, rustix::process::geteuid().as_raw()];
+        let is_foreign = |path: &Path| path.metadata().is_ok_and(|it| !trusted.contains(&it.uid()));
+        let is_safe = !is_foreign(cache) && !is_foreign(&cache.join(PARENT));
+        let cache = if is_safe { cache.into() } else { tidelock_runner::work_cache()? };
+        Ok(Self { own: LockedFolder::create(&cache)?.into(), cache })
     }
 
     pub fn folder(&self) -> io::Result<TempDir> {
@@ -42,6 +48,7 @@ impl LockedFolder {
     fn create(cache: &Path) -> io::Result<Self> {
         fs::create_dir_all(cache)?;
         let parent = Directory::open(cache)?.make_directory(PARENT)?;
+        private::folder(&cache.join(PARENT), |_| true)?;
         // No other worker may see the new folder before it is locked.
         parent.as_file().lock()?;
         for entry in parent.entries()?.iter().filter(|entry| entry.name.starts_with(PREFIX)) {
@@ -53,5 +60,20 @@ impl LockedFolder {
         let lock = Directory::open(folder.path())?;
         lock.as_file().lock()?;
         Ok(Self { folder, _lock: lock })
+    }
+}
+
+#[test]
+fn runs_and_checkers_are_kept_in_no_folder_of_another_user() {
+    for theirs in ["", PARENT] {
+        let cache = tempfile::tempdir().unwrap();
+        fs::create_dir(cache.path().join(PARENT)).unwrap();
+        let is_in_cache =
+            || Scratch::create(cache.path()).unwrap().folder().unwrap().path().starts_with(&cache);
+        assert!(is_in_cache());
+        // Only root can give a folder away.
+        if std::os::unix::fs::chown(cache.path().join(theirs), Some(4321), None).is_ok() {
+            assert!(!is_in_cache());
+        }
     }
 }

@@ -1,33 +1,102 @@
 //! A run's folder as one compressed stream: the manifest, and then the bytes of each file that it
 //! lists. Names come from the manifest alone, which refuses any that leads out of the folder.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory};
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use tidelock_inputs::Hash;
 use tidelock_trace::layout::{self, MANIFEST};
 use tidelock_trace::{Digest, Manifest, Stored};
 use tidelock_untrusted::{Sparse, budget, invalid};
 
 /// So a file that is compressed already may shrink to a quarter, and no further.
 const WEIGHT_OF_COMPRESSED: u64 = 32;
+/// The room on the disk that any archive may take. Beyond this, each byte of it that has been read
+/// pays for some more, so padding comes before what it pays for.
+const ROOM_FLOOR_BYTES: u64 = 1 << 30;
+const BLOCK_BYTES: u64 = 4096;
+/// What one frame of padding pays for.
+const PADDING_STEP_BYTES: u64 = 16 << 20;
 
 pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, out: W) -> io::Result<W> {
-    let mut out = Counting { out, bytes: 0 };
-    let head = manifest.to_bytes();
+    let (head, packed_bytes) = (manifest.to_bytes(), Cell::new(0));
+    let mut out = Counting { inner: out, bytes: &packed_bytes };
     out.write_all(&budget::pack(&[&(head.len() as u64).to_le_bytes(), &*head].concat(), 1)?)?;
-    let mut out = zstd::Encoder::new(out, 1)?;
+    let mut room = Room::for_names_in(manifest);
+    pad(&mut out, ROOM_FLOOR_BYTES, room.bytes)?;
+    let mut encoder = zstd::Encoder::new(out, 1)?;
+    let mut buffer = vec![0; 64 << 10];
     for (path, stored) in &manifest.files {
-        if let &Stored::File { bytes, blake3 } = stored {
-            copy_checked(path, File::open(folder.join(path))?.take(bytes), &mut out, blake3)?;
+        let &Stored::File { bytes, blake3 } = stored else { continue };
+        let mut file = File::open(folder.join(path))?.take(bytes);
+        let mut hasher = blake3::Hasher::new();
+        while let count @ 1.. = file.read(&mut buffer)? {
+            room.add(hasher.count(), &buffer[..count]);
+            if !room.is_paid_by(packed_bytes.get()) {
+                let mut out = encoder.finish()?;
+                pad(&mut out, ROOM_FLOOR_BYTES, room.bytes)?;
+                encoder = zstd::Encoder::new(out, 1)?;
+            }
+            hasher.update(&buffer[..count]);
+            encoder.write_all(&buffer[..count])?;
+        }
+        require_checksum(path, &hasher, blake3)?;
+    }
+    let mut out = encoder.finish()?;
+    pad(&mut out, budget::document_limit(0), weight(manifest))?;
+    Ok(out.inner)
+}
+
+/// Makes the archive long enough for `unpacked_bytes`. Each frame says where it is, because a record
+/// may not name one part twice.
+fn pad(out: &mut Counting<impl Write>, floor_bytes: u64, unpacked_bytes: u64) -> io::Result<()> {
+    while budget::limit(floor_bytes, out.bytes.get()) < unpacked_bytes {
+        let (mut frame, place) = (budget::padding(0, 0, PADDING_STEP_BYTES), out.bytes.get());
+        *frame.last_chunk_mut().expect("it is longer") = place.to_le_bytes();
+        out.write_all(&frame)?;
+    }
+    Ok(())
+}
+
+/// What a run takes on the disk, where blocks of zeros are holes.
+struct Room {
+    bytes: u64,
+    /// In the current file.
+    last_counted_block: Option<u64>,
+}
+
+impl Room {
+    /// A block for each file, link and folder.
+    fn for_names_in(manifest: &Manifest) -> Self {
+        let paths = || manifest.files.keys().map(String::as_str);
+        let new_names = paths().zip([""].into_iter().chain(paths())).map(|(path, previous)| {
+            let shared = path.split('/').zip(previous.split('/')).take_while(|it| it.0 == it.1);
+            (path.split('/').count() - shared.count()) as u64
+        });
+        Self { bytes: new_names.sum::<u64>() * BLOCK_BYTES, last_counted_block: None }
+    }
+
+    /// The result doesn't depend on how a file is cut into pieces.
+    fn add(&mut self, mut offset: u64, mut piece: &[u8]) {
+        self.last_counted_block.take_if(|_| offset == 0);
+        while !piece.is_empty() {
+            let length = piece.len().min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize);
+            let block = Some(offset / BLOCK_BYTES);
+            if block != self.last_counted_block
+                && piece[..length] != [0; BLOCK_BYTES as usize][..length]
+            {
+                (self.bytes, self.last_counted_block) = (self.bytes + BLOCK_BYTES, block);
+            }
+            (offset, piece) = (offset + length as u64, &piece[length..]);
         }
     }
-    let Counting { mut out, bytes } = out.finish()?;
-    io::copy(&mut budget::document_padding(bytes, weight(manifest)).0, &mut out)?;
-    Ok(out)
+
+    fn is_paid_by(&self, packed_bytes: u64) -> bool {
+        self.bytes <= budget::limit(ROOM_FLOOR_BYTES, packed_bytes)
+    }
 }
 
 /// What counts against the archive's budget: all that readers may take into memory. The hosts'
@@ -43,56 +112,89 @@ fn weight(manifest: &Manifest) -> u64 {
     weights.fold(0, u64::saturating_add)
 }
 
-struct Counting<W> {
-    out: W,
-    bytes: u64,
+struct Counting<'a, T> {
+    inner: T,
+    bytes: &'a Cell<u64>,
 }
 
-impl<W: Write> Write for Counting<W> {
+impl<W: Write> Write for Counting<'_, W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.out.write(bytes).inspect(|&count| self.bytes += count as u64)
+        self.inner.write(bytes).inspect(|&count| self.bytes.update(|it| it + count as u64))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.out.flush()
+        self.inner.flush()
     }
 }
 
-/// `packed` is `packed_bytes` long. Gives the manifest, and the stream of the files that it lists.
-pub fn open(packed: impl Read, packed_bytes: u64) -> io::Result<(Manifest, impl Read)> {
+impl<R: Read> Read for Counting<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.inner.read(buffer).inspect(|&count| self.bytes.update(|it| it + count as u64))
+    }
+}
+
+/// `packed` is known to be at least `known_bytes` long. Gives the manifest, and the stream of the
+/// files that it lists.
+pub fn open(packed: impl Read, known_bytes: u64) -> io::Result<(Manifest, impl Read)> {
     let (mut stream, mut length) = (Damaging(budget::decoder(packed)?), [0; 8]);
-    let limit = budget::document_limit(packed_bytes);
+    let limit = budget::document_limit(known_bytes);
     stream.read_exact(&mut length).map_err(damage)?;
     let head = budget::read_at_most(stream.by_ref().take(u64::from_le_bytes(length)), limit)?;
     Ok((Manifest::from_bytes(&head).map_err(invalid)?, stream))
 }
 
 /// `folder` must be empty. Links are made last, so nothing is ever written through one.
-pub fn unpack(packed: impl Read, packed_bytes: u64, folder: &Path) -> io::Result<Manifest> {
-    let (manifest, packed) = open(packed, packed_bytes)?;
-    if weight(&manifest) > budget::document_limit(packed_bytes) {
-        return Err(invalid("its trace is out of all proportion to its size"));
-    }
-    match write_files(&manifest, packed, folder) {
+pub fn unpack(packed: impl Read, known_bytes: u64, folder: &Path) -> io::Result<Manifest> {
+    let packed_bytes = Cell::new(0);
+    let (manifest, stream) = open(Counting { inner: packed, bytes: &packed_bytes }, known_bytes)?;
+    let mut stream = BufReader::with_capacity(64 << 10, stream);
+    match write_files(&manifest, &mut stream, &packed_bytes, folder) {
         // The folder was empty, so it is the manifest's names that clash.
         Err(error) if matches!(error.kind(), AlreadyExists | NotADirectory | InvalidFilename) => {
-            Err(invalid(error))
+            return Err(invalid(error));
         }
-        written => written.map(|()| manifest),
+        written => written?,
     }
+    // This reads any padding that follows.
+    stream.fill_buf()?;
+    if weight(&manifest) > budget::document_limit(packed_bytes.get()) {
+        return Err(invalid("its trace is out of all proportion to its size"));
+    }
+    Ok(manifest)
 }
 
-fn write_files(manifest: &Manifest, mut packed: impl Read, folder: &Path) -> io::Result<()> {
+/// `packed_bytes` says how much of the archive has been read for `stream`.
+fn write_files(
+    manifest: &Manifest,
+    mut stream: impl BufRead,
+    packed_bytes: &Cell<u64>,
+    folder: &Path,
+) -> io::Result<()> {
+    let require_paid = |room: &Room| match room.is_paid_by(packed_bytes.get()) {
+        true => Ok(()),
+        false => Err(invalid("its files are out of all proportion to its size")),
+    };
+    let mut room = Room::for_names_in(manifest);
+    stream.fill_buf()?;
+    require_paid(&room)?;
     File::create_new(folder.join(MANIFEST))?.write_all(&manifest.to_bytes())?;
     for (name, stored) in &manifest.files {
         let path = folder.join(name);
         fs::create_dir_all(path.parent().unwrap_or(folder))?;
         match *stored {
             Stored::File { bytes, blake3 } => {
-                let file = File::create_new(path)?;
-                let mut file = Sparse::new(&file);
-                copy_checked(name, packed.by_ref().take(bytes), &mut file, blake3)?;
-                file.flush()?;
+                let (file, mut hasher) = (File::create_new(path)?, blake3::Hasher::new());
+                let (mut from, mut to) = (stream.by_ref().take(bytes), Sparse::new(&file));
+                while let piece @ [_, ..] = from.fill_buf()? {
+                    room.add(hasher.count(), piece);
+                    require_paid(&room)?;
+                    hasher.update(piece);
+                    to.write_all(piece)?;
+                    let length = piece.len();
+                    from.consume(length);
+                }
+                require_checksum(name, &hasher, blake3)?;
+                to.flush()?;
             }
             Stored::EmptyFolder {} => fs::create_dir(path)?,
             Stored::Link { .. } => {}
@@ -106,13 +208,8 @@ fn write_files(manifest: &Manifest, mut packed: impl Read, folder: &Path) -> io:
     Ok(())
 }
 
-fn copy_checked(
-    name: &str,
-    from: impl Read,
-    to: &mut impl Write,
-    checksum: Digest,
-) -> io::Result<()> {
-    let is_whole = Digest::from(blake3::Hash::from(Hash::of_copy(from, to)?)) == checksum;
+fn require_checksum(name: &str, hasher: &blake3::Hasher, checksum: Digest) -> io::Result<()> {
+    let is_whole = Digest::from(hasher.finalize()) == checksum;
     if is_whole { Ok(()) } else { Err(invalid(format!("{name} doesn't match its checksum"))) }
 }
 

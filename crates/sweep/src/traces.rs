@@ -1,6 +1,6 @@
 //! Moves a run's archive into the store and out again, a part at a time.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
@@ -55,7 +55,7 @@ pub(crate) fn inputs_of(manifest: &Manifest) -> Result<Listing> {
     Listing::deserialize(&manifest.inputs).map_err(damaged)
 }
 
-/// `read` is given the archive and its size, and puts it in `place`.
+/// `read` is given the archive and the size of its first part, and puts it in `place`.
 async fn read_with(
     store: &Store,
     copy: RunCopy,
@@ -63,17 +63,21 @@ async fn read_with(
     place: &Path,
     read: impl FnOnce(PartReader, u64) -> io::Result<Manifest> + Send + 'static,
 ) -> Result<Manifest> {
-    // A record that names one part many times must not earn a larger budget by that.
-    let distinct: BTreeMap<_, _> = parts.iter().map(|part| (part.hash, part.bytes)).collect();
-    let bytes = distinct.into_values().fold(0, u64::saturating_add);
-    let (store, parts) = (store.clone(), Vec::from(parts).into_iter());
-    let reader = PartReader { store, copy, parts, current: Cursor::default() };
+    let damaged = || Error::Damaged(format!("the run {copy} of seed {}", copy.seed));
+    // Only bytes that were really sent earn a budget: none that a record merely claims, or names again.
+    if BTreeSet::from_iter(parts.iter().map(|part| part.hash)).len() < parts.len() {
+        return Err(damaged());
+    }
+    let mut parts = Vec::from(parts).into_iter();
+    let first = get_part(store, copy, parts.next().ok_or_else(damaged)?).await?;
+    let bytes = first.len() as u64;
+    let reader = PartReader { store: store.clone(), copy, parts, current: Cursor::new(first) };
     match blocking(move || read(reader, bytes)).await {
         Ok(it) if (it.seed, it.digest) == (copy.seed, copy.digest) => Ok(it),
         Err(error) if error.kind() != ErrorKind::InvalidData => {
             Err(cannot("write in", place)(error))
         }
-        _ => Err(Error::Damaged(format!("the run {copy} of seed {}", copy.seed))),
+        _ => Err(damaged()),
     }
 }
 

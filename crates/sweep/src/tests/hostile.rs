@@ -3,10 +3,15 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 
+use tidelock_inputs::Hash;
 use tidelock_trace::{Digest, Manifest, Stored};
+use tidelock_untrusted::budget;
 
 use super::{Fake, Fixture, POLICY, steady};
+use crate::History;
 use crate::archive::{pack, unpack};
+use crate::attempt::{Part, RunCopy};
+use crate::traces::{download, upload};
 
 #[tokio::test]
 async fn a_pack_can_not_write_outside_its_folder() {
@@ -58,4 +63,62 @@ async fn a_trace_unpacks_only_in_proportion_unless_we_padded_it() {
         assert!(!unpacks(&zstd::encode_all(&*plain, 1).unwrap()));
         assert!(unpacks(&pack(&run, &manifest, Vec::new()).unwrap()));
     }
+}
+
+#[tokio::test]
+async fn outputs_take_room_only_in_proportion_unless_we_padded_them() {
+    let fixture = Fixture::current().await;
+    let run = fixture.folder.path().join("run");
+    fixture.complete("1", POLICY, Fake(steady)).await;
+    fixture.sweep.fetch(1, None, &run).await.unwrap();
+    let unpacks = |packed: &[u8]| {
+        unpack(packed, packed.len() as u64, tempfile::tempdir().unwrap().path()).is_ok()
+    };
+    let with_files = |files| Manifest { files, ..Manifest::read(&run).unwrap() };
+    let packed_head = |manifest: &Manifest| {
+        let head = manifest.to_bytes();
+        budget::pack(&[&(head.len() as u64).to_le_bytes(), &head[..]].concat(), 1).unwrap()
+    };
+
+    let piece = vec![b'y'; 32 << 20];
+    std::fs::create_dir_all(run.join("hosts")).unwrap();
+    std::fs::write(run.join("piece"), &piece).unwrap();
+    let stored = Stored::File { bytes: piece.len() as u64, blake3: Digest::of(&piece) };
+    let names = Vec::from_iter((0..34).map(|number| format!("hosts/log{number}")));
+    names.iter().for_each(|name| std::fs::hard_link(run.join("piece"), run.join(name)).unwrap());
+    let manifest = with_files(names.iter().map(|name| (name.clone(), stored.clone())).collect());
+    let files = zstd::encode_all(&*piece, 1).unwrap().repeat(names.len());
+    assert!(!unpacks(&[packed_head(&manifest), files].concat()));
+    assert!(unpacks(&pack(&run, &manifest, Vec::new()).unwrap()));
+
+    let deep = (0..300).map(|top| (format!("{top}{}", "/a".repeat(1000)), Stored::EmptyFolder {}));
+    assert!(!unpacks(&packed_head(&with_files(deep.collect()))));
+}
+
+#[tokio::test]
+async fn only_parts_that_are_read_earn_a_budget_and_padding_is_no_repeat() {
+    let fixture = Fixture::current().await;
+    let (run, store) = (fixture.folder.path().join("run"), &fixture.sweep.store);
+    fixture.complete("1", POLICY, Fake(steady)).await;
+    fixture.sweep.fetch(1, None, &run).await.unwrap();
+    let survey = fixture.sweep.survey_seed(1).await.unwrap();
+    let copy = survey.values().flat_map(History::copies).next().unwrap().0;
+    let copy = RunCopy { slot: None, ..copy };
+    let downloads = async |parts: &[Part]| {
+        download(store, copy, parts, tempfile::tempdir().unwrap().path()).await.is_ok()
+    };
+
+    let zeros = vec![0; 128 << 20];
+    std::fs::create_dir_all(run.join("trace")).unwrap();
+    std::fs::write(run.join("trace/blocks"), &zeros).unwrap();
+    let stored = Stored::File { bytes: zeros.len() as u64, blake3: Digest::of(&zeros) };
+    let files = [("trace/blocks".into(), stored)].into();
+    let manifest = Manifest { files, ..Manifest::read(&run).unwrap() };
+    let head = manifest.to_bytes();
+    let plain = [&(head.len() as u64).to_le_bytes(), &head[..], &zeros].concat();
+    let bomb = zstd::encode_all(&*plain, 1).unwrap();
+    let part = Part { hash: Hash::of(&bomb), bytes: bomb.len() as u64 };
+    store.put(&copy.key(part.hash), bomb.into()).await.unwrap();
+    assert!(!downloads(&[part, Part { hash: Hash::of(b"holes"), bytes: 1 << 40 }]).await);
+    assert!(downloads(&upload(store, copy, run, manifest).await.unwrap()).await);
 }

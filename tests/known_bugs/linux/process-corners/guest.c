@@ -6,6 +6,7 @@
 #include <pty.h>
 #include <sys/file.h>
 #include <sys/sendfile.h>
+#include <sys/uio.h>
 
 static char text[1 << 16];
 
@@ -91,6 +92,33 @@ static int an_unknown_registration_is_refused_before_its_ring_is_found(void) {
     return syscall(SYS_io_uring_register, 0, ~0U, NULL, 0) < 0 && errno == EINVAL;
 }
 
+static int a_timer_counts_as_a_pending_signal(void) {
+    MUST(setuid(54322)), limit(RLIMIT_SIGPENDING, 1), mask(SIG_BLOCK, SIGRTMIN);
+    MUST(sigqueue(getpid(), SIGRTMIN, (union sigval){0}));
+    return timer_create(CLOCK_MONOTONIC, NULL, &(timer_t){0}) < 0;
+}
+
+static int a_forged_timer_signal_keeps_its_overruns(void) {
+    siginfo_t info = {.si_signo = SIGUSR1, .si_code = SI_TIMER, .si_overrun = 5};
+    sigset_t set = only(SIGUSR1);
+    mask(SIG_BLOCK, SIGUSR1), timer_create(CLOCK_MONOTONIC, NULL, &(timer_t){0});
+    syscall(SYS_rt_sigqueueinfo, getpid(), SIGUSR1, &info), sigwaitinfo(&set, &info);
+    return info.si_overrun == 5;
+}
+
+static int nothing_can_be_sent_from_the_null_device(void) {
+    int ends[2];
+    return pipe(ends), sendfile(ends[1], open("/dev/null", O_RDONLY), NULL, 1) < 0;
+}
+
+static int a_processs_entries_refuse_not_to_wait(void) {
+    return preadv2(open("/proc/self/cmdline", O_RDONLY), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT) < 0;
+}
+
+static int a_length_to_lock_wraps_round(void) {
+    return mlock(map(0, 4096, PROT_READ, 0), -1) == 0;
+}
+
 #define CHECK(name) if (END_OF(_exit(!name())) != 0) puts(#name)
 
 int main(void) {
@@ -105,5 +133,10 @@ int main(void) {
     CHECK(the_limit_on_pending_signals_is_the_users);
     CHECK(the_start_key_does_not_undo_tcflow);
     CHECK(an_unknown_registration_is_refused_before_its_ring_is_found);
+    CHECK(a_timer_counts_as_a_pending_signal);
+    CHECK(a_forged_timer_signal_keeps_its_overruns);
+    CHECK(nothing_can_be_sent_from_the_null_device);
+    CHECK(a_processs_entries_refuse_not_to_wait);
+    CHECK(a_length_to_lock_wraps_round);
     CHECK(a_message_queue_has_a_size_and_a_mode_to_change);
 }

@@ -2,3 +2,55 @@
 
 Every run of [the promise check](../tests/promises/README.md), against [the list](../tests/promises/promises.md), by somebody who didn't write the code.
 The seeds were chosen before the first run, and no run is left out.
+The machine had 32 cores and a load of 100 to 900, so times are long, and fewer faults fit into a run than on a quiet one.
+
+## The fleet
+
+*Runs* were fetched and compared with a plain `run`, or had their digest compared if they were screened. *Requests* are the probe's, through single gateways.
+
+| commit | seed, seconds, nodes | faults | runs | requests | took | result |
+|---|---|---|---|---|---|---|
+| `0a6bfe8` | 100, 60, 3 | all but a full store | 2,716 | 8,181 | 10 min | can't tell: nothing was broken, but one sweep ended before the faults did |
+| `0a6bfe8` | 1, 1200, 3 | all | 6,549 | 28,758 | 37 min | **P52** broken, by a link that was cut for Ceph's ports |
+| `0a6bfe8` | 2, 1200, 5 | all; it didn't get as far as that cut | 6,887 | 40,168 | 38 min | nothing broken, but P36 wasn't tried: see below |
+| `0a6bfe8` | 3, 420, 3 | A | 2,800 | 12,909 | 16 min | **P52** and **P54** broken, by the same cut |
+| `bd070e5`* | 3, 420, 3 | A | 3,000 | 19,730 | 11 min | all held |
+| `bd070e5`* | 4, 420, 5 | B | 3,554 | 18,237 | 11 min | **P52** broken, by a link that was cut for the OSDs' own ports |
+
+\* Built before it was rebased: `2964ba0` with the seven fixes to the store and to sweeps that end in this commit.
+
+- A: `--only store_power_cut,store_one_link,worker_power_cut,queue_lost_while_detached`, before there was a `store_one_link_for_replicas`.
+- B: `--only store_one_link,store_power_cut_of_all,store_old_disk,store_empty_disk,content,folder,worker,submitter`.
+
+**No answer was wrong, and nothing that had been confirmed was lost.** Both finds are about time, and load doesn't explain them: after every plain cut, writes had resumed within 18 s.
+
+- With ports 3300 and 6800 to 7300 cut between two nodes, no write succeeded in 85 s, and `store status` exited with 0, 116 times out of 116.
+  [That is fixed](bugs/firewall-stalls-store.md): afterwards writes had resumed within 17 s, in six cuts out of six.
+- With that fix, and only 6801 to 7300 cut, writes still stalled for as long as the cut lasted, in two cuts out of two.
+
+## The judge can fail
+
+| commit | seed, seconds, nodes | `--only` | broken |
+|---|---|---|---|
+| `b49ecbf` | 11, 420, 3 | `store_replace_on_status,store_wake_at_gate,store_one_link,queue_lost_while_detached,content,folder,worker` | P2 (a committed map was replaced), P31 and P50 (confirmed runs and objects were lost), P36, P43, P45, P52, P54 |
+| `b49ecbf` | 12, 200, 3 | `store_full,content` | P41 (a reused store got runs of the old files), P55 (a full node that restarted gave no results) |
+
+The rules about damaged and copied stores (P47), and the power cuts of a folder, found nothing there. They have been seen to fail only on planted answers.
+
+## What these runs changed in the check
+
+- Seed 2 was judged "all held", though each of its three tries to detach a sweep had met an outage. The check now tries until one is detached, and can't tell without one.
+- `store status` may not exit with 0 all through a stall of every write. Seed 3's record was judged again by that rule.
+- One false answer was planted in an event that was already wrong, and so counted as missed. It now goes into a right one.
+
+## The other promises
+
+With new programs, at `0a6bfe8`. Nothing was broken.
+
+| promises | what was tried |
+|---|---|
+| P12, P13, P15, P16, P20, P23, P24 | 22 random scenarios of a program with threads, timers' signals, spins, generated code, x87, `sendfile`, mapped and synchronous files, under crashes, cuts and chaos, native and counted. Each ran on one worker, disturbed on three, in strict lockstep with no fast path, and packed, with one digest and the same files. Each verified, and one host replayed alone |
+| P12, P13, P15 | Python with SQLite, Node.js and Go, with chaos and crashes: 3 seeds in the same four ways. 11 runs agreed, and a disturbed one was stopped after 100 s, while still advancing |
+| P21, P22 | In those 22, every datagram was timed by the guests' clocks, and some 60,000 packets were held to their links' rates, apart from `verify` |
+| P25, P27 | 44 calls, with each of 32 flags or values, against Linux 7.3. Of 1,408 answers 21 differed, none by taking a flag that Linux doesn't know. Most are a matter of Linux's version or build. Not run on 6.1, and open to doubt: `RWF_NOWAIT` lets a buffered write through, `MAP_SHARED_VALIDATE` refuses the bits of a huge page's size, and `socket` gives another errno for one bad type |
+| P25, P57, P58, P59 | 63 scenarios with a known verdict: forbidden lines through 20 kinds of write, link and rename, failures before, under and after faults and restarts, wrong histories, and named stops in children and probes. All 63 were right |

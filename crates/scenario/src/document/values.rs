@@ -83,6 +83,12 @@ const SIGNAL_NAMES: [&str; 31] = [
 impl Signal {
     pub const KILL: Self = Self(9);
     pub const TERMINATE: Self = Self(15);
+    pub const CONTINUE: Self = Self(18);
+
+    /// Whether it is `SIGSTOP`, or one of the terminal's signals that stop a process.
+    pub fn stops(self) -> bool {
+        matches!(self.0, 19..=22)
+    }
 
     /// Whether it is `SIGINT`, `SIGQUIT` or `SIGTERM`, which ask a program to shut down.
     pub fn asks_to_end(self) -> bool {

@@ -7,7 +7,7 @@ use tidelock_protocol::{HostId, Instant};
 
 use super::{DrawnFault, Variant};
 use crate::document::units::Quantity;
-use crate::document::{Fault, FaultKind};
+use crate::document::{Fault, FaultKind, Signal};
 use crate::faults;
 
 impl DrawnFault {
@@ -39,25 +39,31 @@ impl Variant<'_> {
     }
 
     fn remedies(&self, is_wanted: &[bool]) -> Vec<bool> {
+        use FaultKind::*;
+
         let mut remedies = Vec::from_iter(self.faults.iter().map(DrawnFault::sets_date));
         let may_end = |drawn: &DrawnFault| is_lasting(&drawn.fault) && !drawn.sets_date();
         let mut by_time = Vec::from_iter(self.faults.iter().enumerate());
-        by_time.retain(|(_, it)| {
-            may_end(it) || matches!(it.fault.kind, FaultKind::Restart | FaultKind::Repair)
-        });
+        by_time
+            .retain(|(_, it)| may_end(it) || matches!(it.fault.kind, Restart | Repair | DropCache));
         by_time.sort_by_key(|(_, drawn)| drawn.start());
         for &(place, harm) in by_time.iter().filter(|(_, drawn)| may_end(drawn)) {
             if !is_wanted[place] && !remedies[place] {
                 continue;
             }
-            let mut struck = self.targets(&harm.fault);
+            // A failed sync needs two: a `repair` for the process, and a `drop_cache` for the pages.
+            let mut processes = self.targets(&harm.fault);
+            let mut caches =
+                if harm.fault.kind == FailedSync { processes.clone() } else { BTreeSet::new() };
             for &(other, later) in by_time.iter().filter(|(other, _)| *other != place) {
-                if struck.is_empty() {
+                if processes.is_empty() && caches.is_empty() {
                     break;
                 }
                 if ends(later, harm) {
+                    let struck =
+                        if later.fault.kind == DropCache { &mut caches } else { &mut processes };
                     let reached = self.targets(&later.fault);
-                    remedies[other] |= !reached.is_disjoint(&struck);
+                    remedies[other] |= !reached.is_disjoint(struck);
                     // Of faults that a call or a line sets off, nobody knows which comes first.
                     if !harm.fault.is_triggered() && !later.fault.is_triggered() {
                         struck.retain(|target| !reached.contains(target));
@@ -105,6 +111,11 @@ fn ends(later: &DrawnFault, harm: &DrawnFault) -> bool {
     is_in_time
         && match (harm.fault.kind, later.fault.kind) {
             (Kill, Restart) | (DiskFull | IoError | FailedSync, Repair) => true,
+            (FailedSync, DropCache) => true,
+            (Kill, Kill) => {
+                harm.fault.signal.is_some_and(Signal::stops)
+                    && later.fault.signal == Some(Signal::CONTINUE)
+            }
             (ClockJump, ClockJump) => lasts.is_none() && step(later) == -step(harm),
             (Link, Link) | (ClockSkew, ClockSkew) | (Throttle, Throttle) => lasts.is_none(),
             _ => false,

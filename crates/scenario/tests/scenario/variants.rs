@@ -80,6 +80,8 @@ hosts:
 fn a_fault_that_ends_another_goes_only_with_it() {
     for [harm, remedy] in [
         ["kill", "restart"],
+        ["kill, signal: SIGSTOP", "kill, signal: SIGCONT"],
+        ["failed_sync, for: 1s", "drop_cache, for: 1s"],
         ["io_error, for: 1s", "repair, for: 1s"],
         ["link, loss: 100%", "link, loss: 0%"],
         ["clock_jump, by: -9s", "clock_jump, by: 9s"],
@@ -94,6 +96,16 @@ faults: [{{ do: {harm}, at: 1s, hosts: a }}, {{ do: {remedy}, at: 2s, hosts: b }
         let kept = |wanted| whole.with_faults(|place, _| place == wanted).faults.len();
         assert_eq!([kept(0), kept(2)], [2, 1], "{harm}");
     }
+}
+
+#[test]
+fn a_failed_sync_keeps_both_its_repair_and_its_drop_cache() {
+    let text = "general: { stop_time: 9s }
+hosts: { a: { processes: [{ path: ./a }] } }
+faults: [{ do: failed_sync, at: 1s, for: 1s }, { do: repair, at: 1s, for: 2s }, { do: drop_cache, at: 1s, for: 2s }]";
+    let scenario = parse(text).unwrap();
+    let whole = Variant::whole(&scenario, 1).unwrap();
+    assert_eq!(whole.with_faults(|place, _| place == 0).faults.len(), 3);
 }
 
 #[test]

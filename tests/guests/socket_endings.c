@@ -34,6 +34,14 @@ static void resets(int family) {
     SHOW(spliced(client, 99, 0));
     SHOW(spliced(client, 99, 0));
 
+    SECTION("a batch gives the error first");
+    doomed(family, &client, &server);
+    write(server, "half", 4), close(server), await(client, 0);
+    struct mmsghdr entry = {.msg_hdr = {.msg_iov = &(struct iovec){got, 9}, .msg_iovlen = 1}};
+    SHOW(recvmmsg(client, &entry, 1, 0, NULL));
+    SHOW(recvmmsg(client, &entry, 1, 0, NULL));
+    SHOW(entry.msg_len);
+
     SECTION("a read that waits for all, and has its first part when the rest comes with a reset");
     doomed(family, &client, &server);
     write(server, "head", 4), await(client, POLLIN);

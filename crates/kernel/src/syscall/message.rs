@@ -156,6 +156,13 @@ fn recvmmsg(
     let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     let received = run_batch(kernel, entries, count, |kernel, header, index| {
+        // Alone of the calls that receive, this one gives an error before the data that has arrived.
+        if index == 0
+            && !flags.contains(MessageFlags::ERROR_QUEUE)
+            && let Some(errno) = socket.endpoint.take_error(kernel)
+        {
+            return Err(errno.into());
+        }
         let has_enough = index > 0 && flags.contains(MessageFlags::WAIT_FOR_ONE);
         let flags = flags | MessageFlags::dont_wait_if(has_enough);
         let moved = receive_message(kernel, &socket, header, flags).inspect_err(|error| {

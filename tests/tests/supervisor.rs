@@ -298,6 +298,27 @@ faults: [{ do: crash, at: 1s, for: 0s }, { do: crash, at: 1500ms, for: 500ms }]"
 }
 
 #[test]
+fn a_power_cut_at_a_call_comes_after_the_answer_that_was_sent_before_it() {
+    let bench = Bench::default();
+    let answer = "printf %1000s > /dev/udp/client/9; sync";
+    let scenario = json!({
+        "general": { "stop_time": "5s" },
+        "hosts": {
+            "client": {},
+            "db": { "bandwidth": "100Kbit", "processes": [{ "path": "bash", "args": ["-c", answer] }] },
+        },
+        "faults": [{ "do": "crash", "before_call": "sync", "nth": 1, "for": "1s", "hosts": "db" }],
+    });
+    bench.run(&scenario.to_string(), "run", "").expect(0);
+    bench.tidelock("verify run").expect(0);
+    let packets = bench.tidelock("trace packets run --json").expect(0).stdout.clone();
+    let answers = packets.lines().map(|line| line.parse::<Value>().unwrap());
+    let answers = Vec::from_iter(answers.filter(|packet| packet["src"] == "db"));
+    assert_eq!(answers.len(), 2, "one for each boot");
+    assert!(answers.iter().all(|packet| packet["dropped"].is_null()), "{packets}");
+}
+
+#[test]
 fn a_power_cut_loses_what_is_on_either_link() {
     let bench = Bench::default();
     let host = |peer, bandwidth| {

@@ -114,14 +114,14 @@ pub fn advance(kernel: &mut Kernel) {
     let now = kernel.now;
     while let Some((at, strike)) = kernel.supervisor.faults.coming.pop_front_if(|it| it.0 <= now) {
         kernel.record_event(Event::Struck { strike, thread: None });
-        begin(kernel, strike.fault, strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts));
+        begin(kernel, strike, strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts));
     }
     while let Some(fault) = kernel.supervisor.faults.take_ended(kernel.now) {
         end(kernel, fault);
     }
 }
 
-fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
+fn begin(kernel: &mut Kernel, Strike { cue, fault, .. }: Strike, until: Instant) {
     match fault {
         HostFault::Kill { process, signal, .. } if service::is_in_service(kernel, process) => {
             record(kernel, &format!("kill {} with signal {signal}", name(kernel, process)));
@@ -137,7 +137,7 @@ fn begin(kernel: &mut Kernel, fault: HostFault, until: Instant) {
             kernel.supervisor.faults.keep(fault, until);
             if core::mem::take(&mut kernel.supervisor.is_powered) {
                 record(kernel, "crash");
-                power_off(kernel);
+                power_off(kernel, cue);
             }
         }
         HostFault::ClockJump { by_ns } => {
@@ -199,7 +199,7 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
         HostFault::DropCache if kernel.supervisor.faults.has_lost_pages => {
             record(kernel, "sync and reboot, to drop the pages that were lost");
             disk::sync_all(kernel);
-            power_off(kernel);
+            power_off(kernel, Cue::Time);
             kernel.restore_power();
         }
         HostFault::Disk(kind) if kernel.supervisor.faults.until(fault).is_none() => {
@@ -210,10 +210,14 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
     }
 }
 
-fn power_off(kernel: &mut Kernel) {
+fn power_off(kernel: &mut Kernel, cue: Cue) {
     kernel.cut_power();
-    let lost = kernel.network.recall_all(kernel.now);
-    notice::recall(kernel, lost);
+    // A real sync outlasts the packets that were sent before it, and ours take no time. If those were
+    // lost, no cut could fall between an answer and the sync that should have come first.
+    if !matches!(cue, Cue::Call { .. }) {
+        let lost = kernel.network.recall_all(kernel.now);
+        notice::recall(kernel, lost);
+    }
     kernel.supervisor.timer = None;
     kernel.supervisor.faults.has_lost_pages = false;
     kernel.supervisor.places().for_each(|place| service::lose_power(kernel, place));

@@ -38,6 +38,15 @@ int main(int count, char **words) {
     } else if (!strcmp(words[1], "race")) {
         listen_here();
         if (receive_byte(-1) == 'b') return 7;
+    } else if (!strcmp(words[1], "in-order")) {
+        listen_here();
+        for (int last = 0, byte; (byte = receive_byte(5000)) >= 0; last = byte)
+            if (byte < last) return 7;
+    } else if (!strcmp(words[1], "count")) {
+        /* Sends every other number from this one on, each at so many tenths of a second. */
+        inet_pton(AF_INET, words[3], &peer.sin_addr);
+        usleep(atoi(words[2]) * 100000);
+        for (int number = atoi(words[2]); number < 60; number += 2) send_byte(number), usleep(200000);
     } else if (!strcmp(words[1], "bind-late")) {
         usleep(atoi(words[2]) * 1000);
         listen_here();

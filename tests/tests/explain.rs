@@ -163,3 +163,17 @@ fn a_future_that_fails_in_another_way_has_not_gone_well() {
     let said = bench.tidelock("explain run --jobs 2").expect(0).says("goes wrong in another way");
     assert_eq!(stars(&said), [""; 0]);
 }
+
+#[test]
+fn what_the_holding_of_packets_itself_sets_off_is_not_the_cause() {
+    let hosts = [
+        ("server", "in-order"),
+        ("a", "count 1 {address:server}"),
+        ("b", "count 2 {address:server}"),
+    ];
+    for at in ["0.550", "2.550"] {
+        let fault = format!("faults: [{{ do: pause, at: {at}s, for: 200ms, hosts: b }}]");
+        let said = explained(&hosts, &fault).says(&format!("gone well until {at}"));
+        assert!(matches!(stars(&said)[..], [only] if only.contains("b: pause")), "{said:?}");
+    }
+}

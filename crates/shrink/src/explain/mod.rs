@@ -5,8 +5,9 @@
 //! the failure needs, it doesn't. So bisection finds that event, which is a packet or a fault. It
 //! knows nothing of the programs, and costs one run a step.
 //!
-//! Those runs end soon after the failure, so they only lead the way. What is claimed rests on two runs
-//! of full length: the future from just before the event, and that from just after it.
+//! Those runs end soon after the failure, so they only lead the way. What is claimed rests on three runs
+//! of full length: the future from just before the event, and those from just after it with and without
+//! the hold. The hold is a fault too, and may set off the same bug by itself.
 
 mod events;
 mod suspects;
@@ -58,7 +59,7 @@ pub struct Explanation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Conclusion {
-    /// The future from the turning point goes well to its end, and that from the next instant fails.
+    /// The future from the turning point goes well to its end, and those from the next instant fail.
     Shown,
     #[default]
     OutOfTime,
@@ -178,7 +179,15 @@ impl<'a, 'b> Explainer<'a, 'b> {
     }
 
     pub fn explain(mut self) -> Result<Explanation> {
-        let narrowed = self.find_turning_point()?;
+        let first = self.find_turning_point()?;
+        let mut narrowed = self.confirm(Future::Held, first)?;
+        let is_first_shown = narrowed.conclusion == Conclusion::Shown;
+        if !is_first_shown {
+            let last_fault = self.find_last_fault(self.latest)?;
+            if last_fault.conclusion == Conclusion::Shown {
+                narrowed = self.confirm(Future::Calm, last_fault)?;
+            }
+        }
         if !self.has_failed_again && self.runs_left() > 0 {
             let trial = self.run_once(&self.whole.clone())?;
             if !has_failure(&trial) {
@@ -196,14 +205,41 @@ impl<'a, 'b> Explainer<'a, 'b> {
         self.found.turning_point = is_narrowed.then_some(between);
         let end = between[1];
         self.sample_odds(end, 2)?;
-        let latest = if is_shown { end } else { self.latest };
-        let last_fault = self.search(Future::Calm, [self.origin, latest])?;
-        if last_fault.conclusion == Conclusion::Shown {
-            self.events.describe_faults(last_fault.between[0], true)?;
+        if is_first_shown {
+            self.find_last_fault(end)?;
         }
         self.sample_odds(end, MAX_SAMPLES)?;
         self.found.steps = self.events.into_steps();
         Ok(self.found)
+    }
+
+    /// Looks for the last fault before `latest` that the failure needs, and notes it.
+    fn find_last_fault(&mut self, latest: Instant) -> Result<Narrowed> {
+        let found = self.search(Future::Calm, [self.origin, latest])?;
+        if found.conclusion == Conclusion::Shown {
+            self.events.describe_faults(found.between[0], true)?;
+        }
+        Ok(found)
+    }
+
+    /// What was `found` with one kind of future is the turning point only if the other kind fails from
+    /// then on too. If that goes well, the turning point is later.
+    fn confirm(&mut self, mut future: Future, mut found: Narrowed) -> Result<Narrowed> {
+        while found.conclusion == Conclusion::Shown {
+            future = if future == Future::Held { Future::Calm } else { Future::Held };
+            let after = found.between[1];
+            if self.runs_left() == 0 {
+                return Ok(Narrowed { conclusion: Conclusion::OutOfTime, ..found });
+            }
+            if has_failure(&self.run_once(&self.future(future, &self.whole, after))?) {
+                break;
+            }
+            found = self.search(future, [after, self.latest.max(after)])?;
+            if matches!(found.conclusion, Conclusion::NoRescue | Conclusion::NothingToTry) {
+                found.conclusion = Conclusion::NoEvent;
+            }
+        }
+        Ok(found)
     }
 
     /// A hold is over after a while, so a future may fail though a later one goes well.

@@ -327,6 +327,29 @@ services:
 }
 
 #[test]
+fn what_is_left_out_of_mounts_subnets_and_commands_is_named() {
+    let bench = with_tools(
+        r#"
+services:
+  a: { image: tools, volumes: ['far:/far', 'ram:/ram'], tmpfs: '/first:noexec', domainname: d }
+  b: { image: tools, entrypoint: "sh -c 'a && b'", command: "c; d" }
+  c: { image: tools, command: 'printf "a\n"' }
+volumes:
+  far: { driver_opts: { type: nfs, o: addr=10.0.0.9, device: ':/data' } }
+  ram: { driver_opts: { type: tmpfs, device: tmpfs, o: 'size=1m,uid=77' } }
+networks: { default: { ipam: { config: [{ subnet: 10.1.0.0/16, ip_range: 10.1.5.0/24 }] } } }"#,
+    );
+    bench.write("more.yaml", "services: { a: { tmpfs: /second } }");
+    let said = bench.tidelock("import compose.yaml more.yaml --out scenario.yaml").expect(0);
+    let named =
+        ["`far`", "tmpfs.size", "noexec", "domainname", "ip_range", "b: its `;`", "c: its `\\`"];
+    assert!(named.iter().all(|it| said.stderr.contains(it)), "{said:?}");
+    assert!(!said.stderr.contains("entrypoint"), "{said:?}");
+    let scenario = fs::read_to_string(bench.path("scenario.yaml")).unwrap();
+    assert!(["/first", "/second", "77:0"].iter().all(|it| scenario.contains(it)), "{scenario}");
+}
+
+#[test]
 fn every_copy_of_what_was_shared_is_named() {
     let bench = with_tools("");
     bench.write("spool/out/file", "");

@@ -87,7 +87,7 @@ impl Translator<'_> {
         }
         for mount in self.keys.take_texts("tmpfs")? {
             let (target, options) = mount.split_once(':').unwrap_or((&mount, ""));
-            add(target, self.tmpfs(options.split(',').filter_map(|it| it.split_once('='))));
+            add(target, self.tmpfs(mount_options(options)));
         }
         let project = self.project;
         for (kind, definitions, directory) in
@@ -135,15 +135,17 @@ impl Translator<'_> {
         let mut definition =
             tree::mapping(self.project.volumes.get(name).cloned().unwrap_or_default())?;
         let mut options = definition.take_mapping("driver_opts")?;
-        let is_bind =
-            options.take_text("o")?.is_some_and(|it| it.split(',').any(|it| it == "bind"));
-        if let (true, Some(device)) = (is_bind, options.take_text("device")?) {
+        let (flags, device) = (options.take_text("o")?, options.take_text("device")?);
+        let flags = flags.unwrap_or_default();
+        let is_bind = mount_options(&flags).any(|(it, _)| matches!(it, "bind" | "rbind"));
+        if let (true, Some(device)) = (is_bind, &device) {
             return Ok(self.bind(&self.project.directory.join(device).to_string_lossy()));
         }
         if options.take("type") == "tmpfs" {
-            return Ok(Some(json!({ "type": "tmpfs" })));
+            return Ok(Some(self.tmpfs(mount_options(&flags))));
         }
-        let is_foreign = definition.get("driver").is_some_and(|driver| driver != "local");
+        let is_foreign =
+            device.is_some() || definition.get("driver").is_some_and(|driver| driver != "local");
         if is_foreign || definition.get("external").is_some_and(|it| it != "false") {
             self.omit("volumes", format!("`{name}` starts as a new volume would"));
         }
@@ -181,8 +183,8 @@ impl Translator<'_> {
         let mut options = BTreeMap::from_iter(options);
         let mode = options.remove("mode");
         let owner = owner(options.remove("uid"), options.remove("gid"));
-        for option in options.keys() {
-            self.omit(&format!("tmpfs.{option}"), "resources are not limited");
+        for option in options.keys().filter(|it| !["", "rw", "exec"].contains(it)) {
+            self.omit(&format!("tmpfs.{option}"), "a tmpfs has no limits or restrictions");
         }
         json!({ "type": "tmpfs", "mode": mode, "owner": owner })
     }
@@ -210,6 +212,11 @@ impl Translator<'_> {
         }
         Ok(Some(file))
     }
+}
+
+/// `a=1,b` as names and values.
+fn mount_options(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    text.split(',').map(|option| option.split_once('=').unwrap_or((option, "")))
 }
 
 fn owner(uid: Option<&str>, gid: Option<&str>) -> Option<String> {

@@ -36,6 +36,10 @@ impl Addresses {
             subnets.extend(ranges.iter().filter_map(|range| {
                 range["subnet"].as_str()?.split('/').next()?.parse::<Ipv4Addr>().ok()
             }));
+            for mut range in ranges.into_iter().filter_map(|it| tree::mapping(it).ok()) {
+                range.remove("subnet");
+                omissions.leftovers_below(&place, "ipam.config.", &range);
+            }
             // These say how an engine makes the network, and nothing that a service could tell.
             keys.retain(|key, _| !["name", "driver", "internal", "attachable"].contains(&&**key));
             omissions.leftovers(&place, keys);
@@ -88,6 +92,9 @@ impl Translator<'_> {
         }
         let (hostname, domain) =
             (self.keys.take_text("hostname")?, self.keys.take_text("domainname")?);
+        if hostname.is_none() && domain.is_some() {
+            self.omit("domainname", "it is used only together with a `hostname`");
+        }
         aliases.extend(hostname.clone());
         aliases
             .extend(hostname.iter().zip(domain).map(|(host, domain)| format!("{host}.{domain}")));

@@ -220,6 +220,8 @@ impl Loader<'_> {
         });
         let volumes = volumes.collect::<Result<_>>()?;
         service.insert("volumes".into(), volumes);
+        let tmpfs = tree::list(service.take("tmpfs"));
+        service.insert("tmpfs".into(), tmpfs.into());
         for (key, separators) in
             [("environment", &['='][..]), ("depends_on", &[]), ("networks", &[])]
         {

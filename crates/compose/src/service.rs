@@ -182,7 +182,14 @@ impl Translator<'_> {
         match self.keys.get(key) {
             None | Some(Value::Null) => Ok(None),
             Some(Value::String(_)) => {
-                let words = split_words(&self.keys.take_text(key)?.unwrap_or_default());
+                let text = self.keys.take_text(key)?.unwrap_or_default();
+                if let Some(sign) = disputed_sign(&text) {
+                    let reason = format!(
+                        "its `{sign}` is passed on, which Compose 2 doesn't do; write a list of words"
+                    );
+                    self.omit(key, reason);
+                }
+                let words = split_words(&text);
                 words.map(Some).ok_or_else(|| Error::new(format!("{key}: a quote is left open")))
             }
             Some(_) => self.keys.take_texts(key).map(Some),
@@ -299,6 +306,25 @@ fn in_scenario(mut words: Vec<String>, directory: &str) -> Vec<String> {
 fn split_words(text: &str) -> Option<Vec<String>> {
     let words = shlex::split(&text.replace('#', "\0"))?;
     Some(words.iter().map(|word| word.replace('\0', "#")).collect())
+}
+
+/// The first sign that Compose's versions take differently. The second ends a command at a shell's
+/// operator, and drops every backslash between double quotes.
+fn disputed_sign(text: &str) -> Option<char> {
+    let (mut signs, mut quote) = (text.chars(), None);
+    while let Some(sign) = signs.next() {
+        match (quote, sign) {
+            (None, ';' | '&' | '|' | '<' | '>') => return Some(sign),
+            (None, '\'' | '"') => quote = Some(sign),
+            (None, '\\') => _ = signs.next(),
+            (Some('"'), '\\') if !signs.next().is_some_and(|it| "\"\\$`".contains(it)) => {
+                return Some(sign);
+            }
+            (Some(open), _) if open == sign => quote = None,
+            _ => {}
+        }
+    }
+    None
 }
 
 const UNITS_NS: [(&str, u64); 6] = [

@@ -181,7 +181,32 @@ static void unread_answers(void) {
     show_events(fd), TRY(recv(fd, got, sizeof got, 0)), TRY(recv(fd, got, sizeof got, 0));
 }
 
+static void waiting(void) {
+    int client, server, listener = bound("127.0.0.1", SOCK_STREAM), late = socket(AF_INET, SOCK_STREAM, 0);
+    SECTION("a second connect that runs out of time");
+    struct address name = name_of(listener);
+    listen(listener, 0), dial(listener);
+    setsockopt(late, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){0, 10000}, sizeof(struct timeval));
+    SHOW(connect(late, ADDRESS(name)));
+    SHOW(connect(late, ADDRESS(name)));
+
+    SECTION("the low-water mark fits a buffer whose size is set");
+    set(late, SOL_SOCKET, SO_RCVBUF, 10000), set(late, SOL_SOCKET, SO_RCVLOWAT, 50000);
+    SHOW(get(late, SOL_SOCKET, SO_RCVLOWAT));
+
+    SECTION("a FIN is one more byte to come back for, and one's own shutdown is none");
+    for (int is_own = 0; is_own < 2; is_own++) {
+        tcp_pair(&client, &server), set(server, SOL_TCP, TCP_INQ, 1), write(client, "abcd", 4), await(server, POLLIN);
+        is_own ? shutdown(server, SHUT_RD) : shutdown(client, SHUT_WR), await(server, POLLRDHUP);
+        for (int round = 0; round < 3; round++) {
+            struct { struct cmsghdr header; int left; } control = {.left = -1};
+            recvmsg(server, &(struct msghdr){0, 0, &(struct iovec){got, 2}, 1, &control, sizeof control}, 0);
+            printf("left: %d\n", control.left);
+        }
+    }
+}
+
 int main(void) {
     pushing(), inheriting(), side_effects(), shut_too_early(), time_wait(), urgency(), figures(), credentials();
-    cycles(), mapped_sources(), unread_answers();
+    cycles(), mapped_sources(), unread_answers(), waiting();
 }

@@ -182,6 +182,39 @@ fn a_second_address_is_used_as_on_linux() {
 }
 
 #[test]
+fn a_hosts_own_datagrams_come_by_the_interface_that_they_do_on_linux() {
+    let setup = "ip link add eth0 index 2 type veth peer name other index 3; ip link set other up
+        ip link set eth0 up; ip address add 12.0.0.1/24 dev eth0";
+    assert_as_on_linux("own_traffic.py", setup, "");
+}
+
+#[test]
+fn to_join_both_interfaces_through_a_chosen_one_stops_the_run() {
+    let begin = "from socket import *
+a, b, u = socket(), socket(), socket(type=SOCK_DGRAM)
+a.bind(('', 9)); a.listen(); b.bind(('127.0.0.1', 0)); u.bind(('12.0.0.1', 0))";
+    for (call, rest) in [
+        (
+            "connect",
+            "a.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b'eth0'); b.connect(('12.0.0.1', 9))",
+        ),
+        (
+            "connect",
+            "b.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b'eth0'); b.connect(('12.0.0.1', 9))",
+        ),
+        (
+            "sendmsg",
+            "u.setsockopt(SOL_IP, IP_MULTICAST_IF, inet_aton('127.0.0.1')); u.sendto(b'x', ('224.0.0.1', 9))",
+        ),
+    ] {
+        let bench = Bench::default();
+        bench.write("app.py", format!("{begin}\n{rest}"));
+        let ended = bench.run(&alone("python3", "-S /scenario/app.py"), "run", "");
+        ended.expect(3).says(&format!("{call}:other_interface"));
+    }
+}
+
+#[test]
 fn an_option_or_a_family_that_works_can_be_absent_too() {
     let bench = Bench::default();
     let scenario = tidelock_tests::alone("python3", "-S /scenario/app.py");

@@ -223,7 +223,9 @@ impl Socket {
     }
 
     pub fn connect(&self, kernel: &mut Kernel, address: &[u8], flags: MessageFlags) -> Result<()> {
-        self.with_wait(kernel, Events::OUT, flags, |kernel, wait| {
+        // A call that gives up says what it found at first: its own handshake, or an earlier call's.
+        let begin = |kernel: &mut Kernel| Ok((self.begin_wait(kernel, Events::OUT, flags), None));
+        kernel.with_state(begin, |kernel, (wait, first)| {
             let connected = match kernel.call().has_blocked {
                 false => self.endpoint.connect(kernel, self, address),
                 true => self.endpoint.continue_connect(kernel, self, address),
@@ -231,9 +233,9 @@ impl Socket {
             match connected {
                 Err(Error::Errno(
                     pending @ (Errno::EINPROGRESS | Errno::EALREADY | Errno::EAGAIN),
-                )) => match wait.block(kernel) {
-                    Error::Errno(_) => Err(pending.into()),
-                    block => Err(block),
+                )) => match (*first.get_or_insert(pending), wait.block(kernel)) {
+                    (first, Error::Errno(_)) => Err(first.into()),
+                    (_, block) => Err(block),
                 },
                 finished => finished,
             }

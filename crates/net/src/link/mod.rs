@@ -54,6 +54,8 @@ pub struct Wire {
     lead: Span,
     /// One more lead beyond the last packet that found room.
     overdraft_end: Instant,
+    /// Its senders wait for room.
+    is_paced: bool,
     qdisc: Qdisc,
     codel: Codel,
 }
@@ -61,6 +63,11 @@ pub struct Wire {
 impl Wire {
     pub fn new(qdisc: Qdisc) -> Self {
         Self { qdisc, ..Self::default() }
+    }
+
+    /// For senders that wait until it [has room](Self::has_room).
+    pub fn paced() -> Self {
+        Self { is_paced: true, ..Self::new(Qdisc::Fair) }
     }
 
     /// Queues a packet, unless the queue drops it. `rates_from` gives the bits a second that are in
@@ -124,6 +131,12 @@ impl Wire {
 
     fn set_rate(&mut self, bits_per_second: u64) {
         if bits_per_second != self.bits_per_second {
+            // One lead at a higher rate may be more than the queue holds now, but is soon gone.
+            if self.is_paced && bits_per_second < self.bits_per_second {
+                self.waiting.clear();
+                self.flow_bytes.clear();
+                self.waiting_bytes = 0;
+            }
             self.bits_per_second = bits_per_second;
             let span_of = |bytes| transmission_time(bytes, bits_per_second);
             self.lead = span_of(LEAD_BYTES).max(LEAD.min(span_of(MAX_QUEUE_BYTES / 2)));

@@ -18,7 +18,7 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::record::{
     Crossing, Dropped, Event, Packet, Received, Record, Sent, ports_of,
 };
-use tidelock_protocol::world::network::{NetworkPlan, Qdisc};
+use tidelock_protocol::world::network::NetworkPlan;
 use tidelock_protocol::world::strike::{Direction, Peers};
 use tidelock_protocol::world::{Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
@@ -92,7 +92,7 @@ impl<'a> Node<'a> {
             host,
             is_down: false,
             // A host waits for room on its uplink. A NAT can't, so it needs a real queue there too.
-            uplink: Wire::new(if nat.is_some() { plan.queue } else { Qdisc::Fair }),
+            uplink: if nat.is_some() { Wire::new(plan.queue) } else { Wire::paced() },
             downlink: Wire::new(plan.queue),
             nat: nat.map(Box::new),
             inbound: PacketQueue::default(),

@@ -13,6 +13,7 @@ use super::routes::Route;
 use super::socket::{Kind, Socket};
 use super::{Stack, icmp};
 use crate::collections::PacketQueue;
+use crate::options::LOOPBACK_INDEX;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{
     DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Origin, Outgoing, Protocol,
@@ -47,6 +48,8 @@ struct DatagramHeader {
     header: IpHeader,
     port: u16,
     segment_bytes: usize,
+    /// It comes by `lo`, even if its destination is an address of `eth0`.
+    is_by_lo: bool,
 }
 
 impl ReceiveQueue {
@@ -149,11 +152,13 @@ impl Stack {
         if self.addresses.is_group(destination.ip())
             && socket.casts_by_loopback(destination.ip(), outgoing.interface)
         {
-            // `lo` has no route for IPv6's multicasts.
-            ends.0 = destination
-                .is_ipv4()
-                .then_some(Ipv4Addr::LOCALHOST.into())
-                .ok_or(Error::NetworkUnreachable)?;
+            // `lo` has no route for IPv6's multicasts. We tell what it carries by the source.
+            if destination.is_ipv4() && (source.is_unspecified() || self.addresses.is_group(source))
+            {
+                ends.0 = Ipv4Addr::LOCALHOST.into();
+            } else if destination.is_ipv6() || !source.is_loopback() {
+                return Err(Error::NetworkUnreachable);
+            }
         }
         if socket.may_use(ends.1.ip()) { Ok(ends) } else { Err(Error::NetworkUnreachable) }
     }
@@ -204,7 +209,9 @@ impl Stack {
                 .chunks(envelope.segment_bytes)
                 .for_each(|part| self.send_udp(id, &envelope, part)),
         }
+        self.is_looping_by_lo = envelope.is_by_lo;
         self.run_loopback(now);
+        self.is_looping_by_lo = false;
         Ok(())
     }
 
@@ -248,7 +255,12 @@ impl Stack {
         if receive_queue.sending_bytes >= receive_queue.queues(options).send_capacity {
             return Err(Error::WouldBlock);
         }
-        Ok(DatagramHeader { header, port, segment_bytes: outgoing.segment_bytes.into() })
+        let is_for_any =
+            outgoing.destination.is_some_and(|to| to.ip().to_canonical().is_unspecified());
+        let asked = [outgoing.interface, options.device].into_iter().find(|&index| index != 0);
+        let is_by_lo =
+            header.destination.is_ipv4() && asked.map_or(is_for_any, |it| it == LOOPBACK_INDEX);
+        Ok(DatagramHeader { header, port, segment_bytes: outgoing.segment_bytes.into(), is_by_lo })
     }
 
     fn check_length(
@@ -450,7 +462,8 @@ impl Stack {
             length: payload.len(),
             traffic_class: header.traffic_class,
             hop_limit: header.hop_limit,
-            loopback: if is_group { header.source } else { header.destination }.is_loopback(),
+            loopback: self.is_looping_by_lo
+                || if is_group { header.source } else { header.destination }.is_loopback(),
             dropped_before: receive_queue.dropped,
             arrival: now,
         };

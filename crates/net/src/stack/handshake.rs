@@ -8,6 +8,7 @@ use tidelock_protocol::Instant;
 
 use super::Stack;
 use super::ports::Claim;
+use super::routes::Route;
 use super::socket::{Kind, Owner, Socket};
 use crate::tcp::{Connection, STATE_CHANGE, Setup};
 use crate::wire::{IpHeader, Segment, TCP_FIXED_BYTES};
@@ -84,6 +85,19 @@ impl Stack {
             Kind::Stream(_) if core::mem::take(&mut socket.connecting) => Ok(()),
             Kind::Stream(_) | Kind::Listener(_) => Err(Error::AlreadyConnected),
         }
+    }
+
+    /// Whether a handshake with `peer` would join an address of `lo` to one of `eth0`, although an end is
+    /// bound to its device. On Linux some of its packets would go astray.
+    pub fn would_cross_interfaces(&self, id: SocketId, peer: SocketAddr) -> bool {
+        let socket = &self.sockets[id];
+        let ends =
+            socket.import_peer(peer).and_then(|it| self.addresses.ends(socket.local.ip(), it));
+        let (Kind::Fresh, Ok((source, remote))) = (&socket.kind, ends) else { return false };
+        let listener = || self.find_receiver(Protocol::Tcp, remote, SocketAddr::new(source, 0));
+        source.is_loopback() != remote.ip().is_loopback()
+            && self.addresses.route(remote.ip()) == Route::Loopback
+            && [Some(id), listener()].into_iter().flatten().any(|it| self.options(it).device != 0)
     }
 
     fn begin_handshake(

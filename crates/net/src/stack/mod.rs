@@ -49,6 +49,8 @@ pub struct Stack {
     /// Sockets with events that the user hasn't taken.
     announced: VecDeque<SocketId>,
     output: Output,
+    /// What the host is now delivering to itself comes by `lo`, whichever interface has its destination.
+    is_looping_by_lo: bool,
     reassembly: Reassembly,
     pool: Pool,
     counters: Counters,
@@ -71,6 +73,7 @@ impl Stack {
             timers: Deadlines::default(),
             announced: VecDeque::new(),
             output: Output::default(),
+            is_looping_by_lo: false,
             reassembly: Reassembly::default(),
             pool: Pool::default(),
             counters: Counters::default(),
@@ -104,7 +107,7 @@ impl Stack {
     }
 
     /// Whether `address` is that of a multicast group, or a broadcast address of one of the interfaces.
-    pub(crate) fn is_group(&self, address: IpAddr) -> bool {
+    pub fn is_group(&self, address: IpAddr) -> bool {
         self.addresses.is_group(address)
     }
 

@@ -1,7 +1,7 @@
 //! Who has which port, and the look-ups that lead a packet to its socket.
 
 use alloc::collections::BTreeSet;
-use core::net::{IpAddr, SocketAddr};
+use core::net::{IpAddr, Ipv4Addr, SocketAddr};
 use core::ops::RangeInclusive;
 
 use hashbrown::HashTable;
@@ -258,11 +258,12 @@ impl Stack {
         local: SocketAddr,
         remote: SocketAddr,
     ) -> impl Iterator<Item = SocketId> + Clone {
+        let by = if self.is_looping_by_lo { Ipv4Addr::LOCALHOST.into() } else { local.ip() };
         self.tables.holders(protocol, local.port(), Claim::Receiving).filter(move |&id| {
             let socket = &self.sockets[id];
             let is_peer = matches!(protocol, Protocol::Ping | Protocol::RawIcmp)
                 || socket.remote.is_none_or(|peer| peer == remote);
-            is_peer && socket.covers(local.ip()) && socket.may_use(local.ip())
+            is_peer && socket.covers(local.ip()) && socket.may_use(by)
         })
     }
 

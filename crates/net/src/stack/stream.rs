@@ -63,6 +63,11 @@ impl Stack {
         }
     }
 
+    /// Whether the peer's FIN has come, and all before it.
+    pub fn has_fin(&self, id: SocketId) -> bool {
+        self.sockets[id].connection().is_some_and(Connection::has_fin)
+    }
+
     /// `SIOCATMARK`.
     pub fn at_urgent_mark(&self, id: SocketId) -> bool {
         self.sockets[id].connection().is_some_and(Connection::is_at_urgent_mark)

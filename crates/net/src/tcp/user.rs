@@ -104,6 +104,10 @@ impl Connection {
         }
     }
 
+    pub fn has_fin(&self) -> bool {
+        self.receiver.is_finished()
+    }
+
     pub fn is_at_urgent_mark(&self) -> bool {
         self.receiver.is_at_mark()
     }

@@ -79,6 +79,23 @@ fn a_link_recovers_as_soon_as_its_rate_does() {
 }
 
 #[test]
+fn a_host_drops_none_of_its_own_when_its_rate_falls() {
+    let fast = link(10, 1000);
+    let slow = Conditions { since: at_millis(1), ..link(10, 1) };
+    let mut network = Network::with_timelines(1, &[&[fast, slow], &[fast]]);
+    network.wires.uplinks = Some(Vec::new());
+    let (stack, outgoing) = (network.stack(0), to(address("11.0.0.2:7")));
+    for port in 1..=4 {
+        let sender = bound(stack, Protocol::Udp, address(&format!("0.0.0.0:{port}")));
+        for _ in 0..50 {
+            stack.write_datagram(Instant::ZERO, sender, &[0; 1472], outgoing).unwrap();
+        }
+    }
+    network.run_for(Span::from_secs(10));
+    assert_eq!(network.wires.uplinks.unwrap().iter().filter(|it| it.bytes == 1500).count(), 200);
+}
+
+#[test]
 fn a_downlink_drops_what_its_queue_cannot_hold() {
     let mut network = Network::new(1, &[link(10, 1000), link(10, 1)]);
     let receiver = burst(&mut network, 90);

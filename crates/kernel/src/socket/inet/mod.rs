@@ -102,7 +102,7 @@ impl Inet {
     }
 
     /// Linux sends from an address that isn't the host's under `IP_TRANSPARENT`, and over IPv4 by a
-    /// bound interface whatever the routes say. The stack refuses both with `error`.
+    /// chosen interface whatever the routes say. The stack refuses both with `error`.
     fn stop_if_linux_sends(
         &self,
         kernel: &Kernel,
@@ -111,7 +111,8 @@ impl Inet {
         error: net::Error,
     ) -> Error {
         let (options, to) = (kernel.network.stack.options(self.id), peer.ip().to_canonical());
-        let is_bound = matches!(options.device, LOOPBACK_INDEX | ETHERNET_INDEX);
+        let is_bound = matches!(options.device, LOOPBACK_INDEX | ETHERNET_INDEX)
+            || !self.is_stream() && kernel.network.stack.is_group(to);
         let feature = match error {
             net::Error::NetworkUnreachable | net::Error::Invalid if options.transparent => {
                 "IP_TRANSPARENT"
@@ -182,6 +183,9 @@ impl Endpoint for Inet {
             Some(0) if !has_default => Err(Errno::EINVAL.into()),
             scope @ (None | Some(0 | ETHERNET_INDEX)) => {
                 self.bind_to_scope(kernel, scope);
+                if kernel.network.stack.would_cross_interfaces(self.id, peer) {
+                    return Err(Error::unsupported("connect:other_interface", Errno::ENETUNREACH));
+                }
                 let connected = kernel.network.stack.connect(kernel.now, self.id, peer);
                 connected.map_err(|error| self.stop_if_linux_sends(kernel, "connect", peer, error))
             }
@@ -198,7 +202,6 @@ impl Endpoint for Inet {
             return Err(error.into());
         }
         match self.connect(kernel, socket, address) {
-            Err(Error::Errno(Errno::EALREADY)) => Err(Errno::EINPROGRESS.into()),
             Err(Error::Errno(Errno::EISCONN)) => Ok(()),
             result => result,
         }

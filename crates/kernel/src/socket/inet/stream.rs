@@ -136,8 +136,7 @@ fn cut_read(
 /// The end of the stream counts as a byte, so that the reader comes back for it.
 fn tell_what_is_left(network: &mut Network, id: SocketId, message: &mut Incoming) {
     let stack = &mut network.stack;
-    let has_ended = stack.readiness(id).contains(net::Events::READ_HANG_UP);
-    let left = stack.queues(id).readable.max(has_ended.into()) as u32;
+    let left = (stack.queues(id).readable + usize::from(stack.has_fin(id))) as u32;
     // A call that takes several pieces reports only after the last.
     message.control.bytes.clear();
     message.control.put(SOL_TCP, TCP_CM_INQ, &left);

@@ -174,7 +174,11 @@ fn timeout_of(bytes: &[u8]) -> Result<Option<Span>, Errno> {
 fn low_water(_: &mut Kernel, socket: &Socket, asked: i32) -> Result<i32> {
     /// Half of the most that TCP's receive buffer grows to, so that the mark can be reached.
     const MAX_FOR_TCP: i32 = 3 << 20;
-    let most = if socket.identity.protocol == SOL_TCP { MAX_FOR_TCP } else { i32::MAX };
+    let buffer_bytes = socket.settings.borrow().get(SOL_SOCKET, SO_RCVBUF);
+    let most = match socket.identity.protocol {
+        SOL_TCP => buffer_bytes.map_or(MAX_FOR_TCP, |bytes| bytes / 2),
+        _ => i32::MAX,
+    };
     let bytes = if asked < 0 { most } else { asked.clamp(1, most) };
     socket.waiting.set(Waiting { low_water_bytes: bytes as u32, ..socket.waiting.get() });
     Ok(bytes)

@@ -57,6 +57,14 @@ static void streams(int from, int to) {
     DO(ring, SEND, .fd = from, .addr = AT("late"), .len = 4);
 }
 
+static void cut_short(int from, int to) {
+    MUST(write(from, "half", 4));
+    QUEUE(ring, 1, RECV, .fd = to, .addr = AT(text), .len = 8, .msg_flags = MSG_WAITALL), MUST(submit(ring));
+    MUST(setsockopt(from, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger))), close(from);
+    expect(ring, "the bytes in place of the reset", 1);
+    DO(ring, RECV, .fd = to, .addr = AT(text), .len = 8);
+}
+
 static void datagrams(void) {
     int fd = bound(SOCK_DGRAM);
     struct sockaddr_in source;
@@ -100,4 +108,6 @@ int main(void) {
     connect_pair(pair);
     streams(pair[0], pair[1]);
     datagrams();
+    connect_pair(pair);
+    cut_short(pair[0], pair[1]);
 }

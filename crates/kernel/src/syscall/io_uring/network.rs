@@ -142,7 +142,20 @@ impl Transfer {
             ends.set(Events::RDHUP, self.interest == Events::IN);
             let is_over =
                 is_at_boundary || (!has_moved && request.readiness(kernel).intersects(ends));
-            if !is_short || !may_wait || !socket.is_stream() || is_over {
+            let goes_on = is_short && may_wait && socket.is_stream();
+            if goes_on
+                && self.interest == Events::IN
+                && self.flags.contains(MessageFlags::PEEK)
+                && done > 0
+            {
+                // Linux would fill the buffer with the same bytes again and again.
+                return Err(lacking("MSG_PEEK+MSG_WAITALL"));
+            }
+            if goes_on && is_over && !is_at_boundary {
+                // Linux's next try meets the error, and reports the bytes so far in its place.
+                socket.endpoint.take_error(kernel);
+            }
+            if !goes_on || is_over {
                 request.bytes_done = 0;
                 return Ok(Completion::of(done as u64).failed_if(is_short));
             }

@@ -282,3 +282,20 @@ checks: [{ must_not_print: torn }]";
         .expect(1)
         .says("torn");
 }
+
+#[test]
+fn glibcs_report_is_told_from_a_programs_own_wherever_it_stands() {
+    let abort_after = |words: &str| {
+        let bench = Bench::default();
+        bench.write(
+            "app",
+            format!("echo x 2> /dev/null > file || {{ printf '{words}' >&2; kill -ABRT $$; }}"),
+        );
+        let faults = "faults: [{ do: disk_full, at: 0s, for: 500ms }]";
+        bench.run(&(tidelock_tests::alone("sh", "/scenario/app") + faults), "run", "")
+    };
+    abort_after(r"free(): invalid pointer\nBUG REPORT\n").expect(1).says("a defect");
+    abort_after(r"saving... double free or corruption (out)\n").expect(1).says("a defect");
+    abort_after(r"write(): No space left on device\n").expect(0);
+    abort_after(r"*** cannot save ***\n").expect(0);
+}

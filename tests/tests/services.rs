@@ -296,3 +296,25 @@ fn the_tries_of_a_step_that_a_reboot_runs_again_add_up() {
     run(&step, "faults: [{ do: crash, at: 280s, for: 1s }]").0.expect(0);
     run(&step, "faults: [{ do: crash, at: 180s, for: 1s }]").0.expect(1).says("still running");
 }
+
+/// Prints what Go does for a nil pointer, and exits as Go does.
+const NIL_POINTER: &str = "(echo panic: runtime error: nil pointer dereference >&2; exit 2)";
+
+#[test]
+fn a_child_whose_runtime_turns_its_crash_into_an_exit_fails_the_run() {
+    let master = |child: &str| shell(&format!("{child}; sleep 999"), RUNNING);
+    run(&master(NIL_POINTER), "").0.expect(1).says("reporting a defect");
+    run(&master(NIL_POINTER), "host_option_defaults: { may_crash: ['*'] }").0.expect(0);
+    run(&master("python3 -c \"assert False\""), "").0.expect(0);
+}
+
+#[test]
+fn a_wrapper_has_the_reason_of_the_child_that_made_it_fail() {
+    let wrapper = |then: &str| {
+        let script = format!("mkdir old || exec sleep 999; python3 -c \"assert False\"; {then}");
+        run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), "").0
+    };
+    wrapper("exit 3").expect(1).says("reporting a defect");
+    wrapper("sleep 5; exit 3").expect(0);
+    wrapper("exec false").expect(0);
+}

@@ -240,3 +240,18 @@ hosts: { db: { count: 2, files: { a.py: { text: 1/0 } }, processes: [{ path: pyt
         r#"python3: exited with 1: ZeroDivisionError: division by zero ("./a.py", line 1)"#;
     assert_eq!(signatures(&bench, "own"), [signature; 2]);
 }
+
+#[test]
+fn a_log_that_another_entry_lists_and_opens_is_not_found_by_that() {
+    let bench = Bench::default();
+    let with = |log| {
+        let host =
+            |log| format!("{{ logs: [app.log], processes: [{{ path: touch, args: {log} }}] }}");
+        let (db, web) = (host("app.log"), host(log));
+        format!(
+            "general: {{ stop_time: 1s }}\nhosts: {{ db: {db}, web: {web} }}\nchecks: [{{ must_not_print: PANIC }}]"
+        )
+    };
+    bench.run(&with("app.log"), "right", "").expect(0);
+    bench.run(&with("web.log"), "wrong", "").expect(1).says("app.log on web");
+}

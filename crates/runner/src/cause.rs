@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
-use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Event, FAULTED_HERE, Record, Status, Stream};
+use tidelock_protocol::{Instant, Span};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
 use crate::checks::excerpt;
+use crate::defects::glibcs_checks;
 
 const ABORTED: Status = Status::Signalled(6);
 /// In this order. A program's stderr may have been sent to one of the others.
@@ -19,6 +20,8 @@ const SEARCHED: [Stream; 3] = [Stream::Stderr, Stream::Stdout, Stream::Log];
 /// Of each of those, at least this much of the end is searched. Go's stack dumps are long.
 const TAIL_BYTES: usize = 256 << 10;
 const MAX_LINE_BYTES: usize = 1024;
+/// A wrapper that fails this soon after its child, with any status, is taken to have failed for that reason.
+const WRAPPERS_DELAY: Span = Span::from_secs(1);
 
 /// How a language's runtime reports a fatal error on stderr.
 struct CrashFormat {
@@ -31,18 +34,22 @@ struct CrashFormat {
 /// AddressSanitizer's, LeakSanitizer's, ThreadSanitizer's, and that of an older MemorySanitizer.
 const SANITIZERS_EXITS: &[u8] = &[1, 23, 66, 77];
 
-const REPORTS: [CrashFormat; 12] = [
+const REPORTS: [CrashFormat; 14] = [
     // assert() in glibc, and in musl.
     CrashFormat {
         pattern: r"^.*?: (?<place>\S+:\d+): .*?(?<fixed>Assertion .* failed)\.$",
         exits: &[],
     },
     CrashFormat { pattern: r"^(?<fixed>Assertion failed: .*)$", exits: &[] },
-    // glibc's checks of the heap and the stack.
+    // glibc writes at once, even in the middle of a line, and a handler of the abort may print more.
+    CrashFormat { pattern: concat!(r"(?<text>", glibcs_checks!(), ")"), exits: &[] },
+    // A program's own last words in that style.
     CrashFormat {
         pattern: r"^(?<text>\w+\(\): .*|double free .*|corrupted .*|\*\*\* .* \*\*\*.*)\n\z",
         exits: &[],
     },
+    // GCC's UndefinedBehaviorSanitizer has no summary.
+    CrashFormat { pattern: r"^(?<place>\S+:\d+:\d+): (?<text>runtime error: .*)", exits: &[1] },
     CrashFormat {
         pattern: r"^terminate called after throwing an instance of (?<text>.*(?:\n +what.*)?)",
         exits: &[],
@@ -95,11 +102,14 @@ impl Causes {
     pub fn read(mut records: Cursor<'_>) -> Result<Self> {
         let mut lines = BTreeMap::<(u32, Stream), (Lines<()>, String)>::new();
         let mut reports = BTreeMap::new();
+        // Whose output each descendant has written to, and for each of those the latest descendant's report.
+        let (mut owners, mut inherited) = (BTreeMap::new(), BTreeMap::new());
         while let Some(entry) = records.read()? {
             match entry.record {
                 Record::Event(Event::Output { process, writer, stream, bytes })
                     if SEARCHED.contains(&stream) =>
                 {
+                    owners.extend((writer != process).then_some((writer, process)));
                     // A wrapper that passes on its child's status has the child's reason too.
                     for id in [process].into_iter().chain((writer != process).then_some(writer)) {
                         let (lines, tail) = lines.entry((id, stream)).or_default();
@@ -109,7 +119,18 @@ impl Causes {
                 Record::Event(Event::ProcessEnded { process, status, .. }) => {
                     let tails = SEARCHED.map(|stream| lines.remove(&(process, stream)));
                     let report = tails.iter().flatten().find_map(|it| last_report(&it.1, status));
+                    let has_failed = matches!(status, Status::Exited(1..));
+                    let childs = inherited.remove(&process).filter(|_| has_failed);
+                    let childs = childs.filter(|&(at, _)| entry.at <= at + WRAPPERS_DELAY);
+                    let report = report.or(childs.map(|(_, report)| report));
+                    let owner = owners.remove(&process).filter(|_| has_failed);
+                    inherited.extend(owner.zip(report.clone().map(|report| (entry.at, report))));
                     reports.extend(report.map(|report| ((process, entry.at), report)));
+                }
+                // What a script and its children printed says nothing of the program that replaces it.
+                Record::Event(Event::ProcessStarted { process, .. }) => {
+                    SEARCHED.iter().for_each(|&stream| _ = lines.remove(&(process, stream)));
+                    inherited.remove(&process);
                 }
                 _ => {}
             }

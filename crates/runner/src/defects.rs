@@ -7,11 +7,24 @@ use std::sync::LazyLock;
 use regex::RegexSet;
 use tidelock_trace::summary::Excuse;
 
+/// The messages of glibc's checks of the heap and the stack. A program's own may look much the same:
+/// `write(): No space left on device`, or `corrupted page`.
+macro_rules! glibcs_checks {
+    () => {
+        concat!(
+            r"(?:(?:free|[mc]alloc|realloc|memalign|m(?:un|re)map_chunk|malloc_consolidate|_int_\w+|tcache_\w+)",
+            r" ?\(\): (?:invalid|double|corrupted|unaligned|memory|too|mismatching|unsorted|(?:small|large)bin) ",
+            r"|double free or corruption |corrupted (?:size vs\. prev_size|double-linked list)",
+            r"|invalid fastbin entry |Fatal glibc error: |\*\*\* .* \*\*\*: terminated).*"
+        )
+    };
+}
+pub(crate) use glibcs_checks;
+
 /// What would be a crash, or worse, if a sanitizer, the allocator or the runtime had not noticed it.
 const CRASHES: &[&str] = &[
-    r"^\w+Sanitizer\b",
-    // glibc's checks of the heap and the stack.
-    r"^(\w+ ?\(\): |double free |corrupted |\*\*\* )",
+    r"^\w+Sanitizer\b|^runtime error: ",
+    concat!("^", glibcs_checks!()),
     // Go.
     r"^panic: runtime error: |^panic: (assignment to entry in nil map|send on closed channel)",
     r"^fatal error: (concurrent map|all goroutines are asleep|unexpected signal|fault|sync: )",
@@ -20,9 +33,11 @@ const CRASHES: &[&str] = &[
     r"^java\.lang\.(NullPointer|\w*IndexOutOfBounds|ClassCast|Arithmetic)Exception\b",
 ];
 
-/// A program's own finding that something is not as it must be.
+/// Whatever their messages mention, these pass on no error.
+const ASSERTIONS: &[&str] = &[r"^[\w.]*Assertion|^assertion (failed|`)"];
+
+/// A program's other findings that something is not as it must be.
 const BROKEN_INVARIANTS: &[&str] = &[
-    r"^[\w.]*Assertion",
     // Panics in Go and Rust.
     r"^panic: |^fatal error: |\.rs:\d+:\d+\)$",
     // The exceptions by which Python, Node.js and Java report a mistake in the program.
@@ -39,13 +54,16 @@ const PASSED_ON: &[&str] = &[
 ];
 
 /// Whether `reason` takes away the `excuse` for an end. After an error of the disk any deliberate stop
-/// is correct, even by an assertion that the write succeeds.
+/// is correct, even by an assertion that the write succeeds, and a child's is for its parent to judge.
 pub fn shows_one(reason: &str, excuse: Option<Excuse>) -> bool {
-    static SETS: LazyLock<[RegexSet; 3]> = LazyLock::new(|| {
-        [CRASHES, BROKEN_INVARIANTS, PASSED_ON].map(|it| RegexSet::new(it).expect("valid"))
+    static SETS: LazyLock<[RegexSet; 4]> = LazyLock::new(|| {
+        [CRASHES, ASSERTIONS, BROKEN_INVARIANTS, PASSED_ON]
+            .map(|it| RegexSet::new(it).expect("valid"))
     });
-    let [is_crash, is_broken, is_passed_on] = SETS.each_ref().map(|set| set.is_match(reason));
-    is_crash || is_broken && !is_passed_on && excuse != Some(Excuse::GaveUp)
+    let [is_crash, is_assertion, is_broken, is_passed_on] =
+        SETS.each_ref().map(|set| set.is_match(reason));
+    let may_stop = matches!(excuse, Some(Excuse::GaveUp | Excuse::Child));
+    is_crash || !may_stop && (is_assertion || is_broken && !is_passed_on)
 }
 
 #[cfg(test)]
@@ -64,6 +82,12 @@ mod tests {
             ),
             ("index out of bounds: the len is N but the index is N (src/a.rs:3:5)", crash),
             ("java.lang.NullPointerException (App.main(App.java:5))", crash),
+            ("runtime error: signed integer overflow: N + N (a.c:3:5)", crash),
+            ("malloc(): corrupted top size", crash),
+            ("*** stack smashing detected ***: terminated", crash),
+            ("AssertionError: lost after a connection reset", broken),
+            ("assertion `left == right` failed: after a broken pipe (src/a.rs:3:5)", broken),
+            ("write(): No space left on device", neither),
             ("Assertion `n == 512' failed (a.c:7)", broken),
             ("AssertionError: two leaders (\"/a.py\", line 4)", broken),
             ("AssertionError [ERR_ASSERTION]: two leaders (/a.js:1:1)", broken),

@@ -190,7 +190,7 @@ fn unexpected_end(
             let is_last = service.starts.last() == Some(&process) && !service.is_kept_down();
             !is_last || run_end.is_interrupted || end.status == Status::Exited(0)
         }
-        Some(Excuse::Fault | Excuse::GaveUp | Excuse::Daemon) => true,
+        Some(Excuse::Fault | Excuse::GaveUp | Excuse::Daemon | Excuse::Child) => true,
         None if end.status == Status::Running => {
             service.last_state() == State::Frozen
                 || is_cut_short && planned.shutdown.is_some_and(|it| it.at >= run_end.at)

@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use tidelock_protocol::Instant;
+use tidelock_protocol::{HostId, Instant};
 
 pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
@@ -229,6 +229,14 @@ impl Scenario {
     /// How much real memory the run may take, if the scenario says.
     pub fn memory_budget_bytes(&self) -> Option<u64> {
         self.document.general.memory_budget.map(|budget| budget.0)
+    }
+
+    /// The host or group whose entry lists the log at `place` in `host`'s plan, unless the defaults do.
+    pub fn owner_of_log(&self, host: HostId, place: usize) -> Option<&str> {
+        let (host, defaults) = (&self.hosts.all[host.index()], &self.document.host_option_defaults);
+        let all = self.document.layers(host.written(&self.document)).filter_map(|it| it.logs);
+        let shared = defaults.iter().filter_map(|it| it.settings().logs);
+        (place < all.flatten().count() - shared.flatten().count()).then(|| host.group())
     }
 
     pub fn checks(&self) -> &[Check] {

@@ -28,6 +28,8 @@ pub struct HostSummary {
     excuse: Option<(u32, Excuse)>,
     /// The program of each of their descendants that lives, or that a note here is about.
     programs: BTreeMap<u32, String>,
+    /// The living processes that have written some output.
+    writers: BTreeSet<u32>,
     pub spinners: Vec<Spinner>,
     pub stop: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
@@ -71,12 +73,14 @@ pub enum Excuse {
     Restart,
     /// It is a daemon, whose exit status the scenario says nothing of.
     Daemon,
+    /// It is some other descendant, whose exit status is its parent's business.
+    Child,
 }
 
 impl Excuse {
     /// Whether it holds only if the process has reported no defect.
     pub fn is_provisional(self) -> bool {
-        matches!(self, Self::GaveUp | Self::Restart | Self::Daemon)
+        matches!(self, Self::GaveUp | Self::Restart | Self::Daemon | Self::Child)
     }
 }
 
@@ -175,8 +179,15 @@ impl HostSummary {
             Event::ProcessStarted { process: id, program, .. } => {
                 self.programs.insert(id, file_name(program));
             }
+            Event::Output { writer, .. } => _ = self.writers.insert(writer),
             Event::ProcessEnded { process: id, status, backtrace } => {
-                let excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
+                let mut excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
+                if self.writers.remove(&id)
+                    && matches!(status, Status::Exited(1..))
+                    && self.living(id).is_none()
+                {
+                    excuse.get_or_insert(Excuse::Child);
+                }
                 let end = End { at, status, backtrace: backtrace.into(), excuse };
                 // Crashes that are excused must not crowd out one that isn't.
                 let alike = || self.crashes.iter().filter(|it| it.1.excuse == excuse).count();

@@ -109,14 +109,16 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
 }
 
 /// A check that passes for want of a line could never fail on a log that is misspelt. A log may rightly
-/// be made only in some runs, or on only some of the hosts that list it.
+/// be made only in some runs, or on only some of the hosts for which one entry lists it.
 fn claim_logs(check: &Check, evidence: &Evidence<'_>, verdict: &mut Verdict) {
     let world = evidence.resolved.world();
     let (mut checked, mut opened) = (BTreeSet::new(), BTreeSet::new());
     for (host, summary) in world.hosts().zip(&evidence.draft.hosts) {
         let own_folder = format!("{HOSTS_FOLDER}/{}/", world.name(host));
         for (place, log) in (0..).zip(&world.plan(host).logs) {
-            let claim = format!("{LOG_CLAIM} {}", log.strip_prefix(&own_folder).unwrap_or(log));
+            let mut claim = format!("{LOG_CLAIM} {}", log.strip_prefix(&own_folder).unwrap_or(log));
+            let owner = evidence.scenario.owner_of_log(host, place as usize);
+            claim.extend(owner.map(|owner| format!(" on {owner}")));
             opened.extend((!summary.unopened_logs.contains(&place)).then(|| claim.clone()));
             checked.extend(check.hosts.binary_search(&host).is_ok().then_some(claim));
         }

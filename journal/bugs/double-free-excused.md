@@ -4,7 +4,7 @@
 
 **Cause.** The excuse went by the exit status alone.
 
-**Fix.** The supervisor records giving up apart from dying of a fault. The verdict reads the reason of each such end, of descendants too, and `runner/src/defects.rs` says whether it is a defect. An assertion or a panic after a disk error is still a correct way to stop. A report that reaches neither stderr, stdout nor a log can't be seen.
+**Fix.** The supervisor records giving up apart from dying of a fault. The verdict reads the reason of each such end, of descendants too, and `runner/src/defects.rs` says whether it is a defect. An assertion or a panic after a disk error is still a correct way to stop. [A redirected report](hidden-defect-excused.md) came later.
 
 **Test.** `disk_faults::a_disk_error_excuses_an_assertion_but_no_double_free`, and the table in `defects.rs`.
 

@@ -5,7 +5,7 @@
 **Cause.** Every write to a log counted as new output.
 
 **Fix.** A write that has exactly what its process last read from another log is a copy, and doesn't count, even if its file becomes a log only later.
-That covers `read` and `write` as well as `copy_file_range` and `sendfile`. Lines that pass through a pipe or a filter can't be told from new ones.
+That covers `read` and `write` as well as `copy_file_range` and `sendfile`. [Pipes and filters](piped-rotation-makes-ready.md) came later.
 
 **Test.** `a_copy_of_a_log_is_not_written_again`.
 

@@ -1,4 +1,4 @@
-// usage: databases sqlite PRAGMAS | databases lmdb FLAGS
+// usage: databases sqlite PRAGMAS [wary] | databases lmdb FLAGS
 //
 // Checks a database, and then commits to it for ever. Transaction N sets a counter to N and rewrites
 // one of the rows, so the counter tells what every row must hold. Prints `looking` before the check,
@@ -7,6 +7,7 @@
 #include <lmdb.h>
 #include <sqlite3.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 enum { ROWS = 23, MAX_ROW_BYTES = 9000 };
 static char row[MAX_ROW_BYTES];
@@ -29,10 +30,13 @@ static void check_row(long counter, long key, const void *bytes, long length) {
 }
 
 static sqlite3 *sqlite;
-static int has_read_failed;
+static int has_read_failed, is_wary;
 
 // SQLite takes a read that fails for corruption, so its reads come this way.
 ssize_t pread64(int fd, void *into, size_t length, off64_t offset) {
+    // SQLite reads the 32 bytes of its log's header only to recover the log. After a failed sync, Linux's
+    // cache shows frames that the disk lacks, so a wary program has the cache dropped first.
+    if (is_wary && length == 32 && offset == 0) posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);
     ssize_t result = syscall(SYS_pread64, fd, into, length, offset);
     has_read_failed |= result < 0 && errno == EIO;
     return result;
@@ -142,6 +146,7 @@ static long lmdb_commit(void) {
 
 int main(int count, char **arguments) {
     int is_sqlite = !strcmp(arguments[1], "sqlite");
+    is_wary = count > 3;
     // A pause may come at any point, so a look is announced before it begins and a commit after it ends.
     printf("looking now\n");
     printf("found %ld\n", is_sqlite ? sqlite_check(arguments[2]) : lmdb_check(arguments[2]));

@@ -186,8 +186,27 @@ fn disk_errors_stop_lmdb_but_do_no_harm() {
     assert_only_stopped(under_chaos("", 2, LMDB));
 }
 
-/// A failed sync does harm a write-ahead log that two processes share: one gives up, and the other
-/// goes on from pages that only the cache has. So that fault meets only one process here.
+/// One process gives up on a failed sync, and the next recovers the log from the cache and appends to
+/// it. After a reboot the log ends at the frames that the disk lacks. So it does on Linux with ext4.
+#[test]
+fn a_log_that_is_recovered_from_the_cache_loses_commits() {
+    let faults =
+        "faults: [{ do: failed_sync, at: 5ms, for: 1ms }, { do: crash, at: 9ms, for: 130ms }]";
+    let losses = |more| {
+        let pragmas = "pragma synchronous=full;pragma journal_mode=wal;pragma wal_autocheckpoint=0";
+        suffer_from(&faults, 1, 1, &format!("[sqlite, '{pragmas}', {more}]")).losses
+    };
+    assert!(losses("") >= HOSTS as u64);
+    assert_eq!(losses("wary"), 0);
+}
+
+/// With that one way closed, no error of the disk may harm a log that two processes share.
+#[test]
+fn disk_errors_do_no_harm_to_a_shared_log_that_is_recovered_from_the_disk() {
+    assert_only_stopped(under_chaos("", 2, &WITH_LOG.replace(']', ", wary]")));
+}
+
+/// A process that is alone starts again only after chaos has dropped the cache.
 #[test]
 fn disk_errors_stop_sqlite_with_a_log_but_do_no_harm() {
     assert_only_stopped(under_chaos("", 1, WITH_LOG));

@@ -130,10 +130,12 @@ fn a_server_that_hangs_in_its_recovery_fails_the_run() {
     let prints = json!({ "prints": "up" });
     for kind in ["kill", "crash"] {
         let at = |time: &str| json!({ "do": kind, "at": time, "for": "1s" });
-        for ready in [prints.clone(), json!({ "run": "test -e up" })] {
+        for mut ready in [prints.clone(), json!({ "run": "test -e up" })] {
             outcome("sleep 999", ready.clone(), json!([at("5s")]))
                 .expect(1)
                 .says("never ready again");
+            outcome("sleep 90", ready.clone(), json!([at("5s")])).expect(1).says("too late");
+            ready["recovery_time"] = json!("100s");
             outcome("sleep 90", ready, json!([at("5s")])).expect(0);
         }
         // A late fault doesn't make up for the time that it has had.
@@ -255,7 +257,8 @@ fn a_server_that_fails_in_each_recovery_fails_the_run() {
         Bench::default().run(&scenario.to_string(), "run", "")
     };
     outcome(999).expect(1).says("never ready again");
-    outcome(200).expect(0);
+    outcome(200).expect(1).says("too late");
+    outcome(100).expect(0);
 }
 
 #[test]

@@ -75,6 +75,12 @@ fn a_copy_of_a_log_is_not_written_again() {
         "dd if=log of=log.1 bs=100k",
         "cat log >> log.1",
         "cp log /tmp/copy; mv /tmp/copy log.1",
+        "cat log | tee log.1 > /dev/null",
+        "cat log | cat | tee log.1 log.2 > /dev/null",
+        "tail -n 3000 log > short; mv short log.1",
+        "grep -v 7 log | tail -n 2 > log.1",
+        "sed -i /7/d log",
+        "echo \"$(tail -n 5 log)\" > log",
         "python3 -c 'import shutil; shutil.copy(\"log\", \"log.1\")'",
     ] {
         let script =
@@ -82,6 +88,32 @@ fn a_copy_of_a_log_is_not_written_again() {
         let (bench, ended) = run("/var/log/db", &script, "");
         ended.expect(0);
         assert_eq!(bench.tidelock("trace output run").stdout.matches("ready").count(), 2, "{copy}");
+    }
+}
+
+/// A server whose second start does `rotate` and `then`, and has 5 s to log that it is up.
+fn restart_with(rotate: &str, then: &str) -> Ended {
+    let bench = Bench::default();
+    let script = format!("if [ -e log ]; then {rotate}; {then}; else echo up > log; fi; sleep 99");
+    bench.write("script", script);
+    let scenario = "general: { stop_time: 30s }
+hosts: { db: { logs: [log], processes: [{ path: sh, args: /scenario/script,
+    ready: { prints: up, recovery_time: 5s }, expected_final_state: running }] } }
+faults: [{ do: restart, at: 10s }]";
+    bench.run(scenario, "run", "")
+}
+
+#[test]
+fn an_old_line_makes_no_server_ready_and_the_same_line_anew_does() {
+    for rotate in [
+        "mv log old; cat old | tee log",
+        "mv log old; cat old | cat > log",
+        "cat log",
+        "gzip < log > old.gz; rm log",
+        "lines=$(cat log)",
+    ] {
+        restart_with(rotate, ":").expect(1).says("never ready again");
+        restart_with(rotate, "echo up >> log").expect(0);
     }
 }
 

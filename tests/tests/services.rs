@@ -166,6 +166,16 @@ fn a_daemon_that_gives_up_is_started_again_and_a_step_is_not() {
             "00 09 14",
         ),
         ("setsid sh -c \"echo x > f && sleep 999\" & sleep 0.5".into(), full("0s"), "00 05"),
+        ("(echo x > f && sleep 999) & sleep 0.5".into(), full("0s"), "00 05"),
+        ("sh -c \"trap : INT; echo x > f && sleep 999\" & sleep 0.5".into(), full("0s"), "00 05"),
+        (
+            "exec perl -e \"fork or exec q(echo x > f && sleep 999); sleep 1\"".into(),
+            full("0s"),
+            "00 05",
+        ),
+        ("(echo x > f); sleep 0.5".into(), full("0s"), "00"),
+        ("(echo x > f) | sleep 0.5".into(), full("0s"), "00"),
+        ("(echo x > f) & sleep 0.5 & wait".into(), full("0s"), "00"),
         ("(echo x > f || exit 1) & wait".into(), full("0s"), "00"),
     ] {
         let (ended, said) = run(&shell(&format!("date +%S; {script}"), ""), &(faults + "]"));
@@ -317,4 +327,45 @@ fn a_wrapper_has_the_reason_of_the_child_that_made_it_fail() {
     wrapper("exit 3").expect(1).says("reporting a defect");
     wrapper("sleep 5; exit 3").expect(0);
     wrapper("exec false").expect(0);
+}
+
+#[test]
+fn the_default_recovery_time_holds_once_nothing_is_wrong() {
+    let keys = format!("ready: {{ prints: up }}, {RUNNING}");
+    let after = |seconds, fault: &str| {
+        let server = shell(&format!("mkdir old || sleep {seconds}; echo up; sleep 999"), &keys);
+        let hosts =
+            format!("{server}, peer: {{ processes: [{{ path: sleep, args: '999', {RUNNING} }}] }}");
+        run(&hosts, &format!("faults: [{{ do: restart, at: 10s, hosts: db }}, {fault}]")).0
+    };
+    after(59, "").expect(0);
+    after(61, "").expect(1).says("ready again too late");
+    for fault in ["kill", "crash", "disk_full", "link, loss: 0.5"] {
+        let lasting = |time| format!("{{ do: {fault}, hosts: peer, at: 5s, for: {time} }}");
+        after(200, &lasting("100s")).expect(0);
+        after(200, &lasting("20s")).expect(1).says("ready again too late");
+    }
+}
+
+#[test]
+fn a_defect_is_not_excused_for_being_reported_where_nobody_looks() {
+    let twice = "import ctypes as c; l = c.CDLL(None); l.malloc.restype = c.c_void_p; p = c.c_void_p(l.malloc(9)); l.free(p); l.free(p)";
+    for place in ["/dev/null", "&-"] {
+        let after_error = |code: &str| {
+            let script =
+                format!("exec 2>{place}; echo x > f && exec sleep 999; python3 -c \"{code}\"");
+            run(&shell(&script, RUNNING), "faults: [{ do: disk_full, at: 0s, for: 5s }]").0
+        };
+        after_error(twice).expect(1).says("double free");
+        after_error("import os; os.abort()").expect(0);
+    }
+    for place in ["2> /dev/null", "2> errors"] {
+        let with_policy = |code: &str| {
+            let script =
+                format!("mkdir old || exec sleep 999; python3 -c \"{code}\" {place}; exit 3");
+            run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), "").0
+        };
+        with_policy("assert False").expect(1).says("AssertionError");
+        with_policy("raise ConnectionError").expect(0);
+    }
 }

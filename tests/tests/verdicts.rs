@@ -255,3 +255,20 @@ fn a_log_that_another_entry_lists_and_opens_is_not_found_by_that() {
     bench.run(&with("app.log"), "right", "").expect(0);
     bench.run(&with("web.log"), "wrong", "").expect(1).says("app.log on web");
 }
+
+#[test]
+fn each_host_of_a_group_must_open_its_log_or_the_manifest_says_undecided() {
+    let bench = Bench::default();
+    let with = |log| {
+        format!(
+            "general: {{ stop_time: 1s }}
+hosts: {{ db: {{ count: 2, logs: ['{log}'], processes: [{{ path: sh, args: [-c, 'touch $(hostname).log'] }}] }} }}
+checks: [{{ must_not_print: PANIC }}]"
+        )
+    };
+    bench.run(&with("*.log"), "right", "").expect(0);
+    bench.run(&with("db0.log"), "wrong", "").expect(1).says("db0.log on each host of db");
+    let manifest = std::fs::read_to_string(bench.path("wrong/manifest.json")).unwrap();
+    assert!(manifest.contains(r#""outcome": "undecided""#), "{manifest}");
+    bench.tidelock("sweep scenario.yaml --seeds 1..2 --store swept").expect(1).says("2 undecided");
+}

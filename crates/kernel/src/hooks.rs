@@ -19,6 +19,14 @@ pub trait Hooks {
 
     /// The caller has written `bytes` to the `stream` that the trace files under `process`.
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
+    /// The same for bytes that its service had written to a log before, which can't make it ready.
+    fn on_old_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
+    /// Whether the `bytes` that the caller writes to this stdout or stderr are such.
+    fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool;
+    /// The caller has put `bytes` into a pipe, after `offset` others. Only a host with logs says so.
+    fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
+    /// The same for what it takes out.
+    fn on_pipe_read(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
     /// The line that `process` has begun in a log gets no newline.
     fn on_abandoned_line(&mut self, process: Pid);
     /// The caller has completed a `line` of a log whose first `cut_bytes` had been abandoned. The rest

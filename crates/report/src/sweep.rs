@@ -27,6 +27,8 @@ pub enum SeedOutcome {
     Stopped,
     /// It has no result yet, or was set aside.
     Unfinished,
+    /// Nothing failed, but a check had no input.
+    Undecided,
     /// It passed, and its trace was not kept.
     Screened,
     Passed,
@@ -39,6 +41,7 @@ impl From<Outcome> for SeedOutcome {
             Outcome::Failed => Self::Failed,
             Outcome::Stopped => Self::Stopped,
             Outcome::Unchecked => Self::Unfinished,
+            Outcome::Undecided => Self::Undecided,
         }
     }
 }

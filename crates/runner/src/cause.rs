@@ -104,6 +104,8 @@ impl Causes {
         let mut reports = BTreeMap::new();
         // Whose output each descendant has written to, and for each of those the latest descendant's report.
         let (mut owners, mut inherited) = (BTreeMap::new(), BTreeMap::new());
+        // Those of the process whose end is recorded next.
+        let mut last_words = None;
         while let Some(entry) = records.read()? {
             match entry.record {
                 Record::Event(Event::Output { process, writer, stream, bytes })
@@ -116,9 +118,17 @@ impl Causes {
                         lines.add((), entry.at, bytes).for_each(|line| append(tail, &line));
                     }
                 }
+                Record::Event(Event::LastWords { process, ancestor, bytes }) => {
+                    owners.extend((ancestor != process).then_some((process, ancestor)));
+                    let mut tail = String::new();
+                    let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
+                    bytes.split(|&byte| byte == b'\n').for_each(|line| append(&mut tail, line));
+                    last_words = Some(tail);
+                }
                 Record::Event(Event::ProcessEnded { process, status, .. }) => {
-                    let tails = SEARCHED.map(|stream| lines.remove(&(process, stream)));
-                    let report = tails.iter().flatten().find_map(|it| last_report(&it.1, status));
+                    let tails = SEARCHED.map(|stream| Some(lines.remove(&(process, stream))?.1));
+                    let mut tails = [last_words.take()].into_iter().chain(tails).flatten();
+                    let report = tails.find_map(|tail| last_report(&tail, status));
                     let has_failed = matches!(status, Status::Exited(1..));
                     let childs = inherited.remove(&process).filter(|_| has_failed);
                     let childs = childs.filter(|&(at, _)| entry.at <= at + WRAPPERS_DELAY);

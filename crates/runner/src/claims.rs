@@ -10,13 +10,14 @@ use tidelock_untrusted::Escaped;
 
 use crate::Original;
 use crate::checks::UNDECIDED;
+use crate::verdict::faultless;
 
 /// The first thing that `original` says and that `replayed`, which has the same digest, doesn't.
 pub fn false_claim(original: &Original, replayed: &Manifest) -> Option<String> {
     let (scenario, stored) = (&original.recipe.scenario, original.manifest());
     let (before, now) = (&stored.verdict, &replayed.verdict);
     let was_skipped = |check: &&Check| {
-        let admits_it = before.outcome != Outcome::Passed && before.skipped.contains(&check.name);
+        let admits_it = before.outcome.is_failure() && before.skipped.contains(&check.name);
         matches!(check.requirement, Requirement::Checker(_))
             && (admits_it || now.skipped.contains(&check.name))
     };
@@ -61,8 +62,8 @@ fn without<'a>(verdict: &'a Verdict, signatures: &BTreeSet<String>) -> (Outcome,
     };
     let (theirs, others): (Vec<_>, Vec<_>) = verdict.failures.iter().partition(is_theirs);
     let outcome = match verdict.outcome {
-        Outcome::Unchecked if !signatures.is_empty() => Outcome::Passed,
-        Outcome::Failed if others.is_empty() && !theirs.is_empty() => Outcome::Passed,
+        Outcome::Unchecked if !signatures.is_empty() => faultless(verdict),
+        Outcome::Failed if others.is_empty() && !theirs.is_empty() => faultless(verdict),
         outcome => outcome,
     };
     (outcome, others)

@@ -58,6 +58,7 @@ pub fn judge(
     summary: &HostSummary,
     run_end: &RunEnd,
     causes: &Causes,
+    calm_since: &dyn Fn(Instant) -> Instant,
 ) -> Vec<Failure> {
     let (mut failures, mut of_the_run) = (Vec::new(), Vec::new());
     for (place, planned) in (0..).zip(&plan.processes) {
@@ -82,7 +83,7 @@ pub fn judge(
                 let text = format!("{} was never ready", planned.path);
                 failures.push(failure(run_end.at, text.clone(), text));
             }
-            _ => failures.extend(slow_recovery(planned, &service, run_end)),
+            _ => failures.extend(slow_recovery(planned, &service, run_end, calm_since)),
         }
     }
     let crashes = summary.crashes.iter().filter(|(_, end)| end.excuse.is_none());
@@ -130,19 +131,26 @@ fn recovery_time(planned: &ProcessPlan, first_took: Span) -> Span {
     planned.lifecycle.recovery_time.unwrap_or(RECOVERY_TIME + first_took * 2)
 }
 
-/// A service that was ready once has started again, and has not got ready in time. Nobody has promised
-/// the default time, so that only tells a recovery that hangs from one that the run or a fault cut short.
+/// A service that was ready once has started again, and has not got ready in time. Unless the scenario
+/// sets the time, it may wait out the run's troubles first, and back off for as long again.
 fn slow_recovery(
     planned: &ProcessPlan,
     service: &Service<'_>,
     run_end: &RunEnd,
+    calm_since: &dyn Fn(Instant) -> Instant,
 ) -> Option<Failure> {
     let (started, ready) = service.starts.iter().find_map(|it| Some((it.started, it.ready_at?)))?;
     let overruns = service.overruns(ready..run_end.at, recovery_time(planned, ready - started));
     let is_promised = planned.lifecycle.recovery_time.is_some();
-    let Overrun { began, ran_out, is_only_late } =
-        overruns.into_iter().find(|it| is_promised || !it.is_only_late)?;
-    let what = if is_only_late { "ready again too late" } else { "never ready again" };
+    let Overrun { began, ran_out, ready_at } = overruns.into_iter().find_map(|overrun| {
+        let Some(ready_at) = overrun.ready_at.filter(|_| !is_promised) else {
+            return Some(overrun);
+        };
+        let waited = calm_since(ready_at).max(overrun.began) - overrun.began;
+        let ran_out = overrun.ran_out + waited * 2;
+        (ran_out < ready_at).then_some(Overrun { ran_out, ..overrun })
+    })?;
+    let what = if ready_at.is_some() { "ready again too late" } else { "never ready again" };
     let signature = format!("{} was {what}", planned.path);
     let text = format!(
         "{signature} after it started at {began}; if it needs longer, raise `recovery_time` in its `ready`"

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidelock_protocol::record::{State, Wait};
-use tidelock_protocol::world::World;
+use tidelock_protocol::world::{Conditions, World};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::HostSummary;
 use tidelock_trace::summary::Process;
@@ -19,8 +19,8 @@ pub struct Service<'a> {
 pub struct Overrun {
     pub began: Instant,
     pub ran_out: Instant,
-    /// It got ready in the end.
-    pub is_only_late: bool,
+    /// When it got ready, if it did in the end.
+    pub ready_at: Option<Instant>,
 }
 
 impl<'a> Service<'a> {
@@ -75,14 +75,15 @@ impl<'a> Service<'a> {
                 State::Starting | State::Waiting(Wait::Retry) => {
                     let ran_out = during.start + (allowed.max(*taken) - *taken);
                     if *taken <= allowed && ran_out < during.end {
-                        overruns.push(Overrun { began: *began, ran_out, is_only_late: false });
+                        overruns.push(Overrun { began: *began, ran_out, ready_at: None });
                     }
                     *taken += during.end - during.start;
                 }
                 State::Frozen => {}
                 _ => {
                     if let Some(overrun) = overruns.last_mut().filter(|_| *taken > allowed) {
-                        overrun.is_only_late = matches!(state, State::Ready | State::Finished);
+                        let is_ready = matches!(state, State::Ready | State::Finished);
+                        overrun.ready_at = is_ready.then_some(during.start);
                     }
                     recovery = None;
                 }
@@ -109,6 +110,31 @@ impl<'a> Service<'a> {
     fn first_ready(&self) -> Option<Instant> {
         self.states.iter().find(|it| matches!(it.1, State::Ready | State::Finished)).map(|it| it.0)
     }
+}
+
+/// Since when nothing has been wrong anywhere in the run, as seen from `at`: no fault in force, and no
+/// service held up by one or waiting for its `start_time`. It is `at` if something still is.
+pub fn calm_since(world: World<'_>, hosts: &[HostSummary], at: Instant) -> Instant {
+    let origin = hosts.iter().find_map(|host| host.fault_origin);
+    let world = origin.map_or(world, |origin| world.with_faults_from(origin));
+    let mut since = Instant::ZERO;
+    for (host, summary) in world.hosts().zip(hosts) {
+        let mut timeline = world.timeline(host).take_while(|it| it.since <= at);
+        if let (Some(first), Some(last)) = (timeline.next(), timeline.last()) {
+            let is_mended = last == Conditions { since: last.since, ..first };
+            since = since.max(if is_mended { last.since } else { at });
+        }
+        let is_missing = |state: &State| state.is_halted() || *state == State::INITIAL;
+        for place in 0..world.plan(host).processes.len() as u32 {
+            let service = Service::of(summary, place);
+            let first = service.states.first().map_or(at, |it| it.0);
+            let outages = service.intervals(at).filter(|(_, state)| is_missing(state));
+            since = outages.fold(since.max(first), |since, (it, _)| since.max(it.end));
+        }
+        let faults = summary.faults_in_force.iter().filter(|it| it.start <= at);
+        since = faults.fold(since, |since, it| since.max(it.end));
+    }
+    since.min(at)
 }
 
 /// Finds how much faults have put a start off, also by way of the processes that it comes after.

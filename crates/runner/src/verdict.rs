@@ -14,9 +14,9 @@ use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::addresses::name_hosts_in;
 use crate::cause::Causes;
-use crate::checks::{self, Evidence};
+use crate::checks::{self, Evidence, is_about_input};
 use crate::endings::RunEnd;
-use crate::{Result, endings};
+use crate::{Result, endings, service};
 
 pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
@@ -31,9 +31,10 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let not_due = early_end.map(|_| endings::not_due(&world, run_end)).unwrap_or_default();
     let end = RunEnd { at: run_end, is_interrupted, not_due };
     let (mut verdict, streams) = (Verdict::default(), evidence.draft.streams()?);
+    let calm_since = |at| service::calm_since(world, hosts, at);
     for (host, summary) in world.hosts().zip(hosts) {
         let plan = world.plan(host);
-        let judge = |causes| endings::judge(host, &plan, summary, &end, &causes);
+        let judge = |causes| endings::judge(host, &plan, summary, &end, &causes, &calm_since);
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
         let is_in_doubt = endings::provisionally_excused(summary).next().is_some();
         if is_in_doubt || !judge(Causes::default()).is_empty() {
@@ -76,9 +77,15 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
         (false, _) => Outcome::Failed,
         (true, false) => Outcome::Unchecked,
-        (true, true) => Outcome::Passed,
+        (true, true) => faultless(&verdict),
     };
     Ok(conclude(outcome, verdict, world))
+}
+
+/// The outcome if nothing has failed, and nothing was skipped.
+pub fn faultless(verdict: &Verdict) -> Outcome {
+    let lacks_input = verdict.sometimes.iter().any(|(it, is_met)| !is_met && is_about_input(it));
+    if lacks_input { Outcome::Undecided } else { Outcome::Passed }
 }
 
 /// A run that has waited for `faults_after` until it was too late for a fault has not tested it.

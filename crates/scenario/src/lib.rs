@@ -233,10 +233,9 @@ impl Scenario {
 
     /// The host or group whose entry lists the log at `place` in `host`'s plan, unless the defaults do.
     pub fn owner_of_log(&self, host: HostId, place: usize) -> Option<&str> {
-        let (host, defaults) = (&self.hosts.all[host.index()], &self.document.host_option_defaults);
-        let all = self.document.layers(host.written(&self.document)).filter_map(|it| it.logs);
-        let shared = defaults.iter().filter_map(|it| it.settings().logs);
-        (place < all.flatten().count() - shared.flatten().count()).then(|| host.group())
+        let host = &self.hosts.all[host.index()];
+        let own = self.document.own_layers(host.written(&self.document)).filter_map(|it| it.logs);
+        (place < own.flatten().count()).then(|| host.group())
     }
 
     pub fn checks(&self) -> &[Check] {

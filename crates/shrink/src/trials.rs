@@ -71,7 +71,7 @@ impl Trial {
     /// check, shows nothing. A control decides what the result keeps, so one that read a file that it
     /// shouldn't could spell that file out in hosts.
     pub fn is_control(&self) -> bool {
-        let is_judged = matches!(self.outcome, Outcome::Passed | Outcome::Failed);
+        let is_judged = !matches!(self.outcome, Outcome::Stopped | Outcome::Unchecked);
         self.is_confined && is_judged && self.target.is_none()
     }
 }

@@ -8,7 +8,7 @@ use metrics::{counter, histogram};
 use tempfile::TempDir;
 use tidelock_inputs::Hash;
 use tidelock_runner::{Moment, cost_of, moments_of};
-use tidelock_trace::{Manifest, Outcome, Run, Stored};
+use tidelock_trace::{Manifest, Run, Stored};
 use tracing::{error, warn};
 
 use crate::attempt::{AttemptId, AttemptRecord, Event, Part};
@@ -105,7 +105,7 @@ impl<'a> PendingCommit<'a> {
             error!(seed, %digest, "NONDETERMINISM: an earlier run had another digest");
         }
         // The first run of a sampled seed is kept in case the second differs.
-        let has_failed = manifest.verdict.outcome != Outcome::Passed;
+        let has_failed = manifest.verdict.outcome.is_failure();
         differs || !finished.is_rerun && (policy.keeps_passing || has_failed || policy.samples(run))
     }
 

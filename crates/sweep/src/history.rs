@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelock_trace::Outcome;
 
 use crate::attempt::{AttemptRecord, Event, FailedAttempt, RunCopy};
 use crate::batch::BatchSlot;
@@ -154,10 +153,10 @@ impl History {
         obstacle.or(self.waits().last().map(State::Waiting)).unwrap_or(State::Pending)
     }
 
-    /// Whether it gave a result other than a pass, or two results.
+    /// Whether it gave a failure, or two results.
     pub fn has_failed(&self) -> bool {
         match self.state() {
-            State::Finished(result) => result.outcome != Outcome::Passed,
+            State::Finished(result) => result.outcome.is_failure(),
             state => matches!(state, State::Diverged(_)),
         }
     }
@@ -180,7 +179,7 @@ impl History {
     /// Whether it has been tried, and may have failed, but has no result that shows it.
     pub fn is_in_doubt(&self) -> bool {
         let may_fail = self.failed_attempts().any(|it| !it.is_machines_fault)
-            || self.results().any(|result| result.outcome != Outcome::Passed)
+            || self.results().any(|result| result.outcome.is_failure())
             || !self.damaged_objects.is_empty();
         may_fail && matches!(self.state(), State::Pending | State::Waiting(_))
     }

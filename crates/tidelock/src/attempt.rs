@@ -168,9 +168,7 @@ pub fn summarise(finished: &Finished) -> Exit {
     list_failures(&manifest.verdict);
 
     let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
-    // Another seed of a sweep may give a check its input, but a run is on its own.
-    let is_undecided =
-        outcome == Outcome::Passed && unmet.clone().any(|(name, _)| is_about_input(name));
+    let is_undecided = outcome == Outcome::Undecided;
     let kind = |name| if is_undecided && is_about_input(name) { "undecided" } else { "note" };
     list(
         "such assertions",
@@ -185,14 +183,12 @@ pub fn summarise(finished: &Finished) -> Exit {
     let packets: u64 = hosts.iter().map(|host| host.counts.packets).sum();
     let simulated = Duration::from_nanos(manifest.ended_ns.as_nanos());
     note(format_args!(
-        "seed {} {}: {simulated:.1?} simulated in {wall:.1?}, {syscalls} syscalls, {packets} packets",
+        "seed {} {outcome}: {simulated:.1?} simulated in {wall:.1?}, {syscalls} syscalls, {packets} packets",
         manifest.seed,
-        if is_undecided { "undecided".into() } else { outcome.to_string() },
     ));
     match outcome {
-        Outcome::Passed if is_undecided => Exit::Failed,
         Outcome::Passed => Exit::Passed,
-        Outcome::Failed | Outcome::Unchecked => Exit::Failed,
+        Outcome::Failed | Outcome::Unchecked | Outcome::Undecided => Exit::Failed,
         Outcome::Stopped => Exit::Stopped,
     }
 }

@@ -85,6 +85,15 @@ pub enum Outcome {
     Stopped,
     /// Nothing failed, but a check was skipped.
     Unchecked,
+    /// Nothing failed, but a check has had no input. Another seed of a sweep may give it some.
+    Undecided,
+}
+
+impl Outcome {
+    /// Whether one such run is enough to fail a sweep.
+    pub fn is_failure(self) -> bool {
+        !matches!(self, Self::Passed | Self::Undecided)
+    }
 }
 
 impl fmt::Display for Outcome {
@@ -94,6 +103,7 @@ impl fmt::Display for Outcome {
             Self::Failed => "failed",
             Self::Stopped => "stopped",
             Self::Unchecked => "unchecked",
+            Self::Undecided => "undecided",
         })
     }
 }

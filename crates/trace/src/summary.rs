@@ -1,9 +1,12 @@
 //! The few facts about a host that a verdict needs, gathered as its records go by.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant};
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
@@ -18,6 +21,8 @@ pub struct HostSummary {
     pub crashes: Vec<(u32, End)>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
+    /// When faults were in force, but for those whose effect `states` shows. In order, and merged.
+    pub faults_in_force: Vec<Range<Instant>>,
     /// What the times of faults count from, if the run decided that.
     pub fault_origin: Option<Instant>,
     /// When a listed fault first lost its one chance to be set off, because faults had not begun.
@@ -161,6 +166,18 @@ impl HostSummary {
         }
     }
 
+    fn note_strike(&mut self, at: Instant, Strike { fault, lasts, .. }: Strike) {
+        let end = match fault {
+            HostFault::Kill { .. } | HostFault::Restart { .. } => return,
+            HostFault::ShortRead { .. } | HostFault::ShortWrite { .. } => return,
+            _ => lasts.map_or(Instant::NEVER, |lasts| at + lasts),
+        };
+        match self.faults_in_force.last_mut().filter(|last| at <= last.end) {
+            Some(last) => last.end = last.end.max(end),
+            None => self.faults_in_force.push(at..end),
+        }
+    }
+
     pub(crate) fn observe_event(&mut self, at: Instant, event: &Event<'_>) {
         match *event {
             Event::ProcessStarted { process: id, planned: Some(planned), program, .. }
@@ -179,7 +196,9 @@ impl HostSummary {
             Event::ProcessStarted { process: id, program, .. } => {
                 self.programs.insert(id, file_name(program));
             }
-            Event::Output { writer, .. } => _ = self.writers.insert(writer),
+            Event::Output { writer, .. } | Event::LastWords { process: writer, .. } => {
+                self.writers.insert(writer);
+            }
             Event::ProcessEnded { process: id, status, backtrace } => {
                 let mut excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
                 if self.writers.remove(&id)
@@ -210,6 +229,7 @@ impl HostSummary {
             Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
             }
+            Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
             Event::Spinning { process, thread, number } => {

@@ -31,6 +31,8 @@ pub struct Pipe {
 struct State {
     pages: VecDeque<Page>,
     max_pages: usize,
+    /// How many bytes have ever been put in.
+    written_bytes: u64,
     readers: End,
     writers: End,
     /// A FIFO's files that were opened before any writer came. They see no hang-up until one has.
@@ -129,7 +131,11 @@ impl Pipe {
             return transfer.end_with(errno);
         }
         let is_packet = kernel.files[file].flags & O_DIRECT != 0;
+        let done_before = transfer.buffer.done();
         let filled = self.state.borrow_mut().fill(&kernel.user, &mut transfer.buffer, is_packet);
+        if !kernel.plan.logs.is_empty() {
+            self.report_write(kernel, transfer.buffer.done() - done_before);
+        }
         kernel.notify(self.channel.get(), Events::READABLE);
         match filled {
             Err(error) => transfer.end_with(error),
@@ -137,6 +143,23 @@ impl Pipe {
                 transfer.wait_for_room(kernel, self.channel.get())
             }
             Ok(()) => Ok(transfer.buffer.done() as u64),
+        }
+    }
+
+    /// The lines of a log may be on their way to another.
+    fn report_write(&self, kernel: &mut Kernel, added_bytes: usize) {
+        let (unread, offset) = (self.peek(usize::MAX), self.state.borrow().written_bytes);
+        let added = &unread[unread.len().saturating_sub(added_bytes)..];
+        self.state.borrow_mut().written_bytes += added.len() as u64;
+        kernel.on_pipe_write(self.channel.get().number(), offset, added);
+    }
+
+    /// The caller is about to take so many bytes.
+    pub(super) fn report_read(&self, kernel: &mut Kernel, bytes: usize) {
+        if !kernel.plan.logs.is_empty() && bytes > 0 {
+            let state = self.state.borrow();
+            let offset = state.written_bytes.saturating_sub(state.unread_bytes() as u64);
+            kernel.on_pipe_read(self.channel.get().number(), offset, &self.peek(bytes));
         }
     }
 
@@ -190,6 +213,10 @@ impl State {
         self.pages.len() == self.max_pages
     }
 
+    fn unread_bytes(&self) -> usize {
+        self.pages.iter().map(|page| page.unread().len()).sum()
+    }
+
     /// Copies out what one read takes, and adds to `taken` all that it uses up.
     fn copy_out(&self, user: &UserMemory, buffer: &mut Buffer, taken: &mut usize) -> Result<()> {
         for page in &self.pages {
@@ -238,6 +265,7 @@ impl Object for Pipe {
         }
         let mut taken = 0;
         let copied = self.state.borrow().copy_out(&kernel.user, &mut transfer.buffer, &mut taken);
+        self.report_read(kernel, taken);
         self.consume(kernel, taken);
         copied.map_or_else(|error| transfer.end_with(error), |()| Ok(transfer.buffer.done() as u64))
     }
@@ -274,7 +302,7 @@ impl Object for Pipe {
         if request != FIONREAD {
             return Err(Errno::ENOTTY.into());
         }
-        let unread: usize = self.state.borrow().pages.iter().map(|page| page.unread().len()).sum();
+        let unread = self.state.borrow().unread_bytes();
         kernel.user.write(UserPtr::new(argument), &(unread as u32))?;
         Ok(0)
     }

@@ -102,6 +102,7 @@ impl Side {
     fn look(&self, kernel: &mut Kernel, max_bytes: usize) -> Result<Vec<u8>> {
         if let Some(pipe) = self.pipe(&kernel.files) {
             let bytes = pipe.peek(max_bytes);
+            pipe.report_read(kernel, bytes.len());
             return if bytes.is_empty() && pipe.has_writers() {
                 Err(self.wait(kernel, Events::IN))
             } else {

@@ -1,8 +1,10 @@
 //! The bytes that are no news when they reach a log: those that a file had when the run began, and
-//! those that were copied from a log, as in its rotation.
+//! those that were copied from a log, as in its rotation. They are followed through files and pipes.
 //!
 //! A write is a copy if it has exactly the bytes that its process last read from another file. That is
 //! how `read` and `write` copy, and how `copy_file_range`, `sendfile` and `splice` are carried out.
+//! It is also one if it has several lines, and its process has just read them all in that order, as a
+//! filter has. One line alone may well be written anew by a server that has looked at its old log.
 
 use alloc::collections::VecDeque;
 use core::ops::Range;
@@ -12,75 +14,203 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::prelude::*;
 
+/// A filter may write this much less than it has read.
+const WINDOW_BYTES: usize = 1 << 20;
+/// A filter that writes this much may be in the middle of one long line.
+const BUFFER_BYTES: usize = 4096;
+
+/// A file by its inode number, or a pipe by its channel. A pipe's offsets count all that it has carried.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    File(u64),
+    Pipe(u64),
+}
+
 #[derive(Default)]
 pub struct Copies {
-    /// For each process, the pieces of its last read of such bytes that it has not written yet.
-    read: BTreeMap<Pid, VecDeque<Piece>>,
-    /// Where each file has such bytes, in case it becomes a log later.
-    old: BTreeMap<u64, RangeSet<u64>>,
+    /// The processes that have read such bytes.
+    readers: BTreeMap<Pid, Reader>,
+    /// Where each place has such bytes. A file may become a log later.
+    old: BTreeMap<Place, RangeSet<u64>>,
+    sources: BTreeMap<Place, Source>,
+}
+
+/// Where the latest of a place's bytes have come from.
+#[derive(Clone, Copy)]
+struct Source {
+    /// The place itself, unless that is a pipe.
+    file: Place,
+    /// The service that wrote them first.
+    author: Option<u32>,
+}
+
+struct Reader {
+    source: Source,
+    /// The pieces of its last read that it has not written yet.
+    pieces: VecDeque<Piece>,
+    /// What comes from a pipe may be written more than once, as by `tee`.
+    is_from_pipe: bool,
+    /// The latest old bytes that it has read, since it last wrote anything else.
+    window: Vec<u8>,
+    /// For each place to which it is copying lines, how far it has come.
+    cursors: BTreeMap<Place, Cursor>,
 }
 
 struct Piece {
-    file: u64,
     hash: u64,
     /// The parts of it that are no news.
     old: Vec<Range<u64>>,
 }
 
+#[derive(Default)]
+struct Cursor {
+    /// In the window, the end of the last whole line that was copied.
+    offset: usize,
+    /// What has been written of the next.
+    half_line: Vec<u8>,
+}
+
+impl Reader {
+    fn remember(&mut self, bytes: &[u8]) {
+        self.window.extend(bytes);
+        if self.window.len() > 2 * WINDOW_BYTES {
+            let dropped = self.window.drain(..self.window.len() - WINDOW_BYTES).len();
+            self.cursors.values_mut().for_each(|it| it.offset = it.offset.saturating_sub(dropped));
+        }
+    }
+
+    /// The parts of `bytes` that are no news, if writing them is a copy.
+    fn copies(&mut self, to: Place, offset: u64, bytes: &[u8]) -> Option<Vec<Range<u64>>> {
+        let is_elsewhere = self.source.file != to;
+        let is_filtered = (is_elsewhere || offset == 0 || self.cursors.contains_key(&to))
+            && self.filters(to, bytes);
+        let piece = self.pieces.front().filter(|it| is_elsewhere && it.hash == xxh3_64(bytes));
+        let old = piece.map(|piece| piece.old.clone());
+        self.pieces.pop_front_if(|_| old.is_some() && !self.is_from_pipe);
+        old.or(is_filtered.then(|| Vec::from_iter(core::iter::once(0..bytes.len() as u64))))
+    }
+
+    fn filters(&mut self, to: Place, bytes: &[u8]) -> bool {
+        let lines = |bytes| <[u8]>::split_inclusive(bytes, |&byte| byte == b'\n');
+        let is_batch = bytes.len() >= BUFFER_BYTES || lines(bytes).nth(1).is_some();
+        let Some(mut cursor) = self.cursors.remove(&to).or(is_batch.then(Cursor::default)) else {
+            return false;
+        };
+        let text = [&core::mem::take(&mut cursor.half_line), bytes].concat();
+        let (mut read, mut offset) = (lines(&self.window[cursor.offset..]), cursor.offset);
+        for line in lines(&text) {
+            if !read.by_ref().inspect(|it| offset += it.len()).any(|it| it.starts_with(line)) {
+                return false;
+            }
+            match line.ends_with(b"\n") {
+                true => cursor.offset = offset,
+                false => cursor.half_line = line.to_vec(),
+            }
+        }
+        self.cursors.insert(to, cursor);
+        true
+    }
+}
+
 impl Copies {
     pub fn note_installed(&mut self, file: u64, size: u64) {
         if size > 0 {
-            self.old.entry(file).or_default().insert(0..size);
+            self.old.entry(Place::File(file)).or_default().insert(0..size);
         }
+    }
+
+    pub fn note_author(&mut self, log: u64, service: u32) {
+        let file = Place::File(log);
+        self.sources.insert(file, Source { file, author: Some(service) });
     }
 
     /// A call has read `bytes` at `offset`.
     pub fn note_read(
         &mut self,
         process: Pid,
-        (file, is_log): (u64, bool),
+        (from, is_log): (Place, bool),
         offset: u64,
         bytes: &[u8],
         is_first_piece: bool,
     ) {
-        let range = offset..offset + bytes.len() as u64;
+        let (range, is_from_pipe) =
+            (offset..offset + bytes.len() as u64, matches!(from, Place::Pipe(_)));
         let within = |part: &Range<u64>| {
             part.start.max(range.start) - offset..part.end.min(range.end) - offset
         };
-        let old = match self.old.get(&file) {
+        let old = match self.old.get(&from) {
             _ if is_log => vec![within(&range)],
             Some(old) => old.overlapping(&range).map(within).collect(),
             None => return,
         };
-        let pieces = self.read.entry(process).or_default();
+        let source =
+            self.sources.get(&from).copied().unwrap_or(Source { file: from, author: None });
+        let reader = self.readers.entry(process).or_insert_with(|| Reader {
+            source,
+            is_from_pipe,
+            pieces: VecDeque::new(),
+            window: Vec::new(),
+            cursors: BTreeMap::new(),
+        });
+        (reader.source, reader.is_from_pipe) = (source, is_from_pipe);
         if is_first_piece {
-            pieces.clear();
+            reader.pieces.clear();
         }
-        pieces.push_back(Piece { file, hash: xxh3_64(bytes), old });
+        old.iter().for_each(|it| reader.remember(&bytes[it.start as usize..it.end as usize]));
+        reader.pieces.push_back(Piece { hash: xxh3_64(bytes), old });
     }
 
-    pub fn note_write(&mut self, process: Pid, file: u64, offset: u64, bytes: &[u8]) {
-        self.old.entry(file).and_modify(|old| old.remove(offset..offset + bytes.len() as u64));
-        let is_next = |piece: &mut Piece| piece.file != file && piece.hash == xxh3_64(bytes);
-        let copied = self.read.get_mut(&process).and_then(|pieces| pieces.pop_front_if(is_next));
-        for part in copied.into_iter().flat_map(|piece| piece.old) {
-            self.old.entry(file).or_default().insert(offset + part.start..offset + part.end);
+    /// Returns whether it is a copy.
+    pub fn note_write(&mut self, process: Pid, to: Place, offset: u64, bytes: &[u8]) -> bool {
+        self.old.entry(to).and_modify(|old| old.remove(offset..offset + bytes.len() as u64));
+        let Some((source, old)) = self.copied(process, to, offset, bytes) else { return false };
+        for part in old {
+            self.old.entry(to).or_default().insert(offset + part.start..offset + part.end);
+            let file = if matches!(to, Place::File(_)) { to } else { source.file };
+            self.sources.insert(to, Source { file, ..source });
         }
+        true
+    }
+
+    /// Whether `process` prints nothing but old bytes, which no other than `service` has written.
+    pub fn is_reprint(&mut self, process: Pid, service: u32, to: Place, bytes: &[u8]) -> bool {
+        self.copied(process, to, 0, bytes).is_some_and(|(source, old)| {
+            source.author.is_none_or(|author| author == service)
+                && old.first() == Some(&(0..bytes.len() as u64))
+        })
+    }
+
+    fn copied(
+        &mut self,
+        process: Pid,
+        to: Place,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Option<(Source, Vec<Range<u64>>)> {
+        let reader = self.readers.get_mut(&process)?;
+        let old = reader.copies(to, offset, bytes).filter(|old| !old.is_empty());
+        if old.is_none() {
+            reader.pieces.retain(|_| !reader.is_from_pipe);
+            (reader.window, reader.cursors) = Default::default();
+        }
+        Some((reader.source, old?))
     }
 
     pub fn new_parts(&self, file: u64, range: Range<u64>) -> Vec<Range<u64>> {
-        self.old.get(&file).unwrap_or(&RangeSet::new()).gaps(&range).collect()
+        self.old.get(&Place::File(file)).unwrap_or(&RangeSet::new()).gaps(&range).collect()
     }
 
     pub fn forget_file(&mut self, file: u64) {
-        self.old.remove(&file);
+        self.old.remove(&Place::File(file));
     }
 
     pub fn forget_reader(&mut self, process: Pid) {
-        self.read.remove(&process);
+        self.readers.remove(&process);
     }
 
+    /// No process is left, and so no pipe either.
     pub fn forget_readers(&mut self) {
-        self.read.clear();
+        self.readers.clear();
+        self.old.retain(|place, _| matches!(place, Place::File(_)));
     }
 }

@@ -10,7 +10,7 @@ use tidelock_protocol::record::{Event, Status, Stream};
 
 use super::dentry::Dentry;
 use super::inode::Body;
-use super::log_copies::Copies;
+use super::log_copies::{Copies, Place};
 use super::persistence::descendants;
 use super::walk::Walk;
 use crate::prelude::*;
@@ -228,7 +228,7 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
 pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &[u8]) {
     if !kernel.plan.logs.is_empty() {
         let (process, logs) = (kernel.pid(), &mut kernel.filesystem.logs);
-        let source = (file.number, logs.has(file));
+        let source = (Place::File(file.number), logs.has(file));
         logs.copies.note_read(process, source, offset, bytes, offset == start);
     }
 }
@@ -240,14 +240,40 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
     if bytes.is_empty() {
         return;
     }
-    logs.copies.note_write(process, file.number, offset, bytes);
+    let is_copy = logs.copies.note_write(process, Place::File(file.number), offset, bytes);
     if !logs.has(file) {
         return;
     }
+    if !is_copy {
+        let service = kernel.process().origin;
+        kernel.filesystem.logs.copies.note_author(file.number, service);
+    }
+    let logs = &kernel.filesystem.logs;
     if is_chosen && logs.unfinished.get(&file.number).is_some_and(|line| line.end != offset) {
         end_lines(kernel, |number, _| number == file.number);
     }
     add_new_parts(kernel, file, offset, bytes);
+}
+
+pub fn on_pipe_read(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
+    let (process, source) = (kernel.pid(), (Place::Pipe(pipe), false));
+    kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, true);
+}
+
+pub fn on_pipe_write(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
+    let process = kernel.pid();
+    if !bytes.is_empty() {
+        kernel.filesystem.logs.copies.note_write(process, Place::Pipe(pipe), offset, bytes);
+    }
+}
+
+/// Whether the caller only prints what a log had, and no other service wrote there.
+pub fn is_own_old_output(kernel: &mut Kernel, pipe: u64, bytes: &[u8]) -> bool {
+    if kernel.plan.logs.is_empty() {
+        return false;
+    }
+    let (process, service) = (kernel.pid(), kernel.process().origin);
+    kernel.filesystem.logs.copies.is_reprint(process, service, Place::Pipe(pipe), bytes)
 }
 
 fn add_new_parts(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {

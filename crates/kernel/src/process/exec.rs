@@ -28,7 +28,9 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
+    let is_background_job = kernel.tasks.is_background_job(pid);
     let process = kernel.process();
+    (process.was_background_job, process.last_words) = (is_background_job, Vec::new());
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);

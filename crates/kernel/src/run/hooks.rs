@@ -6,6 +6,7 @@ use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
 use tidelock_protocol::world::lifecycle::Port;
 
+use crate::filesystem::logs;
 use crate::prelude::*;
 use crate::syscall::io_uring;
 use crate::{chaos, supervisor};
@@ -20,10 +21,27 @@ impl Hooks for Kernel {
     }
 
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
-        supervisor::on_output(self, process.0, stream, bytes);
+        supervisor::on_output(self, process.0, stream, bytes, true);
         if stream != Stream::Assertions {
             chaos::on_output(self, process.0, stream, bytes);
         }
+    }
+
+    fn on_old_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
+        supervisor::on_output(self, process.0, stream, bytes, false);
+        chaos::on_output(self, process.0, stream, bytes);
+    }
+
+    fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool {
+        logs::is_own_old_output(self, pipe, bytes)
+    }
+
+    fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {
+        logs::on_pipe_write(self, pipe, offset, bytes);
+    }
+
+    fn on_pipe_read(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {
+        logs::on_pipe_read(self, pipe, offset, bytes);
     }
 
     fn on_abandoned_line(&mut self, process: Pid) {
@@ -44,7 +62,7 @@ impl Hooks for Kernel {
     }
 
     fn on_exit(&mut self, status: Status) {
-        crate::filesystem::logs::on_exit(self, status);
+        logs::on_exit(self, status);
         supervisor::on_exit(self, self.pid(), status);
     }
 

@@ -1,6 +1,6 @@
 //! What the end of a process means for its service, and for the verdict.
 
-use tidelock_protocol::record::{Action, Hold, State, Status, Wait};
+use tidelock_protocol::record::{Action, Event, Hold, State, Status, Wait};
 use tidelock_protocol::world::lifecycle::{Readiness, Runs};
 
 use super::service::{self, Phase, Strike, record, service, view};
@@ -39,6 +39,7 @@ enum Cause {
 /// Any process is ending, and that is about to be recorded.
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let place = kernel.process_of(pid).origin;
+    record_last_words(kernel, place, pid, status);
     let is_leader = service::leaders(kernel, place).contains(&pid);
     let cause = cause_of(kernel, place, pid, is_leader, status);
     let start = &mut service(kernel, place).start;
@@ -68,6 +69,14 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
         super::wake_at(kernel, kernel.now);
     } else if service.pid().is_none() {
         become_done(kernel, place);
+    }
+}
+
+fn record_last_words(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
+    let bytes = &core::mem::take(&mut kernel.process_of(pid).last_words);
+    if !bytes.is_empty() && (status.is_crash() || matches!(status, Status::Exited(1..))) {
+        let ancestor = view(kernel, place).0.pid().unwrap_or(kernel.process_of(pid).parent).0;
+        kernel.record_event(Event::LastWords { process: pid.0, ancestor, bytes });
     }
 }
 
@@ -109,11 +118,22 @@ fn note_lost_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
         && !readiness::is_probing(kernel, place, pid)
     {
         let process = kernel.process_of(pid);
-        let is_daemon = process.parent == Pid::INIT || process.session == pid;
+        let is_daemon = process.parent == Pid::INIT
+            || process.session == pid
+            || is_left_in_background(kernel, place, pid);
         let service = service(kernel, place);
         service.start.lost_child_to = Some(error);
+        service.start.lost_children.insert(pid);
         service.has_had_daemon |= is_daemon;
     }
+}
+
+/// Whether a shell has started `pid` with `&`, and has gone on to another command in place of waiting.
+fn is_left_in_background(kernel: &Kernel, place: u32, pid: Pid) -> bool {
+    let parent = |pid| kernel.tasks.process(pid).map(|it| it.parent);
+    let is_command =
+        |&other: &Pid| parent(other) == parent(pid) && !kernel.tasks.is_background_job(other);
+    kernel.tasks.is_background_job(pid) && service::survivors(kernel, place).iter().any(is_command)
 }
 
 /// The leader `pid` ends in answer to `strikes`. So does the service, unless it has only reloaded.
@@ -208,8 +228,11 @@ fn finish(kernel: &mut Kernel, place: u32, pid: Pid) {
     let lives_on = !runs_once && service::survivors(kernel, place).iter().any(|&it| it != pid);
     // A step is not run again for a child whose failure it has put up with.
     let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
-    let is_launcher =
-        service.pid().is_some() && !runs_once && (service.has_had_daemon || owes_sign);
+    let is_unawaited =
+        |&child: &Pid| kernel.tasks.process(child).is_some_and(|it| it.parent == pid);
+    let has_had_daemon =
+        service.has_had_daemon || service.start.lost_children.iter().any(is_unawaited);
+    let is_launcher = service.pid().is_some() && !runs_once && (has_had_daemon || owes_sign);
     if let Some(error) = service.start.lost_child_to.filter(|_| is_launcher && !lives_on) {
         return give_up(kernel, place, error);
     }

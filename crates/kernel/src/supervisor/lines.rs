@@ -11,12 +11,15 @@ use crate::prelude::*;
 #[derive(Default)]
 pub struct Lines(BTreeMap<(u32, Stream), Vec<u16>>);
 
-/// The caller has written `bytes` to the `stream` that the trace files under `process`.
+/// The caller has written `bytes` to the `stream` that the trace files under `process`. Only
+/// new ones can make it ready.
 #[inline]
-pub fn on_output(kernel: &mut Kernel, process: u32, stream: Stream, bytes: &[u8]) {
+pub fn on_output(kernel: &mut Kernel, process: u32, stream: Stream, bytes: &[u8], is_new: bool) {
     if !kernel.plan.watches.is_empty() {
         let (lines, watches) = (&mut kernel.supervisor.lines, &kernel.plan.watches);
-        scan(lines, watches, process, stream, bytes).into_iter().for_each(|it| act_on(kernel, it));
+        let mut meanings = scan(lines, watches, process, stream, bytes);
+        meanings.retain(|it| is_new || !matches!(it, Meaning::Ready(_)));
+        meanings.into_iter().for_each(|it| act_on(kernel, it));
     }
 }
 

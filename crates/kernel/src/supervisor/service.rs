@@ -52,6 +52,8 @@ pub struct Start {
     pub disk_error: Option<DiskError>,
     /// The same, if a descendant has ended soon after it.
     pub lost_child_to: Option<DiskError>,
+    /// All the descendants that have.
+    pub lost_children: BTreeSet<Pid>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

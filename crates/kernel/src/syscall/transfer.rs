@@ -2,9 +2,11 @@
 
 use linux_raw_sys::general::{
     O_APPEND, O_DSYNC, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC, SEEK_MAX,
+    UIO_MAXIOV,
 };
+use zerocopy::IntoBytes;
 
-use crate::file::Transfer;
+use crate::file::{Transfer, note_error_text};
 use crate::prelude::*;
 use crate::user::IoVec;
 
@@ -29,6 +31,8 @@ pub(super) enum Direction {
 }
 
 use Direction::{Read, Write};
+
+const STDERR: Fd = Fd(2);
 
 /// The open file, if it allows such a transfer.
 #[inline]
@@ -138,6 +142,9 @@ fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Syscall
 }
 
 fn write(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize) -> SyscallResult {
+    if fd == STDERR {
+        note_error_text(kernel, fd, IoVec { base: from.address(), length: bytes as u64 });
+    }
     single(kernel, Write, fd, from, bytes, None, 0)
 }
 
@@ -166,6 +173,12 @@ fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> Sys
 }
 
 fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> SyscallResult {
+    if fd == STDERR && count <= UIO_MAXIOV as usize {
+        let mut ranges = vec![IoVec { base: 0, length: 0 }; count];
+        if kernel.user.overhear(from.address(), ranges.as_mut_bytes()).is_ok() {
+            ranges.into_iter().for_each(|range| note_error_text(kernel, fd, range));
+        }
+    }
     vectored(kernel, Write, fd, from, count, None, 0)
 }
 

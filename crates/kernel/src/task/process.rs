@@ -65,6 +65,10 @@ pub struct Process {
     pub hung_up_foreground: Option<Pid>,
     pub notes: Notes,
     pub has_execed: bool,
+    /// It began some program as a shell's background job.
+    pub was_background_job: bool,
+    /// The end of what its program has written to a standard error that is not recorded.
+    pub last_words: Vec<u8>,
     pub is_subreaper: bool,
     pub is_dumpable: bool,
     pub are_huge_pages_off: bool,
@@ -144,6 +148,8 @@ impl Process {
                 login_uid: u32::MAX,
             },
             has_execed: false,
+            was_background_job: false,
+            last_words: Vec::new(),
             is_subreaper: false,
             is_dumpable: true,
             are_huge_pages_off: false,

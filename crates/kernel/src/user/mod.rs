@@ -262,7 +262,13 @@ impl UserMemory {
         Ok(value)
     }
 
-    /// The same for instructions, and for what the kernel looks at of its own accord.
+    /// Reads what the call itself may never look at, and leaves no mark of that.
+    pub fn overhear(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
+        check(address, into.len())?;
+        self.platform.read(address, into)
+    }
+
+    /// Like [`Self::peek`], for instructions, and for what the kernel looks at of its own accord.
     pub fn peek_bytes(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
         if check(address, into.len()).is_err() {
             return self.read_staged(address, into);

@@ -257,6 +257,14 @@ pub enum Event<'a> {
         source: HostId,
         sequence: u64,
     },
+    /// A process is about to fail, and this is the end of what it has written to a standard error that
+    /// the trace doesn't have. It descends from `ancestor`, which is the scenario's process if that lives.
+    LastWords {
+        process: u32,
+        ancestor: u32,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
 }
 
 fn in_bulk<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

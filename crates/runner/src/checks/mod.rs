@@ -109,18 +109,28 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
 }
 
 /// A check that passes for want of a line could never fail on a log that is misspelt. A log may rightly
-/// be made only in some runs, or on only some of the hosts for which one entry lists it.
+/// be made only in some runs, and one of the defaults on only some hosts.
 fn claim_logs(check: &Check, evidence: &Evidence<'_>, verdict: &mut Verdict) {
     let world = evidence.resolved.world();
     let (mut checked, mut opened) = (BTreeSet::new(), BTreeSet::new());
     for (host, summary) in world.hosts().zip(&evidence.draft.hosts) {
         let own_folder = format!("{HOSTS_FOLDER}/{}/", world.name(host));
+        let is_checked = check.hosts.binary_search(&host).is_ok();
         for (place, log) in (0..).zip(&world.plan(host).logs) {
-            let mut claim = format!("{LOG_CLAIM} {}", log.strip_prefix(&own_folder).unwrap_or(log));
-            let owner = evidence.scenario.owner_of_log(host, place as usize);
-            claim.extend(owner.map(|owner| format!(" on {owner}")));
-            opened.extend((!summary.unopened_logs.contains(&place)).then(|| claim.clone()));
-            checked.extend(check.hosts.binary_search(&host).is_ok().then_some(claim));
+            let claim = format!("{LOG_CLAIM} {}", log.strip_prefix(&own_folder).unwrap_or(log));
+            let is_opened = !summary.unopened_logs.contains(&place);
+            match evidence.scenario.owner_of_log(host, place as usize) {
+                Some(owner) if is_checked => {
+                    let each = if owner == world.name(host) { "" } else { "each host of " };
+                    let claim = format!("{claim} on {each}{owner}");
+                    *verdict.sometimes.entry(claim).or_insert(true) &= is_opened;
+                }
+                Some(_) => {}
+                None => {
+                    opened.extend(is_opened.then(|| claim.clone()));
+                    checked.extend(is_checked.then_some(claim));
+                }
+            }
         }
     }
     verdict

@@ -132,9 +132,13 @@ impl Document {
 
     /// All the settings that apply to a host, its own first.
     pub fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> {
-        let options = [&host.host_options, &self.host_option_defaults];
-        let inherited = options.into_iter().flatten().map(|options| options.settings());
-        std::iter::once(host.settings()).chain(inherited)
+        let defaults = self.host_option_defaults.iter().map(|options| options.settings());
+        self.own_layers(host).chain(defaults)
+    }
+
+    /// The same, without the defaults.
+    pub fn own_layers<'a>(&self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> + use<'a> {
+        std::iter::once(host.settings()).chain(host.host_options.iter().map(|it| it.settings()))
     }
 }
 

@@ -25,6 +25,7 @@ pub fn status(state: &State) -> &'static str {
             Outcome::Failed => "failed",
             Outcome::Stopped => "stopped",
             Outcome::Unchecked => "unchecked",
+            Outcome::Undecided => "undecided",
         },
     }
 }

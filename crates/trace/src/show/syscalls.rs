@@ -133,6 +133,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Firewalled { .. }
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
+            | Event::LastWords { .. }
             | Event::LogUnopened { .. }
             | Event::Accessed { .. },
         )

@@ -1,0 +1,11 @@
+# A plain background job that gave up stayed down
+
+**How it showed.** With `server & sleep 1` and no `ready`, a server that gave up on a disk error in that second was never started again, and the run passed.
+
+**Cause.** [It was taken for the child of a step](daemon-stays-down.md).
+
+**Fix.** Two more things mark a daemon: its launcher exits without having reaped it, or a shell has started it with `&` and is running another command when it ends. `job & command; wait` makes the same calls as `job & command` once the job is dead, so it is run again too, unless it has `runs: once`.
+
+**Test.** `services::a_daemon_that_gives_up_is_started_again_and_a_step_is_not`.
+
+**Cost.** Nothing.

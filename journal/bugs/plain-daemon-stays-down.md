@@ -4,7 +4,9 @@
 
 **Cause.** [It was taken for the child of a step](daemon-stays-down.md).
 
-**Fix.** Two more things mark a daemon: its launcher exits without having reaped it, or a shell has started it with `&` and is running another command when it ends. `job & command; wait` makes the same calls as `job & command` once the job is dead, so it is run again too, unless it has `runs: once`.
+**Fix.** Two more things mark a daemon: its launcher exits without having reaped it, or a shell has started it with `&` was not waiting for it when it ended, and runs another command. Once the job is dead, bash makes the same calls with a `wait` as without. So `job & command; wait` is run again too, unless it has `runs: once`.
+
+**Still open.** For that reason bash's `server &` with no later program can't be told from `step & wait`, if the server gives up before bash exits. Counting every such job as a daemon would run finished steps again. `tests/known_bugs/verdicts/instant-daemon-stays-down` shows it.
 
 **Test.** `services::a_daemon_that_gives_up_is_started_again_and_a_step_is_not`.
 

@@ -194,7 +194,7 @@ fn a_log_that_is_recovered_from_the_cache_loses_commits() {
         "faults: [{ do: failed_sync, at: 5ms, for: 1ms }, { do: crash, at: 9ms, for: 130ms }]";
     let losses = |more| {
         let pragmas = "pragma synchronous=full;pragma journal_mode=wal;pragma wal_autocheckpoint=0";
-        suffer_from(&faults, 1, 1, &format!("[sqlite, '{pragmas}', {more}]")).losses
+        suffer_from(faults, 1, 1, &format!("[sqlite, '{pragmas}', {more}]")).losses
     };
     assert!(losses("") >= HOSTS as u64);
     assert_eq!(losses("wary"), 0);

@@ -114,7 +114,8 @@ pub fn provisionally_excused(summary: &HostSummary) -> impl Iterator<Item = (u32
 fn defect(label: &str, program: &str, end: &End, cause: &str) -> Failure {
     let (status, advice) =
         (end.status, format!("if that is meant, add `{program}` to `may_crash`"));
-    failure_at_end(program, end, format!("{label}: {status}, reporting a defect; {advice}"), cause)
+    let text = format!("{label}: {status}, reporting a defect{cause}; {advice}");
+    failure_at_end(program, end, text, cause)
 }
 
 /// With no time, it is listed after its cause: the process that was never ready.

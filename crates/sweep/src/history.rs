@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-
 use crate::attempt::{AttemptRecord, Event, FailedAttempt, RunCopy};
 use crate::batch::BatchSlot;
 use crate::queue::{Job, Policy, Purpose, Task};

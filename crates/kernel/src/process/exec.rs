@@ -28,7 +28,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
-    let is_background_job = kernel.tasks.is_background_job(pid);
+    let is_background_job = signal::job::is_in_background(kernel, pid);
     let process = kernel.process();
     (process.was_background_job, process.last_words) = (is_background_job, Vec::new());
     process.signals.clear_handlers();

@@ -7,7 +7,7 @@ use super::service::{self, Phase, Strike, record, service, view};
 use super::{barrier, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
-use crate::signal::Signal;
+use crate::signal::{Signal, job};
 
 /// How long a program may take to give up after an error from the disk.
 const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
@@ -45,6 +45,7 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let start = &mut service(kernel, place).start;
     start.struck.remove(&pid);
     start.stopping.remove(&pid);
+    note_next_command(kernel, place, pid);
     if !is_leader {
         note_lost_child(kernel, place, pid, status);
     }
@@ -118,22 +119,40 @@ fn note_lost_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
         && !readiness::is_probing(kernel, place, pid)
     {
         let process = kernel.process_of(pid);
-        let is_daemon = process.parent == Pid::INIT
-            || process.session == pid
-            || is_left_in_background(kernel, place, pid);
+        let is_daemon = process.parent == Pid::INIT || process.session == pid;
         let service = service(kernel, place);
         service.start.lost_child_to = Some(error);
         service.start.lost_children.insert(pid);
         service.has_had_daemon |= is_daemon;
+        if job::is_in_background(kernel, pid) {
+            note_lost_job(kernel, place, pid);
+        }
     }
 }
 
-/// Whether a shell has started `pid` with `&`, and has gone on to another command in place of waiting.
-fn is_left_in_background(kernel: &Kernel, place: u32, pid: Pid) -> bool {
-    let parent = |pid| kernel.tasks.process(pid).map(|it| it.parent);
-    let is_command =
-        |&other: &Pid| parent(other) == parent(pid) && !kernel.tasks.is_background_job(other);
-    kernel.tasks.is_background_job(pid) && service::survivors(kernel, place).iter().any(is_command)
+/// A shell's background job is ending. It is no part of a step unless the shell is waiting for it.
+fn note_lost_job(kernel: &mut Kernel, place: u32, job: Pid) {
+    let shell = kernel.process_of(job).parent;
+    let is_blocked = kernel.scheduler.get(Tid(shell.0)).is_some_and(|it| it.is_blocked());
+    let family = service::survivors(kernel, place);
+    if !is_blocked || family.into_iter().any(|it| is_command_of(kernel, shell, it)) {
+        let program = kernel.tasks.process(shell).map(|it| it.program.clone());
+        service(kernel, place).start.busy_shell = program.map(|program| (shell, program));
+    }
+}
+
+/// `pid` is ending. If it is a command that such a shell has gone on to, the job was a daemon.
+fn note_next_command(kernel: &mut Kernel, place: u32, pid: Pid) {
+    if let Some((shell, program)) = service(kernel, place).start.busy_shell.clone() {
+        let has_replaced_it = pid == shell && kernel.process_of(pid).program != program;
+        service(kernel, place).has_had_daemon |=
+            has_replaced_it || is_command_of(kernel, shell, pid);
+    }
+}
+
+fn is_command_of(kernel: &Kernel, shell: Pid, pid: Pid) -> bool {
+    kernel.tasks.process(pid).is_some_and(|it| it.parent == shell)
+        && !job::is_in_background(kernel, pid)
 }
 
 /// The leader `pid` ends in answer to `strikes`. So does the service, unless it has only reloaded.

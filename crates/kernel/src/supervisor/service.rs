@@ -54,6 +54,8 @@ pub struct Start {
     pub lost_child_to: Option<DiskError>,
     /// All the descendants that have.
     pub lost_children: BTreeSet<Pid>,
+    /// A shell, with its program, that was not waiting for one of those.
+    pub busy_shell: Option<(Pid, Rc<str>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -19,7 +19,6 @@ mod thread;
 use crate::id_map::IdMap;
 use crate::prelude::*;
 use crate::schedule::Scheduler;
-use crate::signal::Signal;
 
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
@@ -126,16 +125,6 @@ impl Tasks {
     /// A host has few processes, so children and groups are found by search, not kept in lists.
     pub fn select(&self, is_wanted: impl Fn(&Process) -> bool) -> Vec<Pid> {
         self.processes().filter(|(_, process)| is_wanted(process)).map(|(pid, _)| pid).collect()
-    }
-
-    /// Whether a shell has started it with `&`. That has it ignore the keyboard's signals (POSIX, 2.11).
-    pub fn is_background_job(&self, pid: Pid) -> bool {
-        let is_deaf = |it: &Process| {
-            [Signal::SIGINT, Signal::SIGQUIT].iter().all(|&signal| it.signals.ignores(signal))
-        };
-        self.process(pid).is_some_and(|it| {
-            it.was_background_job || is_deaf(it) && !self.process(it.parent).is_some_and(is_deaf)
-        })
     }
 
     pub fn add_process(&mut self, pid: Pid, process: Process) {

@@ -205,6 +205,7 @@ fn a_link_between_two_machines_loses_only_cephs_packets_or_only_large_ones() {
     rig.kill(Queue(2));
     for selector in [
         "-p tcp -m multiport --ports 6800:7300",
+        "-p tcp --dport 6801:7300",
         "-p tcp -m multiport --ports 3300",
         "-m length --length 1400:65535",
     ] {

@@ -5,12 +5,13 @@
 //! the link works again, or the other is gone. To the gate that is a pause like any other, so a
 //! wrong decision here costs time and nothing else.
 
-use std::io;
-use std::net::TcpStream;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::net::{Ipv4Addr, TcpStream};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use super::plan::{MONITOR_PORT, OSD_PORT, Plan};
+use super::plan::{MONITOR_PORT, OSD_PORTS, Plan};
 use super::port::{Question, TIMEOUT};
 use super::status::{Published, Stage, Status};
 
@@ -20,10 +21,12 @@ const PERIOD: Duration = Duration::from_millis(300);
 const LOOKS: u32 = 4;
 const PATIENCE: Duration = Duration::from_secs(4);
 
-/// Keeps [`Status::reaches`] and [`Status::yields_to`] true.
+/// Keeps [`Status::osd_ports`], [`Status::reaches`] and [`Status::yields_to`] true.
 pub fn keep(plan: &Plan, me: usize, status: &Published) -> ! {
     let (mut doubts, mut last_sure) = (0, Instant::now());
     loop {
+        let osd_ports = osd_ports(plan.nodes[me]).unwrap_or_default();
+        status.change(|status| status.osd_ports = osd_ports);
         let mut nodes = plan.ask_all(|node| look_at(plan, node));
         let is_working = |node: &Status| node.stage >= Stage::CaughtUp;
         let reached = (0..nodes.len()).filter(|&it| nodes[it].as_ref().is_some_and(is_working));
@@ -48,10 +51,22 @@ pub fn keep(plan: &Plan, me: usize, status: &Published) -> ! {
 /// daemons take a connection too. If they are down for everybody, that breaks no link.
 fn look_at(plan: &Plan, node: usize) -> io::Result<Status> {
     let status: Status = plan.ask(node, Question::Status)?;
-    for port in [MONITOR_PORT, OSD_PORT].into_iter().filter(|_| status.stage >= Stage::CaughtUp) {
+    let ports = status.osd_ports.into_iter().flatten().chain([MONITOR_PORT]);
+    for port in ports.filter(|_| status.stage >= Stage::CaughtUp) {
         TcpStream::connect_timeout(&(plan.nodes[node], port).into(), TIMEOUT)?;
     }
     Ok(status)
+}
+
+/// The OSD takes the first that are free, and moves to others whenever it was wrongly given up.
+fn osd_ports(address: Ipv4Addr) -> io::Result<[Option<u16>; 4]> {
+    let ours = format!(" {:08X}:", u32::from_ne_bytes(address.octets()));
+    let sockets = BufReader::new(File::open("/proc/self/net/tcp")?).lines().map_while(Result::ok);
+    // Those that listen come first.
+    let listeners = sockets.skip(1).take_while(|line| line.contains(":0000 0A "));
+    let port = |line: String| u16::from_str_radix(line.split_once(&ours)?.1.get(..4)?, 16).ok();
+    let mut ports = listeners.filter_map(port).filter(|port| OSD_PORTS.contains(port));
+    Ok(std::array::from_fn(|_| ports.next()))
 }
 
 /// Of the two ends of a broken link, one that is still returning yields. Or else that with more broken

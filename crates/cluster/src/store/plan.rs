@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,8 +15,7 @@ use crate::{hexadecimal, secret};
 pub const GATEWAY_PORT: u16 = 7480;
 pub(super) const STATUS_PORT: u16 = 7481;
 pub(super) const MONITOR_PORT: u16 = 3300;
-/// The first of those that an OSD takes.
-pub(super) const OSD_PORT: u16 = 6800;
+pub(super) const OSD_PORTS: RangeInclusive<u16> = 6800..=7300;
 const REGION: &str = "us-east-1";
 
 #[derive(Clone, Serialize, Deserialize)]

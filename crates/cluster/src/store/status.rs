@@ -41,6 +41,8 @@ pub struct Status {
     pub is_trusted: bool,
     /// Of its OSD's disk, once that has been measured.
     pub used_percent: Option<u64>,
+    /// Where its OSD listens: for clients, for other OSDs, and twice for heartbeats.
+    pub osd_ports: [Option<u16>; 4],
     /// A bit for each node that answered its last look, and had caught up.
     pub reaches: u16,
     /// A node that it can't reach though others can, and for which it keeps its daemons paused.

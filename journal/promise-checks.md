@@ -16,17 +16,22 @@ The machine had 32 cores and a load of 100 to 900, so times are long, and fewer 
 | `0a6bfe8` | 3, 420, 3 | A | 2,800 | 12,909 | 16 min | **P52** and **P54** broken, by the same cut |
 | `bd070e5`* | 3, 420, 3 | A | 3,000 | 19,730 | 11 min | all held |
 | `bd070e5`* | 4, 420, 5 | B | 3,554 | 18,237 | 11 min | **P52** broken, by a link that was cut for the OSDs' own ports |
+| `bd070e5`* | 7, 60, 5 | C | 2,600 | 13,458 | 6 min | all held, P36 too |
+| `bd070e5`, with the fix for the OSDs' ports | 4, 170, 5 | D | 3,400 | | | writes resumed after each of six cuts; the last round hadn't ended when this was written |
 
 \* Built before it was rebased: `2964ba0` with the seven fixes to the store and to sweeps that end in this commit.
 
 - A: `--only store_power_cut,store_one_link,worker_power_cut,queue_lost_while_detached`, before there was a `store_one_link_for_replicas`.
 - B: `--only store_one_link,store_power_cut_of_all,store_old_disk,store_empty_disk,content,folder,worker,submitter`.
+- C: `--only queue_lost_while_detached,worker_kill`. This seed was added once seed 2 had missed P36.
+- D: `--only store_one_link_for_replicas,store_one_link_for_ceph,store_restart,worker_kill`.
 
 **No answer was wrong, and nothing that had been confirmed was lost.** Both finds are about time, and load doesn't explain them: after every plain cut, writes had resumed within 18 s.
 
 - With ports 3300 and 6800 to 7300 cut between two nodes, no write succeeded in 85 s, and `store status` exited with 0, 116 times out of 116.
   [That is fixed](bugs/firewall-stalls-store.md): afterwards writes had resumed within 17 s, in six cuts out of six.
 - With that fix, and only 6801 to 7300 cut, writes still stalled for as long as the cut lasted, in two cuts out of two.
+  Once every port of the OSD was tried, they resumed in three cuts out of three.
 
 ## The judge can fail
 
@@ -45,7 +50,7 @@ The rules about damaged and copied stores (P47), and the power cuts of a folder,
 
 ## The other promises
 
-With new programs, at `0a6bfe8`. Nothing was broken.
+With new programs, at `0a6bfe8`. Nothing was broken. Nor at `bd070e5`, in the 63 scenarios again and in 18 more random ones.
 
 | promises | what was tried |
 |---|---|

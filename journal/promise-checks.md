@@ -17,7 +17,7 @@ The machine had 32 cores and a load of 100 to 900, so times are long, and fewer 
 | `bd070e5`* | 3, 420, 3 | A | 3,000 | 19,730 | 11 min | all held |
 | `bd070e5`* | 4, 420, 5 | B | 3,554 | 18,237 | 11 min | **P52** broken, by a link that was cut for the OSDs' own ports |
 | `bd070e5`* | 7, 60, 5 | C | 2,600 | 13,458 | 6 min | all held, P36 too |
-| `bd070e5`, with the fix for the OSDs' ports | 4, 170, 5 | D | 3,400 | | | writes resumed after each of six cuts; the last round hadn't ended when this was written |
+| `bd070e5`, with the fix for the OSDs' ports | 4, 170, 5 | D | 3,400 | 15,300 | 11 min | writes resumed after each of six cuts, but **P43** broken, by `sweep --verify` |
 
 \* Built before it was rebased: `2964ba0` with the seven fixes to the store and to sweeps that end in this commit.
 
@@ -26,7 +26,10 @@ The machine had 32 cores and a load of 100 to 900, so times are long, and fewer 
 - C: `--only queue_lost_while_detached,worker_kill`. This seed was added once seed 2 had missed P36.
 - D: `--only store_one_link_for_replicas,store_one_link_for_ceph,store_restart,worker_kill`.
 
-**No answer was wrong, and nothing that had been confirmed was lost.** Both finds are about time, and load doesn't explain them: after every plain cut, writes had resumed within 18 s.
+**One answer was wrong.** In the last run, `sweep --seeds 1..800 --verify` ended with "361 seeds": it left out those of which nothing was stored yet. It needs no fleet:
+after `--seeds 1..3`, `--seeds 1..9 --verify` said "3 seeds: 3 passed" and exited with 0. That came with the fixes before `bd070e5`; `0a6bfe8` and `b49ecbf` run all nine.
+
+Nothing that had been confirmed was lost. The other two finds are about time, and load doesn't explain them: after every plain cut, writes had resumed within 18 s.
 
 - With ports 3300 and 6800 to 7300 cut between two nodes, no write succeeded in 85 s, and `store status` exited with 0, 116 times out of 116.
   [That is fixed](bugs/firewall-stalls-store.md): afterwards writes had resumed within 17 s, in six cuts out of six.

@@ -108,6 +108,9 @@ static void environments(void) {
     for (int save = 0; save < 3; save++)
         for (int at = 0; at < (save == 1 ? 19 : 7); at++) fprintf(at < 3 || at > 6 ? stdout : stderr, "%x ", saved[save][at]);
     printf("%x %x %x\n", brief[0], brief[1], brief[2]);
+    // The first four bytes of this one look like a small number.
+    __asm__ volatile("fld1; fnstenv -0x10000(%0); fstp %%st" :: "a"((long)saved + 0x10000) : "memory");
+    for (int at = 3; at < 7; at++) fprintf(stderr, "%x ", saved[0][at]);
 }
 
 static void tables(void) {

@@ -104,7 +104,7 @@ fn the_x87_unit_stores_no_pointer_to_its_last_instruction() {
     let real = execute(Command::new(bench.path("revealer")).arg("environments")).expect(0);
     assert_eq!(reveal(&bench, "environments"), real.stdout);
     for run in ["environments", "counted-environments"] {
-        assert_eq!(bench.output(run, "host", "stderr"), "0 0 0 ffff0000 ".repeat(3));
+        assert_eq!(bench.output(run, "host", "stderr"), "0 0 0 ffff0000 ".repeat(4));
     }
 }
 

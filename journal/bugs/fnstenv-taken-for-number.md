@@ -1,0 +1,11 @@
+# An `fnstenv` whose displacement was a multiple of 65,536 ran natively
+
+**How it showed.** `fnstenv -0x10000(%rax)` stored the real processor's pointers, which [an interrupt may clear](x87-pointers-vanish.md).
+
+**Cause.** The patcher took any such opcode for a small number if its third and fourth bytes were zero.
+
+**Fix.** It does so only if the zeros can't be the start of a displacement, or if more zeros stand where the next instruction would.
+
+**Test.** `the_x87_unit_stores_no_pointer_to_its_last_instruction` in `processor.rs`.
+
+**Cost.** The patcher decodes a few more places.

@@ -147,6 +147,23 @@ static void stopped_output(void) {
     type("\21"), expect("echo after the start", master, 4, 0);
 }
 
+// Keys and `tcflow` each undo only their own stop.
+static void suspended_output(void) {
+    MUST(openpty(&master, &slave, NULL, NULL, NULL)), fcntl(slave, F_SETFL, O_NONBLOCK);
+    type("\23\n"), await(slave), tcflush(slave, TCIFLUSH), tcflow(slave, TCOON), SHOW(write(slave, "x", 1));
+    tcflow(slave, TCIOFF), SHOW(poll(&(struct pollfd){master, POLLIN}, 1, 30000));
+    tcflow(slave, TCOOFF), type("\21\n"), await(slave), SHOW(write(slave, "x", 1));
+    tcflow(slave, TCOON), SHOW(write(slave, "x", 1));
+}
+
+static void leader_gives_up(void) {
+    sigset_t set;
+    sigfillset(&set), sigprocmask(SIG_BLOCK, &set, NULL);
+    MUST(setsid()), MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    MUST(ioctl(slave, TIOCSCTTY, 0)), MUST(ioctl(slave, TIOCNOTTY));
+    sigpending(&set), SHOW(sigismember(&set, SIGHUP)), SHOW(sigismember(&set, SIGCONT));
+}
+
 static void forked_too_early(void) {
     MUST(setsid()), MUST(openpty(&master, &slave, NULL, NULL, NULL));
     signal(SIGHUP, SIG_IGN);
@@ -185,6 +202,8 @@ int main(void) {
     IN_CHILD(session());
     IN_CHILD(rare_modes());
     IN_CHILD(stopped_output());
+    IN_CHILD(suspended_output());
+    IN_CHILD(leader_gives_up());
     IN_CHILD(forked_too_early());
     IN_CHILD(job_of_a_hung_up_leader());
     IN_CHILD(ownership());

@@ -120,7 +120,7 @@ impl Terminal {
             (TCFLSH, TCIOFLUSH) => self.flush(TIOCPKT_FLUSHREAD | TIOCPKT_FLUSHWRITE),
             (TCFLSH, _) | (TCXONC, 4..) => return Err(Errno::EINVAL.into()),
             (TCXONC, action @ (TCOOFF | TCOON)) => {
-                self.discipline.borrow_mut().is_stopped = action == TCOOFF;
+                self.discipline.borrow_mut().set_suspended(action == TCOOFF);
                 self.report(if action == TCOOFF { TIOCPKT_STOP } else { TIOCPKT_START });
             }
             (TCXONC, action) => self.send_flow_key(action),
@@ -229,7 +229,7 @@ impl Terminal {
         let mut discipline = self.discipline.borrow_mut();
         let key =
             discipline.settings().keys[if action == TCIOFF { VSTOP } else { VSTART } as usize];
-        if key != 0 && discipline.takes_output() {
+        if key != 0 && discipline.takes_flow_key() {
             discipline.output.push_back(key);
         }
     }

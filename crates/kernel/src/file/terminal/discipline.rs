@@ -74,7 +74,10 @@ pub struct LineDiscipline {
     line: Vec<u8>,
     is_quoting: bool,
     pub output: VecDeque<u8>,
+    /// By a key.
     pub is_stopped: bool,
+    /// By `tcflow`, which no key undoes.
+    is_suspended: bool,
     /// The echo that waits for output to be started again.
     held: Vec<u8>,
     column: usize,
@@ -133,7 +136,17 @@ impl LineDiscipline {
     }
 
     pub fn takes_output(&self) -> bool {
-        self.output.len() < QUEUE_BYTES && !self.is_stopped
+        self.takes_flow_key() && !self.is_stopped
+    }
+
+    pub fn takes_flow_key(&self) -> bool {
+        self.output.len() < QUEUE_BYTES && !self.is_suspended
+    }
+
+    /// The end of a suspension starts the output, whatever keys have been typed.
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_stopped &= !self.is_suspended;
+        self.is_suspended = is_suspended;
     }
 
     /// What one read by the program takes.
@@ -328,7 +341,7 @@ impl LineDiscipline {
     }
 
     pub fn release_echo(&mut self) {
-        if !self.is_stopped {
+        if !self.is_stopped && !self.is_suspended {
             self.output.extend(self.held.drain(..));
         }
     }

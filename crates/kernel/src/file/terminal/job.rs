@@ -49,7 +49,11 @@ impl Terminal {
     pub(super) fn give_up_control(&self, kernel: &mut Kernel) {
         let (pid, session) = (kernel.pid(), kernel.process().session);
         match pid == session {
-            true => end_session(kernel, session),
+            true => {
+                self.signal_foreground(kernel, Signal::SIGHUP);
+                self.signal_foreground(kernel, Signal::SIGCONT);
+                self.control.set(None);
+            }
             false => kernel.process().left_terminal_of = Some(session),
         }
     }

@@ -44,6 +44,15 @@ fn root_can_become_another_user_and_sees_process_1() {
 }
 
 #[test]
+fn only_root_looks_inside_process_1() {
+    let look = "cd /proc/1; cat comm; for name in environ io ns/pid root/etc/passwd; \
+                do head -c0 $name 2> /dev/null && echo $name; done; true";
+    let (ended, output) = administer(&format!("sh -c '{look}'; su nobody -s /bin/sh -c '{look}'"));
+    ended.expect(0);
+    assert_eq!(output, "init\nenviron\nio\nns/pid\nroot/etc/passwd\ninit\n");
+}
+
+#[test]
 fn what_monitors_read_without_checking_is_there() {
     let (ended, output) = administer(
         "cd /proc/sys/net/ipv4 && cat tcp_adv_win_scale conf/eth0/forwarding /sys/class/net/lo/statistics/rx_bytes \

@@ -80,13 +80,13 @@ pub static INIT: Shape = Dir(&[
 ]);
 
 const OF_INIT: Table = &[
-    ("fd", Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))])),
+    ("fd", Private(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))]))),
     ("cmdline", Composed(|_, _| Ok(b"init\0".into()))),
     ("comm", Fixed("init")),
-    ("environ", Fixed("")),
+    ("environ", Private(&Fixed(""))),
     ("limits", Composed(|kernel, _| limits(&kernel.tasks.init_limits()))),
-    ("maps", Fixed("")),
-    ("smaps", Fixed("")),
+    ("maps", Private(&Fixed(""))),
+    ("smaps", Private(&Fixed(""))),
     (
         "stat",
         Composed(|_, _| {
@@ -100,16 +100,16 @@ const OF_INIT: Table = &[
             "Name:\tinit\nState:\tS (sleeping)\nTgid:\t1\nPid:\t1\nPPid:\t0\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nThreads:\t1",
         ),
     ),
-    ("cwd", Link(|_, _| Ok(b"/".into()))),
-    ("root", Link(|_, _| Ok(b"/".into()))),
+    ("cwd", Private(&Link(|_, _| Ok(b"/".into())))),
+    ("root", Private(&Link(|_, _| Ok(b"/".into())))),
     // As for a thread of the kernel.
-    ("exe", Link(|_, _| Err(Errno::ENOENT.into()))),
-    ("fdinfo", Dir(&[])),
-    ("auxv", Fixed("")),
-    ("numa_maps", Fixed("")),
-    ("personality", Fixed("00000000")),
+    ("exe", Private(&Link(|_, _| Err(Errno::ENOENT.into())))),
+    ("fdinfo", Private(&Dir(&[]))),
+    ("auxv", Private(&Fixed(""))),
+    ("numa_maps", Private(&Fixed(""))),
+    ("personality", Private(&Fixed("00000000"))),
     ("schedstat", Fixed("0 0 0")),
-    ("smaps_rollup", Fixed("")),
+    ("smaps_rollup", Private(&Fixed(""))),
     ("", Lacking("children syscall timerslack_ns")),
 ];
 

@@ -223,7 +223,10 @@ impl Kernel {
     pub(crate) fn may_look_inside(&self, pid: Pid) -> bool {
         let caller = self.credentials();
         let may_trace = caller.can(linux_raw_sys::general::CAP_SYS_PTRACE);
-        let Some(process) = self.tasks.process(pid) else { return may_trace || pid != Pid::INIT };
+        let Some(process) = self.tasks.process(pid) else {
+            // Init is root's, but in a container it stands for the command.
+            return may_trace || pid > Pid::INIT || !self.plan.image.is_empty();
+        };
         let other = &*process.credentials;
         let is_only = |ids: Ids, id| [ids.real, ids.effective, ids.saved] == [id; 3];
         pid == self.pid()

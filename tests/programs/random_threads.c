@@ -116,6 +116,8 @@ int main(int count, char **arguments) {
         struct sigaction action = {.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO | draw(2) * SA_RESTART};
         MUST(sigaction(handled[index], &action, 0));
     }
+    // A linked write looks up its descriptor late, when that may have become a broken stream's.
+    MUST(sigaction(SIGPIPE, &(struct sigaction){.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO}, 0));
     long is_crowded = draw(3) > 0, place = is_crowded * draw(3) * may_fork;
     while (place > 0 && MUST(fork()) > 0) place--, state = draw(-1);
     shared->processes[place] = getpid();

@@ -24,7 +24,7 @@ trap 'trap - EXIT; echo "The store is kept in $work/store" >&2; exit $((status ?
 "$tidelock" report "$work/store" --out "$out/report.html"
 "$tidelock" results "$work/store" --json > "$out/results.jsonl" || true
 read -r seed digest < <(
-    jq --slurp --raw-output 'map(select(.outcome != "passed"))[0] // {} | "\(.seed // "") \(.digest // "")"' "$out/results.jsonl"
+    jq --slurp --raw-output 'map(select(.outcome != "passed")) | sort_by(.undecided)[0] // {} | "\(.seed // "") \(.digest // "")"' "$out/results.jsonl"
 )
 if [ -n "$seed" ]; then
     "$tidelock" fetch "$work/store" --seed "$seed" --digest "$digest" --out "$work/run" --bundle "$out/failure.bundle"

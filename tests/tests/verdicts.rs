@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidelock_tests::sweeps::by_seed;
 use tidelock_tests::{Bench, alone};
 
@@ -187,6 +187,18 @@ fn a_log_that_no_run_opens_leaves_its_check_undecided() {
     bench.tidelock("hunt scenario.yaml --runs 3 --store hunted").expect(1).says("bd.log");
     bench.write("right.yaml", with("db.log"));
     bench.tidelock("sweep right.yaml --seeds 1..16 --store right").expect(0);
+}
+
+#[test]
+fn scripts_are_told_that_an_undecided_run_has_failed() {
+    let bench = Bench::default();
+    let rest = "host_option_defaults: { logs: [db.log] }\nchecks: [{ must_not_print: PANIC }]";
+    bench.write("scenario.yaml", alone("touch", "bd.log") + rest);
+    bench.tidelock("sweep scenario.yaml --seeds 1..1 --store store").expect(1);
+    let line: Value = bench.tidelock("results store --json").expect(0).stdout.parse().unwrap();
+    assert_eq!(line["outcome"], "failed");
+    assert_eq!(line["failures"], json!(["not met: a program writes to the log db.log"]));
+    assert_eq!(line["undecided"], true);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::fmt::Write;
 
 use serde_json::json;
 use tidelock_report::SeedOutcome;
+use tidelock_runner::is_about_input;
 use tidelock_sweep::{History, Policy, RunResult, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 use tidelock_untrusted::Escaped;
@@ -116,13 +117,28 @@ fn state_to_json(history: &History) -> serde_json::Value {
         let name = status(&state).to_lowercase().replace(' ', "_");
         return json!({ "seed": seed, "state": name, "cause": raw_causes(&state).first(), "digests": digests });
     };
+    let (outcome, failures) = for_scripts(result);
     json!({
-        "seed": seed, "state": "finished", "digest": result.digest, "outcome": result.outcome,
-        "cause": result.failures.first(), "failures": result.failures,
+        "seed": seed, "state": "finished", "digest": result.digest, "outcome": outcome,
+        "cause": failures.first(), "failures": failures, "undecided": outcome != result.outcome,
         "confirmed": history.was_rerun(), "worker": result.worker,
         "started_ms": result.started_ms, "finished_ms": result.finished_ms, "run_ms": result.run_ms,
         "cpu_s": result.cpu_us as f64 / 1e6,
     })
+}
+
+/// Scripts know three outcomes, and a run with a check that was not made is no pass.
+fn for_scripts(result: &RunResult) -> (Outcome, Vec<String>) {
+    match result.outcome {
+        Outcome::Passed | Outcome::Failed | Outcome::Stopped => {
+            (result.outcome, result.failures.clone())
+        }
+        Outcome::Unchecked => (Outcome::Failed, vec!["a check was skipped".into()]),
+        Outcome::Undecided => {
+            let unmet = result.sometimes.iter().filter(|&(it, met)| !met && is_about_input(it));
+            (Outcome::Failed, unmet.map(|(claim, _)| format!("not met: {claim}")).collect())
+        }
+    }
 }
 
 pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {

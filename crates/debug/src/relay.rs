@@ -25,8 +25,13 @@ const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 /// What gdb's colours, line editing and TUI need. None of it has a terminal answer, or touches its
 /// title, clipboard or keys.
 static DRAWING: LazyLock<Regex> = LazyLock::new(|| {
-    let controls = r"[\x07\x08\r\x0e\x0f]|\x1b(\[[0-9;:]*[@A-HJ-MPSTXZ`abdfmr]|\[\??[0-9;]*[hl]|\[2[23];0;0t|[()][0B]|[78=>M]|\]104\x07)";
-    Regex::new(controls).expect("it is well formed")
+    // Other modes lock the keyboard, or have the terminal type reports of its size or focus.
+    let private = "(1|5|7|12|25|47|1000|1006|1034|104[789]|2004)";
+    let modes = format!(r"(4|34|\?{private}(;{private})*)[hl]");
+    let controls = format!(
+        r"[\x07\x08\r\x0e\x0f]|\x1b(\[[0-9;:]*[@A-HJ-MPSTXZ`abdfmr]|\[{modes}|\[2[23];0;0t|[()][0B]|[78=>M]|\]104\x07)"
+    );
+    Regex::new(&controls).expect("it is well formed")
 });
 /// The start of such a sequence, whose rest has not been read yet.
 static UNFINISHED: LazyLock<regex::bytes::Regex> = LazyLock::new(|| {
@@ -182,6 +187,14 @@ fn harmless(bytes: &[u8], may_draw: bool) -> String {
         end = control.end();
     }
     format!("{shown}{}", Escaped::lines(&text[end..]))
+}
+
+#[test]
+fn no_mode_locks_the_keyboard_or_makes_the_terminal_answer() {
+    for mode in ["2h", "12l", "?2l", "?1004h", "?2048h", "?25;2031h"] {
+        assert_eq!(harmless(format!("\x1b[{mode}").as_bytes(), true), format!("\\u001b[{mode}"));
+    }
+    assert_eq!(harmless(b"\x1b[?12;25h\x1b[4l", true), "\x1b[?12;25h\x1b[4l");
 }
 
 #[test]

@@ -192,6 +192,21 @@ fn a_damaged_input_that_workers_need_ends_the_sweep_by_its_name() {
 }
 
 #[test]
+fn a_worker_gives_a_store_no_file_that_it_has_from_another() {
+    let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/key"));
+    rig.bench.write("key", "secret");
+    let worker = rig.worker("one", "");
+    end(rig.sweep("1..4")).expect(0);
+    drop(worker);
+    // Somebody else's store, which knows only the hash.
+    let key = format!("store/contents/{}", tidelock_inputs::Hash::of(b"secret"));
+    fs::remove_file(rig.bench.path(key)).unwrap();
+    let _worker = rig.worker("one", "");
+    end(rig.sweep("1..8")).expect(4).says("is missing from the store");
+    assert_eq!(rig.finished(), 4);
+}
+
+#[test]
 fn a_machine_that_lacks_the_checkers_interpreter_gives_no_verdict_and_needs_no_retry() {
     let rig = Rig::start();
     let bare = rig.worker("bare", "env no-such-interpreter");

@@ -29,6 +29,8 @@ pub struct InputRequest {
 pub(crate) struct Bundle {
     sweep: Sweep,
     pub cache: PathBuf,
+    /// Whether the cache may have the files of other stores.
+    is_shared: bool,
     state: Mutex<State>,
 }
 
@@ -41,7 +43,12 @@ struct State {
 }
 
 impl Bundle {
-    pub async fn open(sweep: &Sweep, cache: &Path, origin: Option<Origin>) -> Result<Self> {
+    pub async fn open(
+        sweep: &Sweep,
+        cache: &Path,
+        is_shared: bool,
+        origin: Option<Origin>,
+    ) -> Result<Self> {
         let layers = match origin {
             Some(_) => Layers::read(sweep, origin).await?,
             // Of a thousand workers that join at once, most may never get a job.
@@ -52,7 +59,12 @@ impl Bundle {
             .and_then(|()| Directory::open(cache)?.make_directory(CONTENTS));
         made.map_err(cannot("write in", cache))?;
         let state = State { layers, cached: BTreeSet::new(), ready: None };
-        Ok(Self { sweep: sweep.clone(), cache: cache.join(CONTENTS), state: state.into() })
+        Ok(Self {
+            sweep: sweep.clone(),
+            cache: cache.join(CONTENTS),
+            is_shared,
+            state: state.into(),
+        })
     }
 
     /// A listing whose contents are all in the cache.
@@ -64,7 +76,8 @@ impl Bundle {
         if state.ready.as_ref().is_none_or(|ready| !Arc::ptr_eq(ready, &state.layers.listing)) {
             let (needed, folder) = (state.layers.contents(), ContentFolder::create(&self.cache)?);
             let missing: Vec<Hash> = needed.difference(&state.cached).copied().collect();
-            let download = |hash| contents::download(&self.sweep.store, hash, folder.clone());
+            let download =
+                |hash| contents::download(&self.sweep.store, hash, folder.clone(), self.is_shared);
             let downloads = stream::iter(missing).map(download);
             downloads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
             (state.cached, state.ready) = (needed, Some(state.layers.listing.clone()));

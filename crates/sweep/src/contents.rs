@@ -34,12 +34,20 @@ pub async fn check(store: &Store, hash: Hash) -> Result<()> {
     get_checked(store, hash).await.map(drop)
 }
 
-/// Puts the file into `folder`, unless it is there already.
-pub async fn download(store: &Store, hash: Hash, folder: ContentFolder) -> Result<()> {
+/// Puts the file into `folder`, unless it is there already. If other stores share the folder, this
+/// one must show that it has the file all the same, or it could have theirs by naming their hashes.
+pub async fn download(
+    store: &Store,
+    hash: Hash,
+    folder: ContentFolder,
+    is_shared: bool,
+) -> Result<()> {
     let same_folder = folder.clone();
     if !blocking(move || same_folder.contains(hash)).await {
         let packed = get_checked(store, hash).await?;
         blocking(move || folder.insert_from(hash, &mut unpacking(&packed))).await?;
+    } else if is_shared {
+        check(store, hash).await?;
     }
     Ok(())
 }

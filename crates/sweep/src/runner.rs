@@ -109,7 +109,7 @@ impl Runner {
         Ok(Self {
             id: fastrand::u64(..),
             name: format!("{machine}/{}", std::process::id()),
-            bundle: Bundle::open(&sweep, &cache, origin.clone()).await?,
+            bundle: Bundle::open(&sweep, &cache, setup.has_peers, origin.clone()).await?,
             admission: Admission::on_this_machine(setup.jobs, sweep.definition.processes),
             permit: Permit::new(
                 sweep.instance,

@@ -149,7 +149,7 @@ impl Sweep {
 
     /// The bundle's files, copied into `cache`.
     pub async fn source(&self, cache: &Path) -> Result<Source> {
-        let bundle = Bundle::open(self, &self.own_part_of(cache), None).await?;
+        let bundle = Bundle::open(self, &self.own_part_of(cache), false, None).await?;
         let listing = bundle.listing().await?;
         Ok(Source::recorded((*listing).clone(), ContentFolder::create(&bundle.cache)?))
     }

@@ -1,12 +1,14 @@
-# Holes take hours to check (K21, open)
+# Holes took hours to check (K21)
 
-**How it shows.** `verify` and `replay` hash every byte of a run's files, and holes cost their maker nothing. A run's folder of a few KB
-with a file of some TB of holes keeps them busy for hours. They take no memory or disk for it, and Ctrl-C ends them.
+**How it showed.** A run's folder of a few KB with a file of some TB of holes kept `verify` and `replay` busy for hours.
 
-**Cause.** A file's checksum is BLAKE3 of all its bytes, in which no two chunks of zeros hash alike.
+**Cause.** A file's checksum was BLAKE3 of all its bytes, in which no two chunks of zeros hash alike.
 
-**Tried.** To refuse what no honest run has: each host may leave 4 GiB of holes, and a host costs a forger 100 bytes, so that bounds
-nothing. To compare sizes first stops only a forger who leaves the manifest alone, as the script does for brevity. A limit for the whole run would cut
-the files of large honest ones. The fix is a checksum that counts zeros instead of hashing them, which is a new format of manifests and stores.
+**Fix.** In `hosts/`, each aligned MiB of zeros is counted instead, whether or not it is a hole. Other files, and those of older runs, are
+hashed only up to 16 GiB and 128 times the room that they take. To limit the holes in `hosts/` too would have cut the files of large honest runs.
+Inputs keep their plain hashes, and may have 64 GiB of holes between them.
 
-**Test.** `tests/known_bugs/trust/holes-take-hours/run.sh`.
+**Test.** `confinement.rs`: `holes_in_a_run_take_no_time_to_check`, `a_run_with_holes_is_the_same_after_a_store`; and the one in `trace/src/checksum.rs`.
+
+**Cost.** Runs have format 4, which older builds refuse. Format 3 is still read, unless it has more holes than that. Such a file's checksum is not
+what `b3sum` prints, so a replay of an older run says that the file differs. A run that has read over 64 GiB of holes from its inputs, all into memory, can't be replayed.

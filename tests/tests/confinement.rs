@@ -497,6 +497,52 @@ fn a_reader_holds_no_bomb_in_memory() {
 }
 
 #[test]
+fn holes_in_a_run_take_no_time_to_check() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+    let limited = |arguments: &str| {
+        let mut command = Command::new("timeout");
+        command.args(["--signal=KILL", "60"]).arg(binary("tidelock")).args(arguments.split(' '));
+        let cache = bench.path(Bench::CACHE);
+        execute(command.current_dir(bench.path("")).env("XDG_CACHE_HOME", cache))
+    };
+    let add_holes = |path| fs::File::create(bench.path(path)).unwrap().set_len(8 << 40).unwrap();
+    bench.copy("run", "new");
+    add_holes("input");
+    let fact = json!({ "content": { "blake3": Hash::of(b"") } });
+    doctor(&bench, |it| it["inputs"]["/scenario/input"] = fact.clone());
+    limited("bundle run").says("GiB of holes");
+    limited("replay run").says("GiB of holes");
+
+    doctor(&bench, |it| it["format"] = json!(3));
+    limited("verify run").expect(0);
+    add_holes("run/hosts/host/holes");
+    limited("verify run").expect(2).says("format 3");
+
+    add_holes("new/hosts/host/holes");
+    limited("verify new").expect(1).says("holes is no part of the run");
+    limited("replay new").expect(1).says("holes is no part of the run");
+    add_holes("new/trace/holes");
+    limited("verify new").expect(1).says("nearly all holes");
+}
+
+#[test]
+fn a_run_with_holes_is_the_same_after_a_store() {
+    let bench = Bench::default();
+    bench.write("script", "echo a > f; /usr/bin/truncate -s 5M f; echo b >> f");
+    bench.write("s.yaml", alone("/bin/sh", "/scenario/script"));
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.tidelock("fetch store --seed 1 --out run").expect(0);
+    let file = bench.files("run/hosts").into_iter().find(|it| it.ends_with("f")).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    fs::write(&file, &bytes).unwrap();
+    bench.tidelock("replay run").expect(0);
+    bytes[3 << 20] = 1;
+    fs::write(&file, &bytes).unwrap();
+    bench.tidelock("verify run").expect(1).says("doesn't match its checksum");
+}
+
+#[test]
 fn only_the_user_can_ask_for_millions_of_seeds() {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/true", ""));

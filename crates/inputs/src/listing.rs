@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fmt;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +14,9 @@ use tidelock_protocol::lower::{Kind, Question, split_image};
 
 use crate::name::{MAX_LINKS, normalise};
 use crate::{Error, Hash, Name, Result, Source};
+
+/// A run holds its inputs in memory, so only a forged listing has more holes than this, which take time to hash.
+const MAX_HOLE_BYTES: u64 = 64 << 30;
 
 /// An answer, by content and not by place in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +148,7 @@ impl Listing {
 
     /// The paths for which `source` now gives another answer, each once.
     pub fn changes(&self, source: &Source) -> Result<Vec<Change>> {
+        self.require_few_holes(source)?;
         let mut changes = Vec::<Change>::new();
         for (question, path, before) in self.iter() {
             if changes.last().is_none_or(|last| last.path != *path) {
@@ -153,6 +159,21 @@ impl Listing {
             }
         }
         Ok(changes)
+    }
+
+    fn require_few_holes(&self, source: &Source) -> Result<()> {
+        let mut holes = 0u64;
+        for (_, path, _) in self.iter().filter(|&(question, ..)| question == Question::Content) {
+            let Some(Ok(file)) = source.open(path).map(|it| it.get_ref().metadata()) else {
+                continue;
+            };
+            holes = holes.saturating_add(file.len().saturating_sub(file.blocks() * 512));
+            if holes > MAX_HOLE_BYTES {
+                let problem = format!("the inputs have over {} GiB of holes", MAX_HOLE_BYTES >> 30);
+                return Err(Error::reading(path.as_path())(io::Error::other(problem)));
+            }
+        }
+        Ok(())
     }
 
     /// Adds all of `other`, or nothing if the two disagree.

@@ -9,7 +9,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use tidelock_trace::layout::{self, MANIFEST};
-use tidelock_trace::{Digest, Manifest, Stored};
+use tidelock_trace::{FileHasher, Manifest, Stored};
 use tidelock_untrusted::{Sparse, budget, invalid};
 
 /// So a file that is compressed already may shrink to a quarter, and no further.
@@ -30,9 +30,9 @@ pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, out: W) -> io::Result<
     let mut encoder = zstd::Encoder::new(out, 1)?;
     let mut buffer = vec![0; 64 << 10];
     for (path, stored) in &manifest.files {
-        let &Stored::File { bytes, blake3 } = stored else { continue };
+        let &Stored::File { bytes, .. } = stored else { continue };
         let mut file = File::open(folder.join(path))?.take(bytes);
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = FileHasher::new(manifest.format, path);
         while let count @ 1.. = file.read(&mut buffer)? {
             room.add(hasher.count(), &buffer[..count]);
             if !room.is_paid_by(packed_bytes.get()) {
@@ -43,7 +43,7 @@ pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, out: W) -> io::Result<
             hasher.update(&buffer[..count]);
             encoder.write_all(&buffer[..count])?;
         }
-        require_checksum(path, &hasher, blake3)?;
+        require_checksum(path, hasher, stored)?;
     }
     let mut out = encoder.finish()?;
     pad(&mut out, budget::document_limit(0), weight(manifest))?;
@@ -182,8 +182,9 @@ fn write_files(
         let path = folder.join(name);
         fs::create_dir_all(path.parent().unwrap_or(folder))?;
         match *stored {
-            Stored::File { bytes, blake3 } => {
-                let (file, mut hasher) = (File::create_new(path)?, blake3::Hasher::new());
+            Stored::File { bytes, .. } => {
+                let (file, mut hasher) =
+                    (File::create_new(path)?, FileHasher::new(manifest.format, name));
                 let (mut from, mut to) = (stream.by_ref().take(bytes), Sparse::new(&file));
                 while let piece @ [_, ..] = from.fill_buf()? {
                     room.add(hasher.count(), piece);
@@ -193,7 +194,7 @@ fn write_files(
                     let length = piece.len();
                     from.consume(length);
                 }
-                require_checksum(name, &hasher, blake3)?;
+                require_checksum(name, hasher, stored)?;
                 to.flush()?;
             }
             Stored::EmptyFolder {} => fs::create_dir(path)?,
@@ -208,8 +209,8 @@ fn write_files(
     Ok(())
 }
 
-fn require_checksum(name: &str, hasher: &blake3::Hasher, checksum: Digest) -> io::Result<()> {
-    let is_whole = Digest::from(hasher.finalize()) == checksum;
+fn require_checksum(name: &str, hasher: FileHasher, stored: &Stored) -> io::Result<()> {
+    let is_whole = hasher.finish() == *stored;
     if is_whole { Ok(()) } else { Err(invalid(format!("{name} doesn't match its checksum"))) }
 }
 

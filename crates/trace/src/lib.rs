@@ -1,6 +1,7 @@
 //! The run folder: writing one, checking it, and reading it back. `docs/trace.md` has the format.
 
 mod block;
+mod checksum;
 mod diff;
 mod digest;
 mod error;
@@ -14,6 +15,7 @@ pub mod summary;
 mod verify;
 mod write;
 
+pub use checksum::FileHasher;
 pub use diff::{Difference, Divergence, diff};
 pub use digest::{Digest, HostHasher};
 pub use error::{Error, Result};

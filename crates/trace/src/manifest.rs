@@ -5,24 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rayon::prelude::*;
-use rustix::fs::{SeekFrom, seek};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
-use tidelock_untrusted::Directory;
+use tidelock_untrusted::{Directory, budget};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::IoContext;
 use crate::layout::{self, MANIFEST};
-use crate::{Digest, Error, Result};
+use crate::{Digest, Error, FileHasher, Result};
 
 /// Changes when an old reader would misread a new run.
-pub(crate) const FORMAT: u64 = 3;
-const PIECE_BYTES: u64 = 256 << 10;
+pub(crate) const FORMAT: u64 = 4;
+/// The one before, which is still read. Its checksums hash zeros like any other bytes.
+pub(crate) const PLAIN_FORMAT: u64 = 3;
+/// How much of a folder is hashed byte by byte, however little room it takes.
+const HASHED_FLOOR_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -209,6 +210,7 @@ impl Manifest {
         struct Format {
             format: u64,
         }
+        let is_known = |format| [PLAIN_FORMAT, FORMAT].contains(&format);
         let damaged = |problem: &dyn fmt::Display| Error::damaged(MANIFEST, problem);
 
         let (body, end) = bytes.split_at(bytes.len().saturating_sub(seal(&[]).len()));
@@ -217,10 +219,10 @@ impl Manifest {
         }
         let manifest: Self =
             serde_json::from_slice(bytes).map_err(|error| match serde_json::from_slice(bytes) {
-                Ok(Format { format }) if format != FORMAT => Error::Format(format),
+                Ok(Format { format }) if !is_known(format) => Error::Format(format),
                 _ => damaged(&error),
             })?;
-        if manifest.format != FORMAT {
+        if !is_known(manifest.format) {
             return Err(Error::Format(manifest.format));
         }
         let leads_out = |(path, stored): &(&String, &Stored)| {
@@ -260,9 +262,10 @@ fn read_beneath(folder: &Path, name: &str) -> Result<Option<Vec<u8>>> {
     }
 }
 
-/// Lists a run's folder as a manifest does. Files in `known` are not read.
+/// Lists a run's folder as a manifest of that `format` does. Files in `known` are not read.
 pub(crate) fn survey(
     folder: &Path,
+    format: u64,
     known: &BTreeMap<String, Stored>,
 ) -> Result<BTreeMap<String, Stored>> {
     let walk = WalkDir::new(folder).min_depth(1).into_iter();
@@ -275,16 +278,37 @@ pub(crate) fn survey(
         let relative = entry.path().strip_prefix(folder).unwrap_or(entry.path());
         (relative.to_string_lossy().into_owned(), entry)
     });
+    let named = Vec::from_par_iter(named.filter(|(name, _)| name != MANIFEST));
+    let hashed = named.iter().filter(|(name, _)| {
+        !known.contains_key(name) && !FileHasher::new(format, name).counts_zeros
+    });
+    if !is_in_proportion(hashed.map(|&(_, entry)| entry)) {
+        return Err(match format {
+            PLAIN_FORMAT => Error::Format(format),
+            _ => Error::damaged(folder.display(), "its trace is nearly all holes"),
+        });
+    }
     named
-        .filter(|(name, _)| name != MANIFEST)
+        .into_par_iter()
         .map(|(name, entry)| {
-            let stored = known.get(&name).cloned().map_or_else(|| examine(entry), Ok);
+            let examined = || examine(entry, FileHasher::new(format, &name));
+            let stored = known.get(&name).cloned().map_or_else(examined, Ok);
             Ok((name, stored.trying_to("read", entry.path())?))
         })
         .collect()
 }
 
-fn examine(entry: &DirEntry) -> std::io::Result<Stored> {
+/// Whether the files take enough room on the disk to be worth hashing every byte.
+fn is_in_proportion<'a>(files: impl Iterator<Item = &'a DirEntry>) -> bool {
+    let (mut bytes, mut room) = (0u64, 0u64);
+    for file in files.filter_map(|entry| entry.metadata().ok()) {
+        bytes = bytes.saturating_add(file.len());
+        room += file.blocks() * 512 / file.nlink().max(1);
+    }
+    bytes <= budget::limit(HASHED_FLOOR_BYTES, room)
+}
+
+fn examine(entry: &DirEntry, mut hasher: FileHasher) -> std::io::Result<Stored> {
     let kind = entry.file_type();
     if kind.is_dir() {
         return Ok(Stored::EmptyFolder {});
@@ -295,43 +319,9 @@ fn examine(entry: &DirEntry) -> std::io::Result<Stored> {
     if !kind.is_file() {
         return Err(std::io::Error::other("it is no file, folder or link"));
     }
-    let mut hasher = blake3::Hasher::new();
     // Most processes print nothing, and asking for a size is cheaper than opening a file.
     if let bytes @ 1.. = entry.metadata()?.len() {
-        hash_sparse(&File::open(entry.path())?, bytes, &mut hasher)?;
+        hasher.read(&File::open(entry.path())?, bytes)?;
     }
-    Ok(Stored::File { bytes: hasher.count(), blake3: hasher.finalize().into() })
-}
-
-/// Databases make large files that are mostly holes, and reading a hole fills Linux's cache with zeros.
-fn hash_sparse(file: &File, bytes: u64, hasher: &mut blake3::Hasher) -> std::io::Result<()> {
-    let mut buffer = vec![0; bytes.min(PIECE_BYTES) as usize];
-    while hasher.count() < bytes {
-        let offset = hasher.count();
-        let piece = &mut buffer[..(bytes - offset).min(PIECE_BYTES) as usize];
-        match seek(file, SeekFrom::Data(offset)) {
-            Ok(data) if data >= offset + piece.len() as u64 => piece.fill(0),
-            Err(Errno::NXIO) => piece.fill(0),
-            _ => file.read_exact_at(piece, offset)?,
-        }
-        hasher.update(piece);
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn holes_hash_as_zeros() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        for offset in [PIECE_BYTES - 2, 4 * PIECE_BYTES, 6 * PIECE_BYTES + 9000] {
-            file.as_file().write_all_at(b"data", offset).unwrap();
-        }
-        file.as_file().set_len(9 * PIECE_BYTES + 5).unwrap();
-        let mut hasher = blake3::Hasher::new();
-        hash_sparse(file.as_file(), 9 * PIECE_BYTES + 5, &mut hasher).unwrap();
-        assert_eq!(hasher.finalize(), blake3::hash(&fs::read(&file).unwrap()));
-    }
+    Ok(hasher.finish())
 }

@@ -71,7 +71,7 @@ pub fn verify(folder: &Path) -> Result<Verification> {
 impl Manifest {
     /// Fails if a file that it lists is missing from `folder` or has changed, or if `hosts/` has gained one.
     pub fn require_files(&self, folder: &Path) -> Result<()> {
-        let mut present = manifest::survey(folder, &BTreeMap::new())?;
+        let mut present = manifest::survey(folder, self.format, &BTreeMap::new())?;
         present.retain(|path, _| {
             self.files.contains_key(path) || Path::new(path).starts_with(layout::HOSTS)
         });
@@ -121,7 +121,8 @@ fn check(folder: &Path, found: &mut Verification) -> Result<()> {
     let manifest = Manifest::read(folder)?;
     found.digest = Some(manifest.digest);
     found.files = manifest.files.len();
-    found.problems = compare_files(manifest::survey(folder, &BTreeMap::new())?, &manifest);
+    found.problems =
+        compare_files(manifest::survey(folder, manifest.format, &BTreeMap::new())?, &manifest);
     if !found.problems.is_empty() {
         return Ok(());
     }

@@ -93,7 +93,7 @@ impl Draft {
             payloads,
             settings,
             inputs,
-            files: manifest::survey(self.folder.path(), &self.files)?,
+            files: manifest::survey(self.folder.path(), manifest::FORMAT, &self.files)?,
             hosts: self.digests,
         };
         written.check(self.folder.path())?;

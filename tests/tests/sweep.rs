@@ -196,6 +196,14 @@ fn a_damaged_trace_does_not_count_and_is_run_again() {
 }
 
 #[test]
+fn a_sweep_that_verifies_also_runs_the_seeds_that_are_new() {
+    let bench = tiny_bench();
+    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
+    bench.tidelock(&format!("{SWEEP} 2..9 --verify")).expect(0).says("8 seeds: 8 passed");
+    bench.tidelock("verify store").expect(0).says("9 runs");
+}
+
+#[test]
 fn what_the_store_lacks_for_now_is_no_failure_of_the_sweep() {
     let bench = tiny_bench();
     bench.tidelock(&format!("{SWEEP} 1..1")).expect(0);

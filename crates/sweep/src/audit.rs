@@ -42,7 +42,7 @@ impl Sweep {
         }
         audit.unless_damaged(self.requested().await)?;
         audit.problems.extend(self.orders().await?.problems());
-        let mut survey = self.survey_attempted(CheckLevel::Quick).await?;
+        let mut survey = self.survey(None, CheckLevel::Quick).await?;
         if let Some(queue) = queue {
             let vouchers = ask_workers(queue, &self.store.place(), &survey, progress).await;
             survey.retain(|_, history| !audit.accept(history, &vouchers));

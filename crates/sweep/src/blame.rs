@@ -84,7 +84,7 @@ impl Runner {
 
     async fn seek_control(&self) -> Result<()> {
         if self.control.get().is_none() {
-            let mut histories = self.sweep.survey_attempted(CheckLevel::Quick).await?.into_values();
+            let mut histories = self.sweep.survey(None, CheckLevel::Quick).await?.into_values();
             if let Some(history) = histories.find(|it| it.results().next().is_some()) {
                 self.control.get_or_init(|| history.name);
             }

@@ -56,7 +56,7 @@ fn seeds_of(key: &str) -> Option<RangeInclusive<u64>> {
 
 impl Sweep {
     /// The histories of `seeds`, without their branches. With `None`, those of every run that has
-    /// a record.
+    /// a record: a seed that is only requested then takes no memory, and is not among them.
     pub async fn survey(&self, seeds: Option<&Seeds>, check_level: CheckLevel) -> Result<Survey> {
         let wants = |range| seeds.is_none_or(|seeds| seeds.0.range(range).next().is_some());
         let folders = [SEEDS, BATCHES].map(String::from);
@@ -67,12 +67,6 @@ impl Sweep {
             merge(&mut survey, seeds.iter().map(|&seed| History::of(seed.into())));
         }
         Ok(survey)
-    }
-
-    /// Only the runs that have left a record. It takes no memory for a seed that is only requested.
-    pub async fn survey_attempted(&self, check_level: CheckLevel) -> Result<Survey> {
-        let folders = [SEEDS, BATCHES].map(String::from);
-        Ok(self.read_steadily(Reading::default(), &folders, |_| true, check_level).await?.survey)
     }
 
     pub(crate) async fn read_everything(&self) -> Result<Reading> {

@@ -99,6 +99,8 @@ impl Submitter {
                 is_damaged && history.results().any(|it| !it.moments.is_empty());
             is_damaged || name.branches.is_empty() && seeds.0.contains(&name.seed)
         });
+        // A survey of the whole store lacks the seeds that have no record yet.
+        records::merge(&mut survey, seeds.0.iter().map(|&seed| History::of(seed.into())));
         for history in survey.values_mut().filter(|history| history.is_blamed_without_proof()) {
             sweep.reset_attempts(history, true).await?;
         }

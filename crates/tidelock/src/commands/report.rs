@@ -47,7 +47,7 @@ impl ReportCommand {
 
 async fn sweep_page(sweep: &Sweep) -> Result<String> {
     let requested = sweep.requested().await?;
-    let survey = sweep.survey_attempted(CheckLevel::Thorough).await?;
+    let survey = sweep.survey(None, CheckLevel::Thorough).await?;
     let mut pending = 0;
     let listed = findings::with_pending(&survey, &requested).filter(|history| {
         pending += usize::from(!survey.contains_key(&history.name));

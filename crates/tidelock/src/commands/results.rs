@@ -29,7 +29,7 @@ impl Results {
     pub fn execute(self) -> Result<Exit> {
         let check_level = if self.quick { CheckLevel::Quick } else { CheckLevel::Thorough };
         let (requested, survey) = with_sweep(&self.store, async |sweep| {
-            Ok((sweep.requested().await?, sweep.survey_attempted(check_level).await?))
+            Ok((sweep.requested().await?, sweep.survey(None, check_level).await?))
         })?;
         print(|out| {
             for history in findings::with_pending(&survey, &requested) {

@@ -499,6 +499,8 @@ fn a_reader_holds_no_bomb_in_memory() {
 #[test]
 fn holes_in_a_run_take_no_time_to_check() {
     let bench = Bench::default();
+    bench.write("input", "");
+    bench.run(&alone("/bin/cat", "/scenario/input"), "own", "").expect(0);
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);
     let limited = |arguments: &str| {
         let mut command = Command::new("timeout");
@@ -509,6 +511,8 @@ fn holes_in_a_run_take_no_time_to_check() {
     let add_holes = |path| fs::File::create(bench.path(path)).unwrap().set_len(8 << 40).unwrap();
     bench.copy("run", "new");
     add_holes("input");
+    // One's own run is held to no such limit.
+    limited("replay own").expect(2).says("an input has changed");
     let fact = json!({ "content": { "blake3": Hash::of(b"") } });
     doctor(&bench, |it| it["inputs"]["/scenario/input"] = fact.clone());
     limited("bundle run").says("GiB of holes");

@@ -15,7 +15,7 @@ use tidelock_protocol::lower::{Kind, Question, split_image};
 use crate::name::{MAX_LINKS, normalise};
 use crate::{Error, Hash, Name, Result, Source};
 
-/// A run holds its inputs in memory, so only a forged listing has more holes than this, which take time to hash.
+/// About a minute of hashing.
 const MAX_HOLE_BYTES: u64 = 64 << 30;
 
 /// An answer, by content and not by place in memory.
@@ -148,7 +148,6 @@ impl Listing {
 
     /// The paths for which `source` now gives another answer, each once.
     pub fn changes(&self, source: &Source) -> Result<Vec<Change>> {
-        self.require_few_holes(source)?;
         let mut changes = Vec::<Change>::new();
         for (question, path, before) in self.iter() {
             if changes.last().is_none_or(|last| last.path != *path) {
@@ -161,7 +160,8 @@ impl Listing {
         Ok(changes)
     }
 
-    fn require_few_holes(&self, source: &Source) -> Result<()> {
+    /// For a stranger's listing, which may name terabytes of holes that came with it.
+    pub fn require_few_holes(&self, source: &Source) -> Result<()> {
         let mut holes = 0u64;
         for (_, path, _) in self.iter().filter(|&(question, ..)| question == Question::Content) {
             let Some(Ok(file)) = source.open(path).map(|it| it.get_ref().metadata()) else {

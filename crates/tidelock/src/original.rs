@@ -72,9 +72,13 @@ pub fn require_recorded(manifest: &Manifest, wanted: Option<&str>) -> Result<()>
 /// This machine's files, if it still has those that the run lists. Its scenario may be a stranger's,
 /// so guests must be confined to those. A folder may have gained names that no guest asked for: Python lists its script's
 /// folder, where logs and reports tend to be put.
-pub fn unchanged_source(places: &Places, inputs: &Listing) -> Result<Source> {
+pub fn unchanged_source(places: &Places, inputs: &Listing, is_own: bool) -> Result<Source> {
     let help = "restore it, or replay a bundle that was made before the change";
     let source = source_in(places).map_err(|error| Error::from(error).help(help))?;
+    if !is_own {
+        let help = "if the run is yours, `tidelock bundle --allow-files` makes a bundle to replay";
+        inputs.require_few_holes(&source).map_err(|error| Error::from(error).help(help))?;
+    }
     let changes = inputs.changes(&source)?;
     if changes.iter().all(Change::is_growth) {
         for growth in &changes {

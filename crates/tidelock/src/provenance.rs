@@ -86,7 +86,8 @@ pub fn store_of(manifest: &Manifest) -> Option<String> {
 
 /// The files that a run saw: this machine's, or else all those in the store that the user fetched it from.
 pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
-    let own = unchanged_source(recipe.scenario.places(), &recipe.inputs);
+    let own =
+        unchanged_source(recipe.scenario.places(), &recipe.inputs, are_files_allowed(manifest));
     own.map(|source| source.confined_to(&recipe.inputs)).or_else(|changed| {
         let Some(store) = store_of(manifest) else { return Err(changed) };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));

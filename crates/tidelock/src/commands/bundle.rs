@@ -8,6 +8,7 @@ use crate::error::{Exit, Result};
 use crate::original::unchanged_source;
 use crate::output::{conclude, note, require_vacant};
 use crate::own_files::OwnFiles;
+use crate::provenance;
 
 /// Pack a run's scenario and every file that it read into one file, which replays anywhere
 #[derive(clap::Args)]
@@ -40,7 +41,8 @@ impl Bundle {
         let (places, inputs) = (Recipe::places_of(&run)?, Recipe::inputs_of(run.manifest())?);
         // Images have limits of their own, and files are streamed.
         allocator::limit_to(u64::MAX);
-        let source = unchanged_source(&places, &inputs)?;
+        let is_own = self.own_files.allow_files || provenance::are_files_allowed(run.manifest());
+        let source = unchanged_source(&places, &inputs, is_own)?;
         self.own_files.admit(run.manifest(), &places, &inputs)?;
         Bundled::write(&out, &run, &inputs, &source)?;
         note(format_args!("bundled {} files", inputs.contents().len()));

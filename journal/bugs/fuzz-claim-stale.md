@@ -1,0 +1,28 @@
+# The promise about bad input rested on old fuzzing (K70)
+
+**How it showed.** `docs/promises.md` cited a million cases of each fuzzer and 91% of the kernel's lines. [Both were measured](../bad-input.md) before io_uring, NAT, Compose and this trace format.
+
+**Cause.** Nothing reruns `cargo xtask fuzz`.
+
+**Fix.** All 29 targets were run again at `5449d94`, with overflow checks, and the page gives those numbers. Tidelock did not panic or hang, and no digest differed. Lines were not counted again.
+
+| targets | cases of each |
+|---|---|
+| `call_mutator` | 2,749,098 |
+| `random_programs` | 2,000,000 |
+| `random_calls`, `fuzz::calls`; TCP segments, any bytes, damaged packets, DNS | 1,000,000 to 1,104,000 |
+| the five of scenarios and graphs; ELF headers, the patcher, the record decoder | 1,000,000 |
+| translations; the search for an order | 150,000 |
+| damaged programs; forged runs | 100,000 |
+| two of bundles, two of images; working directories | 50,000 |
+| `ourselves`; `readers`; `every_byte` and `link_audit` | 2,016 seeds; 1,512 forgeries; 768 runs |
+
+**False alarms.** Five shares failed, each by what its guest did to itself.
+
+- In a first round, at `d109bbe`, a guest of `ourselves` died of `SIGPIPE`: the descriptor of a linked write had become a broken stream's. It now handles that signal, so such seeds are compared too.
+- Three times `call_mutator` added `O_TRUNC` to an `open` of the C library or the linker, and its supervisor died of `SIGBUS`. Once it was found running through zeros where the library
+  had been, and `cpu_budget` ended the run with a clear error. Their cases are not in the table. These are left, since to forbid such calls would narrow the fuzzer: expect about one in a million cases.
+
+**Test.** None: the claim was a measurement.
+
+**Cost.** Nothing.

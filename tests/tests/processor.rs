@@ -83,6 +83,27 @@ fn so_do_those_in_a_routine_that_has_data_after_it() {
 }
 
 #[test]
+fn shared_code_is_swept_again_however_it_is_rewritten() {
+    let bench = Bench::with_program("rewriter");
+    let ways = "alias same-view own-store late-alias reopened moved read pwrite child grown";
+    for way in ways.split(' ') {
+        let harmless = format!("{way}-harmless");
+        bench.run(&alone("./rewriter", &format!("{way} harmless")), &harmless, "").expect(0);
+        bench.tidelock(&format!("replay {harmless} --disturb --pack")).expect(0);
+        let ended = bench.run(&alone("./rewriter", &format!("{way} rdrand")), way, "").expect(3);
+        ended.says("UnsupportedInstruction").says("`execution: counted`");
+    }
+}
+
+/// A private view takes a trap.
+#[test]
+fn so_is_a_private_view_of_a_file_that_changes() {
+    let bench = Bench::with_program("rewriter");
+    bench.run(&alone("./rewriter", "private rdrand"), "run", "").expect(0);
+    bench.tidelock("replay run").expect(0);
+}
+
+#[test]
 fn approximate_reciprocals_are_the_same_for_every_vendor() {
     let output = reveal(&Bench::with_program("revealer"), "approximations");
     assert_eq!(output, "0 wrong; -inf 0 -0.25 0; -inf 0 -nan\n");

@@ -23,6 +23,7 @@ pub struct Extent {
     bytes: u64,
     /// Whether a private mapping may be running a copy of this file's code, which no write reaches.
     pub is_code_copied: Cell<bool>,
+    writes: Cell<u64>,
 }
 
 impl MemoryFile {
@@ -55,7 +56,8 @@ impl MemoryFile {
             self.platform.give_up("the host has created too many files");
         }
         let (start, bytes) = (first * Extent::BYTES, count * Extent::BYTES);
-        Rc::new(Extent { platform: self.platform, start, bytes, is_code_copied: Cell::new(false) })
+        let (is_code_copied, writes) = Default::default();
+        Rc::new(Extent { platform: self.platform, start, bytes, is_code_copied, writes })
     }
 }
 
@@ -77,7 +79,13 @@ impl Extent {
         self.platform.read_memory_file(self.start + offset, into);
     }
 
+    /// How often it has been changed, other than through a mapping.
+    pub fn writes(&self) -> u64 {
+        self.writes.get()
+    }
+
     pub fn write(&self, offset: u64, from: &[u8]) {
+        self.writes.set(self.writes() + 1);
         self.platform.write_memory_file(self.start + offset, from);
     }
 
@@ -87,6 +95,7 @@ impl Extent {
     }
 
     pub fn erase(&self, bytes: Range<u64>) {
+        self.writes.set(self.writes() + 1);
         self.platform.erase_memory_file(self.start + bytes.start..self.start + bytes.end);
     }
 

@@ -4,6 +4,7 @@
 use core::ops::Range;
 
 use super::code::{showing, without_copy};
+use super::generated::withhold;
 use super::map::install;
 use super::mapping::{Mapping, Source, VmFlags};
 use super::shared::views_of;
@@ -103,11 +104,13 @@ fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_by
     }
     for (id, part) in affected {
         kernel.spaces.do_in(id, move |kernel| {
-            for (pages, mapping) in kernel.spaces.memory_here().within(part) {
+            let space = kernel.spaces.memory_here();
+            for (pages, mapping) in space.within(part) {
                 if new_bytes < old_bytes && !mapping.vm_flags.contains(VmFlags::SHARED) {
                     kernel.platform.discard(pages.clone());
                 }
-                mapping.realise_protection(kernel.platform, pages);
+                mapping.realise_protection(kernel.platform, pages.clone());
+                withhold(space, kernel.platform, pages, mapping);
             }
         });
     }

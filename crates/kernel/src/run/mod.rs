@@ -206,6 +206,7 @@ impl Kernel {
                     rseq::abort(self);
                 }
                 filesystem::disk::finish_writes(self);
+                memory::review_code(self);
                 // This step may itself have armed a timer, which the thread's next call must not pass.
                 self.quiet_until = self.quiet_until.min(self.timers.next());
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);

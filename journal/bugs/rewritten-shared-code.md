@@ -1,0 +1,13 @@
+# Shared code was swept only once
+
+**How it showed.** A page of shared memory ran, and was then given a `rdrand` through a second mapping. One seed printed a new number in each run.
+
+**Cause.** A page was swept again only after a store to its own address, and not even then if it was shared.
+
+**Fix.** While a swept page shows a file or shared memory, every writable view of it in its process is read-only until the next store, and a new view undoes the sweep. After a call has written to the file, or another process has run, the bytes are compared (`kernel/src/memory/aliases.rs`). A private view then takes a trap. A shared one can't, so the run stops by name, as it does if the instruction is there from the start. Pages that a growing file brought into a mapping were never swept at all, and now are.
+
+**Test.** `shared_code_is_swept_again_however_it_is_rewritten` in `processor.rs`, and the test after it.
+
+**Cost.** Two faults and a sweep for each change of such a page, and a hash of each such page whenever the host comes back to its process. Not measured on a real runtime that maps its code twice.
+
+**Left.** The gaps of [private code](unswept-code.md) are gaps here too. A failed sync of the very file that holds the code can lift a guard.

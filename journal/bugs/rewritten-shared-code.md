@@ -8,6 +8,6 @@
 
 **Test.** `shared_code_is_swept_again_however_it_is_rewritten` in `processor.rs`, and the test after it.
 
-**Cost.** Two faults and a sweep for each change of such a page, and a hash of each such page whenever the host comes back to its process. Not measured on a real runtime that maps its code twice.
+**Cost.** Two faults and a sweep for each change of such a page, and a hash of each such page whenever the host comes back to its process. A stress program with 90,000 such changes and 10,000 pages took 21 s of CPU time. Not measured on a real runtime that maps its code twice.
 
 **Left.** The gaps of [private code](unswept-code.md) are gaps here too. A failed sync of the very file that holds the code can lift a guard.

@@ -91,6 +91,22 @@ fn a_copy_of_a_log_is_not_written_again() {
     }
 }
 
+#[test]
+fn half_a_line_that_was_copied_is_matched_whole_once_it_is_completed() {
+    let after = |copy: &str| format!("cd /var/log/db; echo check: FALSE > log; {copy}");
+    for copy in [
+        "head -c 9 log > log.1; echo ILED >> log.1",
+        "dd if=log of=log.1 bs=1 count=9; printf ILED >> log.1",
+        "head -c 9 log > /tmp/new; echo ILED >> /tmp/new; mv /tmp/new log.1",
+    ] {
+        assert_seen("/var/log/db", &after(copy));
+    }
+    run("/var/log/db", &after("head -c 9 log > log.1; echo ILED > log.1"), "").1.expect(0);
+    restart_with("mv log old; head -c 2 old > log", "echo >> log")
+        .expect(1)
+        .says("never ready again");
+}
+
 /// A server whose second start does `rotate` and `then`, and has 5 s to log that it is up.
 fn restart_with(rotate: &str, then: &str) -> Ended {
     let bench = Bench::default();

@@ -43,7 +43,7 @@ pub struct Logs {
 #[derive(Default)]
 struct Tail {
     text: Vec<u8>,
-    /// How much of it has been recorded as if it were a line, because its writer failed.
+    /// How much of it has been recorded as if it were a line, because its writer failed, or is a copy.
     cut_bytes: usize,
     /// The offset in the file at which it would go on.
     end: u64,
@@ -65,6 +65,21 @@ struct Unfinished {
 impl Logs {
     fn has(&self, file: &Dentry) -> bool {
         self.files.contains(&file.number)
+    }
+
+    /// `bytes` are no news. If they end in half a line, it is like one that was cut: news may complete it.
+    fn pass_over(&mut self, file: u64, offset: u64, bytes: &[u8]) {
+        if bytes.is_empty() || self.unfinished.contains_key(&file) {
+            return;
+        }
+        let last_line = bytes.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+        let goes_on = |tail: &Tail| tail.end == offset && last_line.len() == bytes.len();
+        let mut text = self.tails.remove(&file).filter(goes_on).unwrap_or_default().text;
+        text.extend(last_line.iter().take(MAX_REJOINED_BYTES.saturating_sub(text.len())));
+        if !text.is_empty() {
+            let (cut_bytes, end) = (text.len(), offset + bytes.len() as u64);
+            self.tails.insert(file, Tail { text, cut_bytes, end });
+        }
     }
 }
 
@@ -277,15 +292,14 @@ pub fn is_own_old_output(kernel: &mut Kernel, pipe: u64, bytes: &[u8]) -> bool {
 }
 
 fn add_new_parts(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
-    let range = offset..offset + bytes.len() as u64;
-    for new in kernel.filesystem.logs.copies.new_parts(file.number, range) {
-        add_bytes(
-            kernel,
-            file,
-            new.start,
-            &bytes[(new.start - offset) as usize..(new.end - offset) as usize],
-        );
+    let part = |from: u64, to: u64| &bytes[(from - offset) as usize..(to - offset) as usize];
+    let (mut done, end) = (offset, offset + bytes.len() as u64);
+    for new in kernel.filesystem.logs.copies.new_parts(file.number, offset..end) {
+        kernel.filesystem.logs.pass_over(file.number, done, part(done, new.start));
+        add_bytes(kernel, file, new.start, part(new.start, new.end));
+        done = new.end;
     }
+    kernel.filesystem.logs.pass_over(file.number, done, part(done, end));
 }
 
 /// If `bytes` complete a line that was cut, its rest is recorded as a line, and then the whole.
@@ -299,7 +313,7 @@ fn add_bytes(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
     if tail.cut_bytes > 0 {
         let newline = bytes.iter().position(|&byte| byte == b'\n');
         if tail.text.len() + newline.unwrap_or(bytes.len()) >= MAX_REJOINED_BYTES {
-            kernel.stop("LongLogLine", "a line of a log has over 1 MiB, and a writer of it failed");
+            kernel.stop("LongLogLine", "a line of a log has over 1 MiB, and was cut or copied");
         } else if let Some(newline) = newline {
             done = newline + 1;
             hold_or_record(kernel, file, offset, &bytes[..done]);

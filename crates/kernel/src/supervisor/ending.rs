@@ -11,6 +11,8 @@ use crate::signal::{Signal, job};
 
 /// How long a program may take to give up after an error from the disk.
 const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
+/// An exit that comes this soon after an error answers it, even if the fault is over.
+const AT_ONCE: Span = Span::from_millis(10);
 
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]
@@ -18,6 +20,15 @@ pub struct DiskError {
     pub at: Instant,
     /// The end of that fault, or of a repair that is under way if that comes later.
     pub fault_ends: Instant,
+    /// The process that made the call, and its parent, which may be a wrapper.
+    pub met_by: [Pid; 2],
+}
+
+impl DiskError {
+    /// Whether `pid`, which exits with 0 `now`, may be giving up, and has not just done its work.
+    fn may_have_stopped(&self, pid: Pid, now: Instant) -> bool {
+        self.met_by.contains(&pid) && now <= self.fault_ends.max(self.at + AT_ONCE)
+    }
 }
 
 /// The power fails while `pid` lives.
@@ -76,7 +87,11 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 fn record_last_words(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let bytes = &core::mem::take(&mut kernel.process_of(pid).last_words);
     if !bytes.is_empty() && (status.is_crash() || matches!(status, Status::Exited(1..))) {
-        let ancestor = view(kernel, place).0.pid().unwrap_or(kernel.process_of(pid).parent).0;
+        // A probe is meant to fail for a while, and its reason is not the service's.
+        let ancestor = match readiness::is_probing(kernel, place, pid) {
+            true => pid.0,
+            false => view(kernel, place).0.pid().unwrap_or(kernel.process_of(pid).parent).0,
+        };
         kernel.record_event(Event::LastWords { process: pid.0, ancestor, bytes });
     }
 }
@@ -120,11 +135,12 @@ fn note_lost_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     {
         let process = kernel.process_of(pid);
         let is_daemon = process.parent == Pid::INIT || process.session == pid;
+        let has_given_up = status != Status::Exited(0) || error.may_have_stopped(pid, kernel.now);
         let service = service(kernel, place);
         service.start.lost_child_to = Some(error);
-        service.start.lost_children.insert(pid);
+        service.start.lost_children.extend(has_given_up.then_some(pid));
         service.has_had_daemon |= is_daemon;
-        if job::is_in_background(kernel, pid) {
+        if has_given_up && job::is_in_background(kernel, pid) {
             note_lost_job(kernel, place, pid);
         }
     }

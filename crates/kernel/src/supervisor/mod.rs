@@ -123,7 +123,9 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     let ends =
         [HostFault::Disk(fault), HostFault::Repair].map(|it| kernel.supervisor.faults.until(it));
     let fault_ends = ends.into_iter().flatten().fold(at, Instant::max);
-    service::service(kernel, place).start.disk_error = Some(ending::DiskError { at, fault_ends });
+    let error =
+        ending::DiskError { at, fault_ends, met_by: [kernel.pid(), kernel.process().parent] };
+    service::service(kernel, place).start.disk_error = Some(error);
 }
 
 /// The places in the plan of the processes whose code can run.

@@ -7,7 +7,8 @@ Four deaths for any reason left a seed without a result until `--retry`. This is
 **Fix.** An experiment with a control. After two deaths, the next worker first makes a run that has had a result before, and then waits for one or two
 leases. Only a death after that counts, and three such set the seed aside. To try the seed on the submitter was ruled out, since a seed that really
 kills would then end the sweep. Something that kills a worker three times just after its control run, and never during one, still can't be told from
-the seed.
+the seed, and by no rule could be: both leave the same records, so a rule that spared this seed would let one that really kills take every worker. No
+answer is wrong, since the seed is named, the sweep exits with 4, and `--retry` runs it again.
 
 **Test.** `a_seed_outlasts_any_number_of_workers_that_would_have_died_of_any_seed` in `tests/tests/workers.rs`.
 

@@ -112,7 +112,8 @@ fn an_error_of_the_real_disk_while_a_run_is_judged_is_no_failure_of_the_run() {
 
 #[test]
 fn nor_is_one_while_an_input_is_read_the_users_mistake() {
-    fail_reads_of("ld.so.cache", &["-f", "-b", "execve"]);
+    // Only this file's reads count, since the real linker's number of reads depends on the machine.
+    fail_reads_of("ld.so.cache", &["-f", "-b", "execve", "-P", "/etc/ld.so.cache"]);
 }
 
 fn fail_reads_of(file: &str, options: &[&str]) {
@@ -120,7 +121,7 @@ fn fail_reads_of(file: &str, options: &[&str]) {
     bench.write("s.yaml", alone("/bin/echo", "hello") + "checks: [{ must_print: hello }]");
     let struck = (1..=12).filter(|number| {
         let mut run = std::process::Command::new("strace");
-        run.args(options).args("-y -qq -o calls -e trace=pread64 -e".split(' '));
+        run.args(options).args("-y -qq -o calls -e signal=none -e trace=pread64 -e".split(' '));
         run.arg(format!("inject=pread64:error=EIO:when={number}")).arg(binary("tidelock"));
         run.args(format!("run s.yaml --workers 1 --out run{number}").split(' '));
         let ended = execute(

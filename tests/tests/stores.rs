@@ -257,6 +257,30 @@ fn no_command_takes_a_rotten_trace_for_finished_unless_it_is_told_not_to_look() 
 }
 
 #[test]
+fn a_repair_makes_again_every_seed_of_a_batch_whose_index_is_damaged() {
+    let bench = checkouts(&[("a", "one")]);
+    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
+    // Whether runs are batched depends on the machine's speed, so this batch is made by hand.
+    (1..=3).for_each(|it| fs::remove_dir_all(bench.path(format!("store/seeds/{it}"))).unwrap());
+    bench.write(&format!("store/batches/0/1..3.6.{}", "0".repeat(64)), "rotten");
+    bench.tidelock(&format!("{SWEEP} 9 --verify")).expect(0).says("4 passed");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("4 runs");
+}
+
+#[test]
+fn a_sweep_that_keeps_only_failures_still_replaces_a_rotten_trace() {
+    let bench = checkouts(&[("a", "one")]);
+    bench.tidelock(&format!("{SWEEP} 1 --keep-failing-only")).expect(0);
+    bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    ["store/seeds/1", "store/seeds/2"].iter().for_each(|seed| rot(&bench, seed));
+    let repair = bench.tidelock(&format!("{SWEEP} 3 --verify --keep-failing-only"));
+    repair.expect(0).says("2 passed, 1 screened");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("2 runs");
+}
+
+#[test]
 fn a_branch_and_an_input_that_only_it_has_read_are_repaired() {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/sh", "-c 'read line < /scenario/conf; exit 1'"));

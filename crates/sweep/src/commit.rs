@@ -106,7 +106,9 @@ impl<'a> PendingCommit<'a> {
         }
         // The first run of a sampled seed is kept in case the second differs.
         let has_failed = manifest.verdict.outcome.is_failure();
-        differs || !finished.is_rerun && (policy.keeps_passing || has_failed || policy.samples(run))
+        let is_wanted = policy.keeps_passing || has_failed || policy.samples(run);
+        // A run that has had a digest is made again, other than to compare, only for its trace.
+        differs || !finished.is_rerun && (is_wanted || digest.is_some())
     }
 
     async fn moments(&self, finished: &FinishedRun) -> Result<Vec<Moment>> {

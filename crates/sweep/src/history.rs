@@ -199,7 +199,10 @@ impl History {
         match self.state() {
             State::Diverged(_) => None,
             State::Pending | State::Waiting(_) | State::SetAside(_) => Some(Need::Result),
-            State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
+            State::Screened(_) => {
+                let has_lost_a_trace = self.results().any(|result| !result.parts.is_empty());
+                (policy.keeps_passing || has_lost_a_trace).then_some(Need::Result)
+            }
             State::Finished(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)

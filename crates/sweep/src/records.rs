@@ -47,6 +47,19 @@ pub(crate) fn merge(survey: &mut Survey, histories: impl IntoIterator<Item = His
     }
 }
 
+/// A batch that can't be read is noted under its first seed, but may have held any of the `requested`
+/// seeds that its key spans.
+pub(crate) fn spread_damage(survey: &mut Survey, requested: &Seeds) {
+    let mut lost = Vec::new();
+    for object in survey.values().flat_map(|history| &history.damaged_objects) {
+        let problem = Error::Damaged(object.key.clone()).to_string();
+        let damage = vec![Damage { problem, incomplete: None }];
+        let seeds = seeds_of(&object.key).into_iter().flat_map(|seeds| requested.0.range(seeds));
+        lost.extend(seeds.map(|&it| History { damage: damage.clone(), ..History::of(it.into()) }));
+    }
+    merge(survey, lost);
+}
+
 /// The seeds that the record object at `key` may hold. `None` if `key` is not that of a record
 /// object.
 fn seeds_of(key: &str) -> Option<RangeInclusive<u64>> {

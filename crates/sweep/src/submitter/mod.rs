@@ -90,9 +90,13 @@ impl Submitter {
         repairs_all: bool,
     ) -> Result<Self> {
         let sweep = sweep.patient();
-        let is_successor = sweep.requested().await?.0.is_superset(&seeds.0);
+        let requested = sweep.requested().await?;
+        let is_successor = requested.0.is_superset(&seeds.0);
         sweep.request(seeds).await?;
         let mut survey = sweep.survey_noting_rot((!repairs_all).then_some(seeds)).await?;
+        if repairs_all {
+            records::spread_damage(&mut survey, &requested);
+        }
         survey.retain(|name, history| {
             let is_damaged = !history.damage.is_empty() && history.need(&policy).is_some();
             policy.notes_moments |=

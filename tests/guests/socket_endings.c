@@ -42,6 +42,18 @@ static void resets(int family) {
     SHOW(recvmmsg(client, &entry, 1, 0, NULL));
     SHOW(entry.msg_len);
 
+    SECTION("but a batch that has begun keeps its bytes");
+    doomed(family, &client, &server);
+    write(server, "head", 4), await(client, POLLIN);
+    if (MUST(fork()) == 0) {
+        close(server);
+        SHOW(recvmmsg(client, &entry, 1, MSG_WAITALL, NULL));
+        SHOW(entry.msg_len);
+        _exit(0);
+    }
+    while (count(client, FIONREAD) > 0) usleep(1000);
+    write(server, "body", 4), close(server), wait(NULL);
+
     SECTION("a read that waits for all, and has its first part when the rest comes with a reset");
     doomed(family, &client, &server);
     write(server, "head", 4), await(client, POLLIN);
@@ -69,6 +81,24 @@ static void owed_bytes(void) {
     await(server, POLLIN), close(server), await(client, 0);
     SHOW(count(client, SIOCOUTQ) > 0);
     SHOW(count(client, SIOCOUTQNSD) > 0);
+
+    SECTION("a disconnect skips the peer's window, which is then owed");
+    tcp_pair(&client, &server);
+    MUST(connect(client, &(struct sockaddr){AF_UNSPEC}, 16));
+    SHOW(count(client, SIOCOUTQ) > 30000);
+    SHOW(count(client, SIOCOUTQNSD) > 30000);
+    int fresh = socket(AF_INET, SOCK_STREAM, 0);
+    for (int round = 0; round < 3; round++) {
+        SHOW(count(fresh, SIOCOUTQ));
+        SHOW(count(fresh, SIOCOUTQNSD));
+        MUST(connect(fresh, &(struct sockaddr){AF_UNSPEC}, 16));
+    }
+    struct sockaddr_in nobody = {AF_INET, htons(1), {htonl(INADDR_LOOPBACK)}};
+    for (int round = 0; round < 2; round++) {
+        SHOW(connect(fresh, (void *)&nobody, sizeof nobody));
+        SHOW(count(fresh, SIOCOUTQ));
+        SHOW(count(fresh, SIOCOUTQNSD));
+    }
 }
 
 static void messages(void) {

@@ -155,14 +155,14 @@ fn recvmmsg(
 ) -> SyscallResult {
     let deadline = timeout::after(kernel, timeout, Timespec::span)?;
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
+    // Alone of the calls that receive, this one begins with an error, before the data that has arrived.
+    if !kernel.call().has_blocked
+        && !flags.contains(MessageFlags::ERROR_QUEUE)
+        && let Some(errno) = socket.endpoint.take_error(kernel)
+    {
+        return Err(errno.into());
+    }
     let received = run_batch(kernel, entries, count, |kernel, header, index| {
-        // Alone of the calls that receive, this one gives an error before the data that has arrived.
-        if index == 0
-            && !flags.contains(MessageFlags::ERROR_QUEUE)
-            && let Some(errno) = socket.endpoint.take_error(kernel)
-        {
-            return Err(errno.into());
-        }
         let has_enough = index > 0 && flags.contains(MessageFlags::WAIT_FOR_ONE);
         let flags = flags | MessageFlags::dont_wait_if(has_enough);
         let moved = receive_message(kernel, &socket, header, flags).inspect_err(|error| {

@@ -52,6 +52,8 @@ pub struct Socket {
     pub connecting: bool,
     /// It never will, because the connection was over and `shutdown` came first: `SS_DISCONNECTING`.
     pub disconnecting: bool,
+    /// `SIOCOUTQ` and `SIOCOUTQNSD` while it is fresh.
+    pub owed: [u32; 2],
     /// Its entry in the stack's timers.
     pub deadline: Instant,
     /// Whether it is in the table of connections, and in each of the stack's queues.
@@ -81,6 +83,7 @@ impl Socket {
             user_events: UserEvents::default(),
             connecting: false,
             disconnecting: false,
+            owed: [0; 2],
             deadline: Instant::NEVER,
             hashed: false,
             announced: false,

@@ -60,6 +60,8 @@ impl Stack {
             Kind::Stream(connection) => connection.queues(options),
             Kind::Datagram(receive_queue) => receive_queue.queues(options),
             Kind::Fresh | Kind::Listener(_) => Queues {
+                unacknowledged: self.sockets[id].owed[0] as usize,
+                unsent: self.sockets[id].owed[1] as usize,
                 send_capacity: options
                     .send_buffer_bytes
                     .unwrap_or(options.initial_send_buffer_bytes),

@@ -122,6 +122,11 @@ impl Sender {
         self.abandoned.unwrap_or(((end - self.snd_una) as u32, (end - self.snd_nxt) as u32))
     }
 
+    /// The widest window that the peer has offered.
+    pub fn widest_window_bytes(&self) -> u32 {
+        self.max_snd_wnd
+    }
+
     pub fn fin_is_acknowledged(&self) -> bool {
         self.snd_una > self.write_seq
     }

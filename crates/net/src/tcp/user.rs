@@ -104,6 +104,10 @@ impl Connection {
         }
     }
 
+    pub fn peers_widest_window_bytes(&self) -> u32 {
+        self.sender.widest_window_bytes()
+    }
+
     pub fn has_fin(&self) -> bool {
         self.receiver.is_finished()
     }

@@ -6,6 +6,6 @@
 
 **Fix.** The error is taken. A peek that would wait for all stops the run by name, since Linux repeats the same bytes until the buffer is full.
 
-**Test.** `cut_short` in `tests/guests/io_uring_sockets.c`.
+**Test.** `cut_short` in `tests/guests/io_uring_sockets.c`, and `a_peek_that_has_to_wait_for_the_rest_stops_the_run`.
 
 **Cost.** Nothing.

@@ -19,8 +19,19 @@ static int close_a_chain(void) {
     return read(ends[0], &last, 1);
 }
 
+// Waits for all of `length` bytes, of which four come.
+static int peek_at(int length) {
+    Ring ring = open_ring(4, 0);
+    int ends[2];
+    char bytes[8];
+    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), MUST(write(ends[1], "half", 4));
+    QUEUE(&ring, 1, RECV, .fd = ends[0], .addr = AT(bytes), .len = length, .msg_flags = MSG_PEEK | MSG_WAITALL);
+    return expect(&ring, "peek", 1) != length;
+}
+
 int main(int count, char **arguments) {
     if (count > 1 && !strcmp(arguments[1], "chain")) return close_a_chain();
+    if (count > 1 && !strcmp(arguments[1], "peek")) return peek_at(atoi(arguments[2]));
     Ring ring = open_ring(4, count > 1 ? IORING_SETUP_SQPOLL : 0);
     if (count > 1) {
         IN_CHILD(DO(&ring, NOP));

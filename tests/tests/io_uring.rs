@@ -72,6 +72,14 @@ fn using_a_fixed_buffer_whose_pages_are_no_longer_there_stops_the_run() {
 }
 
 #[test]
+fn a_peek_that_has_to_wait_for_the_rest_stops_the_run() {
+    let bench = Bench::with_program("ring_reader");
+    let peek = |bytes| bench.run(&alone("./ring_reader", &format!("peek {bytes}")), bytes, "");
+    peek("4").expect(0);
+    peek("8").expect(3).says("io_uring_enter:MSG_PEEK+MSG_WAITALL");
+}
+
+#[test]
 fn a_long_chain_of_rings_closes_without_overflowing_the_kernels_stack() {
     Bench::with_program("ring_reader").run(&alone("./ring_reader", "chain"), "run", "").expect(0);
 }

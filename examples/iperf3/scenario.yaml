@@ -13,6 +13,6 @@ hosts:
       - { path: iperf3, args: -c server -t 5 -O 1 -T down --reverse --parallel 4, start_time: 15s }
       - { path: iperf3, args: -c server -t 5 -T udp --udp --bitrate 20M, start_time: 30s }
 checks:
-  - { must_print: '^up: .* [KM]bits/sec +receiver', hosts: client }
-  - { must_print: '^down: +\[SUM\] .* [KM]bits/sec +receiver', hosts: client }
-  - { must_print: '^udp: .* [KM]bits/sec .* +receiver', hosts: client }
+  - { must_print: '^up: .* \d{2,3}(\.\d)? Mbits/sec +receiver', hosts: client }
+  - { must_print: '^down: +\[SUM\] .* \d{2,3}(\.\d)? Mbits/sec +receiver', hosts: client }
+  - { must_print: '^udp: .* ([5-9]|[12]\d)\.\d+ Mbits/sec .* +receiver', hosts: client }

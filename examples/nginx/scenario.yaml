@@ -13,4 +13,5 @@ hosts:
     processes:
       - { path: ./fetch.sh, start_time: 5s }
 checks:
+  - { deadline: 2 min, hosts: client }
   - { must_print: '^15 downloads were intact$', hosts: client }

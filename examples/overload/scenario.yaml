@@ -19,4 +19,5 @@ faults:
   - { do: throttle, hosts: server, at: 12s, for: 1s, cpu_speed: 20 MHz }
 
 checks:
+  - { hosts: client, must_print: '^step 3: 400 requests a second, at most \d{2,} waiting' }
   - { hosts: client, must_print: '^step 6: 100 requests a second' }

@@ -1,5 +1,5 @@
 # Redis with a replica and three Sentinels. The primary is killed, and the replica takes over.
-general: { stop_time: 5 min, stop_after: client }
+general: { stop_time: 2 min, stop_after: client }
 host_option_defaults: { latency: 1ms..10ms }
 hosts:
   primary:

@@ -12,3 +12,5 @@ admitted beside one of another store, and `store status` names those that wait f
 
 **Cost.** A new file in a node's folder. If all nodes start together with disks of two stores, all wait until somebody empties those that are unwanted.
 A backup that was taken before this fix has no such file, and is taken for an old disk.
+That is **still open**, and `tests/known_bugs/lost/unmarked-backup/run.sh` shows it. A node can read the time from its monitor's first map
+(`ceph-kvstore-tool … get monmap 1`, then `monmaptool --print`). That was tried and works on one node, but has yet to be tested in a whole store.

@@ -11,6 +11,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
+- [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
 - [bind-shows-home](bind-shows-home.md): An image saw the whole of the scenario's folder, and of a bind's parent
 - [bind-uploads-unread](bind-uploads-unread.md): A sweep uploaded bound files that no guest opened
 - [bind-zero-exhausted](bind-zero-exhausted.md): All addresses shared one set of ephemeral ports
@@ -23,21 +25,30 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [burst-aborts-osds](burst-aborts-osds.md): A burst of writes ran small OSDs out of space (K75)
 - [busy-poller-freezes](busy-poller-freezes.md): A poller that computed in each round froze all hosts
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
+- [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
 - [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
+- [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
+- [counted-emulated-spin](counted-emulated-spin.md): A counted spin with an emulated instruction crawled in silence
 - [counted-fault-flags](counted-fault-flags.md): A counted fault's handler saw spoilt flags
 - [counted-splits-mappings](counted-splits-mappings.md): Scattered generated code ran out of real mappings when counted
+- [counted-string-whole](counted-string-whole.md): Nothing interrupted a long string instruction
 - [counted-undecodable](counted-undecodable.md): Counted, two kinds of bad instruction gave the wrong signal (K84)
+- [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
+- [daemon-job-slowed](daemon-job-slowed.md): Open: a daemon's job is taken for a wait
 - [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
+- [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
+- [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
@@ -47,41 +58,56 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [diff-misses-discarded-data](diff-misses-discarded-data.md): `diff` called runs identical that moved different data (K76)
 - [direct-read-cached](direct-read-cached.md): The device seemed to hold the pages that a failed sync had lost
 - [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
+- [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
+- [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
+- [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
 - [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
 - [failed-read-passes](failed-read-passes.md): `no_lost_writes` passed when the final read failed
+- [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
 - [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
 - [finished-before-synced](finished-before-synced.md): A seed was reported before its record was synced
+- [finished-job-reruns-step](finished-job-reruns-step.md): A step was run again for a background job that had done its work
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
+- [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
+- [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
+- [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
+- [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
+- [fourth-outcome](fourth-outcome.md): `results --json` gave an outcome that scripts don't know
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
+- [fuzz-claim-stale](fuzz-claim-stale.md): The promise about bad input rested on old fuzzing (K70)
 - [gate-port-starved](gate-port-starved.md): A few idle connections silenced a store node
 - [gate-test-race](gate-test-race.md): A test of the gate raced with the nodes that it watched (K46)
+- [gdb-prints-controls](gdb-prints-controls.md): gdb sent a stranger's control characters to the terminal (K86)
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
+- [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
+- [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
 - [history-check-waits](history-check-waits.md): The history check waits for a whole store before it empties a disk (K58)
 - [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
 - [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
+- [holes-take-hours](holes-take-hours.md): Holes took hours to check (K21)
 - [hunt-drops-failure](hunt-drops-failure.md): A hunt stored a failure, and exited with 0
 - [hunt-drops-faults](hunt-drops-faults.md): A hunt dropped the scenario's own faults
 - [hunt-ends-detached](hunt-ends-detached.md): A hunt that ended deleted a detached sweep's jobs
@@ -91,23 +117,30 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [hunt-never-begins](hunt-never-begins.md): Chaos waited for a spare that never started
 - [hunt-overspends](hunt-overspends.md): Runs without a result cost a hunt nothing
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
+- [image-names-file](image-names-file.md): An image's own command showed it a file of the project
 - [image-run-writable](image-run-writable.md): An image's `/run` was writable by all, and it got a `/var/tmp` that it lacked
 - [image-uploads-file](image-uploads-file.md): An image's `PATH` made a sweep upload any file
+- [import-drops-options](import-drops-options.md): `import` still dropped some things in silence
 - [import-drops-silently](import-drops-silently.md): `import` changed four things in silence
 - [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
+- [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
+- [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
+- [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
+- [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
+- [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
@@ -116,26 +149,37 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
+- [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
+- [nested-search-misjudged](nested-search-misjudged.md): The linker's search within a search was missed, or seen where there was none
+- [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
+- [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` can take one bug for another that ends alike (K23, open)
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
+- [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
+- [patches-can-be-read](patches-can-be-read.md): Open: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
+- [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
+- [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
+- [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
+- [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe, or of an earlier command
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
+- [process-corners](process-corners.md): Rare requests that get another answer than on Linux: open
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
@@ -148,6 +192,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
+- [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever
@@ -157,12 +202,17 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
+- [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
+- [ring-keeps-reset](ring-keeps-reset.md): A ring's `MSG_WAITALL` left a reset for the next call, which Linux forgets
 - [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
+- [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
+- [segment-selector](segment-selector.md): A segment selector gave two digests
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
@@ -180,40 +230,59 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
+- [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker can store one job of old files in a store that kept only its head
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
+- [store-fills-disk](store-fills-disk.md): A small store could fill the disk, or earn any budget (K21)
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
+- [store-names-millions](store-names-millions.md): A store that named ten million seeds took 2 GB (K21)
+- [store-tests-guess](store-tests-guess.md): A store's writer can test a guess at the submitter's file (K21, open)
+- [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
+- [symbol-draws](symbol-draws.md): A symbol can draw on the terminal through gdb (K86, open)
 - [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
+- [terminal-flow](terminal-flow.md): A key undid `tcflow`, and `TIOCNOTTY` left a job stopped
 - [test-project-corners](test-project-corners.md): Small differences that the Linux Test Project found
 - [tests-that-could-not-fail](tests-that-could-not-fail.md): Three things that the tests never compared
 - [tests-without-limits](tests-without-limits.md): A hang in a test blocked CI for ever, and tests depended on what else was installed
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
+- [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
+- [undefined-flags](undefined-flags.md): Open: undefined flags are the vendor's
+- [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
+- [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
+- [unswept-code](unswept-code.md): Open: generated code that the sweep misses
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
+- [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
 - [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
 - [vendor-results-silent](vendor-results-silent.md): `rsqrtps` and `rcpps` gave the vendor's own results
 - [verify-misdescribed](verify-misdescribed.md): The page on `verify` misdescribed its check of bandwidth (K72)
+- [verify-skips-new-seeds](verify-skips-new-seeds.md): `sweep --verify` ran no new seed, and passed
 - [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
 - [version-omits-translate](version-omits-translate.md): The version left out counted execution
 - [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
+- [volume-stays-moved](volume-stays-moved.md): After a reboot, a volume was not at its place
 - [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
 - [waiter-blamed](waiter-blamed.md): A process was blamed for waiting on a step that a fault had halted
 - [waiter-never-returns](waiter-never-returns.md): A server waited for ever for a sidecar that was shut down
+- [waiting-corners](waiting-corners.md): Four more small answers of sockets were not Linux's
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
+- [wild-stores](wild-stores.md): Open: a wild pointer can reach a neighbour, or the shim
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
+- [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
+- [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted

@@ -6,11 +6,9 @@ came back on one node, the gate took it for an old disk. But Ceph replaces the s
 **Cause.** The gate assumed that all disks of one plan have one history.
 
 **Fix.** Once its monitor has been in a quorum, a node writes the time at which the store was made to `store-created`, and publishes it. No monitor is
-admitted beside one of another store, and `store status` names those that wait for this reason.
+admitted beside one of another store, and `store status` names those that wait for this reason. A backup may be older than that file, and
+was at first taken for an old disk. So a node that lacks the file reads the time from its monitor's first map before it comes to the gate.
 
 **Tests.** `a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out` in `tests/tests/gate.rs`, and `monitors_of_two_stores_never_meet`.
 
 **Cost.** A new file in a node's folder. If all nodes start together with disks of two stores, all wait until somebody empties those that are unwanted.
-A backup that was taken before this fix has no such file, and is taken for an old disk.
-That is **still open**, and `tests/known_bugs/lost/unmarked-backup/run.sh` shows it. A node can read the time from its monitor's first map
-(`ceph-kvstore-tool … get monmap 1`, then `monmaptool --print`). That was tried and works on one node, but has yet to be tested in a whole store.

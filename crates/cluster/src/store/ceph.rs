@@ -17,6 +17,7 @@ use crate::Process;
 /// Ceph's tools wait for ever for a quorum.
 const TOOL_TIMEOUT_S: &str = "60";
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
+const MONITOR_TOOL: &str = "ceph-kvstore-tool rocksdb mon/store.db";
 
 #[derive(Clone)]
 pub struct Ceph {
@@ -131,8 +132,7 @@ impl Ceph {
 
     /// The monitor must not be running.
     pub fn freshness(&self) -> io::Result<Freshness> {
-        let tool = "ceph-kvstore-tool rocksdb mon/store.db";
-        let list = |prefix| self.run(&format!("{tool} list {prefix}"));
+        let list = |prefix| self.run(&format!("{MONITOR_TOOL} list {prefix}"));
         // A monitor that was stopped while it copied another's store throws all away as it starts.
         if String::from_utf8_lossy(&list("mon_sync")?).contains("in_sync") {
             return Ok(Freshness::default());
@@ -142,7 +142,7 @@ impl Ceph {
             if !keys.split_whitespace().any(|it| it == key) {
                 return Ok(0);
             }
-            self.run(&format!("{tool} get paxos {key} out paxos.value"))?;
+            self.run(&format!("{MONITOR_TOOL} get paxos {key} out paxos.value"))?;
             let bytes = fs::read(self.folder.join("paxos.value"))?.try_into();
             Ok(u64::from_le_bytes(bytes.map_err(|_| io::ErrorKind::InvalidData)?))
         };
@@ -170,6 +170,18 @@ impl Ceph {
     pub fn creation_time(&self) -> Option<String> {
         let map = &self.ask::<Value>("mon", json!({ "prefix": "mon_status" })).ok()?["monmap"];
         map["created"].as_str().filter(|_| map["epoch"].as_u64() > Some(0)).map(Into::into)
+    }
+
+    /// The same, from the disk of a monitor that is not running.
+    pub fn stored_creation_time(&self) -> io::Result<Option<String>> {
+        let versions = self.run(&format!("{MONITOR_TOOL} list monmap"))?;
+        if !String::from_utf8_lossy(&versions).split_whitespace().any(|it| it == "1") {
+            return Ok(None);
+        }
+        self.run(&format!("{MONITOR_TOOL} get monmap 1 out monmap.first"))?;
+        let map = self.run("env TZ=UTC monmaptool --print monmap.first")?;
+        let map = String::from_utf8_lossy(&map);
+        Ok(map.lines().find_map(|line| line.strip_prefix("created ")).map(Into::into))
     }
 
     /// Since the monitor started.

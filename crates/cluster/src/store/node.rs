@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use tidelock_untrusted::{Directory, private};
 
-use super::ceph::Ceph;
+use super::ceph::{Ceph, Freshness};
 use super::configuration::{self, GATEWAY};
 use super::health::Condition;
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
@@ -157,8 +157,17 @@ impl Node {
             ceph.run(&format!("monmaptool {options} --fsid {fsid}{monitors} monmap"))?;
             ceph.run(&format!("ceph-mon --mkfs -i {index} --monmap monmap --mon-data mon.new"))
         })?;
-        let at_gate = Stage::MonitorAtGate(self.ceph.freshness()?);
-        let has_successors = std::mem::take(&mut self.successors.of_monitor).load(Relaxed);
+        let freshness = self.ceph.freshness()?;
+        let at_gate = Stage::MonitorAtGate(freshness);
+        let mut has_successors = std::mem::take(&mut self.successors.of_monitor).load(Relaxed);
+        if self.status.get().lineage.is_none()
+            && freshness != Freshness::default()
+            && let Some(time) = self.ceph.stored_creation_time()?
+        {
+            self.mark(time)?;
+            // Those that were seen may be of another store.
+            has_successors = false;
+        }
         if !has_successors && !self.status.get().is_trusted {
             self.enter(at_gate);
             self.wait_until(|node| node.passes_monitor_gate(at_gate))?;
@@ -168,14 +177,19 @@ impl Node {
             .push(self.ceph.start("ceph-mon", &format!("-i {index} --keyring mon/keyring"))?);
         self.wait_until(|node| node.ceph.quorum().is_some())?;
         while self.status.get().lineage.is_none() {
-            let Some(time) = self.ceph.creation_time() else {
-                self.rest()?;
-                continue;
-            };
-            private::write(&self.ceph.folder.join(CREATED), time + "\n")?;
-            let lineage = read_lineage(&self.ceph.folder)?;
-            self.status.change(|status| status.lineage = lineage);
+            match self.ceph.creation_time() {
+                Some(time) => self.mark(time)?,
+                None => self.rest()?,
+            }
         }
+        Ok(())
+    }
+
+    /// Notes which store the folder belongs to.
+    fn mark(&self, creation_time: String) -> io::Result<()> {
+        private::write(&self.ceph.folder.join(CREATED), creation_time + "\n")?;
+        let lineage = read_lineage(&self.ceph.folder)?;
+        self.status.change(|status| status.lineage = lineage);
         Ok(())
     }
 

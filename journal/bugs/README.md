@@ -13,6 +13,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
+- [binary-too-large](binary-too-large.md): The fixes took the binary over its limit of 48 MiB
 - [bind-shows-home](bind-shows-home.md): An image saw the whole of the scenario's folder, and of a bind's parent
 - [bind-uploads-unread](bind-uploads-unread.md): A sweep uploaded bound files that no guest opened
 - [bind-zero-exhausted](bind-zero-exhausted.md): All addresses shared one set of ephemeral ports
@@ -229,6 +230,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
+- [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker can store one job of old files in a store that kept only its head
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were

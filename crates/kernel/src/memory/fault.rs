@@ -3,7 +3,10 @@
 
 use core::ops::Range;
 
-use linux_raw_sys::general::{BUS_ADRERR, RLIMIT_STACK, SEGV_ACCERR, SEGV_MAPERR, SIGBUS, SIGSEGV};
+use linux_raw_sys::general::{
+    BUS_ADRERR, RLIMIT_STACK, SEGV_ACCERR, SEGV_MAPERR, SIGBUS, SIGSEGV, UIO_MAXIOV,
+};
+use tidelock_protocol::call::{Kind, Pointee};
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::map::{admit, install};
@@ -11,6 +14,7 @@ use super::mapping::{Mapping, VmFlags};
 use super::{page_down, page_up};
 use crate::platform::{Exception, Protection};
 use crate::prelude::*;
+use crate::user::IoVec;
 
 /// A stack stops this far from the mapping below it.
 const STACK_GAP_BYTES: u64 = 256 * PAGE_BYTES;
@@ -46,6 +50,28 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
         },
     };
     Fault::Signal(Exception { signal: signal as i32, code: code as i32, ..exception })
+}
+
+/// Linux grows a stack when a call touches what lies below it. A call of ours can't go on after such a
+/// fault, so stacks are grown beforehand, to the buffers that its `arguments` name.
+#[cold]
+pub fn grow_stacks_to_buffers(kernel: &mut Kernel, kinds: &[Kind], arguments: &[u64; 6]) {
+    for (kind, pair) in kinds.iter().zip(arguments.windows(2)) {
+        let (address, length) = (pair[0], pair[1]);
+        let mut buffers = Vec::new();
+        match kind {
+            Kind::To(Pointee::Data) => buffers.push(IoVec { base: address, length }),
+            Kind::To(Pointee::IoVecs) if length <= UIO_MAXIOV.into() => {
+                buffers.resize(length as usize, IoVec::new_zeroed());
+                // If they can't be read, the call fails by itself.
+                let _ = kernel.user.overhear(address, buffers.as_mut_slice().as_mut_bytes());
+            }
+            _ => {}
+        }
+        for buffer in buffers.iter().filter(|buffer| buffer.length > 0) {
+            grow_stack(kernel, page_down(buffer.base));
+        }
+    }
 }
 
 /// Whether the present call has failed at an address to which Linux would have grown a stack.

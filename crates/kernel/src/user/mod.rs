@@ -99,6 +99,8 @@ pub struct UserMemory {
     admitter: Option<StoreAdmitter>,
     /// Whether any process has had generated code that is read-only only to see the next store.
     has_guarded_code: bool,
+    /// Whether any process has had a stack that was not mapped whole.
+    pub has_growing_stack: bool,
 }
 
 /// Makes the bytes writable, if they are read-only only so that the kernel sees the first store.
@@ -135,6 +137,7 @@ impl UserMemory {
             staged: Vec::new(),
             admitter: None,
             has_guarded_code: false,
+            has_growing_stack: false,
         }
     }
 

@@ -189,7 +189,8 @@ fn rare_requests_that_we_cannot_obey_stop_the_host_by_name() {
     let below_a_stack = |main: &Thread| {
         let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN;
         let stack = call!(main, mmap(0, 4096, PROT_READ | PROT_WRITE, flags)).unwrap();
-        start!(main, getcwd(stack - 8192, 4096)).blocks()
+        assert!(call!(main, getcwd(stack - 8192, 4096)).is_ok());
+        start!(main, uname(stack - (4 << 20))).blocks()
     };
     assert!(stop_of(below_a_stack).starts_with("StackNotGrown"));
 }

@@ -5,7 +5,7 @@ guesses. An entry tells how things stood when it was written. The book and [ARCH
 
 To understand the design, begin with [catching calls](interception.md), [when hosts run](scheduling.md) and [the trace's format](trace-format.md).
 
-[The list of bugs](bugs/README.md) has a short entry for each that has been found since 0.1.0.
+[The list of bugs](bugs/README.md) has a short entry for each that has been found since `b49ecbf`.
 
 ## Running unmodified programs
 

@@ -28,6 +28,7 @@ The machine had 32 cores and a load of 100 to 900, so times are long, and fewer 
 
 **One answer was wrong.** In the last run, `sweep --seeds 1..800 --verify` ended with "361 seeds": it left out those of which nothing was stored yet. It needs no fleet:
 after `--seeds 1..3`, `--seeds 1..9 --verify` said "3 seeds: 3 passed" and exited with 0. That came with the fixes before `bd070e5`; `0a6bfe8` and `b49ecbf` run all nine.
+[That is fixed](bugs/verify-skips-new-seeds.md).
 
 Nothing that had been confirmed was lost. The other two finds are about time, and load doesn't explain them: after every plain cut, writes had resumed within 18 s.
 

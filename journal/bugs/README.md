@@ -34,6 +34,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
+- [cleanup-hides-assertion](cleanup-hides-assertion.md): Open: a failed cleanup hides a server's assertion
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
@@ -137,6 +138,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
+- [linked-write-sigpipe](linked-write-sigpipe.md): Open: a write that is linked behind a worker's request raises `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
@@ -181,6 +183,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe, or of an earlier command
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [process-corners](process-corners.md): Rare requests that get another answer than on Linux: open
+- [quick-retry-reruns-step](quick-retry-reruns-step.md): Open: a step is run again for a job that retried quickly
+- [quiet-job-stays-down](quiet-job-stays-down.md): Open: a background server that gives up with 0 can stay down
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
@@ -193,6 +197,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
+- [repair-drops-trace](repair-drops-trace.md): Open: a repair that keeps only failures doesn't bring back a run whose record is damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections

@@ -34,7 +34,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
-- [cleanup-hides-assertion](cleanup-hides-assertion.md): Open: a failed cleanup hides a server's assertion
+- [cleanup-hides-assertion](cleanup-hides-assertion.md): A failed cleanup hid a server's assertion
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
@@ -65,6 +65,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
+- [earlier-command-blamed](earlier-command-blamed.md): Open: a script is blamed for the assertion of an earlier command
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
@@ -180,11 +181,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
-- [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe, or of an earlier command
+- [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [process-corners](process-corners.md): Rare requests that get another answer than on Linux: open
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): Open: a step is run again for a job that retried quickly
-- [quiet-job-stays-down](quiet-job-stays-down.md): Open: a background server that gives up with 0 can stay down
+- [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator

@@ -1,9 +1,12 @@
-# Open: a failed cleanup hides a server's assertion
+# A failed cleanup hid a server's assertion
 
-**How it shows.** Under a `restart` policy, `server 2> log; status=$?; rm pid 2> /dev/null; exit $status` passes, though the server has failed an assertion. With `rm -f` the run fails, as it should.
+**How it showed.** Under a `restart` policy, `server 2> log; status=$?; rm pid; exit $status` passed, though the server had failed an assertion.
 
-**Cause.** [A wrapper that passes on the status of a younger child](probe-blames-server.md) doesn't get the older one's reason. Both exit with 1, so nothing says whose status it is. The redirected complaint of `rm` counts as an error of its own.
+**Cause.** To spare [an earlier command](earlier-command-blamed.md), a wrapper that ended with the status of a younger child didn't get the older one's reason.
+Both exit with 1, so nothing says whose status it is.
 
-**Tried.** The rule before that one blamed a correct server for an earlier command. Nothing else has been tried.
+**Fix.** That rule is undone, since a false pass is worse than the false failure that it cured.
 
-**Script.** `tests/known_bugs/verdicts/cleanup-hides-assertion`.
+**Test.** `services::no_cleanup_hides_an_assertion`.
+
+**Cost.** That false failure is back, as a known bug.

@@ -1,9 +1,12 @@
-# Open: a background server that gives up with 0 can stay down
+# A background server that gave up with 0 stayed down
 
-**How it shows.** A job meets a full disk, and exits with 0 after 0.2 s. Meanwhile its launcher fails to write a file. The job is never started again, and the run passes. So it does if the error was a grandchild's.
+**How it showed.** A job met a full disk, and exited with 0 after 0.2 s. Meanwhile its launcher failed to write a file. The job was never started again, and the run passed.
+So it did if the error was a grandchild's.
 
-**Cause.** [A job that exits with 0 counts only if it or its child met the error](finished-job-reruns-step.md), and a service remembers only its latest error, in `DiskError::met_by`.
+**Cause.** [A job that exits with 0 counts only if it met the error](finished-job-reruns-step.md), and a service remembered only who had met its latest.
 
-**Tried.** Nothing yet. Each process could keep the latest error that it or a descendant has met.
+**Fix.** Each process has the latest error that it or a descendant has met.
 
-**Script.** `tests/known_bugs/verdicts/quiet-job-stays-down`.
+**Test.** The last two cases of `services::a_step_is_not_run_again_for_a_job_that_has_done_its_work`.
+
+**Cost.** A walk up the tree of processes at each error of the disk.

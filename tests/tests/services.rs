@@ -333,27 +333,35 @@ fn a_wrapper_has_the_reason_of_the_child_that_made_it_fail() {
 }
 
 #[test]
-fn a_server_is_not_blamed_for_the_assertion_of_a_probe_or_of_an_earlier_command() {
+fn a_server_is_not_blamed_for_the_assertion_of_a_probe() {
     let keys = format!("restart: on_failure, {RUNNING}");
     let probe = r#"ready: { run: 'python3 -c "import os; assert os.path.exists(\"up\")"' }"#;
     let script = "mkdir old && sleep 3 && exit 1; touch up; sleep 999";
     run(&shell(script, &format!("{keys}, {probe}")), "").0.expect(0);
-    let after_a_test = |then: &str| {
-        let test = r#"python3 -c "assert False" 2> /dev/null"#;
-        run(&shell(&format!("mkdir old || exec sleep 999; {test}; {then}"), &keys), "").0
-    };
-    after_a_test("cat missing || exit").expect(0);
-    after_a_test("cat missing; exit 3").expect(1).says("reporting a defect");
-    after_a_test("exit 1").expect(1).says("reporting a defect");
+}
+
+#[test]
+fn no_cleanup_hides_an_assertion() {
+    let keys = format!("restart: on_failure, {RUNNING}");
+    let server = r#"mkdir old || exec sleep 999; python3 -c "assert False" 2> /dev/null"#;
+    for then in ["exit 1", "cat missing; exit 3", "rm pid; exit 1", "rm pid 2> /dev/null; exit 1"] {
+        let (ended, _) = run(&shell(&format!("{server}; {then}"), &keys), "");
+        ended.expect(1).says("reporting a defect");
+    }
 }
 
 #[test]
 fn a_step_is_not_run_again_for_a_job_that_has_done_its_work() {
-    let save = "until echo x > f; do sleep 1; done";
+    let (save, quit) = ("until echo x > f; do sleep 1; done", "sleep 0.2; exit 0");
     for (script, starts) in [
         (format!("sleep 1 & {save}; sleep 1; wait"), "00"),
         (format!("({save}) & sleep 8; wait"), "00"),
         ("(echo x > f && sleep 999; exit 0) & sleep 0.5".into(), "00 05"),
+        (
+            format!("(echo x > f && sleep 999; {quit}) & sleep 0.1; echo 1 > pid; sleep 0.5"),
+            "00 05",
+        ),
+        (format!("( ( (echo x > f); exit) && sleep 999; {quit}) & sleep 0.5"), "00 05"),
     ] {
         let faults = "faults: [{ do: disk_full, at: 0s, for: 5s }]";
         let (ended, said) = run(&shell(&format!("date +%S; {script}"), ""), faults);

@@ -98,28 +98,12 @@ const REPORTS: [CrashFormat; 14] = [
 #[derive(Default)]
 pub struct Causes(BTreeMap<(u32, Instant), String>);
 
-/// The latest report of a descendant that has failed.
-struct Inherited {
-    at: Instant,
-    process: u32,
-    report: String,
-    /// The status of a younger descendant that has failed since, with words of its own.
-    later_status: Option<Status>,
-}
-
-impl Inherited {
-    /// Whether a wrapper that ends so has failed for this reason, and doesn't pass on a later failure.
-    fn explains(&self, at: Instant, status: Status) -> bool {
-        at <= self.at + WRAPPERS_DELAY && self.later_status != Some(status)
-    }
-}
-
 impl Causes {
     pub fn read(mut records: Cursor<'_>) -> Result<Self> {
         let mut lines = BTreeMap::<(u32, Stream), (Lines<()>, String)>::new();
         let mut reports = BTreeMap::new();
         // Whose output each descendant has written to, and for each of those the latest descendant's report.
-        let (mut owners, mut inherited) = (BTreeMap::new(), BTreeMap::<u32, Inherited>::new());
+        let (mut owners, mut inherited) = (BTreeMap::new(), BTreeMap::new());
         // Those of the process whose end is recorded next.
         let mut last_words = None;
         while let Some(entry) = records.read()? {
@@ -147,19 +131,10 @@ impl Causes {
                     let report = tails.find_map(|tail| last_report(&tail, status));
                     let has_failed = matches!(status, Status::Exited(1..));
                     let childs = inherited.remove(&process).filter(|_| has_failed);
-                    let childs = childs.filter(|it| it.explains(entry.at, status));
-                    let report = report.or(childs.map(|it| it.report));
-                    if let Some(owner) = owners.remove(&process).filter(|_| has_failed) {
-                        if let Some(report) = report.clone() {
-                            let latest =
-                                Inherited { at: entry.at, process, report, later_status: None };
-                            inherited.insert(owner, latest);
-                        } else if let Some(earlier) =
-                            inherited.get_mut(&owner).filter(|it| it.process < process)
-                        {
-                            earlier.later_status = Some(status);
-                        }
-                    }
+                    let childs = childs.filter(|&(at, _)| entry.at <= at + WRAPPERS_DELAY);
+                    let report = report.or(childs.map(|(_, report)| report));
+                    let owner = owners.remove(&process).filter(|_| has_failed);
+                    inherited.extend(owner.zip(report.clone().map(|report| (entry.at, report))));
                     reports.extend(report.map(|report| ((process, entry.at), report)));
                 }
                 // What a script and its children printed says nothing of the program that replaces it.

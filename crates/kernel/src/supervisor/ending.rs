@@ -20,14 +20,13 @@ pub struct DiskError {
     pub at: Instant,
     /// The end of that fault, or of a repair that is under way if that comes later.
     pub fault_ends: Instant,
-    /// The process that made the call, and its parent, which may be a wrapper.
-    pub met_by: [Pid; 2],
 }
 
 impl DiskError {
-    /// Whether `pid`, which exits with 0 `now`, may be giving up, and has not just done its work.
-    fn may_have_stopped(&self, pid: Pid, now: Instant) -> bool {
-        self.met_by.contains(&pid) && now <= self.fault_ends.max(self.at + AT_ONCE)
+    /// Whether a process that has met it, and exits with 0 `now`, may be giving up, and has not just
+    /// done its work.
+    fn may_have_stopped(&self, now: Instant) -> bool {
+        now <= self.fault_ends.max(self.at + AT_ONCE)
     }
 }
 
@@ -56,9 +55,10 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let start = &mut service(kernel, place).start;
     start.struck.remove(&pid);
     start.stopping.remove(&pid);
+    let own_error = start.errors_met.remove(&pid);
     note_next_command(kernel, place, pid);
     if !is_leader {
-        note_lost_child(kernel, place, pid, status);
+        note_lost_child(kernel, place, pid, status, own_error);
     }
     match cause {
         Cause::Strikes(strikes) => {
@@ -129,13 +129,20 @@ fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<Disk
 }
 
 /// A daemon may give up before its launcher has exited. [`finish`] decides whether this was one.
-fn note_lost_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
+fn note_lost_child(
+    kernel: &mut Kernel,
+    place: u32,
+    pid: Pid,
+    status: Status,
+    own_error: Option<DiskError>,
+) {
     if let Some(error) = recent_disk_error(kernel, place, status)
         && !readiness::is_probing(kernel, place, pid)
     {
         let process = kernel.process_of(pid);
         let is_daemon = process.parent == Pid::INIT || process.session == pid;
-        let has_given_up = status != Status::Exited(0) || error.may_have_stopped(pid, kernel.now);
+        let has_given_up = status != Status::Exited(0)
+            || own_error.is_some_and(|it| it.may_have_stopped(kernel.now));
         let service = service(kernel, place);
         service.start.lost_child_to = Some(error);
         service.start.lost_children.extend(has_given_up.then_some(pid));

@@ -48,6 +48,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
+- [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.
 - [Measuring, and what didn't help](performance.md): timing the steady state, the profiler, and the figures before packing.
 
 ## Finding a bug and its cause

@@ -1,0 +1,18 @@
+# What the fixes cost
+
+`b49ecbf` and `cebcdd4` took turns for three rounds on an idle AMD EPYC with 32 processors. Each cell is the median, with the range. The runs are of
+`examples/driftnet/full.yaml` for 10 simulated seconds, with seed 1, on one worker, start included. The sweep has 500 seeds of `/bin/true`, with `--jobs 4`, into a folder.
+
+| | `b49ecbf` | `cebcdd4` | ratio |
+|---|---|---|---|
+| Driftnet: CPU | 14.3 s (14.0 to 15.8) | 15.3 s (15.3 to 17.0) | 1.07 |
+| the same with `--pack` | 11.4 s (10.9 to 12.2) | 12.0 s (11.8 to 12.1) | 1.05 |
+| its packets | 1,847,257 | 2,031,641 | 1.10 |
+| the sweep: CPU | 5.1 s (2.6 to 7.7) | 6.6 s (5.6 to 11.0) | 1.30 |
+| the sweep: wall time | 1.77 s (1.13 to 2.19) | 1.82 s (1.45 to 2.36) | 1.03 |
+| the binary | 44 MiB | 46.5 MiB | 1.06 |
+
+The ranges of the times overlap, but in each round the newer build took more CPU for the unpacked run and for the sweep. The likely reason for the extra packets is that TCP now
+[acknowledges as Linux does](bugs/read-sends-no-ack.md). The tables of [the page on performance](../docs/performance.md) were not measured again, nor was a sweep into a store of several nodes.
+
+[The changelog](../CHANGELOG.md) has what the fixes cost in availability and formats, and [each bug's entry](bugs/README.md) has its own cost.

@@ -63,3 +63,34 @@ With new programs, at `0a6bfe8`. Nothing was broken. Nor at `bd070e5`, in the 63
 | P21, P22 | In those 22, every datagram was timed by the guests' clocks, and some 60,000 packets were held to their links' rates, apart from `verify` |
 | P25, P27 | 44 calls, with each of 32 flags or values, against Linux 7.3. Of 1,408 answers 21 differed, none by taking a flag that Linux doesn't know. Most are a matter of Linux's version or build. Not run on 6.1, and open to doubt: `RWF_NOWAIT` lets a buffered write through, `MAP_SHARED_VALIDATE` refuses the bits of a huge page's size, and `socket` gives another errno for one bad type |
 | P25, P57, P58, P59 | 63 scenarios with a known verdict: forbidden lines through 20 kinds of write, link and rename, failures before, under and after faults and restarts, wrong histories, and named stops in children and probes. All 63 were right |
+
+## Again, after the last fixes
+
+At `e625ede`, side by side and as root, under a load of 44 to 530. The seeds were reserved beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 5, 900, 3 | all; 21 episodes in the store | 4,600 | 7,431 | 36,313 | 25 min | all held |
+| 6, 900, 5 | all; 23 episodes in the store | 4,004 | 7,227 | 50,859 | 26 min | all held |
+
+No promise was broken in the fleet. Each run met a full store, a power cut of all nodes, an emptied queue under a detached sweep, and both cuts of Ceph's ports.
+Each judge caught 24 of 24 planted answers.
+
+### By hand
+
+New programs against the newest fixes, at the same commit. They found five bugs, which are open. One of them passes a run that should fail.
+
+| fix | what was tried | result |
+|---|---|---|
+| [new seeds](bugs/verify-skips-new-seeds.md) | `sweep --seeds 1..9 --verify` on a store of 1..3 | nine seeds, which verify |
+| [format 4](bugs/holes-take-hours.md) | 119 changes of a byte, of a length or of the place of zeros, each sparse and dense, under `verify`; 20 of them under `replay` and `diff`; 42 damaged archives under `fetch` | each was seen. Sparse, dense and fetched copies agree, and format 3 still verifies |
+| [shared code](bugs/rewritten-shared-code.md) | 136 cases: 32 ways to write a `rdrand` into code that has run, in shared and private views of a file and of a memfd | 60 gave one answer twice, and 76 stopped by name, 12 of those at a call that isn't supported. The other 124 ran harmless new code rightly |
+| [`recvmmsg`](bugs/batch-loses-bytes-to-reset.md) | 324 cases of TCP and Unix sockets, with resets, closes and stops, against Linux 7.3 | all equal. Of two native runs, one printed only 318, which were equal too |
+| [probes](bugs/probe-blames-server.md) and [finished jobs](bugs/finished-job-reruns-step.md) | 17 scenarios | no probe's reason became its server's. But [a failed cleanup hides an assertion](bugs/cleanup-hides-assertion.md), [a job that gives up with 0 can stay down](bugs/quiet-job-stays-down.md), and [a quick retry reruns a step](bugs/quick-retry-reruns-step.md) |
+| repairs of [batches](bugs/batch-half-repaired.md) and [under any policy](bugs/repair-only-screens.md) | 34 rounds of random damage, repair, `collect` and `verify`; 10 of them with real batches | each ended with a store that verifies. In five, [finished seeds came back as only screened](bugs/repair-drops-trace.md) |
+
+### Two changed tests
+
+- **`random_threads.c` handles `SIGPIPE`: right.** Linux 7.3 raises it for a write that is linked behind a plain read or a timeout, and whose descriptor has since become a broken
+  pipe's or socket's. So the old program could rightly die, and the handler puts the signal into what is compared. Behind an `IOSQE_ASYNC` request Linux raises none, [but we do](bugs/linked-write-sigpipe.md).
+- **`0910a51` counts only the reads of `ld.so.cache`: as strict.** With and without it, exactly one read of that file is struck, and the test still needs one. That read gives exit 2 at `0a6bfe8`, and 4 now.

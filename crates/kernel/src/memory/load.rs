@@ -71,7 +71,7 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     protection.set(Protection::EXECUTE, main.executable_stack);
     let stack =
         Mapping::zeros(protection, VmFlags::MAIN_STACK | VmFlags::GROWS_DOWN | VmFlags::SPARSE);
-    kernel.user.has_growing_stack |= stack_limit > stack_bytes;
+    kernel.user.note_stack(stack_limit > stack_bytes);
     install(kernel, stack_top - stack_bytes..stack_top, stack);
     let rsp = stack_top - contents.len() as u64;
     kernel.platform.write(rsp, &contents).expect("the stack was just mapped");

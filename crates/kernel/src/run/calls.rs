@@ -77,7 +77,7 @@ impl Kernel {
         let tid = self.tid();
         self.scheduler.begin_attempt(call, &mut self.timers, &mut self.waits);
         self.user.begin_call(call.hash);
-        if self.user.has_growing_stack
+        if self.user.has_growing_stack()
             && let Some(found) = syscall::find(call.number)
         {
             memory::grow_stacks_to_buffers(self, found.arguments, &call.arguments);

@@ -100,7 +100,7 @@ pub struct UserMemory {
     /// Whether any process has had generated code that is read-only only to see the next store.
     has_guarded_code: bool,
     /// Whether any process has had a stack that was not mapped whole.
-    pub has_growing_stack: bool,
+    has_growing_stack: bool,
 }
 
 /// Makes the bytes writable, if they are read-only only so that the kernel sees the first store.
@@ -234,6 +234,15 @@ impl UserMemory {
 
     pub fn note_guarded_code(&mut self) {
         self.has_guarded_code = true;
+    }
+
+    #[inline]
+    pub fn has_growing_stack(&self) -> bool {
+        self.has_growing_stack
+    }
+
+    pub fn note_stack(&mut self, may_grow: bool) {
+        self.has_growing_stack |= may_grow;
     }
 
     /// Returns the one that it had.

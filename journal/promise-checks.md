@@ -94,3 +94,30 @@ New programs against the newest fixes, at the same commit. They found five bugs,
 - **`random_threads.c` handles `SIGPIPE`: right.** Linux 7.3 raises it for a write that is linked behind a plain read or a timeout, and whose descriptor has since become a broken
   pipe's or socket's. So the old program could rightly die, and the handler puts the signal into what is compared. Behind an `IOSQE_ASYNC` request Linux raises none, [but we do](bugs/linked-write-sigpipe.md).
 - **`0910a51` counts only the reads of `ld.so.cache`: as strict.** With and without it, exactly one read of that file is struck, and the test still needs one. That read gives exit 2 at `0a6bfe8`, and 4 now.
+
+## On the final code
+
+At `06e88ba`, as root, under a load of some 110 to 200. The seed was chosen beforehand, and there was no other run.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 8, 240, 3 | all; 6 episodes in the store | 1,600 | 2,988 | 16,395 | 8 min | all held |
+
+The judge caught 24 of 24 planted answers. The run was short: it met a full store, a power cut of all nodes and an emptied queue under a detached sweep, but neither cut of Ceph's ports.
+
+Of the five bugs above, two are fixed, and their old scripts now exit with 0: [the failed cleanup](bugs/cleanup-hides-assertion.md) and [the job that stayed down](bugs/quiet-job-stays-down.md).
+Three are still open: [the quick retry](bugs/quick-retry-reruns-step.md), [the repair that only screens](bugs/repair-drops-trace.md) and [the linked write](bugs/linked-write-sigpipe.md).
+
+New programs against the last two fixes found three more, which are open. One of them passes a run that should fail.
+
+| fix | what was tried | result |
+|---|---|---|
+| [stacks](bugs/stack-not-grown.md) | 14 calls at six kinds of place below a `MAP_GROWSDOWN` mapping, and five reads below a main stack, against Linux 7.3 | all 89 results and errors were equal, with one digest in four ways of running. But [a stack grows too far](bugs/stack-grows-ahead.md), as it did before |
+| [cleanups](bugs/cleanup-hides-assertion.md) | 8 scenarios, before and after the fix | three that passed wrongly now fail. Three still pass, since [the cleanup raises an exception or is slow](bugs/cleanup-replaces-assertion.md) |
+| [each process's error](bugs/quiet-job-stays-down.md) | 12 scenarios, likewise | three jobs that stayed down are started again. One that gives up with 0 after the fault still isn't, [as recorded](bugs/finished-job-reruns-step.md). Two [steps are run again for a tolerated error](bugs/tolerated-error-reruns-step.md), one of them only since this fix |
+
+The two tests that these fixes changed were read, and like cases were tried on the binary:
+
+- **`below_a_stack`: as strict.** Linux lets such a buffer be filled, so the old case asked for a stop that is no longer needed. The new one asks for success there, and for the same stop at a `uname`.
+- **`services.rs`: one expectation is given up, rightly and openly.** It wasn't wrong. Its fix passed a real assertion and was undone, and the case is now [a known bug](bugs/earlier-command-blamed.md),
+  whose script exits with 0 at `e625ede` and with 1 now. The other three expectations are kept, and four are new.

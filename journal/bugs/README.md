@@ -35,6 +35,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
 - [cleanup-hides-assertion](cleanup-hides-assertion.md): A failed cleanup hid a server's assertion
+- [cleanup-replaces-assertion](cleanup-replaces-assertion.md): Open: a cleanup that raises an exception, or is slow, hides an assertion
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
@@ -236,6 +237,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
+- [stack-grows-ahead](stack-grows-ahead.md): Open: a stack grows 1 MiB further than on Linux
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker can store one job of old files in a store that kept only its head
@@ -260,6 +262,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
+- [tolerated-error-reruns-step](tolerated-error-reruns-step.md): Open: a step is run again for a job that tolerated an error
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away

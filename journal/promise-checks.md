@@ -121,3 +121,17 @@ The two tests that these fixes changed were read, and like cases were tried on t
 - **`below_a_stack`: as strict.** Linux lets such a buffer be filled, so the old case asked for a stop that is no longer needed. The new one asks for success there, and for the same stop at a `uname`.
 - **`services.rs`: one expectation is given up, rightly and openly.** It wasn't wrong. Its fix passed a real assertion and was undone, and the case is now [a known bug](bugs/earlier-command-blamed.md),
   whose script exits with 0 at `e625ede` and with 1 now. The other three expectations are kept, and four are new.
+
+## The reproductions, and the full Driftnet
+
+At `cebcdd4`, unchanged, by somebody who had written some of the fixes. All 80 reproductions of older defects pass. Of the 177 that were written for `b49ecbf`, 172 pass, none fails,
+and five can't tell:
+
+| reproduction | why not | what stands in for it |
+|---|---|---|
+| `native-xbegin` | this processor has no RTM | [a test of the patched byte](bugs/native-xbegin.md) |
+| `rerun-waits-forever`, `shrink-result-unconfined` | their source of nondeterminism now [stops the run](bugs/segment-selector.md) | the tests of [the one](bugs/rerun-waits-forever.md) and [the other](bugs/shrink-result-unconfined.md) |
+| `layout-link-escapes` | its control needs [another hole](bugs/image-names-file.md) | a test of the same shape with a bind, which fails at `b49ecbf` |
+| `read-error-fails` | its injected error now strikes another thread first | [a test](bugs/read-error-fails.md) that strikes each of the two |
+
+`cargo xtask hunt` found the full Driftnet's stall in its first run, which replayed identically on 1, 8 and 32 workers, and in strict lockstep with no fast path.

@@ -134,6 +134,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
+- [late-quitter-stays-down](late-quitter-stays-down.md): Open: a background server that gives up with 0 after the fault stays down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root

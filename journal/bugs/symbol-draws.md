@@ -1,11 +1,17 @@
-# A symbol can draw on the terminal through gdb (K86, open)
+# A symbol drew on the terminal through gdb (K86)
 
-**How it shows.** A function whose name holds `ESC [ 7 A` moves the cursor of whoever lists it in `debug`, and can so hide earlier lines.
+**How it showed.** A function whose name held `ESC [ 7 A` moved the cursor of whoever listed it in `debug`, and could so hide earlier lines.
 
-**Cause.** gdb's colours, line editing and TUI use the same controls, in the same stream. A pipe or a file gets none of them.
+**Cause.** gdb's colours, line editing and TUI use the same controls, in the same stream, so [the relay](gdb-prints-controls.md) let them all through.
 
-**Tried.** [The relay](gdb-prints-controls.md) let every mode through, with which a name could lock the keyboard or have the terminal type reports. Now only
-the modes of common terminals' descriptions pass (`no_mode_locks_the_keyboard_or_makes_the_terminal_answer`). To drop all controls would take away line editing and the TUI. A secret
-description of the terminal would mark the controls of those two, but not gdb's colours, and has not been built.
+**Fix.** gdb gets a copy of the terminal's description in which a secret mark stands before each control (`debug/src/screen.rs`). Readline and curses
+look their controls up there. Without the mark, nothing moves the cursor back or erases: a carriage return is dropped, and the rest is spelled out.
+gdb's colours have no mark, and the TUI makes a symbol's colours its own. So styles pass whoever sent them, less those that can hide text: concealing,
+backgrounds, black, white, grey and colours by number.
 
-**Test.** `tests/known_bugs/trust/symbol-draws/run.sh`.
+**Test.** `confinement.rs`: `no_symbol_draws_on_the_terminal_but_a_line_can_be_edited`, and the tests of `screen.rs`.
+
+**Cost.** Those styles are lost for gdb too. A program that is started from gdb must take its controls from the description, so a progress bar doesn't
+redraw in place. It takes `infocmp` and `tic`, and without them gdb gets a pipe, with a notice.
+
+**What is left.** In the TUI, a name [can write over its own line](symbol-overwrites-line.md).

@@ -467,6 +467,27 @@ fn no_symbol_commands_the_terminal_through_gdb() {
 }
 
 #[test]
+fn no_symbol_draws_on_the_terminal_but_a_line_can_be_edited() {
+    let bench = Bench::default();
+    bench.write("p.c", "void XXXXXXXXXXXXX(void) {} int main(void) { XXXXXXXXXXXXX(); }");
+    let build = r"cc -g p.c -o p && LC_ALL=C sed -i 's/X\{13\}/X\x1b[7A\x08\r\x1b[8mYY/g' p";
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    bench.run(&alone("./p", ""), "run", "").expect(0);
+
+    let debug = format!("{} debug run --host host -- -nx", binary("tidelock").display());
+    let edited = "print 4711\x02\x02+";
+    let keys =
+        format!("set height 0\nset confirm off\ninfo functions ^X\n{edited}\ntui enable\nq\n");
+    bench.write("keys", &keys);
+    let mut terminal = Command::new("sh");
+    terminal.args(["-c", "script -qec \"$0\" /dev/null < keys", &debug]);
+    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    let shown = execute(terminal.current_dir(bench.path(""))).expect(0);
+    let shown = shown.says("X\\u001b[7A\\u0008YY").says("4711\x08\x08").says("\x1b[?1049h").stdout;
+    assert_eq!(shown.matches("\\u001b").count(), 1, "{shown}");
+}
+
+#[test]
 fn a_reader_holds_no_bomb_in_memory() {
     let bench = Bench::default();
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);

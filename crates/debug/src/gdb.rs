@@ -57,7 +57,8 @@ pub fn run_gdb(
         .env(bookmark::VARIABLE, folder.path().join("bookmark"))
         .env("TIDELOCK_HOST", alone.name())
         .env("TIDELOCK_PROCESS", seek_target.process.as_ref().unwrap_or(&pid));
-    let mut relay = Relay::attach(&mut command).map_err(cannot("relay gdb's output"))?;
+    let mut relay =
+        Relay::attach(&mut command, folder.path()).map_err(cannot("relay gdb's output"))?;
     let mut gdb = command.spawn().map_err(cannot("start gdb"))?;
     loop {
         if let Some(status) = gdb.try_wait().map_err(cannot("wait for gdb"))? {

@@ -12,6 +12,7 @@ mod registers;
 mod relay;
 mod replay;
 mod reverse;
+mod screen;
 mod session;
 mod spin;
 mod stub;

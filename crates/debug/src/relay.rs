@@ -5,12 +5,12 @@ use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::{Child, Command};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::thread::{self, JoinHandle};
 
-use regex::Regex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
@@ -21,22 +21,9 @@ use rustix::termios::{
 };
 use tidelock_untrusted::Escaped;
 
+use crate::screen::{Screen, whole_length};
+
 const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
-/// What gdb's colours, line editing and TUI need. None of it has a terminal answer, or touches its
-/// title, clipboard or keys.
-static DRAWING: LazyLock<Regex> = LazyLock::new(|| {
-    // Other modes lock the keyboard, or have the terminal type reports of its size or focus.
-    let private = "(1|5|7|12|25|47|1000|1006|1034|104[789]|2004)";
-    let modes = format!(r"(4|34|\?{private}(;{private})*)[hl]");
-    let controls = format!(
-        r"[\x07\x08\r\x0e\x0f]|\x1b(\[[0-9;:]*[@A-HJ-MPSTXZ`abdfmr]|\[{modes}|\[2[23];0;0t|[()][0B]|[78=>M]|\]104\x07)"
-    );
-    Regex::new(&controls).expect("it is well formed")
-});
-/// The start of such a sequence, whose rest has not been read yet.
-static UNFINISHED: LazyLock<regex::bytes::Regex> = LazyLock::new(|| {
-    regex::bytes::Regex::new(r"\x1b[\[\]()]?[0-9;:?]{0,64}\z").expect("it is well formed")
-});
 
 #[derive(Default)]
 pub struct Relay {
@@ -52,19 +39,23 @@ struct Terminal {
 }
 
 impl Relay {
-    /// Takes over the standard streams of `gdb`, which has yet to be started.
-    pub fn attach(gdb: &mut Command) -> io::Result<Self> {
+    /// Takes over the standard streams of `gdb`, which has yet to be started. `folder` must be private.
+    pub fn attach(gdb: &mut Command, folder: &Path) -> io::Result<Self> {
         let mut relay = Self::default();
         let (stdout, stderr) = (duplicate(io::stdout())?, duplicate(io::stderr())?);
         let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
         // One channel keeps their order.
         let are_one = identity(&stdout)? == identity(&stderr)?;
-        let opened = (stdout.is_terminal() && is_in_foreground()).then(Terminal::open);
+        let opened = (stdout.is_terminal() && is_in_foreground()).then(|| {
+            Screen::describe_to(gdb, folder)
+                .and_then(|screen| Ok((screen, Terminal::open()?)))
+                .inspect_err(|why| eprintln!("gdb gets no terminal: {}", Escaped::lines(why)))
+        });
         let output = match opened.and_then(Result::ok) {
-            Some((terminal, slave)) => {
+            Some((screen, (terminal, slave))) => {
                 let mut keys = terminal.master.try_clone()?;
                 thread::Builder::new().spawn(move || pass_keys(&mut keys))?;
-                relay.forward(terminal.master.try_clone()?, stdout, true)?;
+                relay.forward(terminal.master.try_clone()?, stdout, Some(screen))?;
                 relay.terminal = Some(terminal);
                 gdb.stdin(slave.try_clone()?);
                 slave
@@ -78,12 +69,12 @@ impl Relay {
 
     fn pipe_to(&mut self, to: File) -> io::Result<OwnedFd> {
         let (reader, writer) = io::pipe()?;
-        self.forward(OwnedFd::from(reader).into(), to, false).map(|()| writer.into())
+        self.forward(OwnedFd::from(reader).into(), to, None).map(|()| writer.into())
     }
 
-    fn forward(&mut self, from: File, to: File, may_draw: bool) -> io::Result<()> {
+    fn forward(&mut self, from: File, to: File, screen: Option<Screen>) -> io::Result<()> {
         let has_ended = self.has_ended.clone();
-        let thread = thread::Builder::new().spawn(move || copy(from, to, may_draw, &has_ended))?;
+        let thread = thread::Builder::new().spawn(move || copy(from, to, screen, &has_ended))?;
         self.outputs.push(thread);
         Ok(())
     }
@@ -155,7 +146,16 @@ fn pass_keys(master: &mut File) -> io::Result<()> {
     Ok(())
 }
 
-fn copy(mut from: File, mut to: File, may_draw: bool, has_ended: &AtomicBool) -> io::Result<()> {
+fn copy(
+    mut from: File,
+    mut to: File,
+    screen: Option<Screen>,
+    has_ended: &AtomicBool,
+) -> io::Result<()> {
+    let harmless = |bytes: &[u8]| {
+        let text = String::from_utf8_lossy(bytes);
+        screen.as_ref().map_or_else(|| Escaped::lines(&text).to_string(), |it| it.harmless(&text))
+    };
     let (mut pending, mut buffer) = (Vec::new(), [0; 16 << 10]);
     loop {
         let is_last_look = has_ended.load(Ordering::SeqCst);
@@ -169,41 +169,7 @@ fn copy(mut from: File, mut to: File, may_draw: bool, has_ended: &AtomicBool) ->
         let Ok(count @ 1..) = from.read(&mut buffer) else { break };
         pending.extend(&buffer[..count]);
         let whole = Vec::from_iter(pending.drain(..whole_length(&pending)));
-        to.write_all(harmless(&whole, may_draw).as_bytes())?;
+        to.write_all(harmless(&whole).as_bytes())?;
     }
-    to.write_all(harmless(&pending, may_draw).as_bytes())
-}
-
-/// Without a character or a sequence that is cut short.
-fn whole_length(bytes: &[u8]) -> usize {
-    let cut = bytes.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len());
-    UNFINISHED.find(bytes).map_or(bytes.len() - cut, |found| found.start())
-}
-
-fn harmless(bytes: &[u8], may_draw: bool) -> String {
-    let (text, mut shown, mut end) = (String::from_utf8_lossy(bytes), String::new(), 0);
-    for control in DRAWING.find_iter(&text).take_while(|_| may_draw) {
-        shown += &format!("{}{}", Escaped::lines(&text[end..control.start()]), control.as_str());
-        end = control.end();
-    }
-    format!("{shown}{}", Escaped::lines(&text[end..]))
-}
-
-#[test]
-fn no_mode_locks_the_keyboard_or_makes_the_terminal_answer() {
-    for mode in ["2h", "12l", "?2l", "?1004h", "?2048h", "?25;2031h"] {
-        assert_eq!(harmless(format!("\x1b[{mode}").as_bytes(), true), format!("\\u001b[{mode}"));
-    }
-    assert_eq!(harmless(b"\x1b[?12;25h\x1b[4l", true), "\x1b[?12;25h\x1b[4l");
-}
-
-#[test]
-fn a_terminal_is_only_drawn_on_however_the_text_is_cut() {
-    let text = "é\x1b[31m\x1b]52;c;x\x07\x1b[6n\u{9b}\x1b[?2004h\r\n".as_bytes();
-    for cut in 0..=text.len() {
-        let (first, second) = text.split_at(whole_length(&text[..cut]));
-        let shown = harmless(first, true) + &harmless(second, true);
-        assert_eq!(shown, "é\x1b[31m\\u001b]52;c;x\x07\\u001b[6n\\u009b\x1b[?2004h\r\n");
-    }
-    assert_eq!(harmless(b"\x1b[31m\r\n", false), "\\u001b[31m\\u000d\n");
+    to.write_all(harmless(&pending).as_bytes())
 }

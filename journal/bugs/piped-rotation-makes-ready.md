@@ -4,9 +4,7 @@
 
 **Cause.** [A copy](rotation-makes-ready.md) was known only if one process read a file and wrote exactly that.
 
-**Fix.** Pipes carry the mark of old bytes as files do. A write of several lines that its process has just read, in that order, is a copy too. What a service prints from its own old log is still output, but no sign of readiness. One line alone, picked out by a filter, can't be told from a server that has looked at its old log and says the same again, so it counts: `tests/known_bugs/verdicts/picked-line-makes-ready`.
-
-**Still open.** The reverse: a server that reads its old log, empties it, and writes several of the same lines anew in one call makes the very calls of `echo "$(tail log)" > log`. It is taken to copy, since the other choice passes a hung server: `tests/known_bugs/verdicts/same-lines-taken-for-copy`.
+**Fix.** Pipes carry the mark of old bytes as files do. A write of several lines that its process has just read, in that order, is a copy too. What a service prints from its own old log is still output, but no sign of readiness. That is only a guess, which [a masked run](picked-line-makes-ready.md) now checks.
 
 **Test.** `logs::an_old_line_makes_no_server_ready_and_the_same_line_anew_does`, `logs::a_copy_of_a_log_is_not_written_again`.
 

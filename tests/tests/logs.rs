@@ -107,16 +107,17 @@ fn half_a_line_that_was_copied_is_matched_whole_once_it_is_completed() {
         .says("never ready again");
 }
 
+const RESTARTED: &str = "general: { stop_time: 30s }
+hosts: { db: { logs: [log], processes: [{ path: sh, args: /scenario/script,
+    ready: { prints: up, recovery_time: 5s }, expected_final_state: running }] } }
+faults: [{ do: restart, at: 10s }]";
+
 /// A server whose second start does `rotate` and `then`, and has 5 s to log that it is up.
 fn restart_with(rotate: &str, then: &str) -> Ended {
     let bench = Bench::default();
     let script = format!("if [ -e log ]; then {rotate}; {then}; else echo up > log; fi; sleep 99");
     bench.write("script", script);
-    let scenario = "general: { stop_time: 30s }
-hosts: { db: { logs: [log], processes: [{ path: sh, args: /scenario/script,
-    ready: { prints: up, recovery_time: 5s }, expected_final_state: running }] } }
-faults: [{ do: restart, at: 10s }]";
-    bench.run(scenario, "run", "")
+    bench.run(RESTARTED, "run", "")
 }
 
 #[test]
@@ -127,9 +128,64 @@ fn an_old_line_makes_no_server_ready_and_the_same_line_anew_does() {
         "cat log",
         "gzip < log > old.gz; rm log",
         "lines=$(cat log)",
+        "echo starting >> log; mv log old; grep up old > log",
     ] {
         restart_with(rotate, ":").expect(1).says("never ready again");
         restart_with(rotate, "echo up >> log").expect(0);
+    }
+}
+
+/// Each of these makes the very calls of a server that looks at its old log, and then says that it is up.
+#[test]
+fn a_server_that_may_only_repeat_an_old_line_does_not_pass() {
+    for rotate in [
+        "echo \"$(tail -n 1 log)\" > log",
+        "mv log old; while read line; do echo $line; done < old > log",
+        "mv log old; sed 's/^/old: /' old > log",
+        "echo starting >> log; tac log | tail -n 1",
+        "gzip < log > old.gz; zcat old.gz > log",
+    ] {
+        let ended = restart_with(rotate, ":").expect(1);
+        assert!(ended.stderr.contains("could not be decided"), "{rotate}: {}", ended.stderr);
+        restart_with(rotate, "echo up > log").expect(0);
+    }
+}
+
+#[test]
+fn a_server_that_reads_its_old_log_may_begin_a_new_one_with_the_same_lines() {
+    let run = |second_start: &str| {
+        let bench = Bench::default();
+        let script = format!(
+            "if [ -e log ]; then old=$(cat log); {second_start}; else printf 'starting\\nup\\n' > log; fi; sleep 99"
+        );
+        bench.write("script", script);
+        bench.run(RESTARTED, "run", "")
+    };
+    run("printf 'starting\\nup\\n' > log").expect(0);
+    run("echo \"$old\" > log").expect(1).says("could not be decided");
+    // Another program says it this time, and is taken for a filter. It is not blamed for that.
+    let ended = run("exec bash -c 'old=$(<log); echo up > log; sleep 99'").expect(1);
+    assert!(ended.stderr.contains("taken for a copy") && !ended.stderr.contains("never ready"));
+}
+
+#[test]
+fn an_old_line_is_known_in_a_log_that_another_service_writes_too() {
+    let bench = Bench::default();
+    let script =
+        "if [ -e log ]; then echo \"$(grep up log)\" > log; else echo up > log; fi; sleep 99";
+    bench.write("script", script);
+    let other = "running }, { path: bash, args: [-c, 'echo note >> log'], start_time: 5s }]";
+    bench
+        .run(&RESTARTED.replace("running }]", other), "run", "")
+        .expect(1)
+        .says("could not be decided");
+}
+
+#[test]
+fn copied_bytes_that_complete_a_new_line_are_a_part_of_it() {
+    let first = "cd /var/log/db; printf 'FAILED\\nmore\\n' > log";
+    for begin in ["printf 'check: ' > log.1", "(printf 'check: ' > log.1; exit 1) || :"] {
+        assert_seen("/var/log/db", &format!("{first}; {begin}; cat log >> log.1"));
     }
 }
 

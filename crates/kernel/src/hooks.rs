@@ -7,7 +7,7 @@ use core::ops::Range;
 
 use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
-use tidelock_protocol::world::lifecycle::Port;
+use tidelock_protocol::world::lifecycle::{LineWatch, Port};
 
 use crate::prelude::*;
 
@@ -23,6 +23,10 @@ pub trait Hooks {
     fn on_old_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
     /// Whether the `bytes` that the caller writes to this stdout or stderr are such.
     fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool;
+    /// The line that would make the caller's service ready, unless it is.
+    fn awaited_line(&self) -> Option<&LineWatch>;
+    /// The caller has read such a line from an old log.
+    fn on_old_sign(&mut self);
     /// The caller has put `bytes` into a pipe, after `offset` others. Only a host with logs says so.
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
     /// The same for what it takes out.

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::record::{State, Status};
 use tidelock_protocol::world::lifecycle::Lifecycle;
 use tidelock_protocol::world::{HostPlan, ProcessPlan, World};
@@ -27,8 +28,23 @@ pub struct RunEnd {
     pub not_due: BTreeSet<(HostId, u32)>,
 }
 
+impl RunEnd {
+    pub fn of(world: World<'_>, hosts: &[HostSummary]) -> Self {
+        let early_end = hosts.iter().filter_map(|host| host.early_end).min();
+        let early_end = early_end.filter(|&(at, _)| at < world.stop_time());
+        let at = early_end.map_or(world.stop_time(), |(at, _)| at);
+        let is_interrupted = matches!(early_end, Some((_, EndReason::Failure)))
+            || hosts.iter().any(|host| host.stop.is_some());
+        Self {
+            at,
+            is_interrupted,
+            not_due: early_end.map(|_| not_due(&world, at)).unwrap_or_default(),
+        }
+    }
+}
+
 /// The processes whose `start_time` is not before `end`, and those that start `after` one of them.
-pub fn not_due(world: &World<'_>, end: Instant) -> BTreeSet<(HostId, u32)> {
+fn not_due(world: &World<'_>, end: Instant) -> BTreeSet<(HostId, u32)> {
     let (mut processes, mut barriers) = (BTreeSet::new(), BTreeSet::new());
     loop {
         let known = processes.len();
@@ -134,7 +150,7 @@ fn recovery_time(planned: &ProcessPlan, first_took: Span) -> Span {
 
 /// A service that was ready once has started again, and has not got ready in time. Unless the scenario
 /// sets the time, it may wait out the run's troubles first, and back off for as long again.
-fn slow_recovery(
+pub fn slow_recovery(
     planned: &ProcessPlan,
     service: &Service<'_>,
     run_end: &RunEnd,

@@ -12,6 +12,7 @@ mod claims;
 mod defects;
 mod endings;
 mod files;
+mod masked;
 mod moments;
 mod packing;
 mod profile;
@@ -113,6 +114,7 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             shows_accesses: false,
+            masks_old_signs: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
@@ -261,10 +263,14 @@ impl<'a> Attempt<'a> {
         };
 
         let draft = writer.finish()?;
+        let masked = masked::is_needed(&draft.hosts)
+            .then(|| masked::run(&self.resolved, &inputs, engine_options, packer.as_mut(), watch));
+        let masked = masked.transpose()?;
         let mut evidence = checks::Evidence {
             scenario: self.scenario,
             resolved: &self.resolved,
             draft: &draft,
+            masked: masked.as_deref(),
             watch: &mut || watch(summary.end),
         };
         let verdict = verdict::judge(&mut evidence)?;

@@ -5,7 +5,6 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use tidelock_protocol::Instant;
-use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::world::{HOSTS_FOLDER, World};
 use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
@@ -16,20 +15,15 @@ use crate::addresses::name_hosts_in;
 use crate::cause::Causes;
 use crate::checks::{self, Evidence, is_about_input};
 use crate::endings::RunEnd;
-use crate::{Result, endings, service};
+use crate::{Result, endings, masked, service};
 
 pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
-    let early_end = hosts.iter().filter_map(|host| host.early_end).min();
-    let early_end = early_end.filter(|&(at, _)| at < world.stop_time());
-    let run_end = early_end.map_or(world.stop_time(), |(at, _)| at);
-    let has_failed_early = matches!(early_end, Some((_, EndReason::Failure)));
+    let end = RunEnd::of(world, hosts);
+    let (run_end, is_interrupted) = (end.at, end.is_interrupted);
     let stops = world.hosts().zip(hosts).filter_map(|(id, it)| Some((it.stop.as_ref()?.at, id)));
     let stopped_by = stops.min().map(|(_, id)| id);
-    let is_interrupted = stopped_by.is_some() || has_failed_early;
-    let not_due = early_end.map(|_| endings::not_due(&world, run_end)).unwrap_or_default();
-    let end = RunEnd { at: run_end, is_interrupted, not_due };
     let (mut verdict, streams) = (Verdict::default(), evidence.draft.streams()?);
     let calm_since = |at| service::calm_since(world, hosts, at);
     for (host, summary) in world.hosts().zip(hosts) {
@@ -55,6 +49,9 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
             false => checks::evaluate(check, evidence, &mut verdict)?,
         }
     }
+    if let Some(masked) = evidence.masked {
+        masked::compare(world, hosts, masked, &mut verdict.failures);
+    }
     if let Some(host) = stopped_by {
         let summary = &hosts[host.index()];
         if let Some(stop) = &summary.stop {
@@ -64,7 +61,7 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
         }
         return Ok(conclude(Outcome::Stopped, verdict, world));
     }
-    if has_failed_early {
+    if is_interrupted {
         verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < run_end));
         if verdict.failures.is_empty() {
             verdict

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tidelock_protocol::notice::{EndReason, Notice};
-use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
+use tidelock_protocol::record::{
+    Action, Arguments, Counts, Dropped, Event, Frame, Record, State, Status,
+};
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant};
@@ -21,6 +23,8 @@ pub struct HostSummary {
     pub crashes: Vec<(u32, End)>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
+    /// The places whose service has read an old line that is its sign of readiness, and when it first did.
+    pub old_signs: BTreeMap<u32, Instant>,
     /// When faults were in force, but for those whose effect `states` shows. In order, and merged.
     pub faults_in_force: Vec<Range<Instant>>,
     /// What the times of faults count from, if the run decided that.
@@ -129,6 +133,18 @@ impl HostSummary {
         }
     }
 
+    /// Takes only the events from a host's next records, for a run that is not stored.
+    pub fn observe_frames(&mut self, mut frames: &[u8]) -> crate::Result<()> {
+        let damaged = |problem| crate::Error::damaged("a host's records", problem);
+        while !frames.is_empty() {
+            for event in Frame::take(&mut frames).map_err(damaged)?.events() {
+                let (at, event) = event.map_err(damaged)?;
+                self.observe_event(at, &event);
+            }
+        }
+        Ok(())
+    }
+
     /// The latest of the scenario's processes to have this id.
     pub fn process(&self, id: u32) -> Option<&Process> {
         self.processes.iter().rfind(|process| process.id == id)
@@ -157,6 +173,7 @@ impl HostSummary {
             Action::ShowsSign => {
                 latest.into_iter().for_each(|it| _ = it.ready_at.get_or_insert(at))
             }
+            Action::ReadsOldSign => _ = self.old_signs.entry(planned).or_insert(at),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
             Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
             Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),

@@ -7,10 +7,12 @@
 
 use linux_raw_sys::general::AT_SYMLINK_NOFOLLOW;
 use tidelock_protocol::record::{Event, Status, Stream};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::dentry::Dentry;
 use super::inode::Body;
-use super::log_copies::{Copies, Place};
+use super::log_copies::{Copies, Place, Sign};
+use super::log_signs;
 use super::persistence::descendants;
 use super::walk::Walk;
 use crate::prelude::*;
@@ -45,6 +47,8 @@ struct Tail {
     text: Vec<u8>,
     /// How much of it has been recorded as if it were a line, because its writer failed, or is a copy.
     cut_bytes: usize,
+    /// Whether any of it is no copy.
+    has_news: bool,
     /// The offset in the file at which it would go on.
     end: u64,
 }
@@ -69,7 +73,7 @@ impl Logs {
 
     /// `bytes` are no news. If they end in half a line, it is like one that was cut: news may complete it.
     fn pass_over(&mut self, file: u64, offset: u64, bytes: &[u8]) {
-        if bytes.is_empty() || self.unfinished.contains_key(&file) {
+        if bytes.is_empty() {
             return;
         }
         let last_line = bytes.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
@@ -78,7 +82,7 @@ impl Logs {
         text.extend(last_line.iter().take(MAX_REJOINED_BYTES.saturating_sub(text.len())));
         if !text.is_empty() {
             let (cut_bytes, end) = (text.len(), offset + bytes.len() as u64);
-            self.tails.insert(file, Tail { text, cut_bytes, end });
+            self.tails.insert(file, Tail { text, cut_bytes, has_news: false, end });
         }
     }
 }
@@ -239,23 +243,38 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
     }
 }
 
-/// A call that began at `start` has read `bytes` at `offset`.
-pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &[u8]) {
-    if !kernel.plan.logs.is_empty() {
-        let (process, logs) = (kernel.pid(), &mut kernel.filesystem.logs);
-        let source = (Place::File(file.number), logs.has(file));
-        logs.copies.note_read(process, source, offset, bytes, offset == start);
+/// A call that began at `start` is about to get `bytes`, which are at `offset`.
+pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &mut [u8]) {
+    if kernel.plan.logs.is_empty() || bytes.is_empty() {
+        return;
     }
+    let (process, service) = (kernel.pid(), kernel.process().origin);
+    let is_log = kernel.filesystem.logs.has(file);
+    if kernel.filesystem.logs.copies.is_past_of(service, file.number, is_log) {
+        log_signs::on_read(kernel, file, offset, bytes);
+    }
+    let source = (Place::File(file.number), is_log);
+    kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, offset == start);
+}
+
+/// The sign of readiness, if the caller's service awaits one that is among these `bytes`.
+fn sign_in(kernel: &mut Kernel, file: Option<&Dentry>, bytes: &[u8]) -> Option<Sign> {
+    let awaited = kernel.awaited_line()?;
+    bytes.split(|&byte| byte == b'\n').find(|line| awaited.matches(line))?;
+    let write = xxh3_64_with_seed(bytes, file.map_or(0, |file| xxh3_64(&file.path())));
+    let process = kernel.process();
+    Some(Sign { service: process.origin, program: xxh3_64(process.program.as_bytes()), write })
 }
 
 /// The caller has written `bytes` to `file`. If it chose `offset` itself, and that is not where the
 /// unfinished line ends, the log has been truncated or is being overwritten, and a new line begins.
 pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], is_chosen: bool) {
-    let (process, logs) = (kernel.pid(), &mut kernel.filesystem.logs);
     if bytes.is_empty() {
         return;
     }
-    let is_copy = logs.copies.note_write(process, Place::File(file.number), offset, bytes);
+    let (process, sign) = (kernel.pid(), sign_in(kernel, Some(file), bytes));
+    let logs = &mut kernel.filesystem.logs;
+    let is_copy = logs.copies.note_write(process, Place::File(file.number), offset, bytes, sign);
     if !logs.has(file) {
         return;
     }
@@ -276,9 +295,9 @@ pub fn on_pipe_read(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
 }
 
 pub fn on_pipe_write(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
-    let process = kernel.pid();
     if !bytes.is_empty() {
-        kernel.filesystem.logs.copies.note_write(process, Place::Pipe(pipe), offset, bytes);
+        let (process, sign) = (kernel.pid(), sign_in(kernel, None, bytes));
+        kernel.filesystem.logs.copies.note_write(process, Place::Pipe(pipe), offset, bytes, sign);
     }
 }
 
@@ -288,18 +307,30 @@ pub fn is_own_old_output(kernel: &mut Kernel, pipe: u64, bytes: &[u8]) -> bool {
         return false;
     }
     let (process, service) = (kernel.pid(), kernel.process().origin);
-    kernel.filesystem.logs.copies.is_reprint(process, service, Place::Pipe(pipe), bytes)
+    let sign = sign_in(kernel, None, bytes);
+    kernel.filesystem.logs.copies.is_reprint(process, service, Place::Pipe(pipe), bytes, sign)
 }
 
 fn add_new_parts(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
     let part = |from: u64, to: u64| &bytes[(from - offset) as usize..(to - offset) as usize];
     let (mut done, end) = (offset, offset + bytes.len() as u64);
     for new in kernel.filesystem.logs.copies.new_parts(file.number, offset..end) {
-        kernel.filesystem.logs.pass_over(file.number, done, part(done, new.start));
+        add_old_bytes(kernel, file, done, part(done, new.start));
         add_bytes(kernel, file, new.start, part(new.start, new.end));
         done = new.end;
     }
-    kernel.filesystem.logs.pass_over(file.number, done, part(done, end));
+    add_old_bytes(kernel, file, done, part(done, end));
+}
+
+/// They are no news, but as a part of a line that has some.
+fn add_old_bytes(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
+    let logs = &kernel.filesystem.logs;
+    let goes_on = logs.unfinished.contains_key(&file.number)
+        || logs.tails.get(&file.number).is_some_and(|tail| tail.has_news && tail.end == offset);
+    let first_line = bytes.split_inclusive(|&byte| byte == b'\n').next().filter(|_| goes_on);
+    first_line.inspect(|line| add_bytes(kernel, file, offset, line));
+    let done = first_line.map_or(0, <[u8]>::len);
+    kernel.filesystem.logs.pass_over(file.number, offset + done as u64, &bytes[done..]);
 }
 
 /// If `bytes` complete a line that was cut, its rest is recorded as a line, and then the whole.
@@ -330,7 +361,7 @@ fn add_bytes(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
         tail = Tail::default();
     }
     tail.text.extend(last_line.iter().take(MAX_REJOINED_BYTES.saturating_sub(tail.text.len())));
-    tail.end = offset + bytes.len() as u64;
+    (tail.has_news, tail.end) = (true, offset + bytes.len() as u64);
     if !tail.text.is_empty() {
         kernel.filesystem.logs.tails.insert(file.number, tail);
     }

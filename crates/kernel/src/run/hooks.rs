@@ -4,7 +4,7 @@ use core::ops::Range;
 
 use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
-use tidelock_protocol::world::lifecycle::Port;
+use tidelock_protocol::world::lifecycle::{LineWatch, Port};
 
 use crate::filesystem::logs;
 use crate::prelude::*;
@@ -34,6 +34,14 @@ impl Hooks for Kernel {
 
     fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool {
         logs::is_own_old_output(self, pipe, bytes)
+    }
+
+    fn awaited_line(&self) -> Option<&LineWatch> {
+        supervisor::awaited_line(self)
+    }
+
+    fn on_old_sign(&mut self) {
+        supervisor::on_old_sign(self);
     }
 
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {

@@ -27,7 +27,7 @@ use self::faults::Faults;
 pub use self::faults::enqueue;
 pub use self::lines::{on_abandoned_line, on_output, on_rejoined_line};
 pub use self::notice::receive;
-pub use self::readiness::{awaits_first_sign, on_port};
+pub use self::readiness::{awaited_line, awaits_first_sign, on_old_sign, on_port};
 use self::service::Service;
 use crate::chaos;
 use crate::prelude::*;

@@ -1,7 +1,7 @@
 //! When a service is ready, and who waits for that.
 
 use tidelock_protocol::record::{Action, Status};
-use tidelock_protocol::world::lifecycle::{Port, Probe, Readiness};
+use tidelock_protocol::world::lifecycle::{LineWatch, Meaning, Port, Probe, Readiness};
 
 use super::service::{self, Phase, view};
 use super::{barrier, state};
@@ -14,6 +14,8 @@ pub struct Progress {
     /// A power cut takes it back, so that a host's processes start in order at each boot.
     pub is_ready: bool,
     was_ever_ready: bool,
+    /// In this start.
+    has_read_old_sign: bool,
     probe: Probing,
 }
 
@@ -100,6 +102,20 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
     wake_waiters(kernel, place);
 }
 
+pub fn awaited_line(kernel: &Kernel) -> Option<&LineWatch> {
+    let place = kernel.tasks.process(kernel.pid())?.origin;
+    let is_ready = kernel.supervisor.services.get(place as usize)?.progress.is_ready;
+    let mut watches = kernel.plan.watches.iter().filter(|it| !is_ready && !it.reads_assertions);
+    watches.find(|watch| watch.meaning == Meaning::Ready(place))
+}
+
+pub fn on_old_sign(kernel: &mut Kernel) {
+    let (pid, place) = (kernel.pid(), kernel.process().origin);
+    if !core::mem::replace(&mut progress(kernel, place).has_read_old_sign, true) {
+        service::record(kernel, place, Some(pid), Action::ReadsOldSign);
+    }
+}
+
 pub fn wake_waiters(kernel: &mut Kernel, place: u32) {
     if kernel.plan.processes.iter().any(|other| other.lifecycle.after_own.contains(&place)) {
         super::wake_at(kernel, kernel.now);
@@ -110,6 +126,7 @@ pub fn wake_waiters(kernel: &mut Kernel, place: u32) {
 /// its recovery is noticed.
 pub fn on_start(kernel: &mut Kernel, place: u32) {
     progress(kernel, place).is_ready = false;
+    progress(kernel, place).has_read_old_sign = false;
     if view(kernel, place).0.restarted_at.is_none() {
         let barriers = view(kernel, place).1.lifecycle.when_started.clone();
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));

@@ -23,6 +23,8 @@ pub enum Action {
     WillRestart,
     /// The descendant, whose end is recorded next, exits with a failure that no parent will see.
     FailsUnseen,
+    /// While it is not ready, it reads a line of an old log that would be its sign if it wrote that.
+    ReadsOldSign,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl fmt::Display for Action {
             Self::Enters(State::Finished) => "has finished",
             Self::Enters(State::Failed) => "has failed",
             Self::ShowsSign => "shows its sign of readiness",
+            Self::ReadsOldSign => "reads an old sign of readiness",
             Self::TakesOver => "hands over to this successor",
             Self::EndedByFault => "ends because of a fault",
             Self::GaveUp => "gives up after an error of the disk",

@@ -115,6 +115,13 @@ pub struct LineWatch {
     pub meaning: Meaning,
 }
 
+impl LineWatch {
+    /// `line` has no newline.
+    pub fn matches(&self, line: &[u8]) -> bool {
+        self.patterns.iter().all(|it| it.accepts[usize::from(it.advance(0, line))])
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Meaning {
     /// The process at this place is ready, if it or a descendant wrote the line.

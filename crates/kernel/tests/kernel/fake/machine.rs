@@ -222,6 +222,10 @@ impl Platform for Machine {
         false
     }
 
+    fn masks_old_signs(&self) -> bool {
+        false
+    }
+
     fn wants_accesses(&self) -> bool {
         false
     }

@@ -76,6 +76,19 @@ fn an_index_that_has_wrapped_crashes_as_it_does_in_a_real_process() {
 }
 
 #[test]
+fn a_pointer_that_is_a_whole_home_out_crashes_as_it_does_in_a_real_process() {
+    for action in ["peek", "poke"] {
+        let (calm, rash) = (lodger("rest"), lodger(action));
+        let two_hosts = scenario(&[("a", 3, &calm), ("b", 1, &rash)]);
+        let one_host = scenario(&[("a", 1, &format!("{calm}, {rash}"))]);
+        for scenario in [two_hosts, one_host] {
+            let ended = agrees(&Bench::with_program("lodger"), &scenario, 0).expect(1);
+            ended.says("signal 11").says("a wild pointer");
+        }
+    }
+}
+
+#[test]
 fn the_watchdog_parks_those_that_spin_and_names_one_that_counts() {
     let bench = Bench::with_program("lodger");
     agrees(&bench, &scenario(&[("host", 6, &lodger("spin"))]), 6).expect(0);
@@ -211,10 +224,17 @@ fn a_packed_sweep_runs_the_first_seed_of_each_failure_again() {
 
 /// The second host reads the first one's memory, which in a real process is a crash.
 #[test]
-fn a_sweep_finds_out_a_failure_that_only_a_pack_has() {
+fn a_sweep_stores_no_failure_that_only_a_pack_has() {
     let bench = Bench::with_program("lodger");
     let hosts = [("a", 1, &*lodger("spin spin")), ("b", 1, &lodger("file stray"))];
     bench.write("stray.yaml", scenario(&hosts));
-    let sweep = "sweep stray.yaml --seeds 1..9 --store store --jobs 1 --rerun-percent 0 --pack";
-    bench.tidelock(&format!("{sweep} --stop-at-first-failure")).expect(1).says("NONDETERMINISTIC");
+    let [plain, packed] = ["plain", "packed --pack"].map(|store| {
+        let sweep = "sweep stray.yaml --seeds 1..9 --jobs 1 --rerun-percent 0 --store";
+        let ended = bench.tidelock(&format!("{sweep} {store}")).expect(1).says("SIGSEGV");
+        assert!(!(ended.stdout + &ended.stderr).contains("NONDETERMINISTIC"));
+        let results = format!("results {} --json", store.trim_end_matches(" --pack"));
+        Vec::from_iter(by_seed(&bench.tidelock(&results)).values().map(|it| it["digest"].clone()))
+    });
+    assert!(plain.len() > 1 && plain.iter().all(|digest| digest.is_string()), "{plain:?}");
+    assert_eq!(plain, packed);
 }

@@ -3,6 +3,7 @@
 //! nothing that it decides can change what a host does.
 
 mod buffer_pool;
+mod confirmation;
 mod cores;
 mod guests;
 mod inbound;
@@ -21,6 +22,7 @@ mod worker;
 
 use std::io;
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
@@ -31,6 +33,7 @@ use tidelock_protocol::profile::Activity;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
+use crate::confirmation::Transcripts;
 use crate::cores::Cores;
 use crate::guests::Guests;
 use crate::meter::CpuMeter;
@@ -66,6 +69,13 @@ pub struct Options {
     pub cpu_budget: Duration,
     /// The real memory that the run may take, if that is less than the machine has.
     pub memory_budget_bytes: Option<u64>,
+}
+
+/// Leave to pack hosts.
+pub struct Packing<'a> {
+    pub limits: &'a PackLimits,
+    /// Where the packets that reach packed hosts may be kept for a while.
+    pub scratch_folder: &'a Path,
 }
 
 pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
@@ -148,6 +158,11 @@ fn world_in(table: &[u8]) -> Result<World<'_>, Error> {
     World::new(table).ok_or(Error::Machine("the world's table is damaged".into()))
 }
 
+fn catch_panic(work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+    let bug = |_| Error::Machine("a worker panicked, which is a bug in Tidelock".into());
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).map_err(bug)?
+}
+
 const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max)";
 
 /// With fewer hosts than this, packing gains little.
@@ -157,28 +172,32 @@ const MANY_HOSTS: usize = 100;
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
 /// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
-/// reached, and may interrupt the run. Hosts are packed only if there are `limits` to keep to. No
-/// guest is left when this returns.
+/// reached, and may interrupt the run. No guest is left when this returns.
 pub fn run(
     table: &[u8],
     inputs: &Inputs,
     sink: &Sink<'_>,
     observers: Observers<'_>,
     options: Options,
-    limits: Option<&PackLimits>,
+    packing: Option<Packing<'_>>,
     watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
 ) -> Result<Summary, Error> {
     let world = world_in(table)?;
-    let placement = Placement::new(world, options, limits);
+    let is_packing = packing.is_some();
+    let placement = Placement::new(world, options, packing.as_ref().map(|it| it.limits));
+    let transcripts = packing.filter(|_| placement.packed_hosts() > 0);
+    let transcripts =
+        transcripts.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
-    let shared = SharedMemory::new(table, placement.processes, options)?;
+    let shared = SharedMemory::new(table, placement.processes, options, false)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
-    let state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);
+    let mut state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);
+    state.transcripts = transcripts.as_ref();
 
     let mut cpu_before_kill = Duration::ZERO;
-    let guests_cpu = thread::scope(|scope| {
+    let mut guests_cpu = thread::scope(|scope| {
         // Whatever ends this closure, the reaper must then find no guest left.
         let _kill = guests.kill_on_drop();
         let reap = || guests.reap(&shared, &|| inputs.count_processes(1), &|it| state.abort(it));
@@ -222,11 +241,15 @@ pub fn run(
             }
         }
     })?;
-    let packable_hosts = (limits.is_none() && world.host_count() >= MANY_HOSTS)
+    let packable_hosts = (!is_packing && world.host_count() >= MANY_HOSTS)
         .then(|| PackLimits::packable(world, options, &unpackable))
         .filter(|&hosts| hosts >= MANY_HOSTS);
     let packed_hosts = placement.packed_hosts();
     let caveats = shared.control_block().caveats().collect();
+    drop((shared, cores));
+    if let Some(transcripts) = transcripts {
+        guests_cpu += transcripts.confirm(table, inputs, options, end, watch)?;
+    }
     Ok(Summary {
         end,
         caveats,

@@ -12,7 +12,7 @@ use tidelock_protocol::home::Home;
 use tidelock_protocol::mailbox::{Doorbell, Obstacle, Processes};
 use tidelock_protocol::world::World;
 
-use crate::{Options, machine};
+use crate::{Error, Options, machine};
 
 /// A small program has some 35 mappings, and a real process may have only `vm.max_map_count`.
 const MAPPINGS_PER_PROCESS: u64 = 50;
@@ -38,9 +38,9 @@ pub type HostKind = BTreeSet<String>;
 /// Why an attempt with packs has been given up.
 #[derive(Debug)]
 pub struct PackFailure {
-    pub(crate) kind: HostKind,
-    pub(crate) obstacle: Obstacle,
-    pub(crate) pack_processes: usize,
+    kind: HostKind,
+    obstacle: Obstacle,
+    pack_processes: usize,
 }
 
 impl fmt::Display for PackFailure {
@@ -69,7 +69,7 @@ impl PackLimits {
     }
 }
 
-pub fn kind_of(world: World<'_>, host: HostId) -> HostKind {
+fn kind_of(world: World<'_>, host: HostId) -> HostKind {
     kind_and_homes(world, host).0
 }
 
@@ -92,7 +92,7 @@ pub struct Pack {
 }
 
 impl Pack {
-    pub fn processes(&self) -> usize {
+    fn processes(&self) -> usize {
         self.homes.len()
     }
 }
@@ -128,6 +128,12 @@ impl<'a> Placement<'a> {
     pub fn packs_of(&self, worker: usize) -> impl Iterator<Item = Doorbell> {
         let packs = self.packs.iter().filter(move |pack| pack.worker == worker);
         packs.map(|pack| self.doorbell_of(pack.hosts[0]))
+    }
+
+    /// Says that `host`, which is packed, can't stay so.
+    pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Error {
+        let pack_processes = self.pack_of(host).map_or(0, Pack::processes);
+        Error::CannotPack(PackFailure { kind: kind_of(self.world, host), obstacle, pack_processes })
     }
 
     pub fn packed_hosts(&self) -> usize {

@@ -36,6 +36,8 @@ pub fn serve(
             shared.add_to_catalog(Question::Content, &name, answer);
             mailbox.answer = answer.to_words();
         }
+        // The user has had it from the packed run.
+        TurnReport::HAS_WARNING if shared.control_block().setup.forks_for_each_host => {}
         TurnReport::HAS_WARNING => {
             let text = String::from_utf8_lossy(mailbox.warning.contents());
             eprintln!("warning: host {name}: {}", text.escape_debug());

@@ -11,11 +11,12 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::buffer_pool::BufferPool;
+use crate::confirmation::Transcripts;
 use crate::cores::Cores;
 use crate::inbound::InboundQueue;
 use crate::meter::CpuMeter;
 use crate::parker::Parker;
-use crate::placement::{self, PackFailure, Placement};
+use crate::placement::Placement;
 use crate::scheduler::{Latency, Scheduler};
 use crate::shared_memory::{MailboxKey, SharedMemory};
 use crate::worker::Worker;
@@ -30,6 +31,8 @@ pub struct RunState<'a> {
     pub follows_output: bool,
     pub cores: &'a Cores,
     pub placement: &'a Placement<'a>,
+    /// `None` if no host is packed.
+    pub transcripts: Option<&'a Transcripts<'a>>,
     pub hosts: Vec<HostSlot>,
     pub scheduler: Scheduler,
     pub parkers: Vec<Parker>,
@@ -105,6 +108,7 @@ impl<'a> RunState<'a> {
             follows_output: options.follows_output,
             cores,
             placement,
+            transcripts: None,
             hosts: world.hosts().map(host).collect(),
             scheduler,
             parkers: (0..options.workers).map(|_| Parker::default()).collect(),
@@ -122,12 +126,9 @@ impl<'a> RunState<'a> {
 
     pub fn work(&self, index: usize) {
         let mut worker = Worker::new(self, index);
-        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| worker.run())) {
-            Ok(Ok(())) => drop(self.workers_left.fetch_sub(1, Release)),
-            Ok(Err(error)) => self.abort(error),
-            Err(_) => {
-                self.abort(Error::Machine("a worker panicked, which is a bug in Tidelock".into()))
-            }
+        match crate::catch_panic(|| worker.run()) {
+            Ok(()) => drop(self.workers_left.fetch_sub(1, Release)),
+            Err(error) => self.abort(error),
         }
     }
 
@@ -165,13 +166,10 @@ impl<'a> RunState<'a> {
     }
 
     pub fn cannot_pack(&self, host: HostId, obstacle: u32) -> Error {
-        let Some((obstacle, pack)) =
-            Obstacle::from_word(obstacle).zip(self.placement.pack_of(host))
-        else {
-            return self.damaged(host);
-        };
-        let kind = placement::kind_of(self.world, host);
-        Error::CannotPack(PackFailure { kind, obstacle, pack_processes: pack.processes() })
+        match Obstacle::from_word(obstacle).filter(|_| self.placement.pack_of(host).is_some()) {
+            Some(obstacle) => self.placement.failure(host, obstacle),
+            None => self.damaged(host),
+        }
     }
 
     pub fn deliver(
@@ -182,6 +180,10 @@ impl<'a> RunState<'a> {
         buffers: &mut BufferPool,
     ) {
         inbound.deliver(mailbox, buffers);
+        if let (Some(transcripts), frames @ [_, ..]) = (self.transcripts, mailbox.inbox.contents())
+        {
+            transcripts.add_packets(host, frames).unwrap_or_else(|error| self.abort(error));
+        }
         if let Some(tap) = self.observers.tap.filter(|tap| tap.host == host)
             && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
         {

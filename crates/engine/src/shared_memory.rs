@@ -47,7 +47,12 @@ impl MailboxKey {
 }
 
 impl SharedMemory {
-    pub fn new(world: &[u8], processes: Processes, options: Options) -> Result<Self, Error> {
+    pub fn new(
+        world: &[u8],
+        processes: Processes,
+        options: Options,
+        forks_for_each_host: bool,
+    ) -> Result<Self, Error> {
         let mailboxes = processes.mailboxes();
         if mailboxes as usize + options.workers > ControlBlock::DOORBELLS
             || world.len() as u64 > WORLD.bytes
@@ -80,6 +85,7 @@ impl SharedMemory {
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,
+            forks_for_each_host,
             cpu_budget: options
                 .cpu_budget
                 .as_nanos()

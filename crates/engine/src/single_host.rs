@@ -2,9 +2,11 @@
 //! scheduler is needed: the caller says how far the host is to run, and the packets that it sends
 //! are dropped.
 
+use std::borrow::Borrow;
 use std::io::Read;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -23,15 +25,17 @@ use crate::{Error, Options, START_A_THREAD, cannot, machine, requests};
 const OWN_DOORBELL: Doorbell = Doorbell(0);
 
 /// The guests die with the thread that started them, or when this is dropped.
-pub struct SingleHost {
+pub struct SingleHost<I = Inputs> {
     name: String,
     key: MailboxKey,
+    /// What gives the host its next turn.
+    doorbell: Doorbell,
     shared: Arc<SharedMemory>,
     guests: Arc<Guests>,
-    reaper: Option<JoinHandle<()>>,
+    reaper: Option<JoinHandle<Duration>>,
     failure: Arc<Mutex<Option<Error>>>,
     cores: Cores,
-    inputs: Inputs,
+    inputs: I,
     arrivals: Arrivals,
 }
 
@@ -66,27 +70,60 @@ impl SingleHost {
         options: Options,
     ) -> Result<Self, Error> {
         let world = crate::world_in(table)?;
+        let mut this = Self::launch(table, inputs, options, false)?;
+        this.begin(host, world.name(host), arrivals);
+        Ok(this)
+    }
+}
+
+impl<I: Borrow<Inputs>> SingleHost<I> {
+    /// For many hosts, each from [`Self::begin`] to [`Self::finish`], that nobody looks on at.
+    pub(crate) fn for_one_after_another(
+        table: &[u8],
+        inputs: I,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let options =
+            Options { follows_output: false, is_profiled: false, is_disturbed: false, ..options };
+        Self::launch(table, inputs, options, true)
+    }
+
+    fn launch(table: &[u8], inputs: I, options: Options, forks: bool) -> Result<Self, Error> {
         machine::make_room_for(1, 1)?;
         let cores = Cores::claim(1)?;
-        let shared =
-            Arc::new(SharedMemory::new(table, Processes { unpacked: 1, packs: 0 }, options)?);
-        inputs.count_processes(1);
-        let guests = Arc::new(Guests::launch(&shared, &inputs, &cores)?);
+        let processes = Processes { unpacked: 1, packs: 0 };
+        let shared = Arc::new(SharedMemory::new(table, processes, options, forks)?);
+        inputs.borrow().count_processes(1);
+        let guests = Arc::new(Guests::launch(&shared, inputs.borrow(), &cores)?);
         let mut this = Self {
-            name: world.name(host).into(),
+            name: String::new(),
             key: MailboxKey::new(OWN_DOORBELL),
+            doorbell: OWN_DOORBELL,
             shared,
             guests,
             reaper: None,
             failure: Arc::default(),
             cores,
             inputs,
-            arrivals: Arrivals { frames: arrivals, ahead: Vec::new() },
+            arrivals: Arrivals { frames: Box::new(std::io::empty()), ahead: Vec::new() },
         };
-        this.reaper = Some(this.start_reaper()?);
+        let (guests, shared, abort) = (this.guests.clone(), this.shared.clone(), this.aborter());
+        let reap = move || guests.reap(&shared, &|| (), &abort);
+        let reaper = thread::Builder::new().name("reaper".into()).spawn(reap);
+        this.reaper = Some(reaper.map_err(cannot(START_A_THREAD))?);
         cores::pin(None, this.cores.all());
-        let (doorbell, cpu) = (this.shared.doorbell_of_worker(0), this.cores.of(0) as u32);
-        this.mailbox().command = TurnCommand {
+        Ok(this)
+    }
+
+    pub(crate) fn begin(&mut self, host: HostId, name: &str, arrivals: Box<dyn Read>) {
+        self.name = name.into();
+        self.arrivals = Arrivals { frames: arrivals, ahead: Vec::new() };
+        if self.shared.control_block().setup.forks_for_each_host {
+            self.doorbell = Doorbell::PARENT;
+        }
+        let (doorbell, cpu) = (self.shared.doorbell_of_worker(0), self.cores.of(0) as u32);
+        self.mailbox().inbox.clear();
+        self.mailbox().command = TurnCommand {
             horizon: Instant::ZERO,
             min_reply_delay: Span::MAX,
             is_last: 0,
@@ -97,19 +134,15 @@ impl SingleHost {
             worker: doorbell,
             cpu,
         };
-        Ok(this)
     }
 
-    fn start_reaper(&self) -> Result<JoinHandle<()>, Error> {
-        let (guests, shared) = (self.guests.clone(), self.shared.clone());
-        let failure = self.failure.clone();
-        let reap = move || {
-            guests.reap(&shared, &|| (), &|error| {
-                failure.lock().get_or_insert(error);
-                shared.ring(shared.doorbell_of_worker(0), shared.doorbell_of_worker(0));
-            });
-        };
-        thread::Builder::new().name("reaper".into()).spawn(reap).map_err(cannot(START_A_THREAD))
+    /// Lets another thread end the turn with an error.
+    pub(crate) fn aborter(&self) -> Box<dyn Fn(Error) + Send> {
+        let (shared, failure) = (self.shared.clone(), self.failure.clone());
+        Box::new(move |error| {
+            failure.lock().get_or_insert(error);
+            shared.ring(shared.doorbell_of_worker(0), shared.doorbell_of_worker(0));
+        })
     }
 
     /// Has the host do all that is due before `horizon`.
@@ -156,7 +189,7 @@ impl SingleHost {
         let doorbell = self.shared.doorbell_of_worker(0);
         let mut program = Vec::new();
         loop {
-            self.shared.ring(OWN_DOORBELL, doorbell);
+            self.shared.ring(std::mem::replace(&mut self.doorbell, OWN_DOORBELL), doorbell);
             self.shared.wait(doorbell);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);
@@ -167,7 +200,7 @@ impl SingleHost {
                 self.arrivals.deliver(mailbox)?;
             } else if !requests::serve(
                 &self.shared,
-                &self.inputs,
+                self.inputs.borrow(),
                 &self.name,
                 mailbox,
                 &mut program,
@@ -182,10 +215,17 @@ impl SingleHost {
     }
 }
 
-impl Drop for SingleHost {
-    fn drop(&mut self) {
+impl<I> SingleHost<I> {
+    /// Ends the guests, and returns the processor time that they used.
+    pub(crate) fn end(&mut self) -> Duration {
         drop(self.guests.kill_on_drop());
-        let _no_guest_is_left = self.reaper.take().map(JoinHandle::join);
+        self.reaper.take().and_then(|reaper| reaper.join().ok()).unwrap_or_default()
+    }
+}
+
+impl<I> Drop for SingleHost<I> {
+    fn drop(&mut self) {
+        self.end();
     }
 }
 

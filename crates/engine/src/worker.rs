@@ -337,6 +337,7 @@ impl<'a> Worker<'a> {
         if std::mem::take(&mut mailbox.report.has_frames) != 0 {
             let frames = mailbox.records.contents();
             state.in_sink.time(|| (state.sink)(host, frames)).map_err(Error::Trace)?;
+            state.transcripts.iter().for_each(|it| it.add_records(host, frames));
             mailbox.records.clear();
             if state.follows_output {
                 state.observers.drain_echo(mailbox);

@@ -60,6 +60,9 @@ pub struct Setup {
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
+    /// The one real process forks a new one for each host in turn, when [`Doorbell::PARENT`] is rung.
+    /// All of a host's processes exit after its last turn.
+    pub forks_for_each_host: bool,
 }
 
 /// The real processes with which a run starts. Those of the unpacked hosts are numbered first.
@@ -104,6 +107,9 @@ pub enum Obstacle {
     /// The real process may have no more mappings or descriptors. No one host is to blame.
     PackIsFull,
     Counted,
+    /// The engine finds these two, when it checks a packed run.
+    Differs,
+    ReceivesTooMuch,
 }
 
 impl Obstacle {
@@ -127,6 +133,10 @@ impl Obstacle {
             }
             Self::LeavesHome => "it maps too much memory, or at addresses of its own choice",
             Self::StackLeavesHome => "a huge stack frame has reached another process's addresses",
+            Self::Differs => {
+                "it does otherwise in a real process, so a wild pointer may have reached a neighbour"
+            }
+            Self::ReceivesTooMuch => "there is no room to keep its packets, for running it again",
             Self::Counted => "its execution is counted",
             Self::PackIsFull => "its pack has run out of mappings or descriptors",
         }
@@ -177,6 +187,9 @@ impl Caveat {
 pub struct Doorbell(pub u32);
 
 impl Doorbell {
+    /// See [`Setup::forks_for_each_host`]. It follows those of the one mailbox and the one worker.
+    pub const PARENT: Self = Self(2);
+
     /// The value that this doorbell's owner stores in a doorbell that it rings, so that the sleeper
     /// knows who woke it. It is never zero.
     pub const fn ring(self) -> u32 {

@@ -236,19 +236,19 @@ impl<'a> Attempt<'a> {
             ..options.for_engine(self.scenario, world.host_count())
         };
         let observers = Observers { tap: None, echo: self.echo };
-        let mut packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at));
+        let mut packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at, out));
         let (writer, summary, profile) = loop {
             let writer = Writer::with_detail(out, table, options.detail)?;
             let profiler = options.is_profiled.then(Profiler::start);
             let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
-            let limits = packer.as_ref().map(|packer| &packer.limits);
+            let packing = packer.as_ref().map(Packer::packing);
             let result = tidelock_engine::run(
                 table,
                 &inputs,
                 &sink,
                 observers,
                 engine_options,
-                limits,
+                packing,
                 watch,
             );
             if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut packer) {

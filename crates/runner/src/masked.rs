@@ -38,9 +38,16 @@ pub fn run(
             let mut hosts = hosts.lock().unwrap_or_else(PoisonError::into_inner);
             Ok(hosts[host.index()].observe_frames(frames)?)
         };
-        let (observers, limits) = (Observers::default(), packer.as_ref().map(|it| &it.limits));
-        let result =
-            tidelock_engine::run(&resolved.table, inputs, &sink, observers, options, limits, watch);
+        let (observers, packing) = (Observers::default(), packer.as_deref().map(Packer::packing));
+        let result = tidelock_engine::run(
+            &resolved.table,
+            inputs,
+            &sink,
+            observers,
+            options,
+            packing,
+            watch,
+        );
         if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut packer) {
             packer.learn(failure);
             continue;

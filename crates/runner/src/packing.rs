@@ -4,10 +4,10 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
-use tidelock_engine::{PackFailure, PackLimits};
+use tidelock_engine::{PackFailure, PackLimits, Packing};
 use tidelock_inputs::{Hash, Listing};
 use tidelock_scenario::Scenario;
 
@@ -16,22 +16,23 @@ use crate::{VERSION, user_cache};
 /// What to tell a user whose run had so many `hosts` that could have been packed.
 pub fn packing_advice(hosts: usize) -> String {
     format!(
-        "with --pack, {hosts} hosts would share real processes, for less CPU and the same digest; \
-         a single run on several workers may take longer"
+        "with --pack, {hosts} hosts would share real processes, for less memory and the same digest; \
+         the run may take longer"
     )
 }
 
 pub struct Packer {
-    pub limits: PackLimits,
+    limits: PackLimits,
     /// Why each attempt so far was given up.
     pub restarts: Vec<String>,
     file: Option<PathBuf>,
+    scratch_folder: PathBuf,
 }
 
 impl Packer {
     /// `programs` is what was looked at to find the scenario's programs. A file that is missing or
-    /// damaged only costs restarts.
-    pub fn recall(scenario: &Scenario, programs: &Listing) -> Self {
+    /// damaged only costs restarts. The run is to be stored at `out`.
+    pub fn recall(scenario: &Scenario, programs: &Listing, out: &Path) -> Self {
         let subject = serde_json::to_vec(&(VERSION, scenario.text(), programs));
         let name = format!("packing/{}.json", Hash::of(&subject.expect("it is plain data")));
         let file = user_cache().map(|cache| cache.join(name));
@@ -40,7 +41,12 @@ impl Packer {
             limits: file.as_ref().and_then(read).unwrap_or_default(),
             restarts: Vec::new(),
             file,
+            scratch_folder: Path::new(".").join(out.parent().unwrap_or(out)),
         }
+    }
+
+    pub fn packing(&self) -> Packing<'_> {
+        Packing { limits: &self.limits, scratch_folder: &self.scratch_folder }
     }
 
     pub fn learn(&mut self, failure: &PackFailure) {

@@ -39,6 +39,8 @@ pub struct HostState {
     pub memory_file: Cell<Option<i32>>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
+    /// Its processes are to exit.
+    is_over: Cell<bool>,
 }
 
 /// Work that a debugger needs done in one of the host's processes, while the host is halted in
@@ -71,6 +73,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         memory_file: Cell::new((!pack::is_packed()).then_some(FIRST_MEMORY_FILE_FD)),
         remote_call: Cell::new(None),
         debts: Cell::default(),
+        is_over: Cell::new(false),
         cut: Cell::new(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER }),
     }));
     this().host.set(Some(host));
@@ -190,6 +193,9 @@ pub fn yield_turn(status: u32, time: Instant) {
 /// Returns when the host's turn has come to this process.
 fn sleep() {
     doorbell::wait(&space().doorbell);
+    if host().is_over.get() {
+        linux::exit(0);
+    }
     while let Some(mut remote_call) = host().remote_call.take() {
         let from = remote_call.from;
         remote_call.result = (remote_call.work)();
@@ -213,8 +219,19 @@ fn take_command() {
     {
         extended_state::note_use();
         kernel().finish(command.horizon);
+        if doorbell::control_block().setup.forks_for_each_host {
+            make_way(command.horizon);
+        }
         yield_turn(TurnReport::PAUSED, command.horizon);
     }
+}
+
+/// Ends the host's last turn, and all its processes.
+fn make_way(time: Instant) -> ! {
+    host().is_over.set(true);
+    host().spaces.for_each(|space| doorbell::ring(&space.doorbell, 1));
+    mailbox::leave(time);
+    linux::exit(0)
 }
 
 fn exit(successor: SpaceId) {

@@ -75,7 +75,11 @@ pub extern "C" fn launch() {
     if control_block().processes_started.fetch_add(1, AcqRel) + 1 == setup.processes.count() {
         doorbell::wake(&control_block().processes_started);
     }
-    mailbox::wait_for_turn();
+    if setup.forks_for_each_host {
+        fork_when_rung();
+    } else {
+        mailbox::wait_for_turn();
+    }
 
     create_heap(is_pack);
     if is_pack {
@@ -179,6 +183,16 @@ fn fork_for_each(mut share: Range<u32>) -> u32 {
         }
     }
     share.start
+}
+
+/// Returns in each new process, which has the turn.
+fn fork_when_rung() {
+    loop {
+        doorbell::wait(doorbell::shared(Doorbell::PARENT));
+        if linux::fork().is_none() {
+            return mailbox::listen_as(linux::own_pid());
+        }
+    }
 }
 
 fn create_heap(is_pack: bool) {

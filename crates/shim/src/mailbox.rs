@@ -116,6 +116,12 @@ pub fn end_turn(status: u32, time: Instant) {
     doorbell::wait_long(doorbell::shared(own_doorbell()), soon, prefetch::after_waking);
 }
 
+/// Ends the turn, and waits for no other. The mailbox is then another host's.
+pub fn leave(time: Instant) {
+    (mail!(report).time, mail!(report).status) = (time, TurnReport::PAUSED);
+    doorbell::ring(doorbell::shared(command().next), ring());
+}
+
 pub fn with_inbox(read: impl FnOnce(&[u8])) {
     read(mail!(inbox).contents());
 }

@@ -44,6 +44,10 @@ impl Spaces {
         self.live.borrow().values().any(|space| test(space))
     }
 
+    pub fn for_each(&self, visit: impl Fn(&Space)) {
+        self.live.borrow().values().for_each(|space| visit(space));
+    }
+
     pub fn add(&self, id: SpaceId, cpu: u32) -> &'static Space {
         let space = self.unused.borrow_mut().pop().unwrap_or_else(|| {
             let (home, footprint, saved_registers, doorbell, pid, cpu, watchdog) =

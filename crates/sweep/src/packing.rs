@@ -1,5 +1,4 @@
-//! A worker's part in `--pack`. In a pack, one guest's wild pointer can corrupt another guest,
-//! which real processes would prevent. So unpacked runs remain the reference: each new kind of
+//! A worker's part in `--pack`. Unpacked runs remain the reference: each new kind of
 //! failure is confirmed by a rerun, and reruns are never packed.
 
 use std::collections::BTreeMap;

@@ -28,7 +28,7 @@ pub struct RunOptions {
     /// Threads that run hosts [default: one for each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     workers: Option<NonZeroUsize>,
-    /// Run many light hosts in one real process, which is quicker for large scenarios
+    /// Run many light hosts in one real process, which saves process ids and memory
     #[arg(long)]
     pack: bool,
     /// Store packets' payloads, not only their hashes

@@ -33,7 +33,7 @@ pub struct WorkerOptions {
     /// each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
-    /// On this machine, run many light hosts in one real process, which is quicker for large scenarios
+    /// On this machine, run many light hosts in one real process, which saves process ids and memory
     #[arg(long)]
     pack: bool,
     /// Use a queue that is not on loopback though it asks for no credentials

@@ -4,7 +4,7 @@
 
 **Cause.** Only ELF files were patched.
 
-**Fix.** Generated code is really not executable until a thread enters it. The page is then swept against the patcher's table (`translate/src/revealing.rs`), and if it is also writable it is read-only until the next store (`kernel/src/memory/generated.rs`). An instruction that stores into its own page is run as a single step. The fault gives a true entry point, so what direct branches reach from there is certainly code. Elsewhere only `rdrand`, `rdseed`, `rdpid` and `xgetbv` count, and only among the instructions that go with them. Shared memory can't take a trap, so there they stop the run by name.
+**Fix.** Generated code is really not executable until a thread enters it. The page is then swept against the patcher's table (`translate/src/revealing.rs`), and if it is also writable it is read-only until the next store (`kernel/src/memory/generated.rs`). An instruction that stores into its own page is run as a single step. The fault gives a true entry point, so what direct branches reach from there is certainly code. [Later entries](unswept-code.md) were dealt with afterwards. Shared memory can't take a trap, so there they stop the run by name.
 
 **Test.** `random_numbers_in_generated_code_come_from_the_seed` in `processor.rs`.
 

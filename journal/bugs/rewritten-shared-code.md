@@ -10,4 +10,4 @@
 
 **Cost.** Two faults and a sweep for each change of such a page, and a hash of each such page whenever the host comes back to its process. A stress program with 90,000 such changes and 10,000 pages took 21 s of CPU time. Not measured on a real runtime that maps its code twice.
 
-**Left.** The gaps of [private code](unswept-code.md) are gaps here too. A failed sync of the very file that holds the code can lift a guard.
+**Left.** The gaps of [private code](disguised-instruction.md) are gaps here too.

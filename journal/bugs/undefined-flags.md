@@ -1,9 +1,11 @@
-# Open: undefined flags are the vendor's
+# Open: in native code, undefined flags are the vendor's
 
-**How it shows.** After `imul`, `bsf` or `div`, some flags differ between Intel and AMD. A program that looks at them, or prints a signal's context, can have another digest on the other make.
+**How it shows.** After `imul`, `bsf` or `div`, some flags differ between Intel and AMD. A program that isn't counted and looks at them, or prints a signal's context, can have another digest on the other make.
 
-**Cause.** Those instructions run on the real processor, also when they are counted.
+**Cause.** Those instructions run on the real processor. [Counted execution clears the flags](counted-undefined-flags.md).
 
-**Why it stays.** They are among the commonest, so a trap for each would make every program a thousand times slower. Compilers never read such a flag. The kernel [leaves them out](../../crates/kernel/src/run/spin.rs) when it compares a poller's rounds. We had only one make of processor to try.
+**Tried.** We wrote the search for an instruction that reads a flag which its own straight line of code has left undefined. In the C library, the JVM, Python, PostgreSQL, Redis and nginx, 6.2 million instructions, it finds none, and no `pushf` or `lahf` at all. So a trap on such readers would catch our script and no program. The flags get out elsewhere: 11,799 times they are still undefined at a branch or a call, from where they can reach `r11` or a signal's frame. To clear them there, each of the instructions that make them must trap: 74,000, one in 83, with every multiplication in a hash among them. Most are too short for a jump, and a trap takes microseconds.
+
+**Why the kernel can't hide them.** Take `cmp; jmp L` and `imul; jmp L`, with operands that leave the same registers, and a fault at `L`. The kernel sees the same state. The first program needs its sign flag back, and may read it in its handler. The second must not be shown it.
 
 **Script.** `tests/known_bugs/digests/undefined-flags`.

@@ -77,6 +77,18 @@ static void store_into_some(long pages) {
     printf(" %d %d", saved[0], saved[1]);
 }
 
+// Runs a `rdrand` that is written into the page that a sync loses, or later into the page before it.
+static void run_beside_loss(int is_in_lost_page) {
+    int fd = create("data", 0);
+    MUST(ftruncate(fd, 2 * PAGE));
+    char *code = (char *)MUST(mmap(0, 2 * PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED, fd, 0));
+    static const char RDRAND[] = "\x48\x0f\xc7\xf0\xc3";
+    memset(code, 0xc3, 2 * PAGE), sync(), ((void (*)(void))code)();
+    sleep(1), strcpy(code + PAGE, RDRAND), say(fsync(fd));
+    if (!is_in_lost_page) memset(code + PAGE, 0, PAGE), strcpy(code, RDRAND);
+    ((void (*)(void))code + is_in_lost_page * PAGE)();
+}
+
 static void write_by_call(int fd) { MUST(pwrite(fd, bytes, sizeof bytes, 0)); }
 
 static void write_by_aio(int fd) {
@@ -115,6 +127,7 @@ int main(int count, char **arguments) {
     if (!strcmp(how, "syncfs")) sync_the_volume();
     if (!strcmp(how, "unseen")) open_after_the_loss();
     if (!strcmp(how, "store")) store_into_some(atol(arguments[2]));
+    if (!strcmp(how, "code")) run_beside_loss(atoi(arguments[2]));
     if (!strcmp(how, "direct")) overwrite_in_place(O_DIRECT, write_by_call);
     if (!strcmp(how, "dsync")) overwrite_in_place(O_DSYNC, write_by_call);
     if (!strcmp(how, "aio")) overwrite_in_place(O_DIRECT, write_by_aio);

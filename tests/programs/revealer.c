@@ -46,6 +46,58 @@ static void generated(void) {
     printf("%lx\n", run(memcpy(open + 192, "\xc7\x05\0\0\0\0\x48\x0f\xc7\xf0\x90\x90\x90\x90\xc3", 15)));
 }
 
+#define TEXT(bytes) bytes, sizeof bytes - 1
+// mov $0x40400000, %eax; movd %eax, %xmm0; rsqrtps %xmm0, %xmm0; movd %xmm0, %eax; ret
+#define ROOT "\xb8\0\0\x40\x40\x66\x0f\x6e\xc0\x0f\x52\xc0\x66\x0f\x7e\xc0\xc3"
+// 1: rdrand %rax; test %rax, %rax; jz 1b; ret
+#define NONZERO "\x48\x0f\xc7\xf0\x48\x85\xc0\x74\xf7\xc3"
+// mov $10000, %ecx; 1: dec %ecx; jnz 1b; ret
+#define LONG_LOOP "\xb9\x10\x27\0\0\xff\xc9\x75\xfc\xc3"
+
+// Prints what the second of two functions in a page returns, after the first has run.
+static void second(int kind, const char *first, int first_bytes, const char *text, int bytes) {
+    char *page = memcpy(map(1, ALL, kind), first, first_bytes);
+    memcpy(page + 64, text, bytes), run(page);
+    printf("%lx\n", run(page + 64));
+}
+
+static void later_entries(void) {
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT(NONZERO));
+    second(MAP_PRIVATE, TEXT(LONG_LOOP), TEXT(NONZERO));
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT(ROOT));
+    second(MAP_SHARED, TEXT("\xc3"), TEXT(ROOT));
+    // As a compiler's output is, it is deep in other code: 6 times 9 kinds of arithmetic.
+    char deep[256], *end = deep;
+    for (int at = 0; at < 54; at++) end = mempcpy(end, (char[]){"\x01\x09\x11\x19\x21\x29\x31\x39\x85"[at % 9], 0xc9}, 2);
+    second(MAP_PRIVATE, TEXT(LONG_LOOP), deep, (char *)mempcpy(end, TEXT(ROOT)) - deep);
+    // It is in the middle of `mov $..., %eax`.
+    char *page = memcpy(map(1, ALL, MAP_PRIVATE), TEXT("\x90\x90\x90\x90\xb8\x0f\xc7\xf0\xc3\xc3"));
+    printf("%lx\n", run(page)), printf("%lx\n", run(page + 5));
+    // It lies across two pages, and gets its end when both have run.
+    page = map(2, ALL, MAP_PRIVATE) + PAGE;
+    run(memcpy(page - 2, "\xc3\x0f\xc3", 3)), run(page), memcpy(page, "\xc7\xf0\xc3", 3);
+    for (int round = 0; round < 2; round++) printf("%lx\n", run(page - 1));
+}
+
+// The `rdrand` at the end never runs, and has the rest run one instruction at a time.
+static void stepped(void) {
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\x9c\x58\xc3" NONZERO));  // xor; pushf; pop %rax
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\xb0\x27\x0f\x05\x4c\x89\xd8\xc3" NONZERO));  // getpid; mov %r11, %rax
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xc6\x05\1\0\0\0\7\xb8\0\0\0\0\xc3" NONZERO));  // writes its next immediate
+    IN_CHILD(second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xcc\xc3" NONZERO)));
+}
+
+// fld1; fnstenv -32(%rsp); fstp %st; mov -20(%rsp), %eax; ret; and the same with an aligned fxsave
+#define ENVIRONMENT "\xd9\xe8\xd9\x74\x24\xe0\xdd\xd8\x8b\x44\x24\xec\xc3"
+#define AREA "\xd9\xe8\x0f\xae\x84\x24\xf8\xfd\xff\xff\xdd\xd8\x8b\x84\x24\x14\xfe\xff\xff\xc3"
+
+static void generated_environments(void) {
+    printf("%lx\n", run(memcpy(map(1, ALL, MAP_PRIVATE), TEXT(ENVIRONMENT))));
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT(ENVIRONMENT));
+    second(MAP_SHARED, TEXT("\xc3"), TEXT(ENVIRONMENT));
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT(AREA));
+}
+
 // Ours are the exact results, rounded down. Real processors give only 12 bits of those.
 static __attribute__((target("avx"))) void approximations(void) {
     int wrong = 0;
@@ -149,6 +201,11 @@ static void ignore(int signal) {}
 int main(int count, char **arguments) {
     const char *way = arguments[1];
     if (!strcmp(way, "generated")) generated();
+    if (!strcmp(way, "later-entries")) later_entries();
+    if (!strcmp(way, "stepped")) stepped();
+    if (!strcmp(way, "generated-environments")) generated_environments();
+    // mov $1, %eax; mov %eax, %es; ret
+    if (!strcmp(way, "generated-selector")) second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xb8\1\0\0\0\x8e\xc0\xc3"));
     if (!strcmp(way, "shared")) run(memcpy(map(1, ALL, MAP_SHARED), RDRAND, sizeof RDRAND));
     if (!strcmp(way, "beside-data")) printf("%lx %lx\n", ((long (*volatile)(void))labelled)(), called());
     if (!strcmp(way, "approximations")) approximations();

@@ -238,6 +238,12 @@ fn scattered_stores_save_no_other_lost_pages_or_stop_the_run() {
 }
 
 #[test]
+fn a_failed_sync_lets_no_code_of_its_file_run_unswept() {
+    let is_stopped = |way| with_device("failed_sync", way, 3).contains("UnsupportedInstruction");
+    assert_eq!(["code 0", "code 1"].map(is_stopped), [true; 2]);
+}
+
+#[test]
 fn a_power_cut_tears_a_synchronous_write_only_until_it_has_returned() {
     let bench = Bench::with_program("device");
     for (how, call, next) in [

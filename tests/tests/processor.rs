@@ -78,6 +78,25 @@ fn random_numbers_in_generated_code_come_from_the_seed() {
 }
 
 #[test]
+fn so_do_those_that_the_first_entry_to_their_page_does_not_lead_to() {
+    assert_eq!(reveal(&Bench::with_program("revealer"), "later-entries").lines().count(), 9);
+}
+
+#[test]
+fn generated_code_cannot_tell_that_it_is_stepped() {
+    assert_eq!(
+        reveal(&Bench::with_program("revealer"), "stepped"),
+        "246\n246\n7\nchild: SIGTRAP\n"
+    );
+}
+
+#[test]
+fn generated_code_finds_no_real_state_in_the_x87_unit() {
+    let output = reveal(&Bench::with_program("revealer"), "generated-environments");
+    assert_eq!(output, "0\n0\n0\nffff\n");
+}
+
+#[test]
 fn so_do_those_in_a_routine_that_has_data_after_it() {
     reveal(&Bench::with_program("revealer"), "beside-data");
 }
@@ -142,7 +161,7 @@ fn system_tables_and_instructions_beyond_the_model_have_one_answer() {
 fn a_load_that_would_change_a_segment_register_is_stopped_by_name() {
     let bench = Bench::with_program("revealer");
     assert_eq!(reveal(&bench, "selectors"), "child: SIGSEGV\n");
-    for way in ["move-selector", "pop-selector"] {
+    for way in ["move-selector", "pop-selector", "generated-selector"] {
         let scenario = alone("./revealer", way);
         for (run, scenario) in
             [(way.into(), scenario.clone()), (format!("counted-{way}"), counted(&scenario))]
@@ -150,6 +169,15 @@ fn a_load_that_would_change_a_segment_register_is_stopped_by_name() {
             bench.run(&scenario, &run, "").expect(3).says("a load of a segment register");
         }
     }
+}
+
+#[test]
+fn undefined_flags_are_clear_when_a_program_is_counted() {
+    let bench = Bench::with_program("undefined");
+    bench.run(&counted(&alone("./undefined", "")), "run", "").expect(0);
+    bench.tidelock("replay run --disturb").expect(0);
+    let expected = "0 0,801 801,0 0,0 0,5 5,5 5,0 8d5,880 880,44 44,44 44,1 1,0,";
+    assert_eq!(bench.output("run", "host", "stdout"), expected.replace(',', "\n"));
 }
 
 #[test]

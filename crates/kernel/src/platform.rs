@@ -4,9 +4,10 @@
 //! as running out of memory, never comes back: it ends the attempt, so no guest can see it.
 
 use alloc::boxed::Box;
-use alloc::vec::Vec;
 use core::ops::Range;
 
+use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+use tidelock_protocol::generated::Findings;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::xsave;
@@ -39,9 +40,11 @@ pub trait Platform {
     fn start_counting(&self);
     /// The guest may now run code that the patcher has not seen.
     fn note_unpatched_code(&self);
-    /// The bytes to change in the part `wanted` of such `code`, so that its instructions can't show the
-    /// machine. A thread is entering it at the offset `entry`.
-    fn find_traps(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Vec<(usize, u8)>;
+    /// What could show the machine in the part `wanted` of such `code`. A thread is entering it at the
+    /// offset `entry`.
+    fn sweep_code(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Findings;
+    /// Whether the first instruction of `code` would show it.
+    fn needs_trap(&self, code: &[u8]) -> bool;
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;
@@ -165,6 +168,14 @@ pub struct Exception {
 }
 
 impl Exception {
+    pub const PROTECTION_FAULT: Self = Self {
+        signal: SIGSEGV as i32,
+        code: SI_KERNEL as i32,
+        address: 0,
+        trap_number: Self::GENERAL_PROTECTION,
+        error_code: 0,
+    };
+
     // Trap numbers.
     pub const INVALID_OPCODE: u64 = 6;
     pub const GENERAL_PROTECTION: u64 = 13;

@@ -50,13 +50,14 @@ pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
 pub fn of_fetch(address: u64, registers: &mut Registers) -> Trap {
     match address {
         _ if is_in_vsyscall_page(address) => vsyscall(registers),
-        _ if BEYOND_48_BITS.contains(&address) => Trap::Exception(protection_fault()),
+        _ if BEYOND_48_BITS.contains(&address) => Trap::Exception(Exception::PROTECTION_FAULT),
         _ => Trap::Exception(fetch_fault(address)),
     }
 }
 
 fn fetch_fault(address: u64) -> Exception {
-    segmentation_fault(SEGV_MAPERR, address, Exception::PAGE_FAULT, USER_FETCH)
+    let (signal, code) = (SIGSEGV as i32, SEGV_MAPERR as i32);
+    Exception { signal, code, address, trap_number: Exception::PAGE_FAULT, error_code: USER_FETCH }
 }
 
 fn is_in_vsyscall_page(address: u64) -> bool {
@@ -83,16 +84,8 @@ fn exception(info: &SignalInfo, context: &SignalContext) -> Exception {
     let (trap_number, address) = (context.trap_number, info.address);
     let kept = if trap_number == Exception::PAGE_FAULT { WRITE_USER_FETCH } else { u64::MAX };
     if trap_number == Exception::PAGE_FAULT && BEYOND_48_BITS.contains(&address) {
-        return protection_fault();
+        return Exception::PROTECTION_FAULT;
     }
     let error_code = context.error_code & kept;
     Exception { signal: info.signal, code: info.code, address, trap_number, error_code }
-}
-
-pub fn protection_fault() -> Exception {
-    segmentation_fault(SI_KERNEL, 0, Exception::GENERAL_PROTECTION, 0)
-}
-
-fn segmentation_fault(code: u32, address: u64, trap_number: u64, error_code: u64) -> Exception {
-    Exception { signal: SIGSEGV as i32, code: code as i32, address, trap_number, error_code }
 }

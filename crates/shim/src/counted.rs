@@ -165,7 +165,7 @@ fn serve(stop: Stop) {
             (registers.rip, registers.rcx, registers.r11) = (next, next, registers.flags);
             Trap::Syscall
         }
-        Stop::Emulated | Stop::BadTarget => Trap::Exception(cause::protection_fault()),
+        Stop::Emulated | Stop::BadTarget => Trap::Exception(Exception::PROTECTION_FAULT),
         Stop::FarBranch => Trap::Untranslatable("far branch"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },

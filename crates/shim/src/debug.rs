@@ -9,11 +9,9 @@ use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::mailbox::TurnReport;
 
 use crate::process::this;
-use crate::stepper::{self, TRAP_FLAG};
+use crate::stepper::{self, PUSH_FLAGS, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{counted, gate, guard, host, mailbox};
-
-const PUSH_FLAGS: u8 = 0x9c;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Step {
@@ -103,28 +101,26 @@ pub fn intercept(info: &SignalInfo, context: &mut SignalContext) -> bool {
     if info.signal as u32 != SIGTRAP {
         return false;
     }
-    let registers = &mut context.registers;
     if info.code as u32 == TRAP_TRACE && matches!(step, Step::Running | Step::PushingFlags) {
-        registers.flags &= !TRAP_FLAG;
+        context.registers.flags &= !TRAP_FLAG;
         if step == Step::PushingFlags {
-            // SAFETY: the guest has just written there.
-            unsafe { *(registers.rsp as *mut u8).add(1) &= !((TRAP_FLAG >> 8) as u8) };
+            stepper::clear_pushed_trap_flag(context);
         }
         // The vDSO jumps straight to the gate.
-        if SHIM.contains(&registers.rip) {
+        if SHIM.contains(&context.registers.rip) {
             return true;
         }
         trap::go_in(context, after_step)
     }
-    let address = registers.rip.wrapping_sub(1);
+    let address = context.registers.rip.wrapping_sub(1);
     if info.code as u32 == SI_KERNEL && host::kernel().has_breakpoint(host::here(), address) {
-        registers.rip = address;
+        context.registers.rip = address;
         trap::go_in(context, at_breakpoint)
     }
     false
 }
 
-extern "C" fn after_step() {
+pub extern "C" fn after_step() {
     halt(Cause::Stepped);
 }
 

@@ -21,7 +21,7 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, linux, mailbox, pack, profiler,
-    saved_registers, watchdog,
+    saved_registers, stepper, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -146,8 +146,10 @@ fn run(mut next: Next) {
                 return disturb::keep_ticking();
             }
             Next::Halt => return debug::halt(Cause::Watched),
-            Next::Store { page } => {
-                this().open_page.set(Some(page));
+            Next::Step => {
+                // SAFETY: the frame is ours until we return to the gate.
+                let rip = unsafe { (*gate::registers()).rip };
+                this().stepped_opcode.set(Some(stepper::opcode_at(rip)));
                 // SAFETY: the frame holds the guest, and nothing of the shim's is left to finish.
                 unsafe { gate::leave_for_one_instruction() }
             }

@@ -1,6 +1,5 @@
 //! The machine, as the kernel may use it.
 
-use alloc::vec::Vec;
 use core::ops::Range;
 use core::sync::atomic::AtomicU64;
 
@@ -9,6 +8,7 @@ use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_protocol::Envelope;
 use tidelock_protocol::Instant;
+use tidelock_protocol::generated::Findings;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
@@ -176,8 +176,12 @@ impl Platform for RealPlatform {
         }
     }
 
-    fn find_traps(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Vec<(usize, u8)> {
-        tidelock_translate::traps_in_generated_code(code, wanted, entry)
+    fn sweep_code(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Findings {
+        tidelock_translate::sweep_generated_code(code, wanted, entry)
+    }
+
+    fn needs_trap(&self, code: &[u8]) -> bool {
+        tidelock_translate::needs_trap(code)
     }
 
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

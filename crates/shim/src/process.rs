@@ -52,8 +52,8 @@ pub struct Process {
     pub has_code_cache: Cell<bool>,
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
-    /// The page of code into which the guest is storing, by a single step.
-    pub open_page: Cell<Option<u64>>,
+    /// How the instruction of generated code begins that is being run alone, for the kernel.
+    pub stepped_opcode: Cell<Option<[Option<u8>; 2]>>,
     pub debugger_step: Cell<debug::Step>,
     /// The stack pointer at which the stepper waits while the guest runs; zero at all other times.
     pub stepper_waits_at: Cell<u64>,
@@ -86,7 +86,7 @@ pub static PROCESS: Process = Process {
     traps_cpuid: Cell::new(false),
     has_code_cache: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
-    open_page: Cell::new(None),
+    stepped_opcode: Cell::new(None),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),
     inspector: watchdog::Inspector::new(),

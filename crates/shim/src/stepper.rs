@@ -18,6 +18,7 @@ use crate::process::{PROCESS, Process, this};
 use crate::trap::{SignalContext, SignalInfo};
 
 pub const TRAP_FLAG: u64 = 1 << 8;
+pub const PUSH_FLAGS: u8 = 0x9c;
 /// The largest signal frame, with AMX state, is 12 KiB, and the watchdog's may come on top.
 const ROOM_FOR_SIGNALS_BYTES: usize = 64 << 10;
 
@@ -88,6 +89,12 @@ pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
         RealPlatform.read(address, &mut byte).ok().map(|()| byte[0])
     });
     [code.find(|&byte| !is_prefix(byte)), code.next()]
+}
+
+/// The instruction that has just been stepped was `pushf`.
+pub fn clear_pushed_trap_flag(context: &SignalContext) {
+    // SAFETY: the guest has just written there.
+    unsafe { *(context.registers.rsp as *mut u8).add(1) &= !((TRAP_FLAG >> 8) as u8) };
 }
 
 fn is_prefix(byte: u8) -> bool {

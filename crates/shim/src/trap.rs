@@ -7,7 +7,7 @@ use core::ffi::c_void;
 
 use linux_raw_sys::general::*;
 use tidelock_kernel::Trap;
-use tidelock_kernel::platform::Registers;
+use tidelock_kernel::platform::{Exception, Registers};
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::xsave;
 
@@ -99,10 +99,20 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     {
         fail(format_args!("this machine could not provide a page of shared memory; free memory"));
     }
-    if let Some(page) = this().open_page.take() {
-        host::kernel().end_store(page);
+    if let Some(opcode) = this().stepped_opcode.take() {
+        let is_watched = host::kernel().end_step();
+        let has_run = signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
+        match opcode {
+            [Some(0x0f), Some(0x05)] if signal as u32 == SIGSYS => {
+                context.registers.r11 &= !stepper::TRAP_FLAG
+            }
+            [Some(stepper::PUSH_FLAGS), _] if has_run => stepper::clear_pushed_trap_flag(context),
+            _ => {}
+        }
         context.registers.flags &= !stepper::TRAP_FLAG;
-        if signal as u32 == SIGTRAP {
+        if has_run && is_watched && !SHIM.contains(&context.registers.rip) {
+            go_in(context, debug::after_step);
+        } else if has_run {
             return;
         }
     }
@@ -157,6 +167,6 @@ extern "C" fn on_trap() {
 /// kernel sees the fault that the instruction would have raised. With `--no-fast-path` it does raise it.
 pub extern "C" fn on_instruction() {
     if !this().wants_traps.get() {
-        host::serve(Trap::Exception(cause::protection_fault()));
+        host::serve(Trap::Exception(Exception::PROTECTION_FAULT));
     }
 }

@@ -188,7 +188,7 @@ pub fn steps_to_new_flags(block: &[Decoded]) -> Option<u8> {
 }
 
 /// Errs on the side of yes.
-fn may_fault(instruction: &Instruction) -> bool {
+pub fn may_fault(instruction: &Instruction) -> bool {
     use Mnemonic::*;
     let is_plain = |operand| match instruction.op_kind(operand) {
         OpKind::Register => instruction.op_register(operand).is_gpr(),

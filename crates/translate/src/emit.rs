@@ -3,6 +3,7 @@
 
 use crate::region::*;
 
+pub const RAX: u8 = 0;
 pub const RCX: u8 = 1;
 pub const R11: u8 = 11;
 pub const JMP: &[u8] = &[0xe9];

@@ -24,11 +24,12 @@ mod region;
 pub mod revealing;
 mod rewrite;
 mod run;
+mod undefined;
 
 use tidelock_protocol::counted::{CodePage, Update};
 
 pub use decode::build_decoder_tables;
-pub use generated::traps_in_generated_code;
+pub use generated::{needs_trap, sweep_generated_code};
 pub use region::REGION_BYTES;
 pub use run::Translator;
 

@@ -1,7 +1,7 @@
 //! Turns the guest's instructions into a translation. Most are copied. Branches and operands that
 //! are relative to `rip` are rewritten by editing their bytes, so no encoder is needed.
 //!
-//! What is added never touches the guest's stack, and leaves its flags alone. The one exception is
+//! What is added never touches the guest's stack, and leaves its defined flags alone. The one exception is
 //! the count at the start of a block that sets all the flags before it reads any, or can
 //! fault. A slice that ends there runs on until they are set, so no guest can see that.
 
@@ -11,6 +11,7 @@ use crate::Process;
 use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
 use crate::region::*;
+use crate::undefined::Undefined;
 
 const JNS: &[u8] = &[0x0f, 0x89];
 const UD2: &[u8] = &[0x0f, 0x0b];
@@ -43,7 +44,7 @@ pub fn block(
         if is_aliased {
             compare(body.out, run, Edge::Plain);
         }
-        if !run.iter().all(|decoded| body.instruction(decoded, process)) {
+        if !(0..run.len()).all(|at| body.instruction(&run[at], &run[at + 1..], process)) {
             return entries;
         }
     }
@@ -103,7 +104,7 @@ pub fn step(
         out.load_constant(RCX, count);
     }
     let mut body = Body { out, page: None, is_step: true, runs_any_instruction: !as_in_block };
-    if body.instruction(decoded, process) {
+    if body.instruction(decoded, &[], process) {
         body.fall_through(&decoded.instruction);
     }
     entry
@@ -211,7 +212,12 @@ impl Body<'_> {
     }
 
     /// Returns whether control may go on to the next instruction.
-    fn instruction(&mut self, decoded: &Decoded, process: &mut impl Process) -> bool {
+    fn instruction(
+        &mut self,
+        decoded: &Decoded,
+        following: &[Decoded],
+        process: &mut impl Process,
+    ) -> bool {
         let instruction = &decoded.instruction;
         let ip = instruction.ip();
         match instruction.flow_control() {
@@ -220,7 +226,10 @@ impl Body<'_> {
                 self.out.exit(JMP, Reason::Emulated, ip)
             }
             FlowControl::Next | FlowControl::Interrupt => {
+                let undefined = Undefined::after(instruction, following);
+                undefined.inspect(|it| it.prepare(self.out));
                 self.straight(decoded);
+                undefined.inspect(|it| it.clear(self.out));
                 return true;
             }
             FlowControl::ConditionalBranch => {

@@ -3,12 +3,16 @@
 //! Its pages are really not executable at first. When a thread enters one, the page is *swept*: the
 //! instructions in it that would show the machine get traps. If it is writable too, it is then really
 //! read-only until the next store, after which it must be swept again. So are its [aliases](super::aliases).
-//! These faults take no virtual time and leave no record.
+//!
+//! The processor tells of no other entry to a page than the first. So while a sweep leaves a [`Doubt`], the
+//! page stays as it was, and is *stepped*: each instruction is looked at, and then run alone. These faults
+//! take no virtual time and leave no record.
 
 use core::cell::RefCell;
 use core::ops::Range;
 
 use rangemap::RangeSet;
+use tidelock_protocol::generated::{Doubt, Findings};
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::aliases::Aliases;
@@ -17,16 +21,19 @@ use super::shared::views_of;
 use super::{AddressSpace, page_down};
 use crate::platform::{Exception, Platform, Protection};
 use crate::prelude::*;
-use crate::user::StoreAdmitter;
 
 /// A page that has been swept this often holds variables. It is left both writable and executable.
 const MAX_SWEEPS: u32 = 1 << 16;
+/// A slight doubt about a page is dropped after so many steps. A JVM leaves one about a page in fifty.
+const MAX_STEPS: u64 = 1 << 12;
+/// A page that is stepped isn't guarded, so only a new sweep can show that its doubt is gone.
+const STEPS_A_SWEEP: u64 = 1 << 7;
 /// Each run of swept pages may split a real mapping in three, and Linux allows 65,530.
 const MAX_RUNS: usize = 1 << 12;
 
 const MAX_INSTRUCTION_BYTES: u64 = 15;
 
-/// One address space's. A call's [`StoreAdmitter`] shares it.
+/// One address space's. A call's [`StoreAdmitter`](crate::user::StoreAdmitter) shares it.
 #[derive(Default)]
 pub struct GeneratedCode(Rc<RefCell<Pages>>);
 
@@ -35,8 +42,19 @@ struct Pages {
     unswept: RangeSet<u64>,
     /// Swept, or an alias of a page that is, and read-only for that reason.
     guarded: RangeSet<u64>,
-    sweeps: BTreeMap<u64, u32>,
+    histories: BTreeMap<u64, History>,
     aliases: Aliases,
+    /// The page into which the present step stores, if that is guarded.
+    stored_into: Option<u64>,
+    /// The pages that can run for the present step alone.
+    opened: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct History {
+    sweeps: u32,
+    steps: u64,
+    is_stepped: bool,
 }
 
 impl Clone for GeneratedCode {
@@ -62,6 +80,23 @@ impl Pages {
         self.unsweep(platform, stale);
     }
 
+    /// `mapping`'s own protection has just been given to `pages`. Takes away again what they may not have.
+    fn restrict(&self, platform: &dyn Platform, pages: Range<u64>, mapping: &Mapping) {
+        let cut = |part: &Range<u64>| part.start.max(pages.start)..part.end.min(pages.end);
+        let without = |part: Range<u64>, rights| {
+            let protection = mapping.protection.in_effect() - rights;
+            Mapping { protection, ..mapping.clone() }.realise_protection(platform, part);
+        };
+        self.unswept.overlapping(&pages).for_each(|it| without(cut(it), Protection::EXECUTE));
+        for part in self.guarded.overlapping(&pages).map(cut) {
+            self.unswept.gaps(&part).for_each(|it| without(it, Protection::WRITE));
+            let both = self.unswept.overlapping(&part);
+            both.for_each(|it| {
+                platform.protect(it.start.max(part.start)..it.end.min(part.end), Protection::READ)
+            });
+        }
+    }
+
     /// Each of the `stale` pages is guarded, if it is writable and can run.
     fn unsweep(&mut self, platform: &dyn Platform, stale: Vec<u64>) {
         for page in stale {
@@ -74,9 +109,19 @@ impl Pages {
 }
 
 impl GeneratedCode {
-    pub(super) fn admitter(&self, platform: &'static dyn Platform) -> StoreAdmitter {
-        let pages = self.0.clone();
-        Box::new(move |bytes| pages.borrow_mut().admit_store(platform, bytes))
+    /// Lets a call store into `bytes`.
+    pub(super) fn admit_store(&self, platform: &dyn Platform, bytes: Range<u64>) {
+        self.0.borrow_mut().admit_store(platform, bytes);
+    }
+
+    /// Another handle to the same pages.
+    pub(super) fn share(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    /// See [`Pages::restrict`].
+    pub(super) fn restrict(&self, platform: &dyn Platform, pages: Range<u64>, mapping: &Mapping) {
+        self.0.borrow().restrict(platform, pages, mapping);
     }
 
     /// The parts of `pages` that are really writable, each with its real protection.
@@ -99,12 +144,12 @@ impl GeneratedCode {
 
     /// The real mapping of `pages` is gone, or has been made anew.
     pub(super) fn forget(&self, pages: Range<u64>) {
-        let Pages { unswept, guarded, sweeps, aliases } = &mut *self.0.borrow_mut();
-        if !unswept.is_empty() || !guarded.is_empty() || !sweeps.is_empty() {
+        let Pages { unswept, guarded, histories, aliases, .. } = &mut *self.0.borrow_mut();
+        if !unswept.is_empty() || !guarded.is_empty() || !histories.is_empty() {
             aliases.forget(pages.clone());
             unswept.remove(pages.clone());
             guarded.remove(pages.clone());
-            sweeps.extract_if(pages, |_, _| true).for_each(drop);
+            histories.extract_if(pages, |_, _| true).for_each(drop);
         }
     }
 }
@@ -150,14 +195,44 @@ pub fn review_code(kernel: &mut Kernel) {
 /// How a thread goes on after a fault that only a sweep or a guard has caused.
 pub enum Resumption {
     Freely,
-    /// Its instruction stores into its own page, or into an alias of that, which has both rights until [`close_code_page`].
+    /// Its instruction has the rights that it needs until [`end_code_step`]. It is in a page that is stepped, or
+    /// it stores into its own page, or into an alias of that.
     ForOneInstruction,
+    /// Its instruction would show the machine, and can take no trap.
+    Emulated,
 }
 
-/// The instruction that stores into its own `page` has run.
-pub fn close_code_page(kernel: &mut Kernel, page: u64) {
-    let state = &kernel.spaces.memory_here().generated.0;
-    state.borrow_mut().unguard(kernel.platform, page..page + PAGE_BYTES);
+/// The instruction that was let run alone has run, or has faulted.
+pub fn end_code_step(kernel: &mut Kernel) {
+    let (platform, space) = (kernel.platform, kernel.spaces.memory_here());
+    let state = &mut *space.generated.0.borrow_mut();
+    for page in core::mem::take(&mut state.opened) {
+        let (_, mapping) = space.at(page).expect("an instruction unmaps nothing");
+        state.restrict(platform, page..page + PAGE_BYTES, mapping);
+    }
+    if let Some(page) = state.stored_into.take() {
+        state.unguard(platform, page..page + PAGE_BYTES);
+    }
+}
+
+/// Lets the instruction at `rip` run in the pages that are stepped, and store into the guarded `target`.
+fn start_step(kernel: &mut Kernel, rip: u64, target: Option<u64>) -> Resumption {
+    let (platform, space) = (kernel.platform, kernel.spaces.memory_here());
+    let state = &mut *space.generated.0.borrow_mut();
+    for page in (page_down(rip)..rip + MAX_INSTRUCTION_BYTES).step_by(PAGE_BYTES as usize) {
+        let is_stepped = state.histories.get(&page).is_some_and(|it| it.is_stepped);
+        let Some((_, mapping)) = space.at(page).filter(|_| is_stepped) else { continue };
+        match state.guarded.contains(&page) {
+            true => {
+                platform.protect(page..page + PAGE_BYTES, Protection::READ | Protection::EXECUTE)
+            }
+            false => mapping.realise_protection(platform, page..page + PAGE_BYTES),
+        }
+        state.opened.push(page);
+    }
+    target.inspect(|&page| platform.protect(page..page + PAGE_BYTES, Protection::all()));
+    state.stored_into = target;
+    Resumption::ForOneInstruction
 }
 
 /// If only a sweep that is due, or a guard, has caused `exception` at `rip`, lets the instruction work
@@ -176,16 +251,14 @@ pub fn resolve_code_fault(
         if kernel.has_lost_pages() && state.borrow().aliases.is_guard(page) {
             super::admit_store(kernel, exception);
         }
-        let (pages, state) = (page..page + PAGE_BYTES, &mut *state.borrow_mut());
         let is_running = |page: u64| {
             (page.saturating_sub(MAX_INSTRUCTION_BYTES)..page + PAGE_BYTES).contains(&rip)
         };
-        if !is_running(page) && !state.aliases.behind(page).any(is_running) {
-            state.unguard(platform, pages);
-            return Some(Resumption::Freely);
+        if is_running(page) || state.borrow().aliases.behind(page).any(is_running) {
+            return Some(start_step(kernel, rip, Some(page)));
         }
-        platform.protect(pages, Protection::all());
-        return Some(Resumption::ForOneInstruction);
+        state.borrow_mut().unguard(platform, page..page + PAGE_BYTES);
+        return Some(Resumption::Freely);
     }
     let space = kernel.spaces.memory_here();
     let is_due =
@@ -202,15 +275,32 @@ pub fn resolve_code_fault(
             withhold(space, platform, pages, mapping);
         }
     }
-    sweep(kernel, &mapping, page, rip);
+    let mut history = state.borrow().histories.get(&page).copied().unwrap_or_default();
+    // The kernel writes signal frames to a stack, so that can't be guarded.
+    let is_stack = pages.contains(&rsp) || mapping.vm_flags.contains(VmFlags::GROWS_DOWN);
+    if !history.is_stepped || history.steps.is_multiple_of(STEPS_A_SWEEP) || needs_trap(kernel, rip)
+    {
+        let has_steps_left = history.steps < MAX_STEPS;
+        history.is_stepped = match sweep(kernel, &mapping, page, rip, has_steps_left) {
+            Doubt::None => is_stack && has_steps_left,
+            Doubt::Slight => has_steps_left,
+            Doubt::Grave => true,
+        };
+    }
+    history.steps += u64::from(history.is_stepped);
+    history.sweeps += u32::from(!history.is_stepped);
+    state.borrow_mut().histories.insert(page, history);
+    if history.is_stepped {
+        let is_emulated = needs_trap(kernel, rip);
+        return Some(if is_emulated {
+            Resumption::Emulated
+        } else {
+            start_step(kernel, rip, None)
+        });
+    }
 
     let state = &mut *state.borrow_mut();
-    let sweeps = state.sweeps.entry(page).or_default();
-    *sweeps += 1;
-    // The kernel writes signal frames to a stack.
-    let may_guard = *sweeps <= MAX_SWEEPS
-        && !pages.contains(&rsp)
-        && !mapping.vm_flags.contains(VmFlags::GROWS_DOWN);
+    let may_guard = history.sweeps <= MAX_SWEEPS && !is_stack;
     state.unswept.remove(page..page + PAGE_BYTES);
     state.guarded.remove(page..page + PAGE_BYTES);
     if !may_guard || !mapping.protection.contains(Protection::WRITE) {
@@ -249,26 +339,53 @@ fn guard(kernel: &mut Kernel, state: &mut Pages, mapping: &Mapping, page: u64) {
     }
 }
 
-/// Plants the traps in `page`, which a thread is entering at `rip`.
-fn sweep(kernel: &mut Kernel, mapping: &Mapping, page: u64, rip: u64) {
-    const PAGE: usize = PAGE_BYTES as usize;
-    let (start, mut code) = (page - PAGE_BYTES, vec![0; 3 * PAGE]);
-    for (address, bytes) in (start..).step_by(PAGE).zip(code.chunks_mut(PAGE)) {
+/// Fills `code` from `start` on, with zeros for the pages that can't be read.
+fn read_code(kernel: &mut Kernel, start: u64, code: &mut [u8]) {
+    let in_first_page = code.len().min((PAGE_BYTES - start % PAGE_BYTES) as usize);
+    let (first, rest) = code.split_at_mut(in_first_page);
+    let mut address = start;
+    for bytes in [first].into_iter().chain(rest.chunks_mut(PAGE_BYTES as usize)) {
         let is_readable =
             kernel.spaces.memory_here().at(address).is_some_and(|it| !it.1.protection.is_empty());
-        if is_readable && kernel.platform.read(address, bytes).is_err() {
+        if !is_readable || kernel.platform.read(address, bytes).is_err() {
             bytes.fill(0);
         }
+        address += bytes.len() as u64;
     }
-    for (at, trap) in
-        kernel.platform.find_traps(&code, PAGE..2 * PAGE, rip.wrapping_sub(start) as usize)
-    {
-        if !mapping.vm_flags.contains(VmFlags::SHARED) {
-            mapping.poke(kernel.platform, start + at as u64, trap);
-        } else if matches!(code[at..], [0x0f, 0xc7, 0xf0..=0xff, ..] | [0xc7, 0xf8, ..]) {
-            // A trap would change the file, and these give another result in each run.
-            let what = "rdrand, rdseed, rdpid or xbegin in shared memory, which needs `execution: counted`";
+}
+
+fn needs_trap(kernel: &mut Kernel, rip: u64) -> bool {
+    let mut code = [0; MAX_INSTRUCTION_BYTES as usize];
+    read_code(kernel, rip, &mut code);
+    kernel.platform.needs_trap(&code)
+}
+
+/// Plants the traps in `page`, which a thread is entering at `rip`. Returns the doubt that is left.
+fn sweep(kernel: &mut Kernel, mapping: &Mapping, page: u64, rip: u64, may_step: bool) -> Doubt {
+    const PAGE: usize = PAGE_BYTES as usize;
+    /// An opcode so near the end of the page before may be completed by this one.
+    const OVERLAP: usize = 3;
+    let (platform, start, mut code) = (kernel.platform, page - PAGE_BYTES, vec![0; 3 * PAGE]);
+    read_code(kernel, start, &mut code);
+    let entry = rip.wrapping_sub(start) as usize;
+    let Findings { traps, mut doubt } = platform.sweep_code(&code, PAGE - OVERLAP..2 * PAGE, entry);
+    // A trap in shared memory would change the file.
+    let is_shared = mapping.vm_flags.contains(VmFlags::SHARED);
+    for (at, trap) in traps {
+        let is_random = matches!(code[at..], [0x0f, 0xc7, 0xf0..=0xff, ..] | [0xc7, 0xf8, ..]);
+        let is_cpuid = matches!(code[at..], [0x0f, 0xa2, ..]);
+        if at < PAGE {
+            doubt = doubt.max(if is_random { Doubt::Grave } else { Doubt::Slight });
+        } else if !is_shared {
+            mapping.poke(platform, start + at as u64, trap);
+            let state = &kernel.spaces.memory_here().generated;
+            state.restrict(platform, page..page + PAGE_BYTES, mapping);
+        } else if is_random || !may_step && !is_cpuid {
+            let what = "an instruction such as rdrand or rsqrtps in shared memory, which needs `execution: counted`";
             kernel.stop("UnsupportedInstruction", what);
+        } else {
+            doubt = doubt.max(Doubt::Slight);
         }
     }
+    doubt
 }

@@ -27,7 +27,7 @@ mod watch;
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault, grow_stacks_to_buffers, has_missed_stack};
-pub use generated::{Resumption, close_code_page, resolve_code_fault, review_code};
+pub use generated::{Resumption, end_code_step, resolve_code_fault, review_code};
 pub use listing::module_at;
 pub use load::load;
 pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};

@@ -11,6 +11,7 @@ use core::ops::Range;
 use rangemap::RangeSet;
 use tidelock_protocol::layout::USER_END;
 
+use super::generated::GeneratedCode;
 use super::mapping::{Mapping, VmFlags};
 use crate::memory_file::Extent;
 use crate::page::{page_down, page_up};
@@ -36,17 +37,16 @@ impl Kernel {
 
 #[cold]
 fn store_admitter(kernel: &mut Kernel) -> StoreAdmitter {
-    let admit_to_code = kernel.spaces.memory_here().generated.admitter(kernel.platform);
-    if !kernel.has_lost_pages() {
-        return admit_to_code;
+    let (platform, code) = (kernel.platform, kernel.spaces.memory_here().generated.share());
+    let mut mappings = Vec::new();
+    if kernel.has_lost_pages() {
+        mappings = kernel.spaces.memory_here().pieces(0..USER_END);
+        mappings.retain(|(_, mapping)| mapping.stores_into_file());
     }
-    let mut mappings = kernel.spaces.memory_here().pieces(0..USER_END);
-    mappings.retain(|(_, mapping)| mapping.stores_into_file());
-    let platform = kernel.platform;
     Box::new(move |bytes| {
-        admit_to_code(bytes.clone());
+        code.admit_store(platform, bytes.clone());
         for (pages, mapping) in &mappings {
-            mapping.admit_store(platform, pages, bytes.clone());
+            mapping.admit_store(platform, &code, pages, bytes.clone());
         }
     })
 }
@@ -60,8 +60,10 @@ pub(super) fn protect_everywhere(kernel: &mut Kernel, extent: &Extent) {
     }
     for (id, pages) in affected {
         kernel.spaces.do_in(id, move |kernel| {
-            for (pages, mapping) in kernel.spaces.memory_here().within(pages) {
+            let space = kernel.spaces.memory_here();
+            for (pages, mapping) in space.within(pages) {
                 mapping.protect_watched_pages(kernel.platform, &pages);
+                space.generated.restrict(kernel.platform, pages, mapping);
             }
         });
     }
@@ -72,11 +74,12 @@ pub(super) fn protect_everywhere(kernel: &mut Kernel, extent: &Extent) {
 pub fn admit_store(kernel: &mut Kernel, exception: &Exception) -> bool {
     let &Exception { trap_number, error_code, address, .. } = exception;
     let is_store = trap_number == Exception::PAGE_FAULT && error_code & Exception::WRITE != 0;
-    let Some((pages, mapping)) = kernel.spaces.memory_here().at(address) else { return false };
+    let space = kernel.spaces.memory_here();
+    let Some((pages, mapping)) = space.at(address) else { return false };
     let is_allowed =
         is_store && mapping.stores_into_file() && address < mapping.end_of_source(pages);
     if is_allowed {
-        mapping.admit_store(kernel.platform, pages, address..address + 1);
+        mapping.admit_store(kernel.platform, &space.generated, pages, address..address + 1);
         mapping.dentry().cloned().inspect(|file| file.limit_lost_runs(kernel));
     }
     is_allowed
@@ -119,11 +122,19 @@ impl Mapping {
 
     /// Ends the watch on those of `bytes` that lie within `pages`, which are this mapping's. Another
     /// process may have ended it already, and then only the real protection is left to change.
-    fn admit_store(&self, platform: &dyn Platform, pages: &Range<u64>, bytes: Range<u64>) {
+    fn admit_store(
+        &self,
+        platform: &dyn Platform,
+        code: &GeneratedCode,
+        pages: &Range<u64>,
+        bytes: Range<u64>,
+    ) {
         let part = page_down(bytes.start).max(pages.start)
             ..page_up(bytes.end).min(self.end_of_source(pages));
         let Some(file) = self.dentry().filter(|_| !part.is_empty()) else { return };
         let is_any_left = file.unwatch(self.offset_at(part.start)..self.offset_at(part.end));
-        self.realise_protection(platform, if is_any_left { part } else { pages.clone() });
+        let freed = if is_any_left { part } else { pages.clone() };
+        self.realise_protection(platform, freed.clone());
+        code.restrict(platform, freed, self);
     }
 }

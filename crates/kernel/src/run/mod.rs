@@ -50,16 +50,16 @@ pub enum Trap {
     Untranslatable(&'static str),
 }
 
-/// What the shim is to do. After all but `Run`, `Halt` and `Store` it calls [`Kernel::proceed`] again.
+/// What the shim is to do. After all but `Run`, `Halt` and `Step` it calls [`Kernel::proceed`] again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// Return to the guest with the registers that were filled in.
     Run,
     /// The same, once a debugger that watches the thread has seen it.
     Halt,
-    /// The same for one instruction, which stores into its own page of code. Then call
-    /// [`Kernel::end_store`], and let the guest go on.
-    Store { page: u64 },
+    /// The same for one instruction of generated code. Then call [`Kernel::end_step`], and let the
+    /// guest go on.
+    Step,
     /// Go on in another real process of this host.
     Switch(SpaceId),
     /// Fork this real process, with the guest's memory or empty. The child waits to be switched to.
@@ -100,8 +100,9 @@ impl Kernel {
             {
                 match resumption {
                     _ if self.scheduler.is_stopped() => {}
-                    Resumption::ForOneInstruction => {
-                        return Next::Store { page: memory::page_down(exception.address) };
+                    Resumption::ForOneInstruction => return Next::Step,
+                    Resumption::Emulated => {
+                        self.take_exception(Exception::PROTECTION_FAULT, registers)
                     }
                     Resumption::Freely => {
                         return if self.is_watched() { Next::Halt } else { Next::Run };
@@ -122,9 +123,10 @@ impl Kernel {
         self.proceed(self.spaces.here(), registers)
     }
 
-    /// See [`Next::Store`].
-    pub fn end_store(&mut self, page: u64) {
-        memory::close_code_page(self, page);
+    /// See [`Next::Step`]. Returns whether a debugger wants to see the thread.
+    pub fn end_step(&mut self) -> bool {
+        memory::end_code_step(self);
+        self.is_watched()
     }
 
     #[cold]

@@ -6,6 +6,7 @@ use std::fmt;
 use fastrand::Rng;
 use iced_x86::{
     CpuidFeature, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register,
+    RflagsBits,
 };
 use tidelock_protocol::registers::Registers;
 
@@ -216,11 +217,38 @@ impl Builder<'_> {
             bytes.truncate(instruction.len());
             if !is_harmless(&instruction) {
                 continue;
-            } else if !instruction.is_ip_rel_memory_operand() {
-                return self.code.extend(bytes);
+            } else if instruction.is_ip_rel_memory_operand() {
+                let address = DATA.start + 64 * self.random.u64(..8);
+                self.at_address(&bytes[..at], address, &bytes[at + 4..]);
+            } else {
+                self.code.extend(bytes);
             }
-            let address = DATA.start + 64 * self.random.u64(..8);
-            return self.at_address(&bytes[..at], address, &bytes[at + 4..]);
+            return self.clear_undefined_flags(&instruction);
+        }
+    }
+
+    /// The processor sets those in its own way. All the others must stay as it sets them.
+    fn clear_undefined_flags(&mut self, instruction: &Instruction) {
+        use Mnemonic::*;
+        let mut undefined = match instruction.mnemonic() {
+            And | Or | Xor | Test => 0,
+            _ => instruction.rflags_undefined(),
+        };
+        let bytes = instruction.op0_register().size().max(instruction.memory_size().size());
+        if matches!(instruction.mnemonic(), Shl | Sal | Shr) && bytes < 4 {
+            undefined |= RflagsBits::CF;
+        }
+        // The decoder, unlike the manual, takes a whole turn and one more bit for one bit.
+        if matches!(instruction.mnemonic(), Rcl | Rcr) && instruction.immediate8() & 31 > 1 {
+            undefined |= RflagsBits::OF;
+        }
+        // In the order of `RflagsBits`: OF, SF, ZF, AF, CF and PF.
+        let places = (0..).zip([11, 7, 6, 4, 0, 2]).filter(|(bit, _)| undefined >> bit & 1 != 0);
+        let cleared: u32 = places.map(|(_, place)| 1 << place).sum();
+        if cleared != 0 {
+            self.code.extend([0x9c, 0x81, 0x24, 0x24]); // pushf; and [rsp], immediate
+            self.code.extend((!cleared).to_le_bytes());
+            self.code.push(0x9d); // popf
         }
     }
 

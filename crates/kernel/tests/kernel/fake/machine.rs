@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_kernel::{Platform, SpaceId};
+use tidelock_protocol::generated::Findings;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Extent, Kind, Question, push_entry};
 use tidelock_protocol::{Envelope, HostId, Instant};
@@ -138,8 +139,12 @@ impl Platform for Machine {
 
     fn note_unpatched_code(&self) {}
 
-    fn find_traps(&self, _: &[u8], _: Range<usize>, _: usize) -> Vec<(usize, u8)> {
-        Vec::new()
+    fn needs_trap(&self, _: &[u8]) -> bool {
+        false
+    }
+
+    fn sweep_code(&self, _: &[u8], _: Range<usize>, _: usize) -> Findings {
+        Findings::default()
     }
 
     /// The lower layer holds one file, the program. It is at the start of the inputs.

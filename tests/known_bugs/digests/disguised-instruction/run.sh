@@ -1,6 +1,6 @@
 #!/bin/bash
-# A page of generated code is first entered at one function. Another has a `rdrand` in an unusual setting, which the
-# sweep takes for data. One seed prints two numbers.
+# Generated code jumps into the middle of an instruction, whose operand is a `rdrand`, in a page that has run too long
+# to be stepped any more. One seed prints two numbers.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -12,9 +12,9 @@ gcc -x c -o scenario/guest - <<'END' || exit 2
 #include <sys/mman.h>
 int main(void) {
     char *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    // ret; and then, as another function: 1: rdrand %rax; test %rax, %rax; jz 1b; ret
-    memcpy(page, "\xc3\x48\x0f\xc7\xf0\x48\x85\xc0\x74\xf7\xc3", 11);
-    ((void (*)(void))page)(), printf("%lx\n", ((long (*)(void))page + 1)());
+    // mov $10000, %ecx; 1: dec %ecx; jnz 1b; nop; nop; mov $0xc3f0c70f, %eax; ret
+    memcpy(page, "\xb9\x10\x27\0\0\xff\xc9\x75\xfc\x90\x90\xb8\x0f\xc7\xf0\xc3\xc3", 17);
+    ((void (*)(void))page)(), printf("%x\n", ((int (*)(void))page + 12)());
 }
 END
 echo '{general: {stop_time: 1s}, hosts: {host: {processes: [{path: ./guest}]}}}' > scenario/it.yaml

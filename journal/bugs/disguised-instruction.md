@@ -1,0 +1,9 @@
+# Open: a disguised instruction in generated code
+
+**How it shows.** One seed gives a new digest in each run if generated code jumps into the middle of an instruction and finds a `rdrand` there, after its page has run 4,096 instructions. [limits.md](../../docs/limits.md#inputs-and-the-processor) lists the other disguises. No compiler that we have tried makes them.
+
+**Cause.** A trap in those bytes would change the operand that they also are, so only [stepping](unswept-code.md) finds out whether they run.
+
+**Tried.** [Trapping wherever the bytes match](generated-rdrand.md) corrupts the JVM's pointers. Stepping every page where they match would take in 1,733 of a JVM's 2,306. Counted execution misses nothing.
+
+**Script.** `tests/known_bugs/digests/disguised-instruction`.

@@ -92,7 +92,7 @@ New programs against the newest fixes, at the same commit. They found five bugs,
 ### Two changed tests
 
 - **`random_threads.c` handles `SIGPIPE`: right.** Linux 7.3 raises it for a write that is linked behind a plain read or a timeout, and whose descriptor has since become a broken
-  pipe's or socket's. So the old program could rightly die, and the handler puts the signal into what is compared. Behind an `IOSQE_ASYNC` request Linux raises none, [but we do](bugs/linked-write-sigpipe.md).
+  pipe's or socket's. So the old program could rightly die, and the handler puts the signal into what is compared. Behind an `IOSQE_ASYNC` request Linux raises none, [but we did](bugs/linked-write-sigpipe.md).
 - **`0910a51` counts only the reads of `ld.so.cache`: as strict.** With and without it, exactly one read of that file is struck, and the test still needs one. That read gives exit 2 at `0a6bfe8`, and 4 now.
 
 ## On the final code
@@ -112,7 +112,7 @@ New programs against the last two fixes found three more, which are open. One of
 
 | fix | what was tried | result |
 |---|---|---|
-| [stacks](bugs/stack-not-grown.md) | 14 calls at six kinds of place below a `MAP_GROWSDOWN` mapping, and five reads below a main stack, against Linux 7.3 | all 89 results and errors were equal, with one digest in four ways of running. But [a stack grows too far](bugs/stack-grows-ahead.md), as it did before |
+| [stacks](bugs/stack-not-grown.md) | 14 calls at six kinds of place below a `MAP_GROWSDOWN` mapping, and five reads below a main stack, against Linux 7.3 | all 89 results and errors were equal, with one digest in four ways of running. But [a stack grew too far](bugs/stack-grows-ahead.md), as it did before |
 | [cleanups](bugs/cleanup-hides-assertion.md) | 8 scenarios, before and after the fix | three that passed wrongly now fail. Three still pass, since [the cleanup raises an exception or is slow](bugs/cleanup-replaces-assertion.md) |
 | [each process's error](bugs/quiet-job-stays-down.md) | 12 scenarios, likewise | three jobs that stayed down are started again. One that gives up with 0 after the fault still isn't, [as recorded](bugs/finished-job-reruns-step.md). Two [steps are run again for a tolerated error](bugs/tolerated-error-reruns-step.md), one of them only since this fix |
 

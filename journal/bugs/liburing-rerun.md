@@ -5,11 +5,10 @@
 **What was found.** Of its 145 tests 137 pass, and 3 skip themselves. `register-restrictions`, `single-issuer` and `io_uring_register` stop by
 name. `rsrc_tags` fails at the same line on Linux 7.3. `eventfd-disable` gets a notification too many, which io_uring_register(2) allows.
 
-The reads all end, with Linux's results. Each write wakes every waiting read, so the time grows as the square: 2 s for 1,024, and 49 s
-for 4,096 on a busy machine, where Linux takes 0.5 s. The watchdog takes that for computation, so many more could use up `cpu_budget`.
+The reads all ended, with Linux's results, but [slowly](ring-reads-quadratic.md).
 
 Of 282 of GLib 2.74's installed tests, ten didn't end within 20 s. `rec-mutex` and `sequence` are slow on Linux too, and pass given time.
 `threadtests` and `signals-refcount1` pass with `execution: counted`. Like the latter, the other six `*-refcount*` tests compute for a fixed time
 ([spins](../../docs/spins.md)); they were not run counted. The other outside tests that once ran out of time were never named.
 
-**Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory-and-events) states both.
+**Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory-and-events) states how an eventfd counts.

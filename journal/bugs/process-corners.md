@@ -1,13 +1,24 @@
-# Rare requests that get another answer than on Linux: open
+# Rare requests got another answer than on Linux
 
-**How it showed.** Guests that were written to attack the fixes in [admitted-corners](admitted-corners.md) differ from Linux 7.3 in seventeen
-small ways, with no named error. None changes or loses a byte of a transfer. `tests/known_bugs/linux/process-corners` has a case for each.
+**How it showed.** Guests that were written to attack the fixes in [admitted-corners](admitted-corners.md) differed from Linux 7.3 in some twenty-five
+small ways, with no named error. None changed or lost a byte of a transfer.
 
-Five more were seen, and have no case: the errno for a program that ends within its linker's name; `io_submit` on `/proc`; the title of a
-process that has unmapped it; `AT_SECURE` when root has dropped its effective id; and registering a ring's buffer in a mapped file.
+**Cause.** Each was left out.
 
-**Cause.** Each was left out. The main stack is mapped whole at `execve`, and a program is checked before the old one is gone. So one that is
-cut short also dies there, even if it would never have touched what is missing. A mapping holds a read-only description only if something
-was locked, leased or watched when its last descriptor was closed, or else every library of every process would stay open.
+**Fix and tests.** Each guest differs from Linux without the fix.
 
-**Tried.** The differences of that attack that lost a signal or showed another process's entries were fixed. These were not attempted.
+| what now is as on Linux | guest |
+|---|---|
+| which files can be spliced, take `RWF_NOWAIT`, or can be read by `io_submit` (`Facility`) | `files_facilities` |
+| the owners and modes in `/proc/PID`; its files for a zombie and for a reaped process; a title that has been unmapped | `files_facilities` |
+| waiters in `/proc/locks`; a lease on a file that is mapped; a message queue's size and mode | `files_facilities` |
+| `RLIMIT_SIGPENDING` counts a user's signals and timers; a forged timer's signal is left alone | `task_root_corners` |
+| `AT_SECURE` when `execve` changes the effective id; a length for `mlock` that wraps round | `task_root_corners` |
+| a malformed segment kills in `execve`; a program that is cut short runs until it needs what is missing; `EIO` for a cut linker or name of one | `memory_loader` |
+| [a lowered limit on the stack, and growth up to a guard](stack-grows-ahead.md) | `memory_growing_stack` |
+| an unknown registration, and a registered buffer beyond the end of its file | `io_uring_waiting` |
+| echo stays held back after `TCOON`, until the next write or key; the sender of `TIOCNOTTY`'s signals | `file_terminal` |
+
+A registered buffer in a shared mapping of a file on the disk gives `EFAULT`, as on ext4. No guest has that, since it depends on the file system that the test runs in.
+
+**Cost.** A queued real-time signal, `tgkill` and `timer_create` count through the host's threads. A process that has changed its user can no longer write its own `/proc` settings, as on Linux.

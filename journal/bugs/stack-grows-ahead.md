@@ -1,9 +1,13 @@
-# Open: a stack grows 1 MiB further than on Linux
+# A stack grew 1 MiB further than on Linux
 
-**How it shows.** After a touch of the second page below a `MAP_GROWSDOWN` mapping, `mincore` finds 258 new pages, where Linux has two. So it does after a `read` there. `b49ecbf` does the same after a touch.
+**How it showed.** After a touch of the second page below a `MAP_GROWSDOWN` mapping, `mincore` found 258 new pages, where Linux has two. A pointer further down
+that was not a buffer stopped the run with `StackNotGrown`. A stack didn't grow up to an inaccessible guard, and a lowered `RLIMIT_STACK` didn't bind the running program.
 
-**Cause.** `stack_growth` adds 256 pages on purpose, so that [a call finds a buffer](stack-not-grown.md) that the program hasn't touched yet.
+**Cause.** A handler can't change the list of mappings while it reads memory, so stacks were grown ahead. The main stack is mapped whole.
 
-**Tried.** Nothing yet. Without those pages, more calls would stop with `StackNotGrown`.
+**Fix.** The room below each stack is lent to `UserMemory` for an attempt, and for a signal's frame. An access that fails there maps the pages and is made again, and the
+list catches up afterwards (`memory/growth.rs`). So a stack grows to the very page, for any pointer, and the named stop is gone. A lowered limit unmaps the blank pages beyond it.
 
-**Script.** `tests/known_bugs/linux/stack-grows-ahead`.
+**Test.** The guest `memory_growing_stack`, and `a_stack_grows_to_any_pointer_of_a_call`, which replaces the check for the stop.
+
+**Cost.** Beyond its first 8 MiB a stack takes one fault for each page, as on Linux, and not one for 256. On a host with such a stack, or with a changed limit, each call looks up the room.

@@ -4,9 +4,9 @@
 
 **Cause.** Linux grows the stack there. We had answered `EFAULT`, and then stopped by name.
 
-**Fix.** On a host that has a stack which is not mapped whole, stacks grow to a call's buffers before it is made. Making the call again after the fault
-would not do, since it may have taken data by then. Other pointers, and the buffers of messages and of io_uring, still stop by name.
+**Fix.** At first stacks grew to a call's buffers before it was made. Now they grow [at the access itself](stack-grows-ahead.md), for any pointer. Making the call again after the fault
+would not do, since it may have taken data by then.
 
 **Test.** The guest `memory_growing_stack`, and `extreme_arguments_and_damaged_programs_break_nothing` in `memory.rs`, which is unchanged.
 
-**Cost.** One test of a flag in each call. A stack also grows for a call that then moves nothing.
+**Cost.** One test of a flag in each call.

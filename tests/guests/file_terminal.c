@@ -156,12 +156,24 @@ static void suspended_output(void) {
     tcflow(slave, TCOON), SHOW(write(slave, "x", 1));
 }
 
+// The end of a suspension leaves the echo held back, until the next write or key.
+static void held_echo(void) {
+    for (int way = 0; way < 3; way++) {
+        MUST(openpty(&master, &slave, NULL, NULL, NULL));
+        tcflow(slave, TCOOFF), type("a\n"), await(slave), tcflow(slave, TCOON), SHOW(events(master));
+        way == 0 ? (void)write(slave, "", 0) : type(way == 1 ? "\21" : "b");
+        expect("held echo", master, 3, 0);
+    }
+}
+
 static void leader_gives_up(void) {
     sigset_t set;
     sigfillset(&set), sigprocmask(SIG_BLOCK, &set, NULL);
     MUST(setsid()), MUST(openpty(&master, &slave, NULL, NULL, NULL));
     MUST(ioctl(slave, TIOCSCTTY, 0)), MUST(ioctl(slave, TIOCNOTTY));
     sigpending(&set), SHOW(sigismember(&set, SIGHUP)), SHOW(sigismember(&set, SIGCONT));
+    siginfo_t info;
+    for (int i = 0; i < 2; i++) sigwaitinfo(&set, &info), SHOW(info.si_code), SHOW(info.si_pid == getpid());
 }
 
 static void forked_too_early(void) {
@@ -203,6 +215,7 @@ int main(void) {
     IN_CHILD(rare_modes());
     IN_CHILD(stopped_output());
     IN_CHILD(suspended_output());
+    IN_CHILD(held_echo());
     IN_CHILD(leader_gives_up());
     IN_CHILD(forked_too_early());
     IN_CHILD(job_of_a_hung_up_leader());

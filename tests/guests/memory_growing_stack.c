@@ -1,7 +1,9 @@
-// A stack grows down to the buffers of a call, which the program has never touched.
-#include "guest.h"
-#include <sys/mman.h>
+// A stack grows down to the page that the program or a call touches, and no further than its limit.
+#include "io_uring.h"
+#include "task.h"
+#include <sys/socket.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 
 // Returns an address some pages below a new stack, which has room to grow.
 static char *below_a_stack(void) {
@@ -12,7 +14,56 @@ static char *below_a_stack(void) {
     return top - 3 * 4096;
 }
 
+static int is_mapped(volatile char *page) { return mincore((char *)page, 4096, &(unsigned char){0}) == 0; }
+static void limit_stack(long bytes) {
+    struct rlimit limit;
+    getrlimit(RLIMIT_STACK, &limit), limit.rlim_cur = bytes, MUST(setrlimit(RLIMIT_STACK, &limit));
+}
+
+#define GROWS(...) ({ char *at = below_a_stack(); TRY(__VA_ARGS__), printf("%d %d\n", is_mapped(at), is_mapped(at - 4096)); })
+
+static void any_pointer(void) {
+    int ends[2];
+    Ring ring = open_ring(4, 0);
+    MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), MUST(write(ends[1], "abcd", 4));
+    GROWS(*(volatile char *)at = 1), GROWS(uname((void *)at)), GROWS(nanosleep((void *)at, 0)), GROWS(access(at, F_OK));
+    GROWS(recvmsg(ends[0], &(struct msghdr){.msg_iov = &(struct iovec){at, 2}, .msg_iovlen = 1}, 0));
+    GROWS(DO(&ring, READ, .fd = ends[0], .addr = AT(at), .len = 2));
+    GROWS(recv(ends[0], at, 1, MSG_DONTWAIT));
+}
+
+// Only a neighbour that can be touched keeps a stack at a distance.
+static void neighbours(void) {
+    for (int access = PROT_NONE; access <= PROT_READ; access++) {
+        char *room = mmap(0, 5 << 12, access, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        munmap(room + 4096, 4 << 12);
+        mmap(room + (4 << 12), 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_GROWSDOWN, -1, 0);
+        IN_CHILD(((volatile char *)room)[4096] = 1);
+        TRY(uname((void *)room + 4096));
+    }
+}
+
+static void ignore(int signal, siginfo_t *info, void *context) {}
+
+// At each depth a call, and then a signal's frame, is the first to touch a page.
+static int descend(int depth) {
+    volatile char frame[9000];
+    frame[sizeof frame - 1] = 1;
+    MUST(uname((void *)frame)), raise(SIGUSR1);
+    return depth ? descend(depth - 1) + frame[sizeof frame - 1] : 0;
+}
+
+static void limits(void) {
+    volatile char *top = __builtin_frame_address(0);
+    limit_stack(8 << 20), handle(SIGUSR1, ignore, 0);
+    IN_CHILD(limit_stack(1 << 20), top[-(1 << 19)] = 1, TRY(uname((void *)top - (4 << 20))), top[-(4 << 20)] = 1);
+    IN_CHILD(top[-(4 << 20)] = 7, limit_stack(1 << 20), SHOW(top[-(4 << 20)]), top[-(5 << 20)] = 1);
+    IN_CHILD(limit_stack(1 << 18), limit_stack(8 << 20), SHOW(descend(200)));
+    IN_CHILD(if (fork() == 0) prlimit(getppid(), RLIMIT_STACK, &(struct rlimit){1 << 20, 1 << 20}, 0), _exit(0); wait(0), top[-(4 << 20)] = 1);
+}
+
 int main(void) {
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0}), any_pointer(), neighbours(), limits();
     int ends[2];
     MUST(pipe(ends));
     SHOW(write(ends[1], "first second", 12));

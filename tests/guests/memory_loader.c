@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <elf.h>
 #include <sys/auxv.h>
+#include <sys/resource.h>
 #include <time.h>
 
 extern const Elf64_Ehdr __ehdr_start;
@@ -46,6 +47,23 @@ static void damaged_programs(void) {
     char *linker = memmem(image, bytes, "/lib64/ld-", 10);
     strcpy(linker, "./nowhere"), run("unlinked", image, bytes);
     strcpy(linker, "./long"), run("mislinked", image, bytes);
+    script("short", "short"), strcpy(linker, "./short"), run("linked to a stub", image, bytes);
+    run("ends in its linker's name", image, linker - image + 3);
+}
+
+// Linux looks at segments only when the old program is gone, and at what they hold only when that is touched.
+static void damaged_segments(void) {
+    struct { Elf64_Ehdr header; Elf64_Phdr segments[2]; char code[16]; } file = {
+        {ELFMAG "\2\1\1", ET_EXEC, EM_X86_64, 1, (1 << 22) + sizeof file - 16, sizeof file.header, .e_phentsize = sizeof(Elf64_Phdr), 2},
+        {{PT_LOAD, PF_R | PF_X, 0, 1 << 22, 0, sizeof file, sizeof file}, {PT_LOAD, PF_R | PF_W, 8192, 1 << 23, 0, 9, 9}},
+        "\x6a\x07\x5f\x6a\x3c\x58\x0f\x05", // exit(7)
+    };
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0});
+    run("lacks what it doesn't touch", &file, sizeof file);
+    file.segments[1].p_memsz = 10, run("lacks what must be cleared", &file, sizeof file);
+    file.segments[1].p_memsz = 8, run("more file than memory", &file, sizeof file);
+    file.segments[0].p_memsz = 1, file.segments[1] = (Elf64_Phdr){PT_INTERP, .p_offset = 1, .p_filesz = 7};
+    run("and no linker", &file, sizeof file);
 }
 
 static void auxiliary_vector(char **arguments) {
@@ -82,6 +100,7 @@ int main(int count, char **arguments) {
     vdso();
     scripts();
     damaged_programs();
+    damaged_segments();
     memset(image, 'x', 200000), image[200000] = 0;
     SHOW(execl(self, "zero", image, NULL));
     return 0;

@@ -29,7 +29,23 @@ static int peek_at(int length) {
     return expect(&ring, "peek", 1) != length;
 }
 
+// Each byte that is written serves one of many reads.
+static int read_in_a_crowd(int count) {
+    Ring ring = open_ring(4, 0);
+    int ends[2];
+    char byte;
+    MUST(pipe(ends));
+    for (int id = 0; id < count; id++) QUEUE(&ring, id, READ, .fd = ends[0], .addr = AT(&byte), .len = 1), MUST(submit(&ring));
+    for (int id = 0; id < count; id++) {
+        MUST(write(ends[1], "x", 1));
+        Cqe cqe = take(&ring);
+        if (cqe.res != 1 || cqe.user_data != (unsigned)id) return 1;
+    }
+    return 0;
+}
+
 int main(int count, char **arguments) {
+    if (count > 1 && !strcmp(arguments[1], "crowd")) return read_in_a_crowd(atoi(arguments[2]));
     if (count > 1 && !strcmp(arguments[1], "chain")) return close_a_chain();
     if (count > 1 && !strcmp(arguments[1], "peek")) return peek_at(atoi(arguments[2]));
     Ring ring = open_ring(4, count > 1 ? IORING_SETUP_SQPOLL : 0);

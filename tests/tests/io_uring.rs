@@ -84,6 +84,13 @@ fn a_long_chain_of_rings_closes_without_overflowing_the_kernels_stack() {
     Bench::with_program("ring_reader").run(&alone("./ring_reader", "chain"), "run", "").expect(0);
 }
 
+/// If each write retried every read, this would take an hour, and use up the budget of processor time.
+#[test]
+fn many_reads_of_one_pipe_take_linear_time() {
+    let scenario = alone("./ring_reader", "crowd 50000");
+    Bench::with_program("ring_reader").run(&scenario, "run", "").expect(0);
+}
+
 #[test]
 fn short_reads_by_requests_can_be_written_out_as_faults() {
     let bench = Bench::with_program("ring_reader");

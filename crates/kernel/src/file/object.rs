@@ -44,6 +44,17 @@ impl Transfer {
     }
 }
 
+/// What Linux can do with some kinds of file only, although they can be read or written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Facility {
+    SpliceFrom,
+    SpliceTo,
+    /// `RWF_NOWAIT`.
+    NoWait,
+    /// Transfers by `io_submit`.
+    Aio,
+}
+
 /// The operations on one kind of file: Linux's `file_operations`. Methods get the whole kernel, so
 /// an object keeps its state in a cell, or in its subsystem. They block in the same way as a
 /// syscall's handler.
@@ -57,6 +68,10 @@ pub trait Object: Any {
 
     fn write(&self, _: &mut Kernel, _: FileId, _: &mut Transfer) -> SyscallResult {
         Err(Errno::EINVAL.into())
+    }
+
+    fn has(&self, _: Facility) -> bool {
+        true
     }
 
     /// Whether `lseek`, `pread` and `pwrite` apply.
@@ -96,6 +111,11 @@ pub trait Object: Any {
     /// is not in the file system.
     fn mode_and_inode(&self) -> (u32, u64) {
         (0o600, 1)
+    }
+
+    /// The size that `fstat` reports for it.
+    fn size(&self) -> u64 {
+        0
     }
 
     /// `None` for one that shares its inode with all of its kind.

@@ -7,7 +7,7 @@
 
 use linux_raw_sys::general::{S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET};
 
-use super::{OpenFiles, Pipe, Transfer};
+use super::{Facility, OpenFiles, Pipe, Transfer};
 use crate::prelude::*;
 use crate::signal;
 
@@ -57,10 +57,10 @@ impl Side {
     }
 
     /// Files with an anonymous inode, such as an eventfd, have no methods for splicing.
-    fn require_splicing(&self, files: &OpenFiles) -> Result<(), Errno> {
+    fn require_splicing(&self, files: &OpenFiles, facility: Facility) -> Result<(), Errno> {
         let file = &files[self.file];
         let has_type = file.dentry.is_some() || file.object.mode_and_inode().0 & S_IFMT != 0;
-        if has_type { Ok(()) } else { Err(Errno::EINVAL) }
+        if has_type && file.object.has(facility) { Ok(()) } else { Err(Errno::EINVAL) }
     }
 
     /// How much a sink is sure to take. A pipe must have a reader, and some room.
@@ -142,19 +142,19 @@ pub fn duplicate(
     max_bytes: usize,
 ) -> Result<usize> {
     if source.pipe(&kernel.files).is_some() {
-        sink.require_splicing(&kernel.files)?;
+        sink.require_splicing(&kernel.files, Facility::SpliceTo)?;
         // Between pipes, Linux waits for something to move before it asks who would read it.
         if sink.pipe(&kernel.files).is_some() {
             source.look(kernel, 1)?;
         }
     }
     let max_bytes = max_bytes.min(sink.await_room(kernel)?);
-    source.require_splicing(&kernel.files)?;
+    source.require_splicing(&kernel.files, Facility::SpliceFrom)?;
     let bytes = source.look(kernel, max_bytes.min(PIECE_BYTES.max(source.ready_bytes)))?;
     if bytes.is_empty() {
         return Ok(0);
     }
-    sink.require_splicing(&kernel.files)?;
+    sink.require_splicing(&kernel.files, Facility::SpliceTo)?;
     let (written, moved) =
         sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
     // No other record may ever show these bytes.

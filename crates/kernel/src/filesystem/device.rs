@@ -2,7 +2,7 @@
 
 use super::dentry::Dentry;
 use super::handle::in_pieces;
-use crate::file::{Object, Transfer, terminal};
+use crate::file::{Facility, Object, Transfer, terminal};
 use crate::prelude::*;
 
 pub const NULL: u32 = 0x103;
@@ -81,6 +81,13 @@ impl Object for Device {
         });
         transfer.buffer.skip(transfer.buffer.remaining());
         Ok(length as u64)
+    }
+
+    fn has(&self, facility: Facility) -> bool {
+        !matches!(
+            (self.number, facility),
+            (NULL, Facility::SpliceFrom) | (FULL, Facility::SpliceTo | Facility::NoWait)
+        )
     }
 
     fn channel(&self) -> Option<Channel> {

@@ -18,7 +18,7 @@ use super::image::PIECE_BYTES;
 use super::inode::Volume;
 use super::status::SECTOR_BYTES;
 use super::{inotify, logs};
-use crate::file::{Object, OpenFiles, Transfer};
+use crate::file::{Facility, Object, OpenFiles, Transfer};
 use crate::prelude::*;
 
 pub struct RegularHandle {
@@ -310,6 +310,10 @@ impl Object for DirHandle {
 
     fn read(&self, _: &mut Kernel, _: FileId, _: &mut Transfer) -> SyscallResult {
         Err(Errno::EISDIR.into())
+    }
+
+    fn has(&self, _: Facility) -> bool {
+        false
     }
 
     fn is_seekable(&self) -> bool {

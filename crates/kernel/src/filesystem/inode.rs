@@ -209,7 +209,8 @@ impl Inode {
             Body::Regular(content) => content.borrow().size(),
             Body::Dir(_) => 4096,
             Body::Link(target) => target.len() as u64,
-            Body::Fifo(_) | Body::Special(_) | Body::Pseudo(_) | Body::Foreign(_) => 0,
+            Body::Fifo(_) | Body::Special(_) | Body::Pseudo(_) => 0,
+            Body::Foreign(object) => object.size(),
         }
     }
 
@@ -241,7 +242,8 @@ impl Inode {
     ) -> Result<(), Errno> {
         let mode = self.mode();
         let grants = |shift: u32| Access::from_bits_truncate(mode >> shift).contains(access);
-        if grants(0) && grants(3) && grants(6) {
+        let is_callers_own = matches!(&self.body, Body::Pseudo(entry) if entry.is_callers_own());
+        if grants(0) && grants(3) && grants(6) || is_callers_own && grants(6) {
             return Ok(());
         }
         let who = credentials;

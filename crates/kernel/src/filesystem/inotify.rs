@@ -8,7 +8,7 @@ use linux_raw_sys::general::*;
 use super::dentry::Dentry;
 use super::walk::Last;
 use super::{Filesystem, Mappings, dnotify};
-use crate::file::{Object, Transfer};
+use crate::file::{Facility, Object, Transfer};
 use crate::prelude::*;
 use crate::sysctl::Limit;
 
@@ -190,6 +190,10 @@ impl Object for Inotify {
 
     fn can_signal_owner(&self) -> bool {
         true
+    }
+
+    fn has(&self, _: Facility) -> bool {
+        false
     }
 
     fn channel(&self) -> Option<Channel> {

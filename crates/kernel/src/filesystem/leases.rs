@@ -3,10 +3,11 @@
 
 use linux_raw_sys::general::*;
 
-use super::Filesystem;
 use super::dentry::Dentry;
+use super::{Filesystem, MappedFile, Mappings};
 use crate::file::owner;
 use crate::prelude::*;
+use crate::wait::Waits;
 
 /// Linux's `lease-break-time`.
 const GRACE: Span = Span::from_secs(45);
@@ -14,6 +15,8 @@ const GRACE: Span = Span::from_secs(45);
 #[derive(Default)]
 pub struct Leases {
     held: Vec<Lease>,
+    /// The process, the inode and the demand of each thread that has waited.
+    breakers: BTreeMap<Tid, (Pid, u64, u32)>,
     /// Tells of each lease that is weakened or given up.
     channel: Option<Channel>,
 }
@@ -23,9 +26,9 @@ impl Leases {
         self.held.is_empty()
     }
 
-    /// For `/proc/locks`.
-    pub(super) fn rows(&self) -> impl Iterator<Item = String> {
-        self.held.iter().map(|&Lease { inode, device, taker, kind, demand, .. }| {
+    /// For `/proc/locks`: the line of each lease, and those of who waits for it.
+    pub(super) fn rows(&self, waits: &Waits) -> impl Iterator<Item = Vec<String>> {
+        self.held.iter().map(move |&Lease { inode, device, taker, kind, demand, file }| {
             let state = if demand.is_some() { "BREAKING" } else { "ACTIVE" };
             let access = match demand.map_or(kind, |(kind, _)| kind) {
                 F_RDLCK => "READ",
@@ -33,7 +36,18 @@ impl Leases {
                 _ => "UNLCK",
             };
             let (pid, major, minor) = (taker.0, device >> 8, device & 0xff);
-            format!("LEASE  {state:<9} {access} {pid} {major:02x}:{minor:02x}:{inode} 0 EOF")
+            let mut rows = vec![format!(
+                "LEASE  {state:<9} {access} {pid} {major:02x}:{minor:02x}:{inode} 0 EOF"
+            )];
+            let first = self.held.iter().find(|it| it.inode == inode && it.demand.is_some());
+            for (&tid, &(pid, wanted, needed)) in &self.breakers {
+                let is_waiting = self.channel.is_some_and(|it| waits.is_waiting(it, tid));
+                if is_waiting && wanted == inode && first.is_some_and(|it| it.file == file) {
+                    let access = if needed == F_RDLCK { "READ" } else { "WRITE" };
+                    rows.push(format!("-> LEASE  BREAKER   {access} {} <none>:0 0 EOF", pid.0));
+                }
+            }
+            rows
         })
     }
 }
@@ -86,7 +100,10 @@ fn is_contested(kernel: &Kernel, dentry: &Dentry, file: FileId, kind: u32) -> bo
             && get(&kernel.filesystem, lease.file) == F_UNLCK
     };
     match kind {
-        F_WRLCK => opens.any(|(other, _)| other != file),
+        F_WRLCK => {
+            opens.any(|(other, _)| other != file)
+                || kernel.is_mapped_otherwise(dentry, MappedFile::of(&kernel.files, file))
+        }
         F_RDLCK => {
             opens.any(|(_, open)| open.is_writable())
                 || kernel.filesystem.leases.held.iter().any(is_ending)
@@ -136,6 +153,10 @@ pub fn await_break(kernel: &mut Kernel, dentry: &Dentry, flags: u32) -> Result<(
         return Err(Errno::EAGAIN.into());
     }
     let channel = *kernel.filesystem.leases.channel.get_or_insert_with(|| kernel.waits.channel());
+    let (tid, breaker) = (kernel.tid(), (kernel.pid(), dentry.number, needed));
+    let breakers = &mut kernel.filesystem.leases.breakers;
+    breakers.retain(|&tid, _| kernel.waits.is_waiting(channel, tid));
+    breakers.insert(tid, breaker);
     kernel.wake_at(due);
     Err(kernel.block_on(channel, Events::READABLE))
 }

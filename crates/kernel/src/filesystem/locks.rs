@@ -11,6 +11,7 @@ use super::dentry_of;
 use super::inode::Access;
 use crate::file::OpenFiles;
 use crate::prelude::*;
+use crate::wait::Waits;
 
 /// One past the last byte that can be locked.
 const END: u64 = 1 << 63;
@@ -19,8 +20,8 @@ const END: u64 = 1 << 63;
 pub struct Locks {
     /// By inode number. No list is empty.
     held: BTreeMap<u64, Vec<Lock>>,
-    /// The record locks that threads have waited for, to find deadlocks by.
-    wanted: BTreeMap<Tid, Lock>,
+    /// The locks that threads have waited for, and since when.
+    wanted: BTreeMap<Tid, (Instant, Lock)>,
     changes: Option<Channel>,
 }
 
@@ -29,19 +30,31 @@ impl Locks {
         self.held.contains_key(&dentry.number)
     }
 
-    /// For `/proc/locks`.
-    pub(super) fn rows(&self) -> impl Iterator<Item = String> {
-        self.held.values().flatten().map(|lock| {
-            let Lock { inode, device, bytes: Range { start, end }, .. } = lock;
-            let (class, pid) = match lock.owner {
-                Owner::Table(_) => ("POSIX ", lock.taker.0 as i32),
-                Owner::Description(_) => ("OFDLCK", -1),
-                Owner::Flock(_) => ("FLOCK ", lock.taker.0 as i32),
+    /// For `/proc/locks`: the line of each lock, and those of who waits for it. As on Linux, a waiter is
+    /// listed below the first earlier one that it conflicts with.
+    pub(super) fn rows(&self, waits: &Waits) -> impl Iterator<Item = Vec<String>> {
+        let is_waiting = |tid| self.changes.is_some_and(|changes| waits.is_waiting(changes, tid));
+        let waiters = self.wanted.iter().filter(|it| is_waiting(*it.0)).map(|it| it.1);
+        let mut waiters = Vec::from_iter(waiters);
+        waiters.sort_by_key(|(since, _)| *since);
+        self.held.values().flatten().map(move |held| {
+            let mut tree = vec![(0, held)];
+            for (_, wanted) in &waiters {
+                if !self.obstacle(wanted).is_some_and(|it| core::ptr::eq(it, held)) {
+                    continue;
+                }
+                let (mut depth, mut place) = (1, 1);
+                while let Some(&(level, other)) = tree.get(place).filter(|it| it.0 >= depth) {
+                    depth += usize::from(level == depth && other.conflicts_with(wanted));
+                    place += 1;
+                }
+                tree.insert(place, (depth, wanted));
+            }
+            let row = |(depth, lock): (usize, &Lock)| match depth {
+                0 => lock.row(),
+                _ => format!("{}-> {}", " ".repeat(depth - 1), lock.row()),
             };
-            let access = if lock.kind == F_WRLCK { "WRITE" } else { "READ" };
-            let file = format!("{:02x}:{:02x}:{inode}", device >> 8, device & 0xff);
-            let last = if *end == END { "EOF".into() } else { format!("{}", end - 1) };
-            format!("{class} ADVISORY  {access} {pid} {file} {start} {last}")
+            tree.into_iter().map(row).collect()
         })
     }
 }
@@ -81,6 +94,19 @@ pub struct FlockArgs {
 }
 
 impl Lock {
+    fn row(&self) -> String {
+        let Self { inode, device, bytes: Range { start, end }, .. } = self;
+        let (class, pid) = match self.owner {
+            Owner::Table(_) => ("POSIX ", self.taker.0 as i32),
+            Owner::Description(_) => ("OFDLCK", -1),
+            Owner::Flock(_) => ("FLOCK ", self.taker.0 as i32),
+        };
+        let access = if self.kind == F_WRLCK { "WRITE" } else { "READ" };
+        let file = format!("{:02x}:{:02x}:{inode}", device >> 8, device & 0xff);
+        let last = if *end == END { "EOF".into() } else { format!("{}", end - 1) };
+        format!("{class} ADVISORY  {access} {pid} {file} {start} {last}")
+    }
+
     /// Both are on one inode.
     fn conflicts_with(&self, other: &Lock) -> bool {
         let is_flock = |lock: &Lock| matches!(lock.owner, Owner::Flock(_));
@@ -131,7 +157,8 @@ impl Locks {
     fn would_deadlock(&self, request: &Lock) -> bool {
         let holder = |wanted: &Lock| Some(self.obstacle(wanted)?.owner);
         let awaited_by = |&owner: &Owner| {
-            self.wanted.values().find(|wanted| wanted.owner == owner).and_then(holder)
+            let mut wanted = self.wanted.values().map(|(_, lock)| lock);
+            wanted.find(|it| it.owner == owner && matches!(owner, Owner::Table(_))).and_then(holder)
         };
         core::iter::successors(holder(request), awaited_by)
             .take(self.wanted.len() + 1)
@@ -244,7 +271,7 @@ impl FlockArgs {
 }
 
 fn acquire(kernel: &mut Kernel, request: Lock, waits: bool) -> SyscallResult {
-    let tid = kernel.tid();
+    let (tid, since) = (kernel.tid(), kernel.call().started);
     let locks = &mut kernel.filesystem.locks;
     locks.wanted.remove(&tid);
     if locks.obstacle(&request).is_none() {
@@ -256,14 +283,12 @@ fn acquire(kernel: &mut Kernel, request: Lock, waits: bool) -> SyscallResult {
         return Err(Errno::EAGAIN.into());
     }
     let changes = *locks.changes.get_or_insert_with(|| kernel.waits.channel());
-    if let Owner::Table(_) = request.owner {
-        // A thread that a signal has taken out of its wait still has an entry here.
-        locks.wanted.retain(|&waiter, _| kernel.waits.is_waiting(changes, waiter));
-        if locks.would_deadlock(&request) {
-            return Err(Errno::EDEADLK.into());
-        }
-        locks.wanted.insert(tid, request);
+    // A thread that a signal has taken out of its wait still has an entry here.
+    locks.wanted.retain(|&waiter, _| kernel.waits.is_waiting(changes, waiter));
+    if matches!(request.owner, Owner::Table(_)) && locks.would_deadlock(&request) {
+        return Err(Errno::EDEADLK.into());
     }
+    locks.wanted.insert(tid, (since, request));
     Err(kernel.block_on(changes, Events::IN))
 }
 

@@ -27,6 +27,8 @@ pub trait Mappings {
     fn may_write_through(&self, extent: &Extent) -> bool;
     /// The offsets of `file` that any process has mapped.
     fn mapped_pages(&self, file: &Dentry) -> Vec<Range<u64>>;
+    /// Whether any process has mapped `file` other than through `own`.
+    fn is_mapped_otherwise(&self, file: &Dentry, own: Option<MappedFile>) -> bool;
     /// Whether `file` is some process's program.
     fn is_running(&self, file: &Dentry) -> bool;
 

@@ -94,9 +94,13 @@ impl Filesystem {
     }
 
     /// The text of `/proc/locks`.
-    pub fn lock_listing(&self) -> String {
-        let rows = self.locks.rows().chain(self.leases.rows());
-        rows.zip(1..).map(|(row, number)| format!("{number}: {row}\n")).collect()
+    pub fn lock_listing(&self, waits: &crate::wait::Waits) -> String {
+        let locks = self.locks.rows(waits).chain(self.leases.rows(waits)).zip(1..);
+        locks
+            .flat_map(|(rows, number)| {
+                rows.into_iter().map(move |row| format!("{number}: {row}\n"))
+            })
+            .collect()
     }
 }
 

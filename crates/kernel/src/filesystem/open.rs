@@ -93,7 +93,10 @@ impl OpenHow {
                 let handle = RegularHandle::new(kernel, dentry.clone(), flags);
                 kernel.files.open(Rc::new(handle), flags)
             }
-            (Body::Pseudo(pseudo), _) => open(Rc::new(PseudoHandle::new(dentry.clone(), *pseudo))),
+            (Body::Pseudo(pseudo), _) => {
+                let handle = PseudoHandle::open(kernel, dentry.clone(), *pseudo)?;
+                kernel.files.open(Rc::new(handle), flags)
+            }
             (Body::Fifo(pipe), _) => open_fifo(kernel, pipe, flags)?,
             (&Body::Special(number), S_IFCHR) => {
                 device::open(kernel, dentry, number, flags, !self.has(O_NOCTTY))?

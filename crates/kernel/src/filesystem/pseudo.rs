@@ -9,7 +9,7 @@ use linux_raw_sys::general::*;
 use super::dentry::Dentry;
 use super::handle;
 use super::inode::{Attributes, Body, Inode, Volume};
-use crate::file::{Object, Transfer};
+use crate::file::{Facility, Object, Transfer};
 use crate::prelude::*;
 
 /// The top directory of each volume that is made up.
@@ -33,6 +33,8 @@ pub enum Shape {
     About(u32, &'static Shape),
     /// An entry that is closed to callers who may not look inside its process.
     Private(&'static Shape),
+    /// A private entry whose mode, too, lets only its owner in.
+    Secret(&'static Shape),
     /// One line, or nothing.
     Fixed(&'static str),
     Composed(Reader),
@@ -88,12 +90,19 @@ pub struct Subject {
 pub struct PseudoEntry {
     shape: &'static Shape,
     subject: Subject,
+    /// The process that has looked it up may use it, whatever its owner and mode.
+    is_callers_own: bool,
 }
 
 impl PseudoEntry {
     pub fn top(roots: Roots, volume: Volume) -> Self {
         let (_, shape) = roots.iter().find(|root| root.0 == volume).expect("boot lists them all");
-        Self { shape, subject: Subject { pid: Pid(0), tid: Tid(0), is_thread: false, number: 0 } }
+        let subject = Subject { pid: Pid(0), tid: Tid(0), is_thread: false, number: 0 };
+        Self { shape, subject, is_callers_own: false }
+    }
+
+    pub(super) fn is_callers_own(self) -> bool {
+        self.is_callers_own
     }
 
     fn mode(self) -> u32 {
@@ -103,6 +112,7 @@ impl PseudoEntry {
             }
             Shape::Rows(_) | Shape::Lacking(_) => 0,
             Shape::Private(shape) => Self { shape, ..self }.mode(),
+            Shape::Secret(shape) => Self { shape, ..self }.mode() & !0o077,
             Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
             Shape::Setting(_)
             | Shape::Obeyed(_)
@@ -127,10 +137,14 @@ impl PseudoEntry {
         self.table().find_map(|(stem, row)| match (row, name.strip_prefix(stem)?) {
             (&Shape::Each(series, shape), digits) => {
                 let number = digits.parse().ok().filter(|number| format!("{number}") == digits)?;
-                Some(PseudoEntry { shape, subject: (series.find)(kernel, self.subject, number)? })
+                Some(PseudoEntry {
+                    shape,
+                    subject: (series.find)(kernel, self.subject, number)?,
+                    ..self
+                })
             }
             (&Shape::About(number, shape), "") => {
-                Some(PseudoEntry { shape, subject: Subject { number, ..self.subject } })
+                Some(PseudoEntry { shape, subject: Subject { number, ..self.subject }, ..self })
             }
             (Shape::Lacking(names), _) => {
                 let is_named = names.split_ascii_whitespace().any(|lacking| lacking == name);
@@ -144,8 +158,10 @@ impl PseudoEntry {
     pub fn child(self, kernel: &Kernel, dir: &Dentry, name: &[u8]) -> Result<Option<Dentry>> {
         let found = str::from_utf8(name).ok().and_then(|name| self.find(kernel, name));
         let Some(mut pseudo) = found else { return Ok(None) };
-        let mut is_closed = false;
-        if let Shape::Private(shape) = pseudo.shape {
+        let (mut mode, mut is_closed) = (pseudo.mode(), false);
+        pseudo.is_callers_own = (name == b"fd" || name == b"comm" && pseudo.subject.is_thread)
+            && pseudo.subject.pid == kernel.pid();
+        if let Shape::Private(shape) | Shape::Secret(shape) = pseudo.shape {
             static CLOSED_LINK: Shape = Shape::Link(|_, _| Err(Errno::EACCES.into()));
             is_closed = !kernel.may_look_inside(pseudo.subject.pid);
             let is_closed_link = is_closed && pseudo.mode() & S_IFMT == S_IFLNK;
@@ -157,12 +173,17 @@ impl PseudoEntry {
             Shape::Device(first) => (dir.volume, Body::Special(first + pseudo.subject.number)),
             _ => (dir.volume, Body::Pseudo(pseudo)),
         };
-        let owner = kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| !is_closed);
-        let owner = owner.map_or(0, |thread| thread.credentials.uid.effective);
-        let mut attributes = Attributes::installed(pseudo.mode(), owner);
-        if is_closed && pseudo.mode() & S_IFMT != S_IFLNK {
-            attributes.mode &= !0o077;
+        // What a process that is not dumpable has is root's, but for its public directories.
+        let is_dumpable = kernel.tasks.process(pseudo.subject.pid).is_some_and(|it| it.is_dumpable);
+        let is_owned = mode == S_IFDIR | 0o555 || is_dumpable && &*dir.name() != b"net";
+        let owner =
+            kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| is_owned && !is_closed);
+        let (uid, gid) =
+            owner.map_or((0, 0), |it| (it.credentials.uid.effective, it.credentials.gid.effective));
+        if is_closed && mode & S_IFMT != S_IFLNK {
+            mode &= !0o077;
         }
+        let attributes = Attributes { gid, ..Attributes::installed(mode, uid) };
         let make = |attributes| {
             let inode = Inode::new(dir.number_of_child(name), volume, attributes, body);
             Dentry::new(Some(dir), name, inode)
@@ -237,13 +258,32 @@ pub struct PseudoHandle {
 }
 
 impl PseudoHandle {
-    pub fn new(dentry: Dentry, pseudo: PseudoEntry) -> Self {
-        Self { dentry, pseudo, text: RefCell::new(None) }
+    pub fn open(kernel: &Kernel, dentry: Dentry, pseudo: PseudoEntry) -> Result<Self, Errno> {
+        let handle = Self { dentry, pseudo, text: RefCell::new(None) };
+        let is_zombie = kernel.tasks.process(pseudo.subject.pid).is_some_and(|it| it.is_zombie());
+        handle.refusal_of_zombie().filter(|_| is_zombie).map_or(Ok(handle), Err)
+    }
+
+    /// Some of a process's files take hold of its memory, its mounts or its network when they are opened.
+    /// They then outlast it.
+    fn refusal_of_zombie(&self) -> Option<Errno> {
+        match &*self.dentry.name() {
+            b"auxv" | b"environ" | b"smaps_rollup" => Some(Errno::ESRCH),
+            b"mounts" | b"mountinfo" | b"mountstats" => Some(Errno::EINVAL),
+            _ => self.is_in(b"net").then_some(Errno::ENOENT),
+        }
+    }
+
+    fn is_in(&self, directory: &[u8]) -> bool {
+        self.dentry.parent().is_some_and(|parent| *parent.name() == *directory)
+    }
+
+    fn is_of_process(&self) -> bool {
+        matches!(self.dentry.path().strip_prefix(b"/proc/"), Some([b'0'..=b'9', ..]))
     }
 
     fn lists_mounts(&self) -> bool {
-        let path = self.dentry.path();
-        path.ends_with(b"/mounts") || path.ends_with(b"/mountinfo")
+        matches!(&*self.dentry.name(), b"mounts" | b"mountinfo")
     }
 
     fn remember(&self, kernel: &mut Kernel, written: &[u8]) {
@@ -252,6 +292,10 @@ impl PseudoHandle {
     }
 
     fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
+        let pid = self.pseudo.subject.pid;
+        if pid > Pid::INIT && !kernel.tasks.exists(pid) && self.refusal_of_zombie().is_none() {
+            return Err(Errno::ESRCH.into());
+        }
         if let Some(written) = kernel.filesystem.settings.get(&self.dentry.number) {
             return Ok(written.clone());
         }
@@ -310,10 +354,17 @@ impl Object for PseudoHandle {
     /// Linux can poll all of `/proc` and `/sys`, but of a process's files only its mounts and its
     /// network's tables.
     fn channel(&self) -> Option<Channel> {
-        let path = self.dentry.path();
-        let is_of_process = matches!(path.strip_prefix(b"/proc/"), Some([b'0'..=b'9', ..]));
-        let is_of_network = path.rsplit(|&byte| byte == b'/').nth(1) == Some(b"net");
-        (!is_of_process || is_of_network || self.lists_mounts()).then_some(Channel::SILENT)
+        (!self.is_of_process() || self.is_in(b"net") || self.lists_mounts())
+            .then_some(Channel::SILENT)
+    }
+
+    /// The older files of `/proc` have only a plain `read` and `write`.
+    fn has(&self, facility: Facility) -> bool {
+        let is_plain = match &*self.dentry.name() {
+            b"mounts" | b"mountinfo" | b"mountstats" => false,
+            name => self.is_of_process() || name == b"swaps" || self.is_in(b"sysvipc"),
+        };
+        facility != Facility::NoWait && !is_plain
     }
 
     fn readiness(&self, _: &mut Kernel, _: FileId) -> Events {

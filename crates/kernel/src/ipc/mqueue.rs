@@ -7,10 +7,10 @@ use linux_raw_sys::general::{
     O_WRONLY, RLIMIT_MSGQUEUE, S_IFREG, SI_MESGQ, SIGEV_NONE, SIGEV_SIGNAL,
 };
 
+use super::Ipc;
 use super::handoff::{WaitQueue, Waiter};
-use super::{Ipc, IpcPerm, READ, WRITE};
-use crate::file::{Object, Transfer};
-use crate::filesystem;
+use crate::file::{ChangedAttributes, Facility, Object, Transfer};
+use crate::filesystem::{self, Access, Attributes, Dentry};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 use crate::time::Deadline;
@@ -22,7 +22,7 @@ type Message = (u32, Vec<u8>);
 
 pub struct Queue {
     name: Vec<u8>,
-    permissions: IpcPerm,
+    attributes: ChangedAttributes,
     max_messages: u64,
     message_bytes: u64,
     /// The most urgent first.
@@ -59,15 +59,15 @@ pub fn open(
     sizes: Option<MqAttr>,
 ) -> SyscallResult {
     let access = match flags & O_ACCMODE {
-        O_RDONLY => READ,
-        O_WRONLY => WRITE,
-        O_RDWR => READ | WRITE,
+        O_RDONLY | O_WRONLY | O_RDWR => Access::of_flags(flags),
         _ => return Err(Errno::EINVAL.into()),
     };
     kernel.free_descriptor(0)?;
     let queue = match find(&kernel.ipc, &name)? {
         Some(_) if flags & O_CREAT != 0 && flags & O_EXCL != 0 => return Err(Errno::EEXIST.into()),
-        Some(queue) => queue.permissions.require(kernel.credentials(), access).map(|()| queue)?,
+        Some(queue) => Dentry::foreign(kernel, queue.clone())
+            .require(kernel.credentials(), access)
+            .map(|()| queue)?,
         None if flags & O_CREAT != 0 => create(kernel, name, mode, sizes)?,
         None => return Err(Errno::ENOENT.into()),
     };
@@ -100,10 +100,11 @@ fn create(
     if kernel.ipc.named.len() >= MAX_QUEUES {
         return Err(Errno::ENOSPC.into());
     }
-    let mode = mode & !kernel.fs_context().umask;
+    let mode = S_IFREG | mode & 0o777 & !kernel.fs_context().umask;
+    let (uid, gid) = (kernel.credentials().uid.filesystem, kernel.credentials().gid.filesystem);
     let queue = Rc::new(Queue {
         name: name.clone(),
-        permissions: IpcPerm::new(kernel.credentials(), 0, mode),
+        attributes: Cell::new(Some(Attributes { gid, ..Attributes::installed(mode, uid) })),
         max_messages,
         message_bytes,
         messages: RefCell::default(),
@@ -136,7 +137,9 @@ fn charge(kernel: &mut Kernel, new: &Rc<Queue>) -> Result<(), Errno> {
 
 pub fn unlink(kernel: &mut Kernel, name: &[u8]) -> SyscallResult {
     let queue = find(&kernel.ipc, name)?.ok_or(Errno::ENOENT)?;
-    queue.permissions.require_owner(kernel.credentials()).map_err(|_| Errno::EACCES)?;
+    if !Dentry::foreign(kernel, queue).is_callers(kernel) {
+        return Err(Errno::EPERM.into());
+    }
     kernel.ipc.named.remove(name);
     Ok(0)
 }
@@ -271,12 +274,16 @@ impl Object for Queue {
         filesystem::pseudo::read_text(kernel, file, transfer, text.as_bytes())
     }
 
+    fn has(&self, _: Facility) -> bool {
+        false
+    }
+
     fn is_seekable(&self) -> bool {
         true
     }
 
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
-        filesystem::seek(&mut kernel.files, file, offset, whence, 0)
+        filesystem::seek(&mut kernel.files, file, offset, whence, self.size())
     }
 
     fn channel(&self) -> Option<Channel> {
@@ -291,7 +298,16 @@ impl Object for Queue {
     }
 
     fn mode_and_inode(&self) -> (u32, u64) {
-        (S_IFREG | self.permissions.mode, 1)
+        (self.attributes.get().map_or(S_IFREG, |it| it.mode), self.channel.number())
+    }
+
+    /// What Linux sets aside for the line of status.
+    fn size(&self) -> u64 {
+        80
+    }
+
+    fn changed_attributes(&self) -> Option<&ChangedAttributes> {
+        Some(&self.attributes)
     }
 
     fn flush(&self, _: &mut Kernel, _: FileId, pid: Pid) {

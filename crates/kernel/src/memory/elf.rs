@@ -61,7 +61,13 @@ pub struct ProgramHeader {
 
 /// The file is not a program that Linux on x86-64 would run.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Malformed;
+pub enum Malformed {
+    Headers,
+    /// Linux finds this out only when the old program is gone, and so after it has opened the linker.
+    Segments {
+        interpreter: Option<Range<u64>>,
+    },
+}
 
 /// A part of the file that is to be in memory. Addresses are those that it was linked for.
 #[derive(Clone, Debug)]
@@ -119,13 +125,19 @@ impl Image {
     }
 
     fn parse(header: &Header, table: &[ProgramHeader], file_bytes: u64) -> Result<Self, Malformed> {
+        let interpreter = table.iter().find(|entry| entry.kind == PT_INTERP).map(|entry| {
+            require((2..=MAX_PATH_BYTES).contains(&entry.file_bytes))?;
+            within(entry.offset, entry.file_bytes, file_bytes)
+        });
+        let interpreter = interpreter.transpose()?;
+        let bad_segments = |_| Malformed::Segments { interpreter: interpreter.clone() };
         let mut image = Self {
             movable: header.kind == ET_DYN,
             entry: header.entry,
             segments: Vec::new(),
             extent: Range { start: u64::MAX, end: 0 },
             alignment: PAGE_BYTES,
-            interpreter: None,
+            interpreter: interpreter.clone(),
             dynamic: None,
             unwinding_index: None,
             executable_stack: false,
@@ -134,10 +146,8 @@ impl Image {
         };
         for entry in table {
             match entry.kind {
-                PT_LOAD if entry.memory_bytes > 0 => image.add(header, entry, file_bytes)?,
-                PT_INTERP if image.interpreter.is_none() => {
-                    require((2..=MAX_PATH_BYTES).contains(&entry.file_bytes))?;
-                    image.interpreter = Some(within(entry.offset, entry.file_bytes, file_bytes)?);
+                PT_LOAD if entry.memory_bytes > 0 => {
+                    image.add(header, entry, file_bytes).map_err(bad_segments)?
                 }
                 PT_DYNAMIC => {
                     image.dynamic = within(entry.offset, entry.file_bytes, file_bytes).ok()
@@ -150,7 +160,8 @@ impl Image {
                 _ => {}
             }
         }
-        require(!image.segments.is_empty() && image.entry < image.extent.end)?;
+        require(!image.segments.is_empty() && image.entry < image.extent.end)
+            .map_err(bad_segments)?;
         Ok(image)
     }
 
@@ -191,12 +202,12 @@ impl Image {
 }
 
 fn require(holds: bool) -> Result<(), Malformed> {
-    if holds { Ok(()) } else { Err(Malformed) }
+    if holds { Ok(()) } else { Err(Malformed::Headers) }
 }
 
 fn within(start: u64, bytes: u64, limit: u64) -> Result<Range<u64>, Malformed> {
     let end = start.checked_add(bytes).filter(|&end| end <= limit);
-    Ok(start..end.ok_or(Malformed)?)
+    Ok(start..end.ok_or(Malformed::Headers)?)
 }
 
 #[cfg(test)]

@@ -41,6 +41,15 @@ impl Mappings for Kernel {
         views.map(|(pages, it)| it.offset_at(pages.start)..it.offset_at(pages.end)).collect()
     }
 
+    fn is_mapped_otherwise(
+        &self,
+        file: &Dentry,
+        own: Option<crate::filesystem::MappedFile>,
+    ) -> bool {
+        let mut views = self.spaces.in_use().flat_map(|(_, space)| views_of_file(space, file));
+        views.any(|(_, mapping)| mapping.file() != own.as_ref())
+    }
+
     fn is_running(&self, file: &Dentry) -> bool {
         let mut programs = self.spaces.in_use().filter_map(|(_, space)| space.executable.as_ref());
         programs.any(|program| program.is_same_file(file))

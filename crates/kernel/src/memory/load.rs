@@ -7,6 +7,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::dynamic::dynamic_names;
 use super::elf::Segment;
+use super::growth::MIN_STACK_BYTES;
 use super::map::install;
 use super::mapping::{Mapping, VmFlags};
 use super::program::{Binary, Program};
@@ -17,7 +18,6 @@ use crate::prelude::*;
 
 /// The stack is mapped whole, since untouched pages are free, but no more of it than this.
 const USUAL_STACK_BYTES: u64 = 8 << 20;
-const MIN_STACK_BYTES: u64 = 128 << 10;
 /// Other mappings start at least this far down, so that the limit on the stack can be raised.
 const STACK_ROOM_BYTES: core::ops::RangeInclusive<u64> = 128 << 20..=2 << 30;
 /// Interrupts enabled, and the bit that is always set.

@@ -7,7 +7,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
 use super::space::{GUEST_RANGES, LOWEST_ADDRESS, is_guests};
-use super::{AddressSpace, HOST_BYTES, code, generated, page_down, page_up};
+use super::{AddressSpace, HOST_BYTES, code, generated, growth, page_down, page_up};
 use crate::platform::Protection;
 use crate::prelude::*;
 use crate::sysctl::Limit;
@@ -35,6 +35,7 @@ pub fn map(
     bytes: u64,
     mut mapping: Mapping,
 ) -> Result<u64> {
+    growth::recall_rooms(kernel);
     let space = kernel.spaces.memory_here();
     mapping.vm_flags |= space.future_vm_flags;
     if let Placement::Over(start) = placement

@@ -12,6 +12,7 @@ mod elf;
 mod fault;
 mod follow;
 mod generated;
+mod growth;
 mod listing;
 mod load;
 mod map;
@@ -26,8 +27,9 @@ mod watch;
 
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
-pub use fault::{Fault, examine_fault, grow_stacks_to_buffers, has_missed_stack};
+pub use fault::{Fault, examine_fault};
 pub use generated::{Resumption, end_code_step, resolve_code_fault, review_code};
+pub use growth::obey_stack_limit;
 pub use listing::module_at;
 pub use load::load;
 pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};
@@ -54,6 +56,7 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
 
 /// A copy of this address space as it will be when the handler returns. Give it a thread.
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
+    growth::recall_rooms(kernel);
     let mut copy = kernel.spaces.memory_here().clone();
     copy.completions.clear();
     copy.pins.clear();
@@ -69,6 +72,7 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
 
 /// Unmaps everything in this address space.
 pub fn clear(kernel: &mut Kernel) {
+    growth::recall_rooms(kernel);
     kernel.platform.unmap_all();
     *kernel.spaces.memory_here() = AddressSpace::default();
     crate::filesystem::release_unmapped(kernel);

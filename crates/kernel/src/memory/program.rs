@@ -1,13 +1,15 @@
 //! The half of `execve` that may fail: finding the program behind any `#!` lines, and its dynamic
 //! linker, and checking that they will load. It changes nothing.
 
-use linux_raw_sys::general::RLIMIT_STACK;
-use tidelock_protocol::layout::SHIM;
+use core::ops::Range;
 
-use super::HOST_BYTES;
-use super::elf::{self, Header, Image, Malformed};
+use linux_raw_sys::general::RLIMIT_STACK;
+use tidelock_protocol::layout::{PAGE_BYTES, SHIM};
+
+use super::elf::{self, Header, Image, Malformed, Segment};
 use super::mapping::{Mapping, VmFlags};
 use super::space::LOWEST_ADDRESS;
+use super::{HOST_BYTES, page_up};
 use crate::filesystem::{self, Dentry};
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
@@ -27,6 +29,8 @@ pub struct Program {
     pub dentry: Dentry,
     pub arguments: Vec<Vec<u8>>,
     pub environment: Vec<Vec<u8>>,
+    /// `AT_SECURE`: whether it must distrust its environment. Known once it has its credentials.
+    pub is_secure: bool,
     /// As the caller named it.
     pub(super) path: Vec<u8>,
     pub(super) main: Binary,
@@ -83,10 +87,9 @@ pub fn prepare(
         if !head.starts_with(b"#!") {
             refuse_32_bit(&head)?;
             refuse_file_capabilities(kernel, &dentry)?;
-            let main =
-                read_binary(kernel, &dentry)?.map_err(|Malformed| refusal(kernel, &dentry))?;
-            let linker = read_linker(kernel, &dentry, &main.image)?;
-            return Ok(Program { dentry, arguments, environment, path, main, linker });
+            let (main, linker) = read_binaries(kernel, &dentry)?;
+            let is_secure = false;
+            return Ok(Program { dentry, arguments, environment, is_secure, path, main, linker });
         }
         let words = interpreter_line(&head).ok_or(Errno::ENOEXEC)?;
         if is_by_descriptor && kernel.process().descriptors.get(directory)?.close_on_exec {
@@ -144,20 +147,52 @@ fn refuse_file_capabilities(kernel: &Kernel, dentry: &Dentry) -> Result<()> {
     }
 }
 
-/// For a malformed program. If it is only cut short, Linux finds that out when the old program is
-/// gone, and kills the process.
-fn refusal(kernel: &mut Kernel, dentry: &Dentry) -> Error {
-    let mut has_headers = true;
-    let whole = Image::read(i64::MAX as u64, |offset, into| {
-        has_headers &=
-            dentry.read_at(kernel.platform, offset, into).is_ok_and(|it| it == into.len())
-    });
-    let has_name = |image: Image| image.interpreter.is_none_or(|name| name.end <= dentry.size());
-    if has_headers && whole.is_ok_and(has_name) && kernel.context().call().is_some() {
-        kernel.die_of(Signal::SIGSEGV);
-        return Error::NoReturn;
+/// A program and its linker.
+fn read_binaries(kernel: &mut Kernel, dentry: &Dentry) -> Result<(Binary, Option<Binary>)> {
+    let main = read_binary(kernel, dentry)?;
+    let name = match &main {
+        Ok(main) => main.image.interpreter.clone(),
+        Err(Malformed::Segments { interpreter }) => interpreter.clone(),
+        Err(Malformed::Headers) => return Err(Errno::ENOEXEC.into()),
+    };
+    match (main, name.map(|name| read_linker(kernel, dentry, name)).transpose()?.transpose()) {
+        (Ok(main), Ok(linker)) => Ok((main, linker)),
+        (_, Err(Malformed::Headers)) => Err(Errno::ELIBBAD.into()),
+        // The scenario starts its programs with no call, and is told why one didn't start.
+        _ if kernel.context().call().is_none() => Err(Errno::ENOEXEC.into()),
+        _ => {
+            kernel.die_of(Signal::SIGSEGV);
+            Err(Error::NoReturn)
+        }
     }
-    Errno::ENOEXEC.into()
+}
+
+/// The segments of a program may reach beyond its file, and fault when they are touched there. The loader
+/// itself touches a page of which it must clear the rest.
+fn read_loadable_image(
+    platform: &dyn Platform,
+    dentry: &Dentry,
+) -> Result<Result<Image, Malformed>> {
+    let mut has_headers = Ok(true);
+    let image = Image::read(i64::MAX as u64, |offset, into| {
+        if let Ok(true) = has_headers {
+            has_headers = dentry.read_at(platform, offset, into).map(|bytes| bytes == into.len());
+        }
+    });
+    let faults_loader = |segment: &Segment| {
+        let end = segment.offset.saturating_add(segment.file_bytes);
+        segment.protection.contains(Protection::WRITE)
+            && (1..segment.memory_bytes).contains(&segment.file_bytes)
+            && !end.is_multiple_of(PAGE_BYTES)
+            && end > page_up(dentry.size())
+    };
+    Ok(match image {
+        _ if !has_headers? => Err(Malformed::Headers),
+        Ok(Image { segments, interpreter, .. }) if segments.iter().any(faults_loader) => {
+            Err(Malformed::Segments { interpreter })
+        }
+        image => image,
+    })
 }
 
 pub(super) fn read_image(
@@ -174,7 +209,10 @@ pub(super) fn read_image(
 }
 
 fn read_binary(kernel: &mut Kernel, dentry: &Dentry) -> Result<Result<Binary, Malformed>> {
-    let Ok(image) = read_image(kernel.platform, dentry)? else { return Ok(Err(Malformed)) };
+    let image = match read_loadable_image(kernel.platform, dentry)? {
+        Ok(image) => image,
+        Err(malformed) => return Ok(Err(malformed)),
+    };
     let zeros = image.segments.iter().map(|segment| segment.memory_bytes - segment.file_bytes);
     let has_room = match image.movable {
         true => image.extent.end.max(image.alignment) <= MAX_IMAGE_BYTES,
@@ -187,11 +225,20 @@ fn read_binary(kernel: &mut Kernel, dentry: &Dentry) -> Result<Result<Binary, Ma
     Ok(Ok(Binary { image, file }))
 }
 
-fn read_linker(kernel: &mut Kernel, program: &Dentry, image: &Image) -> Result<Option<Binary>> {
-    let Some(place) = &image.interpreter else { return Ok(None) };
-    let mut bytes = vec![0; (place.end - place.start) as usize];
-    program.read_at(kernel.platform, place.start, &mut bytes)?;
+/// `name` is where in `program` the linker's path is.
+fn read_linker(
+    kernel: &mut Kernel,
+    program: &Dentry,
+    name: Range<u64>,
+) -> Result<Result<Binary, Malformed>> {
+    let mut bytes = vec![0; (name.end - name.start) as usize];
+    if program.read_at(kernel.platform, name.start, &mut bytes)? < bytes.len() {
+        return Err(Errno::EIO.into());
+    }
     let path = text_of(bytes.strip_suffix(&[0]).ok_or(Errno::ENOEXEC)?);
     let dentry = filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
-    Ok(Some(read_binary(kernel, &dentry)?.map_err(|Malformed| Errno::ELIBBAD)?))
+    if dentry.size() < size_of::<Header>() as u64 {
+        return Err(Errno::EIO.into());
+    }
+    read_binary(kernel, &dentry)
 }

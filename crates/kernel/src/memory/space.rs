@@ -26,6 +26,8 @@ pub struct AddressSpace {
     mappings: RangeMap<u64, Mapping>,
     /// Far fewer than the mappings, which mostly touch, so searching them in order is quick.
     gaps: RangeSet<u64>,
+    /// The mappings that grow down.
+    stacks: RangeSet<u64>,
     mapped_bytes: u64,
     committed_bytes: u64,
     /// The most that those two have been.
@@ -48,8 +50,8 @@ pub struct AddressSpace {
     pub environment: Range<u64>,
     /// Those strings as the linker found them. A program may overwrite them with its title.
     pub(super) first_strings: Rc<[u8]>,
-    /// The same as they were when they were last fetched, for other processes to read.
-    pub strings: Rc<[u8]>,
+    /// The two as they were when they were last fetched, for other processes to read.
+    pub strings: [Rc<[u8]>; 2],
     pub executable: Option<crate::filesystem::Dentry>,
     /// Where the program's dynamic linker was loaded.
     pub linker: Range<u64>,
@@ -66,6 +68,7 @@ impl Default for AddressSpace {
         Self {
             mappings: RangeMap::new(),
             gaps: GUEST_RANGES.into_iter().collect(),
+            stacks: RangeSet::new(),
             mapped_bytes: 0,
             committed_bytes: 0,
             peak_mapped_bytes: 0,
@@ -80,7 +83,7 @@ impl Default for AddressSpace {
             arguments: 0..0,
             environment: 0..0,
             first_strings: Rc::default(),
-            strings: Rc::default(),
+            strings: Default::default(),
             executable: None,
             linker: 0..0,
             stack_start: 0,
@@ -152,6 +155,10 @@ impl AddressSpace {
         self.gaps.get(&address)
     }
 
+    pub(super) fn stack_starts(&self) -> impl Iterator<Item = u64> {
+        self.stacks.iter().map(|pages| pages.start)
+    }
+
     pub(super) fn is_free(&self, pages: &Range<u64>) -> bool {
         self.gap_at(pages.start).is_some_and(|gap| pages.end <= gap.end)
     }
@@ -180,6 +187,9 @@ impl AddressSpace {
         self.peak_mapped_bytes = self.peak_mapped_bytes.max(self.mapped_bytes);
         self.peak_committed_bytes = self.peak_committed_bytes.max(self.committed_bytes);
         self.gaps.remove(pages.clone());
+        if mapping.vm_flags.contains(VmFlags::GROWS_DOWN) {
+            self.stacks.insert(pages.clone());
+        }
         self.mappings.insert(pages, mapping);
     }
 
@@ -227,7 +237,8 @@ impl AddressSpace {
     }
 
     fn discount(&mut self, pages: Range<u64>) {
-        let (mapped, committed) = self.usage(pages);
+        let (mapped, committed) = self.usage(pages.clone());
+        self.stacks.remove(pages);
         self.mapped_bytes -= mapped;
         self.committed_bytes -= committed;
     }

@@ -62,8 +62,7 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     space.auxiliary_vector = vector;
     space.arguments = strings[0]..strings[argument_count];
     space.environment = strings[argument_count]..pointers.path;
-    space.strings = data[offsets[0] as usize..offsets[path_index] as usize].into();
-    space.first_strings = space.strings.clone();
+    space.first_strings = data[offsets[0] as usize..offsets[path_index] as usize].into();
     space.executable = Some(program.dentry.clone());
     space.stack_start = stack_start;
     contents
@@ -94,7 +93,7 @@ fn auxiliary_vector(
         (AT_EUID, uid.effective.into()),
         (AT_GID, gid.real.into()),
         (AT_EGID, gid.effective.into()),
-        (AT_SECURE, credentials.are_raised().into()),
+        (AT_SECURE, program.is_secure.into()),
         (AT_RANDOM, pointers.random),
         (AT_HWCAP2, cpu::HWCAP2),
         (AT_EXECFN, pointers.path),

@@ -20,14 +20,14 @@ use crate::prelude::*;
 use crate::user::StoreAdmitter;
 
 impl Kernel {
-    /// Lets `attempt` store into the watched pages of the present address space.
+    /// Lets `attempt` store into the watched pages of the present address space, and grow its stacks.
     #[inline]
     pub(crate) fn admitting_stores<T>(&mut self, attempt: impl FnOnce(&mut Self) -> T) -> T {
         let outer = (self.has_lost_pages() || self.user.has_guarded_code()).then(|| {
             let admitter = store_admitter(self);
             self.user.replace_admitter(Some(admitter))
         });
-        let result = attempt(self);
+        let result = self.growing_stacks(attempt);
         if let Some(outer) = outer {
             self.user.replace_admitter(outer);
         }

@@ -11,7 +11,7 @@ use crate::signal::{self, SigAltStack, Signal, timer};
 use crate::task::{Life, Name};
 
 /// Makes the caller the only thread of its process, about to run `program`. Nothing can fail here.
-pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
+pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let (pid, tid) = (kernel.pid(), kernel.tid());
     for other in kernel.process().threads.clone().into_iter().filter(|&other| other != tid) {
         exit::remove_thread(kernel, other);
@@ -24,7 +24,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
     }
     timer::delete(kernel, pid, 0..);
 
-    take_credentials(kernel, &program);
+    take_credentials(kernel, &mut program);
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
@@ -44,16 +44,17 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], program: Program) {
 }
 
 /// Those of the ELF file count, and so a script's don't.
-pub(super) fn take_credentials(kernel: &mut Kernel, program: &Program) {
+pub(super) fn take_credentials(kernel: &mut Kernel, program: &mut Program) {
     let file = program.dentry.attributes.get();
     let has = |bit: u32| (file.mode ^ file.unprivileged_mode()) & bit != 0;
     let (user, group) = (has(S_ISUID).then_some(file.uid), has(S_ISGID).then_some(file.gid));
     let is_readable = program.dentry.require(kernel.credentials(), Access::READ).is_ok();
+    let before = kernel.thread().credentials.clone();
     kernel.change_credentials(|credentials| credentials.exec(user, group));
     let process = kernel.process();
-    let is_raised = process.credentials.are_raised();
-    process.is_dumpable = is_readable && !is_raised;
-    process.parent_death_signal.take_if(|_| is_raised);
+    program.is_secure = process.credentials.are_raised_from(&before);
+    process.is_dumpable = is_readable && !program.is_secure;
+    process.parent_death_signal.take_if(|_| program.is_secure);
 }
 
 /// Whichever thread execs becomes the main one.

@@ -104,9 +104,9 @@ fn load_program(kernel: &mut Kernel, arguments: &[String], keeps_output: bool) -
     let bytes = |strings: &[String]| strings.iter().map(|text| text.as_bytes().to_vec()).collect();
     let path = &arguments[0];
     let (arguments, environment) = (bytes(arguments), bytes(&plan.environment));
-    let program =
+    let mut program =
         memory::prepare(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0, arguments, environment)?;
-    exec::take_credentials(kernel, &program);
+    exec::take_credentials(kernel, &mut program);
     memory::load(kernel, program);
     Ok(())
 }

@@ -28,7 +28,7 @@ pub static PROC: Shape = Dir(&[
         Fixed("nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tcgroup2\nnodev\tdevpts\n\text4"),
     ),
     ("loadavg", Composed(load)),
-    ("locks", Composed(|kernel, _| Ok(kernel.filesystem.lock_listing().into()))),
+    ("locks", Composed(|kernel, _| Ok(kernel.filesystem.lock_listing(&kernel.waits).into()))),
     ("meminfo", Composed(memory)),
     ("modules", Fixed("")),
     ("mounts", Link(|_, _| Ok(b"self/mounts".into()))),

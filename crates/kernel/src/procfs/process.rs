@@ -1,11 +1,12 @@
 //! `/proc/PID`, as proc_pid(5) and its neighbours describe it.
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::Shape::{self, *};
 use super::{Series, Subject, Table, line, machine, namespaces, network, notes, summary};
 use crate::filesystem::{self, Dentry, FsContext};
-use crate::memory::AddressSpace;
+use crate::memory::{AddressSpace, page_down};
 use crate::prelude::*;
 use crate::task::{Limits, Name, Process, Thread};
 
@@ -17,7 +18,7 @@ const COMMON: Table = &[
     ("gid_map", IDENTITY_MAP),
     (
         "io",
-        Private(&Fixed(
+        Secret(&Fixed(
             "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0",
         )),
     ),
@@ -42,27 +43,27 @@ const COMMON: Table = &[
 /// What a process and its threads both have, and then the entries that are given.
 macro_rules! task {
     ($($more:expr),*) => {Dir(&[
-        ("auxv", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into())))),
+        ("auxv", Secret(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into())))),
         ("children", Composed(children)),
         ("cmdline", Composed(command_line)),
         ("comm", Control(|kernel, subject| Ok([subject.thread(kernel)?.name.text(), b"\n"].concat()), rename)),
         ("cwd", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.directory)))),
-        ("environ", Private(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1)))),
+        ("environ", Secret(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1)))),
         ("exe", Private(&Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?)))),
-        ("fd", Private(&Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))]))),
+        ("fd", Secret(&Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))]))),
         ("fdinfo", Private(&Dir(&[("", Each(DESCRIPTORS, &Composed(descriptor_details)))]))),
         ("limits", Composed(|kernel, subject| limits(&subject.process(kernel)?.limits))),
-        ("maps", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.listing())))),
+        ("maps", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel).map(AddressSpace::listing).unwrap_or_default())))),
         ("root", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.root)))),
         ("smaps", Private(&Composed(mapping_details))),
         ("stat", Composed(summary::stat)),
         ("statm", Composed(summary::statm)),
         ("status", Composed(summary::status)),
         ("numa_maps", Private(&Composed(mapping_policies))),
-        ("personality", Private(&Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality))))),
+        ("personality", Secret(&Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality))))),
         ("schedstat", Composed(summary::schedstat)),
         ("smaps_rollup", Private(&Composed(mapping_totals))),
-        ("syscall", Private(&Composed(summary::syscall))),
+        ("syscall", Secret(&Composed(summary::syscall))),
         ("timerslack_ns", Composed(|kernel, subject| line(subject.thread(kernel)?.scheduling.timer_slack_ns))),
         ("", Rows(COMMON)),
         $($more),*
@@ -80,10 +81,10 @@ pub static INIT: Shape = Dir(&[
 ]);
 
 const OF_INIT: Table = &[
-    ("fd", Private(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))]))),
+    ("fd", Secret(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))]))),
     ("cmdline", Composed(|_, _| Ok(b"init\0".into()))),
     ("comm", Fixed("init")),
-    ("environ", Private(&Fixed(""))),
+    ("environ", Secret(&Fixed(""))),
     ("limits", Composed(|kernel, _| limits(&kernel.tasks.init_limits()))),
     ("maps", Private(&Fixed(""))),
     ("smaps", Private(&Fixed(""))),
@@ -105,9 +106,9 @@ const OF_INIT: Table = &[
     // As for a thread of the kernel.
     ("exe", Private(&Link(|_, _| Err(Errno::ENOENT.into())))),
     ("fdinfo", Private(&Dir(&[]))),
-    ("auxv", Private(&Fixed(""))),
+    ("auxv", Secret(&Fixed(""))),
     ("numa_maps", Private(&Fixed(""))),
-    ("personality", Private(&Fixed("00000000"))),
+    ("personality", Secret(&Fixed("00000000"))),
     ("schedstat", Fixed("0 0 0")),
     ("smaps_rollup", Private(&Fixed(""))),
     ("", Lacking("children syscall timerslack_ns")),
@@ -153,22 +154,26 @@ impl Subject {
                     kernel.wake_at(kernel.now);
                     return Err(Error::Block(Interruption::Killable));
                 }
-                let AddressSpace { strings, arguments, .. } = kernel.spaces.memory(space);
-                let (arguments, environment) =
-                    strings.split_at((arguments.end - arguments.start) as usize);
-                Ok((arguments.into(), environment.into()))
+                let [arguments, environment] = &kernel.spaces.memory(space).strings;
+                Ok((arguments.to_vec(), environment.to_vec()))
             },
         )
     }
 }
 
-/// If they have been unmapped, they stay as they were.
+/// Each ends at the first page that can't be read.
 fn fetch_strings(kernel: &mut Kernel) {
     let memory = kernel.spaces.memory_here();
-    let mut strings = vec![0; memory.strings.len()];
-    if kernel.platform.read(memory.arguments.start, &mut strings).is_ok() {
-        memory.strings = strings.into();
-    }
+    memory.strings = [&memory.arguments, &memory.environment].map(|place| {
+        let mut bytes = Vec::new();
+        for page in (page_down(place.start)..place.end).step_by(PAGE_BYTES as usize) {
+            let start = page.max(place.start);
+            let mut piece = vec![0; (place.end.min(page + PAGE_BYTES) - start) as usize];
+            let Ok(()) = kernel.platform.read(start, &mut piece) else { break };
+            bytes.extend(piece);
+        }
+        bytes.into()
+    });
 }
 
 /// A title that has overwritten the arguments' last NUL goes on into the environment.
@@ -307,7 +312,7 @@ fn size(name: &str, bytes: u64) -> String {
 
 fn mapping_details(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let mut text = Vec::new();
-    for (pages, mapping) in subject.memory(kernel)?.iter() {
+    for (pages, mapping) in subject.memory(kernel).into_iter().flat_map(AddressSpace::iter) {
         let bytes = pages.end - pages.start;
         text.extend(mapping.line(pages));
         for (name, bytes) in [("Size", bytes), ("KernelPageSize", 4096), ("MMUPageSize", 4096)] {
@@ -328,7 +333,7 @@ fn mapping_totals(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
 
 fn mapping_policies(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     const POLICIES: [&str; 5] = ["default", "prefer:0", "bind:0", "interleave:0", "local"];
-    let memory = subject.memory(kernel)?;
+    let Ok(memory) = subject.memory(kernel) else { return Ok(Vec::new()) };
     let lines = memory.iter().map(|(pages, mapping)| {
         let policy = if mapping.policy == 0 { memory.policy } else { mapping.policy };
         format!("{:08x} {}\n", pages.start, POLICIES.get(usize::from(policy)).unwrap_or(&"unknown"))

@@ -125,12 +125,6 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     Ok([head.as_bytes(), thread.name.text(), tail.as_bytes()].concat())
 }
 
-fn queued_signals(kernel: &Kernel, user: u32) -> usize {
-    let threads = kernel.tasks.threads().map(|(_, it)| (&it.credentials, &it.signals.pending));
-    let processes = kernel.tasks.processes().map(|(_, it)| (&it.credentials, &it.signals.pending));
-    threads.chain(processes).filter(|it| it.0.uid.real == user).map(|it| it.1.count()).sum()
-}
-
 pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let (process, thread) = (subject.process(kernel)?, subject.thread(kernel)?);
     let ((mapped, resident), (ignored, caught)) =
@@ -192,7 +186,7 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
             "SigQ",
             format!(
                 "{}/{}",
-                queued_signals(kernel, who.uid.real),
+                crate::signal::queued_for(&kernel.tasks, who.uid.real),
                 process.limits.current(RLIMIT_SIGPENDING)
             ),
         ),

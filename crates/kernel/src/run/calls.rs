@@ -7,6 +7,7 @@ use tidelock_protocol::record::{self, Event, Record, Returned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::seccomp;
+use crate::chaos;
 use crate::error::Unsupported;
 use crate::platform::Registers;
 use crate::prelude::*;
@@ -14,7 +15,6 @@ use crate::schedule::{self, CALL_COST, CLOCK_READ_COST, Call, Vain};
 use crate::signal::{self, SignalEffect, job};
 use crate::socket::Socket;
 use crate::syscall::{self, Syscall};
-use crate::{chaos, memory};
 
 /// The length of the `syscall` instruction.
 const INSTRUCTION_BYTES: u64 = 2;
@@ -77,11 +77,6 @@ impl Kernel {
         let tid = self.tid();
         self.scheduler.begin_attempt(call, &mut self.timers, &mut self.waits);
         self.user.begin_call(call.hash);
-        if self.user.has_growing_stack()
-            && let Some(found) = syscall::find(call.number)
-        {
-            memory::grow_stacks_to_buffers(self, found.arguments, &call.arguments);
-        }
 
         let outcome = self.admitting_stores(|kernel| kernel.run_handler(call));
         if let Some(accesses) = self.user.take_accesses()
@@ -91,10 +86,6 @@ impl Kernel {
         }
         match outcome {
             Ok(value) => self.end_call(call, Returned::Value(value)),
-            Err(Error::Errno(Errno::EFAULT)) if memory::has_missed_stack(self) => {
-                let detail = "a call's argument lies below all that its stack has grown to";
-                self.stop_in(Some(call), "StackNotGrown", detail);
-            }
             Err(Error::Errno(errno)) => self.fail_call(call, errno),
             Err(Error::NoReturn) => self.end_call(call, Returned::Never),
             Err(Error::Unsupported(unsupported)) => self.refuse_call(call, &unsupported),

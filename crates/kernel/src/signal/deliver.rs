@@ -110,8 +110,8 @@ fn claim(kernel: &mut Kernel) -> Option<Action> {
 /// Takes one of `wanted` off the caller's queue, or else off its process's.
 pub fn take(kernel: &mut Kernel, wanted: SignalSet) -> Option<Info> {
     let own = kernel.thread().signals.pending.pop(wanted);
-    let mut info = own.or_else(|| kernel.process().signals.pending.pop(wanted))?;
-    super::timer::on_signal_taken(kernel, &mut info);
+    let (mut info, timer) = own.or_else(|| kernel.process().signals.pending.pop(wanted))?;
+    super::timer::on_signal_taken(kernel, &mut info, timer);
     Some(info)
 }
 
@@ -123,7 +123,7 @@ fn enter_handler(kernel: &mut Kernel, info: Info, action: Action) {
         mask |= info.signal();
     }
     task::rseq::abort(kernel);
-    match frame::push(kernel, info, action, mask_after) {
+    match kernel.growing_stacks(|kernel| frame::push(kernel, info, action, mask_after)) {
         Ok(()) => super::set_mask(kernel, mask),
         Err(_) if info.signal() == Signal::SIGSEGV => {
             kernel.die_of(Signal::SIGSEGV);

@@ -28,8 +28,8 @@ pub use info::Info;
 pub use number::{DefaultAction, Signal, SignalSet};
 use pending::Pending;
 pub use send::{
-    Target, alert, hand_over, kill, raise, send, send_from_timer, send_to_group, send_to_process,
-    withdraw_timer_signal,
+    Target, alert, hand_over, has_room, kill, queued_for, raise, send, send_from_timer,
+    send_to_group, send_to_process, withdraw_timer_signal,
 };
 pub use stack::SigAltStack;
 

@@ -37,26 +37,26 @@ pub fn send_to_group(kernel: &mut Kernel, group: Pid, info: Info) {
 pub fn send_from_timer(kernel: &mut Kernel, target: Target, info: Info) -> bool {
     let is_waiting = |queue: &mut Pending| info.timer().is_some_and(|id| queue.has_timer(id));
     !queue_of(&mut kernel.tasks, target).is_some_and(is_waiting)
-        && generate(kernel, target, info, info.timer().is_some()) == Ok(true)
+        && generate(kernel, target, info, info.timer()) == Ok(true)
 }
 
 pub fn withdraw_timer_signal(tasks: &mut Tasks, target: Target, id: i32) {
     if let Some(queue) = queue_of(tasks, target) {
-        queue.discard(|info| info.timer() == Some(id));
+        queue.discard(|_, timer| timer == Some(id));
     }
 }
 
 /// Returns whether the signal was queued, as opposed to being dropped or acted on at once.
 pub fn send(kernel: &mut Kernel, target: Target, info: Info) -> Result<bool, Errno> {
-    generate(kernel, target, info, false)
+    generate(kernel, target, info, None)
 }
 
-/// A POSIX timer `has_own_place` in the queue, so its signal is neither merged nor refused.
+/// A POSIX `timer` has its own place in the queue, so its signal is neither merged nor refused.
 fn generate(
     kernel: &mut Kernel,
     target: Target,
-    info: Info,
-    has_own_place: bool,
+    mut info: Info,
+    timer: Option<i32>,
 ) -> Result<bool, Errno> {
     let signal = info.signal();
     let Some(pid) = living_process(&kernel.tasks, target) else { return Ok(false) };
@@ -71,7 +71,6 @@ fn generate(
     // A thread that has it blocked was chosen because it waits for it, and so takes it as it is.
     let actor = taker.filter(|&tid| !kernel.thread_of(tid).signals.mask.contains(signal));
     let process = kernel.process_of(pid);
-    let limit = process.limits.current(RLIMIT_SIGPENDING);
     let can_act = (actor.is_some() && !process.is_suspended()) || signal == Signal::SIGKILL;
     match process.signals.fate(signal) {
         Some(DefaultAction::Ignore) if actor.is_some() => return Ok(false),
@@ -83,20 +82,41 @@ fn generate(
         _ => {}
     }
 
+    let is_limited = timer.is_none() && (signal.is_real_time() || info.code < 0);
+    let is_full = is_limited && !has_room(&kernel.tasks, pid);
     let Some(queue) = queue_of(&mut kernel.tasks, target) else { return Ok(false) };
-    let is_full = !has_own_place && queue.count() as u64 >= limit;
     if is_full && signal.is_real_time() && info.code != SI_USER as i32 {
         return Err(Errno::EAGAIN);
     }
-    if !has_own_place && queue.set().contains(signal) && (is_full || !signal.is_real_time()) {
+    if timer.is_none() && queue.set().contains(signal) && (is_full || !signal.is_real_time()) {
         return Ok(false);
     }
-    queue.push(info);
+    if is_full {
+        // The signal arrives, but not who sent it.
+        info = Info::new(signal, SI_USER as i32, [0; 4]);
+    }
+    queue.push(info, timer);
     kernel.notify(Channel::SIGNALS, Events::READABLE);
     if let Some(tid) = taker {
         alert(kernel, tid);
     }
     Ok(true)
+}
+
+/// What counts against `RLIMIT_SIGPENDING`: the queued signals and the POSIX timers of a real user.
+pub fn queued_for(tasks: &Tasks, user: u32) -> usize {
+    let threads = tasks.threads().map(|(_, it)| (&it.credentials, it.signals.pending.count()));
+    let processes = tasks
+        .processes()
+        .map(|(_, it)| (&it.credentials, it.signals.pending.count() + it.timers.posix_count()));
+    threads.chain(processes).filter(|it| it.0.uid.real == user).map(|it| it.1).sum()
+}
+
+/// Whether `pid` may have one more queued signal, or one more timer.
+pub fn has_room(tasks: &Tasks, pid: Pid) -> bool {
+    tasks.process(pid).is_some_and(|it| {
+        (queued_for(tasks, it.credentials.uid.real) as u64) < it.limits.current(RLIMIT_SIGPENDING)
+    })
 }
 
 /// Has a living process end before any more of its code runs.
@@ -131,7 +151,7 @@ pub(super) fn discard(kernel: &mut Kernel, pid: Pid, signals: SignalSet) {
     let threads = kernel.process_of(pid).threads.clone();
     for target in threads.into_iter().map(Target::Thread).chain([Target::Process(pid)]) {
         if let Some(queue) = queue_of(&mut kernel.tasks, target) {
-            queue.discard(|info| signals.contains(info.signal()));
+            queue.discard(|info, _| signals.contains(info.signal()));
         }
     }
 }

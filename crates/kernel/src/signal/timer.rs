@@ -65,8 +65,8 @@ impl Timers {
         self.all.get_mut(&key)
     }
 
-    pub fn count(&self) -> usize {
-        self.all.len()
+    pub(super) fn posix_count(&self) -> usize {
+        self.all.len() - self.all.range(..0).count()
     }
 
     pub fn unused_id(&mut self) -> Key {
@@ -84,10 +84,10 @@ impl Timers {
     }
 }
 
-/// The caller is taking the signal that `info` describes. If a timer has sent it, its overruns are
+/// The caller is taking the signal that `info` describes. If a `timer` has sent it, its overruns are
 /// counted up to now, and its next expiry is signalled on time.
-pub(super) fn on_signal_taken(kernel: &mut Kernel, info: &mut Info) {
-    let key = info.timer().or((info.signal() == Signal::SIGALRM).then_some(REAL_INTERVAL_TIMER));
+pub(super) fn on_signal_taken(kernel: &mut Kernel, info: &mut Info, timer: Option<Key>) {
+    let key = timer.or((info.signal() == Signal::SIGALRM).then_some(REAL_INTERVAL_TIMER));
     let (pid, Some(key)) = (kernel.pid(), key) else { return };
     let Some(&mut Timer { expiry, interval, is_counting, .. }) = kernel.process().timers.get(key)
     else {
@@ -100,7 +100,7 @@ pub(super) fn on_signal_taken(kernel: &mut Kernel, info: &mut Info) {
         timer.expiry = Some((clock, next));
         arm(kernel, pid, key, if interval < MIN_SIGNAL_GAP { MIN_SIGNAL_GAP } else { Span::ZERO });
     }
-    if info.timer().is_some() {
+    if timer.is_some() {
         let timer = timer_of(kernel, pid, key);
         timer.reported_overruns =
             core::mem::take(&mut timer.overruns).try_into().unwrap_or(i32::MAX);

@@ -5,8 +5,8 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use super::content::sync_file;
 use super::timeout;
 use super::transfer::Direction::{Read, Write};
-use super::transfer::{file_flags, single, vectored};
-use crate::file::{AioContext, EventFd, IoEvent};
+use super::transfer::{check_no_wait, file_flags, single, vectored};
+use crate::file::{AioContext, EventFd, Facility, IoEvent};
 use crate::filesystem::disk::Integrity;
 use crate::memory::{self, Mapping, Placement, VmFlags};
 use crate::platform::Protection;
@@ -110,6 +110,15 @@ fn submit(kernel: &mut Kernel, context: u64, slot: UserPtr<UserPtr<Iocb>>) -> Re
         .then(|| kernel.object_at::<EventFd>(request.counter))
         .transpose()?;
     file_flags(request.transfer_flags)?;
+    match request.operation {
+        IOCB_CMD_PREAD | IOCB_CMD_PREADV => {
+            check_no_wait(kernel, Read, request.fd, request.transfer_flags)?
+        }
+        IOCB_CMD_PWRITE | IOCB_CMD_PWRITEV => {
+            check_no_wait(kernel, Write, request.fd, request.transfer_flags)?
+        }
+        _ => {}
+    }
     let result = match carry_out(kernel, &request) {
         Ok(bytes) => bytes as i64,
         // These are faults of the request, and the rest are results.
@@ -137,6 +146,11 @@ fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
     match (request.operation, dentry) {
         _ if request.reserved != 0 => Err(Errno::EINVAL.into()),
         (IOCB_CMD_POLL, _) => Err(Error::unsupported("io_submit:IOCB_CMD_POLL", Errno::EINVAL)),
+        (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, _)
+            if !kernel.files[file].object.has(Facility::Aio) =>
+        {
+            Err(Errno::EINVAL.into())
+        }
         (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, None) => {
             Err(Error::unsupported("io_submit:stream", Errno::EINVAL))
         }

@@ -299,11 +299,19 @@ fn mincore(kernel: &mut Kernel, address: u64, length: usize, vector: UserPtr<u8>
     Ok(0)
 }
 
+/// As on Linux, the length wraps round when it is rounded up.
+fn pages_to_lock(address: u64, length: usize) -> Range<u64> {
+    let bytes = page_down((length as u64).wrapping_add(address % PAGE_BYTES + PAGE_BYTES - 1));
+    page_down(address)..page_down(address).wrapping_add(bytes)
+}
+
 fn set_locked(kernel: &mut Kernel, address: u64, length: usize, is_locked: bool) -> SyscallResult {
-    let end = address.checked_add(length as u64).ok_or(Errno::EINVAL)?;
-    let pages = page_down(address)..page_up(end);
+    let pages = pages_to_lock(address, length);
     if is_locked {
-        memory::may_lock(kernel, pages.clone(), pages.end.saturating_sub(pages.start))?;
+        memory::may_lock(kernel, pages.clone(), pages.end.wrapping_sub(pages.start))?;
+    }
+    if pages.end < pages.start {
+        return Err(Errno::EINVAL.into());
     }
     let mapped = kernel.spaces.memory_here().mapped_prefix(pages.clone());
     memory::set_traits(kernel, mapped.clone(), VmFlags::LOCKED, is_locked);
@@ -313,7 +321,7 @@ fn set_locked(kernel: &mut Kernel, address: u64, length: usize, is_locked: bool)
 fn mlock(kernel: &mut Kernel, address: u64, length: usize) -> SyscallResult {
     set_locked(kernel, address, length, true)?;
     // It then brings the pages in, which fails for those that can't be touched.
-    let pages = page_down(address)..page_up(address + length as u64);
+    let pages = pages_to_lock(address, length);
     let can_be_touched = kernel.spaces.memory_here().within(pages).all(|(part, mapping)| {
         !mapping.protection.is_empty() && mapping.end_of_source(&part) == part.end
     });

@@ -1,6 +1,6 @@
 //! Interval timers, `alarm` and POSIX timers.
 
-use linux_raw_sys::general::{self as linux, RLIMIT_SIGPENDING, TIMER_ABSTIME};
+use linux_raw_sys::general::{self as linux, TIMER_ABSTIME};
 
 use crate::prelude::*;
 use crate::signal::timer::{self, Key, Timer};
@@ -84,11 +84,10 @@ fn timer_create(
     into: UserPtr<i32>,
 ) -> SyscallResult {
     let (clock, event) = (Clock::for_waiting(kernel, clock)?, SigEvent::read(&kernel.user, event)?);
-    let process = kernel.process();
-    if process.timers.count() as u64 >= process.limits.current(RLIMIT_SIGPENDING) {
+    if !crate::signal::has_room(&kernel.tasks, kernel.pid()) {
         return Err(Errno::EAGAIN.into());
     }
-    let id = process.timers.unused_id();
+    let id = kernel.process().timers.unused_id();
     let (notice, value) = match event {
         Some(event) => (event.notice(kernel)?, event.value),
         None => (Some((Target::Process(kernel.pid()), Signal::SIGALRM)), id as u64),

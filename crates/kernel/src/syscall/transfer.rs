@@ -6,7 +6,7 @@ use linux_raw_sys::general::{
 };
 use zerocopy::IntoBytes;
 
-use crate::file::{Transfer, note_error_text};
+use crate::file::{Facility, Transfer, note_error_text};
 use crate::prelude::*;
 use crate::user::IoVec;
 
@@ -94,6 +94,19 @@ pub(super) fn file_flags(flags: u32) -> Result<u32, Errno> {
     }
     let pairs = [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND)];
     Ok(pairs.into_iter().filter(|(flag, _)| flags & flag != 0).fold(0, |all, (_, flag)| all | flag))
+}
+
+/// Fails if the program asks not to wait for a file that can't promise that.
+pub(super) fn check_no_wait(
+    kernel: &mut Kernel,
+    direction: Direction,
+    fd: Fd,
+    flags: u32,
+) -> Result<(), Errno> {
+    let is_refused = flags & RWF_NOWAIT != 0
+        && file_for(kernel, direction, fd, None)
+            .is_ok_and(|file| !kernel.files[file].object.has(Facility::NoWait));
+    if is_refused { Err(Errno::EOPNOTSUPP) } else { Ok(()) }
 }
 
 #[inline]
@@ -213,6 +226,7 @@ fn preadv2(
     _high: i64,
     flags: u32,
 ) -> SyscallResult {
+    check_no_wait(kernel, Read, fd, flags)?;
     vectored(kernel, Read, fd, into, count, (offset != -1).then_some(offset), flags)
 }
 
@@ -225,6 +239,7 @@ fn pwritev2(
     _high: i64,
     flags: u32,
 ) -> SyscallResult {
+    check_no_wait(kernel, Write, fd, flags)?;
     vectored(kernel, Write, fd, from, count, (offset != -1).then_some(offset), flags)
 }
 

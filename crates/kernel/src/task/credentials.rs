@@ -132,9 +132,11 @@ impl Credentials {
         }
     }
 
-    /// Whether a program that starts with these runs with more than its caller's real rights.
-    pub fn are_raised(&self) -> bool {
-        self.uid.real != self.uid.effective || self.gid.real != self.gid.effective
+    /// Whether a program that starts with these has other rights than its caller, really or effectively.
+    pub fn are_raised_from(&self, caller: &Self) -> bool {
+        [caller.uid.real, caller.uid.effective] != [self.uid.effective; 2]
+            || self.gid.effective != caller.gid.real
+            || !caller.in_group(self.gid.effective)
     }
 
     /// `user` and `group` are those of a program that is set-user-id or set-group-id.

@@ -2,6 +2,7 @@
 //! record, so the trace covers all data without any handler's help.
 
 mod buffer;
+mod stack_room;
 
 use core::cell::{Cell, RefCell};
 use core::marker::PhantomData;
@@ -14,6 +15,7 @@ use crate::platform::{BadAddress, Platform};
 use crate::prelude::*;
 
 pub use buffer::{Buffer, IoVec};
+pub use stack_room::StackRoom;
 
 /// An address in the caller's memory, not yet checked.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -91,8 +93,8 @@ pub struct UserMemory {
     text: RefCell<Vec<u8>>,
     /// Each [`Access`] of the present attempt, in a replay that shows them.
     accesses: Option<RefCell<Vec<u8>>>,
-    /// Where the present attempt last found no memory.
-    bad_address: Cell<Option<u64>>,
+    /// Lent during an attempt, if stacks may grow.
+    stack_rooms: RefCell<Vec<StackRoom>>,
     /// See [`Self::stage`].
     staged: Vec<u8>,
     /// Set during an attempt, if a sync has failed on the host or it has guarded code.
@@ -133,7 +135,7 @@ impl UserMemory {
             hash: Cell::default(),
             text: RefCell::default(),
             accesses,
-            bad_address: Cell::new(None),
+            stack_rooms: RefCell::default(),
             staged: Vec::new(),
             admitter: None,
             has_guarded_code: false,
@@ -252,19 +254,27 @@ impl UserMemory {
 
     #[cold]
     fn admit_and_write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
-        let admit = self.admitter.as_ref().ok_or_else(|| self.fault_at(address))?;
-        admit(address..address + from.len() as u64);
-        self.platform.write(address, from).map_err(|_| self.fault_at(address))
+        self.grow_stack_to(address);
+        self.admitter.as_ref().inspect(|admit| admit(address..address + from.len() as u64));
+        self.platform.write(address, from)
     }
 
     #[cold]
-    fn fault_at(&self, address: u64) -> BadAddress {
-        self.bad_address.set(Some(address));
-        BadAddress
+    fn grow_and_read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
+        self.grow_stack_to(address);
+        self.platform.read(address, into)
     }
 
-    pub fn take_bad_address(&self) -> Option<u64> {
-        self.bad_address.take()
+    fn grow_stack_to(&self, address: u64) {
+        self.stack_rooms.borrow_mut().iter_mut().for_each(|it| it.cover(self.platform, address));
+    }
+
+    pub fn lend_stack_rooms(&mut self, rooms: impl Iterator<Item = StackRoom>) {
+        self.stack_rooms.get_mut().extend(rooms);
+    }
+
+    pub fn recall_stack_rooms(&mut self) -> Vec<StackRoom> {
+        self.stack_rooms.take()
     }
 
     /// Reads without hashing, for a structure with padding or with fields that the call ignores.
@@ -285,7 +295,7 @@ impl UserMemory {
         if check(address, into.len()).is_err() {
             return self.read_staged(address, into);
         }
-        self.platform.read(address, into).map_err(|_| self.fault_at(address))?;
+        self.platform.read(address, into).or_else(|_| self.grow_and_read(address, into))?;
         self.note_access(address, into);
         Ok(())
     }
@@ -390,7 +400,6 @@ impl UserMemory {
     /// Starts an attempt at a call whose earlier attempts came to `hash`.
     pub fn begin_call(&mut self, hash: CallHash) {
         self.hash.set(hash);
-        self.bad_address.set(None);
         self.text.get_mut().clear();
         self.take_accesses();
     }

@@ -108,7 +108,9 @@ impl LineDiscipline {
                 self.lines.push_back(Line { bytes: self.input.len(), has_mark });
             }
         }
-        self.is_stopped &= settings.input & IXON >= self.settings.input & IXON;
+        if settings.input & IXON < self.settings.input & IXON {
+            self.start();
+        }
         self.settings = settings;
     }
 
@@ -143,7 +145,8 @@ impl LineDiscipline {
         self.output.len() < QUEUE_BYTES && !self.is_suspended
     }
 
-    /// The end of a suspension starts the output, whatever keys have been typed.
+    /// The end of a suspension starts the output, whatever keys have been typed. The echo that was held
+    /// back stays so until the next write or key.
     pub fn set_suspended(&mut self, is_suspended: bool) {
         self.is_stopped &= !self.is_suspended;
         self.is_suspended = is_suspended;
@@ -164,6 +167,9 @@ impl LineDiscipline {
         let byte = if settings.input & ISTRIP != 0 { typed & 0x7f } else { typed };
         let lowers = settings.input & IUCLC != 0 && settings.has(IEXTEN);
         let byte = if lowers { byte.to_ascii_lowercase() } else { byte };
+        if settings.local & (ECHO | ECHONL) != 0 && self.signal_of(byte).is_none() {
+            self.release_echo();
+        }
         if core::mem::take(&mut self.is_quoting) {
             self.append(byte);
             return None;
@@ -171,17 +177,16 @@ impl LineDiscipline {
         if self.controls_flow(byte) {
             return None;
         }
-        let signals = [(VINTR, Signal::SIGINT), (VQUIT, Signal::SIGQUIT), (VSUSP, Signal::SIGTSTP)];
-        if let Some((_, signal)) =
-            signals.into_iter().find(|&(key, _)| settings.has(ISIG) && settings.is_key(key, byte))
-        {
+        if let Some(signal) = self.signal_of(byte) {
             if !settings.has(NOFLSH) {
                 self.flush_input();
                 self.output.truncate(self.committed.0);
                 self.held.clear();
                 self.column = self.committed.1;
             }
-            self.is_stopped &= settings.input & IXON == 0;
+            if settings.input & IXON != 0 {
+                self.start();
+            }
             self.echo(byte);
             return Some(signal);
         }
@@ -204,13 +209,28 @@ impl LineDiscipline {
         None
     }
 
+    fn signal_of(&self, byte: u8) -> Option<Signal> {
+        let signals = [(VINTR, Signal::SIGINT), (VQUIT, Signal::SIGQUIT), (VSUSP, Signal::SIGTSTP)];
+        let found = signals.into_iter().find(|&(key, _)| self.settings.is_key(key, byte));
+        found.filter(|_| self.settings.has(ISIG)).map(|(_, signal)| signal)
+    }
+
+    fn start(&mut self) {
+        self.is_stopped = false;
+        self.release_echo();
+    }
+
     fn controls_flow(&mut self, byte: u8) -> bool {
         let settings = &self.settings;
         if settings.input & IXON == 0 {
             return false;
         }
         let (starts, stops) = (settings.is_key(VSTART, byte), settings.is_key(VSTOP, byte));
-        self.is_stopped = !starts && (stops || (self.is_stopped && settings.input & IXANY == 0));
+        if starts || (!stops && self.is_stopped && settings.input & IXANY != 0) {
+            self.start();
+        } else {
+            self.is_stopped |= stops;
+        }
         starts || stops
     }
 
@@ -340,10 +360,13 @@ impl LineDiscipline {
         self.output.len() + self.held.len() < QUEUE_BYTES
     }
 
-    pub fn release_echo(&mut self) {
-        if !self.is_stopped && !self.is_suspended {
+    /// Returns whether there was any to release.
+    pub fn release_echo(&mut self) -> bool {
+        let is_due = !self.held.is_empty() && !self.is_stopped && !self.is_suspended;
+        if is_due {
             self.output.extend(self.held.drain(..));
         }
+        is_due
     }
 
     /// An echo that finds no room is lost.

@@ -1,6 +1,6 @@
 //! A terminal's part in job control: the session that it controls, and the group in the foreground.
 
-use linux_raw_sys::general::CAP_SYS_ADMIN;
+use linux_raw_sys::general::{CAP_SYS_ADMIN, SI_USER};
 
 use super::{Terminal, Terminals};
 use crate::prelude::*;
@@ -50,9 +50,11 @@ impl Terminal {
         let (pid, session) = (kernel.pid(), kernel.process().session);
         match pid == session {
             true => {
-                self.signal_foreground(kernel, Signal::SIGHUP);
-                self.signal_foreground(kernel, Signal::SIGCONT);
-                self.control.set(None);
+                let Some(Control { foreground, .. }) = self.control.take() else { return };
+                for signal in [Signal::SIGHUP, Signal::SIGCONT] {
+                    let info = Info::from_caller(kernel, signal, SI_USER as i32);
+                    signal::send_to_group(kernel, foreground, info);
+                }
             }
             false => kernel.process().left_terminal_of = Some(session),
         }

@@ -14,7 +14,7 @@ use core::cell::{Cell, RefCell};
 use linux_raw_sys::general::{ICANON, TOSTOP, VMIN, VTIME};
 
 use self::discipline::LineDiscipline;
-use super::{Object, PseudoNode, Transfer};
+use super::{Facility, Object, PseudoNode, Transfer};
 use crate::prelude::*;
 use crate::signal::Signal;
 
@@ -118,7 +118,6 @@ impl Terminal {
     /// Notifies each side of all the events that it is ready for, whether or not they are new.
     /// Terminals carry too little for the spurious wake-ups to matter.
     fn announce(&self, kernel: &mut Kernel) {
-        self.discipline.borrow_mut().release_echo();
         kernel.notify(self.master_channel, self.master_readiness());
         kernel.notify(self.slave_channel, self.slave_readiness(1));
     }
@@ -219,6 +218,10 @@ impl Object for Master {
         )
     }
 
+    fn has(&self, facility: Facility) -> bool {
+        facility != Facility::NoWait
+    }
+
     fn can_signal_owner(&self) -> bool {
         true
     }
@@ -259,6 +262,9 @@ impl Object for Slave {
         if self.0.discipline.borrow().settings().has(TOSTOP) {
             self.0.require_foreground(kernel, Signal::SIGTTOU)?;
         }
+        if self.0.discipline.borrow_mut().release_echo() {
+            self.0.announce(kernel);
+        }
         self.0.write(
             kernel,
             transfer,
@@ -269,6 +275,10 @@ impl Object for Slave {
                 None
             },
         )
+    }
+
+    fn has(&self, facility: Facility) -> bool {
+        facility != Facility::NoWait
     }
 
     fn can_signal_owner(&self) -> bool {

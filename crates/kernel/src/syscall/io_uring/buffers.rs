@@ -15,7 +15,8 @@ use super::files::{read_tag, until_error};
 use super::queues::Region;
 use super::request::{Action, Completion, Request};
 use super::ring::{Ring, Tag};
-use crate::memory::{page_down, page_up};
+use crate::filesystem::Volume;
+use crate::memory::{Mapping, page_down, page_up};
 use crate::platform::Protection;
 use crate::prelude::*;
 use crate::syscall::allow_only;
@@ -35,15 +36,21 @@ pub struct Pinned {
     pages: Weak<Range<u64>>,
 }
 
+/// Linux pins no page that it would have to write back to a disk.
+fn can_pin(pages: &Range<u64>, mapping: &Mapping) -> bool {
+    let is_on_disk = mapping.dentry().is_some_and(|file| file.volume == Volume::Disk);
+    mapping.protection.contains(Protection::WRITE)
+        && mapping.end_of_source(pages) == pages.end
+        && !(is_on_disk && mapping.writes_through())
+}
+
 impl Pinned {
     fn new(kernel: &mut Kernel, range: IoVec) -> Result<Self, Errno> {
         let end = range.base.checked_add(page_up(range.length)).ok_or(Errno::EOVERFLOW)?;
         let pages = page_down(range.base)..page_up(end - page_up(range.length) + range.length);
         let memory = kernel.spaces.memory_here();
         let is_writable = memory.require_mapped(pages.clone()).is_ok()
-            && memory
-                .within(pages.clone())
-                .all(|(_, it)| it.protection.contains(Protection::WRITE));
+            && memory.within(pages.clone()).all(|(part, mapping)| can_pin(&part, mapping));
         if is_writable {
             let pages = memory.pin(pages);
             Ok(Self { space: kernel.spaces.here(), range, pages })

@@ -11,6 +11,7 @@ mod buffers;
 mod calls;
 mod cancel;
 mod files;
+mod line;
 mod network;
 mod operations;
 mod poll;
@@ -340,6 +341,7 @@ fn io_uring_register(
     argument: UserPtr<u8>,
     count: usize,
 ) -> SyscallResult {
+    require(opcode & !REGISTER_USE_REGISTERED_RING <= register::LAST_OPCODE)?;
     let ring = ring_at(kernel, fd, opcode & REGISTER_USE_REGISTERED_RING != 0)?;
     ring.require_issuer(kernel)?;
     register::register(

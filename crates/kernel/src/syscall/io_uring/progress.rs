@@ -121,7 +121,7 @@ impl Ring {
 
     fn suspend(&self, kernel: &mut Kernel, mut entry: Entry) {
         let timeout = entry.request.timeout.filter(|_| !entry.request.has_waited);
-        entry.watch(kernel, self);
+        self.wait_in_line(kernel, &mut entry);
         self.requests.borrow_mut().insert(entry);
         timeout.inspect(|&timeout| self.run(kernel, timeout));
     }
@@ -156,6 +156,8 @@ impl Ring {
         }
         self.report(kernel, &mut entry, completion);
         let request = &entry.request;
+        self.leave_line(kernel, request);
+        let ends_in_worker = request.ends_in_worker(kernel);
         let breaks_chain =
             request.is_doomed || (completion.is_failure && !request.sqe.has(SqeFlags::IO_HARDLINK));
         let silences =
@@ -168,6 +170,7 @@ impl Ring {
                     // Only the request that broke the chain decides whether the rest are heard of.
                     later.sqe.flags &= !SqeFlags::CQE_SKIP_SUCCESS.bits();
                 }
+                later.is_offloaded |= ends_in_worker;
                 later.is_doomed = breaks_chain;
                 later.is_silenced = silences && !later.has_waited;
             }
@@ -239,6 +242,16 @@ impl Ring {
 }
 
 impl Request {
+    /// Whether Linux would complete it in a worker, which then goes on to the next of its chain.
+    fn ends_in_worker(&self, kernel: &Kernel) -> bool {
+        let dentry = self.file.and_then(|file| kernel.files[file].dentry.as_ref());
+        self.is_offloaded
+            && !(self.has_waited && (self.is(Opcode::TIMEOUT) || self.is(Opcode::POLL_ADD)))
+            || self.traits().contains(Traits::ASYNC)
+                && (!self.traits().contains(Traits::TRANSFER)
+                    || dentry.is_some_and(|it| it.regular().is_some()))
+    }
+
     fn traits(&self) -> Traits {
         operations::find(self.sqe.opcode).map_or(Traits::empty(), |operation| operation.traits)
     }

@@ -51,6 +51,8 @@ const LACKING: &[(u32, &str)] = &[
     (35, "REGISTER_QUERY"),
 ];
 
+pub const LAST_OPCODE: u32 = LACKING[LACKING.len() - 1].0;
+
 const RSRC_REGISTER_SPARSE: u32 = 1;
 const OP_SUPPORTED: u8 = 1;
 pub const MAX_REGISTERED_RINGS: u32 = 16;

@@ -5,6 +5,7 @@ use tidelock_protocol::io_uring::Opcode;
 use super::abi::{CQE_F_MORE, Sqe};
 use super::attempt::RequestCall;
 use super::buffers::Pinned;
+use super::line::Line;
 use super::ring::{Ring, Tag};
 use crate::file::{Object, TimerFd};
 use crate::prelude::*;
@@ -112,8 +113,9 @@ pub struct Request {
     pub is_scheduled: bool,
     /// It has blocked at least once, and so can be cancelled.
     pub has_waited: bool,
-    /// The events that have been announced since a poll last looked.
+    /// The events that have been announced since it last looked.
     pub woken_by: Events,
+    pub line: Option<Line>,
     /// What a `MSG_WAITALL` has moved so far, which is its result even if it is cancelled.
     pub bytes_done: usize,
 
@@ -150,6 +152,7 @@ impl Request {
             is_scheduled: false,
             has_waited: false,
             woken_by: Events::empty(),
+            line: None,
             bytes_done: 0,
             timer: None,
             watched: Vec::new(),
@@ -238,7 +241,6 @@ impl Entry {
     /// Has the ring told of whatever the last attempt blocked on.
     pub fn watch(&mut self, kernel: &mut Kernel, ring: &Ring) {
         let Self { request, call, .. } = self;
-        request.has_waited = true;
         let (wanted, deadline) = call.detached.wanted();
         if deadline != Instant::NEVER {
             request.set_timer(kernel, Clock::Monotonic, deadline - kernel.now, false);
@@ -272,6 +274,7 @@ pub struct Requests {
     /// All but the one that is being attempted.
     entries: BTreeMap<RequestId, Entry>,
     by_user_data: BTreeSet<(u64, RequestId)>,
+    pub lines: BTreeSet<(Line, RequestId)>,
     pub next_id: RequestId,
     pub is_closed: bool,
 

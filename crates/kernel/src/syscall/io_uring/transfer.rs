@@ -129,6 +129,7 @@ fn attempt(
         true => {}
         false => require(flags & RWF_HIPRI == 0)?,
     }
+    transfer::check_no_wait(kernel, direction, FILE, flags)?;
     // The request has polled, and not slept in the transfer, which therefore starts afresh.
     kernel.call().has_blocked = false;
     let moved = transfer(kernel, offset, flags | RWF_NOWAIT);

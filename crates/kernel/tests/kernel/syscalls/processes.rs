@@ -186,11 +186,14 @@ fn rare_requests_that_we_cannot_obey_stop_the_host_by_name() {
         start!(main, setsockopt(socket, 0, MCAST_JOIN_GROUP, &[0_u8; 136], 136)).blocks()
     };
     assert!(stop_of(joins_a_stream).ends_with("MCAST_JOIN_GROUP"));
-    let below_a_stack = |main: &Thread| {
-        let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN;
-        let stack = call!(main, mmap(0, 4096, PROT_READ | PROT_WRITE, flags)).unwrap();
-        assert!(call!(main, getcwd(stack - 8192, 4096)).is_ok());
-        start!(main, uname(stack - (4 << 20))).blocks()
-    };
-    assert!(stop_of(below_a_stack).starts_with("StackNotGrown"));
+}
+
+#[test]
+fn a_stack_grows_to_any_pointer_of_a_call() {
+    let main = Thread::boot();
+    let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN;
+    let stack = call!(main, mmap(0, 4096, PROT_READ | PROT_WRITE, flags)).unwrap();
+    assert!(call!(main, getcwd(stack - 8192, 4096)).is_ok());
+    assert_eq!(call!(main, uname(stack - (4 << 20))), Ok(0));
+    assert_eq!(call!(main, uname(stack - (8 << 20))), Err(Errno::EFAULT));
 }

@@ -1,0 +1,122 @@
+// Which files can be spliced, or read by `io_submit` or without waiting, and what /proc shows of a process
+// that is guarded or has ended, and of those that wait for locks.
+#include "files.h"
+#include "task.h"
+#include <linux/aio_abi.h>
+#include <mqueue.h>
+#include <sys/file.h>
+#include <sys/sendfile.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+
+static char text[1 << 16], path[64];
+
+#define EACH(name, list) for (char *name = strtok(strdup(list), " "); name; name = strtok(0, " "))
+static const char *outcome(long result) { return result < 0 ? strerrorname_np(errno) : result ? "some" : "none"; }
+static char *entry(pid_t pid, const char *name) { return sprintf(path, "/proc/%d/%s", pid, name), path; }
+
+static void transfers(void) {
+    aio_context_t context = 0;
+    MUST(syscall(SYS_io_setup, 64, &context));
+    EACH(name, "/proc/self/cmdline /proc/self/mounts /proc/self/net/dev /proc/meminfo /proc/sysvipc/shm /proc /dev/null /dev/zero /dev/full") {
+        int fd = MUST(open(name, O_RDONLY)), ends[2];
+        struct iocb request = {.aio_fildes = fd, .aio_buf = (long)text, .aio_nbytes = 1};
+        MUST(pipe(ends));
+        printf("%s: splice %s", name, outcome(splice(fd, 0, ends[1], 0, 1, 0)));
+        printf(", sendfile %s", outcome(sendfile(ends[1], fd, 0, 1)));
+        printf(", no wait %s", outcome(preadv2(fd, &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT)));
+        printf(", io_submit %s\n", outcome(syscall(SYS_io_submit, context, 1, &(struct iocb *){&request})));
+    }
+}
+
+static void ended(void) {
+    EACH(name, "cmdline environ maps smaps status cgroup io mounts net/dev") {
+        int ends[2];
+        MUST(pipe(ends));
+        pid_t child = MUST(fork());
+        if (child == 0) close(ends[1]), _exit(read(ends[0], text, 1));
+        int early = MUST(open(entry(child, name), O_RDONLY));
+        close(ends[1]), MUST(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT));
+        int late = open(path, O_RDONLY);
+        printf("%s: of a zombie %s", name, outcome(late < 0 ? -1 : read(late, text, 9)));
+        wait(0), printf(", reaped %s\n", outcome(read(early, text, 9)));
+    }
+}
+
+static void owners(void) {
+    for (int is_dumpable = 0; is_dumpable < 2; is_dumpable++) {
+        prctl(PR_SET_DUMPABLE, is_dumpable);
+        EACH(name, ". status environ maps io fd fdinfo task net/dev") {
+            struct stat it = status(entry(getpid(), name));
+            printf("%s: %o, own %d %d, %s\n", name, it.st_mode, it.st_uid == geteuid(), it.st_gid == getegid(), outcome(open(path, O_RDONLY)));
+        }
+        TRY(open("/proc/self/comm", O_WRONLY)), TRY(open("/proc/thread-self/comm", O_WRONLY));
+    }
+}
+
+static char *title;
+
+static int unmap_title(void *unused) {
+    munmap((void *)((long)title & -4096), 4096);
+    return SHOW(read(open("/proc/self/cmdline", O_RDONLY), text, 9));
+}
+
+static void unmapped_title(void) {
+    static char stack[1 << 16];
+    // The main stack may use that page, so this runs on another.
+    pid_t child = MUST(clone(unmap_title, stack + sizeof stack, SIGCHLD, NULL));
+    waitpid(child, 0, 0);
+}
+
+// Prints the lines of /proc/locks that are about `fd`, without their numbers, once there are `count`.
+static void show_locks(int fd, int count) {
+    struct stat it = status_of(fd);
+    sprintf(path, " %02x:%02x:%lu ", major(it.st_dev), minor(it.st_dev), it.st_ino);
+    for (int found = 0; found < count; usleep(1000)) {
+        FILE *locks = fopen("/proc/locks", "r");
+        char line[256], *end = text;
+        for (int is_ours = found = 0; fgets(line, sizeof line, locks);) {
+            is_ours = strstr(line, path) || (is_ours && strstr(line, "BREAKER"));
+            char *words = strchr(line, ':');
+            if (is_ours) found++, end += sprintf(end, "%.*s\n", (int)strcspn(words, "0123456789"), words);
+        }
+        fclose(locks);
+    }
+    printf("%s", text);
+}
+
+#define WAITER(...) if ((waiters[count++] = MUST(fork())) == 0) __VA_ARGS__, _exit(0)
+
+static void waiters(void) {
+    pid_t waiters[4];
+    int count = 0, locked = open("locked", O_CREAT, 0600), leased = open("leased", O_CREAT, 0600);
+    alarm(30), signal(SIGIO, SIG_IGN), MUST(flock(locked, LOCK_EX)), MUST(fcntl(leased, F_SETLEASE, F_RDLCK));
+    for (int i = 0; i < 3; i++) {
+        WAITER(flock(open("locked", O_RDONLY), i < 2 ? LOCK_SH : LOCK_EX));
+        show_locks(locked, 2 + i);
+    }
+    WAITER(open("leased", O_WRONLY));
+    show_locks(leased, 2);
+    while (count > 0) kill(waiters[--count], SIGKILL), wait(0);
+}
+
+static void lease_of_a_mapped_file(void) {
+    int fd = open("mapped", O_CREAT, 0600);
+    char *page = mmap(0, 4096, PROT_READ, MAP_SHARED, fd, 0);
+    close(fd), fd = open("mapped", O_RDONLY);
+    SHOW(fcntl(fd, F_SETLEASE, F_WRLCK));
+    munmap(page, 4096), mmap(0, 4096, PROT_READ, MAP_SHARED, fd, 0), SHOW(fcntl(fd, F_SETLEASE, F_WRLCK));
+}
+
+static void queue(void) {
+    mqd_t queue = MUST(mq_open((sprintf(path, "/facilities%d", getpid()), path), O_CREAT | O_RDWR, 0600, &(struct mq_attr){0, 1, 8}));
+    SHOW(fchmod(queue, 0440)), SHOW(status_of(queue).st_size), SHOW(status_of(queue).st_mode);
+    TRY(mq_open(path, O_WRONLY)), TRY(mq_open(path, O_RDONLY)), SHOW(mq_unlink(path));
+}
+
+int main(int count, char **arguments) {
+    title = arguments[0];
+    become_ordinary_user(), prctl(PR_SET_DUMPABLE, 1);
+    void (*parts[])(void) = {transfers, ended, owners, unmapped_title, waiters, lease_of_a_mapped_file, queue};
+    for (size_t part = 0; part < sizeof parts / sizeof *parts; part++) IN_CHILD(parts[part]());
+}

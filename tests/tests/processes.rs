@@ -104,6 +104,21 @@ hosts:
     bench.tidelock("replay run --no-fast-path").expect(0);
 }
 
+/// What is expected is checked against the real Linux, if the test may become other users.
+#[test]
+fn limits_on_signals_and_changed_ids_are_as_on_linux() {
+    const IS_NOT_ROOT: i32 = 77;
+    let (bench, expected) =
+        (Bench::with_program("root_corners"), include_str!("../programs/root_corners.expected"));
+    let native = execute(&mut Command::new(bench.path("root_corners")));
+    if native.code != Some(IS_NOT_ROOT) {
+        assert_eq!(native.stdout, expected);
+    }
+    let scenario = alone("./root_corners", "") + "host_option_defaults: { user: root }";
+    bench.run(&scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), expected);
+}
+
 #[test]
 fn a_filters_errno_of_zero_is_traced_as_success() {
     let bench = Bench::default();

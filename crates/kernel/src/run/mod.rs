@@ -202,7 +202,7 @@ impl Kernel {
                 let call = *self.call();
                 self.attempt_call(&call);
             }
-            Step::Return if signal::deliver(self) => {}
+            Step::Return if self.growing_stacks(signal::deliver) => {}
             Step::Return => {
                 if self.scheduler.was_preempted() {
                     rseq::abort(self);

@@ -123,7 +123,7 @@ fn enter_handler(kernel: &mut Kernel, info: Info, action: Action) {
         mask |= info.signal();
     }
     task::rseq::abort(kernel);
-    match kernel.growing_stacks(|kernel| frame::push(kernel, info, action, mask_after)) {
+    match frame::push(kernel, info, action, mask_after) {
         Ok(()) => super::set_mask(kernel, mask),
         Err(_) if info.signal() == Signal::SIGSEGV => {
             kernel.die_of(Signal::SIGSEGV);

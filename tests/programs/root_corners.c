@@ -1,6 +1,6 @@
 // What takes root to set up: a user of one's own for the limit on queued signals, and changed ids at `execve`.
-#include "files.h"
-#include "task.h"
+#include "../guests/files.h"
+#include "../guests/task.h"
 #include <sys/auxv.h>
 
 static void limit(int resource, long value) { MUST(setrlimit(resource, &(struct rlimit){value, value})); }

@@ -112,6 +112,45 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
     assert!(!store.log(0).rsplit("joining").next().unwrap().contains("comparing"));
 }
 
+/// The node that is away comes back without passing the gate, and must find the other caught up.
+#[test]
+fn one_of_five_returns_with_an_old_disk_while_another_is_away() {
+    let (mut store, away, fresh, returning) = (Rig::start(5), 1, 2, 3);
+    store.back_up(returning);
+    store.node(away).pause().unwrap();
+    // Only one object in ten lies on these three nodes.
+    (0..5).for_each(|_| store.write_more());
+    store.roll_back(returning);
+    store.start_node(returning);
+    eventually("it serves", || store.stage(returning) == Stage::Serving);
+    store.write_more();
+    store.clients.check_through(returning);
+
+    store.node(fresh).pause().unwrap();
+    store.node(away).resume().unwrap();
+    thread::sleep(Duration::from_secs(25));
+    store.node(fresh).resume().unwrap();
+    store.check();
+}
+
+/// Only the dead node has what was written while the third was paused.
+#[test]
+fn one_of_five_waits_for_a_dead_one_that_may_have_the_only_copy() {
+    let (mut store, dead, lagging, returning) = (Rig::start(5), 1, 2, 3);
+    store.back_up(returning);
+    store.node(lagging).pause().unwrap();
+    (0..5).for_each(|_| store.write_more());
+    store.kill(dead);
+    store.roll_back(returning);
+    store.node(lagging).resume().unwrap();
+    store.start_node(returning);
+    eventually("it is at the gate", || store.stage(returning) >= Stage::OsdAtGate);
+    thread::sleep(Duration::from_secs(20));
+    assert_eq!(store.stage(returning), Stage::OsdAtGate);
+    store.start_node(dead);
+    store.check();
+}
+
 /// Left to itself, Ceph replaces the history of the two with that of the one, if it is longer.
 #[test]
 fn a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out() {

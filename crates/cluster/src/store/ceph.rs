@@ -38,20 +38,24 @@ pub struct Quorum {
 
 #[derive(Debug, Deserialize)]
 pub struct OsdMap {
-    osds: Vec<Osd>,
+    pub epoch: u64,
+    pub osds: Vec<Osd>,
     pub pools: Vec<Pool>,
 }
 
 #[derive(Debug, Deserialize)]
-struct Osd {
-    osd: usize,
-    up: u8,
+pub struct Osd {
+    pub osd: usize,
+    pub up: u8,
+    /// The epoch in which it was last marked down.
+    pub down_at: u64,
 }
 
 #[derive(Debug, Deserialize)]
 pub struct Pool {
     pub pool_name: String,
     pub min_size: u64,
+    pub pg_num: usize,
 }
 
 #[derive(Debug, Deserialize)]
@@ -62,6 +66,19 @@ pub struct GroupQuery {
     pub epoch: u64,
     /// The OSDs that take part in it, even those that are still being filled.
     pub acting_recovery_backfill: Vec<String>,
+    /// The OSDs that should have a copy, and are up.
+    pub up: Vec<usize>,
+    pub info: GroupInfo,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct GroupInfo {
+    pub history: GroupHistory,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct GroupHistory {
+    pub last_epoch_started: u64,
 }
 
 impl OsdMap {
@@ -71,6 +88,10 @@ impl OsdMap {
 
     pub fn is_up(&self, index: usize) -> bool {
         self.osds.iter().any(|it| it.osd == index && it.up == 1)
+    }
+
+    pub fn all_pools_need(&self, min_size: u64) -> bool {
+        self.pools.iter().all(|pool| pool.min_size == min_size)
     }
 }
 
@@ -113,6 +134,11 @@ impl Ceph {
 
     pub fn osd_map(&self) -> io::Result<OsdMap> {
         Ok(serde_json::from_slice(&self.run("ceph osd dump --format json")?)?)
+    }
+
+    /// Of the monitors' own store of keys and values.
+    pub fn keys(&self) -> io::Result<Vec<String>> {
+        Ok(serde_json::from_slice(&self.run("ceph config-key ls")?)?)
     }
 
     /// The OSD must not be running. A disk never shrinks.

@@ -12,6 +12,7 @@ mod health;
 mod hold;
 mod links;
 mod node;
+mod notices;
 mod plan;
 mod port;
 mod room;

@@ -13,9 +13,10 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use tidelock_untrusted::{Directory, private};
 
-use super::ceph::{Ceph, Freshness};
+use super::ceph::{Ceph, Freshness, OsdMap};
 use super::configuration::{self, GATEWAY};
 use super::health::Condition;
+use super::notices::Notice;
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
@@ -94,7 +95,7 @@ impl Node {
         private::write(&folder.join("keyring"), configuration::keyring(&plan))?;
         fs::write(folder.join("ceph.conf"), configuration::ceph_conf(&plan, index, &options))?;
         let chores: [fn(&Plan, usize, &Ceph, &Published); 5] = [
-            |plan, _, ceph, status| hold::keep(plan, ceph, status),
+            |plan, index, ceph, status| hold::keep(plan, index, ceph, status),
             |plan, index, _, status| links::keep(plan, index, status),
             |plan, _, ceph, _| room::keep(plan, ceph),
             |_, _, ceph, status| room::measure(ceph, status),
@@ -219,13 +220,23 @@ impl Node {
         // While its last run counts as up, the monitors don't believe how full the OSD says it is.
         self.insist(|ceph| ceph.run(&format!("ceph osd down {index}")))?;
         let give_up = Instant::now() + SUPERSEDING_TIME;
-        self.wait_at_gate(|nodes| {
+        self.wait_until(|node| {
+            let nodes = node.plan.statuses();
             let is_returning = |it: &&Status| it.stage < Stage::CaughtUp;
-            nodes.iter().flatten().filter(is_returning).count() > 1 || Instant::now() > give_up
+            node.is_exempt()
+                || nodes.iter().flatten().filter(is_returning).count() > 1
+                || Instant::now() > give_up
         })?;
         if !self.is_exempt() {
             self.enter(Stage::OsdAtGate);
-            self.wait_at_gate(gate::admits_osd)?;
+            let notice = self.insist(|ceph| Notice::Peering.post(ceph, index))?;
+            self.wait_until(|node| {
+                let nodes = node.plan.statuses();
+                // To hold the pools in vain would stall the groups that still serve.
+                node.is_exempt()
+                    || hold::is_promised(&nodes, &node.ceph, &notice)
+                        && (!nodes.contains(&None) || node.finds(gate::has_no_need_of_the_absent))
+            })?;
         }
         let must_peer = !self.is_exempt();
         if must_peer {
@@ -234,11 +245,16 @@ impl Node {
         }
         self.daemons.push(self.ceph.start("ceph-osd", &format!("-i {index}"))?);
         self.wait_until(|node| {
-            !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))
+            !must_peer
+                || match node.plan.statuses().contains(&None) {
+                    true => node.finds(gate::has_peered_without_the_absent),
+                    false => gate::have_peered(&node.plan.views(Question::Daemons)),
+                }
         })?;
         self.enter(Stage::CaughtUp);
         // Nobody needs to look for successors any more.
         self.successors.of_osd = Arc::default();
+        self.insist(|ceph| Notice::Peering.withdraw(ceph, index))?;
         self.wait_until(|node| node.ceph.osd_epoch().is_some())
     }
 
@@ -284,8 +300,9 @@ impl Node {
         Ok(())
     }
 
-    fn wait_at_gate(&mut self, admits: impl Fn(&[Option<Status>]) -> bool) -> io::Result<()> {
-        self.wait_until(|node| node.is_exempt() || admits(&node.plan.statuses()))
+    fn finds(&self, rule: fn(usize, &[Option<View>], &OsdMap) -> bool) -> bool {
+        let views = self.plan.views(Question::Daemons);
+        self.ceph.osd_map().is_ok_and(|map| rule(self.index, &views, &map))
     }
 
     /// Whether it may start its OSD whatever the other nodes do from now on.

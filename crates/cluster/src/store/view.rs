@@ -39,6 +39,8 @@ pub struct Group {
     pub is_clean: bool,
     /// The OSDs that have compared their logs.
     pub members: Vec<usize>,
+    /// The epoch in which it last began to serve. To peer with too few copies doesn't count.
+    pub last_started: u64,
 }
 
 impl View {
@@ -85,6 +87,9 @@ impl Group {
         let members: Vec<_> = members.collect::<Option<_>>()?;
         let has_all = members.len() as u64 == COPIES && !is("degraded") && !is("inconsistent");
         let (is_active, is_clean) = (is("active"), is("active") && is("clean") && has_all);
-        (is_active || is("peered")).then_some(Self { is_active, is_clean, members })
+        let has_peered =
+            (is_active || is("peered")) && query.up.iter().all(|it| members.contains(it));
+        let last_started = query.info.history.last_epoch_started;
+        has_peered.then_some(Self { is_active, is_clean, members, last_started })
     }
 }

@@ -5,10 +5,12 @@
 //! every node answered after this one started, by index, with `None` for one that is silent.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
+use super::ceph::OsdMap;
 use super::configuration::COPIES;
 use super::status::{Stage, Status};
-use super::view::{Group, View};
+use super::view::{Copies, Group, View};
 
 /// Whether a majority are in one quorum that this node is not in, and have committed a write in it.
 /// Each of them then knows all that this node's monitor ever voted for. Without that write, some may
@@ -82,25 +84,63 @@ fn holds_of_every_group<'a>(
         && all.iter().all(|it| it.epoch == all[0].epoch && it.all_are(&all, &is_so))
 }
 
+/// Whether the OSDs that are down by `map`, other than this one, have confirmed nothing that the rest
+/// lack. That is so if each placement group has all its copies up, or else has served since the last of
+/// them went down, and has a member that has caught up. Of three copies, that member and at most one
+/// other have then confirmed every write since.
+pub fn has_no_need_of_the_absent(me: usize, views: &[Option<View>], map: &OsdMap) -> bool {
+    let absent = map.osds.iter().filter(|it| it.osd != me && it.up == 0);
+    let last_departure = absent.map(|it| it.down_at).max().unwrap_or(u64::MAX);
+    let is_witness = |&node: &usize| {
+        node != me && by_map(views, node, map).is_some_and(|(stage, _)| stage >= Stage::CaughtUp)
+    };
+    let is_complete = |group: &Group| {
+        group.members.len() as u64 == COPIES
+            || group.last_started >= last_departure && group.members.iter().any(is_witness)
+    };
+    let said = (0..views.len()).filter_map(|node| by_map(views, node, map));
+    let groups = said.flat_map(|(_, copies)| &copies.groups);
+    let complete = groups.filter(|(_, group)| group.as_ref().is_some_and(is_complete));
+    // Nobody may know of a group whose only copy that is up is on an empty disk, so they are counted.
+    let count: usize = map.pools.iter().map(|pool| pool.pg_num).sum();
+    count > 0 && complete.map(|(id, _)| id).collect::<BTreeSet<_>>().len() == count
+}
+
+/// Whether this OSD has compared its logs with peers that stand in for the absent.
+pub fn has_peered_without_the_absent(me: usize, views: &[Option<View>], map: &OsdMap) -> bool {
+    map.is_up(me) && by_map(views, me, map).is_some() && has_no_need_of_the_absent(me, views, map)
+}
+
+/// What a node says, if its OSD is up and has exactly that map.
+fn by_map<'a>(views: &'a [Option<View>], node: usize, map: &OsdMap) -> Option<(Stage, &'a Copies)> {
+    let view = views.get(node)?.as_ref()?;
+    Some((view.status.stage, view.copies.as_ref().filter(|it| it.epoch == map.epoch)?))
+}
+
 /// Ceph takes an OSD's word for all that happened while that OSD was up, so an old disk must never
-/// be the only witness. It peers only with every other OSD there, and while the pools demand all
-/// their copies, in case one leaves again.
-pub fn admits_osd(nodes: &[Option<Status>]) -> bool {
-    nodes
-        .iter()
-        .all(|node| node.is_some_and(|node| node.stage >= Stage::OsdAtGate && node.holds_pools))
+/// be the only witness. It peers only while the pools demand all their copies, so every node must
+/// promise that. A silent one does so by having no notice that it releases them.
+pub fn admits_osd(nodes: &[Option<Status>], is_releasing: impl Fn(usize) -> bool) -> bool {
+    nodes.iter().enumerate().all(|(index, node)| match node {
+        Some(node) => node.stage >= Stage::OsdAtGate && node.holds_pools,
+        None => !is_releasing(index),
+    })
 }
 
 /// The pools may do with fewer copies again once no OSD that could be stale is up, or about to be.
 /// A silent node may have been cut off while it was peering, and its OSD would then come up again
-/// without passing the gate. Only an operator can say that such a node is gone.
-pub fn releases_pools(nodes: &[Option<Status>], is_osd_up: impl Fn(usize) -> bool) -> bool {
+/// without passing the gate. It has a notice then, and only an operator can say that it is gone.
+pub fn releases_pools(
+    nodes: &[Option<Status>],
+    is_osd_up: impl Fn(usize) -> bool,
+    is_peering: impl Fn(usize) -> bool,
+) -> bool {
     let are_silent_nodes_gone = nodes.iter().flatten().any(|node| node.is_trusted);
     nodes.iter().enumerate().all(|(index, node)| match node.map(|node| node.stage) {
         Some(Stage::CaughtUp | Stage::Serving) => true,
         Some(Stage::OsdAtGate | Stage::OsdPeering) => false,
         Some(_) => !is_osd_up(index),
-        None => are_silent_nodes_gone && !is_osd_up(index),
+        None => (are_silent_nodes_gone || !is_peering(index)) && !is_osd_up(index),
     })
 }
 

@@ -1,5 +1,7 @@
-//! The rules by example, and then against every order of events in models of [`monitors`] and [`osds`].
+//! The rules by example, and then against every order of events in models of [`monitors`], [`osds`]
+//! and [`holds`].
 
+mod holds;
 mod monitors;
 mod osds;
 
@@ -8,9 +10,8 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use super::*;
-use crate::store::ceph::Quorum;
+use crate::store::ceph::{Osd, Pool, Quorum};
 use crate::store::health::{Condition, judge};
-use crate::store::view::Copies;
 
 /// Visits every state that `steps` can reach, and returns them. Panics with a shortest way to one that
 /// is wrong.
@@ -130,24 +131,31 @@ fn no_majority_runs_without_the_freshest_monitor() {
 #[test]
 fn an_osd_waits_for_all_others_and_the_pools_wait_for_it() {
     let (serving, at_gate) = (at(Stage::Serving), at(Stage::OsdAtGate));
+    assert!(admits_osd(&[serving, None, at_gate], |node| node != 1));
+    let admits_osd = |nodes: &[_]| admits_osd(nodes, |_| true);
     assert!(admits_osd(&[serving, at_gate, at_gate]) && !admits_osd(&[serving, None, at_gate]));
     let releasing = serving.map(|it| Status { holds_pools: false, ..it });
     assert!(!admits_osd(&[releasing, at_gate, at_gate]));
     let releases = |third, is_trusted, is_up| {
         let first = serving.map(|it| Status { is_trusted, ..it });
-        releases_pools(&[first, serving, third], |index| index < 2 || is_up)
+        releases_pools(&[first, serving, third], |index| index < 2 || is_up, |_| true)
     };
     let (starting, peering) = (at(Stage::Starting), at(Stage::OsdPeering));
     assert!(!releases(at_gate, true, false) && !releases(peering, true, false));
     assert!(releases(starting, false, false) && !releases(starting, false, true));
     assert!(!releases(None, false, false) && !releases(None, true, true));
     assert!(releases(None, true, false));
+    assert!(releases_pools(&[serving, serving, None], |index| index < 2, |_| false));
 }
 
 /// Node 0 is the primary of the one group.
 fn views(is_active: bool, members: &[usize]) -> Vec<Option<View>> {
-    let group =
-        Group { is_active, is_clean: is_active && members.len() == 3, members: members.into() };
+    let group = Group {
+        is_active,
+        is_clean: is_active && members.len() == 3,
+        members: members.into(),
+        last_started: 5,
+    };
     let view = |group| {
         let copies = Some(Copies { epoch: 9, groups: [("1.0".to_owned(), group)].into() });
         voting(4, &[0, 1, 2]).map(|view| View { copies, has_gateway: true, ..view })
@@ -157,6 +165,14 @@ fn views(is_active: bool, members: &[usize]) -> Vec<Option<View>> {
 
 fn copies(view: &mut Option<View>) -> &mut Copies {
     view.as_mut().unwrap().copies.as_mut().unwrap()
+}
+
+/// Each OSD is up, or has been down since the epoch that is given.
+fn map(epoch: u64, groups: usize, down_at: impl Iterator<Item = Option<u64>>) -> OsdMap {
+    let osd =
+        |(osd, at): (_, Option<_>)| Osd { osd, up: at.is_none().into(), down_at: at.unwrap_or(0) };
+    let pools = vec![Pool { pool_name: "pool".into(), min_size: 3, pg_num: groups }];
+    OsdMap { epoch, osds: down_at.enumerate().map(osd).collect(), pools }
 }
 
 fn elect_again(view: &mut Option<View>) {
@@ -183,6 +199,22 @@ fn a_node_is_superseded_only_if_all_others_serve_without_it_and_by_the_same_map(
 #[test]
 fn peering_takes_every_copy() {
     assert!(have_peered(&views(false, &[0, 1, 2])) && !have_peered(&views(true, &[0, 1])));
+}
+
+#[test]
+fn a_peer_stands_in_for_an_absent_osd_only_if_every_group_has_served_since_that_left() {
+    let with = |epoch, groups, down_at, change: fn(&mut Vec<Option<View>>)| {
+        let mut views = views(false, &[0, 1]);
+        views[2] = None;
+        change(&mut views);
+        let map = map(epoch, groups, [None, None, Some(down_at)].into_iter());
+        has_peered_without_the_absent(1, &views, &map)
+    };
+    assert!(with(9, 1, 5, |_| ()));
+    assert!(!with(9, 1, 6, |_| ()) && !with(10, 1, 5, |_| ()) && !with(9, 2, 5, |_| ()));
+    assert!(!with(9, 0, 5, |views| copies(&mut views[0]).groups.clear()));
+    assert!(!with(9, 1, 5, |views| copies(&mut views[1]).epoch += 1));
+    assert!(!with(9, 1, 5, |views| views[0].as_mut().unwrap().status.stage = Stage::OsdPeering));
 }
 
 #[test]

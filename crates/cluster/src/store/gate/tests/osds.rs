@@ -1,11 +1,23 @@
 //! A model of one placement group, which lies on the first three nodes, behind the real
-//! [`is_superseded`], [`have_peered`] and [`judge`]. As in [`monitors`](super::monitors), an OSD that
-//! takes no step keeps its old map. The pools are taken to be held while an OSD is peering. The group
+//! [`is_superseded`], [`have_peered`], [`has_peered_without_the_absent`] and [`judge`]. As in
+//! [`monitors`](super::monitors), an OSD that takes no step keeps its old map. The pools are held while
+//! an OSD is peering, as [`holds`](super::holds) shows. The group
 //! may never serve without the newest write, nor be called whole while a copy lacks it.
 
 use super::*;
 
 const HOLDERS: u8 = 0b111;
+const LAST_STARTED: u64 = 2;
+
+/// The real rules, and two that would wait less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Rules {
+    Real,
+    /// Any peer that has caught up stands in for an absent OSD.
+    AnyPeerStandsIn,
+    /// While the third node is away, its copy is made again on the fourth.
+    CopiesMove,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Osd {
@@ -13,8 +25,8 @@ struct Osd {
     has_newest: bool,
     /// How many of the maps that any node still has are newer than its own.
     map_age: u8,
-    /// If it is the primary by that map: the members, and whether they serve.
-    leads: Option<(u8, bool)>,
+    /// If it is the primary by that map: the members, whether they serve, and [`World::long_gone`].
+    leads: Option<(u8, bool, u8)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,7 +41,10 @@ struct World<const N: usize> {
     osds: [Osd; N],
     /// Those that served last. Ceph takes the word of any one of them.
     witnesses: u8,
+    /// Those that have been down ever since before the group last began to serve.
+    long_gone: u8,
     has_denied_a_write: bool,
+    rules: Rules,
 }
 
 impl<const N: usize> World<N> {
@@ -41,16 +56,32 @@ impl<const N: usize> World<N> {
                 Phase::Peering => Stage::OsdPeering,
                 Phase::CaughtUp => Stage::Serving,
             };
-            let group = osd.leads.map(|(set, is_active)| Group {
+            let group = osd.leads.map(|(set, is_active, _)| Group {
                 is_active,
                 is_clean: is_active && set == HOLDERS,
                 members: members(set).collect(),
+                last_started: LAST_STARTED,
             });
             let groups = (node < 3).then(|| ("1.0".to_owned(), group)).into_iter().collect();
             let mut view = voting(4, &[0, 1, 2])?;
             view.copies = Some(Copies { epoch: 99 - u64::from(osd.map_age), groups });
             (view.status.stage, view.has_gateway) = (stage, true);
             Some(view)
+        })
+    }
+
+    /// Whether any primary's map lets the node go on. Those whose views don't count may as well be silent.
+    fn does_without_the_absent(&self, me: usize, views: &[Option<View>]) -> bool {
+        self.osds.iter().any(|primary| {
+            let Some((set, _, long_gone)) = primary.leads else { return false };
+            let is_long_gone =
+                |node| long_gone >> node & 1 == 1 || self.rules == Rules::AnyPeerStandsIn;
+            let down_at = |node: usize| {
+                let is_down = (HOLDERS & !set) >> node & 1 == 1;
+                is_down.then(|| LAST_STARTED + u64::from(!is_long_gone(node)))
+            };
+            let map = map(99 - u64::from(primary.map_age), 1, (0..N).map(down_at));
+            has_peered_without_the_absent(me, views, &map)
         })
     }
 
@@ -74,7 +105,9 @@ impl<const N: usize> World<N> {
                 Phase::Stopped => {
                     next.push(with(Osd { phase: Phase::Peering, ..osd }).tell(1 << node))
                 }
-                Phase::Peering if have_peered(&views) => {
+                Phase::Peering
+                    if have_peered(&views) || self.does_without_the_absent(node, &views) =>
+                {
                     next.push(with(Osd { phase: Phase::CaughtUp, ..osd }));
                 }
                 _ => {}
@@ -84,7 +117,10 @@ impl<const N: usize> World<N> {
             }
         }
         let runs = |node: usize| self.osds[node].phase != Phase::Stopped;
-        let sets = (1..=HOLDERS).filter(|&set| members(set).all(runs) && set & self.witnesses != 0);
+        let moved = (self.rules == Rules::CopiesMove).then_some(0b1011);
+        let sets = (1..=HOLDERS)
+            .chain(moved)
+            .filter(|&set| members(set).all(runs) && set & self.witnesses != 0);
         next.extend(sets.map(|set| self.peer(set)));
         next.into_iter().map(Self::renumber_maps).collect()
     }
@@ -92,6 +128,7 @@ impl<const N: usize> World<N> {
     /// Makes a new map, which only these have.
     fn tell(mut self, set: u8) -> Self {
         self.osds.iter_mut().filter(|it| it.phase != Phase::Stopped).for_each(|it| it.map_age += 1);
+        self.long_gone &= !set;
         members(set).for_each(|node| (self.osds[node].map_age, self.osds[node].leads) = (0, None));
         self
     }
@@ -102,11 +139,12 @@ impl<const N: usize> World<N> {
         let is_active = set.count_ones() >= if is_held { 3 } else { 2 };
         let has_newest = members(set).any(|node| self.osds[node].has_newest);
         let mut world = self.tell(set);
-        world.osds[set.trailing_zeros() as usize].leads = Some((set, is_active));
         if is_active {
+            world.long_gone = HOLDERS & !set;
             (world.witnesses, world.has_denied_a_write) = (set, !has_newest);
             world.osds.iter_mut().for_each(|osd| osd.has_newest = false);
         }
+        world.osds[set.trailing_zeros() as usize].leads = Some((set, is_active, world.long_gone));
         members(set).for_each(|node| world.osds[node].has_newest = has_newest);
         world
     }
@@ -126,27 +164,53 @@ impl<const N: usize> World<N> {
 
     fn is_right(&self) -> bool {
         let is_whole = self.osds[..3].iter().all(|it| it.has_newest);
-        !self.has_denied_a_write && (is_whole || !self.is_called_whole())
+        !self.has_denied_a_write
+            && (is_whole || self.rules != Rules::Real || !self.is_called_whole())
     }
 
-    fn explore() {
+    fn explore(rules: Rules) {
         let osd =
             |node| Osd { phase: Phase::Stopped, has_newest: node < 3, map_age: 0, leads: None };
-        let start =
-            Self { osds: std::array::from_fn(osd), witnesses: HOLDERS, has_denied_a_write: false };
+        let start = Self {
+            osds: std::array::from_fn(osd),
+            witnesses: HOLDERS,
+            long_gone: 0,
+            has_denied_a_write: false,
+            rules,
+        };
         let all = explore(start, Self::steps, Self::is_right);
         assert!(all.iter().any(Self::is_called_whole));
         assert!(all.iter().any(|world| is_superseded(0, &world.views())));
+        let returns_alone = |world: &Self| {
+            let [first, _, third, ..] = world.osds.map(|it| it.phase)[..] else { return false };
+            (first, third) == (Phase::Peering, Phase::Stopped)
+                && world.does_without_the_absent(0, &world.views())
+        };
+        assert!(all.iter().any(returns_alone));
         println!("{N} OSDs: {} states", all.len());
     }
 }
 
 #[test]
 fn three_osds_never_deny_a_write_or_seem_whole_too_early_in_any_order_of_events() {
-    World::<3>::explore();
+    World::<3>::explore(Rules::Real);
 }
 
 #[test]
 fn five_osds_never_deny_a_write_or_seem_whole_too_early_in_any_order_of_events() {
-    World::<5>::explore();
+    World::<5>::explore(Rules::Real);
+}
+
+/// The peer was paused, the other two went on, and one of those died while the other was rolled back.
+#[test]
+#[should_panic = "has_denied_a_write: true"]
+fn a_peer_that_has_not_served_since_cannot_stand_in_for_an_absent_osd() {
+    World::<3>::explore(Rules::AnyPeerStandsIn);
+}
+
+/// A lagging OSD, a rolled-back one and the new one are three, so a hold doesn't stop them.
+#[test]
+#[should_panic = "has_denied_a_write: true"]
+fn copies_that_move_defeat_the_hold() {
+    World::<4>::explore(Rules::CopiesMove);
 }

@@ -76,4 +76,4 @@ So did 40 more, in strict lockstep, of ten of the systems under chaos with failu
 - Two were slow long before the end: 2 simulated seconds took 118 s. They had called `sendfile` from `/dev/zero` to an eventfd, which took 8 bytes of each 64 KiB that we read.
   Linux splices no file with an anonymous inode, and now we don't.
 
-All eight then took under 2 s each.
+All eight then took under 2 s each. Much later we ran 300 more seeds of 20,000 calls, with a stop time of 100,000 hours, in which any timer that went on would show. None took over 0.5 s.

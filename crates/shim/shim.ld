@@ -29,12 +29,12 @@ SECTIONS {
     PROVIDE(counters_end = ALIGN(4096));
 
     . = 0x6f0000800000;
-    /* The stack comes first, so that running off its end faults. Its top page also holds the start
-       of the `Process`, which would otherwise cost every wake-up another miss in the TLB. */
-    .data : { *(.bss.stack) *(.data.process) *(.data .data.*) *(.bss .bss.*) } :data
+    /* The stack comes first, so that running off its end faults. */
+    .data : { *(.bss.stack) *(.data .data.*) *(.bss .bss.*) } :data
+    data_end = .;
     . = 0x6f00008ffff0;
+    fence_count = .;
     .fences (NOLOAD) : { . += 16; } :data
-    image_end = .;
 
     /DISCARD/ : { *(.eh_frame .eh_frame_hdr .gcc_except_table .gcc_except_table.* .note .note.* .comment) }
 }

@@ -1,9 +1,13 @@
-# Open: a wild pointer can reach the shim
+# A wild store into the shim's state left a wrong trace
 
-**How it shows.** A store into the shim's heap works. If it changes what the encoder remembers, the stored trace has a wrong record and a right checksum.
+**How it showed.** A store into the kernel's heap worked, where Linux would have ended the program. If it changed what the encoder remembers, the stored trace had a wrong record and a right checksum, and every replay repeated it.
 
-**Cause.** They share an address space, and nothing checks a plain store.
+**Cause.** The shim shares an address space with its guest. Its state was at fixed addresses, and all 64 GiB of the heap's range were writable, used or not: one random pointer in 2,000 landed there.
 
-**Tried.** [Spreading the homes out](pack-index-wraps.md) caught every 32-bit index, and [a sum of the columns](../trace-format.md) catches stores into finished records. No layout stops an arbitrary pointer. Protection keys are too few for a pack, and many processors and virtual machines have none, ours among them. Changing the page tables at each entry is the cost that the design exists to avoid. A checksum of the encoder's model would not help against the same store into any other state of the kernel, from which the records come.
+**Fix.** The heap, the mailboxes, the control block, the `Process` and the code cache lie at a place that is drawn for each real run, among some 227,000 (`shim/src/place.rs`). Only the used part of the heap is accessible. An ordinary host has 3 MiB writable, so a random pointer hits once in 40 million times. An address that a program makes in every run hits in one run of 170,000 at worst, and then not in the replay or the rerun, which report the difference. A pack or a counted process has more there, up to a few GiB, nearly all of it unused. Digests don't change, since nothing in a host depends on the shim's addresses.
 
-**Script.** `tests/known_bugs/digests/wild-store-in-trace`.
+**Test.** `the_shims_state_is_at_no_fixed_address` in `tracing.rs`.
+
+**Cost.** A load for each use of the `Process`, and for each real process three more pages, two of them page tables. Six pairs of unpacked runs, five of gossip and one of Driftnet at 5 ms, took 0.9 to 1.3 times the CPU, with a median of 1.1, on a machine too busy to say more.
+
+**What remains** is [a store that is aimed](sought-store-in-trace.md).

@@ -1,11 +1,19 @@
 // flipper WAY PLACE: moves a buffer of zeros in which one bit of the byte at PLACE is set.
-// With `scribble ADDRESS` it prints a line, and overwrites every copy of it in the megabyte at ADDRESS.
+// With `scribble OFFSET` it prints a line, and overwrites every copy of it in the megabyte that far from the shim's place.
+// With `stray OFFSET` it prints that place and stores a byte that far from it, and with `poke ADDRESS` it stores one there.
 #include "guest.h"
 #include <arpa/inet.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 
 enum { BYTES = 3000 };
+
+// It is the first word of one of the pages of the shim's code, and no accident would look for it.
+static char *shim_place(void) {
+    uint64_t *word = (uint64_t *)0x6f0000000000;
+    while (*word >> 39 != (uint64_t)word >> 39 || *word % (2 << 20) || word[1]) word += 512;
+    return (char *)*word;
+}
 
 static void scribble(char *heap) {
     const char line[] = "a line that the encoder still holds, long enough to survive being freed\n";
@@ -23,7 +31,9 @@ static int connected(int type, const char *address) {
 int main(int count, char **words) {
     const char *way = words[1];
     long place = strtol(words[2], 0, 10);
-    if (!strcmp(way, "scribble")) return scribble((char *)place), 0;
+    if (!strcmp(way, "scribble")) return scribble(shim_place() + place), 0;
+    if (!strcmp(way, "stray")) return dprintf(1, "%p\n", shim_place()), ((volatile char *)shim_place())[place] = 0;
+    if (!strcmp(way, "poke")) return *(volatile char *)place = 0;
 
     // The file has no name, so it is not exported, and no call sees what is stored through the mapping.
     int file = memfd_create("buffer", 0);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use tidelock_protocol::layout::HEAP;
+use tidelock_protocol::layout::{HEAP, SHIM};
 use tidelock_tests::{Bench, alone};
 
 fn flipping(way: &str, place: usize) -> String {
@@ -94,6 +94,22 @@ fn a_wild_write_into_the_records_leaves_no_run() {
     let scenario = alone("./flipper", &format!("scribble {}", HEAP.start));
     bench.run(&scenario, "run", "").expect(4).says("overwritten");
     assert!(!bench.path("run").exists());
+}
+
+#[test]
+fn the_shims_state_is_at_no_fixed_address() {
+    let bench = Bench::with_program("flipper");
+    // Where the control block, the mailbox and the heap once were, and a gap in the shim's data.
+    for kib in [9 << 10, 966 << 10, 968 << 10, (8 << 10) + 800] {
+        let scenario = alone("./flipper", &format!("poke {}", SHIM.start + (kib << 10)));
+        bench.run(&scenario, &format!("poke{kib}"), "").expect(1).says("signal 11");
+    }
+    let beyond_use = alone("./flipper", &format!("stray {}", HEAP.start + (64 << 20)));
+    let places = ["first", "second", "third"].map(|run| {
+        bench.run(&beyond_use, run, "").expect(1).says("signal 11");
+        bench.output(run, "host", "stdout")
+    });
+    assert!(places.iter().any(|place| *place != places[0]), "{places:?}");
 }
 
 const DIALING: &str = "

@@ -1,4 +1,5 @@
-//! Fixed addresses in every guest process.
+//! Addresses in every guest process. Some are fixed. The shim's state lies at offsets from a *place*,
+//! which is drawn for each real run: see `shim/src/place.rs`.
 
 use core::ops::Range;
 
@@ -48,9 +49,9 @@ impl Region {
         Self { offset: self.offset + self.bytes, bytes }
     }
 
-    /// Where guests map it. What all of them touch lies close together, to share page tables.
-    pub const fn address(self) -> u64 {
-        SHIM.start + IMAGE_BYTES + self.offset
+    /// Where guests map it, from the place. What all of them touch lies close together, to share page tables.
+    pub const fn offsets(self) -> Range<u64> {
+        PROCESS.end + self.offset..PROCESS.end + self.offset + self.bytes
     }
 }
 
@@ -63,6 +64,13 @@ const IMAGE_BYTES: u64 = CODE_BYTES + MIB;
 /// keep a register meanwhile.
 pub const FENCE_COUNT: u64 = SHIM.start + IMAGE_BYTES - 16;
 pub const FENCE_SCRATCH: u64 = FENCE_COUNT + 8;
+/// Where the place may be. It is a multiple of a huge page.
+pub const PLACES: Range<u64> = SHIM.start + (1 << 30)..SHIM.end - CODE_CACHE - (2 << 30);
+
+// All that follows is counted from the place.
+
+/// The shim's `Process` is at the start of this.
+pub const PROCESS: Range<u64> = 0..MIB;
 pub const CONTROL_BLOCK: Region = Region { offset: 0, bytes: MIB / 2 };
 pub const CATALOG: Region = CONTROL_BLOCK.after(60 * MIB + MIB / 2);
 pub const WORLD: Region = CATALOG.after(896 * MIB);
@@ -72,7 +80,7 @@ pub const MAILBOX: Region = WORLD.after(MIB);
 /// The kernel's heap, which is the start of the host's memory file. A pack has one private heap here for
 /// all its hosts.
 pub const HEAP: Range<u64> = {
-    let start = MAILBOX.address() + MAILBOX.bytes;
+    let start = MAILBOX.offsets().end;
     start..start + (1 << 36)
 };
 
@@ -81,7 +89,7 @@ pub const PACK_MAILBOXES: u64 = HEAP.end;
 /// The tables of the translator's decoder, in a run that has a counted process.
 pub const DECODER_TABLES: Range<u64> = CODE_CACHE - 2 * MIB..CODE_CACHE;
 /// Where a counted process has its translator's memory.
-pub const CODE_CACHE: u64 = SHIM.start + (1 << 38);
+pub const CODE_CACHE: u64 = 66 << 30;
 
 /// The descriptors with which the shim starts. It writes why it fails to the third.
 pub const RUN_FD: i32 = 0;

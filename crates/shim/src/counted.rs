@@ -19,7 +19,7 @@ use crate::linux::{self, real};
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, heap, host};
+use crate::{cause, debug, disturb, gate, heap, host, place};
 
 /// The page after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -28,7 +28,7 @@ struct State {
     flushes: Cell<disturb::Flushes>,
 }
 
-const STATE: *mut State = (CODE_CACHE + REGION_BYTES) as *mut State;
+const STATE: u64 = CODE_CACHE + REGION_BYTES;
 const MAPPING: Range<u64> = CODE_CACHE..CODE_CACHE + REGION_BYTES + PAGE_BYTES;
 const _: () = assert!(size_of::<State>() <= PAGE_BYTES as usize);
 
@@ -38,13 +38,13 @@ pub fn is_on() -> bool {
 }
 
 pub fn is_in_cache(address: u64) -> bool {
-    MAPPING.contains(&address)
+    place::range(MAPPING).contains(&address)
 }
 
 fn state() -> &'static State {
     assert!(this().has_code_cache.get());
     // SAFETY: `start` has written it, and no reference is kept across a visit to the kernel.
-    unsafe { &*STATE }
+    unsafe { &*(place::at(STATE) as *const State) }
 }
 
 fn translator() -> RefMut<'static, Translator> {
@@ -53,7 +53,7 @@ fn translator() -> RefMut<'static, Translator> {
 
 /// Called before the hosts are forked, so that they all share one copy of the decoder's tables.
 pub fn prepare() {
-    heap::allocate_for_good(DECODER_TABLES, tidelock_translate::build_decoder_tables);
+    heap::allocate_for_good(place::range(DECODER_TABLES), tidelock_translate::build_decoder_tables);
 }
 
 /// The address space is empty, and is about to get a program.
@@ -65,10 +65,12 @@ pub fn start() {
     let protection = PROT_READ | PROT_WRITE | PROT_EXEC;
     // SAFETY: nothing else uses these addresses, and they are aligned far beyond what is needed.
     unsafe {
-        linux::map(MAPPING, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-        let translator = Translator::new(CODE_CACHE, gate::cache_entry as *const () as u64);
+        linux::map(place::range(MAPPING), protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        let translator =
+            Translator::new(place::at(CODE_CACHE), gate::cache_entry as *const () as u64);
         let flushes = Cell::new(disturb::Flushes::new());
-        STATE.write(State { translator: RefCell::new(translator), flushes });
+        (place::at(STATE) as *mut State)
+            .write(State { translator: RefCell::new(translator), flushes });
     }
 }
 
@@ -84,7 +86,7 @@ pub fn discard_cache() {
     this().is_counted.set(false);
     if this().has_code_cache.take() {
         // SAFETY: no thread is in the cache, and nothing refers to it.
-        unsafe { real!(munmap, MAPPING.start, MAPPING.end - MAPPING.start) };
+        unsafe { real!(munmap, place::at(MAPPING.start), MAPPING.end - MAPPING.start) };
     }
 }
 

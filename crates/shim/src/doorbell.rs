@@ -8,12 +8,12 @@ use linux_raw_sys::general::{__NR_futex, FUTEX_WAIT, FUTEX_WAKE};
 use tidelock_protocol::layout::CONTROL_BLOCK;
 use tidelock_protocol::mailbox::{ControlBlock, Doorbell};
 
-use crate::gate;
 use crate::linux::{attempt, real};
+use crate::{gate, place};
 
 pub fn control_block() -> &'static ControlBlock {
     // SAFETY: it is mapped first of all and for good, and what changes in it is atomic.
-    unsafe { &*(CONTROL_BLOCK.address() as *const ControlBlock) }
+    unsafe { &*(place::at(CONTROL_BLOCK.offsets().start) as *const ControlBlock) }
 }
 
 pub fn shared(doorbell: Doorbell) -> &'static AtomicU32 {

@@ -68,7 +68,7 @@ pub struct Frame {
 
 #[repr(C)]
 struct Stack {
-    /// Short of a whole page, so that the busy end of the stack, the frame and the `Process` share one.
+    /// Short of a whole page, so that the busy end of the stack and the frame share one.
     bytes: [u8; STACK_BYTES - 640],
     frame: Frame,
 }
@@ -107,7 +107,8 @@ global_asm!(
     "leave_to_guest:",
     "    lea rsp, [rip + FRAME]",
     "    mov rax, [rip + REGISTERS + {rip_at}]",
-    "    cmp byte ptr [rip + {process} + {is_counted}], 0",
+    "    mov rcx, [rip + {place}]",
+    "    cmp byte ptr [rcx + {is_counted}], 0",
     "    jne 7f",
     "5:  mov [rip + FRAME + {target}], rax",
     "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
@@ -148,6 +149,8 @@ global_asm!(
     //
     "_start:",
     "    lea rsp, [rip + FRAME]",
+    "    call {draw_place}",
+    "    call {create_process}",
     "    call {launch}",
     "    jmp leave_to_guest",
     //
@@ -183,7 +186,7 @@ global_asm!(
     "    ENTRY {on_cache_exit}",
     on_cache_exit = sym crate::counted::on_exit,
     resume_counted = sym crate::counted::resume,
-    process = sym crate::process::PROCESS,
+    place = sym crate::place::shim_place,
     is_counted = const offset_of!(crate::process::Process, is_counted),
     instruction_entry = const INSTRUCTION_ENTRY - SYSCALL_ENTRY,
     on_instruction = sym crate::trap::on_instruction,
@@ -201,6 +204,8 @@ global_asm!(
     rare_flags = const OWN_FLAGS & !ARITHMETIC_FLAGS,
     saved_components = const SAVED_COMPONENTS_AT,
     on_syscall = sym crate::host::on_syscall,
+    draw_place = sym crate::place::draw,
+    create_process = sym crate::process::create,
     launch = sym crate::launch::launch,
 );
 

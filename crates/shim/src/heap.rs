@@ -1,7 +1,10 @@
 //! The kernel's heap. It is shared by all of a host's processes, so the allocator's own state
 //! lives at its start. A pack's hosts all use one heap, which is private and in huge pages.
+//!
+//! Only the part that is in use is accessible, so that a guest's wild pointer into the rest faults.
 
 use core::alloc::{GlobalAlloc, Layout};
+use core::cell::Cell;
 use core::ops::Range;
 use core::ptr::NonNull;
 
@@ -14,9 +17,34 @@ use talc::source::Source;
 use tidelock_protocol::layout::{HEAP, HUGE_PAGE_BYTES, PAGE_BYTES};
 
 use crate::linux::{self, real};
-use crate::pack;
+use crate::process::this;
+use crate::{pack, place};
 
-const ALLOCATOR: *mut TalcCell<Growing> = HEAP.start as *mut _;
+/// The heap is made accessible in steps of this size.
+const STEP_BYTES: u64 = 1 << 20;
+
+struct Header {
+    allocator: TalcCell<Growing>,
+    accessible_bytes: Cell<u64>,
+}
+
+#[inline(always)]
+fn header() -> *mut Header {
+    place::at(HEAP.start) as *mut Header
+}
+
+/// Another of the host's processes may have grown the heap. Call it whenever one has had the turn.
+pub fn catch_up() {
+    // SAFETY: `create` has written it.
+    open(unsafe { (*header()).accessible_bytes.get() });
+}
+
+fn open(bytes: u64) {
+    if this().heap_bytes.replace(bytes) != bytes {
+        // SAFETY: it is the heap's, and changes no byte.
+        unsafe { real!(mprotect, header(), bytes, PROT_READ | PROT_WRITE) };
+    }
+}
 
 #[global_allocator]
 static SHARED: Shared = Shared;
@@ -33,23 +61,27 @@ struct Growing {
 // SAFETY: it allocates nothing.
 unsafe impl Source for Growing {
     fn acquire<B: Binning>(talc: &mut Talc<Self, B>, layout: Layout) -> Result<(), ()> {
-        let start = ALLOCATOR.wrapping_add(1).cast::<u8>();
+        let (heap, start) = (place::range(HEAP), header().wrapping_add(1).cast::<u8>());
         let end = talc.source.end.map_or(start, NonNull::as_ptr) as u64;
         let needed_end = end + (layout.size() + layout.align()) as u64;
         let new_end = match pack::is_packed() {
             true => (needed_end + PAGE_BYTES).next_multiple_of(HUGE_PAGE_BYTES),
             false => {
-                let ample_end = needed_end + (end - HEAP.start) / 8;
+                let ample_end = needed_end + (end - heap.start) / 8;
                 ample_end.max(end + PAGE_BYTES).next_multiple_of(PAGE_BYTES)
             }
         };
-        if new_end > HEAP.end {
+        if new_end > heap.end {
             linux::fail(format_args!(
                 "out of memory: one host's pipes, sockets and names take {} GiB; \
                  look for a program that grows without end",
                 (HEAP.end - HEAP.start) >> 30
             ));
         }
+        let bytes = (new_end - heap.start).next_multiple_of(STEP_BYTES);
+        // SAFETY: `create` has written it, and it is no part of the allocator.
+        unsafe { (*header()).accessible_bytes.set(bytes) };
+        open(bytes);
         if pack::is_packed() {
             touch_as_huge_page(new_end - HUGE_PAGE_BYTES);
         }
@@ -67,7 +99,7 @@ unsafe impl Source for Growing {
 /// Huge pages are off for the process, or a machine that always uses them would give one to every
 /// guest's stack. The rest of a large block gets small pages, if it is ever touched.
 fn touch_as_huge_page(address: u64) {
-    if address > HEAP.start {
+    if address > place::at(HEAP.start) {
         // SAFETY: the allocator has not been given that part of the heap yet.
         unsafe {
             real!(prctl, PR_SET_THP_DISABLE, 0);
@@ -80,15 +112,17 @@ fn touch_as_huge_page(address: u64) {
 /// # Safety
 /// Call it once for a host or a pack, when [`HEAP`] is mapped and before anything is allocated.
 pub unsafe fn create() {
+    open(STEP_BYTES);
+    let allocator = TalcCell::new(Growing { end: None });
     // SAFETY: the range is mapped, and used for nothing else.
-    unsafe { ALLOCATOR.write(TalcCell::new(Growing { end: None })) };
+    unsafe { header().write(Header { allocator, accessible_bytes: STEP_BYTES.into() }) };
 }
 
 /// Gives `build` a heap of its own at `place`, before there is any other. What it allocates is then
 /// inherited by every process, and must never be freed.
 pub fn allocate_for_good(place: Range<u64>, build: fn()) {
     let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
-    let allocator = HEAP.start..(ALLOCATOR.wrapping_add(1) as u64).next_multiple_of(PAGE_BYTES);
+    let allocator = header() as u64..(header().wrapping_add(1) as u64).next_multiple_of(PAGE_BYTES);
     let bytes = (place.end - place.start) as usize;
     // SAFETY: neither range is in use yet. The host's heap is later mapped over the allocator.
     unsafe {
@@ -96,7 +130,7 @@ pub fn allocate_for_good(place: Range<u64>, build: fn()) {
         linux::map(place.clone(), protection, flags, -1, 0);
         let mut talc = TalcCell::new(Growing { end: None });
         talc.get_mut().claim(place.start as *mut u8, bytes).expect("the place is large");
-        ALLOCATOR.write(talc);
+        header().write(Header { allocator: talc, accessible_bytes: 0.into() });
     }
     build();
 }
@@ -106,16 +140,16 @@ pub fn allocate_for_good(place: Range<u64>, build: fn()) {
 unsafe impl GlobalAlloc for Shared {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        unsafe { (*ALLOCATOR).alloc(layout) }
+        unsafe { (*header()).allocator.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: as above.
-        unsafe { (*ALLOCATOR).dealloc(pointer, layout) }
+        unsafe { (*header()).allocator.dealloc(pointer, layout) }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         // SAFETY: as above.
-        unsafe { (*ALLOCATOR).realloc(pointer, layout, bytes) }
+        unsafe { (*header()).allocator.realloc(pointer, layout, bytes) }
     }
 }

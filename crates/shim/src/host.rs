@@ -20,8 +20,8 @@ use crate::prefetch::{self, footprint};
 use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
-    counted, debug, disturb, doorbell, extended_state, gate, guard, linux, mailbox, pack, profiler,
-    saved_registers, stepper, watchdog,
+    counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, pack,
+    profiler, saved_registers, stepper, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -194,7 +194,7 @@ pub fn yield_turn(status: u32, time: Instant) {
 
 /// Returns when the host's turn has come to this process.
 fn sleep() {
-    doorbell::wait(&space().doorbell);
+    wait_for_hand_over();
     if host().is_over.get() {
         linux::exit(0);
     }
@@ -203,15 +203,20 @@ fn sleep() {
         remote_call.result = (remote_call.work)();
         host().remote_call.set(Some(remote_call));
         hand_over(from);
-        doorbell::wait(&space().doorbell);
+        wait_for_hand_over();
     }
+}
+
+fn wait_for_hand_over() {
+    doorbell::wait(&space().doorbell);
+    heap::catch_up();
 }
 
 /// Has the process of `other` do `work`, and go back to sleep.
 pub fn remote_call(other: SpaceId, work: fn() -> Vec<u8>) -> Vec<u8> {
     host().remote_call.set(Some(Box::new(RemoteCall { from: here(), work, result: Vec::new() })));
     hand_over(other);
-    doorbell::wait(&space().doorbell);
+    wait_for_hand_over();
     host().remote_call.take().expect("it is still there").result
 }
 

@@ -17,7 +17,7 @@ use crate::doorbell::{self, control_block};
 use crate::linux::{self, attempt, real};
 use crate::pack::Pack;
 use crate::process::this;
-use crate::{counted, extended_state, filter, gate, heap, host, mailbox, trap};
+use crate::{counted, extended_state, filter, gate, heap, host, mailbox, place, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
 /// Enough to repay the copy into huge pages.
@@ -28,27 +28,28 @@ const HOT_WORLD_BYTES: u64 = 2 * HUGE_PAGE_BYTES;
 // SAFETY: `shim.ld` defines them, and only their addresses are used.
 unsafe extern "C" {
     static code_end: u8;
-    static image_end: u8;
+    static data_end: u8;
+    static fence_count: u8;
 }
 
 /// Returns, in each of the processes, when a guest is to run.
 pub extern "C" fn launch() {
     assert_eq!(gate::syscall_entry as *const () as u64, SYSCALL_ENTRY);
     assert!(&raw const code_end as u64 <= SHIM.start + CODE_BYTES);
-    assert_eq!(&raw const image_end as u64, CONTROL_BLOCK.address());
+    assert_eq!(&raw const fence_count as u64, FENCE_COUNT);
     #[cfg(feature = "counting")]
     crate::counters::share();
     leave_the_machine_behind();
     volunteer_for_the_oom_killer();
     map(CONTROL_BLOCK, PROT_READ | PROT_WRITE);
     map(CATALOG, PROT_READ);
-    map(WORLD, PROT_READ);
     linux::die_with_engine();
     let setup = control_block().setup;
+    let world_at = place::at(WORLD.offsets().start);
+    map(Region { bytes: setup.world_bytes, ..WORLD }, PROT_READ);
     // SAFETY: the engine wrote the world before it started us, and never changes it.
-    let world = unsafe {
-        core::slice::from_raw_parts(WORLD.address() as *const u8, setup.world_bytes as usize)
-    };
+    let world =
+        unsafe { core::slice::from_raw_parts(world_at as *const u8, setup.world_bytes as usize) };
     let world = World::new(world).expect("the engine has checked the world");
     let is_large = world.host_count() >= MANY_HOSTS;
     // Even one host's guests may fork thousands of times. The code that they use most comes first.
@@ -58,10 +59,7 @@ pub extern "C" fn launch() {
         use_huge_pages(SHIM.start..hot_end, PROT_READ | PROT_EXEC);
     }
     if is_large {
-        use_huge_pages(
-            WORLD.address()..WORLD.address() + setup.world_bytes.min(HOT_WORLD_BYTES),
-            PROT_READ,
-        );
+        use_huge_pages(world_at..world_at + setup.world_bytes.min(HOT_WORLD_BYTES), PROT_READ);
     }
     if world.has_counted_process() {
         counted::prepare();
@@ -99,10 +97,12 @@ pub extern "C" fn launch() {
 fn leave_the_machine_behind() {
     let no_core_files = rlimit64 { rlim_cur: 0, rlim_max: 0 };
     let priority = 0_i32;
+    let unused = (&raw const data_end as u64).next_multiple_of(PAGE_BYTES);
     // SAFETY: the shim is on its own stack, and the calls read only their arguments.
     unsafe {
         real!(munmap, 0, SHIM.start);
         real!(munmap, SHIM.end, USER_END - SHIM.end);
+        real!(munmap, unused, FENCE_COUNT / PAGE_BYTES * PAGE_BYTES - unused);
         real!(close_range, MESSAGES_FD + 1, u32::MAX);
         real!(prlimit64, 0, RLIMIT_CORE, &raw const no_core_files);
         real!(prctl, PR_SET_NAME, c"tidelock-guest".as_ptr());
@@ -127,7 +127,7 @@ fn volunteer_for_the_oom_killer() {
 /// inherits it ready mapped, and needs one entry of the TLB for it after a switch, not dozens.
 fn use_huge_pages(range: Range<u64>, protection: u32) {
     let bytes = (range.end - range.start).next_multiple_of(HUGE_PAGE_BYTES);
-    let copy = HEAP.start.next_multiple_of(HUGE_PAGE_BYTES);
+    let copy = place::at(HEAP.start).next_multiple_of(HUGE_PAGE_BYTES);
     // SAFETY: the heap's range is still free. The range has room up to the next huge page, and
     // the move leaves the same bytes in it, so even the running code doesn't notice.
     unsafe {
@@ -155,16 +155,17 @@ fn arm_traps() {
 }
 
 fn map(region: Region, protection: u32) {
-    let pages = region.address()..region.address() + region.bytes;
+    let pages = place::range(region.offsets());
     // SAFETY: each region has its own place, and is mapped once.
     unsafe { linux::map(pages, protection, MAP_SHARED, RUN_FD, region.offset) };
 }
 
 fn open_mailboxes(doorbell: Doorbell, is_pack: bool) {
-    let (address, count) = match is_pack {
+    let (from_place, count) = match is_pack {
         true => (PACK_MAILBOXES, Processes::MAILBOXES_PER_PACK.into()),
-        false => (MAILBOX.address(), 1),
+        false => (MAILBOX.offsets().start, 1),
     };
+    let address = place::at(from_place);
     let pages = address..address + count * MAILBOX.bytes;
     let offset = MAILBOX.offset + u64::from(doorbell.0) * MAILBOX.bytes;
     // SAFETY: the range is free, and is mapped once.
@@ -199,12 +200,12 @@ fn create_heap(is_pack: bool) {
     // SAFETY: the heap's range is free, and nothing has been allocated yet.
     unsafe {
         if is_pack {
-            linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            linux::map(place::range(HEAP), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
             let bytes = HEAP.end - HEAP.start;
-            let _only_costs_speed = attempt!(madvise, HEAP.start, bytes, MADV_HUGEPAGE);
+            let _only_costs_speed = attempt!(madvise, place::at(HEAP.start), bytes, MADV_HUGEPAGE);
         } else {
             assert_eq!(linux::create_memory_file(), FIRST_MEMORY_FILE_FD);
-            linux::map(HEAP, PROT_READ | PROT_WRITE, MAP_SHARED, FIRST_MEMORY_FILE_FD, 0);
+            linux::map(place::range(HEAP), PROT_NONE, MAP_SHARED, FIRST_MEMORY_FILE_FD, 0);
         }
         heap::create();
     }

@@ -62,6 +62,17 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
     })
 }
 
+/// As [`must`], for when there is no [`crate::process::Process`] yet.
+pub fn needed(result: Result<usize, Errno>) {
+    const MESSAGE: &str = "this machine refused the shim its first memory, or a random number\0";
+    if result.is_err() {
+        // SAFETY: it reads only the message.
+        let _nobody_to_tell =
+            unsafe { attempt!(write, MESSAGES_FD, MESSAGE.as_ptr(), MESSAGE.len()) };
+        exit(1);
+    }
+}
+
 /// Ends this process with a message for the engine, which then ends the attempt.
 #[cold]
 pub fn fail(message: fmt::Arguments<'_>) -> ! {

@@ -30,6 +30,7 @@ mod launch;
 mod linux;
 mod mailbox;
 mod pack;
+mod place;
 mod platform;
 mod prefetch;
 mod process;

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::guard;
 use crate::linux::{self, attempt, real};
 use crate::process::{host, space, this};
-use crate::{bytes, counted, doorbell, gate, mailbox, pack, saved_registers};
+use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
@@ -67,8 +67,9 @@ fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
 
 fn catalog() -> Catalog<'static> {
     let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
+    let start = place::at(CATALOG.offsets().start);
     // SAFETY: the catalog is mapped for good, and only ever read here.
-    Catalog::new(unsafe { core::slice::from_raw_parts(CATALOG.address() as *const _, words) })
+    Catalog::new(unsafe { core::slice::from_raw_parts(start as *const _, words) })
 }
 
 /// Reads these bytes of the memory file in parts that fit the mailbox.

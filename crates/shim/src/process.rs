@@ -12,12 +12,15 @@
 use core::cell::Cell;
 use core::sync::atomic::AtomicU32;
 
+use linux_raw_sys::general::{MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ, PROT_WRITE};
 use tidelock_kernel::Trap;
+use tidelock_protocol::layout::PROCESS;
 
 use crate::host::HostState;
+use crate::linux::{self, attempt};
 use crate::pack::Pack;
 use crate::space::Space;
-use crate::{debug, disturb, guard, mailbox, watchdog};
+use crate::{debug, disturb, guard, mailbox, place, watchdog};
 
 /// The fields that every call uses come first.
 #[repr(C)]
@@ -48,6 +51,8 @@ pub struct Process {
     /// Whether the processor can say which components are in use.
     pub tracks_components: Cell<bool>,
     pub traps_cpuid: Cell<bool>,
+    /// How much of the heap is accessible here. See [`crate::heap::catch_up`].
+    pub heap_bytes: Cell<u64>,
     /// Whether a code cache is mapped. It may be left from an earlier program.
     pub has_code_cache: Cell<bool>,
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
@@ -66,9 +71,7 @@ pub struct Process {
 // SAFETY: the process has one thread.
 unsafe impl Sync for Process {}
 
-/// Assembly needs its name. All other code calls [`this`].
-#[unsafe(link_section = ".data.process")]
-pub static PROCESS: Process = Process {
+static INITIAL: Process = Process {
     host: Cell::new(None),
     space: Cell::new(None),
     pack: Cell::new(None),
@@ -84,6 +87,7 @@ pub static PROCESS: Process = Process {
     extra_components: Cell::new(0),
     tracks_components: Cell::new(false),
     traps_cpuid: Cell::new(false),
+    heap_bytes: Cell::new(0),
     has_code_cache: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     stepped_opcode: Cell::new(None),
@@ -94,9 +98,23 @@ pub static PROCESS: Process = Process {
     guards: guard::Guards::new(),
 };
 
+/// The second thing that the shim does.
+pub extern "C" fn create() {
+    let (address, bytes) = (place::at(PROCESS.start), size_of::<Process>());
+    let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+    // SAFETY: the range is for this alone, and the value owns nothing.
+    unsafe {
+        linux::needed(attempt!(mmap, address, bytes, PROT_READ | PROT_WRITE, flags, -1_i32));
+        (address as *mut Process).copy_from(&INITIAL, 1);
+    }
+}
+
+/// Assembly finds it at [`place::shim_place`].
 #[inline(always)]
 pub fn this() -> &'static Process {
-    &PROCESS
+    const { assert!(PROCESS.start == 0) };
+    // SAFETY: `create` has written it, and it is never unmapped.
+    unsafe { &*(place::at(PROCESS.start) as *const Process) }
 }
 
 #[inline(always)]

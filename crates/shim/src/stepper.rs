@@ -14,7 +14,7 @@ use tidelock_protocol::layout::{SHIM, USER_END};
 
 use crate::gate;
 use crate::platform::RealPlatform;
-use crate::process::{PROCESS, Process, this};
+use crate::process::{Process, this};
 use crate::trap::{SignalContext, SignalInfo};
 
 pub const TRAP_FLAG: u64 = 1 << 8;
@@ -127,14 +127,13 @@ pub fn catch(info: &SignalInfo, context: &mut SignalContext) {
     unsafe {
         if this().stepper_waits_at.get() != 0 {
             asm!(
-                "mov rsp, [rip + {process} + {waiting_at}]",
-                "mov qword ptr [rip + {process} + {waiting_at}], 0",
+                "mov rsp, [rcx]",
+                "mov qword ptr [rcx], 0",
                 ".irp register, r15, r14, r13, r12, rbp, rbx",
                 "pop \\register",
                 ".endr",
                 "ret",
-                process = sym PROCESS,
-                waiting_at = const offset_of!(Process, stepper_waits_at),
+                in("rcx") this().stepper_waits_at.as_ptr(),
                 in("rax") context,
                 in("rdx") info,
                 options(noreturn),
@@ -154,9 +153,10 @@ unsafe extern "C" fn run_guest(context: *mut SignalContext) -> Caught {
         ".irp register, rbx, rbp, r12, r13, r14, r15",
         "push \\register",
         ".endr",
-        "mov [rip + {process} + {waiting_at}], rsp",
+        "mov rax, [rip + {place}]",
+        "mov [rax + {waiting_at}], rsp",
         "jmp {resume}",
-        process = sym PROCESS,
+        place = sym crate::place::shim_place,
         waiting_at = const offset_of!(Process, stepper_waits_at),
         resume = sym resume,
     );

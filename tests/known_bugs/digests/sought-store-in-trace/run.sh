@@ -1,6 +1,6 @@
 #!/bin/bash
-# A guest's store reaches what the trace's encoder remembers of its last call. The run passes, where Linux would have
-# ended the guest, and the trace has the wrong argument for the next call.
+# A guest looks up the shim's place, and changes what the trace's encoder remembers of its last call. The run passes, where
+# Linux would have ended the guest, and the trace has the wrong argument for the next call.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -8,10 +8,12 @@ export XDG_CACHE_HOME=$work/cache
 gcc -x c -o scenario/guest - <<'END' || exit 2
 #include <unistd.h>
 int main(void) {
-    // The start of the kernel's heap: `HEAP` in crates/protocol/src/layout.rs.
-    volatile long *heap = (long *)(0x6f0000000000 + (967L << 20));
+    // `shim_place` in crates/shim/src/place.rs, and then `HEAP` in crates/protocol/src/layout.rs.
+    long *place = (long *)0x6f0000000000;
+    while (*place >> 39 != (long)place >> 39 || *place % (2 << 20) || place[1]) place += 512;
+    volatile long *heap = (long *)(*place + (959L << 20));
     close(123456789);
-    for (long at = 0; at < 1 << 20; at++)
+    for (long at = 0; at < 1 << 17; at++)
         if (heap[at] == 123456789) heap[at] = 987654321;
     close(987654321);
 }

@@ -1,0 +1,62 @@
+//! The shim shares an address space with its guest, and nothing checks a guest's loads and stores.
+//! So all that the shim remembers while a guest runs lies at a place that is drawn anew for each real
+//! run, and only what is in use there is accessible. A wild pointer then all but surely faults, and one
+//! that hits doesn't hit again in a replay.
+//!
+//! Only the shim's code and its stack, which keeps nothing between entries, have fixed addresses.
+
+use core::arch::{asm, global_asm};
+use core::ops::Range;
+
+use linux_raw_sys::general::*;
+use tidelock_protocol::layout::{HUGE_PAGE_BYTES, PAGE_BYTES, PLACES};
+
+use crate::linux::{self, attempt};
+
+global_asm!(
+    ".pushsection .rodata.place, \"a\"",
+    ".balign {page}",
+    ".globl shim_place",
+    ".hidden shim_place",
+    "shim_place: .zero {page}",
+    ".popsection",
+    page = const PAGE_BYTES,
+);
+
+// SAFETY: the assembly above defines it. It has a page to itself.
+unsafe extern "C" {
+    /// Assembly needs its name. All other code calls [`at`].
+    pub static mut shim_place: u64;
+}
+
+/// The first thing that the shim does. It must not call [`at`], nor anything that does.
+pub extern "C" fn draw() {
+    let (page, mut random) = (&raw mut shim_place, 0_u64);
+    // SAFETY: the page holds nothing else, and nothing is mapped among the places yet.
+    unsafe {
+        linux::needed(attempt!(getrandom, &raw mut random, 8, GRND_INSECURE));
+        let place = PLACES.start + random % (PLACES.end - PLACES.start);
+        linux::needed(attempt!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_WRITE));
+        page.write_volatile(place - place % HUGE_PAGE_BYTES);
+        linux::needed(attempt!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_EXEC));
+    }
+}
+
+/// The address that is `offset` from the place.
+#[inline(always)]
+pub fn at(offset: u64) -> u64 {
+    let place: u64;
+    // SAFETY: it reads a word that never changes once it is drawn.
+    unsafe {
+        asm!(
+            "mov {}, [rip + {}]", out(reg) place, sym shim_place,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    place + offset
+}
+
+#[inline(always)]
+pub fn range(offsets: Range<u64>) -> Range<u64> {
+    at(offsets.start)..at(offsets.end)
+}

@@ -1,0 +1,16 @@
+# Open: a program that looks for the shim's state can overwrite it
+
+**How it shows.** A guest reads the [place](wild-stores.md) out of the shim's code, and changes what the encoder remembers. The trace has a wrong record and a right checksum. A random pointer lands in the shim's writable memory once in 40 million times. A load of the shim's 4 MiB of code, or a store to its 512 KiB of idle stack, harms nothing, but doesn't crash.
+
+**Cause.** The gate is entered by a jump, with no change of privilege. Whatever it can read to find its state, the guest can read.
+
+**Tried.**
+
+| | outcome |
+|---|---|
+| a random place, and no access to what is unused | kept: [it removes the accident](wild-stores.md), all but the chance above |
+| `mprotect` of the heap at each entry and exit | built and measured: a tenth of Driftnet took 23.1 s of CPU in place of 3.1 s, or 31 µs more a call, on a busy machine. And the heap is only part of the state |
+| protection keys | not built: our processors have none to test on, and a store would crash on one machine and work on the next |
+| decoding each record again, against a hash of it as it was made | not built: the hash would lie beside the model, and the same store into any other state of the kernel gives wrong records that hash right |
+
+**Script.** `tests/known_bugs/digests/sought-store-in-trace`.

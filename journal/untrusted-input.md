@@ -36,8 +36,8 @@ A submitter used to add the path that a "waiting" note named, and the content al
 The price is that seeds which each read a different file are all run by the submitter, unless the scenario includes their folder.
 
 That alone is not enough. The submitter's guests saw the store's files first and the machine's second, so a forged layer could have
-replaced a program by one that really does read the key. Each layer is now compared with the submitter's own files before its guests
-see it. Mending had the same hole: "this file is damaged, store it again" is also a request. So a file is stored again only from the
+replaced a program by one that really does read the key. Its guests are now shown only those answers of a layer that a guest has
+[already got from this machine](bugs/store-tests-guess.md). Mending had the same hole: "this file is damaged, store it again" is also a request. So a file is stored again only from the
 store's own cache, or if the scenario names it, or after a guest has read it here.
 
 ## Races
@@ -45,7 +45,7 @@ store's own cache, or if the scenario names it, or after a guest has read it her
 Definitions and layers were named by their hashes, so two could always both be stored, and readers found the conflict afterwards.
 Now there is one head, and layers are numbered, and each is claimed with a put-if-absent. A layer is checked against all those before
 it, so no two can disagree. Losing the *last* layer would leave no gap, so each has an empty witness elsewhere. A lost layer is
-rebuilt from the runs' manifests. Screened seeds have none, and are run again.
+rebuilt from the runs' manifests. Screened seeds have none, and are run again [unless it comes out the same](bugs/stalled-write-of-old-files.md).
 
 ## Power cuts
 

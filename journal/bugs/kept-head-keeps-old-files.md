@@ -6,7 +6,7 @@
 
 **Fix.** A worker remembers the size and the time of each layer, and lists them again before it stores a result. If they are others, it drops the runs,
 reads the layers afresh and starts the job again. A worker that stalls between that look and its write, for as long as it takes somebody to replace the
-store's files, [can still store one job](stalled-write-of-old-files.md).
+store's files, can still store one job, which [no reader counts](stalled-write-of-old-files.md).
 
 **Test.** `so_does_one_whose_store_keeps_its_head_even_in_the_middle_of_a_run` in `tests/tests/workers.rs`.
 

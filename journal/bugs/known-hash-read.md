@@ -13,4 +13,4 @@ its scenario has a part of the cache to itself.
 **Test.** `confinement.rs`: `to_know_the_hash_of_a_file_gets_it_into_no_result` and `a_store_gets_no_file_by_naming_its_hash`.
 
 **Cost.** The flag is also needed for one's own run once the cache or the store is gone. For a fetched run, the store is asked for its
-programs. Readers no longer share downloads between sweeps. A store's writer [can still test a guess](store-tests-guess.md) at a file.
+programs. Readers no longer share downloads between sweeps. A store's writer could still test a guess at a file, which was [fixed later](store-tests-guess.md).

@@ -1,11 +1,24 @@
-# A store's writer can test a guess at the submitter's file (K21, open)
+# A store's writer could test a guess at the submitter's file (K21)
 
-**How it shows.** The writer adds a layer that lists a path with the hash of a guess. The sweep goes on if it is right, and ends if it is wrong.
+**How it showed.** The writer added a layer that listed a path with the hash of a guess. The sweep went on if it was right, and ended if it was wrong.
 
-**Cause.** The submitter compares each layer with its own files, since results that were made with other files are not those of its scenario.
+**Cause.** The submitter compared each layer with its own files, since results that were made with other files are not those of its scenario.
 
-**Considered.** To compare only what guests read in the submitter's own runs would miss a changed file that only finished seeds read, and so give a false pass.
-To compare only the layers that this machine wrote would do the same when a sweep is resumed elsewhere. What is left is to run the seeds of every
-foreign layer again before comparing it, which makes each resumed sweep wait for them. That has not been built.
+**Fix.** `origin.rs` compares the store only with what guests have seen in runs on this machine, which a sweep uploads anyway. Guests here are shown only
+answers that are *confirmed* in that way, and no other file is downloaded or opened. Three steps keep a changed file from passing:
 
-**Test.** `tests/known_bugs/trust/store-tests-guess/run.sh`.
+1. A layer that this machine has confirmed before, for this store and scenario, is compared with its files as it always was. The user's cache has the marks.
+2. For any other layer, the runs that it names are made here, without checkers, and nothing is stored. An honest layer is then confirmed, or contradicted.
+3. A layer may still be unconfirmed, if it is forged or its run is not deterministic. Before a verdict, every result that may rest on it gets a rerun here.
+   A result is spared if it was made before that layer, or if its manifest is all confirmed. If the rerun gives no result, the exit status is 4.
+
+The last two are also done when a sweep ends, so they cover layers that another submitter has added meanwhile.
+
+A layer may name any seed. So its writer can still learn about a file that the scenario's guests read with a seed that you didn't ask for. To heed only
+requested seeds would make step 3 rerun every screened seed of an honest sweep whose range has moved on.
+
+**Tests.** In `tests/tests/stores.rs`: `a_guess_at_a_file_that_no_guest_reads_is_never_compared`, `a_sweep_runs_the_seed_of_a_layer_once_on_each_machine`
+and `a_changed_file_that_only_finished_seeds_read_is_found_on_any_machine`.
+
+**Cost.** A sweep or a hunt that is resumed with its scenario, on another machine or without its cache, first makes one run for each layer, one after another. With 2,000 small
+seeds in four layers that took 0.34 s in place of 0.30; a large scenario takes the time of its runs. The cache gains an empty file for each layer.

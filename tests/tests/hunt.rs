@@ -38,8 +38,10 @@ fn branches(result: &Value) -> Vec<&str> {
     result["branches"].as_array().unwrap().iter().map(|it| it.as_str().unwrap()).collect()
 }
 
+/// An undecided run is `failed` to scripts, but is not what a hunt has found.
 fn first_failure(bench: &Bench) -> Value {
-    results(bench).into_iter().find(|it| it["outcome"] == "failed").unwrap()
+    let mut results = results(bench).into_iter();
+    results.find(|it| it["outcome"] == "failed" && it["undecided"] == false).unwrap()
 }
 
 /// A hunt for a failure that no run has. It may still come upon another.

@@ -327,3 +327,192 @@ fn results_are_kept_when_the_head_is_mended_and_not_when_the_store_is_emptied() 
     bench.copy("old/seeds/2", "store/seeds/2");
     assert!(results().into_keys().eq([1]));
 }
+
+/// The seeds that have a result which `results` counts.
+fn counted(bench: &Bench) -> Vec<u64> {
+    let mut results = by_seed(&bench.tidelock("results store --json --all"));
+    results.retain(|_, it| it["state"] == "finished" || it["state"] == "screened");
+    results.into_keys().collect()
+}
+
+fn remove(bench: &Bench, folders: &[&str]) {
+    for folder in folders {
+        fs::remove_dir_all(bench.path("store").join(folder)).unwrap();
+    }
+}
+
+/// Overwrites every layer, and keeps its witness.
+fn damage_layers(bench: &Bench) {
+    bench.files("store/inputs").iter().for_each(|layer| fs::write(layer, "rotten").unwrap());
+}
+
+#[test]
+fn a_late_record_of_old_files_does_not_count_in_a_store_that_kept_its_head() {
+    for policy in ["", " --keep-failing-only"] {
+        let bench = checkouts(&[("a", "old")]);
+        bench.tidelock(&format!("{SWEEP} 1..2{policy}")).expect(0);
+        fs::rename(bench.path("store/seeds/2"), bench.path("late")).unwrap();
+        remove(&bench, &["inputs", "witnesses", "seeds"]);
+        bench.write("a/conf", "new");
+        bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+        // As a worker that had stalled would store it.
+        bench.copy("late", "store/seeds/2");
+        assert_eq!(counted(&bench), [1]);
+        damage_layers(&bench);
+        assert_eq!(counted(&bench), [1]);
+        bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
+        assert_eq!(counted(&bench), [1]);
+        bench.tidelock(&format!("{SWEEP} 1..2")).expect(0).says("2 passed");
+        bench.tidelock("fetch store --seed 2 --out run").expect(0);
+        assert_eq!(bench.output("run", "host", "stdout"), "new");
+        bench.tidelock("verify store").expect(0);
+    }
+}
+
+#[test]
+fn nor_does_a_screened_one_after_a_repair_has_forgotten_its_files() {
+    let bench = checkouts(&[("a", "old")]);
+    bench.tidelock(&format!("{SWEEP} 1..2 --keep-failing-only")).expect(0);
+    fs::rename(bench.path("store/seeds/2"), bench.path("late")).unwrap();
+    damage_layers(&bench);
+    bench.write("a/conf", "new");
+    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
+    bench.copy("late", "store/seeds/2");
+    assert_eq!(counted(&bench), [1]);
+    damage_layers(&bench);
+    assert_eq!(counted(&bench), [1]);
+}
+
+/// The scenario `a/s.yaml`, each of whose seeds prints one of four files.
+fn choosy() -> Bench {
+    let bench = Bench::default();
+    let script = "-c 'cat /scenario/$(($(od -An -N1 -tu1 /dev/urandom) % 4))'";
+    bench.write("a/s.yaml", alone("/bin/sh", script));
+    (0..4).for_each(|it| bench.write(&format!("a/{it}"), format!("old {it}")));
+    bench
+}
+
+#[test]
+fn results_outlast_their_layers_and_repairs_that_build_others() {
+    let bench = choosy();
+    bench.tidelock(&format!("{SWEEP} 1..12")).expect(0);
+    assert!(bench.files("store/inputs").len() > 1);
+    let results = || by_seed(&bench.tidelock("results store --json"));
+    let before = results();
+    let repair = || {
+        bench.tidelock("sweep --store store --rerun-percent 0 --verify").expect(0);
+        bench.tidelock("collect store").expect(0);
+        bench.tidelock("verify store").expect(0).says("12 runs");
+        assert_eq!(results(), before);
+    };
+    for _ in 0..2 {
+        damage_layers(&bench);
+        assert_eq!(results(), before);
+        repair();
+    }
+    remove(&bench, &["inputs", "witnesses"]);
+    bench.tidelock("verify store").expect(1).says("inputs lack");
+    repair();
+}
+
+#[test]
+fn a_screened_result_outlasts_a_layer_that_is_repaired_as_it_was() {
+    let bench = swept();
+    bench.tidelock(&format!("{SWEEP} 3 --keep-failing-only")).expect(0);
+    damage_layers(&bench);
+    assert_eq!(counted(&bench), [1, 2, 3]);
+    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
+    assert_eq!(counted(&bench), [1, 2, 3]);
+}
+
+#[test]
+fn a_repair_that_keeps_only_failures_brings_back_a_run_whose_record_is_damaged() {
+    let bench = checkouts(&[("a", "one")]);
+    bench.tidelock(&format!("{SWEEP} 1 --keep-failing-only")).expect(0);
+    let screening = bench.files("store/seeds/1");
+    bench.tidelock(&format!("{SWEEP} 1..4")).expect(0);
+    for file in [bench.files("store/seeds/1"), bench.files("store/seeds/2")].concat() {
+        if !screening.contains(&file) && file.extension().is_some_and(|it| it == "json") {
+            fs::write(file, "rotten").unwrap();
+        }
+    }
+    remove(&bench, &["seeds/3", "seeds/4"]);
+    bench.write(&format!("store/batches/0/3..4.6.{}", "0".repeat(64)), "rotten");
+    bench.tidelock("collect store").expect(0);
+    let repair = bench.tidelock(&format!("{SWEEP} 5 --verify --keep-failing-only"));
+    repair.expect(0).says("4 passed, 1 screened");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("4 runs");
+}
+
+/// Adds a layer, which says that the run of `seed` has read `text` at `path`.
+fn forge_layer(bench: &Bench, seed: u64, path: &str, text: &str) {
+    let hash = blake3::hash(text.as_bytes()).to_string();
+    let layer = json!({ "seeds": [seed], "listing": { path: { "content": { "blake3": hash } } } });
+    let sealed = format!("{layer}\n\"{}\"\n", blake3::hash(layer.to_string().as_bytes()));
+    bench.write(&format!("store/contents/{hash}"), zstd::encode_all(text.as_bytes(), 1).unwrap());
+    let layers = bench.files("store/inputs");
+    fs::write(layers[0].with_file_name(format!("{}.json", layers.len())), sealed).unwrap();
+}
+
+#[test]
+fn a_guess_at_a_file_that_no_guest_reads_is_never_compared() {
+    let [right, wrong] = ["1234", "4321"].map(|guess| {
+        let bench = swept();
+        bench.write("a/pin", "1234");
+        forge_layer(&bench, 1, "/scenario/pin", guess);
+        let mut sweep = Command::new("strace");
+        sweep.args("-f -b execve -e trace=%file -o calls".split(' ')).arg(binary("tidelock"));
+        sweep.args(format!("{SWEEP} 1..4 --keep-failing-only --verify").split(' '));
+        sweep.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)).current_dir(bench.path(""));
+        let ended = execute(&mut sweep).expect(0);
+        let calls = fs::read_to_string(bench.path("calls")).unwrap();
+        assert!(calls.contains("s.yaml") && !calls.contains("pin\""));
+        (ended.stdout, bench.files("store").len())
+    });
+    assert_eq!(right, wrong);
+}
+
+#[test]
+fn a_sweep_runs_the_seed_of_a_layer_once_on_each_machine() {
+    let bench = swept();
+    let runs = || {
+        let mut sweep = Command::new("strace");
+        sweep.args("-f -b execve -e trace=execve -o calls".split(' ')).arg(binary("tidelock"));
+        sweep.args(format!("{SWEEP} 1..2").split(' ')).current_dir(bench.path(""));
+        execute(sweep.env("XDG_CACHE_HOME", bench.path(Bench::CACHE))).expect(0);
+        fs::read_to_string(bench.path("calls")).unwrap().contains("run-for-worker")
+    };
+    assert!(!runs());
+    fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+    assert_eq!([runs(), runs()], [true, false]);
+}
+
+#[test]
+fn a_changed_file_that_only_finished_seeds_read_is_found_on_any_machine() {
+    for policy in ["", " --keep-failing-only"] {
+        let bench = choosy();
+        let here = || bench.tidelock(&format!("{SWEEP} 1..12{policy}"));
+        let sweep = || {
+            fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+            here()
+        };
+        here().expect(0);
+        bench.write("a/3", "new 3");
+        here().expect(2).says("/scenario/3 was");
+        sweep().expect(2).says("/scenario/3 was");
+        bench.write("a/3", "old 3");
+        sweep().expect(0).says("0 run twice");
+
+        // Now no layer says which run has read it.
+        for path in bench.files("store/inputs") {
+            let text = fs::read_to_string(&path).unwrap();
+            let (_, rest) = text.lines().next().unwrap().split_once(']').unwrap();
+            let layer = format!("{{\"seeds\":[]{rest}");
+            fs::write(path, format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()))).unwrap();
+        }
+        sweep().expect(0);
+        bench.write("a/3", "new 3");
+        sweep().expect(2).says("/scenario/3 was");
+    }
+}

@@ -160,6 +160,20 @@ impl Listing {
         Ok(changes)
     }
 
+    /// The paths for which `now` gives another answer, each once.
+    pub fn differences(&self, now: &Self) -> Vec<Change> {
+        let mut changes = BTreeMap::new();
+        for (question, path, _) in self.iter().chain(now.iter()) {
+            let both = self.get(question, path).zip(now.get(question, path));
+            if let Some((before, now)) = both.filter(|(before, now)| before != now) {
+                let change =
+                    || Change { path: path.clone(), before: before.clone(), now: now.clone() };
+                changes.entry(path).or_insert_with(change);
+            }
+        }
+        changes.into_values().collect()
+    }
+
     /// For a stranger's listing, which may name terabytes of holes that came with it.
     pub fn require_few_holes(&self, source: &Source) -> Result<()> {
         let mut holes = 0u64;

@@ -1,16 +1,21 @@
 //! A run's folder as one compressed stream: the manifest, and then the bytes of each file that it
 //! lists. Names come from the manifest alone, which refuses any that leads out of the folder.
+//!
+//! A file in `hosts/` comes in the pieces of its checksum, each after the length of the hole before it.
+//! So holes take no time, and all that does take time to unpack is paid for by the archive's size.
 
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory};
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 
 use tidelock_trace::layout::{self, MANIFEST};
 use tidelock_trace::{FileHasher, Manifest, Stored};
 use tidelock_untrusted::{Sparse, budget, invalid};
+
+use crate::Error;
 
 /// So a file that is compressed already may shrink to a quarter, and no further.
 const WEIGHT_OF_COMPRESSED: u64 = 32;
@@ -18,30 +23,45 @@ const WEIGHT_OF_COMPRESSED: u64 = 32;
 /// pays for some more, so padding comes before what it pays for.
 const ROOM_FLOOR_BYTES: u64 = 1 << 30;
 const BLOCK_BYTES: u64 = 4096;
+/// Zeros that are not left out take no room, but time: so many count as one byte.
+const ZEROS_PER_BYTE: u64 = 8;
+/// Is set in the manifest's length. Earlier versions left out no holes.
+const SKIPS_HOLES: u64 = 1 << 63;
+const BUFFER_BYTES: u64 = 64 << 10;
 /// What one frame of padding pays for.
 const PADDING_STEP_BYTES: u64 = 16 << 20;
 
 pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, out: W) -> io::Result<W> {
     let (head, packed_bytes) = (manifest.to_bytes(), Cell::new(0));
     let mut out = Counting { inner: out, bytes: &packed_bytes };
-    out.write_all(&budget::pack(&[&(head.len() as u64).to_le_bytes(), &*head].concat(), 1)?)?;
+    let length = head.len() as u64 | SKIPS_HOLES;
+    out.write_all(&budget::pack(&[&length.to_le_bytes(), &*head].concat(), 1)?)?;
     let mut room = Room::for_names_in(manifest);
     pad(&mut out, ROOM_FLOOR_BYTES, room.bytes)?;
     let mut encoder = zstd::Encoder::new(out, 1)?;
-    let mut buffer = vec![0; 64 << 10];
     for (path, stored) in &manifest.files {
         let &Stored::File { bytes, .. } = stored else { continue };
-        let mut file = File::open(folder.join(path))?.take(bytes);
+        let file = File::open(folder.join(path))?;
         let mut hasher = FileHasher::new(manifest.format, path);
-        while let count @ 1.. = file.read(&mut buffer)? {
-            room.add(hasher.count(), &buffer[..count]);
+        let mut buffer = vec![0; hasher.piece_bytes().unwrap_or(BUFFER_BYTES).min(bytes) as usize];
+        while let start = hasher.count()
+            && start < bytes
+        {
+            if hasher.piece_bytes().is_some() {
+                hasher.skip_hole(&file, bytes);
+                encoder.write_all(&(hasher.count() - start).to_le_bytes())?;
+            }
+            let length = (bytes - hasher.count()).min(buffer.len() as u64);
+            let piece = &mut buffer[..length as usize];
+            file.read_exact_at(piece, hasher.count())?;
+            room.add(hasher.count(), piece);
             if !room.is_paid_by(packed_bytes.get()) {
                 let mut out = encoder.finish()?;
-                pad(&mut out, ROOM_FLOOR_BYTES, room.bytes)?;
+                pad(&mut out, ROOM_FLOOR_BYTES, room.due())?;
                 encoder = zstd::Encoder::new(out, 1)?;
             }
-            hasher.update(&buffer[..count]);
-            encoder.write_all(&buffer[..count])?;
+            hasher.update(piece);
+            encoder.write_all(piece)?;
         }
         require_checksum(path, hasher, stored)?;
     }
@@ -64,6 +84,8 @@ fn pad(out: &mut Counting<impl Write>, floor_bytes: u64, unpacked_bytes: u64) ->
 /// What a run takes on the disk, where blocks of zeros are holes.
 struct Room {
     bytes: u64,
+    /// With the zeros that had to be unpacked.
+    unpacked_bytes: u64,
     /// In the current file.
     last_counted_block: Option<u64>,
 }
@@ -76,12 +98,17 @@ impl Room {
             let shared = path.split('/').zip(previous.split('/')).take_while(|it| it.0 == it.1);
             (path.split('/').count() - shared.count()) as u64
         });
-        Self { bytes: new_names.sum::<u64>() * BLOCK_BYTES, last_counted_block: None }
+        Self {
+            bytes: new_names.sum::<u64>() * BLOCK_BYTES,
+            unpacked_bytes: 0,
+            last_counted_block: None,
+        }
     }
 
     /// The result doesn't depend on how a file is cut into pieces.
     fn add(&mut self, mut offset: u64, mut piece: &[u8]) {
         self.last_counted_block.take_if(|_| offset == 0);
+        self.unpacked_bytes += piece.len() as u64;
         while !piece.is_empty() {
             let length = piece.len().min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize);
             let block = Some(offset / BLOCK_BYTES);
@@ -94,8 +121,12 @@ impl Room {
         }
     }
 
+    fn due(&self) -> u64 {
+        self.bytes.max(self.unpacked_bytes / ZEROS_PER_BYTE)
+    }
+
     fn is_paid_by(&self, packed_bytes: u64) -> bool {
-        self.bytes <= budget::limit(ROOM_FLOOR_BYTES, packed_bytes)
+        self.due() <= budget::limit(ROOM_FLOOR_BYTES, packed_bytes)
     }
 }
 
@@ -133,22 +164,27 @@ impl<R: Read> Read for Counting<'_, R> {
     }
 }
 
-/// `packed` is known to be at least `known_bytes` long. Gives the manifest, and the stream of the
-/// files that it lists.
-pub fn open(packed: impl Read, known_bytes: u64) -> io::Result<(Manifest, impl Read)> {
-    let (mut stream, mut length) = (Damaging(budget::decoder(packed)?), [0; 8]);
-    let limit = budget::document_limit(known_bytes);
-    stream.read_exact(&mut length).map_err(damage)?;
-    let head = budget::read_at_most(stream.by_ref().take(u64::from_le_bytes(length)), limit)?;
-    Ok((Manifest::from_bytes(&head).map_err(invalid)?, stream))
+/// `packed` is known to be at least `known_bytes` long. Gives the manifest, whether holes are left
+/// out, and the stream of the files that it lists.
+pub fn open(packed: impl Read, known_bytes: u64) -> io::Result<(Manifest, bool, impl Read)> {
+    let mut stream = Damaging(budget::decoder(packed)?);
+    let (length, limit) = (read_number(&mut stream)?, budget::document_limit(known_bytes));
+    let head = budget::read_at_most(stream.by_ref().take(length & !SKIPS_HOLES), limit)?;
+    Ok((Manifest::from_bytes(&head).map_err(invalid)?, length & SKIPS_HOLES != 0, stream))
+}
+
+fn read_number(stream: &mut impl Read) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    stream.read_exact(&mut bytes).map_err(damage).map(|()| u64::from_le_bytes(bytes))
 }
 
 /// `folder` must be empty. Links are made last, so nothing is ever written through one.
 pub fn unpack(packed: impl Read, known_bytes: u64, folder: &Path) -> io::Result<Manifest> {
     let packed_bytes = Cell::new(0);
-    let (manifest, stream) = open(Counting { inner: packed, bytes: &packed_bytes }, known_bytes)?;
-    let mut stream = BufReader::with_capacity(64 << 10, stream);
-    match write_files(&manifest, &mut stream, &packed_bytes, folder) {
+    let (manifest, skips_holes, stream) =
+        open(Counting { inner: packed, bytes: &packed_bytes }, known_bytes)?;
+    let mut stream = BufReader::with_capacity(BUFFER_BYTES as usize, stream);
+    match write_files(&manifest, skips_holes, &mut stream, &packed_bytes, folder) {
         // The folder was empty, so it is the manifest's names that clash.
         Err(error) if matches!(error.kind(), AlreadyExists | NotADirectory | InvalidFilename) => {
             return Err(invalid(error));
@@ -166,12 +202,17 @@ pub fn unpack(packed: impl Read, known_bytes: u64, folder: &Path) -> io::Result<
 /// `packed_bytes` says how much of the archive has been read for `stream`.
 fn write_files(
     manifest: &Manifest,
+    skips_holes: bool,
     mut stream: impl BufRead,
     packed_bytes: &Cell<u64>,
     folder: &Path,
 ) -> io::Result<()> {
     let require_paid = |room: &Room| match room.is_paid_by(packed_bytes.get()) {
         true => Ok(()),
+        false if !skips_holes && room.due() > room.bytes => Err(io::Error::other(Error::refused(
+            "a run in an earlier format has too many zeros to unpack",
+            "fetch it with the version of Tidelock that made it",
+        ))),
         false => Err(invalid("its files are out of all proportion to its size")),
     };
     let mut room = Room::for_names_in(manifest);
@@ -185,14 +226,30 @@ fn write_files(
             Stored::File { bytes, .. } => {
                 let (file, mut hasher) =
                     (File::create_new(path)?, FileHasher::new(manifest.format, name));
-                let (mut from, mut to) = (stream.by_ref().take(bytes), Sparse::new(&file));
-                while let piece @ [_, ..] = from.fill_buf()? {
-                    room.add(hasher.count(), piece);
-                    require_paid(&room)?;
-                    hasher.update(piece);
-                    to.write_all(piece)?;
-                    let length = piece.len();
-                    from.consume(length);
+                let (mut to, piece_bytes) =
+                    (Sparse::new(&file), hasher.piece_bytes().filter(|_| skips_holes));
+                while hasher.count() < bytes {
+                    if let Some(piece_bytes) = piece_bytes {
+                        let hole = read_number(&mut stream)?;
+                        if hole > bytes - hasher.count() || !hole.is_multiple_of(piece_bytes) {
+                            return Err(invalid(format!("{name} has no such hole")));
+                        }
+                        hasher.skip(hole);
+                        to.skip(hole);
+                    }
+                    let length = (bytes - hasher.count()).min(piece_bytes.unwrap_or(bytes));
+                    let mut from = stream.by_ref().take(length);
+                    while let piece @ [_, ..] = from.fill_buf()? {
+                        room.add(hasher.count(), piece);
+                        require_paid(&room)?;
+                        hasher.update(piece);
+                        to.write_all(piece)?;
+                        let length = piece.len();
+                        from.consume(length);
+                    }
+                    if from.limit() > 0 {
+                        break;
+                    }
                 }
                 require_checksum(name, hasher, stored)?;
                 to.flush()?;
@@ -225,6 +282,6 @@ impl<R: Read> Read for Damaging<R> {
 }
 
 fn damage(error: io::Error) -> io::Error {
-    let is_the_stores = error.get_ref().is_some_and(|cause| cause.is::<crate::Error>());
+    let is_the_stores = error.get_ref().is_some_and(|cause| cause.is::<Error>());
     if is_the_stores { error } else { invalid(error) }
 }

@@ -36,6 +36,9 @@ pub(crate) struct AttemptRecord {
     pub sweep: Hash,
     /// That of the sweep's head. Earlier versions had none.
     pub start: Option<u64>,
+    /// The mark of the layers that the run was made with. Earlier versions had none, nor has a record
+    /// that doesn't come from a run.
+    pub layers: Option<Hash>,
     #[serde(flatten)]
     pub run: RunName,
     pub attempt: AttemptId,

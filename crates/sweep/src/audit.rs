@@ -35,7 +35,7 @@ impl Sweep {
         progress: &dyn Fn(usize, usize),
     ) -> Result<Audit> {
         let mut audit = Audit::default();
-        let mut layers = audit.unless_damaged(Layers::read(self, None).await)?;
+        let mut layers = audit.unless_damaged(Layers::read(self).await)?;
         for hash in layers.iter().flat_map(Layers::contents) {
             let checked = contents::check(&self.store, hash).await;
             audit.inputs += audit.unless_damaged(checked)?.iter().count();

@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidelock_inputs::{ContentFolder, Hash, Listing, Name, Source};
+use tidelock_inputs::{ContentFolder, Hash, Listing, Name};
 use tidelock_protocol::lower::Question;
 use tidelock_untrusted::Directory;
 use tokio::sync::Mutex;
 
 use crate::contents::{self, PARALLEL_FILES};
 use crate::error::cannot;
-use crate::layers::{Layer, Layers, Origin};
+use crate::layers::{Layer, Layers};
+use crate::origin::{Origin, confirmed};
 use crate::{History, Result, RunName, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
@@ -31,6 +32,7 @@ pub(crate) struct Bundle {
     pub cache: PathBuf,
     /// Whether the cache may have the files of other stores.
     is_shared: bool,
+    origin: Option<Origin>,
     state: Mutex<State>,
 }
 
@@ -38,8 +40,14 @@ struct State {
     layers: Layers,
     /// The files that are known to be intact in the cache.
     cached: BTreeSet<Hash>,
-    /// The last listing all of whose files were in the cache.
-    ready: Option<Arc<Listing>>,
+    ready: Option<Ready>,
+}
+
+/// The last listing all of whose files were in the cache.
+struct Ready {
+    listing: Arc<Listing>,
+    /// What it was made of: the layers' listing, and what the origin's guests had seen.
+    sources: Vec<Arc<Listing>>,
 }
 
 impl Bundle {
@@ -50,10 +58,13 @@ impl Bundle {
         origin: Option<Origin>,
     ) -> Result<Self> {
         let layers = match origin {
-            Some(_) => Layers::read(sweep, origin).await?,
+            Some(_) => Layers::read(sweep).await?,
             // Of a thousand workers that join at once, most may never get a job.
-            None => Layers::unread(sweep, None).await?,
+            None => Layers::unread(sweep),
         };
+        if let Some(origin) = &origin {
+            confirmed(&layers.listing, &origin.seen(), sweep)?;
+        }
         // The cache may be part of a store that came from elsewhere, where this could be a link.
         let made = std::fs::create_dir_all(cache)
             .and_then(|()| Directory::open(cache)?.make_directory(CONTENTS));
@@ -63,26 +74,43 @@ impl Bundle {
             sweep: sweep.clone(),
             cache: cache.join(CONTENTS),
             is_shared,
+            origin,
             state: state.into(),
         })
     }
 
-    /// A listing whose contents are all in the cache.
+    /// What guests are shown. Its contents are all in the cache.
     pub async fn listing(&self) -> Result<Arc<Listing>> {
         let state = &mut *self.state.lock().await;
         if state.ready.is_none() {
             state.layers.refresh().await?;
         }
-        if state.ready.as_ref().is_none_or(|ready| !Arc::ptr_eq(ready, &state.layers.listing)) {
-            let (needed, folder) = (state.layers.contents(), ContentFolder::create(&self.cache)?);
-            let missing: Vec<Hash> = needed.difference(&state.cached).copied().collect();
-            let download =
-                |hash| contents::download(&self.sweep.store, hash, folder.clone(), self.is_shared);
-            let downloads = stream::iter(missing).map(download);
-            downloads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
-            (state.cached, state.ready) = (needed, Some(state.layers.listing.clone()));
+        let (stored, seen) = (&state.layers.listing, self.origin.as_ref().map(Origin::seen));
+        let sources = Vec::from_iter([stored].into_iter().chain(&seen).cloned());
+        if let Some(ready) = &state.ready
+            && ready.sources.iter().map(Arc::as_ptr).eq(sources.iter().map(Arc::as_ptr))
+        {
+            return Ok(ready.listing.clone());
         }
-        Ok(state.layers.listing.clone())
+        let listing = match seen {
+            Some(seen) => confirmed(stored, &seen, &self.sweep)?.into(),
+            None => stored.clone(),
+        };
+        let needed = listing.contents().into_keys().chain(self.sweep.definition.files());
+        let (needed, folder) = (BTreeSet::from_iter(needed), ContentFolder::create(&self.cache)?);
+        let missing: Vec<Hash> = needed.difference(&state.cached).copied().collect();
+        let download =
+            |hash| contents::download(&self.sweep.store, hash, folder.clone(), self.is_shared);
+        let downloads = stream::iter(missing).map(download);
+        downloads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+        (state.cached, state.ready) = (needed, Some(Ready { listing: listing.clone(), sources }));
+        Ok(listing)
+    }
+
+    /// As the store has them now.
+    pub async fn layers(&self) -> Result<Layers> {
+        let layers = &mut self.state.lock().await.layers;
+        layers.refresh().await.map(|()| layers.clone())
     }
 
     /// It changes whenever the store turns out to have other layers than those that were read.
@@ -90,12 +118,13 @@ impl Bundle {
         self.state.lock().await.layers.held.generation
     }
 
-    /// Whether the store still has every layer that runs have been given since that `generation`.
-    pub async fn is_still(&self, generation: u64) -> Result<bool> {
+    /// A mark that covers every layer that runs have been given since that `generation`. `None` if the
+    /// store no longer has them all.
+    pub async fn mark_since(&self, generation: u64) -> Result<Option<Hash>> {
         let held = self.state.lock().await.layers.held.clone();
         let is_stored = held.is_stored(&self.sweep).await?;
         self.state.lock().await.ready.take_if(|_| !is_stored);
-        Ok(is_stored && held.generation == generation)
+        Ok((is_stored && held.generation == generation).then(|| held.mark()))
     }
 
     /// Reads the cache, which anybody may have cleaned. Returns whether it has lost any file, which
@@ -135,9 +164,10 @@ impl Bundle {
         self.state.lock().await.layers.disagreement(seen).await
     }
 
-    /// Adds what `run` on this machine has seen of `source`. That is the only way by
+    /// Adds what `run` on this machine has seen of the origin. That is the only way by
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
-    pub async fn add(&self, run: &RunName, seen: &Listing, source: &Source) -> Result<()> {
+    pub async fn add(&self, run: &RunName, seen: &Listing, origin: &Origin) -> Result<()> {
+        origin.saw(seen)?;
         let layers = &mut self.state.lock().await.layers;
         let beyond = |layers: &Layers| {
             Some(seen.beyond(&layers.listing)).filter(|news| *news != Listing::default())
@@ -146,11 +176,13 @@ impl Bundle {
             layers.refresh().await?;
         }
         while let Some(listing) = beyond(layers) {
-            Listing::clone(&layers.listing).merge(&listing)?;
-            contents::put_all(&self.sweep.store, &listing, source).await?;
+            confirmed(&layers.listing, seen, &self.sweep)?;
+            contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
             let mut layer = Layer { listing, ..Layer::default() };
             layer.add_run(run);
+            let number = layers.each.len();
             layers.push(&layer).await?;
+            origin.remember_confirmed(layers, &self.sweep, number);
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ use crate::batch;
 use crate::history::{CheckLevel, Entry, History};
 use crate::records::Reading;
 use crate::store::Object;
-use crate::{Result, RunResult, State, Survey, Sweep, traces};
+use crate::{Result, State, Survey, Sweep, traces};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Collected {
@@ -39,16 +39,15 @@ impl Sweep {
         let mut reading = self.read_leftovers().await?;
         let (parts, mut has_stored) = (parts_in(&reading), false);
         for history in reading.survey.values() {
-            let Some((whole, result)) = history.copies().last() else { continue };
+            let Some(entry) = history.entries.iter().rfind(|it| it.has_trace) else { continue };
+            let Some((whole, _)) = entry.result() else { continue };
             let parts = parts.get(&whole.seed).into_iter().flatten();
             let named = history.entries.iter().filter_map(Entry::result);
             let named = named.filter(|(_, it)| !it.parts.is_empty()).map(|(copy, _)| copy);
             let copies = parts.map(|(copy, _)| *copy).chain(named);
             let last = copies.filter(|copy| copy.is_like(whole)).map(|copy| copy.attempt).max();
             if let Some(last) = last.filter(|&last| last > whole.attempt) {
-                tolerate_damage(
-                    self.store_again(history, whole, result, AttemptId::after(last)).await,
-                )?;
+                tolerate_damage(self.store_again(entry, AttemptId::after(last)).await)?;
                 has_stored = true;
             }
         }
@@ -65,18 +64,13 @@ impl Sweep {
         Ok(())
     }
 
-    async fn store_again(
-        &self,
-        history: &History,
-        whole: RunCopy,
-        result: &RunResult,
-        attempt: AttemptId,
-    ) -> Result<()> {
+    async fn store_again(&self, entry: &Entry, attempt: AttemptId) -> Result<()> {
+        let Some((whole, result)) = entry.result() else { return Ok(()) };
         for &part in &result.parts {
             let bytes = traces::get_part(&self.store, whole, part).await?;
             self.store.put(&RunCopy { attempt, ..whole }.key(part.hash), bytes.into()).await?;
         }
-        self.add_record(&history.name, attempt, Event::Ran(result.clone())).await.map(drop)
+        self.put_record(&AttemptRecord { attempt, ..entry.record.clone() }).await.map(drop)
     }
 
     /// Stores these entries of one batch as a new and later one.
@@ -109,8 +103,8 @@ impl Sweep {
             let parts = parts.get(&history.name.seed).into_iter().flatten();
             doomed.extend(parts.filter(|(copy, _)| history.can_spare(*copy)).map(|it| it.1));
             // A damaged object is kept only as evidence that a record was lost, which stops
-            // mattering once the run has a result.
-            if matches!(history.state(), State::Finished(_) | State::Screened(_)) {
+            // mattering once the run has a trace.
+            if matches!(history.state(), State::Finished(_)) {
                 doomed.extend(history.damaged_objects.iter().map(|object| &**object));
             }
         }
@@ -137,24 +131,6 @@ impl Sweep {
         }
         let survey = self.read_objects(keys, &reading.objects, CheckLevel::Thorough).await?;
         Ok(Reading { survey, objects: reading.objects })
-    }
-
-    /// Deletes the entries that `is_void`, and keeps those that share a batch with them.
-    pub(crate) async fn forget(
-        &self,
-        survey: &Survey,
-        is_void: impl Fn(&Entry, &History) -> bool,
-    ) -> Result<()> {
-        let mut doomed = Vec::new();
-        for entries in by_object(survey).into_values() {
-            let rest = entries.iter().filter(|(entry, history)| !is_void(entry, history));
-            let rest: Vec<&Entry> = rest.map(|(entry, _)| *entry).collect();
-            if rest.len() < entries.len() {
-                self.store_batch_again(&rest).await?;
-                doomed.push(&*entries[0].0.object);
-            }
-        }
-        self.delete_all(&doomed).await
     }
 
     /// Deletes the records of a run's failed attempts, so that it is tried afresh: `all` of them, or

@@ -24,7 +24,7 @@ pub(crate) struct PendingCommit<'a> {
     job: &'a Job,
     attempt: AttemptId,
     /// That of the bundle, before the first run.
-    generation: u64,
+    pub generation: u64,
     batch: Vec<(AttemptRecord, Vec<u8>)>,
     /// A run that gets objects of its own, and so is the job's last.
     single: Option<Single>,
@@ -71,7 +71,7 @@ impl<'a> PendingCommit<'a> {
         let manifest = blocking(move || Manifest::read(&out)).await?;
         if let Some(origin) = &self.runner.origin {
             let seen = traces::inputs_of(&manifest)?;
-            self.runner.bundle.add(run, &seen, &origin.source).await?;
+            self.runner.bundle.add(run, &seen, origin).await?;
         }
         let moments = self.moments(&finished).await?;
         let mut record = self.record(&finished, &manifest, moments);
@@ -148,23 +148,22 @@ impl<'a> PendingCommit<'a> {
 
     /// Stores the runs. Adds to `done` the keys of their records, and jobs for the reruns that are
     /// now due.
-    pub async fn commit(self, done: &mut Done) -> Result<()> {
+    pub async fn commit(mut self, done: &mut Done) -> Result<()> {
         let (sweep, mut records) = (&self.runner.sweep, Vec::new());
-        let is_outdated = async |done: &mut Done| {
-            let is_outdated = !self.runner.bundle.is_still(self.generation).await?;
-            if is_outdated {
+        let mark = async |done: &mut Done| {
+            let mark = self.runner.bundle.mark_since(self.generation).await?;
+            if mark.is_none() {
                 warn!(
                     seed = self.job.first_seed(),
                     "the store's inputs have changed; starting again"
                 );
                 done.next = vec![Job { is_fresh: false, ..self.job.clone() }];
             }
-            Result::Ok(is_outdated)
+            Result::Ok(mark)
         };
         if !self.batch.is_empty() {
-            if is_outdated(done).await? {
-                return Ok(());
-            }
+            let Some(mark) = mark(done).await? else { return Ok(()) };
+            self.batch.iter_mut().for_each(|(record, _)| record.layers = Some(mark));
             done.records.push(batch::put(&sweep.store, &self.batch).await?);
             for (record, packed) in self.batch {
                 counter!("tidelock_stored_bytes_total").increment(packed.len() as u64);
@@ -177,12 +176,10 @@ impl<'a> PendingCommit<'a> {
                 Some(((out, it), copy)) => traces::upload(&sweep.store, copy, out, it).await?,
                 None => Vec::new(),
             };
-            if is_outdated(done).await? {
-                return Ok(());
-            }
+            let Some(mark) = mark(done).await? else { return Ok(()) };
+            record.layers = Some(mark);
             complete(&mut record, parts);
-            done.records
-                .push(sweep.add_record(&record.run, record.attempt, record.event.clone()).await?);
+            done.records.push(sweep.put_record(&record).await?);
             records.push(record);
             blocking(move || drop(folder)).await;
         }

@@ -10,7 +10,7 @@ use tidelock_protocol::lower::Question;
 use tidelock_runner::{Attempt, VERSION, source_of};
 use tidelock_scenario::{Course, Scenario};
 
-use crate::layers::Origin;
+use crate::origin::Origin;
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,8 +71,7 @@ impl Proposal {
             processes,
             inputs,
         };
-        let origin = Origin::new(definition.path.clone(), source);
-        origin.vouch_for(&definition.inputs);
+        let origin = Origin::new(definition.path.clone(), source, definition.inputs.clone());
         Ok(Self { definition, origin, files })
     }
 }

@@ -53,7 +53,7 @@ pub(crate) fn jobs<'a>(
     for (history, job) in histories.filter_map(|it| Some((it, it.job(policy)?))) {
         let is_plain = job.purpose == Purpose::Run && !history.has_failed_attempts();
         let block = job.first_seed() / BLOCK_SEEDS;
-        match jobs.last_mut().filter(|_| is_open && is_plain) {
+        match jobs.last_mut().filter(|last| is_open && is_plain && last.policy == job.policy) {
             Some(last) if last.tasks.len() < size && last.first_seed() / BLOCK_SEEDS == block => {
                 last.tasks.extend(job.tasks);
             }

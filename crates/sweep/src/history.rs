@@ -29,6 +29,8 @@ pub struct History {
     pub(crate) entries: Vec<Entry>,
     pub(crate) damage: Vec<Damage>,
     pub(crate) damaged_objects: Vec<Arc<Object>>,
+    /// Whole runs that don't count, because no layer has some file that they read. A repair adds it.
+    pub(crate) unlisted: Vec<Entry>,
 }
 
 /// Why a record, or the trace that it names, can't be used.
@@ -113,6 +115,8 @@ impl History {
         self.damaged_objects
             .retain(|known| other.damaged_objects.iter().all(|it| it.key != known.key));
         self.damaged_objects.extend(other.damaged_objects);
+        self.unlisted.retain(|known| other.unlisted.iter().all(|it| it.object != known.object));
+        self.unlisted.extend(other.unlisted);
         self.distrust_rotten_traces();
     }
 
@@ -201,13 +205,18 @@ impl History {
             State::Pending | State::Waiting(_) | State::SetAside(_) => Some(Need::Result),
             State::Screened(_) => {
                 let has_lost_a_trace = self.results().any(|result| !result.parts.is_empty());
-                (policy.keeps_passing || has_lost_a_trace).then_some(Need::Result)
+                (self.policy(*policy).keeps_passing || has_lost_a_trace).then_some(Need::Result)
             }
             State::Finished(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)
             }
         }
+    }
+
+    /// A record that can't be read may have named a trace, so the run's is kept whatever is `asked`.
+    pub(crate) fn policy(&self, asked: Policy) -> Policy {
+        Policy { keeps_passing: asked.keeps_passing || !self.damage.is_empty(), ..asked }
     }
 
     pub(crate) fn task(&self) -> Task {
@@ -222,7 +231,7 @@ impl History {
             }
             _ => Purpose::Run,
         };
-        Some(Job::new(vec![self.task()], purpose, policy))
+        Some(Job::new(vec![self.task()], purpose, self.policy(policy)))
     }
 
     pub(crate) fn has_failed_attempts(&self) -> bool {

@@ -91,6 +91,7 @@ impl Sweep {
             id,
             start: head.start,
             instance: head.instance(store).await?,
+            latest_provenance: Arc::default(),
             definition: Arc::new(Definition { path: head.scenario, ..definition }),
         })
     }

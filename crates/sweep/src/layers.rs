@@ -8,19 +8,21 @@
 //!
 //! Somebody may empty the store but for its head, or put an older copy in its place. Other layers can
 //! then take the same numbers. So whoever holds layers checks that the store still has those very
-//! objects, before it reads more and before it stores a result.
+//! objects, before it reads more and before it stores a result. And each layer has a *mark*, the hash
+//! of its answers and of all those before, by which a record says what it was made with
+//! (`provenance.rs`).
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelock_inputs::{Hash, Listing, Source};
+use tidelock_inputs::{Hash, Listing};
 
-use crate::identity::USE_ANOTHER;
 use crate::records::Objects;
 use crate::store::Object;
-use crate::{Error, Result, RunName, Sweep, blocking};
+use crate::{Error, Result, RunName, Sweep};
+
+const FORMER: &str = ".former";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layer {
@@ -44,72 +46,73 @@ impl Layer {
     pub fn runs(&self) -> impl Iterator<Item = RunName> {
         self.seeds.iter().map(|&seed| seed.into()).chain(self.branches.iter().cloned())
     }
+
+    fn mark_after(&self, mark: Hash) -> Hash {
+        if self.listing == Listing::default() {
+            return mark;
+        }
+        Hash::of(&serde_json::to_vec(&(mark, &self.listing)).expect("it is plain data"))
+    }
 }
 
-/// The scenario and its files, on the submitter's machine.
+/// An empty object for each layer, named by its number and its mark. Without it the loss of the last
+/// layer would leave no gap, and another version of its files could take its place.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Witness {
+    pub number: u64,
+    /// Earlier versions had none.
+    pub mark: Option<Hash>,
+    /// Whether a repair has since given that layer another mark.
+    pub is_former: bool,
+}
+
+impl Witness {
+    fn of_key(key: &str) -> Option<Self> {
+        let name = key.rsplit('/').next()?;
+        let mut fields = name.split('.');
+        let number = fields.next()?.parse::<u32>().ok()?.into();
+        let mark = fields.next().map(str::parse).transpose().ok()?;
+        Some(Self { number, mark, is_former: name.ends_with(FORMER) })
+    }
+
+    fn key(self, sweep: &Sweep) -> String {
+        let mark = self.mark.map(|mark| format!(".{mark}")).unwrap_or_default();
+        let suffix = if self.is_former { FORMER } else { "" };
+        format!("{}/{}{mark}{suffix}", witnesses(sweep), self.number)
+    }
+
+    async fn put(self, sweep: &Sweep) -> Result<()> {
+        sweep.store.put(&self.key(sweep), Default::default()).await
+    }
+}
+
 #[derive(Clone)]
-pub(crate) struct Origin {
-    pub scenario: PathBuf,
-    pub source: Source,
-    /// The hashes of the listings that have been found to match `source`. They stay trusted even if
-    /// a program is rebuilt afterwards.
-    vetted: Arc<Mutex<BTreeSet<Hash>>>,
-}
-
-impl Origin {
-    pub fn new(scenario: PathBuf, source: Source) -> Self {
-        Self { scenario, source, vetted: Arc::default() }
-    }
-
-    /// Trusts `listing` from now on.
-    pub fn vouch_for(&self, listing: &Listing) {
-        self.with_vetted(listing, |vetted, hash| vetted.insert(hash));
-    }
-
-    /// Fails unless `listing` matches this machine's files. Guests that run here can read this
-    /// machine, so they must never be given a file that somebody else put in the store: it could be
-    /// a program that reads our secrets, which we would then upload as inputs.
-    async fn vet(&self, listing: &Listing, sweep: &Sweep) -> Result<()> {
-        if self.with_vetted(listing, |vetted, hash| vetted.contains(&hash)) {
-            return Ok(());
-        }
-        let (theirs, source) = (listing.clone(), self.source.clone());
-        let changes = blocking(move || theirs.changes(&source)).await?;
-        if changes.is_empty() {
-            self.vouch_for(listing);
-            return Ok(());
-        }
-        let listed: String = changes.iter().take(20).map(|it| format!("\n  {it}")).collect();
-        Err(Error::refused(
-            format!("the sweep in {} was started with other files:{listed}", sweep.store),
-            format!("{USE_ANOTHER}, or leave out the scenario to go on with the stored files"),
-        ))
-    }
-
-    fn with_vetted(&self, listing: &Listing, act: fn(&mut BTreeSet<Hash>, Hash) -> bool) -> bool {
-        let hash = Hash::of(&serde_json::to_vec(listing).expect("it is plain data"));
-        act(&mut self.vetted.lock().unwrap_or_else(PoisonError::into_inner), hash)
-    }
-}
-
 pub(crate) struct Layers {
     sweep: Sweep,
-    origin: Option<Origin>,
     /// The definition's inputs, and all the layers so far.
     pub listing: Arc<Listing>,
+    pub each: Vec<Arc<Layer>>,
     pub held: Held,
+    /// As they were at the last refresh.
+    pub witnesses: Vec<Witness>,
 }
 
 /// Which layers a listing was made of.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Held {
     /// How often the store has turned out to have other layers.
     pub generation: u64,
     /// Each as it was listed before it was read.
     objects: Vec<Option<Object>>,
+    /// The sweep's ID, which stands for no layer at all, and then the mark of each.
+    pub marks: Vec<Hash>,
 }
 
 impl Held {
+    pub fn mark(&self) -> Hash {
+        *self.marks.last().expect("the first is always there")
+    }
+
     pub async fn is_stored(&self, sweep: &Sweep) -> Result<bool> {
         Ok(self.objects.is_empty() || self.is_among(&list_layers(sweep).await?))
     }
@@ -120,30 +123,39 @@ impl Held {
 }
 
 impl Layers {
-    /// With an `origin`, fails now or later if the store has other files than that.
-    pub async fn read(sweep: &Sweep, origin: Option<Origin>) -> Result<Self> {
-        let mut layers = Self::unread(sweep, origin).await?;
+    pub async fn read(sweep: &Sweep) -> Result<Self> {
+        let mut layers = Self::unread(sweep);
         layers.refresh().await.map(|()| layers)
     }
 
     /// Has only the definition's inputs until it is refreshed.
-    pub async fn unread(sweep: &Sweep, origin: Option<Origin>) -> Result<Self> {
-        let (listing, held) = Default::default();
-        let mut layers = Self { sweep: sweep.clone(), origin, listing, held };
-        layers.merge(&sweep.definition.inputs).await.map(|()| layers)
+    pub fn unread(sweep: &Sweep) -> Self {
+        Self {
+            sweep: sweep.clone(),
+            listing: sweep.definition.inputs.clone().into(),
+            each: Vec::new(),
+            held: Held { generation: 0, objects: Vec::new(), marks: vec![sweep.id] },
+            witnesses: Vec::new(),
+        }
     }
 
+    /// If a layer is damaged, it fails, and holds those before.
     pub async fn refresh(&mut self) -> Result<()> {
-        let (stored, listed) = Self::list_stored(&self.sweep).await?;
+        let (stored, listed, witnesses) = Self::list_stored(&self.sweep).await?;
         if !self.held.is_among(&listed) {
-            self.listing = self.sweep.definition.inputs.clone().into();
-            self.held = Held { generation: self.held.generation + 1, objects: Vec::new() };
+            let generation = self.held.generation + 1;
+            *self = Self::unread(&self.sweep);
+            self.held.generation = generation;
         }
+        self.witnesses = witnesses;
         while self.count() < stored {
             let key = self.next_key();
             let layer: Layer = self.sweep.store.get_claim(&key).await?;
-            self.merge(&layer.listing).await?;
+            let merged = Arc::make_mut(&mut self.listing).merge(&layer.listing);
+            merged.map_err(|_| Error::Damaged(key.clone()))?;
             self.held.objects.push(listed.get(&key).cloned());
+            self.held.marks.push(layer.mark_after(self.held.mark()));
+            self.each.push(layer.into());
         }
         Ok(())
     }
@@ -152,19 +164,27 @@ impl Layers {
     /// merges its layer instead.
     pub async fn push(&mut self, layer: &Layer) -> Result<()> {
         Listing::clone(&self.listing).merge(&layer.listing)?;
-        self.origin.iter().for_each(|origin| origin.vouch_for(&layer.listing));
-        self.sweep.store.claim(&self.next_key(), layer).await?;
-        let witness = format!("{}/{}", witnesses(&self.sweep), self.count());
-        self.sweep.store.put(&witness, Default::default()).await?;
+        let first = self.sweep.store.claim(&self.next_key(), layer).await?;
+        let mark = Some(first.mark_after(self.held.mark()));
+        Witness { number: self.count(), mark, is_former: false }.put(&self.sweep).await?;
         self.refresh().await
     }
 
-    async fn merge(&mut self, listing: &Listing) -> Result<()> {
-        if let Some(origin) = &self.origin {
-            origin.vet(listing, &self.sweep).await?;
+    /// After a repair, makes the witnesses agree with the layers.
+    pub async fn renew_witnesses(&self) -> Result<()> {
+        let due = (0..).zip(&self.held.marks[1..]);
+        let due = due.map(|(number, &it)| Witness { number, mark: Some(it), is_former: false });
+        let due = Vec::from_iter(due);
+        for witness in due.iter().filter(|it| !self.witnesses.contains(it)) {
+            witness.put(&self.sweep).await?;
         }
-        let merged = Arc::make_mut(&mut self.listing).merge(listing);
-        merged.map_err(|_| Error::Damaged(self.next_key()))
+        for &witness in self.witnesses.iter().filter(|it| it.mark.is_some() && !it.is_former) {
+            if due.get(witness.number as usize).is_some_and(|due| *due != witness) {
+                Witness { is_former: true, ..witness }.put(&self.sweep).await?;
+                self.sweep.store.delete(&witness.key(&self.sweep)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// How the bundle differs from what the runs of one seed saw.
@@ -197,15 +217,17 @@ impl Layers {
         Ok(Self::list_stored(sweep).await?.0)
     }
 
-    /// The same number, and the layers that are there.
-    async fn list_stored(sweep: &Sweep) -> Result<(u64, Objects)> {
+    /// The same number, and the layers and the witnesses that are there.
+    async fn list_stored(sweep: &Sweep) -> Result<(u64, Objects, Vec<Witness>)> {
         let witnesses = witnesses(sweep);
         let (layers, witnesses) =
             tokio::try_join!(list_layers(sweep), sweep.store.list(&witnesses))?;
-        let numbers = layers.values().chain(&witnesses).filter_map(|object| {
-            object.key.rsplit('/').next()?.trim_end_matches(".json").parse::<u32>().ok()
+        let witnesses = Vec::from_iter(witnesses.iter().filter_map(|it| Witness::of_key(&it.key)));
+        let numbers = layers.keys().filter_map(|key| {
+            key.rsplit('/').next()?.trim_end_matches(".json").parse::<u32>().ok()
         });
-        Ok((numbers.max().map_or(0, |last| u64::from(last) + 1), layers))
+        let last = numbers.map(u64::from).chain(witnesses.iter().map(|it| it.number)).max();
+        Ok((last.map_or(0, |last| last + 1), layers, witnesses))
     }
 
     pub fn key(sweep: &Sweep, number: u64) -> String {
@@ -216,7 +238,7 @@ impl Layers {
         Self::key(&self.sweep, self.count())
     }
 
-    fn count(&self) -> u64 {
+    pub fn count(&self) -> u64 {
         self.held.objects.len() as u64
     }
 }
@@ -230,8 +252,6 @@ fn folder(sweep: &Sweep) -> String {
     format!("inputs/{}", sweep.id)
 }
 
-/// An empty object for each layer. Without it the loss of the last layer would leave no gap, and
-/// another version of its files could take its place.
 fn witnesses(sweep: &Sweep) -> String {
     format!("witnesses/{}", sweep.id)
 }

@@ -24,7 +24,8 @@
 //!    object (`batch.rs`). A worker that dies half way leaves only parts that nothing names.
 //! 3. **Readers decide the result.** All the records of a run are its [`History`], which gives one
 //!    [`State`]. Records with equal digests are one result. Unequal digests are never merged or
-//!    chosen between: the run is reported as diverged (`history.rs`).
+//!    chosen between: the run is reported as diverged (`history.rs`). A record counts only if it
+//!    was made with the sweep's files (`provenance.rs`).
 //! 4. **The queue is only a hint.** A [`Submitter`] compares the store with the seeds that were
 //!    asked for, and queues what is missing. It keeps no state of its own, so it may die too, and
 //!    another can take over. It leaves an *order* in the store (`orders.rs`), from which the workers
@@ -54,8 +55,10 @@ mod layers;
 mod location;
 mod name;
 mod orders;
+mod origin;
 mod packing;
 mod permit;
+mod provenance;
 mod queue;
 mod records;
 mod recovery;

@@ -75,7 +75,8 @@ impl Sweep {
         let folders = [SEEDS, BATCHES].map(String::from);
         let reading = self.read_steadily(Reading::default(), &folders, wants, check_level);
         let mut survey = reading.await?.survey;
-        if let Some(Seeds(seeds)) = seeds {
+        if let Some(all @ Seeds(seeds)) = seeds {
+            spread_damage(&mut survey, all);
             survey.retain(|name, _| name.branches.is_empty() && seeds.contains(&name.seed));
             merge(&mut survey, seeds.iter().map(|&seed| History::of(seed.into())));
         }
@@ -191,9 +192,14 @@ impl Sweep {
         listed: &Objects,
         check_level: CheckLevel,
     ) -> Result<Survey> {
+        if keys.is_empty() {
+            return Ok(Survey::new());
+        }
+        let provenance = &self.provenance(|_| false).await?;
         let parallel = PARALLEL_READS / if check_level == CheckLevel::Quick { 1 } else { 8 };
-        let reads =
-            stream::iter(keys).map(|key| self.read_object(&listed[&key], listed, check_level));
+        let reads = stream::iter(keys).map(|key| async move {
+            self.sift(self.read_object(&listed[&key], listed, check_level).await?, provenance).await
+        });
         let (mut reads, mut survey) = (reads.buffer_unordered(parallel), Survey::new());
         while let Some(histories) = reads.try_next().await? {
             merge(&mut survey, histories);
@@ -203,12 +209,17 @@ impl Sweep {
 
     /// What one record object adds to the histories of its runs, found without a listing.
     pub(crate) async fn read_key(&self, key: &str) -> Result<Vec<History>> {
-        if let Some(batch) = BatchKey::parse(key) {
-            return self.read_batch(batch, None, CheckLevel::Quick).await;
-        }
-        let object = if seeds_of(key).is_some() { self.store.head(key).await? } else { None };
-        let object = object.ok_or_else(|| Error::Missing(key.into()))?;
-        self.read_object(&object, &Objects::new(), CheckLevel::Quick).await
+        let histories = if let Some(batch) = BatchKey::parse(key) {
+            self.read_batch(batch, None, CheckLevel::Quick).await?
+        } else {
+            let object = if seeds_of(key).is_some() { self.store.head(key).await? } else { None };
+            let object = object.ok_or_else(|| Error::Missing(key.into()))?;
+            self.read_object(&object, &Objects::new(), CheckLevel::Quick).await?
+        };
+        let entries = || histories.iter().flat_map(|history| &history.entries);
+        let provenance = self.provenance(|it| entries().all(|entry| it.has_mark_of(&entry.record)));
+        let provenance = provenance.await?;
+        self.sift(histories, &provenance).await
     }
 
     async fn read_object(

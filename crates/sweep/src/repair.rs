@@ -12,10 +12,9 @@ use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tracing::warn;
 
 use crate::attempt::{AttemptId, Event};
-use crate::history::Entry;
 use crate::layers::{Layer, Layers};
 use crate::sweep::PARALLEL_READS;
-use crate::{CheckLevel, Error, History, Proposal, Result, Runner, Seeds, Setup, Survey, Sweep};
+use crate::{CheckLevel, Error, Proposal, Result, Runner, Seeds, Setup, Survey, Sweep};
 use crate::{contents, traces};
 
 /// A store that lacks more layers than this has been forged, and is not repaired.
@@ -24,11 +23,12 @@ const MAX_LOST_LAYERS: usize = 100_000;
 impl Sweep {
     /// Reads every input, and repairs those that are missing or damaged.
     pub async fn repair_inputs(&self, setup: Setup<'_>) -> Result<()> {
+        self.definition.require_this_version()?;
         let layers = self.repair_layers().await?;
         let (proposal, cache) = (setup.proposal, setup.cache);
         let runner = Runner::new(self, setup).await?;
         let mut lost = BTreeSet::new();
-        for hash in Layers::read(self, None).await?.contents() {
+        for hash in Layers::read(self).await?.contents() {
             if unless_damaged(contents::check(&self.store, hash).await)?.is_none() {
                 lost.insert(hash);
             }
@@ -50,7 +50,7 @@ impl Sweep {
 
     /// Fails if `key` is one of the sweep's inputs, and is missing or damaged, or if a layer is.
     pub(crate) async fn check_input(&self, key: &str) -> Result<()> {
-        let inputs = Layers::read(self, None).await?.contents();
+        let inputs = Layers::read(self).await?.contents();
         match inputs.into_iter().find(|&hash| contents::key(hash) == key) {
             Some(hash) => contents::check(&self.store, hash).await,
             None => Ok(()),
@@ -88,23 +88,23 @@ impl Sweep {
         }
         let mut lost = self.seen_beyond(&known, &survey).await?;
         layers.push(lost.clone());
-        if !holes.is_empty() || lost != Layer::default() {
-            self.forget_screened(&survey).await?;
-        }
         for key in holes {
             warn!("repairing {key}");
             self.store.replace_claim(&key, &std::mem::take(&mut lost)).await?;
         }
         if lost != Layer::default() {
             warn!("repairing the list of the files that the runs read");
-            Layers::read(self, None).await?.push(&lost).await?;
+            Layers::read(self).await?.push(&lost).await?;
         }
+        Layers::read(self).await?.renew_witnesses().await?;
         Ok(layers)
     }
 
-    /// What the stored runs saw, and `known` doesn't say.
+    /// What the stored runs saw, and `known` doesn't say. Where two disagree, one that counts wins.
     async fn seen_beyond(&self, known: &Listing, survey: &Survey) -> Result<Layer> {
-        let copies = survey.values().flat_map(|it| it.copies().map(|copy| (&it.name, copy)));
+        let whole = survey.values().flat_map(|it| &it.entries).filter(|it| it.has_trace);
+        let entries = whole.chain(survey.values().flat_map(|it| &it.unlisted));
+        let copies = entries.filter_map(|it| Some((&it.record.run, it.result()?)));
         let reads = stream::iter(copies).map(async |(run, (copy, result))| {
             let seen = unless_damaged(traces::inputs(&self.store, copy, &result.parts).await)?;
             Result::Ok((run, seen.unwrap_or_default()))
@@ -113,22 +113,12 @@ impl Sweep {
         let mut known = known.clone();
         while let Some((run, seen)) = reads.try_next().await? {
             let news = seen.beyond(&known);
-            if news != Listing::default() {
-                known.merge(&news)?;
+            if news != Listing::default() && known.merge(&news).is_ok() {
                 lost.listing.merge(&news)?;
                 lost.add_run(run);
             }
         }
         Ok(lost)
-    }
-
-    /// A seed that was screened has no manifest, so nothing says any more which files it passed with.
-    async fn forget_screened(&self, survey: &Survey) -> Result<()> {
-        let is_screened = |entry: &Entry, history: &History| {
-            let has_no_trace = entry.record.result().is_some_and(|result| result.parts.is_empty());
-            has_no_trace && history.copies().next().is_none()
-        };
-        self.forget(survey, is_screened).await
     }
 
     async fn repair_from_cache(&self, lost: &mut BTreeSet<Hash>, cache: &Path) -> Result<()> {
@@ -161,7 +151,12 @@ impl Sweep {
         for layer in layers {
             for run in layer.runs() {
                 if layer.listing.contents().keys().any(|hash| lost.contains(hash)) {
-                    self.restore_listed(lost, &runner.dry_run(run).await?, proposal).await?;
+                    self.restore_listed(
+                        lost,
+                        &runner.dry_run(run, Default::default()).await?,
+                        proposal,
+                    )
+                    .await?;
                 }
             }
         }

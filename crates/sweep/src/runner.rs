@@ -14,20 +14,20 @@ use futures_util::future::OptionFuture;
 use metrics::histogram;
 use rustix::io::Errno;
 use tempfile::TempDir;
-use tidelock_inputs::Listing;
+use tidelock_inputs::{Hash, Listing};
 use tidelock_trace::Manifest;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use crate::admission::{Admission, JobSlot};
-use crate::attempt::{AttemptId, Event, FailedAttempt};
+use crate::attempt::{AttemptId, AttemptRecord, Event, FailedAttempt};
 use crate::backpressure::{Activity, Backpressure, JobCost};
 use crate::bundle::Bundle;
 use crate::commit::{FinishedRun, PendingCommit};
 use crate::dispatch::JOB_TIME;
 use crate::error::cannot;
-use crate::layers::Origin;
+use crate::origin::Origin;
 use crate::packing::Packing;
 use crate::permit::Permit;
 use crate::queue::{Job, Lane, Purpose, Queue, Task, WorkerId};
@@ -230,7 +230,12 @@ impl Runner {
                 (ending, took) => {
                     blocking(move || drop(folder)).await;
                     let ending = self.blame(&task.run, ending, slot).await?;
-                    self.record_failed_attempt(job, task, ending, took, done).await?;
+                    match self.bundle.mark_since(pending_commit.generation).await? {
+                        Some(mark) => {
+                            self.record_failed_attempt(job, task, ending, took, mark, done).await?;
+                        }
+                        None => done.next.push(job.part(&[task])),
+                    }
                 }
             }
         }
@@ -243,6 +248,7 @@ impl Runner {
         task: Task,
         ending: Ending,
         took: Duration,
+        mark: Hash,
         done: &mut Done,
     ) -> Result<()> {
         let is_unfit = matches!(ending, Ending::Unfit(_));
@@ -268,7 +274,9 @@ impl Runner {
             done.next.push(job.part(std::slice::from_ref(&task)));
         }
         if let Some(event) = event {
-            done.records.push(self.sweep.add_record(&task.run, AttemptId::new(), event).await?);
+            let record = self.sweep.record(task.run, AttemptId::new(), event);
+            let record = AttemptRecord { layers: Some(mark), ..record };
+            done.records.push(self.sweep.put_record(&record).await?);
         }
         Ok(())
     }
@@ -379,15 +387,17 @@ impl Runner {
             run,
             is_alone: self.is_alone,
             is_cold: false,
+            skips_checkers: false,
             packs: self.packing.is_on,
             out: out.into(),
         }
     }
 
-    /// Makes `run` with the origin's files alone, and stores nothing. Returns what its guests saw.
-    pub(crate) async fn dry_run(&self, run: RunName) -> Result<Listing> {
+    /// Makes `run` with `listing` and the origin's files, and stores nothing. Returns what its guests saw.
+    pub(crate) async fn dry_run(&self, run: RunName, listing: Arc<Listing>) -> Result<Listing> {
         let folder = self.scratch_folder()?;
-        let spec = self.spec(run, Arc::default(), &folder.path().join("run"));
+        let spec = self.spec(run, listing, &folder.path().join("run"));
+        let spec = RunSpec { skips_checkers: true, ..spec };
         match self.simulator.run(&spec, &self.admission.enter().await).await {
             Ending::Ran => traces::inputs_of(&Manifest::read(&spec.out)?),
             _ => Ok(Listing::default()),

@@ -9,7 +9,7 @@
 //! orders/HASH.json.withdrawn          says that they no longer are
 //! rebuilds/N                          says that a worker is building the queue again
 //! inputs/ID/N.json                    a layer: what the bundle has gained since
-//! witnesses/ID/N                      says that there is such a layer
+//! witnesses/ID/N.MARK                 says that there is such a layer; ends in .former after a repair
 //! contents/HASH                       a file that the bundle names, compressed
 //! seeds/SEED/HASH.json                an attempt record: a result, or why there is none
 //! seeds/SEED/ATTEMPT.DIGEST.HASH      a part of a run's archive
@@ -24,6 +24,7 @@ use tidelock_inputs::Hash;
 
 use crate::attempt::{AttemptId, AttemptRecord, Event, folder_of};
 use crate::identity::USE_ANOTHER;
+use crate::provenance::LatestProvenance;
 use crate::{Definition, Error, Result, RunName, Seeds, Store};
 
 pub(crate) const RANGES: &str = "ranges";
@@ -38,6 +39,7 @@ pub struct Sweep {
     /// Names the queue. It differs between any two stores, even if one is a copy of the other.
     pub instance: Hash,
     pub definition: Arc<Definition>,
+    pub(crate) latest_provenance: LatestProvenance,
 }
 
 impl Sweep {
@@ -63,7 +65,7 @@ impl Sweep {
     }
 
     pub(crate) fn record(&self, run: RunName, attempt: AttemptId, event: Event) -> AttemptRecord {
-        AttemptRecord { sweep: self.id, start: self.start, run, attempt, event }
+        AttemptRecord { sweep: self.id, start: self.start, layers: None, run, attempt, event }
     }
 
     /// A worker may go on writing for a while after its store has been emptied and used again.
@@ -71,15 +73,19 @@ impl Sweep {
         record.sweep == self.id && record.start.is_none_or(|start| Some(start) == self.start)
     }
 
-    /// Returns the record's key.
+    /// For an event that no file bears on. Returns the record's key.
     pub(crate) async fn add_record(
         &self,
         run: &RunName,
         attempt: AttemptId,
         event: Event,
     ) -> Result<String> {
-        let record = self.record(run.clone(), attempt, event);
-        let hash = self.store.put_json(&folder_of(run.seed, run.branch_id()), &record).await?;
+        self.put_record(&self.record(run.clone(), attempt, event)).await
+    }
+
+    pub(crate) async fn put_record(&self, record: &AttemptRecord) -> Result<String> {
+        let folder = folder_of(record.run.seed, record.run.branch_id());
+        let hash = self.store.put_json(&folder, record).await?;
         record.log();
         Ok(record.key(hash))
     }

@@ -33,6 +33,16 @@ impl FileHasher {
         Self { counts_zeros, ..Self::default() }
     }
 
+    /// The size of the aligned pieces that may be [skipped](Self::skip), if any may.
+    pub fn piece_bytes(&self) -> Option<u64> {
+        self.counts_zeros.then_some(PIECE_BYTES)
+    }
+
+    /// Takes whole pieces of zeros, in no time.
+    pub fn skip(&mut self, bytes: u64) {
+        (self.bytes, self.zeros) = (self.bytes + bytes, self.zeros + bytes);
+    }
+
     pub fn count(&self) -> u64 {
         self.bytes
     }
@@ -77,16 +87,21 @@ impl FileHasher {
         }
     }
 
-    /// Takes the first `bytes` of `file`. Reading a hole would fill Linux's cache with zeros.
+    /// Takes the whole pieces of a hole, if one comes next in the first `bytes` of `file`. Reading it
+    /// would fill Linux's cache with zeros.
+    pub fn skip_hole(&mut self, file: &File, bytes: u64) {
+        let data = match seek(file, SeekFrom::Data(self.bytes)) {
+            Err(Errno::NXIO) => bytes,
+            data => data.unwrap_or(self.bytes).clamp(self.bytes, bytes),
+        };
+        self.skip(data - data % PIECE_BYTES - self.bytes);
+    }
+
+    /// Takes the first `bytes` of `file`.
     pub(crate) fn read(&mut self, file: &File, bytes: u64) -> io::Result<()> {
         let mut buffer = vec![0; bytes.min(PIECE_BYTES) as usize];
         while self.bytes < bytes {
-            let data = match seek(file, SeekFrom::Data(self.bytes)) {
-                Err(Errno::NXIO) => bytes,
-                data => data.unwrap_or(self.bytes).clamp(self.bytes, bytes),
-            };
-            let hole = data - data % PIECE_BYTES - self.bytes;
-            (self.bytes, self.zeros) = (self.bytes + hole, self.zeros + hole);
+            self.skip_hole(file, bytes);
             let piece = &mut buffer[..(bytes - self.bytes).min(PIECE_BYTES) as usize];
             file.read_exact_at(piece, self.bytes)?;
             self.update(piece);

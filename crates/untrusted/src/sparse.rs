@@ -21,6 +21,11 @@ impl<'a> Sparse<'a> {
     pub fn new(file: &'a File) -> Self {
         Self { file, length: 0 }
     }
+
+    /// As if so many zeros were written.
+    pub fn skip(&mut self, bytes: u64) {
+        self.length += bytes;
+    }
 }
 
 impl Write for Sparse<'_> {

@@ -138,12 +138,13 @@ fn inside(bytes: Vec<u8>, edit: &mut Edit) -> Vec<u8> {
         };
         return frames.into_iter().flat_map(edit_frame).collect();
     }
-    // A packed run begins with the length of its manifest.
+    // A packed run begins with the length of its manifest, whose highest bit says how holes are stored.
     if let Some((length, rest)) = bytes.split_first_chunk()
-        && u64::from_le_bytes(*length) == rest.len() as u64
+        && let flag = u64::from_le_bytes(*length) ^ rest.len() as u64
+        && flag << 1 == 0
     {
         let rest = inside(rest.to_vec(), edit);
-        return [&(rest.len() as u64).to_le_bytes(), &*rest].concat();
+        return [&(rest.len() as u64 | flag).to_le_bytes(), &*rest].concat();
     }
     let text = String::from_utf8_lossy(&bytes);
     if let Some((body, _)) = text.rsplit_once(MANIFEST_SEAL) {

@@ -36,6 +36,7 @@ pub struct RunSpec {
     pub is_alone: bool,
     /// Whether it must be the first run of its process, so that no earlier one can bear on it.
     pub is_cold: bool,
+    pub skips_checkers: bool,
     /// Whether light hosts may share real processes.
     pub packs: bool,
     pub out: PathBuf,

@@ -42,6 +42,7 @@ struct Server {
 struct Setting {
     places: (PathBuf, Option<PathBuf>),
     branches: Vec<Branch>,
+    skips_checkers: bool,
     contents: ContentFolder,
     scenario: Scenario,
     /// This machine's files. For a container image, making it means unpacking that.
@@ -71,7 +72,9 @@ impl Server {
     }
 
     fn run(&mut self, spec: &RunSpec) -> Result<()> {
-        self.setting.take_if(|setting| setting.branches != spec.run.branches);
+        self.setting.take_if(|setting| {
+            setting.branches != spec.run.branches || setting.skips_checkers != spec.skips_checkers
+        });
         let setting = match &self.setting {
             Some(setting) => setting,
             None => self.setting.insert(Setting::new(spec, self.allows_checkers)?),
@@ -99,11 +102,12 @@ impl Setting {
         definition.course.branches.extend(&spec.run.branches);
         let mut scenario = definition.scenario(&contents)?;
         let origin = spec.origin.is_some().then(|| source_of(&scenario)).transpose()?;
-        if allows_checkers {
+        if allows_checkers && !spec.skips_checkers {
             scenario.allow_checkers();
         }
         let places = (spec.contents.clone(), spec.origin.clone());
-        Ok(Self { places, branches: spec.run.branches.clone(), contents, scenario, origin })
+        let (branches, skips_checkers) = (spec.run.branches.clone(), spec.skips_checkers);
+        Ok(Self { places, branches, skips_checkers, contents, scenario, origin })
     }
 
     fn source(&self, listing: &Listing) -> Source {

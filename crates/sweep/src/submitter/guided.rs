@@ -57,11 +57,13 @@ impl Submitter {
     pub async fn guided(
         sweep: &Sweep,
         queue: Arc<dyn Queue>,
-        local_runner: Runner,
+        mut local_runner: Runner,
         policy: Policy,
         guide: &RefCell<impl Guide>,
     ) -> Result<Self> {
         let sweep = sweep.patient();
+        local_runner.is_alone = true;
+        local_runner.confirm_layers().await?;
         let survey = sweep.survey_noting_rot(None).await?;
         let is_under_way = !survey.is_empty() || !sweep.store.list(RANGES).await?.is_empty();
         let mut submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;

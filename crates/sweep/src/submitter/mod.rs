@@ -84,12 +84,14 @@ impl Submitter {
     pub async fn attach(
         sweep: &Sweep,
         queue: Arc<dyn Queue>,
-        local_runner: Runner,
+        mut local_runner: Runner,
         seeds: &Seeds,
         mut policy: Policy,
         repairs_all: bool,
     ) -> Result<Self> {
         let sweep = sweep.patient();
+        local_runner.is_alone = true;
+        local_runner.confirm_layers().await?;
         let requested = sweep.requested().await?;
         let is_successor = requested.0.is_superset(&seeds.0);
         sweep.request(seeds).await?;
@@ -122,11 +124,10 @@ impl Submitter {
     async fn new(
         sweep: Sweep,
         queue: Arc<dyn Queue>,
-        mut local_runner: Runner,
+        local_runner: Runner,
         policy: Policy,
         mut survey: Survey,
     ) -> Result<Self> {
-        local_runner.is_alone = true;
         for history in survey.values_mut().filter(|history| history.is_postponed()) {
             sweep.reset_attempts(history, false).await?;
         }
@@ -225,14 +226,21 @@ impl Submitter {
     /// Adds to the survey all that the store has gained unheard, such as a stalled worker's late
     /// result. Only then does the survey give a verdict.
     pub async fn settle(&mut self) -> Result<()> {
+        // The store may have got other layers since these were read, and then they are judged afresh.
+        let provenance = self.sweep.provenance(|_| false).await?;
+        let entries = self.survey.values_mut().map(|history| &mut history.entries);
+        let dropped = entries.map(|it| it.extract_if(.., |it| !provenance.has_mark_of(&it.record)));
+        let is_outdated = dropped.flatten().count() > 0;
+        let known = if is_outdated { &Survey::new() } else { &self.survey };
         let wants = |seeds: RangeInclusive<u64>| {
             let first = self.survey.range(RunName::from(*seeds.start())..).next();
             self.is_guided() || first.is_some_and(|(name, _)| seeds.contains(&name.seed))
         };
-        let mut news = self.sweep.read_beyond(&self.survey, wants).await?.survey;
+        let mut news = self.sweep.read_beyond(known, wants).await?.survey;
         news.retain(|name, _| self.follows(name));
         records::merge(&mut self.survey, news.into_values());
-        self.sweep.require_current(false).await
+        self.sweep.require_current(false).await?;
+        self.local_runner.confirm_results(&mut self.survey, self.policy, &*self.queue).await
     }
 
     fn is_guided(&self) -> bool {
@@ -426,7 +434,8 @@ impl Submitter {
 
     /// Runs a seed here, where the bundle can grow as it goes.
     async fn run_locally(&self, run: &RunName) -> Result<History> {
-        let mut job = self.local_runner.origin.as_ref().map(|_| Job::run(run.clone(), self.policy));
+        let policy = self.survey[run].policy(self.policy);
+        let mut job = self.local_runner.origin.as_ref().map(|_| Job::run(run.clone(), policy));
         while let Some(again) = job {
             let (slot, mut done) = (self.local_runner.admission.enter().await, Done::default());
             self.local_runner.attempt(&again, 0, slot, &*self.queue, &mut done).await?;

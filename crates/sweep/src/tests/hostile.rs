@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 
 use tidelock_inputs::Hash;
-use tidelock_trace::{Digest, Manifest, Stored};
+use tidelock_trace::{Digest, FileHasher, Manifest, Stored};
 use tidelock_untrusted::budget;
 
 use super::{Fake, Fixture, POLICY, steady};
@@ -121,4 +122,40 @@ async fn only_parts_that_are_read_earn_a_budget_and_padding_is_no_repeat() {
     store.put(&copy.key(part.hash), bomb.into()).await.unwrap();
     assert!(!downloads(&[part, Part { hash: Hash::of(b"holes"), bytes: 1 << 40 }]).await);
     assert!(downloads(&upload(store, copy, run, manifest).await.unwrap()).await);
+}
+
+#[tokio::test]
+async fn zeros_are_unpacked_only_in_proportion_and_holes_not_at_all() {
+    let fixture = Fixture::current().await;
+    let (run, out) = (fixture.folder.path().join("run"), tempfile::tempdir().unwrap());
+    fixture.complete("1", POLICY, Fake(steady)).await;
+    fixture.sweep.fetch(1, None, &run).await.unwrap();
+    let honest = Manifest::read(&run).unwrap();
+    let with_file = |hasher: FileHasher| Manifest {
+        files: [("hosts/db".into(), hasher.finish())].into(),
+        ..honest.clone()
+    };
+    let hasher = || FileHasher::new(honest.format, "hosts/db");
+
+    let mut zeros = hasher();
+    zeros.skip(16 << 30);
+    let head = with_file(zeros).to_bytes();
+    let head = budget::pack(&[&(head.len() as u64).to_le_bytes(), &head[..]].concat(), 1).unwrap();
+    let bomb = [head, zstd::encode_all(&*vec![0; 64 << 20], 1).unwrap().repeat(256)].concat();
+    let refusal = unpack(&*bomb, 0, tempfile::tempdir().unwrap().path()).err().unwrap();
+    assert!(refusal.to_string().contains("too many zeros"), "{refusal}");
+
+    std::fs::create_dir_all(run.join("hosts")).unwrap();
+    let (file, mut sparse) = (std::fs::File::create(run.join("hosts/db")).unwrap(), hasher());
+    for (hole, piece) in [(1 << 20, vec![1; 1 << 20]), (1 << 40, vec![2; 5])] {
+        sparse.skip(hole);
+        file.write_all_at(&piece, sparse.count()).unwrap();
+        sparse.update(&piece);
+    }
+    let packed = pack(&run, &with_file(sparse), Vec::new()).unwrap();
+    assert!(packed.len() < 10_000);
+    unpack(&*packed, 0, out.path()).unwrap();
+    let (copy, mut end) = (std::fs::File::open(out.path().join("hosts/db")).unwrap(), [9; 6]);
+    copy.read_exact_at(&mut end, file.metadata().unwrap().len() - 6).unwrap();
+    assert_eq!(end, [0, 2, 2, 2, 2, 2]);
 }

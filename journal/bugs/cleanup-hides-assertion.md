@@ -9,4 +9,4 @@ Both exit with 1, so nothing says whose status it is.
 
 **Test.** `services::no_cleanup_hides_an_assertion`.
 
-**Cost.** That false failure is back, as a known bug.
+**Cost.** That false failure came back, until [controls](cleanup-replaces-assertion.md) settled both.

@@ -4,7 +4,7 @@
 
 **Cause.** [Any job that ended](plain-daemon-stays-down.md) within 10 s of an error anywhere in its service was taken for a daemon that had given up.
 
-**Fix.** A job that exits with 0 counts only if it or a descendant met the error, and it exits at once or while the fault lasts.
+**Fix.** A job that exits with 0 counts only if it or a descendant met the error, and it exits at once or while the fault lasts. [A control](late-quitter-stays-down.md) has since replaced this.
 
 **Test.** `services::a_step_is_not_run_again_for_a_job_that_has_done_its_work`.
 

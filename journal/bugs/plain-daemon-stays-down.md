@@ -6,7 +6,7 @@
 
 **Fix.** Two more things mark a daemon: its launcher exits without having reaped it, or a shell has started it with `&` was not waiting for it when it ended, and runs another command. Once the job is dead, bash makes the same calls with a `wait` as without. So `job & command; wait` is run again too, unless it has `runs: once`.
 
-**Still open.** For that reason bash's `server &` with no later program can't be told from `step & wait`, if the server gives up before bash exits. Counting every such job as a daemon would run finished steps again. `tests/known_bugs/verdicts/instant-daemon-stays-down` shows it.
+These marks [missed some daemons](instant-daemon-stays-down.md), and [a control](late-quitter-stays-down.md) has replaced them.
 
 **Test.** `services::a_daemon_that_gives_up_is_started_again_and_a_step_is_not`.
 

@@ -1,9 +1,11 @@
-# Open: a step is run again for a job that retried quickly
+# A step was run again for a job that retried quickly
 
-**How it shows.** A step's background job tries a write every 5 ms until the disk has room, and exits with 0. The step is run again. With a try every 0.3 s it isn't, nor was it at `0a6bfe8`.
+**How it showed.** A step's background job tried a write every 5 ms until the disk had room, and exited with 0. The step was run again.
 
-**Cause.** [An exit within 10 ms of an error](finished-job-reruns-step.md) is taken to answer it, though a write has succeeded since.
+**Cause.** [An exit within 10 ms of an error](finished-job-reruns-step.md) was taken to answer it.
 
-**Tried.** Nothing yet. A later write that succeeds could clear the error, unless it is only the job's complaint.
+**Fix.** [A control with no faults says whether it is a launcher](late-quitter-stays-down.md).
 
-**Script.** `tests/known_bugs/verdicts/quick-retry-reruns-step`.
+**Test.** `endings::a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job`.
+
+**Cost.** That of the control.

@@ -5,7 +5,7 @@ So it did if the error was a grandchild's.
 
 **Cause.** [A job that exits with 0 counts only if it met the error](finished-job-reruns-step.md), and a service remembered only who had met its latest.
 
-**Fix.** Each process has the latest error that it or a descendant has met.
+**Fix.** Each process has the latest error that it or a descendant has met. [A control](late-quitter-stays-down.md) has since replaced this.
 
 **Test.** The last two cases of `services::a_step_is_not_run_again_for_a_job_that_has_done_its_work`.
 

@@ -1,10 +1,11 @@
-# Open: a step is run again for a job that tolerated an error
+# A step was run again for a job that tolerated an error
 
-**How it shows.** A descendant of a step's background job can't write an optional file. The job does its work, and exits with 0 while the disk is still full. The step is run again, and fails on what it made the first time.
+**How it showed.** A descendant of a step's background job couldn't write an optional file. The job did its work, and exited with 0 while the disk was still full. The step was run again, and failed on what it had made the first time.
 
-**Cause.** [A job that exits with 0 while the fault lasts is taken to have given up](finished-job-reruns-step.md), if it or a descendant met the error. That held for its children before.
-Since [the fix for jobs that stayed down](quiet-job-stays-down.md) it holds for all descendants, so the script's run passed at `e625ede`.
+**Cause.** [A job that exited with 0 while the fault lasted was taken to have given up](finished-job-reruns-step.md), if it or [a descendant](quiet-job-stays-down.md) had met the error.
 
-**Tried.** Nothing yet. Undoing that fix would bring back a false pass, which is worse.
+**Fix.** [A control with no faults says whether it is a launcher](late-quitter-stays-down.md).
 
-**Script.** `tests/known_bugs/verdicts/tolerated-error-reruns-step`.
+**Test.** `endings::a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job`.
+
+**Cost.** That of the control.

@@ -328,7 +328,8 @@ fn a_wrapper_has_the_reason_of_the_child_that_made_it_fail() {
         run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), "").0
     };
     wrapper("exit 3").expect(1).says("reporting a defect");
-    wrapper("sleep 5; exit 3").expect(0);
+    wrapper("sleep 5; exit 3").expect(1).says("could not be decided");
+    wrapper("sleep 5; cat missing || exit 3").expect(0);
     wrapper("exec false").expect(0);
 }
 

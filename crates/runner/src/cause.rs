@@ -1,18 +1,18 @@
 //! Why a process died, as far as that is the same in every run that has the same bug: the text of
 //! its failed assertion, panic or uncaught exception, and its own innermost frame.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
-use tidelock_protocol::record::{Event, FAULTED_HERE, Record, Status, Stream};
+use tidelock_protocol::record::{Action, Event, FAULTED_HERE, Record, Status, Stream};
 use tidelock_protocol::{Instant, Span};
-use tidelock_trace::summary::End;
+use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
 use crate::checks::excerpt;
-use crate::defects::glibcs_checks;
+use crate::defects::{self, glibcs_checks};
 
 const ABORTED: Status = Status::Signalled(6);
 /// In this order. A program's stderr may have been sent to one of the others.
@@ -20,7 +20,8 @@ const SEARCHED: [Stream; 3] = [Stream::Stderr, Stream::Stdout, Stream::Log];
 /// Of each of those, at least this much of the end is searched. Go's stack dumps are long.
 const TAIL_BYTES: usize = 256 << 10;
 const MAX_LINE_BYTES: usize = 1024;
-/// A wrapper that fails this soon after its child, with any status, is taken to have failed for that reason.
+/// The signature of a wrapper that fails this soon after a descendant has that one's reason. No
+/// verdict depends on it.
 const WRAPPERS_DELAY: Span = Span::from_secs(1);
 
 /// How a language's runtime reports a fatal error on stderr.
@@ -33,6 +34,9 @@ struct CrashFormat {
 
 /// AddressSanitizer's, LeakSanitizer's, ThreadSanitizer's, and that of an older MemorySanitizer.
 const SANITIZERS_EXITS: &[u8] = &[1, 23, 66, 77];
+
+/// Only the patterns for Python have this.
+const PYTHONS_FRAME: &str = "  File ";
 
 const REPORTS: [CrashFormat; 14] = [
     // assert() in glibc, and in musl.
@@ -94,70 +98,193 @@ const REPORTS: [CrashFormat; 14] = [
     },
 ];
 
-/// The reports that a host's processes made before they ended.
+/// What is known of why a host's processes failed, by their ids and the times of their ends.
 #[derive(Default)]
-pub struct Causes(BTreeMap<(u32, Instant), String>);
+pub struct Causes(BTreeMap<(u32, Instant), Cause>);
+
+#[derive(Default)]
+pub struct Cause {
+    /// What the process itself reported.
+    pub reason: Option<String>,
+    /// A report that may or may not be why it failed: of an exception that it handled before it went
+    /// on, or one that a descendant has only relayed to its output.
+    pub possible_reason: Option<String>,
+    pub suspects: Option<Suspects>,
+    of_recent_descendant: Option<String>,
+}
+
+/// The descendants that a process may have failed for, if one of them has reported a defect.
+pub struct Suspects {
+    /// The last that did.
+    pub defect: Failed,
+    /// The last to fail after that one, other than its ancestors.
+    pub rival: Option<Failed>,
+    ancestors: Vec<u32>,
+}
+
+/// A process that exited with a failure.
+#[derive(Clone)]
+pub struct Failed {
+    pub id: u32,
+    pub at: Instant,
+    pub status: Status,
+    pub program: String,
+    pub reason: Option<String>,
+    is_defect: bool,
+}
+
+/// The ends of the streams that are [`SEARCHED`].
+#[derive(Default)]
+struct Tails([(Lines<()>, String); SEARCHED.len()]);
+
+impl Tails {
+    fn add(&mut self, at: Instant, stream: Stream, bytes: &[u8]) {
+        if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
+            let (lines, tail) = &mut self.0[place];
+            lines.add((), at, bytes).for_each(|line| append(tail, &line));
+        }
+    }
+
+    fn texts(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|(_, tail)| tail.as_str())
+    }
+}
+
+/// A process, since it began its present program. What a script and its children did says nothing
+/// of the program that replaces it.
+#[derive(Default)]
+struct Living {
+    program: String,
+    ancestors: Vec<u32>,
+    written: Tails,
+    /// What others have written to its stdout.
+    relayed: Tails,
+    last_words: String,
+    has_given_up: bool,
+    /// Whether it has outlived its last traceback, and then whether it has given another reason.
+    outlived_traceback: Option<bool>,
+    suspects: Option<Suspects>,
+    descendants_reasons: BTreeSet<String>,
+    latest_reason: Option<(Instant, String)>,
+}
+
+impl Living {
+    fn cause(self, at: Instant, status: Status) -> Cause {
+        let report = |heeds_tracebacks| {
+            let mut tails = [self.last_words.as_str()].into_iter().chain(self.written.texts());
+            tails.find_map(|tail| last_report(tail, status, heeds_tracebacks))
+        };
+        let reason = report(self.outlived_traceback.is_none());
+        let handled = (self.outlived_traceback == Some(false)).then(|| report(true)).flatten();
+        let relayed = self.relayed.texts().find_map(|tail| last_report(tail, status, true));
+        let relayed = relayed.filter(|it| !self.descendants_reasons.contains(it));
+        let has_failed = matches!(status, Status::Exited(1..));
+        let recent = self.latest_reason.filter(|it| has_failed && at <= it.0 + WRAPPERS_DELAY);
+        Cause {
+            reason,
+            possible_reason: handled.or(relayed),
+            suspects: self.suspects.filter(|_| has_failed),
+            of_recent_descendant: recent.map(|(_, reason)| reason),
+        }
+    }
+
+    fn note_descendant(&mut self, failed: &Failed, ancestors: &[u32]) {
+        if let Some(reason) = &failed.reason {
+            self.descendants_reasons.insert(reason.clone());
+            self.latest_reason = Some((failed.at, reason.clone()));
+        }
+        if failed.is_defect {
+            let (defect, ancestors) = (failed.clone(), ancestors.into());
+            self.suspects = Some(Suspects { defect, rival: None, ancestors });
+        } else if let Some(suspects) = &mut self.suspects
+            && !suspects.ancestors.contains(&failed.id)
+        {
+            suspects.rival = Some(failed.clone());
+        }
+    }
+}
 
 impl Causes {
     pub fn read(mut records: Cursor<'_>) -> Result<Self> {
-        let mut lines = BTreeMap::<(u32, Stream), (Lines<()>, String)>::new();
-        let mut reports = BTreeMap::new();
-        // Whose output each descendant has written to, and for each of those the latest descendant's report.
-        let (mut owners, mut inherited) = (BTreeMap::new(), BTreeMap::new());
-        // Those of the process whose end is recorded next.
-        let mut last_words = None;
+        let (mut living, mut causes) = (BTreeMap::<u32, Living>::new(), BTreeMap::new());
         while let Some(entry) = records.read()? {
-            match entry.record {
-                Record::Event(Event::Output { process, writer, stream, bytes })
-                    if SEARCHED.contains(&stream) =>
-                {
-                    owners.extend((writer != process).then_some((writer, process)));
-                    // A wrapper that passes on its child's status has the child's reason too.
-                    for id in [process].into_iter().chain((writer != process).then_some(writer)) {
-                        let (lines, tail) = lines.entry((id, stream)).or_default();
-                        lines.add((), entry.at, bytes).for_each(|line| append(tail, &line));
+            let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
+            match event {
+                Event::ProcessStarted { process, parent, program, .. } => {
+                    let inherited = || {
+                        let all = living.get(&parent).into_iter().flat_map(|it| &it.ancestors);
+                        all.chain([&parent]).copied().filter(|id| living.contains_key(id)).collect()
+                    };
+                    let ancestors =
+                        living.get(&process).map_or_else(inherited, |it| it.ancestors.clone());
+                    let program = excerpt(program.rsplit('/').next().unwrap_or(program));
+                    living.insert(process, Living { program, ancestors, ..Living::default() });
+                }
+                Event::Output { process, writer, stream, bytes } => {
+                    living.entry(writer).or_default().written.add(at, stream, bytes);
+                    if writer != process
+                        && stream == Stream::Stdout
+                        && let Some(owner) = living.get_mut(&process)
+                    {
+                        owner.relayed.add(at, stream, bytes);
                     }
                 }
-                Record::Event(Event::LastWords { process, ancestor, bytes }) => {
-                    owners.extend((ancestor != process).then_some((process, ancestor)));
-                    let mut tail = String::new();
+                Event::LastWords { process, bytes } => {
+                    let tail = &mut living.entry(process).or_default().last_words;
                     let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
-                    bytes.split(|&byte| byte == b'\n').for_each(|line| append(&mut tail, line));
-                    last_words = Some(tail);
+                    bytes.split(|&byte| byte == b'\n').for_each(|line| append(tail, line));
                 }
-                Record::Event(Event::ProcessEnded { process, status, .. }) => {
-                    let tails = SEARCHED.map(|stream| Some(lines.remove(&(process, stream))?.1));
-                    let mut tails = [last_words.take()].into_iter().chain(tails).flatten();
-                    let report = tails.find_map(|tail| last_report(&tail, status));
-                    let has_failed = matches!(status, Status::Exited(1..));
-                    let childs = inherited.remove(&process).filter(|_| has_failed);
-                    let childs = childs.filter(|&(at, _)| entry.at <= at + WRAPPERS_DELAY);
-                    let report = report.or(childs.map(|(_, report)| report));
-                    let owner = owners.remove(&process).filter(|_| has_failed);
-                    inherited.extend(owner.zip(report.clone().map(|report| (entry.at, report))));
-                    reports.extend(report.map(|report| ((process, entry.at), report)));
+                Event::Supervised { process, action: Action::GaveUp, .. } => {
+                    living.entry(process).or_default().has_given_up = true;
                 }
-                // What a script and its children printed says nothing of the program that replaces it.
-                Record::Event(Event::ProcessStarted { process, .. }) => {
-                    SEARCHED.iter().for_each(|&stream| _ = lines.remove(&(process, stream)));
-                    inherited.remove(&process);
+                Event::OutlivedTraceback { process, has_other_reason } => {
+                    living.entry(process).or_default().outlived_traceback = Some(has_other_reason);
+                }
+                Event::ProcessEnded { process: id, status, .. } => {
+                    let process = living.remove(&id).unwrap_or_default();
+                    let (program, ancestors) = (process.program.clone(), process.ancestors.clone());
+                    let excuse =
+                        if process.has_given_up { Excuse::GaveUp } else { Excuse::Restart };
+                    let cause = process.cause(at, status);
+                    if matches!(status, Status::Exited(1..)) {
+                        let reason = cause.reason.clone();
+                        let is_defect =
+                            reason.as_ref().is_some_and(|it| defects::shows_one(it, Some(excuse)));
+                        let failed = Failed { id, at, status, program, reason, is_defect };
+                        for ancestor in &ancestors {
+                            if let Some(ancestor) = living.get_mut(ancestor) {
+                                ancestor.note_descendant(&failed, &ancestors);
+                            }
+                        }
+                    }
+                    if cause.likeliest_reason().is_some() || cause.suspects.is_some() {
+                        causes.insert((id, at), cause);
+                    }
                 }
                 _ => {}
             }
         }
-        Ok(Self(reports))
+        Ok(Self(causes))
     }
 
-    /// What the process reported before it ended.
-    pub fn reason(&self, process: u32, end: &End) -> Option<&str> {
-        self.0.get(&(process, end.at)).map(String::as_str)
+    pub fn get(&self, process: u32, end: &End) -> Option<&Cause> {
+        self.0.get(&(process, end.at))
     }
 
     /// What to add to the signature of the end of a process. It is empty if nothing is known.
     pub fn of(&self, process: u32, end: &End) -> String {
         let frame = own_frame(&end.backtrace).map(|frame| format!(" at {frame}"));
-        let report = self.reason(process, end).map(|report| format!(": {report}"));
-        frame.into_iter().chain(report).collect()
+        let report = self.get(process, end).and_then(Cause::likeliest_reason);
+        frame.into_iter().chain(report.map(|report| format!(": {report}"))).collect()
+    }
+}
+
+impl Cause {
+    fn likeliest_reason(&self) -> Option<&String> {
+        [&self.reason, &self.possible_reason, &self.of_recent_descendant]
+            .into_iter()
+            .flatten()
+            .next()
     }
 }
 
@@ -170,14 +297,15 @@ fn append(tail: &mut String, line: &[u8]) {
 }
 
 /// The last report in `stderr` that would end a process with `status`.
-fn last_report(stderr: &str, status: Status) -> Option<String> {
+fn last_report(stderr: &str, status: Status, heeds_tracebacks: bool) -> Option<String> {
     static PATTERNS: LazyLock<[Regex; REPORTS.len()]> = LazyLock::new(|| {
         REPORTS.map(|it| Regex::new(&format!("(?m){}", it.pattern)).expect("valid"))
     });
     static VARYING: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
     let fitting = REPORTS.iter().zip(&*PATTERNS).filter(|(report, _)| {
-        status == ABORTED || report.exits.iter().any(|&it| Status::Exited(it) == status)
+        (status == ABORTED || report.exits.iter().any(|&it| Status::Exited(it) == status))
+            && (heeds_tracebacks || !report.pattern.contains(PYTHONS_FRAME))
     });
     let found = fitting.filter_map(|(_, pattern)| pattern.captures_iter(stderr).last());
     let found = found.max_by_key(|found| found.get_match().start())?;
@@ -281,10 +409,14 @@ mod tests {
         ];
         for (stderr, status, expected) in cases {
             let stderr = format!("starting\n{stderr}");
-            assert_eq!(last_report(&stderr, status).as_deref(), Some(expected));
-            assert_eq!(last_report(&stderr, Status::Exited(7)), None, "it did not die of that");
+            assert_eq!(last_report(&stderr, status, true).as_deref(), Some(expected));
+            assert_eq!(
+                last_report(&stderr, Status::Exited(7), true),
+                None,
+                "it did not die of that"
+            );
         }
         let handled = "Traceback (most recent call last):\n  File \"/a.py\", line 4, in f\nKeyError: 1\nbye\n";
-        assert_eq!(last_report(handled, Status::Exited(1)), None);
+        assert_eq!(last_report(handled, Status::Exited(1), true), None);
     }
 }

@@ -12,7 +12,10 @@ use tidelock_scenario::FinalState;
 use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
-use crate::cause::Causes;
+use crate::Result;
+use crate::cause::{Cause, Causes};
+use crate::checks::UNDECIDED;
+use crate::controls::{Blame, Wrappers};
 use crate::defects;
 use crate::service::{Overrun, Service};
 
@@ -105,7 +108,8 @@ pub fn judge(
     let crashes = summary.crashes.iter().filter(|(_, end)| end.excuse.is_none());
     failures.extend(crashes.map(|(id, end)| crash(summary, *id, end, causes)));
     for (id, program, end) in provisionally_excused(summary) {
-        let is_defect = causes.reason(id, end).is_some_and(|it| defects::shows_one(it, end.excuse));
+        let reason = causes.get(id, end).and_then(|it| it.reason.as_ref());
+        let is_defect = reason.is_some_and(|it| defects::shows_one(it, end.excuse));
         if is_defect && !plan.lets_crash(program) {
             let failure = defect(&summary.label(id), program, end, &causes.of(id, end));
             failures.retain(|it| (it.at_ns, &it.signature) != (failure.at_ns, &failure.signature));
@@ -115,6 +119,57 @@ pub fn judge(
     failures.iter_mut().for_each(|failure| failure.host = Some(plan.name.clone()));
     failures.extend(of_the_run);
     failures
+}
+
+/// The failures of those that have reported no defect as their own reason, and yet may have failed for one.
+pub fn judge_indirect(
+    host: HostId,
+    plan: &HostPlan,
+    summary: &HostSummary,
+    causes: &Causes,
+    wrappers: &mut Wrappers<'_>,
+) -> Result<Vec<Failure>> {
+    let mut failures = Vec::new();
+    for (id, program, end) in provisionally_excused(summary) {
+        let is_defect = |reason: &&String| defects::shows_one(reason, end.excuse);
+        let cause = causes.get(id, end).filter(|_| !plan.lets_crash(program));
+        let Some(Cause { possible_reason, suspects, .. }) =
+            cause.filter(|it| it.reason.as_ref().filter(is_defect).is_none())
+        else {
+            continue;
+        };
+        let label = summary.label(id);
+        // A descendant that reports a crash fails the run by itself, and other excuses cover the rest.
+        let is_judged = matches!(end.excuse, Some(Excuse::Restart | Excuse::Daemon));
+        let suspects =
+            suspects.as_ref().filter(|it| is_judged && !plan.lets_crash(&it.defect.program));
+        let mut doubt = possible_reason.as_ref().filter(is_defect).map(|it| (program, it));
+        if let Some(suspects) = suspects
+            && let Some(reason) = &suspects.defect.reason
+        {
+            match wrappers.blame(host, id, end, suspects)? {
+                Blame::Defect => {
+                    failures.push(defect(&label, program, end, &format!(": {reason}")));
+                    continue;
+                }
+                Blame::Rival => {}
+                Blame::Unknown => doubt = Some((&suspects.defect.program, reason)),
+            }
+        }
+        failures.extend(doubt.map(|(by, reason)| undecided(&label, program, end, by, reason)));
+    }
+    failures.iter_mut().for_each(|failure| failure.host = Some(plan.name.clone()));
+    Ok(failures)
+}
+
+/// The process that ends so would do the same whether or not `reason` mattered to it.
+fn undecided(label: &str, program: &str, end: &End, reporter: &str, reason: &str) -> Failure {
+    let text = format!(
+        "{label}: {} after {reporter} was seen reporting a defect: {reason}; whether that is why{UNDECIDED}. \
+         If it is harmless, add `{reporter}` to `may_crash`",
+        end.status
+    );
+    failure_at_end(program, end, text, &format!(": whether for {reason}{UNDECIDED}"))
 }
 
 /// The ends whose excuse holds only if the process reported no defect, each with its id and program.

@@ -9,6 +9,7 @@ mod cache;
 mod cause;
 mod checks;
 mod claims;
+mod controls;
 mod defects;
 mod endings;
 mod files;
@@ -22,6 +23,7 @@ mod strikes;
 mod verdict;
 mod warm_state;
 
+use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -32,6 +34,7 @@ use tidelock_engine::Error::CannotPack;
 use tidelock_engine::{Echo, Observers};
 use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
+use tidelock_protocol::world::World;
 use tidelock_scenario::{Requirement, Resolved, Scenario};
 use tidelock_trace::{Detail, Durability, HostSummary, Manifest, Publication, Writer};
 
@@ -41,6 +44,7 @@ pub use crate::cache::{user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;
+use crate::controls::{Launchers, Wrappers};
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 use crate::packing::Packer;
@@ -159,7 +163,7 @@ pub struct Finished {
     pub hosts: Vec<HostSummary>,
     pub wall: Duration,
     pub profile: Option<Profile>,
-    /// Why it had to begin again with fewer hosts packed, each time.
+    /// Why it had to begin again, each time.
     pub restarts: Vec<String>,
     /// How many hosts could have been packed, if none was and that would be worth it.
     pub packable_hosts: Option<usize>,
@@ -229,43 +233,64 @@ impl<'a> Attempt<'a> {
     ) -> Result<Finished> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
-        let (table, world) = (&self.resolved.table, self.resolved.world());
+        let (mut table, world) = (self.resolved.table.clone(), self.resolved.world());
         let inputs = warm_state.inputs(self.source, Calls::Direct)?;
         let engine_options = tidelock_engine::Options {
             follows_output: self.follows_output,
             ..options.for_engine(self.scenario, world.host_count())
         };
         let observers = Observers { tap: None, echo: self.echo };
-        let mut packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at, out));
-        let (writer, summary, profile) = loop {
-            let writer = Writer::with_detail(out, table, options.detail)?;
-            let profiler = options.is_profiled.then(Profiler::start);
-            let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
-            let packing = packer.as_ref().map(Packer::packing);
-            let result = tidelock_engine::run(
-                table,
-                &inputs,
-                &sink,
-                observers,
-                engine_options,
-                packing,
-                watch,
-            );
-            if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut packer) {
-                packer.learn(failure);
-                continue;
+        let packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at, out));
+        let (packer, watch) = (RefCell::new(packer), RefCell::new(watch));
+        let simulate =
+            |table: &[u8], detail, observers, engine_options: tidelock_engine::Options| loop {
+                let writer = Writer::with_detail(out, table, detail)?;
+                let profiler = engine_options.is_profiled.then(Profiler::start);
+                let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
+                let mut packer = packer.borrow_mut();
+                let result = tidelock_engine::run(
+                    table,
+                    &inputs,
+                    &sink,
+                    observers,
+                    engine_options,
+                    packer.as_ref().map(Packer::packing),
+                    *watch.borrow_mut(),
+                );
+                if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut *packer) {
+                    packer.learn(failure);
+                    continue;
+                }
+                // A long run is profiled for a while, and then interrupted.
+                inputs.write_symbols()?;
+                let summary = result?;
+                let profile = profiler.map(|it| it.finish(&summary, engine_options.workers));
+                return Ok::<_, Error>((writer.finish()?, summary, profile));
+            };
+        let quiet = tidelock_engine::Options {
+            follows_output: false,
+            is_profiled: false,
+            ..engine_options
+        };
+        let mut control =
+            |table: &[u8]| Ok(simulate(table, Detail::DigestOnly, Observers::default(), quiet)?.0);
+        let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());
+        let (draft, summary, profile) = loop {
+            let (draft, summary, profile) =
+                simulate(&table, options.detail, observers, engine_options)?;
+            if !launchers.find_more(world, &draft.hosts, summary.end, &mut control)? {
+                break (draft, summary, profile);
             }
-            // A long run is profiled for a while, and then interrupted.
-            inputs.write_symbols()?;
-            let summary = result?;
-            let profile = profiler.map(|it| it.finish(&summary, engine_options.workers));
-            break (writer, summary, profile);
+            launchers.mark(&mut table);
+            restarts.push("what had looked like a step leaves a daemon if no fault strikes".into());
         };
 
-        let draft = writer.finish()?;
-        let masked = masked::is_needed(&draft.hosts)
-            .then(|| masked::run(&self.resolved, &inputs, engine_options, packer.as_mut(), watch));
-        let masked = masked.transpose()?;
+        let masked = masked::is_needed(&draft.hosts).then(|| {
+            let options = tidelock_engine::Options { masks_old_signs: true, ..quiet };
+            simulate(&table, Detail::DigestOnly, Observers::default(), options)
+        });
+        let masked = masked.transpose()?.map(|(draft, ..)| draft.hosts.clone());
+        let watch = |at| watch.borrow_mut()(at);
         let mut evidence = checks::Evidence {
             scenario: self.scenario,
             resolved: &self.resolved,
@@ -273,10 +298,12 @@ impl<'a> Attempt<'a> {
             masked: masked.as_deref(),
             watch: &mut || watch(summary.end),
         };
-        let verdict = verdict::judge(&mut evidence)?;
+        let as_run = World::new(&table).expect("the builder wrote it");
+        let verdict = verdict::judge(&mut evidence, Wrappers::new(as_run, &mut control))?;
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
-        let settings = recipe::attach(self.scenario, &draft)?;
+        let mut settings = recipe::attach(self.scenario, &draft)?;
+        launchers.add_to(&mut settings);
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }
@@ -306,7 +333,7 @@ impl<'a> Attempt<'a> {
             stats,
             durability: options.durability,
         })?;
-        let restarts = packer.map(|packer| packer.restarts).unwrap_or_default();
+        restarts.extend(packer.into_inner().into_iter().flat_map(|packer| packer.restarts));
         let (wall, packable_hosts) = (started.elapsed(), summary.packable_hosts);
         Ok(Finished { manifest, hosts, wall, profile, restarts, packable_hosts })
     }

@@ -1,60 +1,15 @@
 //! The masked run, which shows whether a service that has read an old line of readiness gets ready
 //! without it. `kernel/src/filesystem/log_signs.rs` says how it differs from the run itself.
 
-use std::ops::ControlFlow;
-use std::sync::{Mutex, PoisonError};
-
-use tidelock_engine::Error::CannotPack;
-use tidelock_engine::{Observers, Options};
-use tidelock_inputs::Inputs;
 use tidelock_protocol::world::World;
-use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::Resolved;
 use tidelock_trace::{Failure, HostSummary};
 
-use crate::Result;
 use crate::checks::UNDECIDED;
 use crate::endings::{self, RunEnd};
-use crate::packing::Packer;
 use crate::service::{self, Service};
 
 pub fn is_needed(hosts: &[HostSummary]) -> bool {
     hosts.iter().any(|host| !host.old_signs.is_empty())
-}
-
-/// Nothing of it is stored.
-pub fn run(
-    resolved: &Resolved,
-    inputs: &Inputs,
-    options: Options,
-    mut packer: Option<&mut Packer>,
-    watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
-) -> Result<Vec<HostSummary>> {
-    let options =
-        Options { masks_old_signs: true, follows_output: false, is_profiled: false, ..options };
-    loop {
-        let hosts = Mutex::new(vec![HostSummary::default(); resolved.world().host_count()]);
-        let sink = |host: HostId, frames: &[u8]| {
-            let mut hosts = hosts.lock().unwrap_or_else(PoisonError::into_inner);
-            Ok(hosts[host.index()].observe_frames(frames)?)
-        };
-        let (observers, packing) = (Observers::default(), packer.as_deref().map(Packer::packing));
-        let result = tidelock_engine::run(
-            &resolved.table,
-            inputs,
-            &sink,
-            observers,
-            options,
-            packing,
-            watch,
-        );
-        if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut packer) {
-            packer.learn(failure);
-            continue;
-        }
-        result?;
-        return Ok(hosts.into_inner().unwrap_or_else(PoisonError::into_inner));
-    }
 }
 
 /// A service that is ready in time in only one of the two runs is neither passed nor blamed.

@@ -14,10 +14,11 @@ use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 use crate::addresses::name_hosts_in;
 use crate::cause::Causes;
 use crate::checks::{self, Evidence, is_about_input};
+use crate::controls::Wrappers;
 use crate::endings::RunEnd;
 use crate::{Result, endings, masked, service};
 
-pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
+pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
     let end = RunEnd::of(world, hosts);
@@ -28,12 +29,18 @@ pub fn judge(evidence: &mut Evidence<'_>) -> Result<Verdict> {
     let calm_since = |at| service::calm_since(world, hosts, at);
     for (host, summary) in world.hosts().zip(hosts) {
         let plan = world.plan(host);
-        let judge = |causes| endings::judge(host, &plan, summary, &end, &causes, &calm_since);
+        let judge = |causes: &_| endings::judge(host, &plan, summary, &end, causes, &calm_since);
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
         let is_in_doubt = endings::provisionally_excused(summary).next().is_some();
-        if is_in_doubt || !judge(Causes::default()).is_empty() {
-            let records = streams.records(host, world.name(host));
-            verdict.failures.extend(judge(Causes::read(records)?));
+        if is_in_doubt || !judge(&Causes::default()).is_empty() {
+            let causes = Causes::read(streams.records(host, world.name(host)))?;
+            verdict.failures.extend(judge(&causes));
+            let indirect = endings::judge_indirect(host, &plan, summary, &causes, &mut wrappers)?;
+            for failure in indirect {
+                let place = |it: &Failure| (it.host.clone(), it.at_ns, it.signature.clone());
+                verdict.failures.retain(|it| place(it) != place(&failure));
+                verdict.failures.push(failure);
+            }
         }
     }
     let scenario = evidence.scenario;

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tidelock_protocol::notice::{EndReason, Notice};
-use tidelock_protocol::record::{
-    Action, Arguments, Counts, Dropped, Event, Frame, Record, State, Status,
-};
+use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant};
@@ -59,6 +57,10 @@ pub struct Process {
     pub started: Instant,
     /// When it showed the sign of readiness that the scenario gives it.
     pub ready_at: Option<Instant>,
+    /// It has ended as expected, and left descendants running.
+    pub has_left_daemon: bool,
+    /// It has left none, perhaps only because of an error of the disk.
+    pub may_have_lost_daemon: bool,
     pub end: Option<End>,
 }
 
@@ -133,18 +135,6 @@ impl HostSummary {
         }
     }
 
-    /// Takes only the events from a host's next records, for a run that is not stored.
-    pub fn observe_frames(&mut self, mut frames: &[u8]) -> crate::Result<()> {
-        let damaged = |problem| crate::Error::damaged("a host's records", problem);
-        while !frames.is_empty() {
-            for event in Frame::take(&mut frames).map_err(damaged)?.events() {
-                let (at, event) = event.map_err(damaged)?;
-                self.observe_event(at, &event);
-            }
-        }
-        Ok(())
-    }
-
     /// The latest of the scenario's processes to have this id.
     pub fn process(&self, id: u32) -> Option<&Process> {
         self.processes.iter().rfind(|process| process.id == id)
@@ -175,6 +165,10 @@ impl HostSummary {
             }
             Action::ReadsOldSign => _ = self.old_signs.entry(planned).or_insert(at),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
+            Action::LeavesDaemon => latest.into_iter().for_each(|it| it.has_left_daemon = true),
+            Action::MayHaveLostDaemon => {
+                latest.into_iter().for_each(|it| it.may_have_lost_daemon = true)
+            }
             Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
             Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),
             Action::CrashAllowed => self.excuse = Some((id, Excuse::Allowed)),
@@ -207,6 +201,8 @@ impl HostSummary {
                     started: at,
                     leader: id,
                     ready_at: None,
+                    has_left_daemon: false,
+                    may_have_lost_daemon: false,
                     end: None,
                 });
             }

@@ -9,15 +9,12 @@ use tidelock_protocol::record::{Event, Stream};
 
 use super::{ChangedAttributes, Object, Pipe, Transfer};
 use crate::prelude::*;
-use crate::user::IoVec;
 
 const PIECE_BYTES: usize = 64 << 10;
 /// More than this is taken to be endless.
 const MAX_BYTES: usize = 1 << 30;
 /// A shorter write counts as this long, or an endless trickle would take hours to be noticed.
 const MIN_WRITE_BYTES: usize = 64;
-/// At least this much is kept of a standard error that leads elsewhere.
-const LAST_WORDS_BYTES: usize = 32 << 10;
 
 pub struct Output {
     process: Pid,
@@ -39,23 +36,6 @@ pub fn open_output(kernel: &mut Kernel, process: Pid, stream: Stream) -> FileId 
         attributes: Cell::default(),
     };
     kernel.files.open(Rc::new(output), O_WRONLY)
-}
-
-/// The caller is about to write `text` to its standard error. If that is closed, or leads to `/dev/null`
-/// or to a disk that is failing, the verdict must still learn of a defect that it reports.
-pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
-    if kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].object_as::<Output>().is_some()) {
-        return;
-    }
-    let mut bytes = vec![0; text.length.min(LAST_WORDS_BYTES as u64) as usize];
-    let start = text.base.wrapping_add(text.length - bytes.len() as u64);
-    if kernel.user.overhear(start, &mut bytes).is_ok() {
-        let words = &mut kernel.process().last_words;
-        words.extend(bytes);
-        if words.len() > 2 * LAST_WORDS_BYTES {
-            words.drain(..words.len() - LAST_WORDS_BYTES);
-        }
-    }
 }
 
 impl Object for Output {

@@ -30,7 +30,7 @@ pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
 pub use generated::{Resumption, end_code_step, resolve_code_fault, review_code};
 pub use growth::obey_stack_limit;
-pub use listing::module_at;
+pub use listing::{Module, module_at};
 pub use load::load;
 pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};
 pub use mapping::{Mapping, VmFlags};

@@ -13,12 +13,14 @@ use gimli::{
 };
 use tidelock_protocol::record::FAULTED_HERE;
 
+use crate::memory::Module;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::user::UserMemory;
 use crate::{memory, signal};
 
 const MAX_FRAMES: usize = 32;
+const MAX_SEARCHED_FRAMES: usize = 256;
 /// It must fit a record, however long the files' paths are.
 const ENOUGH_TEXT_BYTES: usize = 32 << 10;
 const MAX_TABLE_BYTES: u64 = 16 << 20;
@@ -46,10 +48,8 @@ impl From<Registers> for Frame {
 }
 
 pub fn capture(kernel: &mut Kernel) -> String {
-    let mut frame = Frame::from(kernel.context().registers);
     let mut text = String::new();
-    for depth in 0..MAX_FRAMES {
-        let module = memory::module_at(kernel, frame.place);
+    for (frame, module) in frames(kernel, MAX_FRAMES) {
         let _never_fails = match &module {
             Some(it) => write!(
                 text,
@@ -61,12 +61,34 @@ pub fn capture(kernel: &mut Kernel) -> String {
         };
         let has_faulted = frame.is_interrupted && kernel.thread().signals.last_exception.is_some();
         text.extend(has_faulted.then_some(FAULTED_HERE).into_iter().chain(["\n"]));
-        let entry =
-            module.and_then(|it| find_entry(&kernel.user, it.unwinding_index?, frame.place));
-        let caller = match entry {
+        if text.len() >= ENOUGH_TEXT_BYTES {
+            break;
+        }
+    }
+    text
+}
+
+/// If the thread is in a function that some file exports as `name`: the word of the stack that
+/// returns into its outermost call, and the address which that holds.
+pub fn return_into(kernel: &mut Kernel, name: &str) -> Option<(u64, u64)> {
+    let mut functions = BTreeMap::new();
+    frames(kernel, MAX_SEARCHED_FRAMES).into_iter().rev().find_map(|(frame, module)| {
+        let module = module?;
+        let function = functions.entry(module.bias).or_insert_with(|| module.export(kernel, name));
+        let is_within = function.as_ref()?.contains(&frame.place.wrapping_sub(module.bias));
+        is_within.then_some((frame.stack.wrapping_sub(8), frame.place.wrapping_add(1)))
+    })
+}
+
+fn frames(kernel: &mut Kernel, most: usize) -> Vec<(Frame, Option<Module>)> {
+    let (mut next, mut frames) = (Some(Frame::from(kernel.context().registers)), Vec::new());
+    while let Some(frame) = next.filter(|_| frames.len() < most) {
+        let module = memory::module_at(kernel, frame.place);
+        let index = module.as_ref().and_then(|it| it.unwinding_index.clone());
+        next = match index.and_then(|index| find_entry(&kernel.user, index, frame.place)) {
             Some(entry) => step_by_table(&kernel.user, entry, frame),
             // A call through a bad pointer has pushed nothing but its return address.
-            None if (depth == 0 || frame.is_interrupted)
+            None if (frames.is_empty() || frame.is_interrupted)
                 && word(&kernel.user, frame.place).is_none() =>
             {
                 caller_at(&kernel.user, frame.stack, frame.base)
@@ -74,20 +96,20 @@ pub fn capture(kernel: &mut Kernel) -> String {
             None => word(&kernel.user, frame.base)
                 .and_then(|base| caller_at(&kernel.user, frame.base + 8, base)),
         };
-        let Some(caller) = caller.filter(|_| text.len() < ENOUGH_TEXT_BYTES) else { break };
-        frame = caller;
+        frames.push((frame, module));
     }
-    text
+    frames
 }
 
 fn word(user: &UserMemory, address: u64) -> Option<u64> {
-    user.peek(UserPtr::new(address)).ok()
+    let mut word = [0; 8];
+    user.overhear(address, &mut word).ok().map(|()| u64::from_le_bytes(word))
 }
 
 fn bytes(user: &UserMemory, range: Range<u64>) -> Option<Vec<u8>> {
     let length = range.end.checked_sub(range.start).filter(|&length| length <= MAX_TABLE_BYTES)?;
     let mut bytes = vec![0; length as usize];
-    user.peek_bytes(range.start, &mut bytes).ok().map(|()| bytes)
+    user.overhear(range.start, &mut bytes).ok().map(|()| bytes)
 }
 
 /// The frame whose return address is stored at `slot`.

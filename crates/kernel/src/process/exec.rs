@@ -28,9 +28,8 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
-    let is_background_job = signal::job::is_in_background(kernel, pid);
     let process = kernel.process();
-    (process.was_background_job, process.last_words) = (is_background_job, Vec::new());
+    (process.last_words, process.handled_traceback) = (Vec::new(), None);
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);

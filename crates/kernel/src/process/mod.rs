@@ -8,6 +8,7 @@ pub mod create;
 pub mod exec;
 mod exit;
 pub mod inspect;
+pub mod last_words;
 mod launch;
 
 pub use exit::{end_process, end_thread, peak_bytes, reap};

@@ -166,6 +166,7 @@ impl Kernel {
         } else {
             if call.has_blocked {
                 self.scheduler.recall_strings(&mut self.user);
+                crate::process::last_words::note_wait(self);
             }
             let (data_hash, other_hash) = self.user.hash().for_record();
             let record = record::Call {

@@ -87,13 +87,3 @@ pub fn hang_up_if_orphaned(kernel: &mut Kernel, group: Pid) {
         super::send_to_group(kernel, group, Info::kernel(Signal::SIGCONT));
     }
 }
-
-/// Whether a shell has started `pid` with `&`. That has it ignore the keyboard's signals (POSIX, 2.11).
-pub fn is_in_background(kernel: &Kernel, pid: Pid) -> bool {
-    let is_deaf = |pid| {
-        let signals = kernel.tasks.process(pid).map(|it| &it.signals);
-        signals.is_some_and(|it| it.ignores(Signal::SIGINT) && it.ignores(Signal::SIGQUIT))
-    };
-    let process = kernel.tasks.process(pid);
-    process.is_some_and(|it| it.was_background_job || is_deaf(pid) && !is_deaf(it.parent))
-}

@@ -7,12 +7,10 @@ use super::service::{self, Phase, Strike, record, service, view};
 use super::{barrier, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
-use crate::signal::{Signal, job};
+use crate::signal::Signal;
 
 /// How long a program may take to give up after an error from the disk.
 const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
-/// An exit that comes this soon after an error answers it, even if the fault is over.
-const AT_ONCE: Span = Span::from_millis(10);
 
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]
@@ -20,14 +18,6 @@ pub struct DiskError {
     pub at: Instant,
     /// The end of that fault, or of a repair that is under way if that comes later.
     pub fault_ends: Instant,
-}
-
-impl DiskError {
-    /// Whether a process that has met it, and exits with 0 `now`, may be giving up, and has not just
-    /// done its work.
-    fn may_have_stopped(&self, now: Instant) -> bool {
-        now <= self.fault_ends.max(self.at + AT_ONCE)
-    }
 }
 
 /// The power fails while `pid` lives.
@@ -49,16 +39,21 @@ enum Cause {
 /// Any process is ending, and that is about to be recorded.
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let place = kernel.process_of(pid).origin;
-    record_last_words(kernel, place, pid, status);
+    record_last_words(kernel, pid, status);
     let is_leader = service::leaders(kernel, place).contains(&pid);
     let cause = cause_of(kernel, place, pid, is_leader, status);
     let start = &mut service(kernel, place).start;
     start.struck.remove(&pid);
     start.stopping.remove(&pid);
-    let own_error = start.errors_met.remove(&pid);
-    note_next_command(kernel, place, pid);
-    if !is_leader {
-        note_lost_child(kernel, place, pid, status, own_error);
+    // A daemon may give up before its launcher has exited. `finish` decides whether this was one.
+    if let Some(error) = recent_disk_error(kernel, place, status)
+        && !is_leader
+        && !readiness::is_probing(kernel, place, pid)
+    {
+        service(kernel, place).start.lost_child_to = Some(error);
+        if matches!(status, Status::Exited(1..)) {
+            record(kernel, place, Some(pid), Action::GaveUp);
+        }
     }
     match cause {
         Cause::Strikes(strikes) => {
@@ -84,15 +79,18 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     }
 }
 
-fn record_last_words(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
-    let bytes = &core::mem::take(&mut kernel.process_of(pid).last_words);
-    if !bytes.is_empty() && (status.is_crash() || matches!(status, Status::Exited(1..))) {
-        // A probe is meant to fail for a while, and its reason is not the service's.
-        let ancestor = match readiness::is_probing(kernel, place, pid) {
-            true => pid.0,
-            false => view(kernel, place).0.pid().unwrap_or(kernel.process_of(pid).parent).0,
-        };
-        kernel.record_event(Event::LastWords { process: pid.0, ancestor, bytes });
+fn record_last_words(kernel: &mut Kernel, pid: Pid, status: Status) {
+    let process = kernel.process_of(pid);
+    let (bytes, traceback) = (&core::mem::take(&mut process.last_words), process.handled_traceback);
+    if !status.is_crash() && !matches!(status, Status::Exited(1..)) {
+        return;
+    }
+    if !bytes.is_empty() {
+        kernel.record_event(Event::LastWords { process: pid.0, bytes });
+    }
+    if let Some(traceback) = traceback.filter(|it| it.has_waited) {
+        let has_other_reason = traceback.has_other_reason;
+        kernel.record_event(Event::OutlivedTraceback { process: pid.0, has_other_reason });
     }
 }
 
@@ -126,56 +124,6 @@ fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<Disk
         || status == Status::Signalled(Signal::SIGABRT.number());
     let error = view(kernel, place).0.start.disk_error;
     error.filter(|error| is_deliberate && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
-}
-
-/// A daemon may give up before its launcher has exited. [`finish`] decides whether this was one.
-fn note_lost_child(
-    kernel: &mut Kernel,
-    place: u32,
-    pid: Pid,
-    status: Status,
-    own_error: Option<DiskError>,
-) {
-    if let Some(error) = recent_disk_error(kernel, place, status)
-        && !readiness::is_probing(kernel, place, pid)
-    {
-        let process = kernel.process_of(pid);
-        let is_daemon = process.parent == Pid::INIT || process.session == pid;
-        let has_given_up = status != Status::Exited(0)
-            || own_error.is_some_and(|it| it.may_have_stopped(kernel.now));
-        let service = service(kernel, place);
-        service.start.lost_child_to = Some(error);
-        service.start.lost_children.extend(has_given_up.then_some(pid));
-        service.has_had_daemon |= is_daemon;
-        if has_given_up && job::is_in_background(kernel, pid) {
-            note_lost_job(kernel, place, pid);
-        }
-    }
-}
-
-/// A shell's background job is ending. It is no part of a step unless the shell is waiting for it.
-fn note_lost_job(kernel: &mut Kernel, place: u32, job: Pid) {
-    let shell = kernel.process_of(job).parent;
-    let is_blocked = kernel.scheduler.get(Tid(shell.0)).is_some_and(|it| it.is_blocked());
-    let family = service::survivors(kernel, place);
-    if !is_blocked || family.into_iter().any(|it| is_command_of(kernel, shell, it)) {
-        let program = kernel.tasks.process(shell).map(|it| it.program.clone());
-        service(kernel, place).start.busy_shell = program.map(|program| (shell, program));
-    }
-}
-
-/// `pid` is ending. If it is a command that such a shell has gone on to, the job was a daemon.
-fn note_next_command(kernel: &mut Kernel, place: u32, pid: Pid) {
-    if let Some((shell, program)) = service(kernel, place).start.busy_shell.clone() {
-        let has_replaced_it = pid == shell && kernel.process_of(pid).program != program;
-        service(kernel, place).has_had_daemon |=
-            has_replaced_it || is_command_of(kernel, shell, pid);
-    }
-}
-
-fn is_command_of(kernel: &Kernel, shell: Pid, pid: Pid) -> bool {
-    kernel.tasks.process(pid).is_some_and(|it| it.parent == shell)
-        && !job::is_in_background(kernel, pid)
 }
 
 /// The leader `pid` ends in answer to `strikes`. So does the service, unless it has only reloaded.
@@ -268,15 +216,16 @@ fn finish(kernel: &mut Kernel, place: u32, pid: Pid) {
     let (service, plan) = view(kernel, place);
     let runs_once = plan.lifecycle.runs == Runs::Once;
     let lives_on = !runs_once && service::survivors(kernel, place).iter().any(|&it| it != pid);
-    // A step is not run again for a child whose failure it has put up with.
+    let is_main = service.pid() == Some(pid);
     let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
-    let is_unawaited =
-        |&child: &Pid| kernel.tasks.process(child).is_some_and(|it| it.parent == pid);
-    let has_had_daemon =
-        service.has_had_daemon || service.start.lost_children.iter().any(is_unawaited);
-    let is_launcher = service.pid().is_some() && !runs_once && (has_had_daemon || owes_sign);
-    if let Some(error) = service.start.lost_child_to.filter(|_| is_launcher && !lives_on) {
-        return give_up(kernel, place, error);
+    let is_launcher = plan.lifecycle.is_launcher || service.has_had_daemon || owes_sign;
+    match service.start.lost_child_to {
+        _ if !is_main || runs_once => {}
+        _ if lives_on => record(kernel, place, Some(pid), Action::LeavesDaemon),
+        Some(error) if is_launcher => return give_up(kernel, place, error),
+        // A step that has put up with a child's failure looks the same. The runner finds out which it is.
+        Some(_) => record(kernel, place, Some(pid), Action::MayHaveLostDaemon),
+        None => {}
     }
     if runs_once {
         // Nothing would redo the step's work if a power cut lost it.

@@ -123,12 +123,7 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     let ends =
         [HostFault::Disk(fault), HostFault::Repair].map(|it| kernel.supervisor.faults.until(it));
     let fault_ends = ends.into_iter().flatten().fold(at, Instant::max);
-    let error = ending::DiskError { at, fault_ends };
-    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent).filter(|&it| it != Pid::INIT);
-    let lineage = Vec::from_iter(core::iter::successors(Some(kernel.pid()), parent));
-    let start = &mut service::service(kernel, place).start;
-    start.disk_error = Some(error);
-    start.errors_met.extend(lineage.into_iter().map(|pid| (pid, error)));
+    service::service(kernel, place).start.disk_error = Some(ending::DiskError { at, fault_ends });
 }
 
 /// The places in the plan of the processes whose code can run.

@@ -52,12 +52,6 @@ pub struct Start {
     pub disk_error: Option<DiskError>,
     /// The same, if a descendant has ended soon after it.
     pub lost_child_to: Option<DiskError>,
-    /// For each living process, the latest error that it or a descendant has met.
-    pub errors_met: BTreeMap<Pid, DiskError>,
-    /// All the descendants that may have given up on an error.
-    pub lost_children: BTreeSet<Pid>,
-    /// A shell, with its program, that was not waiting for one of those.
-    pub busy_shell: Option<(Pid, Rc<str>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

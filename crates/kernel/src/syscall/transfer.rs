@@ -6,8 +6,9 @@ use linux_raw_sys::general::{
 };
 use zerocopy::IntoBytes;
 
-use crate::file::{Facility, Transfer, note_error_text};
+use crate::file::{Facility, Transfer};
 use crate::prelude::*;
+use crate::process::last_words::note_error_text;
 use crate::user::IoVec;
 
 syscalls![

@@ -65,16 +65,27 @@ pub struct Process {
     pub hung_up_foreground: Option<Pid>,
     pub notes: Notes,
     pub has_execed: bool,
-    /// It began some program as a shell's background job.
-    pub was_background_job: bool,
     /// The end of what its program has written to a standard error that is not recorded.
     pub last_words: Vec<u8>,
+    pub handled_traceback: Option<HandledTraceback>,
     pub is_subreaper: bool,
     pub is_dumpable: bool,
     pub are_huge_pages_off: bool,
     pub personality: u32,
     /// The `membarrier` commands for which it has registered.
     pub barriers: u32,
+}
+
+/// The last traceback on a Python program's standard error, if it is of a handled exception.
+#[derive(Clone, Copy)]
+pub struct HandledTraceback {
+    pub writer: Tid,
+    /// A word of the stack, and the return address that it holds until the program's code has ended.
+    pub return_slot: (u64, u64),
+    /// Whether the writer has blocked since.
+    pub has_waited: bool,
+    /// Whether the interpreter has printed a message for `sys.exit` after that.
+    pub has_other_reason: bool,
 }
 
 /// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM
@@ -148,7 +159,7 @@ impl Process {
                 login_uid: u32::MAX,
             },
             has_execed: false,
-            was_background_job: false,
+            handled_traceback: None,
             last_words: Vec::new(),
             is_subreaper: false,
             is_dumpable: true,

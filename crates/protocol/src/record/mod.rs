@@ -258,12 +258,17 @@ pub enum Event<'a> {
         sequence: u64,
     },
     /// A process is about to fail, and this is the end of what it has written to a standard error that
-    /// the trace doesn't have. It descends from `ancestor`, which is the scenario's process if that lives.
+    /// the trace doesn't have.
     LastWords {
         process: u32,
-        ancestor: u32,
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
+    },
+    /// A Python program is about to fail. It has handled the exception of its last traceback, and
+    /// has gone on to wait for something. `has_other_reason` if it has given `sys.exit` a message.
+    OutlivedTraceback {
+        process: u32,
+        has_other_reason: bool,
     },
 }
 

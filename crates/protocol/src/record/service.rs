@@ -25,6 +25,10 @@ pub enum Action {
     FailsUnseen,
     /// While it is not ready, it reads a line of an old log that would be its sign if it wrote that.
     ReadsOldSign,
+    /// The process that the scenario started ends as expected, and leaves descendants running.
+    LeavesDaemon,
+    /// It ends as expected and leaves none, but has lost one after an error from a fault of the disk.
+    MayHaveLostDaemon,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +107,8 @@ impl fmt::Display for Action {
             Self::GaveUp => "gives up after an error of the disk",
             Self::CrashAllowed => "is allowed to crash",
             Self::FailsUnseen => "loses a daemon",
+            Self::LeavesDaemon => "leaves a daemon",
+            Self::MayHaveLostDaemon => "leaves nothing running after an error of the disk",
             Self::WillRestart => "will be restarted",
         })
     }

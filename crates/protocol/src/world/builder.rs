@@ -8,7 +8,7 @@ use core::net::Ipv4Addr;
 use zerocopy::IntoBytes;
 
 use super::{
-    AddressSlot, Chance, Conditions, Extent, Header, HostPlan, HostRow, NO_GATEWAY, Route,
+    AddressSlot, Chance, Conditions, Extent, Header, HostPlan, HostRow, NO_GATEWAY, Route, World,
     address_slots, folded, probe_order,
 };
 use crate::{HostId, Instant, Span};
@@ -160,6 +160,49 @@ impl<'a> WorldBuilder<'a> {
             host.min_latency_out += out[host.node as usize];
             host.min_latency_in += into[host.node as usize];
         }
+    }
+}
+
+impl World<'_> {
+    /// The table of the same world, with the plans as `edit` leaves them.
+    pub fn with_plans(&self, edit: impl FnMut(HostId, &mut HostPlan)) -> Vec<u8> {
+        self.rewrite(self.hosts().map(|host| self.row(host)).collect(), edit)
+    }
+
+    /// The table of the same world with no faults or chaos, in which nothing ends a run before `stop_time`.
+    pub fn without_faults(&self, stop_time: Instant) -> Vec<u8> {
+        let changes = Extent { start: 0, end: 0 };
+        let rows = self.hosts().map(|host| HostRow { changes, ..self.row(host) }).collect();
+        World { header: Header { stop_time, ..self.header }, ..*self }.rewrite(rows, |_, plan| {
+            (plan.faults, plan.triggered, plan.chaos, plan.when_failed) = Default::default();
+            plan.processes.iter_mut().for_each(|it| it.lifecycle.when_done = None);
+        })
+    }
+
+    fn rewrite(
+        &self,
+        mut rows: Vec<HostRow>,
+        mut edit: impl FnMut(HostId, &mut HostPlan),
+    ) -> Vec<u8> {
+        let mut blobs = Vec::new();
+        let zone = append(&mut blobs, self.header.zone.of(self.blobs));
+        for (host, row) in self.hosts().zip(&mut rows) {
+            let mut plan = self.plan(host);
+            edit(host, &mut plan);
+            let plan = postcard::to_allocvec(&plan).expect("a plan is plain data");
+            row.name = append(&mut blobs, row.name.of(self.blobs));
+            row.plan = append(&mut blobs, &plan);
+        }
+        [
+            Header { zone, ..self.header }.as_bytes(),
+            rows.as_bytes(),
+            self.by_name.as_bytes(),
+            self.by_address.as_bytes(),
+            self.routes.as_bytes(),
+            self.conditions.as_bytes(),
+            &blobs,
+        ]
+        .concat()
     }
 }
 

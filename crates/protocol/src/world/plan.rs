@@ -64,6 +64,8 @@ pub struct HostPlan {
     pub watches: Vec<LineWatch>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
+    /// Only in a control: processes, each with the time of its exit, whose status is changed to 0.
+    pub forced_successes: Vec<(u32, Instant)>,
 }
 
 /// Something that is laid over the host's root before anything runs.

@@ -118,9 +118,12 @@ impl Line<'_> {
             Event::Rejoined { bytes } => {
                 write!(f, "--- {} bytes of a log's line are rejoined ---", bytes.len())
             }
-            Event::LastWords { process, bytes, .. } => {
+            Event::LastWords { process, bytes } => {
                 let quoted = bytes[bytes.len().saturating_sub(QUOTED_BYTES)..].escape_ascii();
                 write!(f, "[{process}] --- its redirected stderr ends in \"{quoted}\" ---")
+            }
+            Event::OutlivedTraceback { process, .. } => {
+                write!(f, "[{process}] --- its last traceback was of a handled exception ---")
             }
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),

@@ -134,6 +134,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
             | Event::LastWords { .. }
+            | Event::OutlivedTraceback { .. }
             | Event::LogUnopened { .. }
             | Event::Accessed { .. },
         )

@@ -1,0 +1,218 @@
+//! Why a wrapper or a Python program failed, and whether what a disk error ended was a daemon. Many
+//! of these programs, right and wrong, make the very same calls.
+
+use serde_json::json;
+use tidelock_tests::Bench;
+
+use self::Verdict::{Defect, Passed, Undecided};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Passed,
+    Defect,
+    Undecided,
+}
+
+const SHELLS: [&str; 2] = ["dash", "bash"];
+
+/// Words of the scripts, and the commands that they stand for.
+const COMMANDS: [(&str, &str); 5] = [
+    ("BUGGY", "python3 -Sc 'assert False'"),
+    ("PROBE", "python3 -Sc 'assert False, \"no such feature\"'"),
+    ("REFUSED", "python3 -Sc 'raise ConnectionRefusedError'"),
+    ("RAISES", "python3 -Sc 'import os; os.remove(\"pid\")'"),
+    ("MISSING", "cat missing"),
+];
+
+/// Runs `script` under a restart policy. Its second start only sleeps.
+fn verdict(command: &str, script: &str, host: &str) -> Verdict {
+    let bench = Bench::default();
+    bench.write("app.py", script);
+    let start = format!("mkdir old || exec sleep 99; exec {command}");
+    let process = json!({
+        "path": "sh", "args": ["-c", start], "restart": "always", "expected_final_state": "running",
+        "environment": { "PYTHONPATH": "/scenario" },
+    });
+    let hosts = format!("{{ db: {{ processes: [{process}], {host} }} }}");
+    let ended = bench.run(&format!("general: {{ stop_time: 30s }}\nhosts: {hosts}"), "run", "");
+    if ended.code == Some(0) {
+        return Passed;
+    }
+    ended.expect(1).says("reporting a defect");
+    let signature = bench.json("run/manifest.json")["signature"].to_string();
+    if signature.contains("could not be decided") { Undecided } else { Defect }
+}
+
+/// Lists every case that is wrong, and not just the first.
+fn check<T: PartialEq + std::fmt::Debug>(cases: impl IntoIterator<Item = (String, T, T)>) {
+    let wrong = cases.into_iter().filter(|(_, found, expected)| found != expected);
+    let wrong =
+        wrong.map(|(case, found, expected)| format!("{found:?}, not {expected:?}: {case}\n"));
+    assert_eq!(String::from_iter(wrong), "");
+}
+
+fn check_wrappers(cases: &[(&str, Verdict)]) {
+    check(SHELLS.into_iter().flat_map(|shell| {
+        cases.iter().map(move |&(script, expected)| {
+            let text = COMMANDS.iter().fold(script.to_owned(), |text, it| text.replace(it.0, it.1));
+            let found = verdict(&format!("{shell} /scenario/app.py"), &text, "");
+            (format!("{shell}: {script}"), found, expected)
+        })
+    }));
+}
+
+#[test]
+fn a_wrapper_that_fails_for_a_defect_is_blamed_whatever_it_does_meanwhile() {
+    check_wrappers(&[
+        ("BUGGY || exit 3", Defect),
+        ("BUGGY 2> log; s=$?; RAISES; exit $s", Defect),
+        ("BUGGY 2> log; s=$?; sleep 12; exit $s", Defect),
+        ("BUGGY; s=$?; rm a; rm b; exit $s", Defect),
+        ("BUGGY 2> /dev/null || { sleep 5; rm pid; exit 1; }", Defect),
+        ("BUGGY 2> log & sleep 3; rm pid; wait $!", Defect),
+        ("(BUGGY 2> log; s=$?; rm pid; exit $s); s=$?; sleep 2; exit $s", Defect),
+        ("set -e; trap 'sleep 2' EXIT; BUGGY 2> log", Defect),
+        ("PROBE 2> /dev/null; BUGGY 2> log || exit", Defect),
+        ("( (BUGGY 2> log; s=$?; sleep 2; exit $s) & ); sleep 99", Defect),
+    ]);
+}
+
+#[test]
+fn a_wrapper_that_fails_for_a_later_command_is_not_blamed_for_an_earlier_one() {
+    check_wrappers(&[
+        ("PROBE 2> /dev/null; MISSING || exit", Passed),
+        ("PROBE; MISSING || exit 1", Passed),
+        ("PROBE 2>&1 | cat; REFUSED || exit", Passed),
+        ("set -e; if PROBE; then option=-u; fi; sleep 2; REFUSED; true", Passed),
+        ("PROBE; REFUSED; s=$?; rm pid; exit $s", Passed),
+        ("PROBE; MISSING || exit; REFUSED || exit", Passed),
+        ("(PROBE; REFUSED || exit); exit", Passed),
+        ("PROBE; exec REFUSED", Passed),
+        ("REFUSED; s=$?; RAISES; exit $s", Passed),
+    ]);
+}
+
+#[test]
+fn a_wrapper_that_heeds_no_status_or_several_is_undecided() {
+    check_wrappers(&[
+        ("BUGGY 2> log; sleep 5; exit 3", Undecided),
+        ("BUGGY 2> log; s=$?; RAISES || exit; exit $s", Undecided),
+        ("BUGGY 2> log || MISSING || exit", Undecided),
+    ]);
+    let script = "python3 -Sc 'assert False'; exit 3";
+    assert_eq!(verdict("sh /scenario/app.py", script, "may_crash: [python3]"), Passed);
+}
+
+#[test]
+fn a_wrapper_in_python_is_judged_in_the_same_way() {
+    let head = "import os, sys, time\nfrom subprocess import *\n\
+                buggy, missing = ['python3', '-Sc', 'assert False'], ['cat', 'missing']\n";
+    check(
+        [
+            ("run(buggy, check=True, stderr=DEVNULL)", Defect),
+            ("s = call(buggy); time.sleep(5); call(missing); sys.exit(s)", Defect),
+            ("s = call(buggy); os.remove('pid'); sys.exit(s)", Undecided),
+            ("call(buggy); sys.exit(call(missing))", Passed),
+            ("call(buggy); check_call(missing)", Passed),
+        ]
+        .map(|(script, expected)| {
+            let found = verdict("python3 /scenario/app.py", &format!("{head}{script}"), "");
+            (script.into(), found, expected)
+        }),
+    );
+}
+
+#[test]
+fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
+    let head = "import atexit, sys, threading, time, traceback\n\
+                def farewell(): time.sleep(3); print('bye', file=sys.stderr)\n";
+    let handled = |then| format!("try: 1 + ''\nexcept TypeError: traceback.print_exc()\n{then}");
+    let hook = "sys.excepthook = traceback.print_exception";
+    let cases = [
+        (handled("time.sleep(3); sys.exit('the peer is away')"), Passed),
+        (handled("time.sleep(3); raise ConnectionError"), Passed),
+        (handled("sys.exit(1)"), Defect),
+        (handled("sys.exit('fatal')"), Defect),
+        (handled("time.sleep(3); assert False"), Defect),
+        (handled("farewell(); sys.exit(1)"), Undecided),
+        (handled("atexit.register(farewell); sys.exit(1)"), Undecided),
+        ("atexit.register(farewell); 1 + ''".into(), Defect),
+        ("threading.Thread(target=farewell).start(); 1 + ''".into(), Defect),
+        (format!("{hook}; atexit.register(farewell); 1 + ''"), Defect),
+    ];
+    let commands = ["python3 /scenario/app.py", "python3 -m app 2> /dev/null"];
+    check(commands.into_iter().flat_map(|command| {
+        cases.iter().map(move |(script, expected)| {
+            let found = verdict(command, &format!("{head}{script}"), "");
+            (format!("{command}: {script}"), found, *expected)
+        })
+    }));
+}
+
+/// Runs `script` with a disk that is full for its first `seconds`, and counts its starts if it passes.
+fn starts(bench: &Bench, program: &str, script: &str, seconds: u32) -> Option<usize> {
+    let process = json!({ "path": program, "args": ["-c", script] });
+    let scenario = format!(
+        "general: {{ stop_time: 30s }}\nhosts: {{ db: {{ processes: [{process}] }} }}\n\
+         faults: [{{ do: disk_full, at: 0s, for: {seconds}s }}]"
+    );
+    let has_passed = bench.run(&scenario, "run", "").code == Some(0);
+    has_passed.then(|| bench.output("run", "db", "stdout").matches("start").count())
+}
+
+#[test]
+fn a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job() {
+    let cases = [
+        ("(echo x > f && sleep 99) & i=0; while [ $((i += 1)) != 999 ]; do echo; done", 5, 2),
+        ("(echo x > f && sleep 99; sleep 2; exit 0) & sleep 3", 1, 2),
+        ("(sh -c '(echo x > f) && sleep 99; true'; sleep 1; echo done) & sleep 2", 5, 2),
+        ("(echo x > f && sleep 9) & sleep 1", 5, 2),
+        ("mkdir run && { sleep 99 & }; true", 5, 2),
+        ("(until echo x > f; do sleep 0.005; done) 2> /dev/null & sleep 8; wait", 5, 1),
+        ("(sh -c '(echo x > f); true'; sleep 1; echo done) & sleep 2; wait", 5, 1),
+        ("(echo x > f; sleep 1) & sleep 2; wait", 5, 1),
+        ("(echo x > f) & sleep 1; wait", 5, 1),
+        ("setsid -w touch f; true", 5, 1),
+        ("sleep 2 & until touch f; do sleep 1; done", 5, 1),
+    ];
+    let shells = SHELLS.into_iter().flat_map(|shell| {
+        cases.map(|(script, seconds, expected)| {
+            (shell, format!("echo start; {script}"), seconds, expected)
+        })
+    });
+    let python = [("sleep 99", 2), ("true", 1)].map(|(then, expected)| {
+        let job = format!("subprocess.Popen('touch f && {then}', shell=True)");
+        let script = format!(
+            "import subprocess, time; print('start'); job = {job}; time.sleep(1); job.poll()"
+        );
+        ("python3", script, 5, expected)
+    });
+    check(shells.chain(python).map(|(program, script, seconds, expected)| {
+        let found = starts(&Bench::default(), program, &script, seconds);
+        (format!("{program}: {script}"), found, Some(expected))
+    }));
+}
+
+#[test]
+fn an_assertion_that_answers_a_disk_error_is_no_defect_of_a_slow_wrapper() {
+    let server = "python3 -Sc 'import os; assert os.system(\"touch f\") == 0'";
+    let script = format!("{server} && exec sleep 99; sleep 12; exit 1");
+    let process = json!({
+        "path": "sh", "args": ["-c", script], "restart": "always", "expected_final_state": "running",
+    });
+    let scenario = format!(
+        "general: {{ stop_time: 30s }}\nhosts: {{ db: {{ processes: [{process}] }} }}\n\
+         faults: [{{ do: disk_full, at: 0s, for: 5s }}]"
+    );
+    Bench::default().run(&scenario, "run", "").expect(0).says("was started again");
+}
+
+#[test]
+fn a_run_that_needed_a_control_replays_as_a_whole_and_alone() {
+    let bench = Bench::default();
+    let script = "echo start; (echo x > f && sleep 99; sleep 2; exit 0) & sleep 3";
+    assert_eq!(starts(&bench, "bash", script, 1), Some(2));
+    bench.tidelock("replay run").expect(0);
+    bench.tidelock("replay run --host db --out alone").expect(0);
+    assert_eq!(bench.output("alone", "db", "stdout"), "start\nstart\n");
+}

@@ -4,6 +4,6 @@
 
 **Cause.** A trap in those bytes would change the operand that they also are, so only [stepping](unswept-code.md) finds out whether they run.
 
-**Tried.** [Trapping wherever the bytes match](generated-rdrand.md) corrupts the JVM's pointers. Stepping every page where they match would take in 1,733 of a JVM's 2,306. Counted execution misses nothing.
+**Tried.** [Trapping wherever the bytes match](generated-rdrand.md) corrupts the JVM's pointers. Stepping every page where they match would take in 1,733 of a JVM's 2,306. We built stepping with no limit, for only the 76 or so that are in doubt: the Java example, which takes 22 s of CPU time, had not finished after 120 s. Every `rdrand` can't be stepped without a limit either, since a branch 14,577 bytes back holds one, and that JVM had two such. Counted execution misses nothing.
 
 **Script.** `tests/known_bugs/digests/disguised-instruction`.

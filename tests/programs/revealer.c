@@ -87,6 +87,12 @@ static void stepped(void) {
     IN_CHILD(second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xcc\xc3" NONZERO)));
 }
 
+// Each call is long enough to use up the steps of its page, which has a doubt and is sealed anew each time.
+static void resealed(void) {
+    char *page = memcpy(map(1, ALL, MAP_PRIVATE), TEXT(LONG_LOOP ROOT));
+    for (int round = 0; round < 20000; round++) mprotect(page, PAGE, ALL), mprotect(page, PAGE, PROT_READ | PROT_EXEC), run(page);
+}
+
 // fld1; fnstenv -32(%rsp); fstp %st; mov -20(%rsp), %eax; ret; and the same with an aligned fxsave
 #define ENVIRONMENT "\xd9\xe8\xd9\x74\x24\xe0\xdd\xd8\x8b\x44\x24\xec\xc3"
 #define AREA "\xd9\xe8\x0f\xae\x84\x24\xf8\xfd\xff\xff\xdd\xd8\x8b\x84\x24\x14\xfe\xff\xff\xc3"
@@ -202,6 +208,7 @@ int main(int count, char **arguments) {
     const char *way = arguments[1];
     if (!strcmp(way, "generated")) generated();
     if (!strcmp(way, "later-entries")) later_entries();
+    if (!strcmp(way, "resealed")) resealed();
     if (!strcmp(way, "stepped")) stepped();
     if (!strcmp(way, "generated-environments")) generated_environments();
     // mov $1, %eax; mov %eax, %es; ret

@@ -90,6 +90,12 @@ fn generated_code_cannot_tell_that_it_is_stepped() {
     );
 }
 
+/// That would take a quarter of an hour.
+#[test]
+fn a_page_is_not_stepped_again_each_time_that_it_is_protected() {
+    Bench::with_program("revealer").run(&alone("./revealer", "resealed"), "run", "").expect(0);
+}
+
 #[test]
 fn generated_code_finds_no_real_state_in_the_x87_unit() {
     let output = reveal(&Bench::with_program("revealer"), "generated-environments");

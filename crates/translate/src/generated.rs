@@ -36,11 +36,8 @@ pub fn sweep_generated_code(code: &[u8], wanted: Range<usize>, entry: usize) -> 
     let mut findings = Findings::default();
     for (at, trap) in wanted.clone().filter_map(|at| Some((at, trap_for(&code[at..])?))) {
         let is_random = matches!(code[at..], [0x0f, 0xc7, 0xf0..=0xff, ..]);
-        if reached.contains(&at) {
-            findings.traps.push((at, trap));
-            continue;
-        }
-        let doubt = match leads_on(code, at).then(|| judge(code, &line, at)) {
+        let place = reached[at].or_else(|| leads_on(code, at).then(|| judge(code, &line, at)));
+        let doubt = match place {
             Some(Place::Proved) => {
                 findings.traps.push((at, trap));
                 continue;
@@ -75,21 +72,24 @@ fn opcode_of(code: &[u8], instruction: &Instruction) -> usize {
     instruction.ip() as usize + prefix_count(&code[instruction.ip() as usize..])
 }
 
-/// The offsets of the opcodes of the wanted instructions to which direct branches lead from `entry`.
+/// The place of each byte that is in an instruction to which direct branches lead from `entry`.
 /// A call may never return, and have a table after it.
-fn reached_from(code: &[u8], entry: usize) -> BTreeSet<usize> {
+fn reached_from(code: &[u8], entry: usize) -> Vec<Option<Place>> {
     use FlowControl::*;
     let (mut is_seen, mut pending, mut found) =
-        (vec![false; code.len()], vec![entry], BTreeSet::new());
+        (vec![false; code.len()], vec![entry], vec![None; code.len()]);
     while let Some(at) = pending.pop() {
         if is_seen.get_mut(at).is_none_or(|is_seen| core::mem::replace(is_seen, true)) {
             continue;
         }
         let instruction = decode(code, at);
         if is_wanted(&instruction) {
-            found.insert(opcode_of(code, &instruction));
+            found[opcode_of(code, &instruction)] = Some(Place::Proved);
         } else if !is_possible(code, &instruction) {
             continue;
+        }
+        for place in &mut found[at..at + instruction.len()] {
+            place.get_or_insert(Place::InsideAnother);
         }
         let flow = instruction.flow_control();
         if matches!(flow, ConditionalBranch | UnconditionalBranch) || instruction.is_call_near() {
@@ -156,6 +156,8 @@ fn decode_in_line(code: &[u8], wanted: &Range<usize>) -> Vec<(usize, Option<Inst
     line
 }
 
+/// What the bytes of a wanted instruction are known to be.
+#[derive(Clone, Copy)]
 enum Place {
     Proved,
     InsideAnother,
@@ -188,7 +190,7 @@ fn data_and_the_insides_of_instructions_are_left_alone() {
     assert_eq!(found(b"\x48\x0f\xc7\xf0\xc3"), (vec![1], Doubt::None), "rdrand at the entry");
     assert_eq!(found(b"\xeb\x02\x0f\x52\xc5\xfc\x53\xc1\xc3").0, [4], "vrcpps beyond data");
     assert_eq!(found(b"\xc3\0\0\0\x0f\xc7\xf0\x73\xfb\xc3"), (vec![], Doubt::Grave), "a function");
-    assert_eq!(found(b"\xb8\x0f\xc7\xf0\xc3\xc3").0, [], "an immediate");
+    assert_eq!(found(b"\xb8\x0f\xc7\xf0\xc3\xc3"), (vec![], Doubt::Slight), "an immediate");
     assert_eq!(
         found(b"\xc3\0\0\x0f\xc7\xff\x7f\0\0\0\0\xc3"),
         (vec![], Doubt::Slight),

@@ -43,6 +43,8 @@ struct Pages {
     /// Swept, or an alias of a page that is, and read-only for that reason.
     guarded: RangeSet<u64>,
     histories: BTreeMap<u64, History>,
+    /// How often each page has been stepped. A compiler may protect a page anew for every function.
+    steps: BTreeMap<u64, u64>,
     aliases: Aliases,
     /// The page into which the present step stores, if that is guarded.
     stored_into: Option<u64>,
@@ -53,7 +55,6 @@ struct Pages {
 #[derive(Clone, Copy, Default)]
 struct History {
     sweeps: u32,
-    steps: u64,
     is_stepped: bool,
 }
 
@@ -142,8 +143,14 @@ impl GeneratedCode {
         parts
     }
 
+    /// `pages` have been unmapped.
+    pub(super) fn remove(&self, pages: Range<u64>) {
+        self.0.borrow_mut().steps.extract_if(pages.clone(), |_, _| true).for_each(drop);
+        self.forget(pages);
+    }
+
     /// The real mapping of `pages` is gone, or has been made anew.
-    pub(super) fn forget(&self, pages: Range<u64>) {
+    fn forget(&self, pages: Range<u64>) {
         let Pages { unswept, guarded, histories, aliases, .. } = &mut *self.0.borrow_mut();
         if !unswept.is_empty() || !guarded.is_empty() || !histories.is_empty() {
             aliases.forget(pages.clone());
@@ -276,21 +283,21 @@ pub fn resolve_code_fault(
         }
     }
     let mut history = state.borrow().histories.get(&page).copied().unwrap_or_default();
+    let steps = state.borrow().steps.get(&page).copied().unwrap_or(0);
     // The kernel writes signal frames to a stack, so that can't be guarded.
     let is_stack = pages.contains(&rsp) || mapping.vm_flags.contains(VmFlags::GROWS_DOWN);
-    if !history.is_stepped || history.steps.is_multiple_of(STEPS_A_SWEEP) || needs_trap(kernel, rip)
-    {
-        let has_steps_left = history.steps < MAX_STEPS;
+    if !history.is_stepped || steps.is_multiple_of(STEPS_A_SWEEP) || needs_trap(kernel, rip) {
+        let has_steps_left = steps < MAX_STEPS;
         history.is_stepped = match sweep(kernel, &mapping, page, rip, has_steps_left) {
             Doubt::None => is_stack && has_steps_left,
             Doubt::Slight => has_steps_left,
             Doubt::Grave => true,
         };
     }
-    history.steps += u64::from(history.is_stepped);
     history.sweeps += u32::from(!history.is_stepped);
     state.borrow_mut().histories.insert(page, history);
     if history.is_stepped {
+        state.borrow_mut().steps.insert(page, steps + 1);
         let is_emulated = needs_trap(kernel, rip);
         return Some(if is_emulated {
             Resumption::Emulated

@@ -198,7 +198,7 @@ impl AddressSpace {
         self.break_pins(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
-        self.generated.forget(pages.clone());
+        self.generated.remove(pages.clone());
         self.mappings.remove(pages);
     }
 

@@ -21,7 +21,7 @@
 
 - In a first round, at `d109bbe`, a guest of `ourselves` died of `SIGPIPE`: the descriptor of a linked write had become a broken stream's. It now handles that signal, so such seeds are compared too.
 - Three times `call_mutator` added `O_TRUNC` to an `open` of the C library or the linker, and its supervisor died of `SIGBUS`. Once it was found running through zeros where the library
-  had been, and `cpu_budget` ended the run with a clear error. Their cases are not in the table. These are left, since to forbid such calls would narrow the fuzzer: expect about one in a million cases.
+  had been, and `cpu_budget` ended the run with a clear error. Their cases are not in the table. [That is fixed](mutator-wrecks-itself.md).
 
 **Test.** None: the claim was a measurement.
 

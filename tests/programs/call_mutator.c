@@ -4,12 +4,15 @@
 // know of. So the program runs again and again, and a seccomp filter brings its calls here. Some
 // are made with a changed argument, or a change in what an argument points to, before they are
 // made as they were meant.
+#include <limits.h>
+#include <link.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <stddef.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -127,12 +130,24 @@ static void begin_round(uint64_t length) {
     trap_calls();
 }
 
+// A spoilt call may truncate or overwrite a library. So its name goes to a copy, and no round can reach what we have mapped.
+static int hide_library(struct dl_phdr_info *library, size_t size, void *unused) {
+    char path[PATH_MAX];
+    if (*library->dlpi_name != '/') return 0;
+    int from = MUST(open(realpath(library->dlpi_name, path), O_RDONLY));
+    MUST(unlink(path));
+    int to = MUST(open(path, O_WRONLY | O_CREAT, 0755));
+    while (MUST(sendfile(to, from, 0, 1 << 30))) {}
+    return close(from), close(to), 0;
+}
+
 // Returns to the program only in its children.
 __attribute__((constructor)) static void supervise(void) {
     if (!getenv("MUTATE_CALLS")) return;
     uint64_t calls, length = 0;
     sscanf(getenv("MUTATE_CALLS"), "%lu %lu", &state, &calls), unsetenv("MUTATE_CALLS");
     supervisor = MUST(setsid());
+    dl_iterate_phdr(hide_library, 0);
     shared = (void *)MUST(mmap(GATE + (1ul << 31), PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
     MUST(mmap(GATE, EDGE - GATE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
     memcpy(GATE, "\x0f\x05\xc3", 3);  // syscall; ret

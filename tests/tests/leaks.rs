@@ -132,6 +132,20 @@ fn spoilt_calls_amid_real_work_break_nothing_and_come_out_the_same() {
 }
 
 #[test]
+fn the_mutator_outlives_a_round_that_wrecks_the_c_library() {
+    let bench = Bench::default();
+    let wreck = r#"truncate("/lib/x86_64-linux-gnu/libc.so.6", 0)"#;
+    bench.write("round.c", format!("#include <unistd.h>\nint main() {{ return {wreck}; }}"));
+    bench.compile("programs/call_mutator.c", &[&bench.path("round.c").to_string_lossy()]);
+    let process = "{ path: ./call_mutator, environment: { MUTATE_CALLS: 1 20 } }";
+    let scenario = format!(
+        "general: {{ stop_time: 1h }}\nhosts: {{ host: {{ processes: [{process}] }} }}\n{LENIENT}"
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    assert!(bench.output("run", "host", "stdout").contains("successes"));
+}
+
+#[test]
 fn damaged_programs_are_refused_or_crash_by_themselves() {
     let bench = fuzzers::random("random_programs", 1, 5000);
     bench.tidelock("run scenario.yaml --out run").expect(0);

@@ -137,7 +137,11 @@ impl Connection {
         if start <= self.delayed_ack.last_ack_sent {
             self.ts_recent.update(context.now, segment);
         }
-        self.handle_acknowledgment(context, segment, acknowledged);
+        // What lies before the window, as a keepalive does, acknowledges nothing: its echo may be minutes old.
+        let flag_bytes = u64::from(segment.has(Flags::SYN)) + u64::from(segment.has(Flags::FIN));
+        if start + payload.len() as u64 + flag_bytes >= self.delayed_ack.last_ack_sent {
+            self.handle_acknowledgment(context, segment, acknowledged);
+        }
         if self.state == State::Closed {
             return Disposition::Done;
         }

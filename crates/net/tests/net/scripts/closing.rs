@@ -148,6 +148,18 @@ fn keepalive_finds_a_dead_peer() {
     assert_eq!(script.read(), Err(Error::TimedOut));
 }
 
+/// Its echo of our clock is as old as the peer's silence, and would pass for a round trip.
+#[test]
+fn a_keepalive_is_answered_but_acknowledges_nothing() {
+    let mut script = Script::established();
+    script.write(10);
+    script.expect(&["P. 1:11 ack 1"]);
+    script.arrives(". 0 ack 11");
+    script.expect(&[". 11 ack 1"]);
+    script.wait(5000);
+    assert!(!script.sent().is_empty(), "the data is sent again");
+}
+
 #[test]
 fn unacknowledged_data_times_out() {
     for (user_timeout, millis) in [(None, 924_600), (Some(Span::from_secs(5)), 5000)] {

@@ -45,7 +45,7 @@ pub fn trap_for(bytes: &[u8]) -> Option<u8> {
         [0x0f, opcode, ref rest @ ..] => could_follow_escape(opcode, rest).then_some(TRAP_OPCODE),
         [0xc6 | 0xc7, 0xf8, ..] => Some(TRAP_OPCODE), // xabort, xbegin
         [0xd9, 0xf0..=0xf3 | 0xf9 | 0xfb | 0xfe | 0xff, ..] => Some(TRAP_X87),
-        [0x8e | 0xd9 | 0xdd, modrm, 0, 0, ref rest @ ..] if is_number(modrm, rest) => None,
+        [0x8e | 0xd9 | 0xdd, modrm, ref operand @ ..] if is_number(modrm, operand) => None,
         [0xd9, modrm @ ..0xc0, ..] if modrm >> 3 & 7 == 6 => Some(TRAP_X87), // fnstenv
         [0xdd, modrm @ ..0xc0, ..] if modrm >> 3 & 7 == 6 => Some(TRAP_X87_SAVE),
         [0x8e, modrm, ..] if matches!(modrm >> 3 & 7, 0 | 3..=5) => Some(TRAP_SEGMENT),
@@ -55,11 +55,18 @@ pub fn trap_for(bytes: &[u8]) -> Option<u8> {
     }
 }
 
-/// Whether an opcode, `modrm` and two zeros are a small number. Zeros are no instruction, so in code
-/// they would have to begin a displacement of four bytes, with no further zeros as the next instruction.
-fn is_number(modrm: u8, rest: &[u8]) -> bool {
-    let has_long_displacement = modrm >> 6 == 2 || modrm & 0xc7 == 5;
-    !has_long_displacement || matches!(rest, [_, _, 0, 0, ..])
+/// Whether an opcode, `modrm` and an `operand` that begins with two zeros are a small number.
+/// That is so only if the next instruction would be two zeros as well, which no code holds.
+fn is_number(modrm: u8, operand: &[u8]) -> bool {
+    let index_bytes = usize::from(modrm < 0xc0 && modrm & 7 == 4);
+    let displacement_bytes = match modrm >> 6 {
+        0 if modrm & 7 == 5 => 4,
+        1 => 1,
+        2 => 4,
+        _ => 0,
+    };
+    let next = operand.get(index_bytes + displacement_bytes..);
+    operand.starts_with(&[0, 0]) && next.is_none_or(|next| next.starts_with(&[0, 0]))
 }
 
 fn could_follow_escape(opcode: u8, rest: &[u8]) -> bool {

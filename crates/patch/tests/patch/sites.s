@@ -84,6 +84,14 @@ trap2:  rdrand eax
         inc rax
         end
 
+        function                # An operand and the next opcode can look like the rest of a small number.
+trap41: fnstenv [rbp]
+        add dl, cl
+trap42: fnsave [rax + rax]
+        add dl, cl
+trap43: .byte 0xd9, 0x74, 0, 0  # fnstenv [rax + rax + 0]
+        end
+
         function                # Control passes through instructions that compilers don't write.
         mov [rdi], cs
         xlatb

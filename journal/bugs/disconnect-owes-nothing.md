@@ -4,7 +4,7 @@
 
 **Cause.** Linux skips the peer's widest window and two more sequence numbers, and counts them as written. We forgot the connection.
 
-**Fix.** The socket keeps those counts, for `SIOCOUTQNSD` too, until it connects or listens. The window is our model's, so that figure is only near Linux's.
+**Fix.** The socket keeps those counts, for `SIOCOUTQNSD` too, until it connects. A refused SYN counts as soon as it is refused. The window is our model's, so that figure is only near Linux's.
 
 **Test.** `owed_bytes` in `tests/guests/socket_endings.c`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The check was for a process with the id 1, but the entries of the built-in init carry none, and most were not marked as private.
 
-**Fix.** They are marked, and closed to all but root. In a container they stay open, since there process 1 stands for the command.
+**Fix.** They are marked, as is every process's `mountstats`, and closed to all but root. In a container they stay open, since there process 1 stands for the command.
 
 **Test.** `only_root_looks_inside_process_1` in `tests/tests/tools.rs`.
 

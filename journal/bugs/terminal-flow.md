@@ -7,6 +7,9 @@ A leader's `TIOCNOTTY` sent the foreground `SIGHUP` with no `SIGCONT`.
 
 **Fix.** Each stop has its flag, and `TIOCNOTTY` sends both signals.
 
-**Test.** `suspended_output` and `leader_gives_up` in `tests/guests/file_terminal.c`.
+Then 150 random series of eight such requests were compared with Linux 7.3, and 44 differed, all in packet mode: a stop or a start was reported
+though nothing had changed, and the start by the end of `IXON` was not. Now each change of the flow is reported, and nothing else but a flow key's.
+
+**Test.** `suspended_output`, `flow_in_packets` and `leader_gives_up` in `tests/guests/file_terminal.c`.
 
 **Cost.** Nothing. Echo that was held still comes out at `TCOON`, where Linux waits for the next write.

@@ -166,6 +166,21 @@ static void held_echo(void) {
     }
 }
 
+// Only a change is reported, whichever of the two stops makes it.
+static void flow_in_packets(void) {
+    MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    change(0, ECHO), MUST(ioctl(master, TIOCPKT, &(int){1}));
+    tcflow(slave, TCOON), SHOW(events(master));
+    tcflow(slave, TCOOFF), expect("stopped", master, 0, 1);
+    tcflow(slave, TCOOFF), type("\23\21\23\n"), await(slave), SHOW(events(master));
+    tcflow(slave, TCOON), expect("started", master, 0, 1);
+    type("\23"), await(master), expect("stopped by a key", master, 0, 1);
+    tcflow(slave, TCION), expect("a flow key", master, 0, 2);
+    struct termios settings;
+    tcgetattr(slave, &settings), settings.c_iflag &= ~IXON, tcsetattr(slave, TCSANOW, &settings);
+    expect("started by the end of IXON", master, 0, 1);
+}
+
 static void leader_gives_up(void) {
     sigset_t set;
     sigfillset(&set), sigprocmask(SIG_BLOCK, &set, NULL);
@@ -216,6 +231,7 @@ int main(void) {
     IN_CHILD(stopped_output());
     IN_CHILD(suspended_output());
     IN_CHILD(held_echo());
+    IN_CHILD(flow_in_packets());
     IN_CHILD(leader_gives_up());
     IN_CHILD(forked_too_early());
     IN_CHILD(job_of_a_hung_up_leader());

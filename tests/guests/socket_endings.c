@@ -99,6 +99,13 @@ static void owed_bytes(void) {
         SHOW(count(fresh, SIOCOUTQ));
         SHOW(count(fresh, SIOCOUTQNSD));
     }
+
+    SECTION("a refused SYN is owed, and so is what a listener has skipped");
+    int refused = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), listener = socket(AF_INET, SOCK_STREAM, 0);
+    SHOW(connect(refused, (void *)&nobody, sizeof nobody)), await(refused, 0);
+    SHOW(count(refused, SIOCOUTQ));
+    for (int round = 0; round < 2; round++) MUST(listen(listener, 1)), MUST(connect(listener, &(struct sockaddr){AF_UNSPEC}, 16));
+    SHOW(count(listener, SIOCOUTQ));
 }
 
 static void messages(void) {

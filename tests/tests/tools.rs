@@ -45,11 +45,11 @@ fn root_can_become_another_user_and_sees_process_1() {
 
 #[test]
 fn only_root_looks_inside_process_1() {
-    let look = "cd /proc/1; cat comm; for name in environ io ns/pid root/etc/passwd; \
+    let look = "cd /proc/1; cat comm; for name in environ io mountstats ns/pid root/etc/passwd; \
                 do head -c0 $name 2> /dev/null && echo $name; done; true";
     let (ended, output) = administer(&format!("sh -c '{look}'; su nobody -s /bin/sh -c '{look}'"));
     ended.expect(0);
-    assert_eq!(output, "init\nenviron\nio\nns/pid\nroot/etc/passwd\ninit\n");
+    assert_eq!(output, "init\nenviron\nio\nmountstats\nns/pid\nroot/etc/passwd\ninit\n");
 }
 
 #[test]

@@ -29,7 +29,7 @@ const COMMON: Table = &[
     ("oom_score_adj", notes::OOM_SCORE_ADJ),
     ("uid_map", IDENTITY_MAP),
     ("loginuid", notes::LOGIN_UID),
-    ("mountstats", Composed(machine::mount_statistics)),
+    ("mountstats", Private(&Composed(machine::mount_statistics))),
     ("ns", Dir(namespaces::LINKS)),
     ("oom_adj", notes::OOM_ADJ),
     ("projid_map", IDENTITY_MAP),

@@ -38,7 +38,6 @@ impl Stack {
             Kind::Fresh => {
                 self.claim_port(id, Claim::Receiving)?;
                 self.sockets[id].kind = Kind::Listener(Box::default());
-                self.sockets[id].owed = [0; 2];
             }
         }
         self.listener(id).backlog = backlog;
@@ -145,9 +144,8 @@ impl Stack {
         let is_only_bound = socket.claim == Some(Claim::Bound) && !socket.hashed;
         // Linux skips a window and two more sequence numbers, and counts them as written.
         let window_bytes = socket.connection().map(Connection::peers_widest_window_bytes);
-        let (queues, unanswered_syn) = (self.queues(id), usize::from(window_bytes == Some(0)));
-        self.sockets[id].owed = [queues.unacknowledged + unanswered_syn, queues.unsent]
-            .map(|it| (it as u32).wrapping_add(window_bytes.unwrap_or(0) + 2));
+        let owed = socket.connection().map_or(socket.owed, Connection::owed);
+        self.sockets[id].owed = owed.map(|it| it.wrapping_add(window_bytes.unwrap_or(0) + 2));
         self.stop_listening(now, id);
         if self.sockets[id].connection().is_some_and(|connection| !connection.is_over()) {
             self.drive_or_reset(now, id, Connection::abort);

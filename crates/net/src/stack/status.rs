@@ -56,12 +56,14 @@ impl Stack {
 
     pub fn queues(&self, id: SocketId) -> Queues {
         let options = &self.sockets[id].options;
+        let is_fresh = matches!(self.sockets[id].kind, Kind::Fresh);
+        let [unacknowledged, unsent] = if is_fresh { self.sockets[id].owed } else { [0; 2] };
         match &self.sockets[id].kind {
             Kind::Stream(connection) => connection.queues(options),
             Kind::Datagram(receive_queue) => receive_queue.queues(options),
             Kind::Fresh | Kind::Listener(_) => Queues {
-                unacknowledged: self.sockets[id].owed[0] as usize,
-                unsent: self.sockets[id].owed[1] as usize,
+                unacknowledged: unacknowledged as usize,
+                unsent: unsent as usize,
                 send_capacity: options
                     .send_buffer_bytes
                     .unwrap_or(options.initial_send_buffer_bytes),

@@ -108,6 +108,12 @@ impl Connection {
         self.sender.widest_window_bytes()
     }
 
+    /// What is unacknowledged, and what is unsent. A SYN counts until it is answered.
+    pub fn owed(&self) -> [u32; 2] {
+        let (unacknowledged, unsent) = self.sender.owed();
+        [unacknowledged + u32::from(self.peers_widest_window_bytes() == 0), unsent]
+    }
+
     pub fn has_fin(&self) -> bool {
         self.receiver.is_finished()
     }
@@ -193,7 +199,7 @@ impl Connection {
     }
 
     pub fn queues(&self, options: &Options) -> Queues {
-        let (unacknowledged, unsent) = self.sender.owed();
+        let [unacknowledged, unsent] = if self.is_opening() { [0; 2] } else { self.owed() };
         let before_mark = self.receiver.readable(options, 0);
         let readable = match (options.urgent_inline, self.receiver.is_at_mark()) {
             (true, _) => self.receiver.unread_bytes(),

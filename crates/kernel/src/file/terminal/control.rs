@@ -10,6 +10,7 @@ use linux_raw_sys::ioctl::*;
 use tidelock_protocol::constants::{IOCTLS, feature};
 
 use super::Terminal;
+use super::discipline::LineDiscipline;
 use super::discipline::Termios;
 use crate::filesystem::OpenHow;
 use crate::prelude::*;
@@ -120,8 +121,7 @@ impl Terminal {
             (TCFLSH, TCIOFLUSH) => self.flush(TIOCPKT_FLUSHREAD | TIOCPKT_FLUSHWRITE),
             (TCFLSH, _) | (TCXONC, 4..) => return Err(Errno::EINVAL.into()),
             (TCXONC, action @ (TCOOFF | TCOON)) => {
-                self.discipline.borrow_mut().set_suspended(action == TCOOFF);
-                self.report(if action == TCOOFF { TIOCPKT_STOP } else { TIOCPKT_START });
+                self.reporting_flow(|discipline| discipline.set_suspended(action == TCOOFF));
             }
             (TCXONC, action) => self.send_flow_key(action),
             _ => return self.control_either(kernel, request, argument),
@@ -184,12 +184,11 @@ impl Terminal {
         if flushes {
             self.flush(TIOCPKT_FLUSHREAD);
         }
-        let mut discipline = self.discipline.borrow_mut();
-        if (discipline.settings().input ^ settings.input) & IXON != 0 {
+        if (self.discipline.borrow().settings().input ^ settings.input) & IXON != 0 {
             self.report(if settings.input & IXON != 0 { TIOCPKT_DOSTOP } else { TIOCPKT_NOSTOP });
         }
         settings.control = (settings.control & !(CSIZE | PARENB)) | CS8 | CREAD;
-        discipline.configure(settings);
+        self.reporting_flow(|discipline| discipline.configure(settings));
         Ok(())
     }
 
@@ -210,15 +209,21 @@ impl Terminal {
         self.packet_status.update(|status| status.map(|status| status & !opposite | change));
     }
 
+    /// Makes a `change`, and reports it if it stops or starts the output.
+    fn reporting_flow<T>(&self, change: impl FnOnce(&mut LineDiscipline) -> T) -> T {
+        let mut discipline = self.discipline.borrow_mut();
+        let was_flowing = discipline.is_flowing();
+        let result = change(&mut discipline);
+        if discipline.is_flowing() != was_flowing {
+            self.report(if was_flowing { TIOCPKT_STOP } else { TIOCPKT_START });
+        }
+        result
+    }
+
     /// A byte from the keyboard. Returns the signal that it raises.
     pub(super) fn receive(&self, byte: u8) -> Option<Signal> {
-        let mut discipline = self.discipline.borrow_mut();
-        let was_stopped = discipline.is_stopped;
-        let signal = discipline.receive(byte);
-        if discipline.is_stopped != was_stopped {
-            self.report(if was_stopped { TIOCPKT_START } else { TIOCPKT_STOP });
-        }
-        if signal.is_some() && !discipline.settings().has(general::NOFLSH) {
+        let signal = self.reporting_flow(|discipline| discipline.receive(byte));
+        if signal.is_some() && !self.discipline.borrow().settings().has(general::NOFLSH) {
             self.report(TIOCPKT_FLUSHREAD | TIOCPKT_FLUSHWRITE);
         }
         signal
@@ -231,6 +236,10 @@ impl Terminal {
             discipline.settings().keys[if action == TCIOFF { VSTOP } else { VSTART } as usize];
         if key != 0 && discipline.takes_flow_key() {
             discipline.output.push_back(key);
+            // Linux starts the output for this key, and stops it again.
+            if !discipline.is_flowing() {
+                self.report(TIOCPKT_STOP);
+            }
         }
     }
 

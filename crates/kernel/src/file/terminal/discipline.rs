@@ -75,7 +75,7 @@ pub struct LineDiscipline {
     is_quoting: bool,
     pub output: VecDeque<u8>,
     /// By a key.
-    pub is_stopped: bool,
+    is_stopped: bool,
     /// By `tcflow`, which no key undoes.
     is_suspended: bool,
     /// The echo that waits for output to be started again.
@@ -135,6 +135,10 @@ impl LineDiscipline {
 
     pub fn takes_input(&self) -> bool {
         self.input.len() + self.lines.len() < QUEUE_BYTES
+    }
+
+    pub fn is_flowing(&self) -> bool {
+        !self.is_stopped && !self.is_suspended
     }
 
     pub fn takes_output(&self) -> bool {
@@ -362,7 +366,7 @@ impl LineDiscipline {
 
     /// Returns whether there was any to release.
     pub fn release_echo(&mut self) -> bool {
-        let is_due = !self.held.is_empty() && !self.is_stopped && !self.is_suspended;
+        let is_due = !self.held.is_empty() && self.is_flowing();
         if is_due {
             self.output.extend(self.held.drain(..));
         }

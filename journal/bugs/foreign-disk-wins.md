@@ -7,8 +7,9 @@ came back on one node, the gate took it for an old disk. But Ceph replaces the s
 
 **Fix.** Once its monitor has been in a quorum, a node writes the time at which the store was made to `store-created`, and publishes it. No monitor is
 admitted beside one of another store, and `store status` names those that wait for this reason. A backup may be older than that file, and
-was at first taken for an old disk. So a node that lacks the file reads the time from its monitor's first map before it comes to the gate.
+was at first taken for an old disk. Copied over a node's folder, it even kept the new store's file. So a node always reads the time from its
+monitor's first map before it comes to the gate, and corrects the file.
 
 **Tests.** `a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out` in `tests/tests/gate.rs`, and `monitors_of_two_stores_never_meet`.
 
-**Cost.** A new file in a node's folder. If all nodes start together with disks of two stores, all wait until somebody empties those that are unwanted.
+**Cost.** A new file in a node's folder, and three more runs of Ceph's tools at each start. If all nodes start together with disks of two stores, all wait until somebody empties those that are unwanted.

@@ -176,17 +176,23 @@ fn a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out() {
     assert!(is_at_the_gate());
     eventually("it is named", || store.status().stdout.contains("different stores"));
 
-    // A backup may be older than the file that marks it.
-    store.kill(0);
-    let mark = store.cluster.disk(Server::Store(0)).join("store-created");
+    // A backup may be older than the file that marks it, and be copied over a folder that has one.
+    let [mark, others] =
+        [0, 1].map(|it| store.cluster.disk(Server::Store(it)).join("store-created"));
     let time = |text: String| text[.."2000-01-01T00:00:00.000000".len()].to_owned();
     let created = time(fs::read_to_string(&mark).unwrap());
-    fs::remove_file(&mark).unwrap();
-    store.start_node(0);
-    eventually("it has come to the gate again", || store.stage(0) > Stage::Starting);
-    assert!(matches!(store.stage(0), Stage::MonitorAtGate(_)));
-    eventually("it is named again", || store.status().stdout.contains("different stores"));
-    assert_eq!(time(fs::read_to_string(&mark).unwrap()), created);
+    for keeps_the_new_mark in [false, true] {
+        store.kill(0);
+        fs::remove_file(&mark).unwrap();
+        if keeps_the_new_mark {
+            fs::copy(&others, &mark).unwrap();
+        }
+        store.start_node(0);
+        eventually("it has come to the gate again", || store.stage(0) > Stage::Starting);
+        assert_eq!(time(fs::read_to_string(&mark).unwrap()), created);
+        assert!(matches!(store.stage(0), Stage::MonitorAtGate(_)));
+        eventually("it is named again", || store.status().stdout.contains("different stores"));
+    }
 
     store.kill(0);
     fs::remove_dir_all(store.cluster.disk(Server::Store(0))).unwrap();

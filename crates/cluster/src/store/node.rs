@@ -161,9 +161,10 @@ impl Node {
         let freshness = self.ceph.freshness()?;
         let at_gate = Stage::MonitorAtGate(freshness);
         let mut has_successors = std::mem::take(&mut self.successors.of_monitor).load(Relaxed);
-        if self.status.get().lineage.is_none()
-            && freshness != Freshness::default()
+        // A backup may have no mark, and may have been copied over a folder that has another.
+        if freshness != Freshness::default()
             && let Some(time) = self.ceph.stored_creation_time()?
+            && self.status.get().lineage != Some(lineage_of(time.as_bytes()))
         {
             self.mark(time)?;
             // Those that were seen may be of another store.
@@ -188,8 +189,8 @@ impl Node {
 
     /// Notes which store the folder belongs to.
     fn mark(&self, creation_time: String) -> io::Result<()> {
+        let lineage = Some(lineage_of(creation_time.as_bytes()));
         private::write(&self.ceph.folder.join(CREATED), creation_time + "\n")?;
-        let lineage = read_lineage(&self.ceph.folder)?;
         self.status.change(|status| status.lineage = lineage);
         Ok(())
     }
@@ -377,12 +378,15 @@ impl Successors {
 
 /// Only the digits count, since Ceph might one day write the time in another way.
 fn read_lineage(folder: &Path) -> io::Result<Option<u64>> {
-    let time = match fs::read(folder.join(CREATED)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        time => time?,
-    };
+    match fs::read(folder.join(CREATED)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        time => Ok(Some(lineage_of(&time?))),
+    }
+}
+
+fn lineage_of(creation_time: &[u8]) -> u64 {
     let add = |number: u64, digit: u8| number.wrapping_mul(10).wrapping_add((digit - b'0').into());
-    Ok(Some(time.into_iter().filter(u8::is_ascii_digit).take(20).fold(0, add)))
+    creation_time.iter().copied().filter(u8::is_ascii_digit).take(20).fold(0, add)
 }
 
 /// Locks the folder, and makes it private. Fails unless it is empty, or marked with `identity`.

@@ -12,3 +12,5 @@ Of 282 of GLib 2.74's installed tests, ten didn't end within 20 s. `rec-mutex` a
 ([spins](../../docs/spins.md)); they were not run counted. The other outside tests that once ran out of time were never named.
 
 **Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory-and-events) states how an eventfd counts.
+
+[CI now runs liburing's tests](outside-tests-in-ci.md).

@@ -12,16 +12,15 @@ the examples (100 of Redis), and 1 to 141 of libraft's control.
 | overload takes any figures (`9b5891a`) | right for three checks of four | One delay of 0.1 s leaves ten requests waiting. But step 3's queue was never under 139 | step 3 is checked under chaos again |
 | libraft's signature (`d152fbd`) | stricter | Any crash counted as a find, though the control crashes too. Any failure still counts against the control | unchanged |
 | NATS's signature (`d152fbd`) | stricter | A minute's silence counted as a lost stream. It is no longer a find, and still fails the run | unchanged |
-| a control may have bugs of its own (`eeee97e`) | right for libraft's commonest failure, not proven for the rest | See below. `cargo xtask corpus` still ends in an error, so nothing is excused | unchanged |
+| a control may have bugs of its own (`eeee97e`) | right for libraft, not proven for SQLite | See below. `cargo xtask corpus` still ends in an error, so nothing is excused | unchanged |
 
 libraft's control failed 16 of 141 seeds, all in ways that [the corpus](../../bench/corpus/README.md#the-controls-own-bugs) lists, and all after errors of the disk.
 Nine crashed under `sendSnapshotGetCb`, which had been shown on real Linux. One crashed in `refsDecr`, three had a segment past the snapshot, and three a bad format version.
+Those three kinds [have since been shown there too](libraft-not-blamed-falsely.md).
 
 **What could not be shown.**
 
-- Those last three kinds, on real Linux. There the library refuses the folders of two such runs in the same words, but that doesn't show that Linux would leave
-  those folders. Six trials that paused two followers, and 131 rounds of `RLIMIT_FSIZE` 0 and `SIGKILL`, gave none. We had no real disk whose syncs fail.
-- SQLite's two failures, for the same reason. They still rest on reading traces.
+- SQLite's two failures, on real Linux. They still rest on reading traces.
 - That a new false blame would be noticed among a control's own failures. Somebody has to read each run.
 - That the new bounds hold for every seed. They leave a margin of more than two over what we saw.
 - Redis's split votes on real Linux, and whether NATS's silences are its own.

@@ -4,9 +4,12 @@ set -eu
 # pick BUGGY FIXED
 pick() { if [ "$FIXED" = 1 ]; then echo "$2"; else echo "$1"; fi; }
 
-# Unpacks Debian packages into vendor/, and installs nothing.
+# Unpacks Debian packages into vendor/, and installs nothing. The lists of packages are our own, since the machine's may be stale.
 from_debian() {
-    apt-get download -qq "$@" 2>&1 | grep -v '^W:' >&2 || true
+    mkdir -p apt/partial
+    own="-qq -o Dir::State::Lists=$PWD/apt -o Dir::Cache=$PWD/apt"
+    { apt-get $own update; apt-get $own download "$@"; } 2>&1 | grep -v '^W:' >&2 || true
+    rm -r apt
     for package in *.deb; do dpkg -x "$package" vendor && rm "$package"; done
 }
 

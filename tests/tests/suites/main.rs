@@ -4,3 +4,4 @@ mod cpython;
 mod exceptions;
 mod go;
 mod harness;
+mod liburing;

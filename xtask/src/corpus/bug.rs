@@ -29,6 +29,10 @@ pub struct Facts {
     /// It needs several rare steps in order, which show in the output.
     #[serde(default)]
     pub has_steps: bool,
+    /// The control has rare bugs of its own, so some seeds fail rightly.
+    #[serde(default)]
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub has_other_bugs: bool,
     signature: String,
     may_fail: Vec<String>,
 }

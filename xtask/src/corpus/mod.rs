@@ -108,16 +108,31 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_planted_bug_is_found_and_its_control_passes() -> Result<()> {
+    fn a_planted_bug_is_found() -> Result<()> {
         tidelock_tests::binary("tidelock");
         let bugs = Bug::all()?;
         let bug = bugs.iter().find(|bug| bug.name == "reused-ids").expect("it is in the corpus");
-        let search = |variant, cap_s| {
-            bug.set_up(variant)?;
-            Search { bug, variant, method: Method::ByHand, trial: 0, cap_s }.run()
-        };
-        assert!(search(Variant::Buggy, 60.0)?.found.is_some());
-        assert!(search(Variant::Control, 0.5)?.others.is_empty());
+        let (variant, method) = (Variant::Buggy, Method::ByHand);
+        bug.set_up(variant)?;
+        assert!(Search { bug, variant, method, trial: 0, cap_s: 60.0 }.run()?.found.is_some());
         Ok(())
+    }
+
+    /// Any change to Tidelock deals the seeds anew, so a control that can fail rightly is left out.
+    #[test]
+    fn no_control_is_blamed() -> Result<()> {
+        const SEEDS: u64 = 10;
+        tidelock_tests::binary("tidelock");
+        Bug::all()?.par_iter().filter(|bug| !bug.facts.has_other_bugs).try_for_each(|bug| {
+            bug.set_up(Variant::Control)?;
+            for method in [Method::ByHand, Method::Chaos] {
+                let scenario = bug.scenario(Variant::Control, method);
+                for seed in 1..=SEEDS {
+                    let (_, failures) = search::run_seed(&scenario, seed)?;
+                    ensure!(failures.is_empty(), "{scenario:?}, seed {seed}: {failures:?}");
+                }
+            }
+            Ok(())
+        })
     }
 }

@@ -179,7 +179,7 @@ fn tidelock() -> Command {
 }
 
 /// Its cost in core-seconds, and the signatures of its failures.
-fn run_seed(scenario: &Path, seed: u64) -> Result<(f64, BTreeSet<String>)> {
+pub fn run_seed(scenario: &Path, seed: u64) -> Result<(f64, BTreeSet<String>)> {
     let scratch = tempfile::tempdir()?;
     let (run, stderr) = (scratch.path().join("run"), scratch.path().join("stderr"));
     let mut command = tidelock();

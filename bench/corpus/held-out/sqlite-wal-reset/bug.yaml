@@ -7,3 +7,4 @@ origin: real
 signature: 'money is conserved'
 may_fail: [bank]
 has_steps: true
+has_other_bugs: true

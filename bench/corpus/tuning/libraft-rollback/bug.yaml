@@ -4,3 +4,4 @@
 origin: real
 signature: 'a rollback works'
 may_fail: [node]
+has_other_bugs: true

@@ -4,3 +4,4 @@
 origin: real
 signature: 'is lost|acknowledged once|stream survives'
 may_fail: [node]
+has_other_bugs: true

@@ -3,3 +3,4 @@
 origin: real
 signature: 'match index'
 may_fail: [node]
+has_other_bugs: true

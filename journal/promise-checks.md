@@ -135,3 +135,32 @@ and five can't tell:
 | `read-error-fails` | its injected error now strikes another thread first | [a test](bugs/read-error-fails.md) that strikes each of the two |
 
 `cargo xtask hunt` found the full Driftnet's stall in its first run, which replayed identically on 1, 8 and 32 workers, and in strict lockstep with no fast path.
+
+## Once more, before the last known bugs were taken up
+
+At `70253bb`, as root, one after the other, under a load of 10 to 160. The seeds were chosen beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 13, 420, 3 | all; 12 episodes in the store | 2,604 | 4,364 | 21,748 | 12 min | all held |
+| 14, 420, 5 | all; 9 episodes in the store | 2,200 | 3,990 | 33,895 | 13 min | all held |
+
+Each judge caught 24 of 24 planted answers. Both runs met a full store, an old disk, a cut of Ceph's ports and an emptied queue under a detached sweep.
+Only the first met a cut of the OSDs' ports, and only the second a power cut of all nodes.
+
+### The fixes that only their authors had attacked
+
+| fix | what was tried | result |
+|---|---|---|
+| [`fnstenv`](bugs/fnstenv-taken-for-number.md) | four more encodings, native and counted | **P14** broken: three showed the real processor. Two are fixed. The third is followed by two zeros, which count as data |
+| [a backup's mark](bugs/foreign-disk-wins.md) | an unmarked backup of an earlier store, copied over a folder that has the new store's mark | **P2** broken: it passed for an old disk. Fixed |
+| [half a line](bugs/copied-half-line.md) | 19 ways to put a forbidden line together | **P57** broken: six passed, in which a copy ends the line, or an old line is cut short or overwritten |
+| [terminals](bugs/terminal-flow.md) | 150 random series of eight requests, against Linux 7.3 | **P27** broken: 44 differed, in packet mode. Fixed |
+| [a disconnect](bugs/disconnect-owes-nothing.md) | all 216 series of three out of six calls, likewise | **P27** broken: two counts were too low. Fixed. Linux 7.3 also refuses `listen` after a refused `connect`, which was not run on 6.1 |
+| [process 1](bugs/init-open-to-all.md) | five calls on each of 60 paths, likewise | **P27** broken: `mountstats` could be read. Fixed. The folder `ns` can still be listed, and `access` denies `maps`, which only `open` does on Linux |
+| [a worker's cache](bugs/worker-cache-shared.md) | only read: every way from a cache to a guest or a store | nothing |
+
+And 3,719 random networks showed [a bug of TCP](bugs/keepalive-acknowledges.md) (**P24**), which is fixed.
+
+The four examples that [were tightened](bugs/loosened-examples.md) are each stricter than at `b49ecbf`. iperf3's three patterns match a part of what they did. nginx has one more check.
+Redis's client has less time. And the check of overload's third step has moved to the scenario, which the calm run includes.

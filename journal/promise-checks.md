@@ -154,7 +154,7 @@ Only the first met a cut of the OSDs' ports, and only the second a power cut of 
 |---|---|---|
 | [`fnstenv`](bugs/fnstenv-taken-for-number.md) | four more encodings, native and counted | **P14** broken: three showed the real processor. Two are fixed. The third is followed by two zeros, which count as data |
 | [a backup's mark](bugs/foreign-disk-wins.md) | an unmarked backup of an earlier store, copied over a folder that has the new store's mark | **P2** broken: it passed for an old disk. Fixed |
-| [half a line](bugs/copied-half-line.md) | 19 ways to put a forbidden line together | **P57** broken: six passed, in which a copy ends the line, or an old line is cut short or overwritten |
+| [half a line](bugs/copied-half-line.md) | 19 ways to put a forbidden line together | **P57** broken: four passed, in which a copy ends a new line, or an old line is cut short or overwritten. Fixed. Two more consist only of copies, which don't count |
 | [terminals](bugs/terminal-flow.md) | 150 random series of eight requests, against Linux 7.3 | **P27** broken: 44 differed, in packet mode. Fixed |
 | [a disconnect](bugs/disconnect-owes-nothing.md) | all 216 series of three out of six calls, likewise | **P27** broken: two counts were too low. Fixed. Linux 7.3 also refuses `listen` after a refused `connect`, which was not run on 6.1 |
 | [process 1](bugs/init-open-to-all.md) | five calls on each of 60 paths, likewise | **P27** broken: `mountstats` could be read. Fixed. The folder `ns` can still be listed, and `access` denies `maps`, which only `open` does on Linux |

@@ -107,6 +107,20 @@ fn half_a_line_that_was_copied_is_matched_whole_once_it_is_completed() {
         .says("never ready again");
 }
 
+#[test]
+fn an_old_line_that_is_cut_short_or_overwritten_is_matched_with_its_new_end() {
+    let after = |change: &str| format!("cd /var/log/db; echo check: FALSE > log; {change}");
+    for change in [
+        "truncate -s 9 log; echo ILED >> log",
+        "exec >> log; printf more; truncate -s 9 log; echo ILED",
+        "cp log log.1; echo ILED | dd of=log.1 bs=1 seek=9 conv=notrunc",
+    ] {
+        assert_seen("/var/log/db", &after(change));
+    }
+    let hole = "truncate -s 9 log; truncate -s 2M log; echo ILED >> log";
+    run("/var/log/db", &after(hole), "").1.expect(0);
+}
+
 const RESTARTED: &str = "general: { stop_time: 30s }
 hosts: { db: { logs: [log], processes: [{ path: sh, args: /scenario/script,
     ready: { prints: up, recovery_time: 5s }, expected_final_state: running }] } }

@@ -275,6 +275,11 @@ impl Copies {
         self.authors.contains(&(file, service)) || author.map_or(is_log, |it| it == service)
     }
 
+    /// Whether a guest has logged anything in `file`, or copied a log to it.
+    pub fn is_written(&self, file: u64) -> bool {
+        self.sources.contains_key(&Place::File(file))
+    }
+
     pub fn new_parts(&self, file: u64, range: Range<u64>) -> Vec<Range<u64>> {
         self.old.get(&Place::File(file)).unwrap_or(&RangeSet::new()).gaps(&range).collect()
     }

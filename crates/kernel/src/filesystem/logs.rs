@@ -273,6 +273,9 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
         return;
     }
     let (process, sign) = (kernel.pid(), sign_in(kernel, Some(file), bytes));
+    if kernel.filesystem.logs.has(file) {
+        resume_line(kernel, file, offset);
+    }
     let logs = &mut kernel.filesystem.logs;
     let is_copy = logs.copies.note_write(process, Place::File(file.number), offset, bytes, sign);
     if !logs.has(file) {
@@ -287,6 +290,27 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
         end_lines(kernel, |number, _| number == file.number);
     }
     add_new_parts(kernel, file, offset, bytes);
+}
+
+/// A log that has been cut short, or is overwritten, may go on at `offset` in the middle of an old line.
+fn resume_line(kernel: &mut Kernel, file: &Dentry, offset: u64) {
+    let logs = &kernel.filesystem.logs;
+    let is_expected = logs.tails.get(&file.number).is_some_and(|tail| tail.end == offset);
+    if is_expected || !logs.copies.is_written(file.number) || kernel.is_probe() {
+        return;
+    }
+    let start_within = |count: u64| {
+        let mut bytes = vec![0; count.min(offset) as usize];
+        file.read_at(kernel.platform, offset - bytes.len() as u64, &mut bytes).ok();
+        // A hole is no part of a line.
+        bytes.rsplit(|byte| b"\n\0".contains(byte)).next().unwrap_or_default().to_vec()
+    };
+    if !start_within(1).is_empty() {
+        let start = start_within(MAX_HELD_BYTES as u64);
+        end_lines(kernel, |number, _| number == file.number);
+        kernel.filesystem.logs.tails.remove(&file.number);
+        kernel.filesystem.logs.pass_over(file.number, offset - start.len() as u64, &start);
+    }
 }
 
 pub fn on_pipe_read(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {

@@ -64,16 +64,6 @@ static ino_t inode_of(int fd) {
     return fstat(fd, &status) ? 0 : status.st_ino;
 }
 
-// Linux's pipes share pages with the files that they are fed from, and ours hold copies. So those bytes
-// are read before a file can change.
-static long settle(long result, int from, int to) {
-    if (result > 0 && type_of(from) == S_IFREG && type_of(to) == S_IFIFO)
-        for (int fd = FIRST; fd < FIRST + SLOTS; fd++)
-            while (type_of(fd) == S_IFIFO && take(fd, 0) > 0) {}
-    return result;
-}
-
-#define TRANSFER(...) return *text = #__VA_ARGS__, settle(__VA_ARGS__, fd, other)
 #define STEP(...) return *text = #__VA_ARGS__, (__VA_ARGS__)
 
 static long step(int fd, int other, const char **text) {
@@ -93,10 +83,10 @@ static long step(int fd, int other, const char **text) {
     case 18 ... 19: STEP(lseek(fd, offset - 1000, flags = draw(3)));
     case 20: STEP(ftruncate(fd, size));
     case 21: STEP(fallocate(fd, flags = PICK(allocations), offset, size));
-    case 22 ... 27: TRANSFER(splice(fd, from, other, to, size, SPLICE_F_NONBLOCK));
-    case 28 ... 29: STEP(settle(tee(fd, other, size, SPLICE_F_NONBLOCK), fd, other));
-    case 30 ... 32: TRANSFER(type_of(fd) == S_IFREG && inode_of(fd) != inode_of(other) ? sendfile(other, fd, from, size) : 0);
-    case 33 ... 35: TRANSFER(copy_file_range(fd, from, other, to, size, 0));
+    case 22 ... 27: STEP(splice(fd, from, other, to, size, SPLICE_F_NONBLOCK));
+    case 28 ... 29: STEP(tee(fd, other, size, SPLICE_F_NONBLOCK));
+    case 30 ... 32: STEP(type_of(fd) == S_IFREG && inode_of(fd) != inode_of(other) ? sendfile(other, fd, from, size) : 0);
+    case 33 ... 35: STEP(copy_file_range(fd, from, other, to, size, 0));
     case 36 ... 38: STEP(lock(fd, F_OFD_SETLK));
     case 39: STEP(lock(fd, F_OFD_GETLK));
     case 40: STEP(draw(3) ? fcntl(fd, F_GET_SEALS) : fcntl(fd, F_ADD_SEALS, flags = PICK(seals)));

@@ -1,6 +1,7 @@
 // Calls that move bytes from one descriptor to another.
 #include "guest.h"
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -136,6 +137,19 @@ static void anonymous_inodes(void) {
     SHOW(splice(ends[0], NULL, counter, NULL, 8, 0)), SHOW(splice(counter, NULL, ends[1], NULL, 8, 0));
 }
 
+// A pipe has the file's own pages until they are cut out of it, and no write adds to them.
+static void lent_pages(void) {
+    int file = MUST(memfd_create("file", MFD_ALLOW_SEALING)), ends[2], copies[2];
+    MUST(pipe2(ends, O_NONBLOCK)), MUST(pipe(copies)), MUST(pwrite(file, "abcdef", 6, 4093));
+    SHOW(splice(file, &(off_t){4093}, ends[1], NULL, 6, 0)), SHOW(tee(ends[0], copies[1], 6, 0));
+    SHOW(fcntl(file, F_ADD_SEALS, F_SEAL_WRITE));
+    MUST(pwrite(file, "CD", 2, 4095)), drain(copies[0]);
+    MUST(ftruncate(file, 4094)), MUST(pwrite(file, "xyz", 3, 4094)), drain(ends[0]);
+    MUST(fallocate(file, 0, 8192, 9)), SHOW(sendfile(ends[1], file, &(off_t){8192}, 3)), MUST(pwrite(file, "new", 3, 8192)), drain(ends[0]);
+    MUST(fcntl(ends[1], F_SETPIPE_SZ, 8192));
+    SHOW(sendfile(ends[1], file, &(off_t){4095}, 2)), SHOW(write(ends[1], "x", 1));
+}
+
 int main(void) {
     source = MUST(open("source", O_RDWR | O_CREAT, 0600));
     MUST(pwrite(source, "0123456789", 10, 0));
@@ -146,6 +160,7 @@ int main(void) {
     giving_up();
     anonymous_inodes();
     positions();
+    lent_pages();
     long_transfers();
     return 0;
 }

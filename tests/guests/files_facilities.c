@@ -5,6 +5,7 @@
 #include <linux/aio_abi.h>
 #include <mqueue.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/sendfile.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -27,10 +28,13 @@ static void transfers(void) {
         printf(", no wait %s", outcome(preadv2(fd, &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT)));
         printf(", io_submit %s\n", outcome(syscall(SYS_io_submit, context, 1, &(struct iocb *){&request})));
     }
+    SHOW(fsync(open("/sys/devices/system/cpu/online", O_RDONLY)));
+    SHOW(preadv2(memfd_create("file", 0), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT));
+    SHOW(pwritev2(memfd_create("file", 0), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT));
 }
 
 static void ended(void) {
-    EACH(name, "cmdline environ maps smaps status cgroup io mounts net/dev") {
+    EACH(name, "cmdline environ maps smaps status cgroup io mounts net/dev auxv uid_map coredump_filter fdinfo/0 cwd") {
         int ends[2];
         MUST(pipe(ends));
         pid_t child = MUST(fork());
@@ -44,9 +48,11 @@ static void ended(void) {
 }
 
 static void owners(void) {
+    dup2(open("/dev/null", O_RDONLY), 40), dup2(open("/dev/null", O_WRONLY), 41);
+    put("/proc/self/timerslack_ns", "1234"), SHOW(prctl(PR_GET_TIMERSLACK));
     for (int is_dumpable = 0; is_dumpable < 2; is_dumpable++) {
         prctl(PR_SET_DUMPABLE, is_dumpable);
-        EACH(name, ". status environ maps io fd fdinfo task net/dev") {
+        EACH(name, ". status environ maps io fd fdinfo task net/dev ns fd/40 fd/41 uid_map timerslack_ns mountstats") {
             struct stat it = status(entry(getpid(), name));
             printf("%s: %o, own %d %d, %s\n", name, it.st_mode, it.st_uid == geteuid(), it.st_gid == getegid(), outcome(open(path, O_RDONLY)));
         }
@@ -108,6 +114,18 @@ static void lease_of_a_mapped_file(void) {
     munmap(page, 4096), mmap(0, 4096, PROT_READ, MAP_SHARED, fd, 0), SHOW(fcntl(fd, F_SETLEASE, F_WRLCK));
 }
 
+// A mapping keeps its file open, even for a watch that comes later.
+static void watch_of_a_mapped_file(void) {
+    int fd = open("watched", O_CREAT, 0600), watcher = inotify_init1(IN_NONBLOCK);
+    char *early = mmap(0, 4096, PROT_READ, MAP_SHARED, fd, 0);
+    close(fd), fd = open("watched", O_RDONLY);
+    char *late = mmap(0, 4096, PROT_READ, MAP_SHARED, fd, 0);
+    for (int i = 0; i < 2; i++) MUST(inotify_add_watch(watcher, "watched", IN_OPEN | IN_CLOSE));
+    munmap(late, 4096), SHOW(read(watcher, text, 99));
+    munmap(early, 4096), SHOW(read(watcher, text, 99));
+    close(fd), SHOW(read(watcher, text, 99));
+}
+
 static void queue(void) {
     mqd_t queue = MUST(mq_open((sprintf(path, "/facilities%d", getpid()), path), O_CREAT | O_RDWR, 0600, &(struct mq_attr){0, 1, 8}));
     SHOW(fchmod(queue, 0440)), SHOW(status_of(queue).st_size), SHOW(status_of(queue).st_mode);
@@ -117,6 +135,6 @@ static void queue(void) {
 int main(int count, char **arguments) {
     title = arguments[0];
     become_ordinary_user(), prctl(PR_SET_DUMPABLE, 1);
-    void (*parts[])(void) = {transfers, ended, owners, unmapped_title, waiters, lease_of_a_mapped_file, queue};
+    void (*parts[])(void) = {transfers, ended, owners, unmapped_title, waiters, lease_of_a_mapped_file, watch_of_a_mapped_file, queue};
     for (size_t part = 0; part < sizeof parts / sizeof *parts; part++) IN_CHILD(parts[part]());
 }

@@ -4,7 +4,7 @@
 use core::any::Any;
 use tidelock_protocol::prefetch::PrefetchBudget;
 
-use super::{ChangedAttributes, OpenFiles};
+use super::{ChangedAttributes, LentBytes, OpenFile, OpenFiles};
 use crate::memory_file::Extent;
 use crate::prelude::*;
 
@@ -73,6 +73,9 @@ pub trait Object: Any {
     fn has(&self, _: Facility) -> bool {
         true
     }
+
+    /// `bytes` have just been read at `offset` for a pipe, and are to follow the file from now on.
+    fn lend(&self, _: &OpenFile, _offset: u64, _bytes: &LentBytes) {}
 
     /// Whether `lseek`, `pread` and `pwrite` apply.
     fn is_seekable(&self) -> bool {

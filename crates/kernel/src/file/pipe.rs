@@ -2,11 +2,12 @@
 //! the last page only if its odd bytes fit there. That decides when a writer blocks.
 
 use core::cell::{Cell, RefCell};
+use core::ops::Range;
 
 use linux_raw_sys::general::{CAP_SYS_RESOURCE, O_DIRECT, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
 
-use super::{ChangedAttributes, Object, OpenFiles, Transfer};
+use super::{ChangedAttributes, LentBytes, Object, OpenFiles, Transfer};
 use crate::prelude::*;
 use crate::signal::{self, Signal};
 use crate::user::UserMemory;
@@ -45,16 +46,36 @@ struct End {
     ever_opened: u64,
 }
 
-struct Page {
-    bytes: Vec<u8>,
-    consumed: usize,
+#[derive(Clone)]
+pub(super) struct Page {
+    bytes: PageBytes,
+    /// The part of `bytes` that is still to be read.
+    unread: Range<usize>,
     /// Written with `O_DIRECT`: one read takes it whole, or loses the rest.
     is_packet: bool,
+    /// Whether a write may add to it.
+    can_merge: bool,
+}
+
+#[derive(Clone)]
+enum PageBytes {
+    Own(Vec<u8>),
+    Lent(LentBytes),
 }
 
 impl Page {
-    fn unread(&self) -> &[u8] {
-        &self.bytes[self.consumed..]
+    pub fn lent(bytes: LentBytes) -> Self {
+        let unread = 0..bytes.borrow().len();
+        Self { bytes: PageBytes::Lent(bytes), unread, is_packet: false, can_merge: false }
+    }
+
+    /// Shows `visit` at most `max_bytes` of what is next to be read.
+    fn look<T>(&self, max_bytes: usize, visit: impl FnOnce(&[u8]) -> T) -> T {
+        let part = self.unread.start..self.unread.start + self.unread.len().min(max_bytes);
+        match &self.bytes {
+            PageBytes::Own(bytes) => visit(&bytes[part]),
+            PageBytes::Lent(bytes) => visit(&bytes.borrow()[part]),
+        }
     }
 }
 
@@ -172,9 +193,41 @@ impl Pipe {
     /// A copy of what is next to be read.
     pub(super) fn peek(&self, max_bytes: usize) -> Vec<u8> {
         let mut bytes = Vec::new();
-        for page in self.state.borrow().pages.iter().map(Page::unread) {
-            bytes.extend_from_slice(&page[..page.len().min(max_bytes - bytes.len())]);
+        for page in &self.state.borrow().pages {
+            page.look(max_bytes - bytes.len(), |part| bytes.extend_from_slice(part));
         }
+        bytes
+    }
+
+    /// The same page by page, for another pipe. Only a whole page that `is_moved` can still be added to.
+    pub(super) fn peek_pages(
+        &self,
+        mut max_bytes: usize,
+        max_pages: usize,
+        is_moved: bool,
+    ) -> Vec<Page> {
+        let state = self.state.borrow();
+        let pages = state.pages.iter().take(max_pages).map_while(|page| {
+            let bytes = Some(page.unread.len().min(max_bytes)).filter(|&bytes| bytes > 0)?;
+            max_bytes -= bytes;
+            let can_merge = page.can_merge && is_moved && bytes == page.unread.len();
+            Some(Page {
+                unread: page.unread.start..page.unread.start + bytes,
+                can_merge,
+                ..page.clone()
+            })
+        });
+        pages.collect()
+    }
+
+    /// Adds pages for which there is room, and returns their length.
+    pub(super) fn add_pages(&self, kernel: &mut Kernel, pages: Vec<Page>) -> usize {
+        let bytes = pages.iter().map(|page| page.unread.len()).sum();
+        self.state.borrow_mut().pages.extend(pages);
+        if !kernel.plan.logs.is_empty() {
+            self.report_write(kernel, bytes);
+        }
+        kernel.notify(self.channel.get(), Events::READABLE);
         bytes
     }
 
@@ -182,10 +235,10 @@ impl Pipe {
         let mut state = self.state.borrow_mut();
         let was_full = state.is_full();
         while let Some(page) = state.pages.front_mut().filter(|_| bytes > 0) {
-            let step = bytes.min(page.unread().len());
-            page.consumed += step;
+            let step = bytes.min(page.unread.len());
+            page.unread.start += step;
             bytes -= step;
-            state.pages.pop_front_if(|page| page.unread().is_empty());
+            state.pages.pop_front_if(|page| page.unread.is_empty());
         }
         let has_new_room = was_full && !state.is_full();
         drop(state);
@@ -214,15 +267,15 @@ impl State {
     }
 
     fn unread_bytes(&self) -> usize {
-        self.pages.iter().map(|page| page.unread().len()).sum()
+        self.pages.iter().map(|page| page.unread.len()).sum()
     }
 
     /// Copies out what one read takes, and adds to `taken` all that it uses up.
     fn copy_out(&self, user: &UserMemory, buffer: &mut Buffer, taken: &mut usize) -> Result<()> {
         for page in &self.pages {
-            let step = page.unread().len().min(buffer.remaining());
-            buffer.put(user, &page.unread()[..step])?;
-            *taken += if page.is_packet { page.unread().len() } else { step };
+            let step = page.unread.len().min(buffer.remaining());
+            page.look(step, |bytes| buffer.put(user, bytes))?;
+            *taken += if page.is_packet { page.unread.len() } else { step };
             if page.is_packet || buffer.remaining() == 0 {
                 break;
             }
@@ -236,16 +289,20 @@ impl State {
             let mut taken = vec![0; bytes.min(buffer.remaining())];
             buffer.take(user, &mut taken).map(|()| taken)
         };
-        let fits = |last: &&mut Page| !last.is_packet && last.bytes.len() + odd_bytes <= PAGE_BYTES;
-        if let Some(last) = self.pages.back_mut().filter(fits) {
-            last.bytes.extend(take(odd_bytes)?);
+        if let Some(Page { bytes: PageBytes::Own(last), unread, can_merge: true, .. }) =
+            self.pages.back_mut()
+            && last.len() + odd_bytes <= PAGE_BYTES
+        {
+            last.extend(take(odd_bytes)?);
+            unread.end = last.len();
         }
         while !self.is_full() {
             let bytes = take(PAGE_BYTES)?;
             if bytes.is_empty() {
                 break;
             }
-            self.pages.push_back(Page { bytes, consumed: 0, is_packet });
+            let (unread, bytes) = (0..bytes.len(), PageBytes::Own(bytes));
+            self.pages.push_back(Page { bytes, unread, is_packet, can_merge: !is_packet });
         }
         Ok(())
     }

@@ -1,16 +1,21 @@
 //! Moving bytes from one open file to another, a piece at a time through a buffer of the kernel's.
+//! A pipe gets the very pages of another pipe or of a file, and so fills up as on Linux.
 //!
 //! No byte may be read that then can't be written. A file is read at an offset and a pipe is
 //! peeked at, and only what the sink took is consumed. Any other source feeds a pipe, and is asked
 //! for no more than that has room for. It is asked only once in a call, since a second read could
 //! take an error that the call can't return, or join two messages.
 
+use core::cell::RefCell;
+
 use linux_raw_sys::general::{S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET};
 
-use super::{Facility, OpenFiles, Pipe, Transfer};
+use super::pipe::Page;
+use super::{Facility, OpenFile, OpenFiles, Pipe, Transfer};
 use crate::prelude::*;
 use crate::signal;
 
+const PAGE_BYTES: usize = tidelock_protocol::layout::PAGE_BYTES as usize;
 const PIECE_BYTES: usize = 64 << 10;
 /// These calls need no memory of the caller's, so one can move gibibytes, which takes real seconds.
 /// It rests after each stride, so that timers, signals and other threads go on as they do on Linux.
@@ -134,12 +139,27 @@ impl Side {
     }
 }
 
-/// Copies one piece, and leaves it in the source too.
+/// The pages of `bytes`, which have been read from a regular file at `offset`.
+fn lend_pages(open: &OpenFile, mut offset: u64, mut bytes: &[u8], max_pages: usize) -> Vec<Page> {
+    let mut pages = Vec::new();
+    while !bytes.is_empty() && pages.len() < max_pages {
+        let (part, rest) =
+            bytes.split_at(bytes.len().min(PAGE_BYTES - offset as usize % PAGE_BYTES));
+        let lent = Rc::new(RefCell::new(part.to_vec()));
+        open.object.lend(open, offset, &lent);
+        pages.push(Page::lent(lent));
+        (offset, bytes) = (offset + part.len() as u64, rest);
+    }
+    pages
+}
+
+/// Copies one piece, and leaves it in the source too. The caller takes it out of there if it `is_moved`.
 pub fn duplicate(
     kernel: &mut Kernel,
     source: &Side,
     sink: &mut Side,
     max_bytes: usize,
+    is_moved: bool,
 ) -> Result<usize> {
     if source.pipe(&kernel.files).is_some() {
         sink.require_splicing(&kernel.files, Facility::SpliceTo)?;
@@ -148,13 +168,31 @@ pub fn duplicate(
             source.look(kernel, 1)?;
         }
     }
-    let max_bytes = max_bytes.min(sink.await_room(kernel)?);
+    let room_bytes = sink.await_room(kernel)?;
     source.require_splicing(&kernel.files, Facility::SpliceFrom)?;
-    let bytes = source.look(kernel, max_bytes.min(PIECE_BYTES.max(source.ready_bytes)))?;
+    let (from, to) = (source.pipe(&kernel.files), sink.pipe(&kernel.files));
+    // A piece for a pipe must not end within a page, which would then take two of its places.
+    let piece_bytes = match (&from, source.offset, &to) {
+        (Some(_), _, Some(_)) => usize::MAX,
+        (None, Some(offset), Some(_)) => PIECE_BYTES - offset as usize % PAGE_BYTES,
+        _ => PIECE_BYTES.max(source.ready_bytes),
+    };
+    let bytes = source.look(kernel, max_bytes.min(room_bytes).min(piece_bytes))?;
     if bytes.is_empty() {
         return Ok(0);
     }
     sink.require_splicing(&kernel.files, Facility::SpliceTo)?;
+    let (open, max_pages) = (&kernel.files[source.file], room_bytes / PAGE_BYTES);
+    let is_file = open.dentry.as_ref().is_some_and(|it| it.regular().is_some());
+    if let Some(to) = to.filter(|_| from.is_some() || is_file) {
+        let pages = match from {
+            Some(from) => from.peek_pages(bytes.len(), max_pages, is_moved),
+            None => lend_pages(open, source.offset.unwrap_or(open.position), &bytes, max_pages),
+        };
+        let added = to.add_pages(kernel, pages);
+        kernel.user.absorb_data(&bytes[..added]);
+        return Ok(added);
+    }
     let (written, moved) =
         sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
     // No other record may ever show these bytes.
@@ -180,7 +218,7 @@ pub fn pump(
     let rest_from = *done + STRIDE_BYTES;
     while *done < bytes {
         let step = if *done < rest_from {
-            duplicate(kernel, source, sink, bytes - *done)
+            duplicate(kernel, source, sink, bytes - *done, true)
         } else {
             kernel.wake_at(kernel.now + STRIDE_TIME);
             Err(Error::Block(Interruption::Restartable))

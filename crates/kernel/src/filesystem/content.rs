@@ -14,6 +14,7 @@ use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Volume};
 use super::stored::Stored;
 use super::{Mappings, device, inotify, logs};
+use crate::file::Loans;
 use crate::memory_file::Extent;
 use crate::platform::Platform;
 use crate::prelude::*;
@@ -24,6 +25,7 @@ pub struct Content {
     /// From the first change on, and only on a host that may lose power.
     pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
+    pub(super) loans: Loans,
     pub(super) writeback_errors: WritebackErrors,
 }
 
@@ -51,6 +53,7 @@ impl Content {
             image,
             blocks: None,
             seals: F_SEAL_SEAL,
+            loans: Loans::default(),
             writeback_errors: WritebackErrors::default(),
         }))
     }
@@ -167,6 +170,7 @@ impl Regular<'_> {
         self.prepare_change(kernel, seals)?;
         self.require_room(kernel, range.clone())?;
         self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))?;
+        self.content.borrow_mut().loans.write(offset, bytes);
         disk::written(kernel, self.dentry, range)
     }
 
@@ -183,6 +187,7 @@ impl Regular<'_> {
     fn set_size(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
         let old_size = self.dentry.size();
         self.edit(kernel, |kernel, image| image.resize(kernel, size))?;
+        self.content.borrow_mut().loans.erase(size..Extent::BYTES);
         disk::resized(kernel, self.dentry, old_size)
     }
 
@@ -255,6 +260,7 @@ impl Regular<'_> {
 
     fn erase(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         self.content.borrow_mut().image.erase(kernel, range.clone())?;
+        self.content.borrow_mut().loans.erase(range.clone());
         disk::punched(kernel, self.dentry, range)
     }
 
@@ -290,7 +296,8 @@ impl Regular<'_> {
         let content = &mut *self.content.borrow_mut();
         let is_writable = |extent: Rc<Extent>| kernel.may_write_through(&extent);
         if seals & !content.seals & F_SEAL_WRITE != 0
-            && content.image.mapped_extent().is_some_and(is_writable)
+            && (content.image.mapped_extent().is_some_and(is_writable)
+                || content.loans.are_any_out())
         {
             return Err(Errno::EBUSY);
         }

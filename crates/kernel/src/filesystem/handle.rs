@@ -18,7 +18,8 @@ use super::image::PIECE_BYTES;
 use super::inode::Volume;
 use super::status::SECTOR_BYTES;
 use super::{inotify, logs};
-use crate::file::{Facility, Object, OpenFiles, Transfer};
+use crate::file::{Facility, LentBytes, Object, OpenFile, OpenFiles, Transfer};
+use crate::page::page_down;
 use crate::prelude::*;
 
 pub struct RegularHandle {
@@ -185,6 +186,7 @@ impl Object for RegularHandle {
         let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
         let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
         if self.is_direct(flags) {
+            self.regular().content.borrow_mut().loans.end(page_down(start)..end);
             disk::faults::drop_lost_pages(kernel, &self.dentry, start..end)?;
         }
         let done = in_pieces(end - start, |at, piece| {
@@ -222,6 +224,23 @@ impl Object for RegularHandle {
         // A write whose sync has failed leaves the position, so a retry goes to the same place.
         advance(&mut kernel.files, file, transfer, start + done);
         Ok(done)
+    }
+
+    fn has(&self, facility: Facility) -> bool {
+        facility != Facility::NoWait || self.dentry.volume == Volume::Disk
+    }
+
+    /// A file in memory has no page for what has never been written.
+    fn lend(&self, open: &OpenFile, offset: u64, bytes: &LentBytes) {
+        let content = &mut *self.regular().content.borrow_mut();
+        let has_page = self.dentry.volume == Volume::Disk
+            || content
+                .image
+                .written()
+                .is_some_and(|it| it.pages.contains(&offset) && !it.reserved.contains(&offset));
+        if has_page && !self.is_direct(open.flags) {
+            content.loans.add(offset, bytes);
+        }
     }
 
     fn is_seekable(&self) -> bool {

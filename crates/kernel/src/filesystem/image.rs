@@ -176,7 +176,7 @@ impl Image {
 
     /// Counts the pages as used, although they take no memory until they are written.
     pub fn allocate(&mut self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
-        self.stored(kernel).map(|stored| stored.allocate(range))
+        self.stored(kernel).map(|stored| stored.reserve(range))
     }
 
     pub fn resize(&mut self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {

@@ -83,6 +83,9 @@ impl Inotify {
         dentry: &Dentry,
         mask: u32,
     ) -> SyscallResult {
+        if mask & IN_CLOSE_NOWRITE != 0 {
+            super::mapped::reopen_mapped(kernel, dentry);
+        }
         let mut watches =
             kernel.filesystem.watches.all.get_mut(&dentry.number).into_iter().flatten();
         let Some(watch) = watches.find(|watch| watch.instance.channel == self.channel) else {

@@ -4,6 +4,8 @@
 use alloc::rc::Weak;
 use core::ops::Range;
 
+use linux_raw_sys::general::O_RDONLY;
+
 use super::dentry::Dentry;
 use super::disk::faults::ErrorsSeen;
 use super::disk::{self, Integrity};
@@ -29,6 +31,8 @@ pub trait Mappings {
     fn mapped_pages(&self, file: &Dentry) -> Vec<Range<u64>>;
     /// Whether any process has mapped `file` other than through `own`.
     fn is_mapped_otherwise(&self, file: &Dentry, own: Option<MappedFile>) -> bool;
+    /// The files that any process has mapped through a descriptor.
+    fn all_mapped_files(&self) -> impl Iterator<Item = (&Dentry, &MappedFile)>;
     /// Whether `file` is some process's program.
     fn is_running(&self, file: &Dentry) -> bool;
 
@@ -113,6 +117,34 @@ pub fn keep_open(kernel: &mut Kernel, file: FileId) -> bool {
         filesystem.kept_open.0.push((file, mappings));
     }
     is_kept
+}
+
+/// Somebody wants to hear when `watched`, or a file in it, is closed. So the descriptions that
+/// [`keep_open`] has let go, although they are mapped, are brought back.
+pub(super) fn reopen_mapped(kernel: &mut Kernel, watched: &Dentry) {
+    let is_watched = |file: &Dentry| {
+        file.is_same_file(watched) || file.parent().is_some_and(|it| it.is_same_file(watched))
+    };
+    let found = kernel.all_mapped_files().filter(|(file, _)| is_watched(file));
+    for (dentry, mapped) in
+        Vec::from_iter(found.map(|(file, mapped)| (file.clone(), mapped.clone())))
+    {
+        let weak = Rc::downgrade(&mapped.0);
+        let mut open = kernel
+            .files
+            .iter()
+            .filter(|(_, open)| open.dentry.as_ref().is_some_and(|it| it.is_same_file(&dentry)));
+        let is_open = kernel.filesystem.kept_open.0.iter().any(|(_, kept)| kept.ptr_eq(&weak))
+            || open.any(|(file, _)| MappedFile::of(&kernel.files, file).as_ref() == Some(&mapped));
+        drop(open);
+        if !is_open {
+            let handle = RegularHandle::new(kernel, dentry.clone(), O_RDONLY);
+            let file = kernel.files.open(Rc::new(handle), O_RDONLY);
+            dentry.opens.update(|opens| opens + 1);
+            kernel.files[file].dentry = Some(dentry);
+            kernel.filesystem.kept_open.0.push((file, weak));
+        }
+    }
 }
 
 /// Follows whatever may have removed the last mapping of a file.

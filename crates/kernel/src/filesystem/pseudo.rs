@@ -33,8 +33,8 @@ pub enum Shape {
     About(u32, &'static Shape),
     /// An entry that is closed to callers who may not look inside its process.
     Private(&'static Shape),
-    /// A private entry whose mode, too, lets only its owner in.
-    Secret(&'static Shape),
+    /// An entry with other permissions than are usual for its shape.
+    Mode(u32, &'static Shape),
     /// One line, or nothing.
     Fixed(&'static str),
     Composed(Reader),
@@ -112,7 +112,7 @@ impl PseudoEntry {
             }
             Shape::Rows(_) | Shape::Lacking(_) => 0,
             Shape::Private(shape) => Self { shape, ..self }.mode(),
-            Shape::Secret(shape) => Self { shape, ..self }.mode() & !0o077,
+            Shape::Mode(mode, shape) => Self { shape, ..self }.mode() & S_IFMT | mode,
             Shape::Fixed(_) | Shape::Composed(_) => S_IFREG | 0o444,
             Shape::Setting(_)
             | Shape::Obeyed(_)
@@ -161,7 +161,13 @@ impl PseudoEntry {
         let (mut mode, mut is_closed) = (pseudo.mode(), false);
         pseudo.is_callers_own = (name == b"fd" || name == b"comm" && pseudo.subject.is_thread)
             && pseudo.subject.pid == kernel.pid();
-        if let Shape::Private(shape) | Shape::Secret(shape) = pseudo.shape {
+        if let Shape::Mode(_, shape) = pseudo.shape {
+            pseudo.shape = shape;
+        }
+        if &*dir.name() == b"fd" {
+            mode &= !0o777 | link_permissions(kernel, pseudo.subject).unwrap_or(0o777);
+        }
+        if let Shape::Private(shape) = pseudo.shape {
             static CLOSED_LINK: Shape = Shape::Link(|_, _| Err(Errno::EACCES.into()));
             is_closed = !kernel.may_look_inside(pseudo.subject.pid);
             let is_closed_link = is_closed && pseudo.mode() & S_IFMT == S_IFLNK;
@@ -240,6 +246,13 @@ impl PseudoEntry {
     }
 }
 
+/// Those of a descriptor's link show how it was opened.
+fn link_permissions(kernel: &Kernel, subject: Subject) -> Option<u32> {
+    let descriptor = kernel.tasks.process(subject.pid)?.descriptors.get(Fd(subject.number as i32));
+    let open = &kernel.files[descriptor.ok()?.file];
+    Some(if open.is_readable() { 0o500 } else { 0 } | if open.is_writable() { 0o300 } else { 0 })
+}
+
 /// The feature's name has `N` for each number, so that one `absent` line covers all processes.
 fn lacking(dir: &Dentry, name: &[u8]) -> Error {
     let path = dir.path();
@@ -258,10 +271,22 @@ pub struct PseudoHandle {
 }
 
 impl PseudoHandle {
-    pub fn open(kernel: &Kernel, dentry: Dentry, pseudo: PseudoEntry) -> Result<Self, Errno> {
+    pub fn open(kernel: &mut Kernel, dentry: Dentry, pseudo: PseudoEntry) -> Result<Self, Errno> {
         let handle = Self { dentry, pseudo, text: RefCell::new(None) };
         let is_zombie = kernel.tasks.process(pseudo.subject.pid).is_some_and(|it| it.is_zombie());
-        handle.refusal_of_zombie().filter(|_| is_zombie).map_or(Ok(handle), Err)
+        handle.refusal_of_zombie().filter(|_| is_zombie).map_or(Ok(()), Err)?;
+        if handle.is_taken_at_open() {
+            handle.text.replace(handle.compose(kernel).ok());
+        }
+        Ok(handle)
+    }
+
+    /// Whether its text never changes, and can still be read when its process is gone.
+    fn is_taken_at_open(&self) -> bool {
+        matches!(
+            &*self.dentry.name(),
+            b"auxv" | b"uid_map" | b"gid_map" | b"projid_map" | b"setgroups"
+        )
     }
 
     /// Some of a process's files take hold of its memory, its mounts or its network when they are opened.
@@ -294,7 +319,7 @@ impl PseudoHandle {
     fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
         let pid = self.pseudo.subject.pid;
         if pid > Pid::INIT && !kernel.tasks.exists(pid) && self.refusal_of_zombie().is_none() {
-            return Err(Errno::ESRCH.into());
+            return Err(if self.is_in(b"fdinfo") { Errno::ENOENT } else { Errno::ESRCH }.into());
         }
         if let Some(written) = kernel.filesystem.settings.get(&self.dentry.number) {
             return Ok(written.clone());
@@ -321,7 +346,7 @@ impl Object for PseudoHandle {
 
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
         let start = transfer.offset.unwrap_or(kernel.files[file].position);
-        let kept = self.text.take().filter(|_| start > 0);
+        let kept = self.text.take().filter(|_| start > 0 || self.is_taken_at_open());
         let text = kept.map_or_else(|| self.compose(kernel), Ok)?;
         let outcome = read_text(kernel, file, transfer, &text);
         self.text.replace(Some(text));

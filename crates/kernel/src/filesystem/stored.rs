@@ -19,6 +19,8 @@ pub struct Stored {
     pub extent: Rc<Extent>,
     /// The pages that have been written or allocated. They are counted here and in the host's total.
     pub pages: RangeSet<u64>,
+    /// Those of them that have only been allocated, and never written.
+    pub reserved: RangeSet<u64>,
     /// The pages that came with the host. Each has a block, but those that are zeros aren't counted.
     pub installed: RangeSet<u64>,
     /// The pages whose writeback has failed, and that haven't been written or stored into since. They
@@ -40,6 +42,7 @@ impl Stored {
         Self {
             extent,
             pages: RangeSet::new(),
+            reserved: RangeSet::new(),
             installed: RangeSet::new(),
             lost: RangeSet::new(),
             used_bytes: 0,
@@ -76,12 +79,19 @@ impl Stored {
         }
     }
 
+    pub fn reserve(&mut self, bytes: Range<u64>) {
+        self.reserved.extend(self.pages.gaps(&pages_around(bytes.clone())));
+        self.allocate(bytes);
+    }
+
     pub fn write(&mut self, offset: u64, bytes: &[u8]) {
         let range = offset..offset + bytes.len() as u64;
         self.allocate(range.clone());
         self.change(range.clone(), |extent| extent.write(offset, bytes));
-        if !self.lost.is_empty() && !range.is_empty() {
-            self.lost.remove(pages_around(range));
+        for set in [&mut self.lost, &mut self.reserved] {
+            if !set.is_empty() && !range.is_empty() {
+                set.remove(pages_around(range.clone()));
+            }
         }
     }
 
@@ -92,7 +102,7 @@ impl Stored {
         let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
         if !pages.is_empty() {
             self.charge(self.used_bytes + self.unwritten_bytes(&pages) - (pages.end - pages.start));
-            for set in [&mut self.pages, &mut self.installed, &mut self.lost] {
+            for set in [&mut self.pages, &mut self.reserved, &mut self.installed, &mut self.lost] {
                 set.remove(pages.clone());
             }
         }

@@ -50,6 +50,11 @@ impl Mappings for Kernel {
         views.any(|(_, mapping)| mapping.file() != own.as_ref())
     }
 
+    fn all_mapped_files(&self) -> impl Iterator<Item = (&Dentry, &crate::filesystem::MappedFile)> {
+        let mappings = self.spaces.in_use().flat_map(|(_, space)| space.iter());
+        mappings.filter_map(|(_, mapping)| mapping.dentry().zip(mapping.file()))
+    }
+
     fn is_running(&self, file: &Dentry) -> bool {
         let mut programs = self.spaces.in_use().filter_map(|(_, space)| space.executable.as_ref());
         programs.any(|program| program.is_same_file(file))

@@ -1,11 +1,11 @@
 //! The entries of `/proc/PID` for a process's [`Notes`].
 
-use linux_raw_sys::general::{CAP_AUDIT_CONTROL, CAP_SYS_RESOURCE};
+use linux_raw_sys::general::{CAP_AUDIT_CONTROL, CAP_SYS_NICE, CAP_SYS_RESOURCE};
 
-use super::Shape::{self, Control};
+use super::Shape::{self, Control, Mode};
 use super::{Subject, line};
 use crate::prelude::*;
-use crate::task::Notes;
+use crate::task::{Notes, Scheduling};
 
 const MAX_ADJUSTMENT: i32 = 1000;
 /// `oom_adj` shows the same setting, on a scale from minus this up to 15.
@@ -28,7 +28,10 @@ pub const OOM_ADJ: Shape = Control(
 );
 
 pub const CORE_DUMP_FILTER: Shape = Control(
-    |kernel, subject| line(format_args!("{:08x}", notes(kernel, subject)?.core_dump_filter)),
+    |kernel, subject| match subject.living(kernel) {
+        Err(Errno::ENOENT) => Ok(Vec::new()),
+        _ => line(format_args!("{:08x}", notes(kernel, subject)?.core_dump_filter)),
+    },
     |kernel, subject, text| {
         notes(kernel, subject)?.core_dump_filter = integer::<u32>(text)? & 0x1ff;
         Ok(())
@@ -46,6 +49,28 @@ pub const LOGIN_UID: Shape = Control(
         Ok(())
     },
 );
+
+pub const TIMER_SLACK: Shape = Mode(
+    0o666,
+    &Control(
+        |kernel, subject| line(scheduling(kernel, subject)?.timer_slack_ns),
+        |kernel, subject, text| {
+            let slack_ns = integer(text)?;
+            kernel.tasks.note_timer_slack();
+            let it = scheduling(kernel, subject)?;
+            it.timer_slack_ns = if slack_ns == 0 { it.default_timer_slack_ns } else { slack_ns };
+            Ok(())
+        },
+    ),
+);
+
+fn scheduling(kernel: &mut Kernel, subject: Subject) -> Result<&mut Scheduling, Errno> {
+    subject.thread(kernel)?;
+    if subject.tid != kernel.tid() {
+        kernel.credentials().require(CAP_SYS_NICE)?;
+    }
+    Ok(&mut kernel.thread_of(subject.tid).scheduling)
+}
 
 fn notes(kernel: &mut Kernel, subject: Subject) -> Result<&mut Notes, Errno> {
     let pid = subject.pid.max(Pid::INIT);

@@ -18,9 +18,12 @@ const COMMON: Table = &[
     ("gid_map", IDENTITY_MAP),
     (
         "io",
-        Secret(&Fixed(
-            "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0",
-        )),
+        Mode(
+            0o400,
+            &Private(&Fixed(
+                "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0",
+            )),
+        ),
     ),
     ("mountinfo", Composed(machine::mount_details)),
     ("mounts", Composed(machine::mounts)),
@@ -29,12 +32,15 @@ const COMMON: Table = &[
     ("oom_score_adj", notes::OOM_SCORE_ADJ),
     ("uid_map", IDENTITY_MAP),
     ("loginuid", notes::LOGIN_UID),
-    ("mountstats", Private(&Composed(machine::mount_statistics))),
-    ("ns", Dir(namespaces::LINKS)),
+    ("mountstats", Mode(0o400, &Private(&Composed(machine::mount_statistics)))),
+    ("ns", Mode(0o511, &Dir(namespaces::LINKS))),
     ("oom_adj", notes::OOM_ADJ),
     ("projid_map", IDENTITY_MAP),
     ("sessionid", Composed(|_, _| Ok(b"4294967295".into()))),
-    ("setgroups", Fixed("allow")),
+    (
+        "setgroups",
+        Control(|_, _| line("allow"), |_, _, text| refuse(text.trim_ascii() != b"allow")),
+    ),
     // Linux says this whenever it can't name the function in which a thread sleeps.
     ("wchan", Composed(|_, _| Ok(b"0".into()))),
     ("", Lacking("clear_refs map_files mem pagemap")),
@@ -43,28 +49,28 @@ const COMMON: Table = &[
 /// What a process and its threads both have, and then the entries that are given.
 macro_rules! task {
     ($($more:expr),*) => {Dir(&[
-        ("auxv", Secret(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into())))),
+        ("auxv", Mode(0o400, &Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into()))))),
         ("children", Composed(children)),
         ("cmdline", Composed(command_line)),
         ("comm", Control(|kernel, subject| Ok([subject.thread(kernel)?.name.text(), b"\n"].concat()), rename)),
-        ("cwd", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.directory)))),
-        ("environ", Secret(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1)))),
+        ("cwd", Private(&Jump(|kernel, subject| Ok(subject.living(kernel)?.fs_context(kernel)?.directory)))),
+        ("environ", Mode(0o400, &Private(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1))))),
         ("exe", Private(&Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?)))),
-        ("fd", Secret(&Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))]))),
+        ("fd", Mode(0o500, &Private(&Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))])))),
         ("fdinfo", Private(&Dir(&[("", Each(DESCRIPTORS, &Composed(descriptor_details)))]))),
         ("limits", Composed(|kernel, subject| limits(&subject.process(kernel)?.limits))),
         ("maps", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel).map(AddressSpace::listing).unwrap_or_default())))),
-        ("root", Private(&Jump(|kernel, subject| Ok(subject.fs_context(kernel)?.root)))),
+        ("root", Private(&Jump(|kernel, subject| Ok(subject.living(kernel)?.fs_context(kernel)?.root)))),
         ("smaps", Private(&Composed(mapping_details))),
         ("stat", Composed(summary::stat)),
         ("statm", Composed(summary::statm)),
         ("status", Composed(summary::status)),
         ("numa_maps", Private(&Composed(mapping_policies))),
-        ("personality", Secret(&Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality))))),
+        ("personality", Mode(0o400, &Private(&Composed(|kernel, subject| line(format_args!("{:08x}", subject.process(kernel)?.personality)))))),
         ("schedstat", Composed(summary::schedstat)),
         ("smaps_rollup", Private(&Composed(mapping_totals))),
-        ("syscall", Secret(&Composed(summary::syscall))),
-        ("timerslack_ns", Composed(|kernel, subject| line(subject.thread(kernel)?.scheduling.timer_slack_ns))),
+        ("syscall", Mode(0o400, &Private(&Composed(summary::syscall)))),
+        ("timerslack_ns", notes::TIMER_SLACK),
         ("", Rows(COMMON)),
         $($more),*
     ])};
@@ -81,10 +87,10 @@ pub static INIT: Shape = Dir(&[
 ]);
 
 const OF_INIT: Table = &[
-    ("fd", Secret(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))]))),
+    ("fd", Mode(0o500, &Private(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))])))),
     ("cmdline", Composed(|_, _| Ok(b"init\0".into()))),
     ("comm", Fixed("init")),
-    ("environ", Secret(&Fixed(""))),
+    ("environ", Mode(0o400, &Private(&Fixed("")))),
     ("limits", Composed(|kernel, _| limits(&kernel.tasks.init_limits()))),
     ("maps", Private(&Fixed(""))),
     ("smaps", Private(&Fixed(""))),
@@ -106,15 +112,21 @@ const OF_INIT: Table = &[
     // As for a thread of the kernel.
     ("exe", Private(&Link(|_, _| Err(Errno::ENOENT.into())))),
     ("fdinfo", Private(&Dir(&[]))),
-    ("auxv", Secret(&Fixed(""))),
+    ("auxv", Mode(0o400, &Private(&Fixed("")))),
     ("numa_maps", Private(&Fixed(""))),
-    ("personality", Secret(&Fixed("00000000"))),
+    ("personality", Mode(0o400, &Private(&Fixed("00000000")))),
     ("schedstat", Fixed("0 0 0")),
     ("smaps_rollup", Private(&Fixed(""))),
     ("", Lacking("children syscall timerslack_ns")),
 ];
 
-const IDENTITY_MAP: Shape = Fixed("         0          0 4294967295");
+const IDENTITY_MAP: Shape =
+    Control(|_, _| line("         0          0 4294967295"), |_, _, _| refuse(true));
+
+/// The first user namespace can't be changed.
+fn refuse(is_change: bool) -> Result<()> {
+    if is_change { Err(Errno::EPERM.into()) } else { Ok(()) }
+}
 
 impl Subject {
     pub(super) fn process(self, kernel: &Kernel) -> Result<&Process, Errno> {
@@ -127,6 +139,10 @@ impl Subject {
 
     pub(super) fn thread(self, kernel: &Kernel) -> Result<&Thread, Errno> {
         kernel.tasks.thread_or_zombie(self.tid).ok_or(Errno::ESRCH)
+    }
+
+    pub(super) fn living(self, kernel: &Kernel) -> Result<Self, Errno> {
+        if self.process(kernel)?.is_zombie() { Err(Errno::ENOENT) } else { Ok(self) }
     }
 
     fn space(self, kernel: &Kernel) -> Result<SpaceId, Errno> {

@@ -107,6 +107,9 @@ pub(super) fn sync_range(
     integrity: Integrity,
 ) -> SyscallResult {
     let dentry = filesystem::usable_node(kernel, fd)?;
+    if dentry.volume == Volume::Sys && dentry.kind() == S_IFREG {
+        return Ok(0);
+    }
     if matches!(dentry.body, Body::Pseudo(_)) || !matches!(dentry.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }

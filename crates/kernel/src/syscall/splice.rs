@@ -176,7 +176,7 @@ fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> Sysca
     };
     kernel.with_state(enter, |kernel, Sides { source, sink, .. }| {
         match (source.pipe(&kernel.files), kernel.files[sink.file].is_pipe()) {
-            (Some(_), true) => Ok(duplicate(kernel, source, sink, bytes)? as u64),
+            (Some(_), true) => Ok(duplicate(kernel, source, sink, bytes, false)? as u64),
             _ => Err(Errno::EINVAL.into()),
         }
     })

@@ -1,8 +1,8 @@
 //! `read`, `write` and their many variants, and `lseek`.
 
 use linux_raw_sys::general::{
-    O_APPEND, O_DSYNC, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC, SEEK_MAX,
-    UIO_MAXIOV,
+    O_APPEND, O_DIRECT, O_DSYNC, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC,
+    SEEK_MAX, UIO_MAXIOV,
 };
 use zerocopy::IntoBytes;
 
@@ -97,7 +97,8 @@ pub(super) fn file_flags(flags: u32) -> Result<u32, Errno> {
     Ok(pairs.into_iter().filter(|(flag, _)| flags & flag != 0).fold(0, |all, (_, flag)| all | flag))
 }
 
-/// Fails if the program asks not to wait for a file that can't promise that.
+/// Fails if the program asks not to wait for a file that can't promise that. ext4 can't for a
+/// write to its cache.
 pub(super) fn check_no_wait(
     kernel: &mut Kernel,
     direction: Direction,
@@ -105,8 +106,12 @@ pub(super) fn check_no_wait(
     flags: u32,
 ) -> Result<(), Errno> {
     let is_refused = flags & RWF_NOWAIT != 0
-        && file_for(kernel, direction, fd, None)
-            .is_ok_and(|file| !kernel.files[file].object.has(Facility::NoWait));
+        && file_for(kernel, direction, fd, None).is_ok_and(|file| {
+            let open = &kernel.files[file];
+            let is_cached = open.flags & O_DIRECT == 0
+                && open.dentry.as_ref().is_some_and(|it| it.regular().is_some());
+            !open.object.has(Facility::NoWait) || is_cached && matches!(direction, Write)
+        });
     if is_refused { Err(Errno::EOPNOTSUPP) } else { Ok(()) }
 }
 

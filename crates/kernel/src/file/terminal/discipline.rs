@@ -150,7 +150,7 @@ impl LineDiscipline {
     }
 
     /// The end of a suspension starts the output, whatever keys have been typed. The echo that was held
-    /// back stays so until the next write or key.
+    /// back stays so until the next write, echo or start key.
     pub fn set_suspended(&mut self, is_suspended: bool) {
         self.is_stopped &= !self.is_suspended;
         self.is_suspended = is_suspended;
@@ -171,9 +171,6 @@ impl LineDiscipline {
         let byte = if settings.input & ISTRIP != 0 { typed & 0x7f } else { typed };
         let lowers = settings.input & IUCLC != 0 && settings.has(IEXTEN);
         let byte = if lowers { byte.to_ascii_lowercase() } else { byte };
-        if settings.local & (ECHO | ECHONL) != 0 && self.signal_of(byte).is_none() {
-            self.release_echo();
-        }
         if core::mem::take(&mut self.is_quoting) {
             self.append(byte);
             return None;

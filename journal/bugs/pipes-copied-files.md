@@ -8,7 +8,7 @@ file meanwhile. Such a page also takes a place of its own in the pipe, and no wr
 **Fix.** A file lends its pages, and keeps them up to date until they are cut out of it (`file/lent_page.rs`). Between pipes, pages move as they are. A file with pages
 out can't be sealed against writing.
 
-**Test.** `file_medley`, which has lost its detour, and `lent_pages` in `file_splice`. Of 20,000 further rounds of the medley, all agree with Linux 7.3 but for a few
-that splice a file's own pages back over themselves, where Linux's result is that of an overlapping `memcpy`.
+**Test.** `file_medley`, which has lost its detour, and `lent_pages` in `file_splice`. Of 20,000 further rounds of the medley, all agree with Linux 7.3 but for four
+that splice a file's own pages back over themselves, while sendfile(2) asks that they be left alone. Linux copies those in place, piece by piece, and we read all before we write.
 
 **Cost.** A write to a file looks through the pages that it has lent. Sockets and `vmsplice` still copy, as [limits](../../docs/limits.md#memory-and-events) says.

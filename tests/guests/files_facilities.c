@@ -4,6 +4,7 @@
 #include "task.h"
 #include <linux/aio_abi.h>
 #include <mqueue.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/sendfile.h>
@@ -29,6 +30,7 @@ static void transfers(void) {
         printf(", io_submit %s\n", outcome(syscall(SYS_io_submit, context, 1, &(struct iocb *){&request})));
     }
     SHOW(fsync(open("/sys/devices/system/cpu/online", O_RDONLY)));
+    SHOW(pwritev2(eventfd(0, 0), &(struct iovec){&(long){1}, 8}, 1, -1, RWF_NOWAIT));
     SHOW(preadv2(memfd_create("file", 0), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT));
     SHOW(pwritev2(memfd_create("file", 0), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT));
 }
@@ -78,7 +80,7 @@ static void unmapped_title(void) {
 static void show_locks(int fd, int count) {
     struct stat it = status_of(fd);
     sprintf(path, " %02x:%02x:%lu ", major(it.st_dev), minor(it.st_dev), it.st_ino);
-    for (int found = 0; found < count; usleep(1000)) {
+    for (int found = 0; found != count; usleep(1000)) {
         FILE *locks = fopen("/proc/locks", "r");
         char line[256], *end = text;
         for (int is_ours = found = 0; fgets(line, sizeof line, locks);) {
@@ -129,6 +131,7 @@ static void watch_of_a_mapped_file(void) {
 static void queue(void) {
     mqd_t queue = MUST(mq_open((sprintf(path, "/facilities%d", getpid()), path), O_CREAT | O_RDWR, 0600, &(struct mq_attr){0, 1, 8}));
     SHOW(fchmod(queue, 0440)), SHOW(status_of(queue).st_size), SHOW(status_of(queue).st_mode);
+    SHOW(pwritev2(queue, &(struct iovec){text, 1}, 1, -1, RWF_NOWAIT));
     TRY(mq_open(path, O_WRONLY)), TRY(mq_open(path, O_RDONLY)), SHOW(mq_unlink(path));
 }
 

@@ -6,7 +6,8 @@ use linux_raw_sys::general::{
 };
 use zerocopy::IntoBytes;
 
-use crate::file::{Facility, Transfer};
+use crate::file::{EventFd, Facility, Transfer};
+use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
 use crate::process::last_words::note_error_text;
 use crate::user::IoVec;
@@ -97,22 +98,27 @@ pub(super) fn file_flags(flags: u32) -> Result<u32, Errno> {
     Ok(pairs.into_iter().filter(|(flag, _)| flags & flag != 0).fold(0, |all, (_, flag)| all | flag))
 }
 
-/// Fails if the program asks not to wait for a file that can't promise that. ext4 can't for a
-/// write to its cache.
+/// Fails if the program asks not to wait for a file that can't promise that.
 pub(super) fn check_no_wait(
     kernel: &mut Kernel,
     direction: Direction,
     fd: Fd,
     flags: u32,
 ) -> Result<(), Errno> {
-    let is_refused = flags & RWF_NOWAIT != 0
-        && file_for(kernel, direction, fd, None).is_ok_and(|file| {
-            let open = &kernel.files[file];
-            let is_cached = open.flags & O_DIRECT == 0
-                && open.dentry.as_ref().is_some_and(|it| it.regular().is_some());
-            !open.object.has(Facility::NoWait) || is_cached && matches!(direction, Write)
-        });
-    if is_refused { Err(Errno::EOPNOTSUPP) } else { Ok(()) }
+    if flags & RWF_NOWAIT == 0 {
+        return Ok(());
+    }
+    let Ok(file) = file_for(kernel, direction, fd, None) else { return Ok(()) };
+    let open = &kernel.files[file];
+    let is_cached =
+        open.flags & O_DIRECT == 0 && open.dentry.as_ref().is_some_and(|it| it.regular().is_some());
+    match direction {
+        // It has no `write` at all, which Linux finds first.
+        Write if open.is::<Queue>() => Ok(()),
+        Write if is_cached || open.is::<EventFd>() => Err(Errno::EOPNOTSUPP),
+        _ if open.object.has(Facility::NoWait) => Ok(()),
+        _ => Err(Errno::EOPNOTSUPP),
+    }
 }
 
 #[inline]

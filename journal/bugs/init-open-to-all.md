@@ -9,3 +9,6 @@
 **Test.** `only_root_looks_inside_process_1` in `tests/tests/tools.rs`.
 
 **Cost.** Digests of ordinary users' programs that look there change.
+
+**Open:** two modes, which [a script](../../tests/known_bugs/linux/proc-modes/run.sh) shows. `ns` should have mode 511, and `maps` and its like should keep 444 and refuse `open`.
+A private entry has only one way to be closed, which is to lose all its bits for others. No fix has been tried yet.

@@ -1,13 +1,19 @@
-# Open: a daemon's job is taken for a wait
+# A daemon's job was taken for a wait
 
-**How it shows.** A daemon does a job of 20,000 parts, and polls between them without reading the clock. It [naps](busy-poller-freezes.md), and needs half an hour of simulated time in place of half a second. The summary says that it was spinning.
+**How it showed.** A daemon did a job of 20,000 parts, and polled between them without reading the clock. It [napped](busy-poller-freezes.md), needed half an hour of simulated time in place of half a second,
+and was blamed for the deadlines that it missed.
 
-**Cause.** Its rounds are those of an interpreted relay that waits: the same calls, registers and frames, and memory that changes. Telling them apart is asking whether the loop will end.
+**Cause.** Its rounds are those of an interpreted relay that waits: the same calls, registers and frames, and memory that changes. Telling them apart is asking whether the loop will end,
+so no rule that only watches can do it.
 
-**Tried.** Comparing the calls' data [rescued searches](search-taken-for-wait.md). Two other rules fail on paper. If only memory that comes back earned a nap, no interpreter would nap, since each keeps counters. If a daemon didn't nap between a request and its answer, a relay that ignores one packet would freeze its run again.
+**Fix.** A loop that has lasted 64 s gets a trial of 32,768 rounds, 1 ms apart. A loop that ends with no input was a job, and its thread may from then on make twice as many rounds before it naps.
+The first such job takes under 90 s, and the next half a second. The trace says when a thread naps with no proof, and whether its loop turned out to be a job. A failure that
+those naps may have caused "could not be decided", and names `execution: counted` (`runner/src/naps.rs`).
 
-**No rule that only watches can do both.** For its first 19,999 rounds the script's job shows the calls, registers and changes of memory that the counting relay of `polling.rs` shows: one empty poll, and one word that goes up by one. That relay must get through 40 s in under 16,000 calls, so the job needs about a hundred times its half second at best. A longest nap of 10 ms in place of 100 would by reckoning satisfy the script, but cure nothing, and make a long wait ten times dearer. What differs is whether the word reaches a branch. Finding that out means following data through a round, step by step, and a round may have millions of instructions. None of this was built.
+**Not chosen.** A trial at once, and at the ordinary price: 20,000 rounds of 3 ms would hold the clock for a minute, and the relay of `polling.rs` must get through 40 s in 16,000 calls.
+A second run with no naps, to check a failure: whatever bounds its rounds, a longer job is still blamed.
 
-**Why naps stay.** Without them the common case, a relay that polls, has no result at all. With them the rare one runs as on a very slow machine, and `execution: counted` cures it.
+**Test.** `a_daemons_first_job_is_put_to_a_trial_and_its_next_is_not_slowed` and `nobody_is_blamed_for_what_naps_may_have_made_late` in `polling.rs`.
 
-**Script.** `tests/known_bugs/verdicts/daemon-job-slowed`.
+**Cost.** A wait of over 64 s takes some 30,000 more rounds, once. A poller that does something every so many rounds is a job, and naps no more. While an interpreted daemon
+polls without sleeping, a true failure is undecided too, unless it is a crash or an inconsistent history.

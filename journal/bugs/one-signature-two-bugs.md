@@ -1,12 +1,13 @@
-# `shrink` and `explain` can take one bug for another that ends alike (K23, open)
+# `shrink` and `explain` took one bug for another with the same signature (K23)
 
-**How it shows.** A program exits with 7 for either of two reasons, and the first hides the second. `shrink` leaves out the first one's fault. Its result
-still fails with the first bug fixed, though the original then passes.
+**How it showed.** A program exits with 7 for either of two reasons, and the first hides the second. `shrink` left out the first one's fault. Its result
+still failed with the first bug fixed, though the original then passed.
 
-**Cause.** A trial is judged by its signature.
+**Cause.** A trial was judged by its signature.
 
-**What was tried.** The cases that can be told are closed: [a fault's remedy stays](shrink-drops-remedy.md), hosts and time need a control, and
-[`explain` doesn't count what its own hold sets off](explain-blames-its-own-hold.md). To ask for the same output or instant as well would refuse almost every step, since each
-changes the timing of all that follows, and two bugs may have both in common. Only the fixed program tells them apart, and it doesn't exist yet.
+**Fix.** It must also have the original's *marks* (`shrink/src/marks.rs`): the process's eight innermost frames, the command that it had just run, and its last line of output, or the line that
+`must_not_print` found. Words with digits are left out. A failure with other marks is neither the target nor a run that went well. [One case remains](two-bugs-one-ending.md).
 
-**Test.** `tests/known_bugs/tools/one-signature-two-bugs`.
+**Test.** `another_bug_that_ends_alike_does_not_stand_in_for_the_first` in `shrink.rs`.
+
+**Cost.** One more record, and a walk of the stack, when a process of the scenario exits with an error. A bug that shows in several ways may shrink less far.

@@ -33,6 +33,17 @@ static void search(void) {
     printf("%ld\n", microseconds() - start), fflush(stdout), pause();
 }
 
+// Does two jobs of 20,000 parts, and prints how long each took.
+static void jobs(void) {
+    for (int job = 1; job <= 2; job++) {
+        long start = microseconds();
+        do sched_yield();
+        while (!has_counted_to(job * 20000));
+        printf("%ld\n", microseconds() - start), fflush(stdout);
+    }
+    pause();
+}
+
 // One process polls and counts, and raises a flag without leaving its loop. Another prints how many
 // rounds late it saw that.
 static void pair(void) {
@@ -46,6 +57,7 @@ static void pair(void) {
 
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "search")) search();
+    if (!strcmp(arguments[1], "jobs")) jobs();
     if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;
     long start = microseconds(), expiries;

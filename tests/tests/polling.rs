@@ -89,6 +89,47 @@ fn nor_is_a_daemon_that_looks_for_one_file_after_another() {
     assert!(took_us <= 50_000 * 25, "{took_us}");
 }
 
+fn daemon(way: &str, stop_time: &str, more: &str) -> String {
+    format!(
+        "general: {{ stop_time: {stop_time} }}
+hosts: {{ host: {{ processes: [{{ path: ./relay, args: {way}, expected_final_state: running }}{more}] }} }}\n"
+    )
+}
+
+#[test]
+fn a_daemons_first_job_is_put_to_a_trial_and_its_next_is_not_slowed() {
+    let bench = Bench::with_program("relay");
+    bench.run(&daemon("jobs", "3 min", ""), "run", "").expect(0);
+    let output = bench.output("run", "host", "stdout");
+    let took_ms = Vec::from_iter(output.lines().map(|it| it.parse::<u64>().unwrap() / 1_000));
+    assert!(matches!(took_ms[..], [..90_000, ..=500]), "{took_ms:?}");
+    bench.tidelock("replay run --disturb --no-fast-path").expect(0);
+}
+
+#[test]
+fn nobody_is_blamed_for_what_naps_may_have_made_late() {
+    let bench = Bench::with_program("relay");
+    let signature = |name: &str, scenario: &str| {
+        bench.run(scenario, name, "").expect(1);
+        bench.json(&format!("{name}/manifest.json"))["signature"].as_str().unwrap().to_owned()
+    };
+    let deadline = daemon("jobs", "10s", "") + "checks: [{ must_print: '[0-9]', by: 5s }]";
+    assert!(signature("deadline", &deadline).ends_with("could not be decided"));
+    let counted = format!("host_option_defaults: {{ execution: counted }}\n{deadline}");
+    bench.run(&counted, "counted", "").expect(0);
+
+    for (name, way, script, is_in_doubt) in [
+        ("during-job", "jobs", "sleep 5; exit 1", true),
+        ("after-job", "jobs", "sleep 100; exit 1", true),
+        ("crash", "jobs", "sleep 5; kill -SEGV $$", false),
+        ("after-wait", "counting", "sleep 100; exit 1", false),
+    ] {
+        let client = format!(", {{ path: sh, args: [-c, '{script}'] }}");
+        let signature = signature(name, &daemon(way, "2 min", &client));
+        assert_eq!(signature.ends_with("could not be decided"), is_in_doubt, "{name}");
+    }
+}
+
 #[test]
 fn a_poller_sees_in_time_what_another_poller_stores() {
     let bench = Bench::with_program("relay");

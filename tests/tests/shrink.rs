@@ -260,7 +260,8 @@ fn the_result_holds_no_file_that_the_original_did_not_read() {
         let bench = Bench::default();
         bench.write("mine/key", "canary");
         std::os::unix::fs::symlink("canary", bench.path("mine/link")).unwrap();
-        let script = format!("test -e seen && exit 3; touch seen; sleep 1.5; {look}; exit 3");
+        let script =
+            format!("test -e seen || {{ touch seen; sleep 1.5; {look}; }}; sleep 0.1; exit 3");
         bench.write("app.sh", script);
         let scenario = tidelock_tests::alone("sh", "/scenario/app.sh");
         bench.run(&(scenario + "faults: [{ do: restart, at: 1s }]"), "large", "").expect(1);
@@ -366,4 +367,33 @@ faults:
         small.contains("do: crash, before_call") && small.matches("do: ").count() == 1,
         "{small}"
     );
+}
+
+/// Either jump of the clock sets off a bug. The first bug hides the second, which has its signature.
+#[test]
+fn another_bug_that_ends_alike_does_not_stand_in_for_the_first() {
+    let date = "sleep 2; set -- $(date '+%H %Y')";
+    let said = format!(
+        "{date}; [ $1 = 00 ] || {{ echo bad hour; exit 7; }}; [ $2 = 2000 ] || {{ echo bad year; exit 7; }}"
+    );
+    for (program, script, checks) in [
+        ("sh", "sleep 2; [ $(date +%H) = 00 ] || exit 7; [ $(date +%Y) = 2000 ] || exit 7", ""),
+        ("sh", &said, ""),
+        ("sh", &said.replace("exit 7", "exit 0"), "checks: [{ must_not_print: bad }]"),
+        ("./two_bugs", "", ""),
+    ] {
+        let bench = Bench::with_program("two_bugs");
+        bench.write("app", script);
+        let scenario = format!(
+            "general: {{ stop_time: 5s }}
+hosts: {{ host: {{ processes: [{{ path: {program}, args: /scenario/app }}] }} }}
+faults: [{{ do: clock_jump, at: 1s, by: 400d }}, {{ do: clock_jump, at: 1s, by: 1h }}]\n{checks}"
+        );
+        bench.run(&scenario, "large", "").expect(1);
+        let small = bench.tidelock("shrink large --out small --jobs 2").expect(0).stdout;
+        assert!(
+            matches!(faults(&small)[..], [fault] if fault.contains("by: 3600s")),
+            "{script}: {small}"
+        );
+    }
 }

@@ -15,6 +15,7 @@ mod endings;
 mod files;
 mod masked;
 mod moments;
+mod naps;
 mod packing;
 mod profile;
 mod recipe;

@@ -27,7 +27,7 @@ pub fn downsize<'a>(
     launcher: Launcher<'_>,
     progress: Progress<'_>,
 ) -> Result<Option<Variant<'a>>> {
-    let (trials, all) = (Trials::new(launcher, signature.into()), whole.hosts.len());
+    let (trials, all) = (Trials::new(launcher, original, signature)?, whole.hosts.len());
     let original = trials.read(original)?;
     let sizes = (0..).map(|doublings| FIRST_HOSTS << doublings);
     let mut tries = 0;

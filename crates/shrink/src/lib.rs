@@ -8,6 +8,7 @@
 mod downsize;
 mod explain;
 mod judge;
+mod marks;
 mod race;
 mod search;
 mod trials;

@@ -70,7 +70,7 @@ impl<'a, 'b> Search<'a, 'b> {
         max_tries: usize,
         progress: Progress<'b>,
     ) -> Result<Self> {
-        let trials = Trials::new(launcher, signature.into());
+        let trials = Trials::new(launcher, original, signature)?;
         let original = Arc::new(trials.read(original)?);
         Ok(Self {
             judge: Judge::new(trials, original.clone()),

@@ -14,8 +14,11 @@ use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::Variant;
 use tidelock_trace::{Digest, Failure, Manifest, Outcome, Run, layout};
 
+use crate::marks::Marks;
 use crate::{Error, Result};
 
+/// Is added to the target's signature in a failure that has other marks.
+const LOOKALIKE: &str = ", in another way";
 const POLL: Duration = Duration::from_millis(2);
 /// The exit status for a scenario that isn't valid.
 const BAD_INPUT: i32 = 2;
@@ -39,7 +42,7 @@ pub(crate) struct Trial {
     outcome: Outcome,
     /// If not, it was ended early, and nothing else is known of it.
     pub is_confined: bool,
-    /// The first failure with that signature.
+    /// The first failure with that signature, and with the original's [`Marks`].
     pub target: Option<Failure>,
     pub signatures: BTreeSet<String>,
     /// Those of the failures on the one host that counts, or else of all.
@@ -72,7 +75,10 @@ impl Trial {
     /// shouldn't could spell that file out in hosts.
     pub fn is_control(&self) -> bool {
         let is_judged = !matches!(self.outcome, Outcome::Stopped | Outcome::Unchecked);
-        self.is_confined && is_judged && self.target.is_none()
+        self.is_confined
+            && is_judged
+            && self.target.is_none()
+            && !self.signatures.iter().any(|it| it.ends_with(LOOKALIKE))
     }
 }
 
@@ -94,18 +100,32 @@ pub(crate) struct Trials<'a> {
     pub signature: String,
     /// Only a failure on this host counts, if there is one.
     pub host: Option<String>,
+    marks: Marks,
     /// By the hash of the scenario's text.
     known: Mutex<HashMap<Digest, Option<Arc<Trial>>>>,
 }
 
 impl<'a> Trials<'a> {
-    pub fn new(launcher: Launcher<'a>, signature: String) -> Self {
-        Self { launcher, signature, host: None, known: Mutex::default() }
+    /// The target is the first failure of `original` that has `signature`.
+    pub fn new(launcher: Launcher<'a>, original: &Run, signature: &str) -> Result<Self> {
+        let failures = &original.manifest().verdict.failures;
+        let target = failures.iter().find(|it| it.signature == signature);
+        Self::of(launcher, original, target.ok_or_else(|| Error::NotReproduced(signature.into()))?)
+    }
+
+    pub fn of(launcher: Launcher<'a>, original: &Run, target: &Failure) -> Result<Self> {
+        let (signature, marks) = (target.signature.clone(), Marks::of(original, target)?);
+        Ok(Self { launcher, signature, host: None, marks, known: Mutex::default() })
     }
 
     pub fn read(&self, run: &Run) -> Result<Trial> {
         let manifest = run.manifest();
-        let failures = &manifest.verdict.failures;
+        let mut failures = manifest.verdict.failures.clone();
+        for failure in &mut failures {
+            if failure.signature == self.signature && Marks::of(run, failure)? != self.marks {
+                failure.signature += LOOKALIKE;
+            }
+        }
         let counts = |failure: &Failure| self.host.is_none() || failure.host == self.host;
         let place = failures.iter().position(|it| it.signature == self.signature && counts(it));
         let of_host = failures.iter().filter(|it| counts(it)).map(|it| it.signature.clone());
@@ -115,7 +135,7 @@ impl<'a> Trials<'a> {
         Ok(Trial {
             outcome: manifest.verdict.outcome,
             is_confined: true,
-            signatures: signatures(failures),
+            signatures: signatures(&failures),
             of_host: of_host.collect(),
             earlier: signatures(&failures[..place.unwrap_or(0)]),
             outputs: outputs.unwrap_or_default(),

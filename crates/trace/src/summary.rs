@@ -38,6 +38,9 @@ pub struct HostSummary {
     /// The living processes that have written some output.
     writers: BTreeSet<u32>,
     pub spinners: Vec<Spinner>,
+    /// By thread, those that go on, and then those that are over.
+    napping: BTreeMap<u32, Naps>,
+    napped: Vec<Naps>,
     pub stop: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
@@ -103,6 +106,16 @@ pub struct Spinner {
     pub number: Option<u16>,
 }
 
+/// A time in which naps may have made something late.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Naps {
+    process: u32,
+    pub label: String,
+    pub since: Instant,
+    /// Never, if they go on or have held up a job.
+    pub until: Instant,
+}
+
 /// A named error.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stop {
@@ -149,6 +162,10 @@ impl HostSummary {
     /// The file name of the program that a descendant ran when it crashed.
     pub fn program_of(&self, id: u32) -> &str {
         self.programs.get(&id).map_or("process", String::as_str)
+    }
+
+    pub fn naps(&self) -> impl Iterator<Item = &Naps> {
+        self.napped.iter().chain(self.napping.values())
     }
 
     fn living(&mut self, id: u32) -> Option<&mut Process> {
@@ -213,6 +230,8 @@ impl HostSummary {
                 self.writers.insert(writer);
             }
             Event::ProcessEnded { process: id, status, backtrace } => {
+                let napping = self.napping.extract_if(.., |_, it| it.process == id);
+                self.napped.extend(napping.map(|(_, it)| Naps { until: at, ..it }));
                 let mut excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
                 if self.writers.remove(&id)
                     && matches!(status, Status::Exited(1..))
@@ -241,6 +260,19 @@ impl HostSummary {
             }
             Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
+            }
+            Event::Napping { process, thread } => {
+                let label = self.label(process);
+                self.napping.entry(thread).or_insert(Naps {
+                    process,
+                    label,
+                    since: at,
+                    until: Instant::NEVER,
+                });
+            }
+            Event::NapsEnded { thread, was_job } => {
+                let until = if was_job { Instant::NEVER } else { at };
+                self.napped.extend(self.napping.remove(&thread).map(|it| Naps { until, ..it }));
             }
             Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),

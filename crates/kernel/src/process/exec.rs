@@ -34,6 +34,8 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);
     (process.has_execed, process.barriers) = (true, 0);
+    (process.command, process.last_child) =
+        (Some(super::site::hash_command(&program.arguments)), None);
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 

@@ -10,6 +10,7 @@ mod exit;
 pub mod inspect;
 pub mod last_words;
 mod launch;
+mod site;
 
 pub use exit::{end_process, end_thread, peak_bytes, reap};
 pub use launch::{finish, launch, launch_beside};

@@ -65,6 +65,10 @@ pub struct Process {
     pub hung_up_foreground: Option<Pid>,
     pub notes: Notes,
     pub has_execed: bool,
+    /// A hash of the arguments with which it has execed.
+    pub command: Option<u64>,
+    /// When a child last ended, and the command that it stands for.
+    pub last_child: Option<(Instant, u64)>,
     /// The end of what its program has written to a standard error that is not recorded.
     pub last_words: Vec<u8>,
     pub handled_traceback: Option<HandledTraceback>,
@@ -160,6 +164,8 @@ impl Process {
             },
             has_execed: false,
             handled_traceback: None,
+            command: None,
+            last_child: None,
             last_words: Vec::new(),
             is_subreaper: false,
             is_dumpable: true,

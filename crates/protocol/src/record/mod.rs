@@ -270,6 +270,27 @@ pub enum Event<'a> {
         process: u32,
         has_other_reason: bool,
     },
+    /// A thread whose loop polls has napped for some time, though it may be working and not waiting.
+    Napping {
+        process: u32,
+        thread: u32,
+    },
+    /// That thread has left its loop. If it did so with no input, it was working.
+    NapsEnded {
+        thread: u32,
+        was_job: bool,
+    },
+    /// A process of the scenario is about to exit with an error. The `hash` is of its innermost frames,
+    /// and of the command that it has just run.
+    ExitSite {
+        process: u32,
+        hash: u16,
+    },
+}
+
+/// Those of a backtrace that say where a thread is. The addresses of generated code vary.
+pub fn innermost_frames(backtrace: &str) -> impl Iterator<Item = &str> {
+    backtrace.lines().take_while(|frame| !frame.starts_with("0x")).take(8)
 }
 
 fn in_bulk<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -143,7 +143,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
         launcher: Launcher<'b>,
         budget: &'b dyn Fn(u32) -> u32,
     ) -> Result<Self> {
-        let mut trials = Trials::new(launcher, failure.signature.clone());
+        let mut trials = Trials::of(launcher, run, failure)?;
         // Under chaos, some other host fails in almost any future.
         trials.host = failure.host.clone();
         let failed_at = failure.at_ns.unwrap_or(run.manifest().ended_ns);

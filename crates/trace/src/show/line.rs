@@ -125,6 +125,15 @@ impl Line<'_> {
             Event::OutlivedTraceback { process, .. } => {
                 write!(f, "[{process}] --- its last traceback was of a handled exception ---")
             }
+            Event::Napping { process, thread } => {
+                write!(f, "{} --- naps between its polls ---", ProcessAndThread(process, thread))
+            }
+            Event::NapsEnded { thread, was_job } => {
+                write!(f, "[{thread}] --- its {} is over ---", if was_job { "job" } else { "wait" })
+            }
+            Event::ExitSite { process, hash } => {
+                write!(f, "[{process}] --- exits at #{hash:04x} ---")
+            }
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),

@@ -114,6 +114,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::ProcessEnded { process, .. }
             | Event::Signal { process, .. }
             | Event::Spinning { process, .. }
+            | Event::Napping { process, .. }
             | Event::Supervised { process, .. }
             | Event::Stopped { process, .. },
         ) => shows_events && filter.has_process(process),
@@ -136,6 +137,8 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::LastWords { .. }
             | Event::OutlivedTraceback { .. }
             | Event::LogUnopened { .. }
+            | Event::NapsEnded { .. }
+            | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )
         | Record::Sent(_)

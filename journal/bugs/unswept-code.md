@@ -8,6 +8,6 @@
 
 **Test.** `so_do_those_that_the_first_entry_to_their_page_does_not_lead_to` and `generated_code_cannot_tell_that_it_is_stepped` in `processor.rs`.
 
-**Cost.** Of the 2,306 pages that a JVM had filled after running `javac` nine times, 76 are in doubt, and of Node.js's 289, two. That JVM took 49 s of CPU time for 39 s, and Node.js 7.9 s for 5.1 s, on a busy machine. 100 MiB of random bytes got no trap. Java's digests change. A hot loop in a page with an idle `rdrand` that can't be proved is thousands of times slower, and a spin there is not parked, so the attempt can end with exit 4.
+**Cost.** Of the 2,306 pages that a JVM had filled after running `javac` nine times, 76 are in doubt, and of Node.js's 289, two. That JVM took 49 s of CPU time for 39 s, and Node.js 7.9 s for 5.1 s, on a busy machine. The short Node.js example took 10 s for 3.4 s. 100 MiB of random bytes got no trap. Java's digests change. A hot loop in a page with an idle `rdrand` that can't be proved is thousands of times slower, and a spin there is not parked, so the attempt can end with exit 4.
 
 **Left.** [Disguised instructions](disguised-instruction.md).

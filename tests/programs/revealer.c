@@ -84,7 +84,20 @@ static void stepped(void) {
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\x9c\x58\xc3" NONZERO));  // xor; pushf; pop %rax
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\xb0\x27\x0f\x05\x4c\x89\xd8\xc3" NONZERO));  // getpid; mov %r11, %rax
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xc6\x05\1\0\0\0\7\xb8\0\0\0\0\xc3" NONZERO));  // writes its next immediate
+    second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\x8c\xd0\x8e\xd0\x9c\x58\xc3" NONZERO));  // mov %eax, %ss; pushf
     IN_CHILD(second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xcc\xc3" NONZERO)));
+}
+
+// mov $100000000, %ecx; 1: dec %ecx; jnz 1b; ret
+#define HOT_LOOP "\xb9\0\xe1\xf5\x05\xff\xc9\x75\xfc\xc3"
+
+// Stepping any of these loops would take half an hour.
+static void hot_neighbours(void) {
+    second(MAP_PRIVATE, TEXT(HOT_LOOP), TEXT(RDRAND));
+    // xor %ecx, %ecx; xgetbv; ret
+    second(MAP_PRIVATE, TEXT(HOT_LOOP), TEXT("\x31\xc9\x0f\x01\xd0\xc3"));
+    // How a JVM's method ends, 3.7 MB after the handler of exceptions: hlt; jmp; call; subq $5, (%rsp); jmp
+    run(memcpy(map(1, ALL, MAP_PRIVATE), TEXT(HOT_LOOP "\xf4\xe9\x1b\x0f\xc7\xff\xe8\0\0\0\0\x48\x83\x2c\x24\5\xe9\x11\x22\xc6\xff")));
 }
 
 // Each call is long enough to use up the steps of its page, which has a doubt and is sealed anew each time.
@@ -210,6 +223,10 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "later-entries")) later_entries();
     if (!strcmp(way, "resealed")) resealed();
     if (!strcmp(way, "stepped")) stepped();
+    if (!strcmp(way, "hot-neighbours")) hot_neighbours();
+    // pushf; orl $256, (%rsp); popf; nop; nop; ret
+    if (!strcmp(way, "stepped-trap-flag"))
+        signal(SIGTRAP, ignore), second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x9c\x81\x0c\x24\0\1\0\0\x9d\x90\x90\xc3" NONZERO));
     if (!strcmp(way, "generated-environments")) generated_environments();
     // mov $1, %eax; mov %eax, %es; ret
     if (!strcmp(way, "generated-selector")) second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xb8\1\0\0\0\x8e\xc0\xc3"));

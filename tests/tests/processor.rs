@@ -86,8 +86,19 @@ fn so_do_those_that_the_first_entry_to_their_page_does_not_lead_to() {
 fn generated_code_cannot_tell_that_it_is_stepped() {
     assert_eq!(
         reveal(&Bench::with_program("revealer"), "stepped"),
-        "246\n246\n7\nchild: SIGTRAP\n"
+        "246\n246\n7\n246\nchild: SIGTRAP\n"
     );
+}
+
+#[test]
+fn a_trap_flag_that_stepped_code_sets_is_its_own() {
+    let scenario = alone("./revealer", "stepped-trap-flag");
+    Bench::with_program("revealer").run(&scenario, "run", "").expect(3).says("single_step");
+}
+
+#[test]
+fn a_hot_loop_is_not_stepped_for_ever_because_of_what_shares_its_page() {
+    assert_eq!(reveal(&Bench::with_program("revealer"), "hot-neighbours").lines().count(), 2);
 }
 
 /// That would take a quarter of an hour.

@@ -91,10 +91,10 @@ fn step(rip: u64) {
 #[inline]
 pub fn intercept(info: &SignalInfo, context: &mut SignalContext) -> bool {
     let step = replace_step(Step::None);
+    if step != Step::None {
+        context.registers.flags &= !TRAP_FLAG;
+    }
     if let Some(page) = guard::catch(info, context) {
-        if step != Step::None {
-            context.registers.flags &= !TRAP_FLAG;
-        }
         this().stored_page.set(page);
         trap::go_in(context, before_store)
     }
@@ -102,7 +102,6 @@ pub fn intercept(info: &SignalInfo, context: &mut SignalContext) -> bool {
         return false;
     }
     if info.code as u32 == TRAP_TRACE && matches!(step, Step::Running | Step::PushingFlags) {
-        context.registers.flags &= !TRAP_FLAG;
         if step == Step::PushingFlags {
             stepper::clear_pushed_trap_flag(context);
         }

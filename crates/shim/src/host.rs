@@ -149,7 +149,7 @@ fn run(mut next: Next) {
             Next::Step => {
                 // SAFETY: the frame is ours until we return to the gate.
                 let rip = unsafe { (*gate::registers()).rip };
-                this().stepped_opcode.set(Some(stepper::opcode_at(rip)));
+                this().stepped_opcode.set(Some(stepper::stepped_opcode_at(rip)));
                 // SAFETY: the frame holds the guest, and nothing of the shim's is left to finish.
                 unsafe { gate::leave_for_one_instruction() }
             }

@@ -59,6 +59,8 @@ pub struct Process {
     pub cause: Cell<Trap>,
     /// How the instruction of generated code begins that is being run alone, for the kernel.
     pub stepped_opcode: Cell<Option<[Option<u8>; 2]>>,
+    /// Whether the guest had itself set the trap flag when it last faulted.
+    pub had_trap_flag: Cell<bool>,
     pub debugger_step: Cell<debug::Step>,
     /// The stack pointer at which the stepper waits while the guest runs; zero at all other times.
     pub stepper_waits_at: Cell<u64>,
@@ -91,6 +93,7 @@ static INITIAL: Process = Process {
     has_code_cache: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     stepped_opcode: Cell::new(None),
+    had_trap_flag: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),
     inspector: watchdog::Inspector::new(),

@@ -4,6 +4,7 @@
 //! with the trap flag set, and the handler of the next signal comes back as if from a call. So that
 //! those signals' frames don't land on the caller's, it runs lower down on the shim's stack.
 
+use alloc::vec::Vec;
 use core::arch::{asm, naked_asm};
 use core::mem::offset_of;
 
@@ -82,13 +83,22 @@ impl Stepper {
     }
 }
 
-/// The first two bytes of the instruction at `rip` after its prefixes, if they can be read.
-pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
-    let mut code = (rip..USER_END).take(15).map_while(|address| {
+fn code_at(rip: u64) -> impl Iterator<Item = u8> {
+    (rip..USER_END).take(15).map_while(|address| {
         let mut byte = [0];
         RealPlatform.read(address, &mut byte).ok().map(|()| byte[0])
-    });
+    })
+}
+
+/// The first two bytes of the instruction at `rip` after its prefixes, if they can be read.
+pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
+    let mut code = code_at(rip);
     [code.find(|&byte| !is_prefix(byte)), code.next()]
+}
+
+/// The same for the last instruction that a single step from `rip` runs.
+pub fn stepped_opcode_at(rip: u64) -> [Option<u8>; 2] {
+    opcode_at(rip + tidelock_translate::stack_load_bytes(&Vec::from_iter(code_at(rip))) as u64)
 }
 
 /// The instruction that has just been stepped was `pushf`.

@@ -99,22 +99,8 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     {
         fail(format_args!("this machine could not provide a page of shared memory; free memory"));
     }
-    if let Some(opcode) = this().stepped_opcode.take() {
-        let is_watched = host::kernel().end_step();
-        let has_run = signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
-        match opcode {
-            [Some(0x0f), Some(0x05)] if signal as u32 == SIGSYS => {
-                context.registers.r11 &= !stepper::TRAP_FLAG
-            }
-            [Some(stepper::PUSH_FLAGS), _] if has_run => stepper::clear_pushed_trap_flag(context),
-            _ => {}
-        }
-        context.registers.flags &= !stepper::TRAP_FLAG;
-        if has_run && is_watched && !SHIM.contains(&context.registers.rip) {
-            go_in(context, debug::after_step);
-        } else if has_run {
-            return;
-        }
+    if this().stepped_opcode.take().is_some_and(|opcode| end_step(opcode, info, context)) {
+        return;
     }
     if counted::is_on() && counted::on_signal(info, context) {
         return;
@@ -135,7 +121,33 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     if SHIM.contains(&rip) || gate::is_on_stack(context.registers.rsp) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
+    this().had_trap_flag.set(context.registers.flags & stepper::TRAP_FLAG != 0);
     enter(cause::of(info, context), context)
+}
+
+/// An instruction of generated code has run alone, or has faulted. Returns true if the guest is simply to go on.
+fn end_step(opcode: [Option<u8>; 2], info: &SignalInfo, context: &mut SignalContext) -> bool {
+    let is_watched = host::kernel().end_step();
+    let has_run = info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
+    if this().had_trap_flag.get() {
+        // The guest steps itself, so the trap is its own.
+        return false;
+    }
+    let flags = context.registers.flags;
+    context.registers.flags &= !stepper::TRAP_FLAG;
+    match opcode {
+        [Some(0x0f), Some(0x05)] if info.signal as u32 == SIGSYS => {
+            context.registers.r11 &= !stepper::TRAP_FLAG
+        }
+        [Some(stepper::PUSH_FLAGS), _] if has_run => stepper::clear_pushed_trap_flag(context),
+        // `popf` and `iret`.
+        [Some(0x9d | 0xcf), _] if has_run => context.registers.flags = flags,
+        _ => {}
+    }
+    if has_run && is_watched && !SHIM.contains(&context.registers.rip) {
+        go_in(context, debug::after_step);
+    }
+    has_run
 }
 
 /// Takes the guest that a signal has interrupted into the kernel.

@@ -2,8 +2,9 @@
 //!
 //! Such code holds data too, and nothing says where. A trap in data would corrupt the program, so one
 //! needs proof: control reaches the instruction from the address at which a thread is entering the
-//! code, or it lies deep in a run of instructions such as compilers write. Other bytes that could be
-//! run are a [`Doubt`], which the kernel settles by watching what does run.
+//! code, it lies deep in a run of instructions such as compilers write, or its bytes are rare in data
+//! and its result is used at once. Other bytes that could be run are a [`Doubt`], which the kernel settles
+//! by watching what does run.
 
 use alloc::collections::BTreeSet;
 use alloc::vec;
@@ -11,7 +12,9 @@ use alloc::vec::Vec;
 use core::cell::LazyCell;
 use core::ops::Range;
 
-use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use iced_x86::{
+    Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, Register, RflagsBits,
+};
 use tidelock_protocol::generated::{Doubt, Findings};
 
 use crate::revealing::{is_emulated, loads_selector, prefix_count, reads_system_tables, trap_for};
@@ -28,6 +31,8 @@ const MIN_KINDS: usize = 8;
 const COVERING_RUN_UP: usize = 4;
 /// How many instructions are tried after a doubtful one.
 const MAX_TRIED: usize = 32;
+/// The result of `rdrand` is tested or returned within so many instructions.
+const MAX_IDIOM: usize = 5;
 
 /// Sweeps the part `wanted` of `code`, which is being entered at the offset `entry`.
 pub fn sweep_generated_code(code: &[u8], wanted: Range<usize>, entry: usize) -> Findings {
@@ -35,7 +40,7 @@ pub fn sweep_generated_code(code: &[u8], wanted: Range<usize>, entry: usize) -> 
     let line = LazyCell::new(|| decode_in_line(code, &wanted));
     let mut findings = Findings::default();
     for (at, trap) in wanted.clone().filter_map(|at| Some((at, trap_for(&code[at..])?))) {
-        let is_random = matches!(code[at..], [0x0f, 0xc7, 0xf0..=0xff, ..]);
+        let is_random = is_random(&code[at..]);
         let place = reached[at].or_else(|| leads_on(code, at).then(|| judge(code, &line, at)));
         let doubt = match place {
             Some(Place::Proved) => {
@@ -55,6 +60,13 @@ pub fn sweep_generated_code(code: &[u8], wanted: Range<usize>, entry: usize) -> 
 /// Whether `code` begins with an instruction that must not run as it is.
 pub fn needs_trap(code: &[u8]) -> bool {
     is_wanted(&decode(code, 0))
+}
+
+/// How many bytes at the start of `code` load `ss`. A single step runs the next instruction as well.
+pub fn stack_load_bytes(code: &[u8]) -> usize {
+    let first = decode(code, 0);
+    let is_load = first.mnemonic() == Mnemonic::Mov && first.op0_register() == Register::SS;
+    if is_load { first.len() } else { 0 }
 }
 
 /// Linux traps the time stamp counter for us.
@@ -172,13 +184,36 @@ fn judge(code: &[u8], line: &[(usize, Option<Instruction>)], at: usize) -> Place
         return Place::Unknown;
     };
     if opcode_of(code, &here) != at {
-        return if run_up >= COVERING_RUN_UP { Place::InsideAnother } else { Place::Unknown };
+        // The first jump after a JVM's padding may go back so far that its distance reads as `rdseed`.
+        let is_constant = is_random(&code[at..]) && at + 3 <= here.next_ip() as usize;
+        let is_covered = run_up >= COVERING_RUN_UP || is_constant;
+        return if is_covered { Place::InsideAnother } else { Place::Unknown };
+    }
+    let is_rare = is_random(&code[at..]) || here.mnemonic() == Mnemonic::Xgetbv;
+    if is_rare && uses_result(onward.clone().skip(1)) {
+        return Place::Proved;
     }
     let run = before.chain(onward);
     let is_proved = run_up >= PROVING_RUN_UP
         && run.clone().count() >= PROVING_RUN
         && BTreeSet::from_iter(run.map(|it| it.code())).len() >= MIN_KINDS;
     if is_proved { Place::Proved } else { Place::Unknown }
+}
+
+/// `rdrand`, `rdseed` or `rdpid`.
+fn is_random(code: &[u8]) -> bool {
+    matches!(code, [0x0f, 0xc7, 0xf0..=0xff, ..])
+}
+
+/// Whether the `following` instructions test the carry flag, or return, before they do anything else of note.
+fn uses_result(following: impl Iterator<Item = Instruction>) -> bool {
+    use Mnemonic::*;
+    let is_plain = |it: &Instruction| {
+        matches!(it.mnemonic(), Mov | Movzx | Lea | Push | Pop | Xor | And | Or | Shl | Nop)
+    };
+    following.take(MAX_IDIOM).find(|it| !is_plain(it)).is_some_and(|it| {
+        it.code() == Code::Retnq || it.rflags_read() == RflagsBits::CF && it.rflags_modified() == 0
+    })
 }
 
 #[test]
@@ -189,7 +224,8 @@ fn data_and_the_insides_of_instructions_are_left_alone() {
     };
     assert_eq!(found(b"\x48\x0f\xc7\xf0\xc3"), (vec![1], Doubt::None), "rdrand at the entry");
     assert_eq!(found(b"\xeb\x02\x0f\x52\xc5\xfc\x53\xc1\xc3").0, [4], "vrcpps beyond data");
-    assert_eq!(found(b"\xc3\0\0\0\x0f\xc7\xf0\x73\xfb\xc3"), (vec![], Doubt::Grave), "a function");
+    assert_eq!(found(b"\xc3\0\0\0\x0f\xc7\xf0\x73\xfb\xc3"), (vec![4], Doubt::None), "an idiom");
+    assert_eq!(found(b"\xc3\0\0\0\x0f\xc7\xf0\x85\xc0\xc3"), (vec![], Doubt::Grave), "a function");
     assert_eq!(found(b"\xb8\x0f\xc7\xf0\xc3\xc3"), (vec![], Doubt::Slight), "an immediate");
     assert_eq!(
         found(b"\xc3\0\0\x0f\xc7\xff\x7f\0\0\0\0\xc3"),

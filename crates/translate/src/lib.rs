@@ -29,7 +29,7 @@ mod undefined;
 use tidelock_protocol::counted::{CodePage, Update};
 
 pub use decode::build_decoder_tables;
-pub use generated::{needs_trap, sweep_generated_code};
+pub use generated::{needs_trap, stack_load_bytes, sweep_generated_code};
 pub use region::REGION_BYTES;
 pub use run::Translator;
 

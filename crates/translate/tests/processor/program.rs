@@ -217,31 +217,44 @@ impl Builder<'_> {
             bytes.truncate(instruction.len());
             if !is_harmless(&instruction) {
                 continue;
-            } else if instruction.is_ip_rel_memory_operand() {
+            }
+            let count = self.count_for(&instruction);
+            if instruction.is_ip_rel_memory_operand() {
                 let address = DATA.start + 64 * self.random.u64(..8);
                 self.at_address(&bytes[..at], address, &bytes[at + 4..]);
             } else {
                 self.code.extend(bytes);
             }
-            return self.clear_undefined_flags(&instruction);
+            return self.clear_undefined_flags(&instruction, count);
         }
     }
 
-    /// The processor sets those in its own way. All the others must stay as it sets them.
-    fn clear_undefined_flags(&mut self, instruction: &Instruction) {
+    /// The count of a shift or a rotation, as the processor masks it. One in `cl` is loaded first.
+    fn count_for(&mut self, instruction: &Instruction) -> Option<u8> {
         use Mnemonic::*;
-        let mut undefined = match instruction.mnemonic() {
-            And | Or | Xor | Test => 0,
-            _ => instruction.rflags_undefined(),
+        let is_shift = matches!(instruction.mnemonic(), Shl | Sal | Shr | Sar | Shld | Shrd);
+        (is_shift || matches!(instruction.mnemonic(), Rol | Ror | Rcl | Rcr)).then_some(())?;
+        let mut count = instruction.immediate8();
+        if instruction.op_register(instruction.op_count() - 1) == Register::CL {
+            count = self.random.u8(..) & [0xff, 0xc1, 0x0f][self.random.usize(..3)];
+            self.code.extend([0xb1, count]); // mov cl, count
+        }
+        Some(count % width_of(instruction).max(32))
+    }
+
+    /// The processor sets those in its own way. All the others must stay as it sets them.
+    fn clear_undefined_flags(&mut self, instruction: &Instruction, count: Option<u8>) {
+        use {Mnemonic::*, RflagsBits as Flag};
+        let undefined = match (instruction.mnemonic(), count) {
+            (And | Or | Xor | Test, _) | (_, Some(0)) | (Rol | Ror | Rcl | Rcr, Some(1)) => 0,
+            (_, None) => instruction.rflags_undefined(),
+            (Rol | Ror | Rcl | Rcr, _) => Flag::OF,
+            (_, Some(1)) => Flag::AF,
+            (Shl | Sal | Shr, Some(count)) if count >= width_of(instruction) => {
+                Flag::AF | Flag::OF | Flag::CF
+            }
+            _ => Flag::AF | Flag::OF,
         };
-        let bytes = instruction.op0_register().size().max(instruction.memory_size().size());
-        if matches!(instruction.mnemonic(), Shl | Sal | Shr) && bytes < 4 {
-            undefined |= RflagsBits::CF;
-        }
-        // The decoder, unlike the manual, takes a whole turn and one more bit for one bit.
-        if matches!(instruction.mnemonic(), Rcl | Rcr) && instruction.immediate8() & 31 > 1 {
-            undefined |= RflagsBits::OF;
-        }
         // In the order of `RflagsBits`: OF, SF, ZF, AF, CF and PF.
         let places = (0..).zip([11, 7, 6, 4, 0, 2]).filter(|(bit, _)| undefined >> bit & 1 != 0);
         let cleared: u32 = places.map(|(_, place)| 1 << place).sum();
@@ -294,6 +307,14 @@ impl Builder<'_> {
         }
         [self.code, vec![0x0f, 0x0b]].concat()
     }
+}
+
+/// How many bits the first operand has.
+fn width_of(instruction: &Instruction) -> u8 {
+    8 * match instruction.op0_kind() {
+        OpKind::Register => instruction.op0_register().size(),
+        _ => instruction.memory_size().size(),
+    } as u8
 }
 
 /// Whether it leaves the test's own memory and state alone, is the same each time, and seldom faults.

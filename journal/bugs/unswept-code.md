@@ -4,7 +4,7 @@
 
 **Cause.** The processor tells us of a page's first entry, and of no other.
 
-**Fix.** The sweep (`translate/src/generated.rs`) now judges every place where the bytes match. It plants a trap where the entry leads, or where decoding in a line finds the instruction deep among 48 usual ones. Other bytes that could run are a doubt. Their page stays unexecutable, and the kernel looks at each instruction before it lets it run alone (`kernel/src/memory/generated.rs`). That lasts until the bytes have run, and so got their trap, or for 4,096 instructions. For what looks like `rdrand` it has no end. The list of idioms is gone. The sweep no longer goes on past a call, which may have a table after it.
+**Fix.** The sweep (`translate/src/generated.rs`) now judges every place where the bytes match. It plants a trap where the entry leads, where decoding in a line finds the instruction deep among 48 usual ones, and on [a `rdrand` whose result is used at once](stepped-for-ever.md). Other bytes that could run are a doubt. Their page stays unexecutable, and the kernel looks at each instruction before it lets it run alone (`kernel/src/memory/generated.rs`). That lasts until the bytes have run, and so got their trap, or for 4,096 instructions. For what looks like `rdrand` it has no end. The sweep no longer goes on past a call, which may have a table after it.
 
 **Test.** `so_do_those_that_the_first_entry_to_their_page_does_not_lead_to` and `generated_code_cannot_tell_that_it_is_stepped` in `processor.rs`.
 

@@ -26,6 +26,7 @@ int main(void) {
     SHOW_FLAGS("mov $8, %%ecx; shr %%cl, %%al")
     SHOW_FLAGS("imul $5, %%rax; sets %%dl; test %%edx, %%edx")
     SHOW_FLAGS("imul $5, %%rax; rol $1, %%rax")
+    SHOW_FLAGS("mov $48, %%ecx; shld %%cl, %%dx, %%ax; .byte 0x66, 0x0f, 0xca; shrd $16, %%ax, %%dx; or %%dx, %%ax")
     handle(SIGSEGV, show_fault, 0);
     __asm__ volatile("sub $128, %%rsp; push $0x8d5; popf; imul $5, %%eax; mov 0, %%eax; add $1, %%eax" ::"a"(-3));
 }

@@ -58,6 +58,8 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "child")) return system("/scenario/worker threads 1");
     if (!strcmp(way, "trap-flag")) __asm__ volatile("pushf; orl $256, (%rsp); popf; nop; nop");
     if (!strcmp(way, "far")) __asm__ volatile("push $0x33; lea 1f(%%rip), %%rax; push %%rax; lretq; 1:" ::: "rax");
+    if (!strcmp(way, "shld")) __asm__ volatile("shld $17, %%dx, %%ax" ::: "rax");
+    if (!strcmp(way, "shrd")) __asm__ volatile("shrd %%cl, %%dx, %%ax" :: "c"(63) : "rax");
     if (!strcmp(way, "profiled")) {
         handle(SIGPROF, on_signal, 0);
         setitimer(ITIMER_PROF, &(struct itimerval){{0, 10000}, {0, 10000}}, 0);

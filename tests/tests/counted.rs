@@ -161,7 +161,12 @@ hosts:
 #[test]
 fn what_cannot_be_translated_stops_the_run_by_name() {
     let bench = Bench::with_program("worker");
-    for (way, name) in [("far", "far branch"), ("trap-flag", "trap flag")] {
+    for (way, name) in [
+        ("far", "far branch"),
+        ("trap-flag", "trap flag"),
+        ("shld", "16-bit shld"),
+        ("shrd", "16-bit shld or shrd"),
+    ] {
         let ended = bench.run(&scenario("./worker", way, ""), way, "");
         ended.expect(3).says(&format!("UnsupportedWhenCounted: {name}"));
     }

@@ -193,7 +193,7 @@ fn undefined_flags_are_clear_when_a_program_is_counted() {
     let bench = Bench::with_program("undefined");
     bench.run(&counted(&alone("./undefined", "")), "run", "").expect(0);
     bench.tidelock("replay run --disturb").expect(0);
-    let expected = "0 0,801 801,0 0,0 0,5 5,5 5,0 8d5,880 880,44 44,44 44,1 1,0,";
+    let expected = "0 0,801 801,0 0,0 0,5 5,5 5,0 8d5,880 880,44 44,44 44,1 1,44 44,0,";
     assert_eq!(bench.output("run", "host", "stdout"), expected.replace(',', "\n"));
 }
 

@@ -169,6 +169,7 @@ fn serve(stop: Stop) {
         }
         Stop::Emulated | Stop::BadTarget => Trap::Exception(Exception::PROTECTION_FAULT),
         Stop::FarBranch => Trap::Untranslatable("far branch"),
+        Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
         Stop::Cycle { identity } => Trap::Cycle { identity },

@@ -34,6 +34,7 @@ pub enum Reason {
     },
     Emulated,
     FarBranch,
+    OverlongShift,
     /// The instruction at the target is to be run as a step.
     Step,
     /// The flags are spoiled until this many more instructions have run.

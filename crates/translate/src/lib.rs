@@ -65,6 +65,8 @@ pub enum Stop {
     Emulated,
     /// The instruction is a far branch, which would leave the cache.
     FarBranch,
+    /// The instruction is `shld` or `shrd` of 16 bits by more than 16, whose result each vendor defines.
+    OverlongShift,
     /// The instruction branches to an address that isn't canonical.
     BadTarget,
     /// The instruction can't be fetched from this address.

@@ -250,12 +250,37 @@ impl Body<'_> {
         {
             self.count_string(ip, element_bytes);
         }
+        if matches!(instruction.mnemonic(), Mnemonic::Shld | Mnemonic::Shrd)
+            && instruction.op1_register().is_gpr16()
+        {
+            self.check_short_shift(instruction);
+        }
         if instruction.is_ip_rel_memory_operand() {
             self.far_operand(decoded);
+        } else if instruction.code() == Code::Bswap_r16 {
+            // The manuals leave its result undefined, and both makes give 0.
+            let number = instruction.op0_register().number() as u8;
+            self.out.put(&[0x66, 0x40 | number >> 3, 0xb8 | number & 7, 0, 0]);
         } else if instruction.code() != Code::Pause {
             self.out.mark(ip, MarkKind::Copies);
             self.out.put(code(ip, instruction.len()));
         }
+    }
+
+    /// Leaves the cache if a double shift of 16 bits is by more than that.
+    fn check_short_shift(&mut self, instruction: &Instruction) {
+        let out = &mut *self.out;
+        out.save(RCX, SAVED_RCX);
+        if let Ok(count) = instruction.try_immediate(2) {
+            out.load_constant(RCX, count);
+        }
+        out.put(&[0x8d, 0x0c, 0xcd, 0, 0, 0, 0, 0x0f, 0xb6, 0xc9]); // lea ecx, [8 * rcx]; movzx ecx, cl
+        out.put(&[0x8d, 0x49, 15 * 8, 0x0f, 0xb6, 0xcd]); // lea ecx, [rcx + 15 * 8]; movzx ecx, ch
+        out.skip(JRCXZ, |out| {
+            out.restore(RCX, SAVED_RCX);
+            out.exit(JMP, Reason::OverlongShift, instruction.ip());
+        });
+        out.restore(RCX, SAVED_RCX);
     }
 
     /// Charges for the elements that `rcx` asks for. A long string is run as a step instead, so that

@@ -221,6 +221,7 @@ impl Translator {
             Reason::Breakpoint => _ = self.step.get_or_insert_with(Step::as_in_block),
             Reason::Emulated => return Some(Stop::Emulated),
             Reason::FarBranch => return Some(Stop::FarBranch),
+            Reason::OverlongShift => return Some(Stop::OverlongShift),
         }
         None
     }

@@ -219,6 +219,12 @@ impl Builder<'_> {
                 continue;
             }
             let count = self.count_for(&instruction);
+            // That would stop the run.
+            if matches!(instruction.mnemonic(), Mnemonic::Shld | Mnemonic::Shrd)
+                && count > Some(width_of(&instruction))
+            {
+                continue;
+            }
             if instruction.is_ip_rel_memory_operand() {
                 let address = DATA.start + 64 * self.random.u64(..8);
                 self.at_address(&bytes[..at], address, &bytes[at + 4..]);

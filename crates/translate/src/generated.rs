@@ -186,7 +186,8 @@ fn judge(code: &[u8], line: &[(usize, Option<Instruction>)], at: usize) -> Place
     if opcode_of(code, &here) != at {
         // The first jump after a JVM's padding may go back so far that its distance reads as `rdseed`.
         let is_constant = is_random(&code[at..]) && at + 3 <= here.next_ip() as usize;
-        let is_covered = run_up >= COVERING_RUN_UP || is_constant;
+        // And the `jle` that begins each function of Erlang's holds a load of a segment register.
+        let is_covered = run_up >= COVERING_RUN_UP || is_constant || here.is_jcc_near();
         return if is_covered { Place::InsideAnother } else { Place::Unknown };
     }
     let is_rare = is_random(&code[at..]) || here.mnemonic() == Mnemonic::Xgetbv;
@@ -233,4 +234,5 @@ fn data_and_the_insides_of_instructions_are_left_alone() {
         "a pointer"
     );
     assert_eq!(found(b"\xff\xd0\x0f\x52\xc0\0\0"), (vec![], Doubt::None), "a table after a call");
+    assert_eq!(found(b"\xc3\0\0\x0f\x8e\x80\xfe\xff\xff\x90\xc3"), (vec![], Doubt::None), "jle");
 }

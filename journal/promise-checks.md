@@ -164,3 +164,31 @@ And 3,719 random networks showed [a bug of TCP](bugs/keepalive-acknowledges.md) 
 
 The four examples that [were tightened](bugs/loosened-examples.md) are each stricter than at `b49ecbf`. iperf3's three patterns match a part of what they did. nginx has one more check.
 Redis's client has less time. And the check of overload's third step has moved to the scenario, which the calm run includes.
+
+## By the authors of the last changes to sweeps and to the store
+
+These three are **not independent:** each was run by whoever wrote the change, on a build from before it was rebased.
+
+| change | seed, seconds, nodes | faults | runs | fetches | requests | result |
+|---|---|---|---|---|---|---|
+| [marks](bugs/stalled-write-of-old-files.md), `946bf53` | 21, 120, 3 | all; the store's only episode was being full | 1,600 | 2,614 | 10,015 | all held, and 21 of 21 planted answers were caught |
+| the store's hold, `166dad5` | 22, 120, 5 | all | | | | all held, by its author's word |
+| the same | 23, 180, 5 | only the store's | | | | all held, by its author's word |
+
+No record of the last two was at hand.
+
+### Marks, attacked by somebody else
+
+| what was tried | result |
+|---|---|
+| layers lost with their witnesses, then a hunt, `collect`, or rot | **P31**, **P43** and **P47** broken: [a failure was forgotten, a run deleted, and rot not named](bugs/unlisted-run-forgotten.md). Fixed |
+| a changed file, with a layer that can't be confirmed | **P41** broken, [by `--detach`](bugs/detach-trusts-layer.md). Fixed |
+| forged layers | [any number of runs](bugs/layer-asks-any-work.md), which is fixed, and [any seed](bugs/layer-names-seed.md), which is open |
+| readers that wait for each other | [a submitter could hang](bugs/reader-holds-layers-lock.md). Fixed |
+| a run of three hosts, with 12 GB of holes, lone bytes in them, and 1.2 GB of one letter | it was stored, fetched and verified. One with as many holes from `70253bb` [needs its own build](bugs/zeros-take-time.md) |
+| a store of 40 runs from `70253bb` | the same results, and it verifies |
+
+Two changed tests were read:
+
+- **`first_failure` skips undecided runs: stricter.** It must now find a run that really failed, and a hunt that has none fails the test.
+- **The forger keeps an archive's new flag: as strict.** It takes the old archives that it did, and without the change it would not reach the manifest of a new one.

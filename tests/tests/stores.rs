@@ -445,10 +445,10 @@ fn a_repair_that_keeps_only_failures_brings_back_a_run_whose_record_is_damaged()
     bench.tidelock("verify store").expect(0).says("4 runs");
 }
 
-/// Adds a layer, which says that the run of `seed` has read `text` at `path`.
-fn forge_layer(bench: &Bench, seed: u64, path: &str, text: &str) {
+/// Adds a layer, which says that the runs of `seeds` have read `text` at `path`.
+fn forge_layer(bench: &Bench, seeds: &[u64], path: &str, text: &str) {
     let hash = blake3::hash(text.as_bytes()).to_string();
-    let layer = json!({ "seeds": [seed], "listing": { path: { "content": { "blake3": hash } } } });
+    let layer = json!({ "seeds": seeds, "listing": { path: { "content": { "blake3": hash } } } });
     let sealed = format!("{layer}\n\"{}\"\n", blake3::hash(layer.to_string().as_bytes()));
     bench.write(&format!("store/contents/{hash}"), zstd::encode_all(text.as_bytes(), 1).unwrap());
     let layers = bench.files("store/inputs");
@@ -460,7 +460,7 @@ fn a_guess_at_a_file_that_no_guest_reads_is_never_compared() {
     let [right, wrong] = ["1234", "4321"].map(|guess| {
         let bench = swept();
         bench.write("a/pin", "1234");
-        forge_layer(&bench, 1, "/scenario/pin", guess);
+        forge_layer(&bench, &[1], "/scenario/pin", guess);
         let mut sweep = Command::new("strace");
         sweep.args("-f -b execve -e trace=%file -o calls".split(' ')).arg(binary("tidelock"));
         sweep.args(format!("{SWEEP} 1..4 --keep-failing-only --verify").split(' '));
@@ -515,4 +515,66 @@ fn a_changed_file_that_only_finished_seeds_read_is_found_on_any_machine() {
         bench.write("a/3", "new 3");
         sweep().expect(2).says("/scenario/3 was");
     }
+}
+
+#[test]
+fn a_sweep_on_a_new_machine_changes_nothing_in_the_store() {
+    for policy in ["", " --keep-failing-only"] {
+        let bench = choosy();
+        let sweep = || {
+            bench.tidelock(&format!("{SWEEP} 1..12{policy}")).expect(0).says("0 run twice");
+            fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+            Vec::from_iter(bench.files("store").into_iter().map(|it| (fs::read(&it).unwrap(), it)))
+        };
+        assert!(sweep() == sweep());
+    }
+}
+
+#[test]
+fn forged_layers_get_one_run_however_many_they_name() {
+    let bench = swept();
+    for number in 0..3 {
+        forge_layer(&bench, &Vec::from_iter(1..20), &format!("/scenario/{number}"), "guess");
+    }
+    let runs = |options: &str| {
+        let mut sweep = Command::new("strace");
+        sweep.args("-f -b execve -e trace=mkdir -o calls".split(' ')).arg(binary("tidelock"));
+        sweep.args(format!("{SWEEP} 1{options}").split(' ')).current_dir(bench.path(""));
+        execute(sweep.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
+        fs::read_to_string(bench.path("calls")).unwrap().matches("= 0\n").count()
+    };
+    // Each run has a folder.
+    assert!((1..15).contains(&runs("")));
+    let lost = blake3::hash(b"guess");
+    fs::remove_file(bench.path(format!("store/contents/{lost}"))).unwrap();
+    assert!((1..15).contains(&runs(" --verify")));
+}
+
+#[test]
+fn a_hunt_does_not_forget_a_failure_whose_layer_is_lost_with_its_witness() {
+    let bench = choosy();
+    fs::remove_file(bench.path("a/3")).unwrap();
+    let hunt = "hunt a/s.yaml --store store --jobs 1 --keep-going";
+    bench.tidelock(&format!("{hunt} --runs 30")).expect(1);
+    let layers = bench.files("store/inputs");
+    let last = layers.last().unwrap();
+    assert!(layers.len() > 1 && fs::read_to_string(last).unwrap().contains("/scenario/3"));
+    fs::remove_file(last).unwrap();
+    fs::remove_file(bench.files("store/witnesses").pop().unwrap()).unwrap();
+    bench.tidelock(&format!("{hunt} --core-time 1us")).expect(1);
+    bench.tidelock("verify store").expect(0);
+}
+
+#[test]
+fn rot_is_named_in_a_run_whose_mark_no_witness_has() {
+    let bench = choosy();
+    bench.tidelock(&format!("{SWEEP} 1..12")).expect(0);
+    remove(&bench, &["inputs", "witnesses"]);
+    let repair = || bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
+    repair();
+    rot(&bench, "store/seeds/4");
+    bench.tidelock("verify store").expect(1).says("seed 4");
+    repair().says("2 passed");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("12 runs");
 }

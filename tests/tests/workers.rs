@@ -148,6 +148,25 @@ fn so_does_one_whose_store_keeps_its_head_even_in_the_middle_of_a_run() {
 }
 
 #[test]
+fn a_sweep_does_not_detach_before_it_knows_that_the_files_are_its_own() {
+    let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/conf"));
+    let sweep = |arguments| {
+        fs::remove_dir_all(rig.bench.path(Bench::CACHE)).ok();
+        end(rig.sweep(arguments))
+    };
+    rig.bench.write("conf", "old");
+    sweep("1 --detach").expect(0);
+    sweep("1..2 --detach").expect(0);
+    // It is the same if the layer's run gives no result on this machine.
+    let path = &rig.bench.files("store/inputs")[0];
+    let text = fs::read_to_string(path).unwrap();
+    let layer = text.lines().next().unwrap().replacen("[1]", "[]", 1);
+    fs::write(path, format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()))).unwrap();
+    rig.bench.write("conf", "new");
+    sweep("1..3 --detach").expect(2).says("leave out --detach");
+}
+
+#[test]
 fn a_damaged_order_is_named_until_a_sweep_has_seen_to_all_seeds() {
     let mut rig = Rig::start();
     end(rig.sweep("1..4 --detach")).expect(0);

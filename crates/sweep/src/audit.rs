@@ -78,6 +78,7 @@ impl Sweep {
         // A worker that commits after its parts were collected leaves a record that is of no use.
         let is_late = |copy| history.supersedes(copy);
         let damage = history.damage.iter().filter(|it| !it.incomplete.is_some_and(is_late));
+        let damage = damage.filter(|it| !it.is_of_unlisted || history.copies().next().is_none());
         audit.problems.extend(damage.map(|damage| damage.problem.clone()));
         if let State::Diverged(_) = history.state() {
             audit.problems.push("it is not deterministic: its runs differ".into());

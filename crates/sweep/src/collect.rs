@@ -167,12 +167,17 @@ fn tolerate_damage(stored: Result<()>) -> Result<()> {
     stored.or_else(|error| if error.is_damage() { Ok(()) } else { Err(error) })
 }
 
+/// Leaves out a batch that also has an unlisted run, for as long as that has no other copy.
 fn by_object(survey: &Survey) -> ByObject<'_> {
     let mut records = ByObject::new();
     for history in survey.values() {
         for entry in &history.entries {
             records.entry(&entry.object.key).or_default().push((entry, history));
         }
+    }
+    let unfinished = survey.values().filter(|history| history.copies().next().is_none());
+    for entry in unfinished.flat_map(|history| &history.unlisted) {
+        records.remove(&*entry.object.key);
     }
     records
 }

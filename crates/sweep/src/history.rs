@@ -29,7 +29,8 @@ pub struct History {
     pub(crate) entries: Vec<Entry>,
     pub(crate) damage: Vec<Damage>,
     pub(crate) damaged_objects: Vec<Arc<Object>>,
-    /// Whole runs that don't count, because no layer has some file that they read. A repair adds it.
+    /// Runs that may have been made with the store's files, and don't count. Either no layer has some
+    /// file that they read, which a repair adds, or their manifests are damaged.
     pub(crate) unlisted: Vec<Entry>,
 }
 
@@ -39,6 +40,14 @@ pub(crate) struct Damage {
     pub problem: String,
     /// The copy that lacks a part, if that is all that is wrong.
     pub incomplete: Option<RunCopy>,
+    /// Then it is of no concern once the run is finished.
+    pub is_of_unlisted: bool,
+}
+
+impl Damage {
+    pub fn new(problem: String) -> Self {
+        Self { problem, incomplete: None, is_of_unlisted: false }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -94,7 +103,7 @@ impl History {
         entry.is_rotten = matches!(checked, Err(Error::Damaged(_)));
         let damage = checked.err().map(|error| {
             let incomplete = entry.record.copy().filter(|_| matches!(error, Error::Missing(_)));
-            Damage { problem: error.to_string(), incomplete }
+            Damage { incomplete, ..Damage::new(error.to_string()) }
         });
         let name = entry.record.run.clone();
         Self { entries: vec![entry], damage: Vec::from_iter(damage), ..Self::of(name) }
@@ -126,7 +135,7 @@ impl History {
             for entry in self.entries.iter_mut().filter(|it| it.has_trace && it.object.key == key) {
                 entry.has_trace = false;
                 let problem = Error::Damaged(key.clone()).to_string();
-                self.damage.push(Damage { problem, incomplete: None });
+                self.damage.push(Damage::new(problem));
             }
         }
     }
@@ -183,7 +192,8 @@ impl History {
     pub fn is_in_doubt(&self) -> bool {
         let may_fail = self.failed_attempts().any(|it| !it.is_machines_fault)
             || self.results().any(|result| result.outcome.is_failure())
-            || !self.damaged_objects.is_empty();
+            || !self.damaged_objects.is_empty()
+            || !self.unlisted.is_empty();
         may_fail && matches!(self.state(), State::Pending | State::Waiting(_))
     }
 

@@ -18,10 +18,12 @@ use tidelock_inputs::{Change, Hash, Listing, Source};
 use tidelock_runner::user_cache;
 
 use crate::identity::USE_ANOTHER;
-use crate::layers::Layers;
+use crate::layers::{Layer, Layers};
 use crate::queue::{Job, Policy, Purpose, Queue};
 use crate::runner::Done;
-use crate::{Error, History, Result, Runner, State, Survey, Sweep, blocking, records, traces};
+use crate::{
+    Error, History, Result, RunName, Runner, State, Survey, Sweep, blocking, records, traces,
+};
 
 /// The scenario and its files, on the submitter's machine.
 #[derive(Clone)]
@@ -96,11 +98,41 @@ fn refuse(changes: &[Change], sweep: &Sweep) -> Result<()> {
     ))
 }
 
+/// The runs that a layer names. In an honest one, each gives some answer that those before it don't.
+pub(crate) struct LayerRuns {
+    runs: std::vec::IntoIter<RunName>,
+    /// The layer's answers that no run has given yet.
+    open: Listing,
+}
+
+impl LayerRuns {
+    pub fn new(layer: &Layer) -> Self {
+        Self { runs: Vec::from_iter(layer.runs()).into_iter(), open: layer.listing.clone() }
+    }
+
+    /// What the guests of the next run see, when they are shown `listing` and the origin's files.
+    /// There is none after a run that gave no new answer.
+    pub async fn make_next(
+        &mut self,
+        runner: &Runner,
+        listing: Arc<Listing>,
+    ) -> Result<Option<Listing>> {
+        let Some(run) = self.runs.next() else { return Ok(None) };
+        let seen = runner.dry_run(run, listing).await?;
+        let open = self.open.beyond(&seen);
+        if open == self.open {
+            self.runs = Default::default();
+        }
+        self.open = open;
+        Ok(Some(seen))
+    }
+}
+
 impl Runner {
     /// Finds any file that has changed since a layer was added. Returns the layers.
     pub(crate) async fn confirm_layers(&self) -> Result<Option<Layers>> {
         let Some(origin) = &self.origin else { return Ok(None) };
-        let layers = self.bundle.layers().await?;
+        let (layers, mut is_misled) = (self.bundle.layers().await?, false);
         for (layer, &mark) in layers.each.iter().zip(&layers.held.marks[1..]) {
             let is_known = origin.memo(&self.sweep, mark).is_some_and(|memo| memo.exists());
             if is_known && !origin.has_seen(&layer.listing) {
@@ -108,16 +140,31 @@ impl Runner {
                 refuse(&blocking(move || ours.listing.changes(&source)).await?, &self.sweep)?;
                 origin.saw(&layer.listing)?;
             }
-            for run in layer.runs() {
-                if origin.has_seen(&layer.listing) {
-                    break;
-                }
-                origin.saw(&self.dry_run(run, self.bundle.listing().await?).await?)?;
+            // Only answers that prove right earn runs, or a forged layer could ask for any number.
+            let mut runs = LayerRuns::new(layer);
+            while !is_misled && !origin.has_seen(&layer.listing) {
+                let seen = runs.make_next(self, self.bundle.listing().await?).await?;
+                is_misled = seen.is_none();
+                origin.saw(&seen.unwrap_or_default())?;
                 confirmed(&layers.listing, &origin.seen(), &self.sweep)?;
             }
         }
         origin.remember_confirmed(&layers, &self.sweep, 0);
         Ok(Some(layers))
+    }
+
+    /// For a submitter that leaves before the results are there to be confirmed.
+    pub(crate) async fn require_confirmed_layers(&self) -> Result<()> {
+        let (Some(origin), Some(layers)) = (&self.origin, self.confirm_layers().await?) else {
+            return Ok(());
+        };
+        if origin.has_seen(&layers.listing) {
+            return Ok(());
+        }
+        Err(Error::refused(
+            format!("can't tell yet whether the sweep in {} has these files", self.sweep.store),
+            "leave out --detach, or leave out the scenario to go on with the stored files",
+        ))
     }
 
     /// A layer may have answers that its runs don't confirm, if it is forged or they are not

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use crate::attempt::AttemptRecord;
 use crate::history::{Damage, Entry};
 use crate::layers::Layers;
-use crate::{History, Result, Sweep, traces};
+use crate::{History, Result, Sweep, joined, traces};
 
 /// What the store said of its layers at one time.
 pub(crate) struct Provenance {
@@ -53,21 +53,28 @@ impl Provenance {
 }
 
 impl Sweep {
-    /// Asks the store, unless its last answer `suffices`. A record is stored after its layers, so this
-    /// must come after the records have been listed.
+    /// Asks the store, unless its last answer has all of some `marks`. A record is stored after its
+    /// layers, so this must come after the records have been listed.
     pub(crate) async fn provenance(
         &self,
-        suffices: impl Fn(&Provenance) -> bool,
+        marks: Option<BTreeSet<Hash>>,
     ) -> Result<Arc<Provenance>> {
-        let mut latest = self.latest_provenance.lock().await;
-        if let Some((_, provenance)) = latest.as_ref().filter(|it| suffices(&it.1)) {
-            return Ok(provenance.clone());
-        }
-        let unread = || Layers::unread(&Self { latest_provenance: Arc::default(), ..self.clone() });
-        let mut layers = latest.take().map_or_else(unread, |it| it.0);
-        let provenance = Arc::new(Provenance::read(&mut layers).await?);
-        *latest = Some((layers, provenance.clone()));
-        Ok(provenance)
+        let mut sweep = self.clone();
+        let latest = std::mem::take(&mut sweep.latest_provenance);
+        // A task of its own gives the lock back even if the caller is no longer polled.
+        joined(tokio::spawn(async move {
+            let mut latest = latest.lock().await;
+            if let Some(((_, provenance), marks)) = latest.as_ref().zip(marks)
+                && provenance.marks.is_superset(&marks)
+            {
+                return Ok(provenance.clone());
+            }
+            let mut layers = latest.take().map_or_else(|| Layers::unread(&sweep), |it| it.0);
+            let provenance = Arc::new(Provenance::read(&mut layers).await?);
+            *latest = Some((layers, provenance.clone()));
+            Ok(provenance)
+        }))
+        .await
     }
 
     /// What counts of `histories`, each of which comes from one record.
@@ -94,26 +101,26 @@ impl Sweep {
         provenance: &Provenance,
     ) -> Result<Option<History>> {
         let was_ours = entry.record.layers.is_some_and(|it| provenance.witnessed.contains(&it));
-        let Some((copy, result)) = entry.result().filter(|_| entry.has_trace) else {
+        let Some((copy, result)) = entry.result().filter(|(_, it)| !it.parts.is_empty()) else {
             // Any other record can only ask for more runs, or keep a seed from passing.
-            let is_screened =
-                entry.record.result().is_some_and(|it| it.parts.is_empty() && !it.is_rerun);
+            let is_screened = entry.record.result().is_some_and(|it| !it.is_rerun);
             return Ok((was_ours && !is_screened).then_some(history));
         };
-        let news = match traces::inputs(&self.store, copy, &result.parts).await {
-            Ok(seen) => seen.beyond(&provenance.listing),
-            Err(error) if error.is_damage() => {
-                return Ok(was_ours.then(|| History::of_entry(entry, Err(error))));
+        let problem = match traces::inputs(&self.store, copy, &result.parts).await {
+            Err(error) if !error.is_damage() => return Err(error),
+            Err(error) if was_ours => return Ok(Some(History::of_entry(entry, Err(error)))),
+            Err(error) => error.to_string(),
+            Ok(seen) => {
+                let news = seen.beyond(&provenance.listing);
+                if !provenance.listing.differences(&news).is_empty() {
+                    return Ok(None);
+                }
+                let lacking = news.iter().next().filter(|_| !(was_ours && provenance.is_damaged));
+                let Some((_, path, _)) = lacking else { return Ok(Some(history)) };
+                format!("it read {path}, which the sweep's inputs lack")
             }
-            Err(error) => return Err(error),
         };
-        if !provenance.listing.differences(&news).is_empty() {
-            return Ok(None);
-        }
-        let lacking = news.iter().next().filter(|_| !(was_ours && provenance.is_damaged));
-        let Some((_, path, _)) = lacking else { return Ok(Some(history)) };
-        let problem = format!("it read {path}, which the sweep's inputs lack");
-        let damage = vec![Damage { problem, incomplete: None }];
+        let damage = vec![Damage { is_of_unlisted: true, ..Damage::new(problem) }];
         Ok(Some(History { damage, unlisted: vec![entry], ..History::of(history.name) }))
     }
 }

@@ -53,7 +53,7 @@ pub(crate) fn spread_damage(survey: &mut Survey, requested: &Seeds) {
     let mut lost = Vec::new();
     for object in survey.values().flat_map(|history| &history.damaged_objects) {
         let problem = Error::Damaged(object.key.clone()).to_string();
-        let damage = vec![Damage { problem, incomplete: None }];
+        let damage = vec![Damage::new(problem)];
         let seeds = seeds_of(&object.key).into_iter().flat_map(|seeds| requested.0.range(seeds));
         lost.extend(seeds.map(|&it| History { damage: damage.clone(), ..History::of(it.into()) }));
     }
@@ -195,7 +195,7 @@ impl Sweep {
         if keys.is_empty() {
             return Ok(Survey::new());
         }
-        let provenance = &self.provenance(|_| false).await?;
+        let provenance = &self.provenance(None).await?;
         let parallel = PARALLEL_READS / if check_level == CheckLevel::Quick { 1 } else { 8 };
         let reads = stream::iter(keys).map(|key| async move {
             self.sift(self.read_object(&listed[&key], listed, check_level).await?, provenance).await
@@ -216,9 +216,9 @@ impl Sweep {
             let object = object.ok_or_else(|| Error::Missing(key.into()))?;
             self.read_object(&object, &Objects::new(), CheckLevel::Quick).await?
         };
-        let entries = || histories.iter().flat_map(|history| &history.entries);
-        let provenance = self.provenance(|it| entries().all(|entry| it.has_mark_of(&entry.record)));
-        let provenance = provenance.await?;
+        let entries = histories.iter().flat_map(|history| &history.entries);
+        let marks = entries.filter_map(|it| it.record.layers).collect();
+        let provenance = self.provenance(Some(marks)).await?;
         self.sift(histories, &provenance).await
     }
 
@@ -245,7 +245,7 @@ impl Sweep {
             Err(Error::Missing(_)) => Ok(Vec::new()),
             Err(error @ Error::Damaged(_)) => {
                 let seed = seeds_of(&object.key).map_or(0, |seeds| *seeds.start());
-                let damage = vec![Damage { problem: error.to_string(), incomplete: None }];
+                let damage = vec![Damage::new(error.to_string())];
                 Ok(vec![History {
                     damage,
                     damaged_objects: vec![object],

@@ -13,6 +13,7 @@ use tracing::warn;
 
 use crate::attempt::{AttemptId, Event};
 use crate::layers::{Layer, Layers};
+use crate::origin::LayerRuns;
 use crate::sweep::PARALLEL_READS;
 use crate::{CheckLevel, Error, Proposal, Result, Runner, Seeds, Setup, Survey, Sweep};
 use crate::{contents, traces};
@@ -149,15 +150,11 @@ impl Sweep {
         }
         self.restore_listed(lost, &proposal.definition.inputs, proposal).await?;
         for layer in layers {
-            for run in layer.runs() {
-                if layer.listing.contents().keys().any(|hash| lost.contains(hash)) {
-                    self.restore_listed(
-                        lost,
-                        &runner.dry_run(run, Default::default()).await?,
-                        proposal,
-                    )
-                    .await?;
-                }
+            let mut runs = LayerRuns::new(layer);
+            while layer.listing.contents().keys().any(|hash| lost.contains(hash))
+                && let Some(seen) = runs.make_next(runner, Default::default()).await?
+            {
+                self.restore_listed(lost, &seen, proposal).await?;
             }
         }
         Ok(())

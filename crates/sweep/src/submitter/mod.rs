@@ -173,6 +173,7 @@ impl Submitter {
     /// Queues all that is needed. Workers can then finish without a submitter, unless a seed
     /// looks outside the bundle.
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<ControlFlow<()>> {
+        self.local_runner.require_confirmed_layers().await?;
         // This one won't be there to send what the queue turns out to lack.
         self.is_successor = false;
         self.fill_queue(watcher).await
@@ -227,7 +228,7 @@ impl Submitter {
     /// result. Only then does the survey give a verdict.
     pub async fn settle(&mut self) -> Result<()> {
         // The store may have got other layers since these were read, and then they are judged afresh.
-        let provenance = self.sweep.provenance(|_| false).await?;
+        let provenance = self.sweep.provenance(None).await?;
         let entries = self.survey.values_mut().map(|history| &mut history.entries);
         let dropped = entries.map(|it| it.extract_if(.., |it| !provenance.has_mark_of(&it.record)));
         let is_outdated = dropped.flatten().count() > 0;

@@ -4,6 +4,7 @@ mod batches;
 mod endpoints;
 mod flawed;
 mod hostile;
+mod marks;
 mod stragglers;
 mod waits;
 
@@ -47,13 +48,17 @@ impl<F: Fn(u64) -> std::result::Result<String, Ending> + Send + Sync> Simulator 
 }
 
 fn write_run(spec: &RunSpec, name: String) -> Ending {
+    write_run_that_saw(spec, name, serde_json::json!({}))
+}
+
+fn write_run_that_saw(spec: &RunSpec, name: String, inputs: serde_json::Value) -> Ending {
     let link = Link { up_bits_per_second: 1, down_bits_per_second: 1 };
     let timeline = &[Conditions::clean(tidelock_protocol::Span::from_millis(1), link)];
     let (plan, address) = (&HostPlan { name, ..HostPlan::default() }, [11, 0, 0, 1].into());
     let mut world = WorldBuilder::new(spec.run.seed, Instant::NEVER);
     world.add_host(HostEntry { plan, address, node: 0, timeline });
     let draft = Writer::create(&spec.out, &world.build()).unwrap().finish().unwrap();
-    let (durability, inputs) = (Durability::Scratch, serde_json::json!({}));
+    let durability = Durability::Scratch;
     draft.publish(Publication { durability, inputs, ..Default::default() }).unwrap();
     Ending::Ran
 }

@@ -10,5 +10,6 @@
 
 **Cost.** Digests of ordinary users' programs that look there change.
 
-**Open:** two modes, which [a script](../../tests/known_bugs/linux/proc-modes/run.sh) shows. `ns` should have mode 511, and `maps` and its like should keep 444 and refuse `open`.
+Closed entries at first lost their modes and owners, so `access` denied `maps`. Now they keep both, and refuse `open`, or for `fdinfo` any access.
+84 looks at init, at another process and at oneself agree with Linux 7.3. See `another_users_process_has_linuxs_modes` in the same file.
 A private entry has only one way to be closed, which is to lose all its bits for others. No fix has been tried yet.

@@ -1,6 +1,7 @@
 // A stack grows down to the page that the program or a call touches, and no further than its limit.
 #include "io_uring.h"
 #include "task.h"
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/utsname.h>
@@ -62,8 +63,15 @@ static void limits(void) {
     IN_CHILD(if (fork() == 0) prlimit(getppid(), RLIMIT_STACK, &(struct rlimit){1 << 20, 1 << 20}, 0), _exit(0); wait(0), top[-(4 << 20)] = 1);
 }
 
+static void ids_of_a_child(void) {
+    int *in_parent = (int *)below_a_stack(), *in_child = (int *)below_a_stack(), status;
+    long child = syscall(SYS_clone, CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | SIGCHLD, 0, in_parent, in_child, 0);
+    if (child == 0) _exit(*in_child == getpid());
+    wait(&status), SHOW(WEXITSTATUS(status)), SHOW(*in_parent == child);
+}
+
 int main(void) {
-    setrlimit(RLIMIT_CORE, &(struct rlimit){0}), any_pointer(), neighbours(), limits();
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0}), any_pointer(), neighbours(), limits(), ids_of_a_child();
     int ends[2];
     MUST(pipe(ends));
     SHOW(write(ends[1], "first second", 12));

@@ -53,6 +53,15 @@ fn only_root_looks_inside_process_1() {
 }
 
 #[test]
+fn another_users_process_has_linuxs_modes() {
+    let look = "cd /proc/1; for name in fd fdinfo maps ns; do stat -c%a $name; \
+                test -r $name && echo readable; (true < $name) 2> /dev/null && echo opened; done; true";
+    let (ended, output) = administer(&format!("su nobody -s /bin/sh -c '{look}'"));
+    ended.expect(0);
+    assert_eq!(output, "500\n555\n444\nreadable\n511\n");
+}
+
+#[test]
 fn what_monitors_read_without_checking_is_there() {
     let (ended, output) = administer(
         "cd /proc/sys/net/ipv4 && cat tcp_adv_win_scale conf/eth0/forwarding /sys/class/net/lo/statistics/rx_bytes \

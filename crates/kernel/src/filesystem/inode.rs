@@ -242,6 +242,10 @@ impl Inode {
     ) -> Result<(), Errno> {
         let mode = self.mode();
         let grants = |shift: u32| Access::from_bits_truncate(mode >> shift).contains(access);
+        // A closed file is refused only when it is opened.
+        if matches!(&self.body, Body::Pseudo(entry) if entry.is_closed() && self.is_dir()) {
+            return Err(Errno::EACCES);
+        }
         let is_callers_own = matches!(&self.body, Body::Pseudo(entry) if entry.is_callers_own());
         if grants(0) && grants(3) && grants(6) || is_callers_own && grants(6) {
             return Ok(());

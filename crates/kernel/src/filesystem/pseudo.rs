@@ -92,17 +92,23 @@ pub struct PseudoEntry {
     subject: Subject,
     /// The process that has looked it up may use it, whatever its owner and mode.
     is_callers_own: bool,
+    /// That process may not look inside, whatever its owner and mode.
+    is_closed: bool,
 }
 
 impl PseudoEntry {
     pub fn top(roots: Roots, volume: Volume) -> Self {
         let (_, shape) = roots.iter().find(|root| root.0 == volume).expect("boot lists them all");
         let subject = Subject { pid: Pid(0), tid: Tid(0), is_thread: false, number: 0 };
-        Self { shape, subject, is_callers_own: false }
+        Self { shape, subject, is_callers_own: false, is_closed: false }
     }
 
     pub(super) fn is_callers_own(self) -> bool {
         self.is_callers_own
+    }
+
+    pub(super) fn is_closed(self) -> bool {
+        self.is_closed
     }
 
     fn mode(self) -> u32 {
@@ -158,7 +164,7 @@ impl PseudoEntry {
     pub fn child(self, kernel: &Kernel, dir: &Dentry, name: &[u8]) -> Result<Option<Dentry>> {
         let found = str::from_utf8(name).ok().and_then(|name| self.find(kernel, name));
         let Some(mut pseudo) = found else { return Ok(None) };
-        let (mut mode, mut is_closed) = (pseudo.mode(), false);
+        let mut mode = pseudo.mode();
         pseudo.is_callers_own = (name == b"fd" || name == b"comm" && pseudo.subject.is_thread)
             && pseudo.subject.pid == kernel.pid();
         if let Shape::Mode(_, shape) = pseudo.shape {
@@ -167,10 +173,11 @@ impl PseudoEntry {
         if &*dir.name() == b"fd" {
             mode &= !0o777 | link_permissions(kernel, pseudo.subject).unwrap_or(0o777);
         }
+        pseudo.is_closed = false;
         if let Shape::Private(shape) = pseudo.shape {
             static CLOSED_LINK: Shape = Shape::Link(|_, _| Err(Errno::EACCES.into()));
-            is_closed = !kernel.may_look_inside(pseudo.subject.pid);
-            let is_closed_link = is_closed && pseudo.mode() & S_IFMT == S_IFLNK;
+            pseudo.is_closed = !kernel.may_look_inside(pseudo.subject.pid);
+            let is_closed_link = pseudo.is_closed && pseudo.mode() & S_IFMT == S_IFLNK;
             pseudo.shape = if is_closed_link { &CLOSED_LINK } else { shape };
         }
         let (volume, body) = match *pseudo.shape {
@@ -182,13 +189,9 @@ impl PseudoEntry {
         // What a process that is not dumpable has is root's, but for its public directories.
         let is_dumpable = kernel.tasks.process(pseudo.subject.pid).is_some_and(|it| it.is_dumpable);
         let is_owned = mode == S_IFDIR | 0o555 || is_dumpable && &*dir.name() != b"net";
-        let owner =
-            kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| is_owned && !is_closed);
+        let owner = kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| is_owned);
         let (uid, gid) =
             owner.map_or((0, 0), |it| (it.credentials.uid.effective, it.credentials.gid.effective));
-        if is_closed && mode & S_IFMT != S_IFLNK {
-            mode &= !0o077;
-        }
         let attributes = Attributes { gid, ..Attributes::installed(mode, uid) };
         let make = |attributes| {
             let inode = Inode::new(dir.number_of_child(name), volume, attributes, body);
@@ -272,6 +275,9 @@ pub struct PseudoHandle {
 
 impl PseudoHandle {
     pub fn open(kernel: &mut Kernel, dentry: Dentry, pseudo: PseudoEntry) -> Result<Self, Errno> {
+        if pseudo.is_closed {
+            return Err(Errno::EACCES);
+        }
         let handle = Self { dentry, pseudo, text: RefCell::new(None) };
         let is_zombie = kernel.tasks.process(pseudo.subject.pid).is_some_and(|it| it.is_zombie());
         handle.refusal_of_zombie().filter(|_| is_zombie).map_or(Ok(()), Err)?;

@@ -70,7 +70,7 @@ fn add_task(kernel: &mut Kernel, request: &Request) -> Result<Tid> {
 /// The real fork comes after this handler, and a child with its own memory must not see the value.
 fn tell_parent(kernel: &mut Kernel, request: &Request, word: UserPtr<u32>, value: u32) {
     let write = move |kernel: &mut Kernel| {
-        let _linux_ignores_it = kernel.user.write(word, &value);
+        let _linux_ignores_it = kernel.admitting_stores(|kernel| kernel.user.write(word, &value));
     };
     if request.has(linux::CLONE_VM) {
         write(kernel)
@@ -191,6 +191,7 @@ fn inherit_context(kernel: &mut Kernel, pid: Pid, request: &Request) -> ThreadCo
     }
     let word = request.tid_in_child;
     context.with_task_work(move |kernel| {
-        let _linux_ignores_it = kernel.user.write(word, &kernel.tid().0);
+        let _linux_ignores_it =
+            kernel.admitting_stores(|kernel| kernel.user.write(word, &kernel.tid().0));
     })
 }

@@ -56,7 +56,7 @@ macro_rules! task {
         ("cwd", Private(&Jump(|kernel, subject| Ok(subject.living(kernel)?.fs_context(kernel)?.directory)))),
         ("environ", Mode(0o400, &Private(&Composed(|kernel, subject| Ok(subject.strings(kernel)?.1))))),
         ("exe", Private(&Jump(|kernel, subject| Ok(subject.memory(kernel)?.executable.clone().ok_or(Errno::ENOENT)?)))),
-        ("fd", Mode(0o500, &Private(&Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))])))),
+        ("fd", Mode(0o500, &Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))]))),
         ("fdinfo", Private(&Dir(&[("", Each(DESCRIPTORS, &Composed(descriptor_details)))]))),
         ("limits", Composed(|kernel, subject| limits(&subject.process(kernel)?.limits))),
         ("maps", Private(&Composed(|kernel, subject| Ok(subject.memory(kernel).map(AddressSpace::listing).unwrap_or_default())))),
@@ -87,9 +87,9 @@ pub static INIT: Shape = Dir(&[
 ]);
 
 const OF_INIT: Table = &[
-    ("fd", Mode(0o500, &Private(&Dir(&[("", Each(DESCRIPTORS, &Jump(open_dentry)))])))),
+    ("fd", Mode(0o500, &Dir(&[("", Each(DESCRIPTORS, &Private(&Jump(open_dentry))))]))),
     ("cmdline", Composed(|_, _| Ok(b"init\0".into()))),
-    ("comm", Fixed("init")),
+    ("comm", Control(|_, _| line("init"), |_, _, _| Err(Errno::EINVAL.into()))),
     ("environ", Mode(0o400, &Private(&Fixed("")))),
     ("limits", Composed(|kernel, _| limits(&kernel.tasks.init_limits()))),
     ("maps", Private(&Fixed(""))),

@@ -9,7 +9,7 @@ use tidelock_protocol::Instant;
 use super::Stack;
 use super::ports::Claim;
 use super::routes::Route;
-use super::socket::{Kind, Owner, Socket};
+use super::socket::{Kind, Owner, Role, Socket};
 use crate::tcp::{Connection, STATE_CHANGE, Setup};
 use crate::wire::{IpHeader, Segment, TCP_FIXED_BYTES};
 use crate::{Error, Events, Protocol, SocketId};
@@ -35,6 +35,9 @@ impl Stack {
             Kind::Datagram(_) => return Err(Error::NotSupported),
             Kind::Stream(_) => return Err(Error::Invalid),
             Kind::Listener(_) => {}
+            Kind::Fresh if self.sockets[id].past == Some(Role::Stream) => {
+                return Err(Error::Invalid);
+            }
             Kind::Fresh => {
                 self.claim_port(id, Claim::Receiving)?;
                 self.sockets[id].kind = Kind::Listener(Box::default());
@@ -72,6 +75,7 @@ impl Stack {
         let socket = &mut self.sockets[id];
         match &socket.kind {
             Kind::Datagram(_) => self.connect_datagram(id, address),
+            Kind::Fresh if socket.past == Some(Role::Listener) => Err(Error::Invalid),
             Kind::Fresh => self.begin_handshake(now, id, address).and(Err(Error::InProgress)),
             Kind::Stream(_) if socket.disconnecting => Err(Error::Invalid),
             Kind::Stream(connection) if socket.connecting && connection.is_opening() => {
@@ -154,6 +158,11 @@ impl Stack {
         self.release_address(id, is_only_bound);
         let socket = &mut self.sockets[id];
         if socket.protocol.is_stream() {
+            socket.past = match socket.kind {
+                Kind::Stream(_) => Some(Role::Stream),
+                Kind::Listener(_) => Some(Role::Listener),
+                _ => socket.past,
+            };
             (socket.kind, socket.connecting, socket.disconnecting) = (Kind::Fresh, false, false);
             (socket.options.read_shut, socket.options.write_shut) = (false, false);
             // The next peer may be reached by another route, and so through another queue.

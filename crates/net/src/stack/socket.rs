@@ -34,6 +34,13 @@ pub enum Kind {
     Datagram(Box<ReceiveQueue>),
 }
 
+/// A TCP socket keeps its role for life.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Listener,
+    Stream,
+}
+
 pub struct Socket {
     pub family: Family,
     pub protocol: Protocol,
@@ -52,6 +59,8 @@ pub struct Socket {
     pub connecting: bool,
     /// It never will, because the connection was over and `shutdown` came first: `SS_DISCONNECTING`.
     pub disconnecting: bool,
+    /// What it has been before, if it is fresh again.
+    pub past: Option<Role>,
     /// `SIOCOUTQ` and `SIOCOUTQNSD` while it is fresh.
     pub owed: [u32; 2],
     /// Its entry in the stack's timers.
@@ -83,6 +92,7 @@ impl Socket {
             user_events: UserEvents::default(),
             connecting: false,
             disconnecting: false,
+            past: None,
             owed: [0; 2],
             deadline: Instant::NEVER,
             hashed: false,

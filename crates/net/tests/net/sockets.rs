@@ -58,6 +58,25 @@ fn listeners_conflict_where_their_addresses_overlap() {
 }
 
 #[test]
+fn a_socket_that_has_connected_never_listens_nor_the_reverse() {
+    let (stack, nobody) = (&mut stack(), address("127.0.0.1:1"));
+    let refused = stack.open(Family::V4, Protocol::Tcp);
+    assert_eq!(stack.connect(NOW, refused, nobody), Err(Error::InProgress));
+    assert_eq!(stack.connect(NOW, refused, nobody), Err(Error::ConnectionRefused));
+    let listener = listen(stack, "127.0.0.1:80", Options::default()).unwrap();
+    let client = connect(stack, "127.0.0.1:80").unwrap();
+    let (accepted, _) = stack.accept(listener).unwrap();
+    for id in [refused, client, accepted] {
+        stack.disconnect(NOW, id);
+        assert_eq!(stack.listen(id, 1), Err(Error::Invalid));
+        assert_eq!(stack.connect(NOW, id, nobody), Err(Error::InProgress));
+    }
+    stack.disconnect(NOW, listener);
+    assert_eq!(stack.connect(NOW, listener, nobody), Err(Error::Invalid));
+    assert_eq!(stack.listen(listener, 1), Ok(()));
+}
+
+#[test]
 fn another_hosts_address_is_not_available() {
     assert_eq!(
         listen(&mut stack(), "11.0.0.2:80", Options::default()),

@@ -11,4 +11,4 @@ out can't be sealed against writing.
 **Test.** `file_medley`, which has lost its detour, and `lent_pages` in `file_splice`. Of 20,000 further rounds of the medley, all agree with Linux 7.3 but for four
 that splice a file's own pages back over themselves, while sendfile(2) asks that they be left alone. Linux copies those in place, piece by piece, and we read all before we write.
 
-**Cost.** A write to a file looks through the pages that it has lent. Sockets and `vmsplice` still copy, as [limits](../../docs/limits.md#memory-and-events) says.
+**Cost.** A write to a file looks through the pages that it has lent. Sockets still copy, as [limits](../../docs/limits.md#memory-and-events) says.

@@ -150,6 +150,32 @@ static void lent_pages(void) {
     SHOW(sendfile(ends[1], file, &(off_t){4095}, 2)), SHOW(write(ends[1], "x", 1));
 }
 
+// The reader sees a store, until the page is replaced by another.
+static void lent_memory(void) {
+    int both = PROT_READ | PROT_WRITE, private = MAP_PRIVATE | MAP_ANONYMOUS, ends[2], go[2];
+    char *pages = (char *)MUST(mmap(NULL, 3 << 12, both, private, -1, 0)), *text = pages + 4093;
+    struct iovec range = {text, 6}, ranges[] = {{text, 1}, {text, 0}, {text + 1, 5}, {pages + 8191, 2}};
+    MUST(pipe(ends)), MUST(pipe(go)), MUST(munmap(pages + 8192, 4096));
+#define LEND() (memcpy(text, "abcdef", 6), MUST(vmsplice(ends[1], &range, 1, 0)))
+    LEND(), memcpy(text + 2, "CD", 2), drain(ends[0]);
+    LEND(), MUST(madvise(pages, 4096, MADV_DONTNEED)), memcpy(text + 2, "CD", 2), drain(ends[0]);
+    LEND(), text[4] = 'E', MUST(mmap(pages + 4096, 4096, both, private | MAP_FIXED, -1, 0)), text[3] = 'D', drain(ends[0]);
+    LEND(), text[0] = 'A', MUST(mprotect(pages, 8192, PROT_NONE)), drain(ends[0]), MUST(mprotect(pages, 8192, both));
+    LEND();
+    IN_CHILD(text[0] = 'A', getppid());
+    text[1] = 'B', drain(ends[0]);
+    IN_CHILD(LEND(), text[5] = 'F');
+    drain(ends[0]);
+    pid_t reader = MUST(fork());
+    if (reader == 0) read(go[0], &(char){0}, 1), drain(ends[0]), _exit(0);
+    LEND(), text[2] = 'C', MUST(write(go[1], "", 1)), MUST(waitpid(reader, NULL, 0));
+
+    pages[8191] = '!', SHOW(vmsplice(ends[1], ranges, 4, 0)), drain(ends[0]);
+    SHOW(vmsplice(ends[1], &(struct iovec){pages + 8192, 1}, 1, 0));
+    MUST(fcntl(ends[1], F_SETPIPE_SZ, 8192)), SHOW(vmsplice(ends[1], ranges, 4, 0));
+    SHOW(vmsplice(ends[1], ranges, 1, SPLICE_F_NONBLOCK));
+}
+
 int main(void) {
     source = MUST(open("source", O_RDWR | O_CREAT, 0600));
     MUST(pwrite(source, "0123456789", 10, 0));
@@ -161,6 +187,7 @@ int main(void) {
     anonymous_inodes();
     positions();
     lent_pages();
+    lent_memory();
     long_transfers();
     return 0;
 }

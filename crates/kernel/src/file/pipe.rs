@@ -143,28 +143,37 @@ impl Pipe {
         Ok(())
     }
 
-    /// A write that pays no heed to the file's `O_NONBLOCK`, as `vmsplice` doesn't.
-    pub fn put(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
+    /// `vmsplice`: takes the caller's very pages, and tells `lend` the address of each. It waits only until it
+    /// can take one, and pays no heed to the file's `O_NONBLOCK`.
+    pub fn borrow_pages(
+        &self,
+        kernel: &mut Kernel,
+        transfer: &mut Transfer,
+        lend: fn(&mut Kernel, u64, &LentBytes),
+    ) -> SyscallResult {
         if transfer.buffer.remaining() == 0 {
             return Ok(0);
         }
-        if let Err(errno) = self.require_readers(kernel) {
-            return transfer.end_with(errno);
+        self.require_readers(kernel)?;
+        if self.room_bytes() == 0 {
+            return transfer.wait_for_room(kernel, self.channel.get());
         }
-        let is_packet = kernel.files[file].flags & O_DIRECT != 0;
-        let done_before = transfer.buffer.done();
-        let filled = self.state.borrow_mut().fill(&kernel.user, &mut transfer.buffer, is_packet);
-        if !kernel.plan.logs.is_empty() {
-            self.report_write(kernel, transfer.buffer.done() - done_before);
-        }
-        kernel.notify(self.channel.get(), Events::READABLE);
-        match filled {
-            Err(error) => transfer.end_with(error),
-            Ok(()) if transfer.buffer.remaining() > 0 => {
-                transfer.wait_for_room(kernel, self.channel.get())
+        let (buffer, mut pages) = (&mut transfer.buffer, Vec::new());
+        while buffer.remaining() > 0
+            && pages.len() < self.room_bytes() / PAGE_BYTES
+            && let Some(address) = buffer.next_range().map(|range| range.base)
+        {
+            let mut bytes = vec![0; buffer.left_in_page()];
+            match buffer.take(&kernel.user, &mut bytes) {
+                Err(error) if pages.is_empty() => return Err(error.into()),
+                Err(_) => break,
+                Ok(()) => {}
             }
-            Ok(()) => Ok(transfer.buffer.done() as u64),
+            let bytes = Rc::new(RefCell::new(bytes));
+            lend(kernel, address, &bytes);
+            pages.push(Page::lent(bytes));
         }
+        Ok(self.add_pages(kernel, pages) as u64)
     }
 
     /// The lines of a log may be on their way to another.
@@ -329,7 +338,26 @@ impl Object for Pipe {
 
     fn write(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
         transfer.reread_flag(&kernel.files, file);
-        self.put(kernel, file, transfer)
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        if let Err(errno) = self.require_readers(kernel) {
+            return transfer.end_with(errno);
+        }
+        let is_packet = kernel.files[file].flags & O_DIRECT != 0;
+        let done_before = transfer.buffer.done();
+        let filled = self.state.borrow_mut().fill(&kernel.user, &mut transfer.buffer, is_packet);
+        if !kernel.plan.logs.is_empty() {
+            self.report_write(kernel, transfer.buffer.done() - done_before);
+        }
+        kernel.notify(self.channel.get(), Events::READABLE);
+        match filled {
+            Err(error) => transfer.end_with(error),
+            Ok(()) if transfer.buffer.remaining() > 0 => {
+                transfer.wait_for_room(kernel, self.channel.get())
+            }
+            Ok(()) => Ok(transfer.buffer.done() as u64),
+        }
     }
 
     fn can_signal_owner(&self) -> bool {

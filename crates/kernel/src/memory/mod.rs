@@ -13,6 +13,7 @@ mod fault;
 mod follow;
 mod generated;
 mod growth;
+mod lending;
 mod listing;
 mod load;
 mod map;
@@ -30,6 +31,7 @@ pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
 pub use generated::{Resumption, end_code_step, resolve_code_fault, review_code};
 pub use growth::obey_stack_limit;
+pub use lending::{lend, renew_loans};
 pub use listing::{Module, module_at};
 pub use load::load;
 pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};
@@ -57,6 +59,7 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
 /// A copy of this address space as it will be when the handler returns. Give it a thread.
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
     growth::recall_rooms(kernel);
+    kernel.spaces.memory_here().loans.clear();
     let mut copy = kernel.spaces.memory_here().clone();
     copy.completions.clear();
     copy.pins.clear();

@@ -8,6 +8,7 @@ use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::generated::GeneratedCode;
+use super::lending::Loan;
 use super::mapping::{Mapping, VmFlags};
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -61,6 +62,7 @@ pub struct AddressSpace {
     pub completions: BTreeMap<u64, crate::file::AioContext>,
     /// The pages that Linux would have pinned, until they are replaced. A forked child has none.
     pub(super) pins: Vec<Rc<Range<u64>>>,
+    pub(super) loans: Vec<Loan>,
 }
 
 impl Default for AddressSpace {
@@ -89,6 +91,7 @@ impl Default for AddressSpace {
             stack_start: 0,
             completions: BTreeMap::new(),
             pins: Vec::new(),
+            loans: Vec::new(),
         }
     }
 }
@@ -215,6 +218,7 @@ impl AddressSpace {
     /// Other memory, or none, is at `pages` from now on.
     pub(super) fn break_pins(&mut self, pages: &Range<u64>) {
         self.pins.retain(|pin| pin.end <= pages.start || pages.end <= pin.start);
+        self.loans.retain(|(address, _)| !pages.contains(address));
     }
 
     pub fn mapping_count(&self) -> usize {

@@ -77,6 +77,9 @@ impl Kernel {
     #[inline]
     pub fn enter(&mut self, trap: Trap, registers: &mut Registers) -> Next {
         debug_assert_eq!(self.scheduler.running(), Some(self.tid()), "a thread ran out of turn");
+        if self.user.has_lent() {
+            memory::renew_loans(self);
+        }
         match trap {
             Trap::Syscall if self.take_call(registers) => return Next::Run,
             Trap::Syscall => {}

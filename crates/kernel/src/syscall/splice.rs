@@ -8,9 +8,9 @@ use crate::file::splice::{Side, duplicate, pump};
 use crate::file::{Pipe, Transfer};
 use crate::filesystem::{self, Dentry, Volume};
 use crate::prelude::*;
-use crate::signal;
 use crate::socket::Socket;
 use crate::user::IoVec;
+use crate::{memory, signal};
 
 syscalls![sendfile, splice, tee, vmsplice(_, IoVecs, _, _), copy_file_range];
 
@@ -206,10 +206,7 @@ fn vmsplice(
             return object.read(kernel, file, transfer);
         }
         let Some(pipe) = &pipe else { return object.write(kernel, file, transfer) };
-        match pipe.put(kernel, file, transfer) {
-            Err(error @ Error::Block(_)) => transfer.end_with(error),
-            outcome => outcome,
-        }
+        pipe.borrow_pages(kernel, transfer, memory::lend)
     })
 }
 

@@ -80,9 +80,14 @@ impl Buffer {
     }
 
     fn left_in(&self, part_of: fn(&IoVec) -> u64) -> usize {
-        let Place::User(range, later) = &self.place else { return self.remaining() };
-        let next = [range].into_iter().chain(later.iter().rev()).find(|range| range.length > 0);
-        self.remaining().min(next.map_or(0, part_of) as usize)
+        let Place::User(..) = &self.place else { return self.remaining() };
+        self.remaining().min(self.next_range().map_or(0, part_of) as usize)
+    }
+
+    /// What is left of the range of user memory that is next to be used.
+    pub fn next_range(&self) -> Option<&IoVec> {
+        let Place::User(range, later) = &self.place else { return None };
+        [range].into_iter().chain(later.iter().rev()).find(|range| range.length > 0)
     }
 
     /// Takes or puts `bytes` by calling `copy` on parts of them, but stops at the first bad page, as

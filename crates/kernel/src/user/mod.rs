@@ -103,6 +103,8 @@ pub struct UserMemory {
     has_guarded_code: bool,
     /// Whether any process has had a stack that was not mapped whole.
     has_growing_stack: bool,
+    /// Whether any process has lent its memory to a pipe.
+    has_lent: bool,
 }
 
 /// Makes the bytes writable, if they are read-only only so that the kernel sees the first store.
@@ -140,6 +142,7 @@ impl UserMemory {
             admitter: None,
             has_guarded_code: false,
             has_growing_stack: false,
+            has_lent: false,
         }
     }
 
@@ -245,6 +248,15 @@ impl UserMemory {
 
     pub fn note_stack(&mut self, may_grow: bool) {
         self.has_growing_stack |= may_grow;
+    }
+
+    #[inline]
+    pub fn has_lent(&self) -> bool {
+        self.has_lent
+    }
+
+    pub fn note_loan(&mut self) {
+        self.has_lent = true;
     }
 
     /// Returns the one that it had.

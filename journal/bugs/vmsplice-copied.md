@@ -5,8 +5,9 @@ Each range also takes a place of its own in the pipe, and a bad range ends the c
 
 **Cause.** `vmsplice` was an ordinary `write`.
 
-**Fix.** The pipe's copies are renewed whenever the lender enters the kernel, until the page is unmapped or discarded, or the process forks (`memory/lending.rs`).
+**Fix.** The pipe's copies are renewed whenever a thread enters the kernel (`memory/lending.rs`). That ends when a shared page is erased, when a private one is unmapped
+or discarded, or when its process forks.
 
-**Test.** `lent_memory` in `tests/guests/file_splice.c`, which also agrees with Linux 6.1. So do 2,000 random series of 40 such calls with Linux 7.3.
+**Test.** `lent_memory` and `lent_shared_memory` in `tests/guests/file_splice.c`, which also agrees with Linux 6.1. So do 2,000 random series of 40 such calls with Linux 7.3.
 
-**Cost.** While bytes are lent, each call of the lender copies them: at most what its pipes hold.
+**Cost.** While bytes are lent, each call copies them: at most what its pipes hold.

@@ -176,6 +176,18 @@ static void lent_memory(void) {
     SHOW(vmsplice(ends[1], ranges, 1, SPLICE_F_NONBLOCK));
 }
 
+static void lent_shared_memory(void) {
+    int file = MUST(memfd_create("file", 0)), ends[2];
+    MUST(pipe(ends)), MUST(ftruncate(file, 8192));
+    char *pages = (char *)MUST(mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)), *text = pages + 4093;
+    struct iovec range = {text, 6};
+    LEND();
+    IN_CHILD(text[0] = 'A');
+    MUST(pwrite(file, "D", 1, 4096)), drain(ends[0]);
+    LEND(), MUST(ftruncate(file, 4096)), MUST(pwrite(file, "CD", 2, 4095)), drain(ends[0]);
+    MUST(ftruncate(file, 8192)), LEND(), MUST(munmap(pages, 8192)), MUST(pwrite(file, "E", 1, 4097)), close(file), drain(ends[0]);
+}
+
 int main(void) {
     source = MUST(open("source", O_RDWR | O_CREAT, 0600));
     MUST(pwrite(source, "0123456789", 10, 0));
@@ -188,6 +200,7 @@ int main(void) {
     positions();
     lent_pages();
     lent_memory();
+    lent_shared_memory();
     long_transfers();
     return 0;
 }

@@ -8,8 +8,8 @@ use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::generated::GeneratedCode;
-use super::lending::Loan;
 use super::mapping::{Mapping, VmFlags};
+use crate::memory_file::Loan;
 use crate::platform::Protection;
 use crate::prelude::*;
 
@@ -62,6 +62,7 @@ pub struct AddressSpace {
     pub completions: BTreeMap<u64, crate::file::AioContext>,
     /// The pages that Linux would have pinned, until they are replaced. A forked child has none.
     pub(super) pins: Vec<Rc<Range<u64>>>,
+    /// What `vmsplice` has lent of its private memory.
     pub(super) loans: Vec<Loan>,
 }
 

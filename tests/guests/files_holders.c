@@ -69,9 +69,12 @@ static void size_limit(void) {
     SHOW(copy_file_range(from, 0, to, 0, 200000, 0));
 }
 
+static void running(void) { copy_program("running", 1 << 30), execl("./running", "running", "write", "to yourself", NULL); }
+
 int main(int count, char **arguments) {
+    if (count > 2) MUST(chmod("running", 0600)), TRY(open("running", O_WRONLY)), TRY(truncate("running", 4));
     if (count > 1) return 0;
     setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
-    void (*parts[])(void) = {deletions, notices, leases, cut_short, stores_into_code, size_limit};
+    void (*parts[])(void) = {deletions, notices, leases, cut_short, stores_into_code, size_limit, running};
     for (size_t part = 0; part < sizeof parts / sizeof *parts; part++) IN_CHILD(parts[part]());
 }

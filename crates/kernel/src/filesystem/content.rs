@@ -140,7 +140,7 @@ impl Dentry {
 
     /// Whether it is some process's program, which may not be written meanwhile.
     pub fn is_running(&self, kernel: &Kernel) -> bool {
-        self.mode() & 0o111 != 0 && kernel.is_running(self)
+        self.regular().is_some() && kernel.is_running(self)
     }
 }
 

@@ -5,7 +5,7 @@
 **Cause.** An uncaught exception has the same bytes, and may be followed by the same calls if exit handlers wait and print.
 
 **Fix.** The stack tells them apart (`kernel/src/process/last_words.rs`). A traceback that is written from within `PyEval_EvalCode` was handled. If that thread then blocks, the traceback is no longer a sure reason.
-A message that the interpreter itself prints afterwards, with no Python code on the stack, replaces it. With none, the run could not be decided, since a slow cleanup looks the same. Where the stack shows nothing, as in another thread, the traceback counts as before.
+[A message for `sys.exit`](any-text-excuses-traceback.md) replaces it. With none, the run could not be decided, since a slow cleanup looks the same. Where the stack shows nothing, as in another thread, the traceback counts as before.
 
 **Test.** `endings::an_exception_that_was_handled_is_not_blamed_for_a_later_exit`.
 

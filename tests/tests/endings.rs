@@ -16,7 +16,8 @@ enum Verdict {
 const SHELLS: [&str; 2] = ["dash", "bash"];
 
 /// Words of the scripts, and the commands that they stand for.
-const COMMANDS: [(&str, &str); 5] = [
+const COMMANDS: [(&str, &str); 6] = [
+    ("IS_UP", "python3 -Sc 'import os; assert os.path.exists(\"up\")'"),
     ("BUGGY", "python3 -Sc 'assert False'"),
     ("PROBE", "python3 -Sc 'assert False, \"no such feature\"'"),
     ("REFUSED", "python3 -Sc 'raise ConnectionRefusedError'"),
@@ -104,6 +105,64 @@ fn a_wrapper_that_heeds_no_status_or_several_is_undecided() {
 }
 
 #[test]
+fn a_command_that_ran_beside_a_defect_or_only_after_one_does_not_excuse_it() {
+    check_wrappers(&[
+        ("BUGGY & sleep 2; MISSING || exit 1; wait", Undecided),
+        ("BUGGY & sleep 2; MISSING; s=$?; wait; exit $s", Undecided),
+        ("BUGGY | grep -q ok || exit 1; sleep 99", Undecided),
+        ("BUGGY || { MISSING; exit; }; REFUSED || exit", Undecided),
+        ("PROBE | grep -q ok; REFUSED || exit", Passed),
+    ]);
+}
+
+#[test]
+fn a_wrapper_is_judged_by_where_it_failed_and_not_by_what_it_would_have_come_to() {
+    check_wrappers(&[
+        ("set -e; BUGGY; REFUSED; true", Defect),
+        ("set -e; trap 'rm pid || true' EXIT; BUGGY; REFUSED", Defect),
+        ("set -e; BUGGY; exec REFUSED", Defect),
+        ("PROBE; MISSING || exit; exec REFUSED", Passed),
+        ("PROBE && MISSING; exit 3", Undecided),
+        ("until IS_UP; do touch up; done; rm up && MISSING; exit", Passed),
+        ("s=0; for i in 1 2; do IS_UP || s=1; touch up; done; MISSING; exit $s", Defect),
+    ]);
+}
+
+#[test]
+fn each_defect_of_a_wrapper_counts_however_that_ends() {
+    check_wrappers(&[
+        ("BUGGY; s=$?; PROBE; exit $s", Defect),
+        ("BUGGY; s=$?; PROBE; MISSING || exit $s", Undecided),
+        ("BUGGY || kill $$", Defect),
+        ("trap 'kill $$' EXIT; BUGGY", Undecided),
+    ]);
+}
+
+#[test]
+fn a_wrapper_that_ends_with_0_is_not_simply_restarted_if_its_last_command_met_a_defect() {
+    check_wrappers(&[
+        ("BUGGY 2>&1 | tee log", Undecided),
+        ("BUGGY & wait", Undecided),
+        ("BUGGY; echo the server has ended", Undecided),
+        ("PROBE; sleep 1", Passed),
+        ("REFUSED 2>&1 | tee log", Passed),
+    ]);
+}
+
+#[test]
+fn one_wrapper_is_not_excused_for_what_another_heeds() {
+    let processes = ["cat missing || exit", "s=$?; cat missing; exit $s"].map(|then| {
+        let script = format!("mkdir ${{#0}} || exec sleep 99; python3 -Sc 'assert False'; {then}");
+        json!({
+            "path": "sh", "args": ["-c", script, then], "restart": "always", "expected_final_state": "running",
+        })
+    });
+    let hosts = json!({ "db": { "processes": processes } });
+    let scenario = format!("general: {{ stop_time: 30s }}\nhosts: {hosts}");
+    Bench::default().run(&scenario, "run", "").expect(1).says("reporting a defect");
+}
+
+#[test]
 fn a_wrapper_in_python_is_judged_in_the_same_way() {
     let head = "import os, sys, time\nfrom subprocess import *\n\
                 buggy, missing = ['python3', '-Sc', 'assert False'], ['cat', 'missing']\n";
@@ -127,6 +186,7 @@ fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
     let head = "import atexit, sys, threading, time, traceback\n\
                 def farewell(): time.sleep(3); print('bye', file=sys.stderr)\n";
     let handled = |then| format!("try: 1 + ''\nexcept TypeError: traceback.print_exc()\n{then}");
+    let harmless = "try: raise OSError\nexcept OSError: traceback.print_exc()";
     let hook = "sys.excepthook = traceback.print_exception";
     let cases = [
         (handled("time.sleep(3); sys.exit('the peer is away')"), Passed),
@@ -136,6 +196,10 @@ fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
         (handled("time.sleep(3); assert False"), Defect),
         (handled("farewell(); sys.exit(1)"), Undecided),
         (handled("atexit.register(farewell); sys.exit(1)"), Undecided),
+        (handled("time.sleep(0.01); sys.exit('fatal')"), Undecided),
+        (handled("time.sleep(3); sys.stderr.write('bye'); sys.exit(1)"), Undecided),
+        (handled("time.sleep(3); atexit.register(print, file=sys.stderr); sys.exit(1)"), Undecided),
+        (format!("{harmless}\ntime.sleep(3); sys.stderr = sys.stdout; assert False"), Undecided),
         ("atexit.register(farewell); 1 + ''".into(), Defect),
         ("threading.Thread(target=farewell).start(); 1 + ''".into(), Defect),
         (format!("{hook}; atexit.register(farewell); 1 + ''"), Defect),
@@ -174,6 +238,9 @@ fn a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job() {
         ("(echo x > f) & sleep 1; wait", 5, 1),
         ("setsid -w touch f; true", 5, 1),
         ("sleep 2 & until touch f; do sleep 1; done", 5, 1),
+        ("until touch f; do sleep 1; done; (sleep 0.5; echo late) &", 5, 1),
+        ("(sleep 8; echo too slow) & sleep 1; touch f; kill $!", 5, 1),
+        ("(sleep 2; echo x > f && sleep 99; exit 0) &", 5, 2),
     ];
     let shells = SHELLS.into_iter().flat_map(|shell| {
         cases.map(|(script, seconds, expected)| {

@@ -2,6 +2,7 @@
 //! its failed assertion, panic or uncaught exception, and its own innermost frame.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
@@ -102,35 +103,40 @@ const REPORTS: [CrashFormat; 14] = [
 #[derive(Default)]
 pub struct Causes(BTreeMap<(u32, Instant), Cause>);
 
-#[derive(Default)]
 pub struct Cause {
+    pub status: Status,
+    /// The program that it ran last, and the place in the host's plan that it descends from.
+    pub program: String,
+    pub planned: Option<u32>,
     /// What the process itself reported.
     pub reason: Option<String>,
     /// A report that may or may not be why it failed: of an exception that it handled before it went
     /// on, or one that a descendant has only relayed to its output.
     pub possible_reason: Option<String>,
-    pub suspects: Option<Suspects>,
-    of_recent_descendant: Option<String>,
-}
-
-/// The descendants that a process may have failed for, if one of them has reported a defect.
-pub struct Suspects {
-    /// The last that did.
-    pub defect: Failed,
-    /// The last to fail after that one, other than its ancestors.
-    pub rival: Option<Failed>,
-    ancestors: Vec<u32>,
+    /// Its descendants that exited with a failure, in that order.
+    pub failed: Vec<Rc<Failed>>,
+    /// How many of those had ended when its last descendant began.
+    followed: usize,
+    /// The commands that have failed, and not succeeded since.
+    failing: BTreeSet<u64>,
 }
 
 /// A process that exited with a failure.
-#[derive(Clone)]
 pub struct Failed {
     pub id: u32,
     pub at: Instant,
-    pub status: Status,
+    pub ancestors: Vec<u32>,
+    pub way: Way,
+    pub is_defect: bool,
+    command: Option<u64>,
+}
+
+/// What is the same when a command fails again, or in another run.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Way {
     pub program: String,
+    status: u8,
     pub reason: Option<String>,
-    is_defect: bool,
 }
 
 /// The ends of the streams that are [`SEARCHED`].
@@ -155,6 +161,8 @@ impl Tails {
 #[derive(Default)]
 struct Living {
     program: String,
+    command: Option<u64>,
+    planned: Option<u32>,
     ancestors: Vec<u32>,
     written: Tails,
     /// What others have written to its stdout.
@@ -163,62 +171,76 @@ struct Living {
     has_given_up: bool,
     /// Whether it has outlived its last traceback, and then whether it has given another reason.
     outlived_traceback: Option<bool>,
-    suspects: Option<Suspects>,
-    descendants_reasons: BTreeSet<String>,
-    latest_reason: Option<(Instant, String)>,
+    failed: Vec<Rc<Failed>>,
+    followed: usize,
+    failing: BTreeSet<u64>,
 }
 
 impl Living {
-    fn cause(self, at: Instant, status: Status) -> Cause {
-        let report = |heeds_tracebacks| {
-            let mut tails = [self.last_words.as_str()].into_iter().chain(self.written.texts());
-            tails.find_map(|tail| last_report(tail, status, heeds_tracebacks))
+    fn cause(self, status: Status) -> Cause {
+        let reports = |heeds_tracebacks| {
+            let tails = [self.last_words.as_str()].into_iter().chain(self.written.texts());
+            tails.filter_map(move |tail| last_report(tail, status, heeds_tracebacks))
         };
-        let reason = report(self.outlived_traceback.is_none());
-        let handled = (self.outlived_traceback == Some(false)).then(|| report(true)).flatten();
+        let reason = reports(self.outlived_traceback.is_none()).next();
+        // The exception that it outlived was on stderr. A later one may have gone to a log.
+        let handled = (self.outlived_traceback == Some(false))
+            .then(|| reports(true).min_by_key(|it| !defects::shows_one(it, None)));
         let relayed = self.relayed.texts().find_map(|tail| last_report(tail, status, true));
-        let relayed = relayed.filter(|it| !self.descendants_reasons.contains(it));
-        let has_failed = matches!(status, Status::Exited(1..));
-        let recent = self.latest_reason.filter(|it| has_failed && at <= it.0 + WRAPPERS_DELAY);
-        Cause {
-            reason,
-            possible_reason: handled.or(relayed),
-            suspects: self.suspects.filter(|_| has_failed),
-            of_recent_descendant: recent.map(|(_, reason)| reason),
-        }
-    }
-
-    fn note_descendant(&mut self, failed: &Failed, ancestors: &[u32]) {
-        if let Some(reason) = &failed.reason {
-            self.descendants_reasons.insert(reason.clone());
-            self.latest_reason = Some((failed.at, reason.clone()));
-        }
-        if failed.is_defect {
-            let (defect, ancestors) = (failed.clone(), ancestors.into());
-            self.suspects = Some(Suspects { defect, rival: None, ancestors });
-        } else if let Some(suspects) = &mut self.suspects
-            && !suspects.ancestors.contains(&failed.id)
-        {
-            suspects.rival = Some(failed.clone());
-        }
+        let relayed = relayed
+            .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
+        let possible_reason = handled.flatten().or(relayed);
+        let Self { program, planned, failed, followed, failing, .. } = self;
+        Cause { status, program, planned, reason, possible_reason, failed, followed, failing }
     }
 }
 
 impl Causes {
-    pub fn read(mut records: Cursor<'_>) -> Result<Self> {
-        let (mut living, mut causes) = (BTreeMap::<u32, Living>::new(), BTreeMap::new());
+    pub fn read(records: Cursor<'_>) -> Result<Self> {
+        let mut causes = BTreeMap::new();
+        Self::find(records, |id, at, cause| {
+            let has_defect = cause.failed.iter().any(|it| it.is_defect);
+            if has_defect || cause.likeliest_reason(at).is_some() {
+                causes.insert((id, at), cause);
+            }
+        })?;
+        Ok(Self(causes))
+    }
+
+    /// How the process that has this `id` at the time `since` ends, whether or not it fails.
+    pub fn follow(records: Cursor<'_>, id: u32, since: Instant) -> Result<Option<Cause>> {
+        let mut found = None;
+        Self::find(records, |other, at, cause| {
+            if other == id && at >= since {
+                found.get_or_insert(cause);
+            }
+        })?;
+        Ok(found)
+    }
+
+    /// Tells `visit` of the end of each process, and last of those that still run.
+    fn find(mut records: Cursor<'_>, mut visit: impl FnMut(u32, Instant, Cause)) -> Result<()> {
+        let mut living = BTreeMap::<u32, Living>::new();
         while let Some(entry) = records.read()? {
             let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
             match event {
-                Event::ProcessStarted { process, parent, program, .. } => {
+                Event::ProcessStarted { process, parent, planned, program, command } => {
                     let inherited = || {
                         let all = living.get(&parent).into_iter().flat_map(|it| &it.ancestors);
                         all.chain([&parent]).copied().filter(|id| living.contains_key(id)).collect()
                     };
-                    let ancestors =
+                    let ancestors: Vec<u32> =
                         living.get(&process).map_or_else(inherited, |it| it.ancestors.clone());
+                    let is_fork = !living.contains_key(&process);
+                    for ancestor in ancestors.iter().filter(|_| is_fork) {
+                        living.entry(*ancestor).and_modify(|it| it.followed = it.failed.len());
+                    }
+                    let planned =
+                        planned.or_else(|| living.get(&process).or(living.get(&parent))?.planned);
                     let program = excerpt(program.rsplit('/').next().unwrap_or(program));
-                    living.insert(process, Living { program, ancestors, ..Living::default() });
+                    let started =
+                        Living { program, command, planned, ancestors, ..Living::default() };
+                    living.insert(process, started);
                 }
                 Event::Output { process, writer, stream, bytes } => {
                     living.entry(writer).or_default().written.add(at, stream, bytes);
@@ -242,29 +264,36 @@ impl Causes {
                 }
                 Event::ProcessEnded { process: id, status, .. } => {
                     let process = living.remove(&id).unwrap_or_default();
-                    let (program, ancestors) = (process.program.clone(), process.ancestors.clone());
+                    let (ancestors, command) = (process.ancestors.clone(), process.command);
                     let excuse =
                         if process.has_given_up { Excuse::GaveUp } else { Excuse::Restart };
-                    let cause = process.cause(at, status);
-                    if matches!(status, Status::Exited(1..)) {
-                        let reason = cause.reason.clone();
+                    let cause = process.cause(status);
+                    if let Status::Exited(status @ 1..) = status {
+                        let (program, reason) = (cause.program.clone(), cause.reason.clone());
                         let is_defect =
                             reason.as_ref().is_some_and(|it| defects::shows_one(it, Some(excuse)));
-                        let failed = Failed { id, at, status, program, reason, is_defect };
-                        for ancestor in &ancestors {
+                        let way = Way { program, status, reason };
+                        let failed = Rc::new(Failed { id, at, ancestors, way, is_defect, command });
+                        for ancestor in &failed.ancestors {
                             if let Some(ancestor) = living.get_mut(ancestor) {
-                                ancestor.note_descendant(&failed, &ancestors);
+                                ancestor.failed.push(failed.clone());
+                                ancestor.failing.extend(command);
                             }
                         }
+                    } else if let (Status::Exited(0), Some(command)) = (status, command) {
+                        for ancestor in ancestors {
+                            living.entry(ancestor).and_modify(|it| _ = it.failing.remove(&command));
+                        }
                     }
-                    if cause.likeliest_reason().is_some() || cause.suspects.is_some() {
-                        causes.insert((id, at), cause);
-                    }
+                    visit(id, at, cause);
                 }
                 _ => {}
             }
         }
-        Ok(Self(causes))
+        for (id, process) in living {
+            visit(id, Instant::NEVER, process.cause(Status::Running));
+        }
+        Ok(())
     }
 
     pub fn get(&self, process: u32, end: &End) -> Option<&Cause> {
@@ -274,17 +303,28 @@ impl Causes {
     /// What to add to the signature of the end of a process. It is empty if nothing is known.
     pub fn of(&self, process: u32, end: &End) -> String {
         let frame = own_frame(&end.backtrace).map(|frame| format!(" at {frame}"));
-        let report = self.get(process, end).and_then(Cause::likeliest_reason);
+        let report = self.get(process, end).and_then(|it| it.likeliest_reason(end.at));
         frame.into_iter().chain(report.map(|report| format!(": {report}"))).collect()
     }
 }
 
 impl Cause {
-    fn likeliest_reason(&self) -> Option<&String> {
-        [&self.reason, &self.possible_reason, &self.of_recent_descendant]
-            .into_iter()
-            .flatten()
-            .next()
+    /// Whether the very command that has `failed` has succeeded since.
+    pub fn has_retried(&self, failed: &Failed) -> bool {
+        failed.command.is_some_and(|command| !self.failing.contains(&command))
+    }
+
+    /// The failed descendants after whose end no other began.
+    pub fn last_to_run(&self) -> &[Rc<Failed>] {
+        &self.failed[self.followed..]
+    }
+
+    fn likeliest_reason(&self, at: Instant) -> Option<&String> {
+        let has_failed = matches!(self.status, Status::Exited(1..));
+        let recent = self.failed.iter().rev();
+        let mut recent = recent.take_while(|it| has_failed && at <= it.at + WRAPPERS_DELAY);
+        let own = self.reason.as_ref().or(self.possible_reason.as_ref());
+        own.or_else(|| recent.find_map(|it| it.way.reason.as_ref()))
     }
 }
 

@@ -5,23 +5,34 @@
 //! are deterministic, so we can see what either would have done otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidelock_protocol::record::{State, Status};
-use tidelock_protocol::world::World;
+use tidelock_protocol::world::{HostPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, HostSummary, Manifest};
 
-use crate::Result;
-use crate::cause::{Causes, Failed, Suspects};
+use crate::cause::{Cause, Causes, Failed};
+use crate::{Error, Result};
 
-/// Of the commands that failed after a defect, no more than this many are tried.
-const MAX_RIVALS: usize = 4;
+/// No more than this many of a wrapper's defects are tried, or commands made to succeed in one control.
+const MAX_SUSPECTS: usize = 4;
+/// A job that does the same work with and without faults takes the same time, to within this.
+const JITTER: Span = Span::from_millis(100);
 /// Where a manifest's settings have the [`Launchers`].
 const LAUNCHERS: &str = "launchers";
 
 /// Runs the world in a table, and keeps only its events.
 pub type Simulate<'a> = dyn FnMut(&[u8]) -> Result<Draft> + 'a;
+
+/// A guest may do in a control what it never came to in the run, and be too much for the machine.
+pub fn blame_control(mut error: Error) -> Error {
+    use tidelock_engine::Error::{Guest, Machine};
+    if let Error::Engine(Guest(text) | Machine(text)) = &mut error {
+        text.push_str("\nThat was in a control: the seed, run again with one thing changed.");
+    }
+    error
+}
 
 /// The processes, by their host's number and their place in its plan, that a control has shown to
 /// leave a daemon. A host that is replayed alone must be told of them.
@@ -61,8 +72,9 @@ impl Launchers {
     ) -> Result<bool> {
         let (mut doubts, known) = (Vec::new(), self.0.len());
         for (host, summary) in world.hosts().zip(hosts) {
-            let starts = summary.processes.iter().filter(|it| it.may_have_lost_daemon);
-            let took = starts.filter_map(|it| Some((it.planned, it.end.as_ref()?.at - it.started)));
+            let starts = summary.processes.iter();
+            let took =
+                starts.filter_map(|it| Some((it.planned, it.may_have_lost_daemon? - it.started)));
             doubts.extend(took.map(|(place, took)| (host, place, took)));
         }
         // Most controls need no longer than the run took, and its stop time may be far later.
@@ -86,7 +98,8 @@ fn is_launcher(control: &HostSummary, place: u32, took: Span) -> Option<bool> {
     let last = control.processes.iter().rfind(|it| it.planned == place)?;
     last.end.as_ref().filter(|end| end.status != Status::Running)?;
     let mut states = control.states.get(&place)?.iter();
-    let is_soon_over = states.any(|&(at, it)| it == State::Finished && at <= last.started + took);
+    let is_soon_over =
+        states.any(|&(at, it)| it == State::Finished && at <= last.started + took + JITTER);
     Some(last.has_left_daemon && !is_soon_over)
 }
 
@@ -94,22 +107,50 @@ fn world_in(table: &[u8]) -> World<'_> {
     World::new(table).expect("the builder wrote it")
 }
 
-/// Why a wrapper failed, one of whose descendants has reported a defect.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Why a wrapper failed, one of whose descendants has reported a defect. The gravest is last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Blame {
+    /// It waited for that descendant, took no notice of its status, and failed for a later command.
+    Rival,
+    Unknown,
     /// It would not have failed if that descendant had succeeded, and only then.
     Defect,
-    /// It would not have failed if the commands that failed later had succeeded, and only then.
-    Rival,
-    /// It heeds neither, or both.
-    Unknown,
 }
 
-/// Finds out why wrappers failed. The same software, failing in the same way, is tried only once.
+/// Finds out why wrappers failed. The same command, failing in the same ways, is tried only once.
 pub struct Wrappers<'a> {
     world: World<'a>,
     simulate: &'a mut Simulate<'a>,
     known: BTreeMap<String, Blame>,
+}
+
+/// A wrapper, and one of its defects.
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    host: HostId,
+    id: u32,
+    cause: &'a Cause,
+    /// The place of the defect among its failed descendants. Each control is the same up to there.
+    place: usize,
+}
+
+impl Case<'_> {
+    fn defect(&self) -> &Rc<Failed> {
+        &self.cause.failed[self.place]
+    }
+
+    /// What has failed after the defect, in the run or a control, other than those that pass it on.
+    fn rivals<'a>(&'a self, cause: &'a Cause) -> impl DoubleEndedIterator<Item = &'a Rc<Failed>> {
+        let Failed { id, ancestors, .. } = &**self.defect();
+        let later = cause.failed.iter().skip(self.place);
+        later.filter(move |it| it.id != *id && !ancestors.contains(&it.id))
+    }
+
+    /// A wrapper that has become another program in a `control` has got past where it failed.
+    fn fails_in(&self, control: &Cause) -> bool {
+        (matches!(control.status, Status::Exited(1..)) || control.status == self.cause.status)
+            && control.program == self.cause.program
+    }
 }
 
 impl<'a> Wrappers<'a> {
@@ -117,71 +158,102 @@ impl<'a> Wrappers<'a> {
         Self { world, simulate, known: BTreeMap::new() }
     }
 
-    pub fn blame(
+    /// The gravest blame for any defect that the descendants of `id` have reported, and who did.
+    pub fn blame<'c>(
         &mut self,
-        host: HostId,
+        (host, plan): (HostId, &HostPlan),
         id: u32,
-        end: &End,
-        suspects: &Suspects,
-    ) -> Result<Blame> {
-        let plan = self.world.plan(host);
+        cause: &'c Cause,
+    ) -> Result<Option<(Blame, &'c Failed)>> {
+        let (mut tried, mut gravest) = (BTreeSet::new(), None);
+        for (place, defect) in cause.failed.iter().enumerate().rev() {
+            if defect.is_defect
+                && !plan.lets_crash(&defect.way.program)
+                && tried.insert(&defect.way)
+            {
+                let blame = match tried.len() {
+                    ..=MAX_SUSPECTS => self.recall_or_try(plan, Case { host, id, cause, place })?,
+                    _ => Blame::Unknown,
+                };
+                gravest = gravest.filter(|&(it, _)| it >= blame).or(Some((blame, &**defect)));
+                if blame == Blame::Defect {
+                    break;
+                }
+            }
+        }
+        Ok(gravest)
+    }
+
+    fn recall_or_try(&mut self, plan: &HostPlan, case: Case<'_>) -> Result<Blame> {
         let commands = Vec::from_iter(plan.processes.iter().map(|it| &it.arguments));
         let software = (commands, &plan.image, &plan.files, &plan.template);
-        let ways = suspects.rival.iter().chain([&suspects.defect]);
-        let ways = ways.map(|it| (&it.program, it.status, &it.reason));
-        let key = format!("{:?}", (software, Vec::from_iter(ways), end.status));
+        let wrapper = (case.cause.planned, &case.cause.program, case.cause.status);
+        let rivals = || case.rivals(case.cause).map(|it| &it.way);
+        let ways = (&case.defect().way, BTreeSet::from_iter(rivals()), rivals().next_back());
+        let key = format!("{:?}", (software, wrapper, ways, case.cause.has_retried(case.defect())));
         if let Some(&known) = self.known.get(&key) {
             return Ok(known);
         }
-        let blame = self.try_suspects(host, id, suspects)?;
+        let blame = self.try_case(case)?;
         self.known.insert(key, blame);
         Ok(blame)
     }
 
-    fn try_suspects(&mut self, host: HostId, id: u32, suspects: &Suspects) -> Result<Blame> {
+    fn try_case(&mut self, case: Case<'_>) -> Result<Blame> {
+        let rivals = self.saviours(case, case.rivals(case.cause).next_back(), |_| true)?;
+        // A wait that is cut short changes all that follows, and so may save it by chance.
+        let is_past_defect = rivals.is_some() && case.cause.has_retried(case.defect());
+        // Without the defect it may get further, and fail for what the run never came to.
+        let is_new = |failed: &Failed| case.rivals(case.cause).all(|it| it.way != failed.way);
         let heeds_defect =
-            self.failure_despite(host, id, std::slice::from_ref(&suspects.defect))?.is_none();
-        Ok(match (heeds_defect, self.heeds_rivals(host, id, suspects)?) {
-            (true, false) => Blame::Defect,
-            (false, true) => Blame::Rival,
+            !is_past_defect && self.saviours(case, Some(case.defect()), is_new)?.is_some();
+        Ok(match (heeds_defect, rivals) {
+            (true, None) => Blame::Defect,
+            (false, Some(rivals)) if self.were_held_for_defect(case, &rivals)? => Blame::Rival,
             _ => Blame::Unknown,
         })
     }
 
-    /// Makes one after another succeed, until the wrapper no longer fails or none is left.
-    fn heeds_rivals(&mut self, host: HostId, id: u32, suspects: &Suspects) -> Result<bool> {
-        let (mut forced, mut next) = (Vec::new(), suspects.rival.clone());
-        while let Some(rival) = next.filter(|_| forced.len() < MAX_RIVALS) {
-            forced.push(rival);
-            let Some((control, end)) = self.failure_despite(host, id, &forced)? else {
-                return Ok(true);
+    /// Makes `first` succeed, and then one rival after another, until the wrapper no longer fails.
+    /// Gives them all if it comes to that.
+    fn saviours(
+        &mut self,
+        case: Case<'_>,
+        first: Option<&Rc<Failed>>,
+        may_force: impl Fn(&Failed) -> bool,
+    ) -> Result<Option<Vec<Rc<Failed>>>> {
+        let (mut forced, mut next) = (Vec::new(), first.cloned());
+        while let Some(failed) = next.filter(|_| forced.len() < MAX_SUSPECTS) {
+            forced.push(failed);
+            let control = self.control(case, |plan| {
+                plan.forced_successes = forced.iter().map(|it| (it.id, it.at)).collect();
+            })?;
+            let Some(control) = control.filter(|it| case.fails_in(it)) else {
+                return Ok(Some(forced));
             };
-            let causes = Causes::read(control.streams()?.records(host, self.world.name(host)))?;
-            let left = causes.get(id, &end).and_then(|it| it.suspects.as_ref());
-            next = left
-                .filter(|it| it.defect.id == suspects.defect.id)
-                .and_then(|it| it.rival.clone());
+            next = case.rivals(&control).rfind(|it| may_force(it)).cloned();
         }
-        Ok(false)
+        Ok(None)
     }
 
-    /// A control in which the `forced` processes exit with 0, and how `id` fails in it, if it does.
-    fn failure_despite(
-        &mut self,
-        host: HostId,
-        id: u32,
-        forced: &[Failed],
-    ) -> Result<Option<(Draft, End)>> {
-        let control = (self.simulate)(&self.world.with_plans(|other, plan| {
-            let own = forced.iter().filter(|_| other == host);
-            plan.forced_successes = own.map(|it| (it.id, it.at)).collect();
+    /// A test for a feature is over before the next command begins. A command that runs beside the
+    /// defect, as a server's client or the rest of a pipeline does, may have failed for want of it.
+    fn were_held_for_defect(&mut self, case: Case<'_>, rivals: &[Rc<Failed>]) -> Result<bool> {
+        let Failed { id, at, .. } = **case.defect();
+        let control = self.control(case, |plan| plan.withheld_exit = Some((id, at)))?;
+        let mut failed = control.iter().flat_map(|control| case.rivals(control));
+        Ok(failed.all(|it| rivals.iter().all(|rival| rival.way != it.way)))
+    }
+
+    /// What becomes of the wrapper if its host's plan is as `edit` leaves it.
+    fn control(&mut self, case: Case<'_>, edit: impl Fn(&mut HostPlan)) -> Result<Option<Cause>> {
+        let control = (self.simulate)(&self.world.with_plans(|host, plan| {
+            if host == case.host {
+                edit(plan);
+            }
         }))?;
-        let summary = &control.hosts[host.index()];
-        let starts = summary.processes.iter().filter_map(|it| Some((it.leader, it.end.as_ref()?)));
-        let ends = starts.chain(summary.crashes.iter().map(|(id, end)| (*id, end)));
-        let is_later = |end: &End| forced.iter().any(|it| it.at <= end.at);
-        let ends = ends.filter(|&(other, end)| other == id && is_later(end));
-        let end = ends.map(|(_, end)| end).min_by_key(|end| end.at).cloned();
-        Ok(end.filter(|end| matches!(end.status, Status::Exited(1..))).map(|end| (control, end)))
+        let streams = control.streams()?;
+        let records = streams.records(case.host, self.world.name(case.host));
+        Causes::follow(records, case.id, case.defect().at)
     }
 }

@@ -13,7 +13,7 @@ use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::Result;
-use crate::cause::{Cause, Causes};
+use crate::cause::Causes;
 use crate::checks::UNDECIDED;
 use crate::controls::{Blame, Wrappers};
 use crate::defects;
@@ -133,31 +133,37 @@ pub fn judge_indirect(
     for (id, program, end) in provisionally_excused(summary) {
         let is_defect = |reason: &&String| defects::shows_one(reason, end.excuse);
         let cause = causes.get(id, end).filter(|_| !plan.lets_crash(program));
-        let Some(Cause { possible_reason, suspects, .. }) =
-            cause.filter(|it| it.reason.as_ref().filter(is_defect).is_none())
-        else {
+        let Some(cause) = cause.filter(|it| it.reason.as_ref().filter(is_defect).is_none()) else {
             continue;
         };
         let label = summary.label(id);
         // A descendant that reports a crash fails the run by itself, and other excuses cover the rest.
         let is_judged = matches!(end.excuse, Some(Excuse::Restart | Excuse::Daemon));
-        let suspects =
-            suspects.as_ref().filter(|it| is_judged && !plan.lets_crash(&it.defect.program));
-        let mut doubt = possible_reason.as_ref().filter(is_defect).map(|it| (program, it));
-        if let Some(suspects) = suspects
-            && let Some(reason) = &suspects.defect.reason
+        let mut doubt = cause.possible_reason.as_ref().filter(is_defect).map(|it| (program, it));
+        if is_judged
+            && let Some((blame, failed)) = wrappers.blame((host, plan), id, cause)?
+            && let Some(reason) = &failed.way.reason
         {
-            match wrappers.blame(host, id, end, suspects)? {
+            match blame {
                 Blame::Defect => {
                     failures.push(defect(&label, program, end, &format!(": {reason}")));
                     continue;
                 }
                 Blame::Rival => {}
-                Blame::Unknown => doubt = Some((&suspects.defect.program, reason)),
+                Blame::Unknown => doubt = Some((&failed.way.program, reason)),
             }
         }
         failures.extend(doubt.map(|(by, reason)| undecided(&label, program, end, by, reason)));
     }
+    // `server | tee log` ends with 0, and is restarted. No test for a feature is the last thing to run.
+    failures.extend(summary.processes.iter().filter_map(|process| {
+        let end = process.end.as_ref().filter(|_| !plan.lets_crash(&process.program));
+        let end =
+            end.filter(|it| (it.status, it.excuse) == (Status::Exited(0), Some(Excuse::Restart)))?;
+        let mut last = causes.get(process.leader, end)?.last_to_run().iter();
+        let way = &last.rfind(|it| it.is_defect && !plan.lets_crash(&it.way.program))?.way;
+        Some(undecided(&process.label(), &process.program, end, &way.program, way.reason.as_ref()?))
+    }));
     failures.iter_mut().for_each(|failure| failure.host = Some(plan.name.clone()));
     Ok(failures)
 }

@@ -273,8 +273,10 @@ impl<'a> Attempt<'a> {
             is_profiled: false,
             ..engine_options
         };
-        let mut control =
-            |table: &[u8]| Ok(simulate(table, Detail::DigestOnly, Observers::default(), quiet)?.0);
+        let mut control = |table: &[u8]| {
+            let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
+            ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
+        };
         let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());
         let (draft, summary, profile) = loop {
             let (draft, summary, profile) =

@@ -62,8 +62,8 @@ pub struct Process {
     pub ready_at: Option<Instant>,
     /// It has ended as expected, and left descendants running.
     pub has_left_daemon: bool,
-    /// It has left none, perhaps only because of an error of the disk.
-    pub may_have_lost_daemon: bool,
+    /// When the last of its family ended, if that may have been only because of an error of the disk.
+    pub may_have_lost_daemon: Option<Instant>,
     pub end: Option<End>,
 }
 
@@ -184,7 +184,7 @@ impl HostSummary {
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
             Action::LeavesDaemon => latest.into_iter().for_each(|it| it.has_left_daemon = true),
             Action::MayHaveLostDaemon => {
-                latest.into_iter().for_each(|it| it.may_have_lost_daemon = true)
+                latest.into_iter().for_each(|it| it.may_have_lost_daemon = Some(at))
             }
             Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
             Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),
@@ -219,7 +219,7 @@ impl HostSummary {
                     leader: id,
                     ready_at: None,
                     has_left_daemon: false,
-                    may_have_lost_daemon: false,
+                    may_have_lost_daemon: None,
                     end: None,
                 });
             }

@@ -110,8 +110,11 @@ fn cause_of(kernel: &Kernel, place: u32, pid: Pid, is_leader: bool, status: Stat
     if !strikes.is_empty() && (is_leader || service.start.struck.contains(&pid)) {
         return Cause::Strikes(strikes);
     }
-    let is_last_daemon =
-        || service.phase == Phase::Detached && service::survivors(kernel, place) == [pid];
+    // A step may leave a job that ends in the same way. The runner finds out which it is.
+    let is_server = plan.lifecycle.is_launcher || plan.lifecycle.ready.is_shown();
+    let is_last_daemon = || {
+        is_server && service.phase == Phase::Detached && service::survivors(kernel, place) == [pid]
+    };
     let is_too_soon = || is_leader && (!plan.expects(status) || is_last_daemon());
     recent_disk_error(kernel, place, status)
         .filter(|_| status.is_crash() || is_too_soon())
@@ -131,7 +134,7 @@ fn answer(kernel: &mut Kernel, place: u32, pid: Pid, status: Status, strikes: &[
     let may_reload = status == Status::Exited(0) && !strikes.iter().any(Strike::asks_to_end);
     match successor(kernel, place, pid).filter(|_| may_reload) {
         Some(_) if view(kernel, place).0.pid().is_none() => {}
-        Some(_) if view(kernel, place).1.expects(status) => finish(kernel, place, pid),
+        Some(_) if view(kernel, place).1.expects(status) => finish(kernel, place, pid, status),
         Some(heir) => {
             service(kernel, place).phase = Phase::Running(heir);
             record(kernel, place, Some(heir), Action::TakesOver);
@@ -200,7 +203,7 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
         let (not_before, reason) = (kernel.now + policy.delay, State::Waiting(Wait::Retry));
         service::service(kernel, place).phase = Phase::Pending { not_before, reason };
     } else if is_expected || is_detached {
-        finish(kernel, place, pid);
+        finish(kernel, place, pid, status);
     } else if is_main {
         service::service(kernel, place).phase = Phase::Failed;
     }
@@ -212,15 +215,19 @@ fn may_crash(kernel: &mut Kernel, pid: Pid) -> bool {
 }
 
 /// The service has ended as expected, and `pid`, one of its family, is ending now.
-fn finish(kernel: &mut Kernel, place: u32, pid: Pid) {
+fn finish(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let (service, plan) = view(kernel, place);
     let runs_once = plan.lifecycle.runs == Runs::Once;
     let lives_on = !runs_once && service::survivors(kernel, place).iter().any(|&it| it != pid);
     let is_main = service.pid() == Some(pid);
     let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
-    let is_launcher = plan.lifecycle.is_launcher || service.has_had_daemon || owes_sign;
-    match service.start.lost_child_to {
-        _ if !is_main || runs_once => {}
+    let is_launcher = is_main && (plan.lifecycle.is_launcher || owes_sign);
+    let error = match is_main {
+        true => service.start.lost_child_to,
+        false => recent_disk_error(kernel, place, status),
+    };
+    match error {
+        _ if runs_once || lives_on && !is_main => {}
         _ if lives_on => record(kernel, place, Some(pid), Action::LeavesDaemon),
         Some(error) if is_launcher => return give_up(kernel, place, error),
         // A step that has put up with a child's failure looks the same. The runner finds out which it is.
@@ -231,8 +238,7 @@ fn finish(kernel: &mut Kernel, place: u32, pid: Pid) {
         // Nothing would redo the step's work if a power cut lost it.
         disk::sync_all(kernel);
     }
-    let service = service::service(kernel, place);
-    service.has_had_daemon |= lives_on;
-    service.phase = if lives_on { Phase::Detached } else { Phase::Finished };
+    service::service(kernel, place).phase =
+        if lives_on { Phase::Detached } else { Phase::Finished };
     readiness::observe(kernel, place, &Readiness::Finished);
 }

@@ -24,8 +24,6 @@ pub struct Service {
     pub start: Start,
     pub has_started: bool,
     pub restarted_at: Option<Instant>,
-    /// Some start of it has put a process in the background, so it is no mere step.
-    pub has_had_daemon: bool,
     /// Its shutdown time has come, so it never starts again.
     pub is_shut_down: bool,
     /// It has told a barrier that it has ended for good.

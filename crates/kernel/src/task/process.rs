@@ -84,6 +84,7 @@ pub struct Process {
 #[derive(Clone, Copy)]
 pub struct HandledTraceback {
     pub writer: Tid,
+    pub at: Instant,
     /// A word of the stack, and the return address that it holds until the program's code has ended.
     pub return_slot: (u64, u64),
     /// Whether the writer has blocked since.

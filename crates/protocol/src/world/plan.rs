@@ -66,6 +66,8 @@ pub struct HostPlan {
     pub when_failed: Option<Barrier>,
     /// Only in a control: processes, each with the time of its exit, whose status is changed to 0.
     pub forced_successes: Vec<(u32, Instant)>,
+    /// Only in a control: a process that seems to its parent to run on after this time of its exit.
+    pub withheld_exit: Option<(u32, Instant)>,
 }
 
 /// Something that is laid over the host's root before anything runs.

@@ -44,6 +44,15 @@ static void jobs(void) {
     pause();
 }
 
+// Never stops polling, and prints a line every so many rounds.
+static void beat(long period) {
+    for (;; rounds = 0) {
+        do sched_yield();
+        while (!has_counted_to(period));
+        puts("alive"), fflush(stdout);
+    }
+}
+
 // One process polls and counts, and raises a flag without leaving its loop. Another prints how many
 // rounds late it saw that.
 static void pair(void) {
@@ -58,6 +67,7 @@ static void pair(void) {
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "search")) search();
     if (!strcmp(arguments[1], "jobs")) jobs();
+    if (!strcmp(arguments[1], "beat")) beat(atol(arguments[2]));
     if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;
     long start = microseconds(), expiries;

@@ -166,6 +166,41 @@ fn a_server_that_may_only_repeat_an_old_line_does_not_pass() {
 }
 
 #[test]
+fn an_old_line_that_is_mapped_or_was_packed_away_does_not_make_a_hung_server_pass() {
+    let mapped = "python3 -c 'import mmap; print(mmap.mmap(0, 0, prot=1)[:].decode())' < log";
+    for (keep, restore) in [
+        (":", mapped),
+        ("gzip log", "zcat log.gz > log"),
+        ("cat log | base64 > old", "base64 -d old > log"),
+        ("sed 's/^/old: /' log > old", "cat old >> log"),
+        (&format!("{mapped} | gzip > old.gz"), "zcat old.gz"),
+    ] {
+        let run = |then: &str| {
+            let bench = Bench::default();
+            let first = format!("touch seen; echo up > log; sleep 1; {keep}");
+            let script = format!("if [ -e seen ]; then {restore}; {then}; else {first}; fi");
+            bench.write("script", script + "; sleep 99");
+            bench.run(RESTARTED, "run", "")
+        };
+        let ended = run(":").expect(1);
+        assert!(ended.stderr.contains("could not be decided"), "{restore}: {}", ended.stderr);
+        run("echo up > log").expect(0);
+    }
+}
+
+#[test]
+fn a_wrapper_may_wait_for_its_servers_line_in_the_log() {
+    let run = |server: &str| {
+        let bench = Bench::default();
+        let wait = "sleep 1; grep -q up log || [ -e seen ] || exit 3; touch seen";
+        bench.write("script", format!("{{ {server}; }} > log; {wait}; sleep 99"));
+        bench.run(RESTARTED, "run", "")
+    };
+    run("echo up").expect(0);
+    run("[ -e seen ] || echo up").expect(1).says("never ready again");
+}
+
+#[test]
 fn a_server_that_reads_its_old_log_may_begin_a_new_one_with_the_same_lines() {
     let run = |second_start: &str| {
         let bench = Bench::default();

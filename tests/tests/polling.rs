@@ -97,36 +97,64 @@ hosts: {{ host: {{ processes: [{{ path: ./relay, args: {way}, expected_final_sta
 }
 
 #[test]
-fn a_daemons_first_job_is_put_to_a_trial_and_its_next_is_not_slowed() {
+fn a_daemons_jobs_are_put_to_a_trial() {
     let bench = Bench::with_program("relay");
-    bench.run(&daemon("jobs", "3 min", ""), "run", "").expect(0);
+    bench.run(&daemon("jobs", "10 min", ""), "run", "").expect(0);
     let output = bench.output("run", "host", "stdout");
-    let took_ms = Vec::from_iter(output.lines().map(|it| it.parse::<u64>().unwrap() / 1_000));
-    assert!(matches!(took_ms[..], [..90_000, ..=500]), "{took_ms:?}");
+    let took_s = Vec::from_iter(output.lines().map(|it| it.parse::<u64>().unwrap() / 1_000_000));
+    assert!(matches!(took_s[..], [..250, ..250]), "{took_s:?}");
     bench.tidelock("replay run --disturb --no-fast-path").expect(0);
 }
 
+/// With no naps these would make millions of rounds, each of which might compute for long.
 #[test]
-fn nobody_is_blamed_for_what_naps_may_have_made_late() {
+fn a_poller_that_logs_now_and_then_needs_few_rounds_too() {
     let bench = Bench::with_program("relay");
-    let signature = |name: &str, scenario: &str| {
-        bench.run(scenario, name, "").expect(1);
-        bench.json(&format!("{name}/manifest.json"))["signature"].as_str().unwrap().to_owned()
-    };
-    let deadline = daemon("jobs", "10s", "") + "checks: [{ must_print: '[0-9]', by: 5s }]";
-    assert!(signature("deadline", &deadline).ends_with("could not be decided"));
+    for (period, most) in [(2_000, 600_000), (5_000, 10_000), (1_000_000, 10_000)] {
+        let name = period.to_string();
+        bench.run(&daemon(&format!("beat {period}"), "2 min", ""), &name, "").expect(0);
+        let calls = bench.json(&format!("{name}/stats.json"))["syscalls"].as_u64().unwrap();
+        assert!(calls < most, "{period}: {calls}");
+    }
+}
+
+fn signature(bench: &Bench, name: &str, scenario: &str) -> String {
+    bench.run(scenario, name, "").expect(1);
+    bench.json(&format!("{name}/manifest.json"))["signature"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn nobody_is_blamed_for_what_naps_have_made_late() {
+    let bench = Bench::with_program("relay");
+    let deadline = daemon("jobs", "10s", "") + "checks: [{ must_print: '[0-9]', by: 1s }]";
+    assert!(signature(&bench, "deadline", &deadline).ends_with("could not be decided"));
     let counted = format!("host_option_defaults: {{ execution: counted }}\n{deadline}");
     bench.run(&counted, "counted", "").expect(0);
 
-    for (name, way, script, is_in_doubt) in [
-        ("during-job", "jobs", "sleep 5; exit 1", true),
-        ("after-job", "jobs", "sleep 100; exit 1", true),
-        ("crash", "jobs", "sleep 5; kill -SEGV $$", false),
-        ("after-wait", "counting", "sleep 100; exit 1", false),
+    for (name, stop_time, wait) in [("during-job", "10s", 5), ("after-job", "5 min", 290)] {
+        let script =
+            format!("(./relay jobs > out &); sleep {wait}; test $(wc -l < out) = 2 && sleep 999");
+        let scenario = daemon("jobs", stop_time, "")
+            .replace("./relay, args: jobs", &format!("sh, args: [-c, '{script}']"))
+            .replace("(./relay", "(/scenario/relay");
+        assert!(signature(&bench, name, &scenario).ends_with("could not be decided"), "{name}");
+    }
+}
+
+#[test]
+fn a_failure_that_naps_have_not_caused_keeps_its_signature() {
+    let bench = Bench::with_program("relay");
+    for (name, way, script) in [
+        ("during-job", "jobs", "sleep 5; exit 1"),
+        ("after-job", "jobs", "sleep 500; exit 1"),
+        ("crash", "jobs", "sleep 5; kill -SEGV $$"),
+        ("during-wait", "counting", "sleep 5; exit 1"),
+        ("after-wait", "counting", "sleep 100; exit 1"),
+        ("between-beats", "beat 5000", "sleep 100; exit 1"),
     ] {
         let client = format!(", {{ path: sh, args: [-c, '{script}'] }}");
-        let signature = signature(name, &daemon(way, "2 min", &client));
-        assert_eq!(signature.ends_with("could not be decided"), is_in_doubt, "{name}");
+        let signature = signature(&bench, name, &daemon(way, "10 min", &client));
+        assert!(!signature.ends_with("could not be decided"), "{name}");
     }
 }
 

@@ -55,8 +55,6 @@ pub struct Options {
     pub keeps_payloads: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
-    /// Makes it a masked run, in which no service can read an old line that would make it ready.
-    pub masks_old_signs: bool,
     /// The [`Echo`] is given all output as it is written.
     pub follows_output: bool,
     pub uses_cpuid_faulting: bool,

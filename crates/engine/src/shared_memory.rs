@@ -79,7 +79,6 @@ impl SharedMemory {
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
             shows_accesses: options.shows_accesses,
-            masks_old_signs: options.masks_old_signs,
             follows_output: options.follows_output,
             uses_fast_path: options.uses_fast_path,
             uses_cpuid_faulting: options.uses_cpuid_faulting,

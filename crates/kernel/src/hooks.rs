@@ -25,8 +25,8 @@ pub trait Hooks {
     fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool;
     /// The line that would make the caller's service ready, unless it is.
     fn awaited_line(&self) -> Option<&LineWatch>;
-    /// The caller has read such a line from an old log.
-    fn on_old_sign(&mut self);
+    /// The caller has read the sign of the service at `place` from a log, and may be waiting to show it.
+    fn on_old_sign(&mut self, place: u32, is_awaited: bool);
     /// The caller has put `bytes` into a pipe, after `offset` others. Only a host with logs says so.
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
     /// The same for what it takes out.

@@ -75,8 +75,6 @@ pub trait Platform {
     fn wants_payloads(&self) -> bool;
     /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
     fn wants_accesses(&self) -> bool;
-    /// Whether this is a masked run, in which no service can read an old line that would make it ready.
-    fn masks_old_signs(&self) -> bool;
 
     /// Lets the user see some output before the trace has it.
     fn echo(&self, at: Instant, process: u32, stream: Stream, text: &[u8]);

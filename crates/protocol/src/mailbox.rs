@@ -52,7 +52,6 @@ pub struct Setup {
     pub engine_pid: u32,
     pub keeps_payloads: bool,
     pub shows_accesses: bool,
-    pub masks_old_signs: bool,
     /// The worker is to be given each piece of [`crate::echo`] at once.
     pub follows_output: bool,
     pub uses_fast_path: bool,

@@ -45,7 +45,7 @@ pub use crate::cache::{user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;
-use crate::controls::{Launchers, Wrappers};
+use crate::controls::{Launchers, Simulate, Wrappers};
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 use crate::packing::Packer;
@@ -119,7 +119,6 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             shows_accesses: false,
-            masks_old_signs: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
@@ -288,21 +287,25 @@ impl<'a> Attempt<'a> {
             restarts.push("what had looked like a step leaves a daemon if no fault strikes".into());
         };
 
-        let masked = masked::is_needed(&draft.hosts).then(|| {
-            let options = tidelock_engine::Options { masks_old_signs: true, ..quiet };
-            simulate(&table, Detail::DigestOnly, Observers::default(), options)
-        });
-        let masked = masked.transpose()?.map(|(draft, ..)| draft.hosts.clone());
-        let watch = |at| watch.borrow_mut()(at);
-        let mut evidence = checks::Evidence {
-            scenario: self.scenario,
-            resolved: &self.resolved,
-            draft: &draft,
-            masked: masked.as_deref(),
-            watch: &mut || watch(summary.end),
-        };
         let as_run = World::new(&table).expect("the builder wrote it");
-        let verdict = verdict::judge(&mut evidence, Wrappers::new(as_run, &mut control))?;
+        let masked = masked::run(as_run, &draft.hosts, &mut control)?;
+        let watch = |at| watch.borrow_mut()(at);
+        let judge = |world: World<'_>, draft: &_, masked: &[_], control: &mut Simulate<'_>| {
+            let (scenario, resolved) = (self.scenario, &self.resolved);
+            let watch = &mut || watch(summary.end);
+            let mut evidence = checks::Evidence { scenario, resolved, draft, masked, watch };
+            verdict::judge(&mut evidence, Wrappers::new(world, control))
+        };
+        let mut verdict = judge(as_run, &draft, &masked, &mut control)?;
+        naps::excuse(as_run, &draft.hosts, self.scenario.checks(), &mut verdict, |table| {
+            let cpu_budget = quiet.cpu_budget.saturating_mul(naps::CONTROLS_COST);
+            let patient = tidelock_engine::Options { cpu_budget, ..quiet };
+            let mut control = |table: &[u8]| {
+                Ok(simulate(table, Detail::DigestOnly, Observers::default(), patient)?.0)
+            };
+            let world = World::new(table).expect("the builder wrote it");
+            judge(world, &control(table)?, &[], &mut control)
+        })?;
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
         let mut settings = recipe::attach(self.scenario, &draft)?;

@@ -1,27 +1,59 @@
 //! The masked run, which shows whether a service that has read an old line of readiness gets ready
 //! without it. `kernel/src/filesystem/log_signs.rs` says how it differs from the run itself.
 
-use tidelock_protocol::world::World;
+use std::collections::BTreeMap;
+
+use tidelock_protocol::Instant;
+use tidelock_protocol::world::{Masking, World};
 use tidelock_trace::{Failure, HostSummary};
 
+use crate::Result;
 use crate::checks::UNDECIDED;
+use crate::controls::Simulate;
 use crate::endings::{self, RunEnd};
 use crate::service::{self, Service};
 
-pub fn is_needed(hosts: &[HostSummary]) -> bool {
-    hosts.iter().any(|host| !host.old_signs.is_empty())
+pub struct Masked {
+    masking: Masking,
+    hosts: Vec<HostSummary>,
+}
+
+/// Those that the run with these `hosts` calls for.
+pub fn run(
+    world: World<'_>,
+    hosts: &[HostSummary],
+    simulate: &mut Simulate<'_>,
+) -> Result<Vec<Masked>> {
+    let is_needed = |masking: &_| hosts.iter().any(|host| !in_doubt(host, *masking).is_empty());
+    let needed = [Masking::Starting, Masking::All].into_iter().filter(is_needed);
+    let run = |masking| {
+        let draft = simulate(&world.with_plans(|_, plan| plan.masking = Some(masking)))?;
+        Ok(Masked { masking, hosts: draft.hosts.clone() })
+    };
+    needed.map(run).collect()
+}
+
+/// The places of the services about which such a run is asked, each with the time of the read.
+fn in_doubt(host: &HostSummary, masking: Masking) -> BTreeMap<u32, Instant> {
+    let is_ready_later = |&(place, at): &(u32, Instant)| {
+        host.processes.iter().any(|it| it.planned == place && it.ready_at > Some(at))
+    };
+    match masking {
+        Masking::Starting => host.old_signs.clone(),
+        Masking::All => host.read_signs.clone().into_iter().filter(is_ready_later).collect(),
+    }
 }
 
 /// A service that is ready in time in only one of the two runs is neither passed nor blamed.
 pub fn compare(
     world: World<'_>,
     hosts: &[HostSummary],
-    masked: &[HostSummary],
+    &Masked { masking, hosts: ref masked }: &Masked,
     failures: &mut Vec<Failure>,
 ) {
     let ends = [hosts, masked].map(|hosts| (hosts, RunEnd::of(world, hosts)));
     let readers = world.hosts().zip(hosts).flat_map(|(host, summary)| {
-        summary.old_signs.iter().map(move |(&place, &at)| (at, host, place))
+        in_doubt(summary, masking).into_iter().map(move |(place, at)| (at, host, place))
     });
     let differing = readers.filter_map(|(at, host, place)| {
         let planned = world.plan(host).processes.swap_remove(place as usize);
@@ -31,18 +63,23 @@ pub fn compare(
             service.starts.iter().any(|it| it.ready_at.is_some())
                 && endings::slow_recovery(&planned, &service, end, &calm_since).is_none()
         });
-        (is_in_time != is_so_masked).then_some((at, host, planned.path, is_in_time))
+        // Only the service's own read can have had its news taken for a copy.
+        let counts = is_in_time || masking == Masking::Starting;
+        (counts && is_in_time != is_so_masked).then_some((at, host, planned.path, is_in_time))
     });
     let Some((at, host, path, is_in_time)) = differing.min() else { return };
+    let signature = format!("whether {path} was ready{UNDECIDED}");
+    if failures.iter().any(|it| it.signature == signature) {
+        return;
+    }
     // All that followed may be for want of that service.
     failures.retain(|it| is_in_time || it.at_ns.is_some_and(|failed_at| failed_at < at));
-    let signature = format!("whether {path} was ready{UNDECIDED}");
     let why = match is_in_time {
         true => "it isn't ready in time if that line is masked, so it may only have copied it",
         false => "what it then wrote was taken for a copy, though it writes that unprompted too",
     };
     let text = format!(
-        "{signature}: on {} it read an old line that matches `prints`, and {why}; give its `ready` a port or a probe",
+        "{signature}: on {} an old line that matches its `prints` was read, and {why}; give its `ready` a port or a probe",
         world.name(host)
     );
     failures.push(Failure { host: None, at_ns: Some(at), text, signature });

@@ -16,7 +16,7 @@ use crate::cause::Causes;
 use crate::checks::{self, Evidence, is_about_input};
 use crate::controls::Wrappers;
 use crate::endings::RunEnd;
-use crate::{Result, endings, masked, naps, service};
+use crate::{Result, endings, masked, service};
 
 pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
@@ -56,8 +56,7 @@ pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<
             false => checks::evaluate(check, evidence, &mut verdict)?,
         }
     }
-    naps::excuse(world, hosts, scenario.checks(), run_end, &mut verdict.failures);
-    if let Some(masked) = evidence.masked {
+    for masked in evidence.masked {
         masked::compare(world, hosts, masked, &mut verdict.failures);
     }
     if let Some(host) = stopped_by {

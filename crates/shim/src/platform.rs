@@ -270,10 +270,6 @@ impl Platform for RealPlatform {
         doorbell::control_block().setup.shows_accesses
     }
 
-    fn masks_old_signs(&self) -> bool {
-        doorbell::control_block().setup.masks_old_signs
-    }
-
     fn echo(&self, at: Instant, process: u32, stream: Stream, text: &[u8]) {
         mailbox::echo(at, process, stream, text);
     }

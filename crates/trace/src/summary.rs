@@ -23,6 +23,8 @@ pub struct HostSummary {
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
     /// The places whose service has read an old line that is its sign of readiness, and when it first did.
     pub old_signs: BTreeMap<u32, Instant>,
+    /// The same for the reads of everybody but that service in its starts.
+    pub read_signs: BTreeMap<u32, Instant>,
     /// When faults were in force, but for those whose effect `states` shows. In order, and merged.
     pub faults_in_force: Vec<Range<Instant>>,
     /// What the times of faults count from, if the run decided that.
@@ -38,9 +40,8 @@ pub struct HostSummary {
     /// The living processes that have written some output.
     writers: BTreeSet<u32>,
     pub spinners: Vec<Spinner>,
-    /// By thread, those that go on, and then those that are over.
-    napping: BTreeMap<u32, Naps>,
-    napped: Vec<Naps>,
+    /// The loops whose naps may have made something late: since when, and the label of each one's process.
+    pub naps: Vec<(Instant, String)>,
     pub stop: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
@@ -106,16 +107,6 @@ pub struct Spinner {
     pub number: Option<u16>,
 }
 
-/// A time in which naps may have made something late.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Naps {
-    process: u32,
-    pub label: String,
-    pub since: Instant,
-    /// Never, if they go on or have held up a job.
-    pub until: Instant,
-}
-
 /// A named error.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stop {
@@ -164,10 +155,6 @@ impl HostSummary {
         self.programs.get(&id).map_or("process", String::as_str)
     }
 
-    pub fn naps(&self) -> impl Iterator<Item = &Naps> {
-        self.napped.iter().chain(self.napping.values())
-    }
-
     fn living(&mut self, id: u32) -> Option<&mut Process> {
         self.processes.iter_mut().rfind(|process| process.leader == id && process.end.is_none())
     }
@@ -181,6 +168,7 @@ impl HostSummary {
                 latest.into_iter().for_each(|it| _ = it.ready_at.get_or_insert(at))
             }
             Action::ReadsOldSign => _ = self.old_signs.entry(planned).or_insert(at),
+            Action::SignIsRead => _ = self.read_signs.entry(planned).or_insert(at),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
             Action::LeavesDaemon => latest.into_iter().for_each(|it| it.has_left_daemon = true),
             Action::MayHaveLostDaemon => {
@@ -230,8 +218,6 @@ impl HostSummary {
                 self.writers.insert(writer);
             }
             Event::ProcessEnded { process: id, status, backtrace } => {
-                let napping = self.napping.extract_if(.., |_, it| it.process == id);
-                self.napped.extend(napping.map(|(_, it)| Naps { until: at, ..it }));
                 let mut excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
                 if self.writers.remove(&id)
                     && matches!(status, Status::Exited(1..))
@@ -261,19 +247,7 @@ impl HostSummary {
             Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
             }
-            Event::Napping { process, thread } => {
-                let label = self.label(process);
-                self.napping.entry(thread).or_insert(Naps {
-                    process,
-                    label,
-                    since: at,
-                    until: Instant::NEVER,
-                });
-            }
-            Event::NapsEnded { thread, was_job } => {
-                let until = if was_job { Instant::NEVER } else { at };
-                self.napped.extend(self.napping.remove(&thread).map(|it| Naps { until, ..it }));
-            }
+            Event::Napping { process, .. } => self.naps.push((at, self.label(process))),
             Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),

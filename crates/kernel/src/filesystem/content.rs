@@ -90,6 +90,7 @@ impl Dentry {
     /// `may_write_shared` is for a shared mapping that is writable or could be made so.
     pub fn pages(&self, kernel: &mut Kernel, may_write_shared: bool) -> Result<Pages> {
         let file = self.regular().ok_or(Errno::ENODEV)?;
+        super::log_signs::on_mapping(kernel, self)?;
         if may_write_shared {
             file.prepare_change(kernel, WRITE_SEALS)?;
             disk::mapped(kernel, self);
@@ -306,7 +307,7 @@ impl Regular<'_> {
     }
 
     /// Makes a change that may move the end of the file, which mappings must follow.
-    fn edit(
+    pub(super) fn edit(
         self,
         kernel: &mut Kernel,
         change: impl FnOnce(&mut Kernel, &mut Image) -> Result<(), Errno>,

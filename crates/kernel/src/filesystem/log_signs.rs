@@ -4,19 +4,67 @@
 //! passes it on. [`Copies`](super::log_copies::Copies) guesses, so that the run can go on. The trace
 //! tells the verdict that a service has read one, and the verdict then asks a *masked run*, in which
 //! those lines are masked as they are read. There a service can get ready only by its own words.
+//!
+//! Whoever has read the line earlier may have kept it in any form, such as a compressed file. So that
+//! calls for a masked run too, in which nobody can read it.
 
-use tidelock_protocol::world::lifecycle::LineWatch;
+use tidelock_protocol::world::Masking;
+use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 
 use super::dentry::Dentry;
 use crate::prelude::*;
 
 /// How far a line is followed beyond either end of what is read.
 const CONTEXT_BYTES: u64 = 4096;
+const PIECE_BYTES: u64 = 64 << 10;
 const MASK: u8 = b'_';
 
-/// The caller is about to get `bytes`, which are at `offset` in a log of its service or a copy of one.
+/// The caller is about to get `bytes`, which are at `offset` in `file`.
 pub fn on_read(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &mut [u8]) {
-    let Some(sign) = kernel.awaited_line() else { return };
+    for (watch, place) in signs_in(kernel, file) {
+        look_for(kernel, (watch, place), file, offset, bytes);
+    }
+}
+
+/// The caller is about to map `file`, and can then read all of it with no call. So a masked run masks the
+/// file itself.
+pub fn on_mapping(kernel: &mut Kernel, file: &Dentry) -> Result<(), Errno> {
+    let Some(regular) = file.regular().filter(|_| !signs_in(kernel, file).is_empty()) else {
+        return Ok(());
+    };
+    let mut offset = 0;
+    while let Some(data) = regular.data_from(offset) {
+        let mut piece = vec![0; PIECE_BYTES.min(data.end - data.start) as usize];
+        let Ok(length @ 1..) = file.read_at(kernel.platform, data.start, &mut piece) else { break };
+        let mut masked = piece[..length].to_vec();
+        on_read(kernel, file, data.start, &mut masked);
+        if masked != piece[..length] {
+            regular.edit(kernel, |kernel, image| image.write(kernel, data.start, &masked))?;
+        }
+        offset = data.start + length as u64;
+    }
+    Ok(())
+}
+
+/// The signs that `file` may have, as a log or a copy of one: the index of each one's watch, and its service.
+fn signs_in(kernel: &Kernel, file: &Dentry) -> Vec<(usize, u32)> {
+    let watches = kernel.plan.watches.iter().enumerate().filter(|(_, it)| !it.reads_assertions);
+    let signs = watches.filter_map(|(index, watch)| match watch.meaning {
+        Meaning::Ready(place) => Some((index, place)),
+        _ => None,
+    });
+    signs.filter(|&(_, place)| kernel.filesystem.logs.is_past_of(place, file)).collect()
+}
+
+fn look_for(
+    kernel: &mut Kernel,
+    (watch, place): (usize, u32),
+    file: &Dentry,
+    offset: u64,
+    bytes: &mut [u8],
+) {
+    let sign = &kernel.plan.watches[watch];
+    let is_awaited = kernel.awaited_line().is_some_and(|it| it.meaning == sign.meaning);
     let before = offset.min(CONTEXT_BYTES) as usize;
     let mut text = vec![0; before + bytes.len() + CONTEXT_BYTES as usize];
     let Ok(length) = file.read_at(kernel.platform, offset - before as u64, &mut text) else {
@@ -24,15 +72,20 @@ pub fn on_read(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &mut [u8]
     };
     text.truncate(length);
     let (read, is_newline) = (before..before + bytes.len(), |byte: &u8| *byte == b'\n');
-    let Some(after) = text.get(read.end - 1..) else { return };
-    let end = after.iter().position(is_newline).map_or(length, |at| read.end - 1 + at);
+    let Some(in_text) = text.get_mut(read.clone()) else { return };
+    // Another service's sign may have been masked already.
+    in_text.copy_from_slice(bytes);
+    let last = read.end - 1;
+    let end = text[last..].iter().position(is_newline).map_or(length, |at| last + at);
     let start = text[..before].iter().rposition(is_newline).map_or(0, |at| at + 1);
     let mut signs = text[start..end].split_mut(is_newline).filter(|line| sign.matches(line));
-    if kernel.platform.masks_old_signs() {
-        signs.for_each(|line| mask(line, sign));
-        bytes.copy_from_slice(&text[read]);
-    } else if signs.next().is_some() {
-        kernel.on_old_sign();
+    match kernel.plan.masking {
+        None if signs.next().is_some() => kernel.on_old_sign(place, is_awaited),
+        Some(masking) if is_awaited || masking == Masking::All => {
+            signs.for_each(|line| mask(line, sign));
+            bytes.copy_from_slice(&text[read]);
+        }
+        _ => {}
     }
 }
 

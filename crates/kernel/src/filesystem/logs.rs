@@ -71,6 +71,10 @@ impl Logs {
         self.files.contains(&file.number)
     }
 
+    pub(super) fn is_past_of(&self, service: u32, file: &Dentry) -> bool {
+        self.copies.is_past_of(service, file.number, self.has(file))
+    }
+
     /// `bytes` are no news. If they end in half a line, it is like one that was cut: news may complete it.
     fn pass_over(&mut self, file: u64, offset: u64, bytes: &[u8]) {
         if bytes.is_empty() {
@@ -248,12 +252,9 @@ pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, byte
     if kernel.plan.logs.is_empty() || bytes.is_empty() {
         return;
     }
-    let (process, service) = (kernel.pid(), kernel.process().origin);
-    let is_log = kernel.filesystem.logs.has(file);
-    if kernel.filesystem.logs.copies.is_past_of(service, file.number, is_log) {
-        log_signs::on_read(kernel, file, offset, bytes);
-    }
-    let source = (Place::File(file.number), is_log);
+    log_signs::on_read(kernel, file, offset, bytes);
+    let process = kernel.pid();
+    let source = (Place::File(file.number), kernel.filesystem.logs.has(file));
     kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, offset == start);
 }
 

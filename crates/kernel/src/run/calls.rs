@@ -139,7 +139,6 @@ impl Kernel {
         if self.scheduler.get(self.tid()).is_some() {
             let call = call.interruptible_by(interruption, self.user.hash());
             self.scheduler.hold_all(&mut self.user, |file| self.files.retain(file));
-            self.end_idleness();
             self.scheduler.block(call, self.now, &mut self.timers, &mut self.waits);
         }
     }
@@ -193,7 +192,7 @@ impl Kernel {
                     let data = xxh3_64_with_seed(self.user.text(), hash);
                     self.consider_rest(Vain::Poll(data));
                 }
-                Some(false) => self.end_idleness(),
+                Some(false) => self.scheduler.end_idleness(),
                 None => {}
             }
         }

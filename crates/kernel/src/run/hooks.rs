@@ -40,8 +40,8 @@ impl Hooks for Kernel {
         supervisor::awaited_line(self)
     }
 
-    fn on_old_sign(&mut self) {
-        supervisor::on_old_sign(self);
+    fn on_old_sign(&mut self, place: u32, is_awaited: bool) {
+        supervisor::on_old_sign(self, place, is_awaited);
     }
 
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {

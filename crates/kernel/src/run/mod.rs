@@ -86,7 +86,7 @@ impl Kernel {
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Cycle { identity } => {
                 self.context().interrupt(registers);
-                self.end_idleness();
+                self.scheduler.end_idleness();
                 self.park(identity);
             }
             Trap::SliceOver { update } => self.preempt(registers, update),
@@ -147,7 +147,7 @@ impl Kernel {
                 self.settle_network();
             }
         }
-        self.end_idleness();
+        self.scheduler.end_idleness();
     }
 
     /// Runs the host, in the real process `here`, until the shim is needed.

@@ -7,6 +7,7 @@ use core::ops::Range;
 
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::record::{Event, Status};
+use tidelock_protocol::world::JOB_ROUNDS;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::platform::{Protection, Registers};
@@ -32,10 +33,9 @@ const SHARE_OF_WAIT: u64 = 256;
 const MIN_NAP: Span = Span::from_micros(25);
 const MAX_NAP: Span = Span::from_millis(100);
 /// A loop that may be a job, and has lasted this long, is put to a trial: its naps are short until it has
-/// made so many rounds. Each still buys enough time to keep a loop that computes within `cpu_budget`.
+/// made [`JOB_ROUNDS`]. Each still buys enough time to keep a loop that computes within `cpu_budget`.
 const TRIAL_AFTER: Span = Span::from_secs(64);
-const TRIAL_ROUNDS: u64 = 1 << 15;
-const TRIAL_NAP: Span = Span::from_millis(1);
+const TRIAL_NAP: Span = Span::from_millis(10);
 /// Until its loop has lasted this long, naps have cost a job no more than a busy machine might.
 const HARMLESS_WAIT: Span = Span::from_millis(100);
 
@@ -77,7 +77,7 @@ impl Kernel {
     pub(super) fn consider_rest(&mut self, vain: Vain) {
         if self.spaces.memory_here().is_counted {
             match vain {
-                Vain::Poll(_) => return self.end_idleness(),
+                Vain::Poll(_) => return self.scheduler.end_idleness(),
                 Vain::Instruction => self.add_work(EMULATED_WORK),
             }
         }
@@ -106,22 +106,21 @@ impl Kernel {
 
     /// How long the current thread naps, though it may be working.
     fn nap_without_proof(&mut self) -> Span {
-        if !self.context().has_outlasted_its_jobs() {
-            return Span::ZERO;
-        }
         let (now, process, thread) = (self.now, self.pid().0, self.tid().0);
         let idleness = self.context().idleness();
         let waited = now - idleness.repeating_since.unwrap_or(now);
-        let is_on_trial = waited >= TRIAL_AFTER && idleness.rounds < TRIAL_ROUNDS;
+        let may_be_job = waited >= HARMLESS_WAIT && idleness.rounds < JOB_ROUNDS;
         if waited >= HARMLESS_WAIT && !core::mem::replace(&mut idleness.is_reported, true) {
             self.record_event(Event::Napping { process, thread });
         }
-        if is_on_trial { TRIAL_NAP } else { MAX_NAP.min(waited / SHARE_OF_WAIT) }
-    }
-
-    #[inline]
-    pub(super) fn end_idleness(&mut self) {
-        self.scheduler.end_idleness(self.now, &mut self.recorder);
+        match &mut self.plan.skipped_naps {
+            Some((from, left @ 1..)) if may_be_job && now >= *from => {
+                *left -= 1;
+                Span::ZERO
+            }
+            _ if may_be_job && waited >= TRIAL_AFTER => TRIAL_NAP,
+            _ => MAX_NAP.min(waited / SHARE_OF_WAIT),
+        }
     }
 
     /// Whether the scenario expects the current process to run until it is stopped.

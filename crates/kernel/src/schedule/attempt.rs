@@ -170,6 +170,7 @@ impl Scheduler {
         }
         let timer = (deadline != Instant::NEVER).then(|| Self::wake_at(tid, deadline, timers));
         self.swap_held();
+        self.end_idleness();
         let mut channels = core::mem::take(&mut self.attempt.wanted);
         self.change(tid, |context| {
             let wait = &mut context.wait;

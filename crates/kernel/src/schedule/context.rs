@@ -37,8 +37,6 @@ pub struct ThreadContext {
     /// It has entered the kernel by no call of its own, perhaps inside a restartable sequence.
     pub(super) is_interrupted: bool,
     pub(super) idleness: Option<Box<Idleness>>,
-    /// A loop of so many rounds may well be a job, to judge by those that it has done.
-    pub(super) job_rounds: u64,
     pub(super) slowdown: Slowdown,
     pub(super) pace: CallPricing,
     pub parking: Parking,
@@ -91,7 +89,6 @@ impl ThreadContext {
             is_working: false,
             is_interrupted: false,
             idleness: None,
-            job_rounds: 0,
             slowdown: Slowdown::default(),
             pace: CallPricing::default(),
             parking: Parking::default(),

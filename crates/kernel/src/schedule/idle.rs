@@ -5,16 +5,12 @@
 //! If its rounds also compute, a simulated minute then takes hours. So a poller *naps* between two
 //! rounds. Any *disturbance* ends the nap at once: a timer, a packet, or a step of a thread that isn't
 //! idle itself. The poller is thus no later than if it had gone on polling.
-//!
-//! That is true only of a wait. A loop that ends with no disturbance was a *job*, and its thread may then
-//! make twice as many rounds in any loop before it is taken to be waiting.
 
 use syscalls::Sysno;
-use tidelock_protocol::record::{Event, Record, Returned};
+use tidelock_protocol::record::Returned;
 
 use super::{Call, Scheduler, ThreadContext};
 use crate::prelude::*;
-use crate::recorder::Recorder;
 use crate::timers::Timers;
 
 /// After a disturbance a loop makes a whole round, and at least this many calls, before it rests. It
@@ -97,11 +93,6 @@ impl ThreadContext {
         self.idleness.get_or_insert_default()
     }
 
-    /// Whether its loop has gone on for longer than it would as a job.
-    pub fn has_outlasted_its_jobs(&mut self) -> bool {
-        self.idleness().rounds > self.job_rounds
-    }
-
     pub(super) fn is_idle(&self) -> bool {
         self.idleness.as_ref().is_some_and(|it| it.repeating_since.is_some())
     }
@@ -151,25 +142,10 @@ impl Scheduler {
 
     /// The current thread has done something else than wait.
     #[inline]
-    pub fn end_idleness(&mut self, now: Instant, recorder: &mut Recorder) {
-        if let Some(idleness) = self.get_mut(self.tid()).and_then(|it| it.idleness.take()) {
-            self.leave_loop(&idleness, now, recorder);
+    pub fn end_idleness(&mut self) {
+        if self.get_mut(self.tid()).is_some_and(|it| it.idleness.take().is_some()) {
+            self.disturb();
         }
-    }
-
-    #[cold]
-    fn leave_loop(&mut self, idleness: &Idleness, now: Instant, recorder: &mut Recorder) {
-        let Quiet { disturbances, landmarks, .. } = idleness.quiet;
-        let was_job = disturbances == self.disturbances && landmarks > 1;
-        if was_job {
-            let allowed = &mut self.current().job_rounds;
-            *allowed = (2 * landmarks).max(*allowed);
-        }
-        if idleness.is_reported {
-            recorder
-                .record(now, &Record::Event(Event::NapsEnded { thread: self.tid().0, was_job }));
-        }
-        self.disturb();
     }
 
     /// Something has happened that an idle thread may be waiting for.

@@ -301,7 +301,7 @@ impl Scheduler {
         now: Instant,
         recorder: &mut Recorder,
     ) -> Instant {
-        self.end_idleness(now, recorder);
+        self.end_idleness();
         self.charge_by(call, now, recorder, CallPricing::charge_clock_read)
     }
 

@@ -16,6 +16,8 @@ pub struct Progress {
     was_ever_ready: bool,
     /// In this start.
     has_read_old_sign: bool,
+    /// By anybody else than itself in a start.
+    was_sign_read: bool,
     probe: Probing,
 }
 
@@ -109,10 +111,14 @@ pub fn awaited_line(kernel: &Kernel) -> Option<&LineWatch> {
     watches.find(|watch| watch.meaning == Meaning::Ready(place))
 }
 
-pub fn on_old_sign(kernel: &mut Kernel) {
-    let (pid, place) = (kernel.pid(), kernel.process().origin);
-    if !core::mem::replace(&mut progress(kernel, place).has_read_old_sign, true) {
-        service::record(kernel, place, Some(pid), Action::ReadsOldSign);
+pub fn on_old_sign(kernel: &mut Kernel, place: u32, is_awaited: bool) {
+    let (pid, progress) = (kernel.pid(), progress(kernel, place));
+    let (is_known, action) = match is_awaited {
+        true => (&mut progress.has_read_old_sign, Action::ReadsOldSign),
+        false => (&mut progress.was_sign_read, Action::SignIsRead),
+    };
+    if !core::mem::replace(is_known, true) {
+        service::record(kernel, place, Some(pid), action);
     }
 }
 

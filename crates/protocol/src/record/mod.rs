@@ -277,11 +277,6 @@ pub enum Event<'a> {
         process: u32,
         thread: u32,
     },
-    /// That thread has left its loop. If it did so with no input, it was working.
-    NapsEnded {
-        thread: u32,
-        was_job: bool,
-    },
     /// A process of the scenario is about to exit with an error. The `hash` is of its innermost frames,
     /// and of the command that it has just run.
     ExitSite {

@@ -25,6 +25,8 @@ pub enum Action {
     FailsUnseen,
     /// While it is not ready, it reads a line of an old log that would be its sign if it wrote that.
     ReadsOldSign,
+    /// For the first time, such a line is read while it is ready, or by another service.
+    SignIsRead,
     /// The process that the scenario started ends as expected, and leaves descendants running.
     LeavesDaemon,
     /// It ends as expected and leaves none, but has lost one after an error from a fault of the disk.
@@ -102,6 +104,7 @@ impl fmt::Display for Action {
             Self::Enters(State::Failed) => "has failed",
             Self::ShowsSign => "shows its sign of readiness",
             Self::ReadsOldSign => "reads an old sign of readiness",
+            Self::SignIsRead => "has its sign of readiness read from a log",
             Self::TakesOver => "hands over to this successor",
             Self::EndedByFault => "ends because of a fault",
             Self::GaveUp => "gives up after an error of the disk",

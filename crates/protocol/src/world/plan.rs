@@ -62,12 +62,28 @@ pub struct HostPlan {
     /// The barriers of which this host is the collector.
     pub collections: Vec<Collection>,
     pub watches: Vec<LineWatch>,
+    /// Only in a masked run.
+    pub masking: Option<Masking>,
+    /// Only in a control: from when naps are left out of loops that may be jobs, and how many.
+    pub skipped_naps: Option<(Instant, u64)>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
     /// Only in a control: processes, each with the time of its exit, whose status is changed to 0.
     pub forced_successes: Vec<(u32, Instant)>,
     /// Only in a control: a process that seems to its parent to run on after this time of its exit.
     pub withheld_exit: Option<(u32, Instant)>,
+}
+
+/// A loop that polls is taken to be a wait once it has made so many rounds.
+pub const JOB_ROUNDS: u64 = 1 << 15;
+
+/// From whom a masked run hides the lines in a service's logs that would make it ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Masking {
+    /// From that service, while it is not ready.
+    Starting,
+    /// From everybody, so that no copy in any form can have them.
+    All,
 }
 
 /// Something that is laid over the host's root before anything runs.

@@ -15,7 +15,7 @@ use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
 use tidelock_trace::summary::{End, Excuse};
-use tidelock_trace::{Draft, Failure, HostSummary, Verdict};
+use tidelock_trace::{Draft, Failure, Verdict};
 
 use self::lines::Line;
 use crate::Result;
@@ -38,8 +38,8 @@ pub struct Evidence<'a> {
     pub scenario: &'a Scenario,
     pub resolved: &'a Resolved,
     pub draft: &'a Draft,
-    /// The hosts of the [masked run](crate::masked), if one was needed.
-    pub masked: Option<&'a [HostSummary]>,
+    /// The [masked runs](crate::masked) that were needed.
+    pub masked: &'a [crate::masked::Masked],
     /// Asked now and then whether to go on.
     pub watch: &'a mut dyn FnMut() -> ControlFlow<()>,
 }

@@ -128,9 +128,6 @@ impl Line<'_> {
             Event::Napping { process, thread } => {
                 write!(f, "{} --- naps between its polls ---", ProcessAndThread(process, thread))
             }
-            Event::NapsEnded { thread, was_job } => {
-                write!(f, "[{thread}] --- its {} is over ---", if was_job { "job" } else { "wait" })
-            }
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")
             }

@@ -137,7 +137,6 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::LastWords { .. }
             | Event::OutlivedTraceback { .. }
             | Event::LogUnopened { .. }
-            | Event::NapsEnded { .. }
             | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )

@@ -227,10 +227,6 @@ impl Platform for Machine {
         false
     }
 
-    fn masks_old_signs(&self) -> bool {
-        false
-    }
-
     fn wants_accesses(&self) -> bool {
         false
     }

@@ -11,3 +11,4 @@ still failed with the first bug fixed, though the original then passed.
 **Test.** `another_bug_that_ends_alike_does_not_stand_in_for_the_first` in `shrink.rs`.
 
 **Cost.** One more record, and a walk of the stack, when a process of the scenario exits with an error. A bug that shows in several ways may shrink less far.
+The corpus's `ladder` prints its state in letters, so its seed 21 now shrinks to three faults in 179 tries, where it went to two in 117.

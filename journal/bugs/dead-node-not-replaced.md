@@ -7,8 +7,8 @@ hold the same bytes in both. Any rule that lets them serve in the first denies a
 **No data is lost by it.** The way out that needs no `--trust-disk` is to start the dead node anywhere with its address and an empty folder, which says that its
 disk is gone. The others then go on with all that survives. `one_node_is_killed_paused_rolled_back_and_emptied` in `tests/tests/gate.rs` does that.
 
-**On more nodes a restart [no longer waits](restart-waits-for-dead.md),** if the store has served since the death. It still does if the two went down
-together, or if the dead one was releasing the pools or comparing its logs. In the first case a third copy that has peered alone could vouch, which has not been built.
+**On more nodes a restart [no longer waits](restart-waits-for-dead.md),** if each placement group has a copy on a node that stayed, and missed no write. Otherwise
+the two histories above apply. It also waits if the dead one was releasing the pools or comparing its logs: it may be only paused, and go on with that.
 
 **Tried: to let Ceph make the copies elsewhere.** We gave the gate's model a fourth OSD that takes the place of one that is away, and it denies a write in six steps
 (`copies_that_move_defeat_the_hold`). A hold means "three copies must be up", which takes in the one fresh copy only while the three stay where they

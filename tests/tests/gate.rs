@@ -61,7 +61,9 @@ fn a_lagging_node_and_a_rolled_back_one_learn_from_the_third() {
 fn stale_nodes_and_the_only_fresh_one_are_silent_in_turn_while_they_compare_their_disks() {
     /// Long enough for a silent node to be given up, and for the others to go on if they would.
     const OUTAGE: Duration = Duration::from_secs(25);
-    let (mut store, fresh, stale) = (Rig::start(5), [2], [1, 3]);
+    let mut store = Rig::start(5);
+    let [lagging, fresh, forgetful] = store.holders_of_a_group();
+    let (fresh, stale) = ([fresh], [lagging, forgetful]);
     store.back_up(stale[1]);
     store.kill(stale[0]);
     // Only one object in ten lies on these three nodes.
@@ -115,7 +117,8 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
 /// The node that is away comes back without passing the gate, and must find the other caught up.
 #[test]
 fn one_of_five_returns_with_an_old_disk_while_another_is_away() {
-    let (mut store, away, fresh, returning) = (Rig::start(5), 1, 2, 3);
+    let mut store = Rig::start(5);
+    let [away, fresh, returning] = store.holders_of_a_group();
     store.back_up(returning);
     store.node(away).pause().unwrap();
     // Only one object in ten lies on these three nodes.
@@ -133,10 +136,72 @@ fn one_of_five_returns_with_an_old_disk_while_another_is_away() {
     store.check();
 }
 
+/// The other is paused, so it comes back without passing the gate.
+#[test]
+fn one_of_two_that_went_down_together_returns_alone_with_an_old_disk() {
+    let mut store = Rig::start(5);
+    let [away, fresh, returning] = store.holders_of_a_group();
+    store.back_up(returning);
+    (0..5).for_each(|_| store.write_more());
+    store.node(away).pause().unwrap();
+    store.roll_back(returning);
+    store.start_node(returning);
+    eventually("it serves", || store.stage(returning) == Stage::Serving);
+    (0..5).for_each(|_| store.write_more());
+    store.clients.check_through(returning);
+
+    store.node(fresh).pause().unwrap();
+    store.node(away).resume().unwrap();
+    thread::sleep(Duration::from_secs(25));
+    store.node(fresh).resume().unwrap();
+    store.check();
+}
+
+/// The empty disk is copied afresh, as in any store that is not new, and must not vouch for the laggard.
+#[test]
+fn an_empty_disk_that_is_still_being_filled_does_not_serve_with_a_lagging_one() {
+    let mut store = Rig::start(5);
+    let [away, fresh, returning] = store.holders_of_a_group();
+    store.keep_short_logs();
+    store.node(away).pause().unwrap();
+    (0..5).for_each(|_| store.write_more());
+    store.ceph(0, "osd set nobackfill");
+    store.kill(returning);
+    fs::remove_dir_all(store.cluster.disk(Server::Store(returning))).unwrap();
+    store.start_node(returning);
+    eventually("it has caught up", || store.stage(returning) >= Stage::CaughtUp);
+    let needs_two = || !store.ceph(0, "osd dump").contains("min_size 3");
+    eventually("the pools are released", needs_two);
+
+    store.node(fresh).pause().unwrap();
+    store.node(away).resume().unwrap();
+    store.ceph(0, "osd unset nobackfill");
+    thread::sleep(Duration::from_secs(25));
+    store.node(fresh).resume().unwrap();
+    store.check();
+}
+
+/// A node of an older version posts no notices, so its silence promises nothing.
+#[test]
+fn one_of_five_waits_for_a_silent_one_that_never_said_that_it_posts_notices() {
+    let (mut store, away, returning) = (Rig::start(5), 1, 3);
+    store.ceph(0, &format!("config-key rm tidelock/posts-notices/{away}"));
+    store.node(away).pause().unwrap();
+    (0..5).for_each(|_| store.write_more());
+    store.kill(returning);
+    store.start_node(returning);
+    eventually("it is at the gate", || store.stage(returning) >= Stage::OsdAtGate);
+    thread::sleep(Duration::from_secs(20));
+    assert_eq!(store.stage(returning), Stage::OsdAtGate);
+    store.node(away).resume().unwrap();
+    store.check();
+}
+
 /// Only the dead node has what was written while the third was paused.
 #[test]
 fn one_of_five_waits_for_a_dead_one_that_may_have_the_only_copy() {
-    let (mut store, dead, lagging, returning) = (Rig::start(5), 1, 2, 3);
+    let mut store = Rig::start(5);
+    let [dead, lagging, returning] = store.holders_of_a_group();
     store.back_up(returning);
     store.node(lagging).pause().unwrap();
     (0..5).for_each(|_| store.write_more());
@@ -497,6 +562,20 @@ impl Rig {
         let mut command = Command::new(program);
         command.args(["-c", "ceph.conf"]).args(words.split(' '));
         execute(command.current_dir(self.cluster.disk(Server::Store(node)))).expect(0).stdout
+    }
+
+    /// Of five nodes, there are three that share no placement group, and which they are is chance.
+    fn holders_of_a_group(&self) -> [usize; 3] {
+        let said = self.ceph(0, "osd map default.rgw.buckets.data any --format json");
+        let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+        serde_json::from_value(said["up"].clone()).unwrap()
+    }
+
+    /// An OSD that has missed more than the logs hold is filled from scratch.
+    fn keep_short_logs(&self) {
+        for option in ["osd_min_pg_log_entries", "osd_max_pg_log_entries", "osd_pg_log_trim_min"] {
+            self.ceph(0, &format!("config set osd {option} 1"));
+        }
     }
 
     /// As a node would that decided to release the pools long ago, and then stalled.

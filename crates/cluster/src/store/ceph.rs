@@ -47,7 +47,8 @@ pub struct OsdMap {
 pub struct Osd {
     pub osd: usize,
     pub up: u8,
-    /// The epoch in which it was last marked down.
+    /// The epochs in which it was last marked up, and down.
+    pub up_from: u64,
     pub down_at: u64,
 }
 
@@ -68,26 +69,19 @@ pub struct GroupQuery {
     pub acting_recovery_backfill: Vec<String>,
     /// The OSDs that should have a copy, and are up.
     pub up: Vec<usize>,
-    pub info: GroupInfo,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct GroupInfo {
-    pub history: GroupHistory,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct GroupHistory {
-    pub last_epoch_started: u64,
 }
 
 impl OsdMap {
     pub fn has(&self, index: usize) -> bool {
-        self.osds.iter().any(|it| it.osd == index)
+        self.osd(index).is_some()
+    }
+
+    pub fn osd(&self, index: usize) -> Option<&Osd> {
+        self.osds.iter().find(|it| it.osd == index)
     }
 
     pub fn is_up(&self, index: usize) -> bool {
-        self.osds.iter().any(|it| it.osd == index && it.up == 1)
+        self.osd(index).is_some_and(|it| it.up == 1)
     }
 
     pub fn all_pools_need(&self, min_size: u64) -> bool {

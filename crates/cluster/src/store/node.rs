@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use tidelock_untrusted::{Directory, private};
 
-use super::ceph::{Ceph, Freshness, OsdMap};
+use super::ceph::{Ceph, Freshness};
 use super::configuration::{self, GATEWAY};
+use super::gate::StandIns;
 use super::health::Condition;
-use super::notices::Notice;
+use super::notices::{self, Notice};
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
@@ -218,6 +219,20 @@ impl Node {
         if !self.insist(Ceph::osd_map)?.has(index) {
             self.insist(|ceph| ceph.run(&format!("ceph osd new {uuid} {index}")))?;
         }
+        self.insist(|ceph| notices::promise(ceph, index))?;
+        while !self.catch_up()? {
+            self.daemons.pop();
+        }
+        self.enter(Stage::CaughtUp);
+        // Nobody needs to look for successors any more.
+        self.successors.of_osd = Arc::default();
+        self.insist(|ceph| Notice::Peering.withdraw(ceph, index))?;
+        self.wait_until(|node| node.ceph.osd_epoch().is_some())
+    }
+
+    /// Starts the OSD. Returns false if that must be stopped, and be taken through the gate again.
+    fn catch_up(&mut self) -> io::Result<bool> {
+        let (index, mut stand_ins) = (self.index, StandIns::default());
         // While its last run counts as up, the monitors don't believe how full the OSD says it is.
         self.insist(|ceph| ceph.run(&format!("ceph osd down {index}")))?;
         let give_up = Instant::now() + SUPERSEDING_TIME;
@@ -236,7 +251,8 @@ impl Node {
                 // To hold the pools in vain would stall the groups that still serve.
                 node.is_exempt()
                     || hold::is_promised(&nodes, &node.ceph, &notice)
-                        && (!nodes.contains(&None) || node.finds(gate::has_no_need_of_the_absent))
+                        && (!nodes.contains(&None)
+                            || node.find_stand_ins().map(|found| stand_ins = found).is_some())
             })?;
         }
         let must_peer = !self.is_exempt();
@@ -245,18 +261,23 @@ impl Node {
             self.insist(hold::take)?;
         }
         self.daemons.push(self.ceph.start("ceph-osd", &format!("-i {index}"))?);
-        self.wait_until(|node| {
-            !must_peer
-                || match node.plan.statuses().contains(&None) {
-                    true => node.finds(gate::has_peered_without_the_absent),
-                    false => gate::have_peered(&node.plan.views(Question::Daemons)),
+        if !must_peer {
+            return Ok(true);
+        }
+        loop {
+            let views = self.plan.views(Question::Daemons);
+            if gate::have_peered(&views) {
+                return Ok(true);
+            } else if self.plan.statuses().contains(&None)
+                && let Ok(map) = self.ceph.osd_map()
+            {
+                let has_peered = stand_ins.have_peered_with(index, &views, &map);
+                if has_peered || stand_ins.are_outdated(index, &map) {
+                    return Ok(has_peered);
                 }
-        })?;
-        self.enter(Stage::CaughtUp);
-        // Nobody needs to look for successors any more.
-        self.successors.of_osd = Arc::default();
-        self.insist(|ceph| Notice::Peering.withdraw(ceph, index))?;
-        self.wait_until(|node| node.ceph.osd_epoch().is_some())
+            }
+            self.rest()?;
+        }
     }
 
     /// The first node sets a new store up, and the others wait for that.
@@ -301,9 +322,9 @@ impl Node {
         Ok(())
     }
 
-    fn finds(&self, rule: fn(usize, &[Option<View>], &OsdMap) -> bool) -> bool {
+    fn find_stand_ins(&self) -> Option<StandIns> {
         let views = self.plan.views(Question::Daemons);
-        self.ceph.osd_map().is_ok_and(|map| rule(self.index, &views, &map))
+        StandIns::find(self.index, &views, &self.ceph.osd_map().ok()?)
     }
 
     /// Whether it may start its OSD whatever the other nodes do from now on.

@@ -21,6 +21,15 @@ pub struct Posted(String);
 
 pub struct Notices(Vec<String>);
 
+/// Says for good that the node posts notices, which one of an older version doesn't.
+pub fn promise(ceph: &Ceph, node: usize) -> io::Result<()> {
+    ceph.run(&format!("ceph config-key set {} yes", promise_of(node))).map(drop)
+}
+
+fn promise_of(node: usize) -> String {
+    format!("tidelock/posts-notices/{node}")
+}
+
 impl Notice {
     pub fn post(self, ceph: &Ceph, node: usize) -> io::Result<Posted> {
         let key = self.prefix(node) + &secret()?;
@@ -52,8 +61,9 @@ impl Notices {
         ceph.keys().map(Self)
     }
 
+    /// A node that has made no [`promise`] may be doing anything.
     pub fn has(&self, notice: Notice, node: usize) -> bool {
-        self.of(notice, node).next().is_some()
+        self.of(notice, node).next().is_some() || !self.0.contains(&promise_of(node))
     }
 
     fn of(&self, notice: Notice, node: usize) -> impl Iterator<Item = &String> {

@@ -39,8 +39,6 @@ pub struct Group {
     pub is_clean: bool,
     /// The OSDs that have compared their logs.
     pub members: Vec<usize>,
-    /// The epoch in which it last began to serve. To peer with too few copies doesn't count.
-    pub last_started: u64,
 }
 
 impl View {
@@ -89,7 +87,6 @@ impl Group {
         let (is_active, is_clean) = (is("active"), is("active") && is("clean") && has_all);
         let has_peered =
             (is_active || is("peered")) && query.up.iter().all(|it| members.contains(it));
-        let last_started = query.info.history.last_epoch_started;
-        has_peered.then_some(Self { is_active, is_clean, members, last_started })
+        has_peered.then_some(Self { is_active, is_clean, members })
     }
 }

@@ -5,7 +5,7 @@
 //! every node answered after this one started, by index, with `None` for one that is silent.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::ceph::OsdMap;
 use super::configuration::COPIES;
@@ -84,31 +84,66 @@ fn holds_of_every_group<'a>(
         && all.iter().all(|it| it.epoch == all[0].epoch && it.all_are(&all, &is_so))
 }
 
-/// Whether the OSDs that are down by `map`, other than this one, have confirmed nothing that the rest
-/// lack. That is so if each placement group has all its copies up, or else has served since the last of
-/// them went down, and has a member that has caught up. Of three copies, that member and at most one
-/// other have then confirmed every write since.
-pub fn has_no_need_of_the_absent(me: usize, views: &[Option<View>], map: &OsdMap) -> bool {
-    let absent = map.osds.iter().filter(|it| it.osd != me && it.up == 0);
-    let last_departure = absent.map(|it| it.down_at).max().unwrap_or(u64::MAX);
-    let is_witness = |&node: &usize| {
-        node != me && by_map(views, node, map).is_some_and(|(stage, _)| stage >= Stage::CaughtUp)
-    };
-    let is_complete = |group: &Group| {
-        group.members.len() as u64 == COPIES
-            || group.last_started >= last_departure && group.members.iter().any(is_witness)
-    };
-    let said = (0..views.len()).filter_map(|node| by_map(views, node, map));
-    let groups = said.flat_map(|(_, copies)| &copies.groups);
-    let complete = groups.filter(|(_, group)| group.as_ref().is_some_and(is_complete));
-    // Nobody may know of a group whose only copy that is up is on an empty disk, so they are counted.
-    let count: usize = map.pools.iter().map(|pool| pool.pg_num).sum();
-    count > 0 && complete.map(|(id, _)| id).collect::<BTreeSet<_>>().len() == count
+/// The OSDs that stand in for the absent: for each placement group, its primary at a time when it had
+/// peered among OSDs that had all caught up. Ceph lets a group peer only if it has heard from one of
+/// those that served it last, so that primary knows every write that was confirmed until then.
+///
+/// No other member will do, as it may still be being filled. Ceph then prefers any whole disk, however old.
+#[derive(Debug, Default)]
+pub struct StandIns {
+    epoch: u64,
+    by_group: BTreeMap<String, usize>,
 }
 
-/// Whether this OSD has compared its logs with peers that stand in for the absent.
-pub fn has_peered_without_the_absent(me: usize, views: &[Option<View>], map: &OsdMap) -> bool {
-    map.is_up(me) && by_map(views, me, map).is_some() && has_no_need_of_the_absent(me, views, map)
+impl StandIns {
+    /// Before this node's OSD starts. Each group must have one, or all its copies.
+    pub fn find(me: usize, views: &[Option<View>], map: &OsdMap) -> Option<Self> {
+        let has_caught_up = |&node: &usize| {
+            node != me && by_map(views, node, map).is_some_and(|it| it.0 >= Stage::CaughtUp)
+        };
+        let sound = groups(views, map).filter(|it| it.2.members.iter().all(has_caught_up));
+        let by_group = sound.map(|(primary, id, _)| (id.clone(), primary)).collect();
+        let found = Self { epoch: map.epoch, by_group };
+        found.cover_all(views, map).then_some(found)
+    }
+
+    /// Whether this OSD has compared its logs with them.
+    pub fn have_peered_with(&self, me: usize, views: &[Option<View>], map: &OsdMap) -> bool {
+        map.is_up(me)
+            && by_map(views, me, map).is_some()
+            && !self.are_outdated(me, map)
+            && self.cover_all(views, map)
+    }
+
+    /// Whether this OSD has been up since they were found, in what may have been an earlier run. Or
+    /// whether one of them has come up since, perhaps with another disk.
+    pub fn are_outdated(&self, me: usize, map: &OsdMap) -> bool {
+        self.by_group.values().any(|&node| {
+            let osds = map.osd(me).zip(map.osd(node));
+            osds.is_none_or(|(ours, theirs)| ours.down_at.max(theirs.up_from) > self.epoch)
+        })
+    }
+
+    fn cover_all(&self, views: &[Option<View>], map: &OsdMap) -> bool {
+        let covered = groups(views, map).filter(|(_, id, group)| {
+            group.members.len() as u64 == COPIES
+                || self.by_group.get(*id).is_some_and(|it| group.members.contains(it))
+        });
+        // Nobody may know of a group whose only copy that is up is on an empty disk, so they are counted.
+        let count: usize = map.pools.iter().map(|pool| pool.pg_num).sum();
+        count > 0 && covered.map(|(_, id, _)| id).collect::<BTreeSet<_>>().len() == count
+    }
+}
+
+/// The groups that have peered by exactly that map, each with its primary and its ID.
+fn groups<'a>(
+    views: &'a [Option<View>],
+    map: &OsdMap,
+) -> impl Iterator<Item = (usize, &'a String, &'a Group)> {
+    let said = (0..views.len()).filter_map(|node| Some((node, by_map(views, node, map)?.1)));
+    said.flat_map(|(node, copies)| {
+        copies.groups.iter().filter_map(move |(id, group)| Some((node, id, group.as_ref()?)))
+    })
 }
 
 /// What a node says, if its OSD is up and has exactly that map.

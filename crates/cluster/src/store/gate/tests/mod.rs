@@ -150,12 +150,8 @@ fn an_osd_waits_for_all_others_and_the_pools_wait_for_it() {
 
 /// Node 0 is the primary of the one group.
 fn views(is_active: bool, members: &[usize]) -> Vec<Option<View>> {
-    let group = Group {
-        is_active,
-        is_clean: is_active && members.len() == 3,
-        members: members.into(),
-        last_started: 5,
-    };
+    let group =
+        Group { is_active, is_clean: is_active && members.len() == 3, members: members.into() };
     let view = |group| {
         let copies = Some(Copies { epoch: 9, groups: [("1.0".to_owned(), group)].into() });
         voting(4, &[0, 1, 2]).map(|view| View { copies, has_gateway: true, ..view })
@@ -167,12 +163,11 @@ fn copies(view: &mut Option<View>) -> &mut Copies {
     view.as_mut().unwrap().copies.as_mut().unwrap()
 }
 
-/// Each OSD is up, or has been down since the epoch that is given.
-fn map(epoch: u64, groups: usize, down_at: impl Iterator<Item = Option<u64>>) -> OsdMap {
-    let osd =
-        |(osd, at): (_, Option<_>)| Osd { osd, up: at.is_none().into(), down_at: at.unwrap_or(0) };
+/// Every OSD is up, since the epoch that is given, and was marked down just before.
+fn map(epoch: u64, groups: usize, up_from: impl Iterator<Item = u64>) -> OsdMap {
+    let osd = |(osd, up_from)| Osd { osd, up: 1, up_from, down_at: up_from - 1 };
     let pools = vec![Pool { pool_name: "pool".into(), min_size: 3, pg_num: groups }];
-    OsdMap { epoch, osds: down_at.enumerate().map(osd).collect(), pools }
+    OsdMap { epoch, osds: up_from.enumerate().map(osd).collect(), pools }
 }
 
 fn elect_again(view: &mut Option<View>) {
@@ -202,19 +197,36 @@ fn peering_takes_every_copy() {
 }
 
 #[test]
-fn a_peer_stands_in_for_an_absent_osd_only_if_every_group_has_served_since_that_left() {
-    let with = |epoch, groups, down_at, change: fn(&mut Vec<Option<View>>)| {
-        let mut views = views(false, &[0, 1]);
-        views[2] = None;
+fn a_primary_stands_in_for_an_absent_osd_only_if_it_has_peered_among_those_that_have_caught_up() {
+    let finds = |epoch, groups, members: &[usize], change: fn(&mut Vec<Option<View>>)| {
+        let mut views = views(false, members);
         change(&mut views);
-        let map = map(epoch, groups, [None, None, Some(down_at)].into_iter());
-        has_peered_without_the_absent(1, &views, &map)
+        StandIns::find(1, &views, &map(epoch, groups, [1; 3].into_iter())).is_some()
     };
-    assert!(with(9, 1, 5, |_| ()));
-    assert!(!with(9, 1, 6, |_| ()) && !with(10, 1, 5, |_| ()) && !with(9, 2, 5, |_| ()));
-    assert!(!with(9, 0, 5, |views| copies(&mut views[0]).groups.clear()));
-    assert!(!with(9, 1, 5, |views| copies(&mut views[1]).epoch += 1));
-    assert!(!with(9, 1, 5, |views| views[0].as_mut().unwrap().status.stage = Stage::OsdPeering));
+    assert!(finds(9, 1, &[0], |views| views[2] = None) && finds(9, 1, &[0, 2], |_| ()));
+    assert!(!finds(10, 1, &[0], |_| ()) && !finds(9, 2, &[0], |_| ()));
+    assert!(!finds(9, 0, &[0], |views| copies(&mut views[0]).groups.clear()));
+    assert!(!finds(9, 1, &[0, 1], |_| ()) && !finds(9, 1, &[0, 2], |views| views[2] = None));
+    assert!(!finds(9, 1, &[0], |views| {
+        views[0].as_mut().unwrap().status.stage = Stage::OsdPeering;
+    }));
+}
+
+#[test]
+fn an_osd_must_peer_with_the_same_run_of_the_primary_that_was_found_after_its_own_last_run() {
+    let found = StandIns::find(1, &views(false, &[0, 2]), &map(9, 1, [1; 3].into_iter())).unwrap();
+    let has_peered = |members: &[usize], up_from: [u64; 3], epochs: [u64; 3]| {
+        let mut views = views(false, members);
+        views.iter_mut().zip(epochs).for_each(|(view, epoch)| copies(view).epoch = epoch);
+        found.have_peered_with(1, &views, &map(12, 1, up_from.into_iter()))
+    };
+    assert!(has_peered(&[0, 1], [9, 10, 1], [12; 3]));
+    assert!(!has_peered(&[1, 2], [9, 10, 1], [12; 3]));
+    assert!(
+        !has_peered(&[0, 1], [10, 10, 1], [12; 3]) && !has_peered(&[0, 1], [9, 11, 1], [12; 3])
+    );
+    assert!(!has_peered(&[0, 1], [9, 10, 1], [12, 13, 12]));
+    assert!(!has_peered(&[0, 1], [9, 10, 1], [11, 12, 12]));
 }
 
 #[test]

@@ -14,4 +14,4 @@ backgrounds, black, white, grey and colours by number.
 **Cost.** Those styles are lost for gdb too. A program that is started from gdb must take its controls from the description, so a progress bar doesn't
 redraw in place. It takes `infocmp` and `tic`, and without them gdb gets a pipe, with a notice.
 
-**What is left.** In the TUI, a name [can write over its own line](symbol-overwrites-line.md).
+In the TUI, a name [could still write over its own line](symbol-overwrites-line.md).

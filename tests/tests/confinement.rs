@@ -488,6 +488,24 @@ fn no_symbol_draws_on_the_terminal_but_a_line_can_be_edited() {
 }
 
 #[test]
+fn no_symbol_writes_over_its_line_in_the_tui() {
+    let bench = Bench::default();
+    bench.write("p.c", "void XXXXXXXXXXX(void) {} int main(void) { XXXXXXXXXXX(); }");
+    let build = r"cc -g p.c -o p && rm p.c && LC_ALL=C sed -i 's/X\{11\}/XYZ\rYZX\x08ZXY/g' p";
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    bench.run(&alone("./p", ""), "run", "").expect(0);
+
+    let debug = format!("{} debug run --host host -- -nx", binary("tidelock").display());
+    let debug = debug + " -ex 'tui enable' -ex 'set height 0' -ex 'set confirm off'";
+    bench.write("keys", "info functions ^XYZ\nshell echo \"$LD_PRELOAD\" > inherited\nq\n");
+    let mut terminal = Command::new("sh");
+    terminal.args(["-c", "script -qec \"$0\" /dev/null < keys", &debug]);
+    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    execute(terminal.current_dir(bench.path(""))).expect(0).says("XYZ^MYZX^HZXY");
+    assert!(!fs::read_to_string(bench.path("inherited")).unwrap().contains("preload.so"));
+}
+
+#[test]
 fn a_reader_holds_no_bomb_in_memory() {
     let bench = Bench::default();
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);

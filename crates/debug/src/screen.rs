@@ -39,7 +39,7 @@ pub struct Screen {
 }
 
 impl Screen {
-    /// Writes the description into `folder`, and has `gdb` use it.
+    /// Writes the description and the library of `preload.rs` into `folder`, and has `gdb` use them.
     pub fn describe_to(gdb: &mut Command, folder: &Path) -> io::Result<Self> {
         let secret = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         let secret = format!("{secret:016x}");
@@ -58,13 +58,21 @@ impl Screen {
         if !output_of(describe().env("TERMINFO", &compiled))?.contains(&secret) {
             return Err(io::Error::other("TERMINFO is not heeded"));
         }
-        gdb.env("TERMINFO", compiled);
+        let library = folder.join("preload.so");
+        fs::write(&library, include_bytes!(concat!(env!("OUT_DIR"), "/libpreload.so")))?;
+        let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+        preloaded.extend([":".as_ref(), library.as_os_str()]);
+        gdb.env("TERMINFO", compiled).env("LD_PRELOAD", preloaded);
         Ok(Self { mark: format!("\x1b_{secret}") })
     }
 
     /// Without a mark nothing takes the cursor back, or erases.
     pub fn harmless(&self, text: &str) -> String {
-        let spelled = |text: &str| Escaped::lines(text.replace(&self.mark, "")).to_string();
+        // Curses gives these no room, so spelled out they would spill over other lines.
+        let is_unseen = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        let spelled = |text: &str| {
+            Escaped::lines(text.replace(&self.mark, "").replace(is_unseen, "")).to_string()
+        };
         let (mut shown, mut end) = (String::new(), 0);
         for found in DRAWING.captures_iter(text) {
             let control = found.get(2).expect("it is not optional");
@@ -165,6 +173,11 @@ mod tests {
                  a\\u0008\\u001b[A\\u001b_0000000000000000\\u001b[A\x1b[A\r\x08\n"
             );
         }
+    }
+
+    #[test]
+    fn what_takes_no_room_in_curses_takes_none_on_the_screen() {
+        assert_eq!(shown("a\u{202e}b\u{2066}".as_bytes()), "ab");
     }
 
     #[test]

@@ -13,6 +13,7 @@ the two histories above apply. It also waits if the dead one was releasing the p
 **Tried: to let Ceph make the copies elsewhere.** We gave the gate's model a fourth OSD that takes the place of one that is away, and it denies a write in six steps
 (`copies_that_move_defeat_the_hold`). A hold means "three copies must be up", which takes in the one fresh copy only while the three stay where they
 are. Two stale OSDs and a new, empty one are three as well. Nor is it enough to forbid moves during a hold, since nodes may restart in the middle of a move.
-It would take a hold that doesn't count copies, and Ceph's `pause` stops only clients, not peering. So the copies stay, and the dead node must be replaced.
+It would take a hold that doesn't count copies, and Ceph's `pause` stops only clients, not peering. That rules out this way, not every way: a fourth copy *beside* the dead
+one, with a hold that demands all four, has not been tried. So the copies stay, and the dead node must be replaced.
 
 `tests/known_bugs/hangs/dead-copies-not-made/run.sh` shows it.

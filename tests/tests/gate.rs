@@ -145,8 +145,16 @@ fn one_of_two_that_went_down_together_returns_alone_with_an_old_disk() {
     (0..5).for_each(|_| store.write_more());
     store.node(away).pause().unwrap();
     store.roll_back(returning);
+    // The one that stands in is marked down before they meet, so the node must look again.
+    store.ceph(0, "osd set noup");
     store.start_node(returning);
+    eventually("it is past the gate", || store.stage(returning) == Stage::OsdPeering);
+    store.ceph(0, &format!("osd down {fresh}"));
+    store.ceph(0, "osd unset noup");
     eventually("it serves", || store.stage(returning) == Stage::Serving);
+    assert!(
+        store.log(returning).rsplit("joining").next().unwrap().matches("comparing").count() > 1
+    );
     (0..5).for_each(|_| store.write_more());
     store.clients.check_through(returning);
 
@@ -172,6 +180,7 @@ fn an_empty_disk_that_is_still_being_filled_does_not_serve_with_a_lagging_one() 
     eventually("it has caught up", || store.stage(returning) >= Stage::CaughtUp);
     let needs_two = || !store.ceph(0, "osd dump").contains("min_size 3");
     eventually("the pools are released", needs_two);
+    assert!(store.ceph(0, "osd dump").contains("pg_temp"), "no copy is being filled");
 
     store.node(fresh).pause().unwrap();
     store.node(away).resume().unwrap();

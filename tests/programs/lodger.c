@@ -122,6 +122,8 @@ int main(int count, char **words) {
         if (!strcmp(*word, "stray")) printf("%d\n", *(&flag - PROGRAMS / sizeof flag)), exit(1);
         if (!strcmp(*word, "peek")) nap(), (void)*(&flag - PROGRAMS / sizeof flag);
         if (!strcmp(*word, "poke")) nap(), *(&flag - PROGRAMS / sizeof flag) = 1;
+        if (!strcmp(*word, "count-if-poked") && flag) for (volatile long n = 0;; n++) continue;
+        if (!strcmp(*word, "look-if-poked") && flag) access("/usr/bin/env", F_OK);
         if (!strcmp(*word, "count")) for (volatile long n = 0;; n++) continue;
         if (!strcmp(*word, "fork") && !fork()) _exit(0);
         if (!strcmp(*word, "spawn")) require(system("exit") == 0, "no shell ran");

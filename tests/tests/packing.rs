@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::sweeps::{by_seed, hooked_bench};
 use tidelock_tests::{Bench, Ended, driftnet, eventually};
 
 const RESTART: &str = "began again";
@@ -86,6 +86,38 @@ fn a_pointer_that_is_a_whole_home_out_crashes_as_it_does_in_a_real_process() {
             ended.says("signal 11").says("a wild pointer");
         }
     }
+}
+
+#[test]
+fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
+    for reaction in ["count-if-poked", "look-if-poked"] {
+        let bench = Bench::with_program("lodger");
+        let (victim, rash) = (lodger(&format!("rest {reaction}")), lodger("poke"));
+        let hosts = [("a", 3, &*victim), ("b", 1, &rash)];
+        let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms");
+        bench.run(&scenario, "first", "--workers 1").expect(1);
+        bench.tidelock("replay first --workers 1 --pack").expect(0).says("no result while");
+        agrees(&bench, &scenario, 0).expect(1).says("signal 11");
+    }
+}
+
+/// They fill the disk that the trace needs too, and either may be the first to find it full.
+#[test]
+fn a_run_whose_packets_outgrow_the_disk_begins_again_unpacked() {
+    let bench = Bench::default();
+    let scenario = "
+general: { stop_time: 3 s }
+hosts:
+  server: { processes: [{ path: iperf3, args: -s -1 }] }
+  client: { processes: [{ path: iperf3, args: -c server -n 8M, start_time: 100 ms }] }";
+    bench.run(scenario, "plain", "--workers 1").expect(0);
+    let script = r#"mkdir small && mount -t tmpfs -o size=2m none small &&
+        "$0" run scenario.yaml --workers 1 --pack --out small/run && [ "$(ls -A small)" = run ]"#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    command.arg(tidelock_tests::binary("tidelock")).current_dir(bench.path(""));
+    let ended = tidelock_tests::execute(command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
+    ended.expect(0).says(RESTART).says(&bench.digest("plain"));
 }
 
 #[test]
@@ -220,6 +252,17 @@ fn a_packed_sweep_runs_the_first_seed_of_each_failure_again() {
         assert_eq!(result["confirmed"] == true, is_first, "seed {seed}: {result}");
     }
     assert_eq!(seen.len(), 2);
+}
+
+/// The checker fails the first run of a seed, and passes its rerun.
+#[test]
+fn a_packed_sweep_that_stops_at_a_failure_waits_for_its_rerun() {
+    let bench = hooked_bench("/bin/echo", "hello");
+    let hook = r#"! mkdir "$BENCH/.tidelock-seen-$TIDELOCK_SEED" 2> /dev/null"#;
+    let sweep = "sweep s.yaml --seeds 1..9 --store store --jobs 1 --rerun-percent 0 --pack";
+    let mut sweep = bench.command(sweep.split(' ').chain(["--stop-at-first-failure"]));
+    let ended = tidelock_tests::execute(sweep.env("HOOK", hook).env("BENCH", bench.path("")));
+    ended.expect(1).says("NONDETERMINISTIC");
 }
 
 /// The second host reads the first one's memory, which in a real process is a crash.

@@ -74,6 +74,8 @@ pub struct Packing<'a> {
     pub limits: &'a PackLimits,
     /// Where the packets that reach packed hosts may be kept for a while.
     pub scratch_folder: &'a Path,
+    /// Whether an error is to be [`PackFailure::NoResult`], if the machine has room for real processes.
+    pub doubts_errors: bool,
 }
 
 pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
@@ -183,9 +185,18 @@ pub fn run(
     let world = world_in(table)?;
     let is_packing = packing.is_some();
     let placement = Placement::new(world, options, packing.as_ref().map(|it| it.limits));
-    let transcripts = packing.filter(|_| placement.packed_hosts() > 0);
+    let packing = packing.filter(|_| placement.packed_hosts() > 0);
+    let doubts_errors = packing.as_ref().is_some_and(|it| it.doubts_errors);
+    let doubt = |error| {
+        let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
+        match error {
+            Error::Interrupted | Error::CannotPack(_) => error,
+            _ if doubts_errors && has_room() => Error::CannotPack(PackFailure::NoResult),
+            _ => error,
+        }
+    };
     let transcripts =
-        transcripts.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
+        packing.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
     let shared = SharedMemory::new(table, placement.processes, options, false)?;
@@ -232,7 +243,7 @@ pub fn run(
     let Findings { ticks, unpackable } = std::mem::take(&mut *state.findings.lock());
     let life_cycle_cpu =
         state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
-    let end = state.into_result().inspect_err(|error| {
+    let end = state.into_result().map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some() && !matches!(error, Error::CannotPack(_)) {
             for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
                 observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
@@ -246,7 +257,7 @@ pub fn run(
     let caveats = shared.control_block().caveats().collect();
     drop((shared, cores));
     if let Some(transcripts) = transcripts {
-        guests_cpu += transcripts.confirm(table, inputs, options, end, watch)?;
+        guests_cpu += transcripts.confirm(table, inputs, options, end, watch).map_err(doubt)?;
     }
     Ok(Summary {
         end,

@@ -30,6 +30,9 @@ pub struct PackLimits {
     unpackable: BTreeSet<HostKind>,
     /// How many simulated processes one pack may hold, if the usual number was too many.
     max_processes: Option<usize>,
+    /// The cause may well be the machine's, so it is not kept for other runs.
+    #[serde(skip)]
+    is_off: bool,
 }
 
 /// The paths of the programs that a host runs.
@@ -37,35 +40,46 @@ pub type HostKind = BTreeSet<String>;
 
 /// Why an attempt with packs has been given up.
 #[derive(Debug)]
-pub struct PackFailure {
-    kind: HostKind,
-    obstacle: Obstacle,
-    pack_processes: usize,
+pub enum PackFailure {
+    Host {
+        kind: HostKind,
+        obstacle: Obstacle,
+        pack_processes: usize,
+    },
+    /// Nothing confirms an error, and any neighbour's wild pointer may have caused it.
+    NoResult,
 }
 
 impl fmt::Display for PackFailure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let programs = Vec::from_iter(self.kind.iter().map(String::as_str)).join(" and ");
-        write!(f, "a host that runs {programs} can't stay packed: {}", self.obstacle.text())
+        let Self::Host { kind, obstacle, .. } = self else {
+            return write!(f, "it had no result while it was packed");
+        };
+        let programs = Vec::from_iter(kind.iter().map(String::as_str)).join(" and ");
+        write!(f, "a host that runs {programs} can't stay packed: {}", obstacle.text())
     }
 }
 
 impl PackLimits {
     /// Afterwards the same failure can't happen again.
     pub fn learn(&mut self, failure: &PackFailure) {
-        match failure.obstacle {
-            Obstacle::PackIsFull if failure.pack_processes > 1 => {
-                self.max_processes = Some(failure.pack_processes / 2);
+        match failure {
+            PackFailure::Host {
+                obstacle: Obstacle::PackIsFull,
+                pack_processes: many @ 2..,
+                ..
+            } => {
+                self.max_processes = Some(many / 2);
             }
-            _ => _ = self.unpackable.insert(failure.kind.clone()),
+            PackFailure::Host { kind, .. } => _ = self.unpackable.insert(kind.clone()),
+            PackFailure::NoResult => self.is_off = true,
         }
     }
 
     /// How many hosts would stay packed, given some that wouldn't.
     pub(crate) fn packable(world: World<'_>, options: Options, unpackable: &[HostId]) -> usize {
         let unpackable = unpackable.iter().map(|&host| kind_of(world, host)).collect();
-        Placement::new(world, options, Some(&Self { unpackable, max_processes: None }))
-            .packed_hosts()
+        Placement::new(world, options, Some(&Self { unpackable, ..Self::default() })).packed_hosts()
     }
 }
 
@@ -100,6 +114,7 @@ impl Pack {
 impl<'a> Placement<'a> {
     /// With no `limits`, nothing is packed.
     pub fn new(world: World<'a>, options: Options, limits: Option<&PackLimits>) -> Self {
+        let limits = limits.filter(|limits| !limits.is_off);
         let packs = limits.map(|limits| fill_packs(world, options, limits)).unwrap_or_default();
         let packed: usize = packs.iter().map(|pack| pack.hosts.len()).sum();
         let processes =
@@ -133,7 +148,8 @@ impl<'a> Placement<'a> {
     /// Says that `host`, which is packed, can't stay so.
     pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Error {
         let pack_processes = self.pack_of(host).map_or(0, Pack::processes);
-        Error::CannotPack(PackFailure { kind: kind_of(self.world, host), obstacle, pack_processes })
+        let kind = kind_of(self.world, host);
+        Error::CannotPack(PackFailure::Host { kind, obstacle, pack_processes })
     }
 
     pub fn packed_hosts(&self) -> usize {

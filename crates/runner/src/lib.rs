@@ -102,6 +102,8 @@ pub struct Options {
     pub strict_lockstep: bool,
     /// Whether light hosts may share real processes.
     pub packs: bool,
+    /// Whether a packed run that gives no result begins again unpacked. If not, the caller must see to that.
+    pub unpacks_on_error: bool,
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
@@ -136,6 +138,7 @@ impl Default for Options {
             workers: None,
             strict_lockstep: false,
             packs: false,
+            unpacks_on_error: true,
             keeps_payloads: false,
             uses_fast_path: true,
             uses_cpuid_faulting: true,
@@ -254,7 +257,7 @@ impl<'a> Attempt<'a> {
                     &sink,
                     observers,
                     engine_options,
-                    packer.as_ref().map(Packer::packing),
+                    packer.as_ref().map(|it| it.packing(options.unpacks_on_error)),
                     *watch.borrow_mut(),
                 );
                 if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut *packer) {

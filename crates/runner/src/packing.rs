@@ -45,8 +45,8 @@ impl Packer {
         }
     }
 
-    pub fn packing(&self) -> Packing<'_> {
-        Packing { limits: &self.limits, scratch_folder: &self.scratch_folder }
+    pub fn packing(&self, doubts_errors: bool) -> Packing<'_> {
+        Packing { limits: &self.limits, scratch_folder: &self.scratch_folder, doubts_errors }
     }
 
     pub fn learn(&mut self, failure: &PackFailure) {

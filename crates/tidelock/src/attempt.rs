@@ -65,6 +65,7 @@ impl RunOptions {
             workers: self.workers.map(usize::from),
             strict_lockstep: self.strict_lockstep,
             packs: self.pack,
+            unpacks_on_error: true,
             keeps_payloads: self.payloads,
             uses_fast_path: !self.no_fast_path,
             uses_cpuid_faulting: !self.no_cpuid_faulting,

@@ -27,7 +27,7 @@ use crate::{attempt, provenance};
 pub const CHILD_COMMAND: &str = "run-for-shrink";
 /// By default, the runs that are going at once have at most this many hosts between them.
 const MAX_HOSTS: usize = 8000;
-/// The variants of a run with this many hosts are packed, which leaves their digests as they are.
+/// The variants of a run with this many hosts are packed, so that many fit the machine at once.
 const MIN_PACKED_HOSTS: usize = 256;
 /// How often progress is printed where there is no terminal to keep it on.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);

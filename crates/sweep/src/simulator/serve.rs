@@ -84,6 +84,8 @@ impl Server {
             workers: (!spec.is_alone).then_some(1),
             keeps_payloads: spec.definition.keeps_payloads,
             packs: spec.packs,
+            // The worker does that, when it has room.
+            unpacks_on_error: false,
             durability: Durability::Scratch,
             ..Options::default()
         };

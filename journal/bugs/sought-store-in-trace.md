@@ -2,7 +2,7 @@
 
 **How it shows.** A guest reads the [place](wild-stores.md) out of the shim's code, and changes what the encoder remembers. The trace has a wrong record and a right checksum. A random pointer lands in the shim's writable memory once in 40 million times. A load of the shim's 4 MiB of code, or a store to its 512 KiB of idle stack, harms nothing, but doesn't crash.
 
-**Cause.** The gate is entered by a jump, with no change of privilege. Whatever it can read to find its state, the guest can read.
+**Cause.** The gate is entered by a jump, with no change of privilege. Whatever it can read to find its state, the guest can read, and whatever it does to open that state, the guest can do. We tried that too: a guest of seven lines jumps to the shim's `syscall` instruction with an `mprotect`, and then writes to a closed part of the heap. So no protection within one address space stops a store that is aimed. Only a kernel in a process of its own would, which is another design.
 
 **Tried.**
 

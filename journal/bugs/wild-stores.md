@@ -4,7 +4,7 @@
 
 **Cause.** The shim shares an address space with its guest. Its state was at fixed addresses, and all 64 GiB of the heap's range were writable, used or not: one random pointer in 2,000 landed there.
 
-**Fix.** The heap, the mailboxes, the control block, the `Process` and the code cache lie at a place that is drawn for each real run, among some 227,000 (`shim/src/place.rs`). Only the used part of the heap is accessible. An ordinary host has 3 MiB writable, so a random pointer hits once in 40 million times. An address that a program makes in every run hits in one run of 170,000 at worst, and then not in the replay or the rerun, which report the difference. A pack or a counted process has more there, up to a few GiB, nearly all of it unused. Digests don't change, since nothing in a host depends on the shim's addresses.
+**Fix.** The heap, the mailboxes, the control block, the `Process` and the code cache lie at a place that is drawn for each real run, among some 227,000 (`shim/src/place.rs`). Only the used part of the heap is accessible. An ordinary host has 3 MiB writable, so a random pointer hits once in 40 million times. An address that a program makes in every run hits in one run of 170,000 at worst, and then not in the replay or the rerun, which report the difference. A counted process has [a few MiB more](unused-state-accessible.md). A pack has 128 MiB more, but is confirmed. Digests don't change, since nothing in a host depends on the shim's addresses.
 
 **Test.** `the_shims_state_is_at_no_fixed_address` in `tracing.rs`.
 

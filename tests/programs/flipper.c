@@ -1,5 +1,6 @@
 // flipper WAY PLACE: moves a buffer of zeros in which one bit of the byte at PLACE is set.
 // With `scribble OFFSET` it prints a line, and overwrites every copy of it in the megabyte that far from the shim's place.
+// With `peek OFFSET` it loads the byte that far from that place.
 // With `stray OFFSET` it prints that place and stores a byte that far from it, and with `poke ADDRESS` it stores one there.
 #include "guest.h"
 #include <arpa/inet.h>
@@ -33,6 +34,7 @@ int main(int count, char **words) {
     long place = strtol(words[2], 0, 10);
     if (!strcmp(way, "scribble")) return scribble(shim_place() + place), 0;
     if (!strcmp(way, "stray")) return dprintf(1, "%p\n", shim_place()), ((volatile char *)shim_place())[place] = 0;
+    if (!strcmp(way, "peek")) return ((volatile char *)shim_place())[place];
     if (!strcmp(way, "poke")) return *(volatile char *)place = 0;
 
     // The file has no name, so it is not exported, and no call sees what is stored through the mapping.

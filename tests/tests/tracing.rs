@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use tidelock_protocol::layout::{HEAP, SHIM};
+use tidelock_protocol::layout::{CATALOG, CODE_CACHE, HEAP, SHIM};
 use tidelock_tests::{Bench, alone};
 
 fn flipping(way: &str, place: usize) -> String {
@@ -110,6 +110,18 @@ fn the_shims_state_is_at_no_fixed_address() {
         bench.output(run, "host", "stdout")
     });
     assert!(places.iter().any(|place| *place != places[0]), "{places:?}");
+}
+
+#[test]
+fn the_unused_parts_of_the_code_cache_and_the_catalog_fault() {
+    let bench = Bench::with_program("flipper");
+    let stores = [64, 200, 1023].map(|mib| format!("stray {}", CODE_CACHE + (mib << 20)));
+    let load = format!("peek {}", CATALOG.offsets().start + (1 << 20));
+    for (index, arguments) in stores.iter().chain([&load]).enumerate() {
+        let scenario = alone("./flipper", arguments);
+        let counted = scenario.replace("{ processes", "{ execution: counted, processes");
+        bench.run(&counted, &format!("run{index}"), "").expect(1).says("signal 11");
+    }
 }
 
 const DIALING: &str = "

@@ -16,12 +16,13 @@ use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::linux::{self, real};
+use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{cause, debug, disturb, gate, heap, host, place};
 
-/// The page after the translator's region holds this. Like the region it is private, so that a
+/// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
 struct State {
     translator: RefCell<Translator>,
@@ -29,8 +30,8 @@ struct State {
 }
 
 const STATE: u64 = CODE_CACHE + REGION_BYTES;
-const MAPPING: Range<u64> = CODE_CACHE..CODE_CACHE + REGION_BYTES + PAGE_BYTES;
-const _: () = assert!(size_of::<State>() <= PAGE_BYTES as usize);
+const MAPPING: Range<u64> = CODE_CACHE..CODE_CACHE + REGION_BYTES + PIECE_BYTES;
+const _: () = assert!(size_of::<State>() <= PIECE_BYTES as usize);
 
 #[inline(always)]
 pub fn is_on() -> bool {
@@ -62,10 +63,10 @@ pub fn start() {
     if this().has_code_cache.replace(true) {
         return state().flushes.set(disturb::Flushes::new());
     }
-    let protection = PROT_READ | PROT_WRITE | PROT_EXEC;
     // SAFETY: nothing else uses these addresses, and they are aligned far beyond what is needed.
+    // [`place::open_piece`] lets the writes through.
     unsafe {
-        linux::map(place::range(MAPPING), protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        linux::map(place::range(MAPPING), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
         let translator =
             Translator::new(place::at(CODE_CACHE), gate::cache_entry as *const () as u64);
         let flushes = Cell::new(disturb::Flushes::new());
@@ -181,10 +182,7 @@ fn serve(stop: Stop) {
 /// Makes a signal from the cache the guest's own. Returns true if the signal was the shim's write to
 /// a page that the translator watches, which will now work. Doesn't return if it was the guest's.
 pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
-    let is_write = info.signal as u32 == SIGSEGV
-        && context.trap_number == Exception::PAGE_FAULT
-        && context.error_code & Exception::WRITE != 0;
-    let rip = context.registers.rip;
+    let (is_write, rip) = (info.is_write(context), context.registers.rip);
     if !is_in_cache(rip) {
         let place = info.address..info.address.saturating_add(1);
         return is_write && translator().invalidate(place, &mut RealPlatform);

@@ -42,7 +42,7 @@ pub extern "C" fn launch() {
     leave_the_machine_behind();
     volunteer_for_the_oom_killer();
     map(CONTROL_BLOCK, PROT_READ | PROT_WRITE);
-    map(CATALOG, PROT_READ);
+    map(CATALOG, PROT_NONE);
     linux::die_with_engine();
     let setup = control_block().setup;
     let world_at = place::at(WORLD.offsets().start);

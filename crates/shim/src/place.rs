@@ -9,9 +9,13 @@ use core::arch::{asm, global_asm};
 use core::ops::Range;
 
 use linux_raw_sys::general::*;
-use tidelock_protocol::layout::{HUGE_PAGE_BYTES, PAGE_BYTES, PLACES};
+use tidelock_protocol::layout::{CATALOG, CODE_BYTES, HUGE_PAGE_BYTES, PAGE_BYTES, PLACES, SHIM};
 
-use crate::linux::{self, attempt};
+use crate::counted;
+use crate::linux::{self, attempt, real};
+use crate::trap::{SignalContext, SignalInfo};
+
+pub const PIECE_BYTES: u64 = 64 << 10;
 
 global_asm!(
     ".pushsection .rodata.place, \"a\"",
@@ -59,4 +63,19 @@ pub fn at(offset: u64) -> u64 {
 #[inline(always)]
 pub fn range(offsets: Range<u64>) -> Range<u64> {
     at(offsets.start)..at(offsets.end)
+}
+
+/// The catalog and the code cache are large, and little of them is ever used. So a piece becomes accessible
+/// only when the shim's own code first touches it. Returns whether this signal was for that.
+pub fn open_piece(info: &SignalInfo, context: &SignalContext) -> bool {
+    let is_in_shim = (SHIM.start..SHIM.start + CODE_BYTES).contains(&context.registers.rip);
+    let protection = match info.is_write(context) {
+        _ if !is_in_shim => return false,
+        true if counted::is_in_cache(info.address) => PROT_READ | PROT_WRITE | PROT_EXEC,
+        false if range(CATALOG.offsets()).contains(&info.address) => PROT_READ,
+        _ => return false,
+    };
+    // SAFETY: both consist of whole pieces, and it changes no byte.
+    unsafe { real!(mprotect, info.address - info.address % PIECE_BYTES, PIECE_BYTES, protection) };
+    true
 }

@@ -68,7 +68,7 @@ fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
 fn catalog() -> Catalog<'static> {
     let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
     let start = place::at(CATALOG.offsets().start);
-    // SAFETY: the catalog is mapped for good, and only ever read here.
+    // SAFETY: the catalog is mapped for good, and only ever read here. `place::open_piece` lets that through.
     Catalog::new(unsafe { core::slice::from_raw_parts(start as *const _, words) })
 }
 

@@ -14,7 +14,7 @@ use tidelock_protocol::xsave;
 use crate::linux::{fail, real};
 use crate::process::this;
 use crate::{
-    bytes, cause, counted, debug, disturb, gate, guard, host, profiler, stepper, watchdog,
+    bytes, cause, counted, debug, disturb, gate, guard, host, place, profiler, stepper, watchdog,
 };
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
@@ -26,6 +26,14 @@ pub struct SignalInfo {
     pub address: u64,
     syscall: i32,
     pub architecture: u32,
+}
+
+impl SignalInfo {
+    pub fn is_write(&self, context: &SignalContext) -> bool {
+        self.signal as u32 == SIGSEGV
+            && context.trap_number == Exception::PAGE_FAULT
+            && context.error_code & Exception::WRITE != 0
+    }
 }
 
 /// The start of `ucontext_t`.
@@ -98,6 +106,9 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
         && matches!(info.code as u32, BUS_ADRERR | BUS_MCEERR_AR | BUS_MCEERR_AO)
     {
         fail(format_args!("this machine could not provide a page of shared memory; free memory"));
+    }
+    if place::open_piece(info, context) {
+        return;
     }
     if this().stepped_opcode.take().is_some_and(|opcode| end_step(opcode, info, context)) {
         return;

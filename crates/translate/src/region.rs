@@ -3,7 +3,8 @@
 
 use core::ops::{Deref, DerefMut};
 
-/// How much the caller maps, private, readable, writable and executable. Little of it is touched.
+/// How much the caller maps, private, readable, writable and executable. Little of it is touched, and
+/// each page first by a write of the translator's own, so the caller may open it only then.
 pub const REGION_BYTES: u64 = 1 << 30;
 
 // Offsets in the region. Blocks come first, and then the stubs by which they leave.

@@ -4,7 +4,16 @@
 
 **Cause.** Those instructions run on the real processor. [Counted execution clears the flags](counted-undefined-flags.md).
 
-**Tried.** We wrote the search for an instruction that reads a flag which its own straight line of code has left undefined. In the C library, the JVM, Python, PostgreSQL, Redis and nginx, 6.2 million instructions, it finds none, and no `pushf` or `lahf` at all. So a trap on such readers would catch our script and no program. The flags get out elsewhere: 11,799 times they are still undefined at a branch or a call, from where they can reach `r11` or a signal's frame. To clear them there, each of the instructions that make them must trap: 74,000, one in 83, with every multiplication in a hash among them. Most are too short for a jump, and a trap takes microseconds.
+**Tried.** We wrote the search for an instruction that reads a flag which its own straight line of code has left undefined. In the C library, the JVM, Python, PostgreSQL, Redis and nginx, 6.2 million instructions, it finds none, and no `pushf` or `lahf` at all. So a trap on such readers would catch our script and no program. The flags get out elsewhere: 11,799 times they are still undefined at a branch or a call, from where they can reach `r11` or a signal's frame. To clear them there, each of the instructions that make them must trap: 74,000, one in 83, with every multiplication in a hash among them. Most are too short for a jump.
+
+We then built that trap, as a library that is preloaded on plain Linux, which gives the least that it could cost. Each instruction whose undefined flags outlive its straight line runs from a copy, which clears them. It gets there by a jump if it has five bytes (one in 15), and otherwise by `int3`. The script's program then sees none of those flags, and the others print what they did. But it can't be borne:
+
+| Program, with its C library | Sites | Traps taken | CPU time | With traps |
+|---|---|---|---|---|
+| `gzip` of 3 MB | 2,107 | 8.4 million | 0.25 s | 23 s |
+| Python: JSON, a regular expression and a sort of 50,000 items | 4,350 | 9.1 million | 0.20 s | 26 s |
+
+To do it with no traps, the code around each site must move too, and that is what counted execution does.
 
 **Why the kernel can't hide them.** Take `cmp; jmp L` and `imul; jmp L`, with operands that leave the same registers, and a fault at `L`. The kernel sees the same state. The first program needs its sign flag back, and may read it in its handler. The second must not be shown it.
 

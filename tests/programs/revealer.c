@@ -100,6 +100,19 @@ static void hot_neighbours(void) {
     run(memcpy(map(1, ALL, MAP_PRIVATE), TEXT(HOT_LOOP "\xf4\xe9\x1b\x0f\xc7\xff\xe8\0\0\0\0\x48\x83\x2c\x24\5\xe9\x11\x22\xc6\xff")));
 }
 
+// The page has used up its steps when it is entered `skipped` bytes into `mov $..., %eax`, whose operand is a `rdrand`.
+static void disguised(int skipped) {
+    char *page = memcpy(map(1, ALL, MAP_PRIVATE), TEXT(LONG_LOOP "\x90\x90\x90\x90\xb8\x0f\xc7\xf0\xc3\xc3"));
+    run(page), printf("%lx\n", run(page + 14 + skipped));
+}
+
+// The page is written so often that it is no longer guarded.
+static void worn_out(void) {
+    char *page = map(1, ALL, MAP_PRIVATE);
+    for (int round = 0; round < 70000; round++) *(volatile char *)page = '\xc3', run(page);
+    printf("%lx\n", run(memcpy(page + 64, TEXT(RDRAND))));
+}
+
 // Each call is long enough to use up the steps of its page, which has a doubt and is sealed anew each time.
 static void resealed(void) {
     char *page = memcpy(map(1, ALL, MAP_PRIVATE), TEXT(LONG_LOOP ROOT));
@@ -224,6 +237,11 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "resealed")) resealed();
     if (!strcmp(way, "stepped")) stepped();
     if (!strcmp(way, "hot-neighbours")) hot_neighbours();
+    if (!strcmp(way, "operand")) disguised(0);
+    if (!strcmp(way, "disguised")) disguised(1);
+    if (!strcmp(way, "worn-out")) worn_out();
+    // mov %ss, %eax; mov %eax, %ss
+    if (!strcmp(way, "after-ss")) second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x8c\xd0\x8e\xd0" NONZERO));
     // pushf; orl $256, (%rsp); popf; nop; nop; ret
     if (!strcmp(way, "stepped-trap-flag"))
         signal(SIGTRAP, ignore), second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x9c\x81\x0c\x24\0\1\0\0\x9d\x90\x90\xc3" NONZERO));

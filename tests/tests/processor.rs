@@ -91,6 +91,31 @@ fn generated_code_cannot_tell_that_it_is_stepped() {
 }
 
 #[test]
+fn a_rdrand_that_no_trap_can_catch_stops_the_run_once_it_has_had_two_digests() {
+    let bench = Bench::with_program("revealer");
+    for way in ["disguised", "worn-out"] {
+        let ended = bench.run(&alone("./revealer", way), way, "").expect(3);
+        ended.says("UnsupportedInstruction").says("two digests").says("`execution: counted`");
+    }
+    bench.tidelock("replay disguised --disturb").expect(0).says("identical");
+    bench.tidelock("replay disguised --host host").expect(0).says("identical");
+    bench.run(&counted(&alone("./revealer", "disguised")), "counted", "").expect(0);
+}
+
+#[test]
+fn the_same_bytes_do_no_harm_as_an_operand() {
+    let bench = Bench::with_program("revealer");
+    assert_eq!(reveal(&bench, "operand"), "c3f0c70f\n");
+    assert!(caveats(&bench, "operand").contains("simulated twice"));
+}
+
+#[test]
+fn a_load_of_ss_hides_no_instruction_from_a_step() {
+    let scenario = alone("./revealer", "after-ss");
+    Bench::with_program("revealer").run(&scenario, "run", "").expect(3).says("load of ss");
+}
+
+#[test]
 fn a_trap_flag_that_stepped_code_sets_is_its_own() {
     let scenario = alone("./revealer", "stepped-trap-flag");
     Bench::with_program("revealer").run(&scenario, "run", "").expect(3).says("single_step");

@@ -40,11 +40,15 @@ pub trait Platform {
     fn start_counting(&self);
     /// The guest may now run code that the patcher has not seen.
     fn note_unpatched_code(&self);
+    /// Some of it could reach the real `rdrand` unseen.
+    fn note_unwatched_code(&self);
     /// What could show the machine in the part `wanted` of such `code`. A thread is entering it at the
     /// offset `entry`.
     fn sweep_code(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Findings;
     /// Whether the first instruction of `code` would show it.
     fn needs_trap(&self, code: &[u8]) -> bool;
+    /// The length of that instruction if it loads `ss`, and otherwise zero.
+    fn stack_load_bytes(&self, code: &[u8]) -> usize;
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

@@ -17,6 +17,8 @@ pub enum Doubt {
     None,
     /// Data often looks like that.
     Slight,
+    /// It gives another result in each run, but seems to be data or part of another instruction.
+    Disguised,
     /// It gives another result in each run, and data hardly ever looks like it.
     Grave,
 }

@@ -161,10 +161,11 @@ impl ControlBlock {
 pub enum Caveat {
     UncaughtCpuid,
     BeyondModel,
+    UnwatchedCode,
 }
 
 impl Caveat {
-    const ALL: [Self; 2] = [Self::UncaughtCpuid, Self::BeyondModel];
+    const ALL: [Self; 3] = [Self::UncaughtCpuid, Self::BeyondModel, Self::UnwatchedCode];
 
     pub const fn text(self) -> &'static str {
         match self {
@@ -175,6 +176,10 @@ impl Caveat {
             Self::BeyondModel => {
                 "a guest used AVX-512 or APX, which the simulated processor lacks, \
                  so another machine may give another digest; build it with -march=x86-64-v3"
+            }
+            Self::UnwatchedCode => {
+                "generated code may have held the bytes of `rdrand` where they can't be trapped, \
+                 so the run was simulated twice, with the same digest"
             }
         }
     }

@@ -19,6 +19,7 @@ mod naps;
 mod packing;
 mod profile;
 mod recipe;
+mod second_run;
 mod service;
 mod strikes;
 mod verdict;
@@ -53,6 +54,7 @@ pub use crate::packing::packing_advice;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
+use crate::second_run::SecondRun;
 pub use crate::strikes::strikes_of;
 pub use crate::warm_state::WarmState;
 
@@ -280,9 +282,15 @@ impl<'a> Attempt<'a> {
             ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
         };
         let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());
+        let mut second_run = SecondRun::default();
         let (draft, summary, profile) = loop {
             let (draft, summary, profile) =
                 simulate(&table, options.detail, observers, engine_options)?;
+            if second_run.differs(&table, &draft, &summary, &mut control)? {
+                second_run.mark(&mut table);
+                restarts.push("a second simulation gave another digest".into());
+                continue;
+            }
             if !launchers.find_more(world, &draft.hosts, summary.end, &mut control)? {
                 break (draft, summary, profile);
             }
@@ -313,6 +321,7 @@ impl<'a> Attempt<'a> {
         listing.merge(&self.looked_at)?;
         let mut settings = recipe::attach(self.scenario, &draft)?;
         launchers.add_to(&mut settings);
+        second_run.add_to(&mut settings);
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }

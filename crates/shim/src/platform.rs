@@ -177,12 +177,20 @@ impl Platform for RealPlatform {
         }
     }
 
+    fn note_unwatched_code(&self) {
+        doorbell::control_block().note(Caveat::UnwatchedCode);
+    }
+
     fn sweep_code(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Findings {
         tidelock_translate::sweep_generated_code(code, wanted, entry)
     }
 
     fn needs_trap(&self, code: &[u8]) -> bool {
         tidelock_translate::needs_trap(code)
+    }
+
+    fn stack_load_bytes(&self, code: &[u8]) -> usize {
+        tidelock_translate::stack_load_bytes(code)
     }
 
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

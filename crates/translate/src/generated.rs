@@ -49,7 +49,7 @@ pub fn sweep_generated_code(code: &[u8], wanted: Range<usize>, entry: usize) -> 
             }
             Some(Place::Unknown) if is_random => Doubt::Grave,
             Some(Place::Unknown) => Doubt::Slight,
-            _ if is_random => Doubt::Slight,
+            _ if is_random => Doubt::Disguised,
             _ => Doubt::None,
         };
         findings.doubt = findings.doubt.max(doubt);
@@ -227,10 +227,10 @@ fn data_and_the_insides_of_instructions_are_left_alone() {
     assert_eq!(found(b"\xeb\x02\x0f\x52\xc5\xfc\x53\xc1\xc3").0, [4], "vrcpps beyond data");
     assert_eq!(found(b"\xc3\0\0\0\x0f\xc7\xf0\x73\xfb\xc3"), (vec![4], Doubt::None), "an idiom");
     assert_eq!(found(b"\xc3\0\0\0\x0f\xc7\xf0\x85\xc0\xc3"), (vec![], Doubt::Grave), "a function");
-    assert_eq!(found(b"\xb8\x0f\xc7\xf0\xc3\xc3"), (vec![], Doubt::Slight), "an immediate");
+    assert_eq!(found(b"\xb8\x0f\xc7\xf0\xc3\xc3"), (vec![], Doubt::Disguised), "an immediate");
     assert_eq!(
         found(b"\xc3\0\0\x0f\xc7\xff\x7f\0\0\0\0\xc3"),
-        (vec![], Doubt::Slight),
+        (vec![], Doubt::Disguised),
         "a pointer"
     );
     assert_eq!(found(b"\xff\xd0\x0f\x52\xc0\0\0"), (vec![], Doubt::None), "a table after a call");

@@ -288,9 +288,13 @@ pub fn resolve_code_fault(
     let is_stack = pages.contains(&rsp) || mapping.vm_flags.contains(VmFlags::GROWS_DOWN);
     if !history.is_stepped || steps.is_multiple_of(STEPS_A_SWEEP) || needs_trap(kernel, rip) {
         let has_steps_left = steps < MAX_STEPS;
-        history.is_stepped = match sweep(kernel, &mapping, page, rip, has_steps_left) {
+        let doubt = sweep(kernel, &mapping, page, rip, has_steps_left);
+        if doubt == Doubt::Disguised && !has_steps_left {
+            stop_watching(kernel);
+        }
+        history.is_stepped = match doubt {
             Doubt::None => is_stack && has_steps_left,
-            Doubt::Slight => has_steps_left,
+            Doubt::Slight | Doubt::Disguised => has_steps_left,
             Doubt::Grave => true,
         };
     }
@@ -298,6 +302,10 @@ pub fn resolve_code_fault(
     state.borrow_mut().histories.insert(page, history);
     if history.is_stepped {
         state.borrow_mut().steps.insert(page, steps + 1);
+        if hides_trap(kernel, rip) {
+            let what = "an instruction such as rdrand just after a load of ss, which needs `execution: counted`";
+            kernel.stop("UnsupportedInstruction", what);
+        }
         let is_emulated = needs_trap(kernel, rip);
         return Some(if is_emulated {
             Resumption::Emulated
@@ -306,8 +314,12 @@ pub fn resolve_code_fault(
         });
     }
 
-    let state = &mut *state.borrow_mut();
     let may_guard = history.sweeps <= MAX_SWEEPS && !is_stack;
+    if !may_guard && (mapping.protection.contains(Protection::WRITE) || mapping.is_shared_memory())
+    {
+        stop_watching(kernel);
+    }
+    let state = &mut *state.borrow_mut();
     state.unswept.remove(page..page + PAGE_BYTES);
     state.guarded.remove(page..page + PAGE_BYTES);
     if !may_guard || !mapping.protection.contains(Protection::WRITE) {
@@ -317,6 +329,16 @@ pub fn resolve_code_fault(
         guard(kernel, state, &mapping, page);
     }
     Some(Resumption::Freely)
+}
+
+/// A page is about to run freely, though it holds the bytes of `rdrand`, or may be given them unseen.
+fn stop_watching(kernel: &mut Kernel) {
+    if kernel.plan.stops_at_unwatched_code {
+        let what = "generated code that may hide a rdrand, in a run that has had two digests; it needs `execution: counted`";
+        kernel.stop("UnsupportedInstruction", what);
+    } else {
+        kernel.platform.note_unwatched_code();
+    }
 }
 
 /// Stops the stores that would change `page`, which has just been swept.
@@ -361,10 +383,23 @@ fn read_code(kernel: &mut Kernel, start: u64, code: &mut [u8]) {
     }
 }
 
-fn needs_trap(kernel: &mut Kernel, rip: u64) -> bool {
-    let mut code = [0; MAX_INSTRUCTION_BYTES as usize];
+fn instruction_at(kernel: &mut Kernel, rip: u64) -> [u8; MAX_INSTRUCTION_BYTES as usize] {
+    let mut code = [0; _];
     read_code(kernel, rip, &mut code);
-    kernel.platform.needs_trap(&code)
+    code
+}
+
+fn needs_trap(kernel: &mut Kernel, rip: u64) -> bool {
+    kernel.platform.needs_trap(&instruction_at(kernel, rip))
+}
+
+/// Whether a single step from `rip` would run, after a load of `ss`, an instruction that needs a trap.
+fn hides_trap(kernel: &mut Kernel, rip: u64) -> bool {
+    let mut next = rip;
+    while let bytes @ 1.. = kernel.platform.stack_load_bytes(&instruction_at(kernel, next)) {
+        next += bytes as u64;
+    }
+    next != rip && needs_trap(kernel, next)
 }
 
 /// Plants the traps in `page`, which a thread is entering at `rip`. Returns the doubt that is left.

@@ -139,6 +139,12 @@ impl Platform for Machine {
 
     fn note_unpatched_code(&self) {}
 
+    fn note_unwatched_code(&self) {}
+
+    fn stack_load_bytes(&self, _: &[u8]) -> usize {
+        0
+    }
+
     fn needs_trap(&self, _: &[u8]) -> bool {
         false
     }

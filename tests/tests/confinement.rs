@@ -506,6 +506,24 @@ fn no_symbol_writes_over_its_line_in_the_tui() {
 }
 
 #[test]
+fn gdb_loads_no_library_that_is_named_by_a_part_of_the_temporary_folders_path() {
+    let bench = Bench::default();
+    bench
+        .write("planted.c", r#"__attribute__((constructor)) void f(void) { creat("ran", 0600); }"#);
+    let build = "cc -w -shared -fPIC planted.c -o my && mkdir 'my files'";
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+
+    let debug = format!("{} debug run --host host -- -nx -batch", binary("tidelock").display());
+    let mut terminal = Command::new("script");
+    terminal.args(["-qec", &debug, "/dev/null"]).env("TMPDIR", bench.path("my files"));
+    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    let shown = execute(terminal.current_dir(bench.path("")));
+    assert!(!bench.path("ran").exists());
+    shown.expect(0).says("gdb gets no terminal: TMPDIR");
+}
+
+#[test]
 fn a_reader_holds_no_bomb_in_memory() {
     let bench = Bench::default();
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);

@@ -59,6 +59,10 @@ impl Screen {
             return Err(io::Error::other("TERMINFO is not heeded"));
         }
         let library = folder.join("preload.so");
+        // The loader would split or expand the path, and load whatever anybody has put there.
+        if library.to_string_lossy().contains([' ', ':', '$']) {
+            return Err(io::Error::other("TMPDIR has a space, a colon or a dollar sign in it"));
+        }
         fs::write(&library, include_bytes!(concat!(env!("OUT_DIR"), "/libpreload.so")))?;
         let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
         preloaded.extend([":".as_ref(), library.as_os_str()]);

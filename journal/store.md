@@ -21,7 +21,7 @@ is old: a snapshot of a running node has the current maps. So every start is tre
 | that, with `min_size` raised to 3 until it has peered | chosen. It stalls the store for a few seconds at each return. Any node lowers it again, since the one that raised it may die |
 | wipe every disk that returns | loses all after a power cut on every node |
 
-The price is that a node which is away [can hold up](bugs/restart-waits-for-dead.md) the return of another. With one of three gone for good, nothing can show whether
+The price is that a node which is away holds up the return of every other. With one of three gone for good, nothing can show whether
 a second one's disk is current, so that takes `--trust-disk`.
 
 `tests/tests/gate.rs` has a node killed, paused, rolled back and emptied, two emptied at once, and the lagging and the rolled-back node
@@ -74,7 +74,7 @@ OSDs, which know all that this node ever confirmed, and Ceph's own peering insis
 milliseconds, from fresh answers, and remembers it. It then starts like a node that was only cut off: nothing is held, and another node may fail
 meanwhile. The waits are gone from those tests. On real machines such a return took 7 to 11 s, and stalled nobody.
 
-One of three nodes that starts when another is already silent must still wait. That can't be helped: the third node can't tell this from the case in which the
+A node that starts when another is already silent must still wait. That can't be helped: the third node can't tell this from the case in which the
 other two went on without it, and one of them then lost its disk. The argument also needs the three copies to stay on the same nodes, so an OSD that is down is no
 longer marked out.
 

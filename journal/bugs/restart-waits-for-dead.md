@@ -1,27 +1,24 @@
-# One of five nodes that restarted waited for a dead one (K15)
+# Letting a restarted node do without a dead one lost writes (K15, taken out again)
 
-**How it showed.** With one of five nodes dead, another that restarted stayed at "waiting for every other node's disk", and so did the store.
+**What was built** (`166dad5` to `6a88c49`). On five or more nodes, one that restarted no longer waited for a dead one. Notices with the monitors stood in for a silent
+node's promise to hold the pools. For its logs, the primary of each placement group stood in, if it had peered among OSDs that had all caught up. Models of 13 million
+states held, and so did ten tests on Ceph with backfill forced.
 
-**Cause.** Three steps of the gate needed every node's answer: the promise to hold the pools, the comparison of logs, and the release.
+**How it showed.** On Ceph, in one of two runs of this order, confirmed objects were gone for good (`NoSuchKey`). A, P and R have a group's copies.
 
-**Fix.** Each has a stand-in for a node that is silent.
+1. A is paused. P and R go on, R is backed up, and they confirm more writes.
+2. R is rolled back, and meets A while P is paused. The pools are held, so they serve nothing. But A takes R's old log, and with it the `last_epoch_started` of step 1.
+3. A is paused and P resumed. R returns with an empty disk, and P stands in for A. R counts as caught up while it is still being filled, and the pools are released.
+4. P is paused and A resumed. Ceph takes R for a witness of step 1, and A for the one whole copy of that time. They serve without the writes, and P drops those when it returns.
 
-- *The promise.* A monitor now holds the pools at rest, and only the leader's node lowers its default, for the moment of a release. It posts a notice
-  with the monitors first (`notices.rs`). So a silent node with no such notice has promised.
-- *The release.* A node posts a notice before its OSD starts unchecked. A silent node with none doesn't need the pools held.
-- *The logs.* Ceph lets a placement group peer only if it has heard from one of the OSDs that served it last. So if it peers without the returning OSD, among
-  OSDs that have all caught up, its primary knows every confirmed write. The returning OSD then need only compare logs with that same run of that primary
-  (`gate::StandIns`). If either is marked down in between, it stops and looks again.
+**Cause.** A held pool doesn't serve, but its OSDs still copy logs and objects. So an old disk makes others look newer than they are, and only a comparison of *all three*
+copies undoes that. The models knew neither of `last_epoch_started` nor of backfill.
 
-**Tried.** To let any peer that has caught up stand in loses a write: that peer was paused, the other two went on, and one of them died while the
-other was rolled back. The model finds that (`a_peer_that_has_not_peered_since_cannot_stand_in_for_an_absent_osd`), and so it does if either notice is ignored, or an old map is believed.
+**Tried, on paper.** To wait until R is full closes this order, but not its sibling. An R that has caught up with all there, and is still being filled, can be filled from an old disk
+under a hold. It is then whole, a witness and wrong, and would stand in.
 
-The first rule for the logs was that the group had *served* since the absent OSD went down. Two nodes that went down together then still waited for each other.
-And it let a disk that was still being filled stand in, which the model doesn't know of. It [broke upgrades](upgrade-stalls-store.md) as well.
+**Fix.** The gate is again as it was before: an OSD that has not been superseded waits for every node.
 
-**Test.** The models in `gate/tests/osds.rs` and `holds.rs`. On Ceph, `gate.rs`: `one_of_five_returns_with_an_old_disk_while_another_is_away`,
-`one_of_two_that_went_down_together_returns_alone_with_an_old_disk`, `an_empty_disk_that_is_still_being_filled_does_not_serve_with_a_lagging_one` and
-`one_of_five_waits_for_a_dead_one_that_may_have_the_only_copy`. They ask Ceph for three nodes that share a group: of the ten choices, one shares none.
+**Test.** `gate.rs`: `a_disk_that_is_being_filled_does_not_vouch_for_a_laggard_that_has_met_an_old_one`. Tests of five nodes ask Ceph for three that share a group, since not every three do.
 
-**Cost.** A start runs Ceph's tool up to five more times. Such a return took 38 s on a busy machine, of which 15 s are the wait to be superseded.
-[Some waits are left](dead-node-not-replaced.md).
+**Cost.** [The wait is back](dead-node-not-replaced.md).

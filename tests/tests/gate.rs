@@ -114,95 +114,42 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
     assert!(!store.log(0).rsplit("joining").next().unwrap().contains("comparing"));
 }
 
-/// The node that is away comes back without passing the gate, and must find the other caught up.
+/// The laggard learns from an old disk, and so seems to have served last. A disk that is still being
+/// filled can't refute that, and yet Ceph takes it for a witness.
 #[test]
-fn one_of_five_returns_with_an_old_disk_while_another_is_away() {
+fn a_disk_that_is_being_filled_does_not_vouch_for_a_laggard_that_has_met_an_old_one() {
     let mut store = Rig::start(5);
-    let [away, fresh, returning] = store.holders_of_a_group();
-    store.back_up(returning);
-    store.node(away).pause().unwrap();
-    // Only one object in ten lies on these three nodes.
-    (0..5).for_each(|_| store.write_more());
-    store.roll_back(returning);
-    store.start_node(returning);
-    eventually("it serves", || store.stage(returning) == Stage::Serving);
-    store.write_more();
-    store.clients.check_through(returning);
-
-    store.node(fresh).pause().unwrap();
-    store.node(away).resume().unwrap();
-    thread::sleep(Duration::from_secs(25));
-    store.node(fresh).resume().unwrap();
-    store.check();
-}
-
-/// The other is paused, so it comes back without passing the gate.
-#[test]
-fn one_of_two_that_went_down_together_returns_alone_with_an_old_disk() {
-    let mut store = Rig::start(5);
-    let [away, fresh, returning] = store.holders_of_a_group();
-    store.back_up(returning);
-    (0..5).for_each(|_| store.write_more());
-    store.node(away).pause().unwrap();
-    store.roll_back(returning);
-    // The one that stands in is marked down before they meet, so the node must look again.
-    store.ceph(0, "osd set noup");
-    store.start_node(returning);
-    eventually("it is past the gate", || store.stage(returning) == Stage::OsdPeering);
-    store.ceph(0, &format!("osd down {fresh}"));
-    store.ceph(0, "osd unset noup");
-    eventually("it serves", || store.stage(returning) == Stage::Serving);
-    assert!(
-        store.log(returning).rsplit("joining").next().unwrap().matches("comparing").count() > 1
-    );
-    (0..5).for_each(|_| store.write_more());
-    store.clients.check_through(returning);
-
-    store.node(fresh).pause().unwrap();
-    store.node(away).resume().unwrap();
-    thread::sleep(Duration::from_secs(25));
-    store.node(fresh).resume().unwrap();
-    store.check();
-}
-
-/// The empty disk is copied afresh, as in any store that is not new, and must not vouch for the laggard.
-#[test]
-fn an_empty_disk_that_is_still_being_filled_does_not_serve_with_a_lagging_one() {
-    let mut store = Rig::start(5);
-    let [away, fresh, returning] = store.holders_of_a_group();
+    let [lagging, fresh, returning] = store.holders_of_a_group();
     store.keep_short_logs();
-    store.node(away).pause().unwrap();
+    store.node(lagging).pause().unwrap();
+    eventually("it is down", || !store.is_up(fresh, lagging));
+    store.write_more();
+    store.copy_disk(returning);
     (0..5).for_each(|_| store.write_more());
-    store.ceph(0, "osd set nobackfill");
+    store.roll_back(returning);
+    store.signal(fresh, "ceph-osd", Signal::STOP);
+    store.node(lagging).resume().unwrap();
+    store.start_node(returning);
+    eventually("it is past the gate", || store.stage(returning) >= Stage::OsdPeering);
+    eventually("the two meet", || {
+        store.is_up(returning, returning) && !store.is_up(returning, fresh)
+    });
+    thread::sleep(Duration::from_secs(20));
+
     store.kill(returning);
     fs::remove_dir_all(store.cluster.disk(Server::Store(returning))).unwrap();
-    store.start_node(returning);
-    eventually("it has caught up", || store.stage(returning) >= Stage::CaughtUp);
-    let needs_two = || !store.ceph(0, "osd dump").contains("min_size 3");
-    eventually("the pools are released", needs_two);
-    assert!(store.ceph(0, "osd dump").contains("pg_temp"), "no copy is being filled");
-
-    store.node(fresh).pause().unwrap();
-    store.node(away).resume().unwrap();
-    store.ceph(0, "osd unset nobackfill");
-    thread::sleep(Duration::from_secs(25));
+    store.node(lagging).pause().unwrap();
     store.node(fresh).resume().unwrap();
-    store.check();
-}
-
-/// A node of an older version posts no notices, so its silence promises nothing.
-#[test]
-fn one_of_five_waits_for_a_silent_one_that_never_said_that_it_posts_notices() {
-    let (mut store, away, returning) = (Rig::start(5), 1, 3);
-    store.ceph(0, &format!("config-key rm tidelock/posts-notices/{away}"));
-    store.node(away).pause().unwrap();
-    (0..5).for_each(|_| store.write_more());
-    store.kill(returning);
+    store.ceph(fresh, "osd set nobackfill");
     store.start_node(returning);
     eventually("it is at the gate", || store.stage(returning) >= Stage::OsdAtGate);
-    thread::sleep(Duration::from_secs(20));
-    assert_eq!(store.stage(returning), Stage::OsdAtGate);
-    store.node(away).resume().unwrap();
+    thread::sleep(Duration::from_secs(40));
+
+    store.node(fresh).pause().unwrap();
+    store.node(lagging).resume().unwrap();
+    store.ceph(returning, "osd unset nobackfill");
+    thread::sleep(Duration::from_secs(40));
+    store.node(fresh).resume().unwrap();
     store.check();
 }
 
@@ -573,11 +520,21 @@ impl Rig {
         execute(command.current_dir(self.cluster.disk(Server::Store(node)))).expect(0).stdout
     }
 
+    fn is_up(&self, asked: usize, osd: usize) -> bool {
+        self.ceph(asked, "osd dump").contains(&format!("osd.{osd} up "))
+    }
+
     /// Of five nodes, there are three that share no placement group, and which they are is chance.
     fn holders_of_a_group(&self) -> [usize; 3] {
-        let said = self.ceph(0, "osd map default.rgw.buckets.data any --format json");
-        let said: serde_json::Value = serde_json::from_str(&said).unwrap();
-        serde_json::from_value(said["up"].clone()).unwrap()
+        let mut holders = None;
+        // On a busy machine, one of them may have been marked down for a moment.
+        eventually("all three are up", || {
+            let said = self.ceph(0, "osd map default.rgw.buckets.data any --format json");
+            let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+            holders = serde_json::from_value(said["up"].clone()).ok();
+            holders.is_some()
+        });
+        holders.unwrap()
     }
 
     /// An OSD that has missed more than the logs hold is filled from scratch.
@@ -600,11 +557,15 @@ impl Rig {
 
     /// A snapshot of the running node, so that its maps give no sign of being old.
     fn back_up(&self, node: usize) {
+        self.copy_disk(node);
+        self.check();
+    }
+
+    fn copy_disk(&self, node: usize) {
         let disk = self.cluster.disk(Server::Store(node));
         self.node(node).pause().unwrap();
         execute(Command::new("cp").arg("-a").arg(&disk).arg(disk.with_extension("old"))).expect(0);
         self.node(node).resume().unwrap();
-        self.check();
     }
 
     fn roll_back(&mut self, node: usize) {

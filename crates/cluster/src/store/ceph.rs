@@ -38,25 +38,20 @@ pub struct Quorum {
 
 #[derive(Debug, Deserialize)]
 pub struct OsdMap {
-    pub epoch: u64,
-    pub osds: Vec<Osd>,
+    osds: Vec<Osd>,
     pub pools: Vec<Pool>,
 }
 
 #[derive(Debug, Deserialize)]
-pub struct Osd {
-    pub osd: usize,
-    pub up: u8,
-    /// The epochs in which it was last marked up, and down.
-    pub up_from: u64,
-    pub down_at: u64,
+struct Osd {
+    osd: usize,
+    up: u8,
 }
 
 #[derive(Debug, Deserialize)]
 pub struct Pool {
     pub pool_name: String,
     pub min_size: u64,
-    pub pg_num: usize,
 }
 
 #[derive(Debug, Deserialize)]
@@ -67,25 +62,15 @@ pub struct GroupQuery {
     pub epoch: u64,
     /// The OSDs that take part in it, even those that are still being filled.
     pub acting_recovery_backfill: Vec<String>,
-    /// The OSDs that should have a copy, and are up.
-    pub up: Vec<usize>,
 }
 
 impl OsdMap {
     pub fn has(&self, index: usize) -> bool {
-        self.osd(index).is_some()
-    }
-
-    pub fn osd(&self, index: usize) -> Option<&Osd> {
-        self.osds.iter().find(|it| it.osd == index)
+        self.osds.iter().any(|it| it.osd == index)
     }
 
     pub fn is_up(&self, index: usize) -> bool {
-        self.osd(index).is_some_and(|it| it.up == 1)
-    }
-
-    pub fn all_pools_need(&self, min_size: u64) -> bool {
-        self.pools.iter().all(|pool| pool.min_size == min_size)
+        self.osds.iter().any(|it| it.osd == index && it.up == 1)
     }
 }
 
@@ -128,11 +113,6 @@ impl Ceph {
 
     pub fn osd_map(&self) -> io::Result<OsdMap> {
         Ok(serde_json::from_slice(&self.run("ceph osd dump --format json")?)?)
-    }
-
-    /// Of the monitors' own store of keys and values.
-    pub fn keys(&self) -> io::Result<Vec<String>> {
-        Ok(serde_json::from_slice(&self.run("ceph config-key ls")?)?)
     }
 
     /// The OSD must not be running. A disk never shrinks.

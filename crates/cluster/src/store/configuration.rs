@@ -74,7 +74,7 @@ rgw_data = .
 mon_data_avail_warn = 2
 mon_data_avail_crit = 1
 osd_pool_default_size = {COPIES}
-# A monitor holds the pools, except while its node releases them.
+# A monitor holds the pools until its node says otherwise.
 osd_pool_default_min_size = {COPIES}
 # The gate relies on an object's copies staying on the same nodes, however long one is away.
 mon_osd_down_out_interval = 0

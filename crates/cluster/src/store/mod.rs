@@ -12,7 +12,6 @@ mod health;
 mod hold;
 mod links;
 mod node;
-mod notices;
 mod plan;
 mod port;
 mod room;

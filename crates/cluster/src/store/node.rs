@@ -15,9 +15,7 @@ use tidelock_untrusted::{Directory, private};
 
 use super::ceph::{Ceph, Freshness};
 use super::configuration::{self, GATEWAY};
-use super::gate::StandIns;
 use super::health::Condition;
-use super::notices::{self, Notice};
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
@@ -96,7 +94,7 @@ impl Node {
         private::write(&folder.join("keyring"), configuration::keyring(&plan))?;
         fs::write(folder.join("ceph.conf"), configuration::ceph_conf(&plan, index, &options))?;
         let chores: [fn(&Plan, usize, &Ceph, &Published); 5] = [
-            |plan, index, ceph, status| hold::keep(plan, index, ceph, status),
+            |plan, _, ceph, status| hold::keep(plan, ceph, status),
             |plan, index, _, status| links::keep(plan, index, status),
             |plan, _, ceph, _| room::keep(plan, ceph),
             |_, _, ceph, status| room::measure(ceph, status),
@@ -219,41 +217,16 @@ impl Node {
         if !self.insist(Ceph::osd_map)?.has(index) {
             self.insist(|ceph| ceph.run(&format!("ceph osd new {uuid} {index}")))?;
         }
-        self.insist(|ceph| notices::promise(ceph, index))?;
-        while !self.catch_up()? {
-            self.daemons.pop();
-        }
-        self.enter(Stage::CaughtUp);
-        // Nobody needs to look for successors any more.
-        self.successors.of_osd = Arc::default();
-        self.insist(|ceph| Notice::Peering.withdraw(ceph, index))?;
-        self.wait_until(|node| node.ceph.osd_epoch().is_some())
-    }
-
-    /// Starts the OSD. Returns false if that must be stopped, and be taken through the gate again.
-    fn catch_up(&mut self) -> io::Result<bool> {
-        let (index, mut stand_ins) = (self.index, StandIns::default());
         // While its last run counts as up, the monitors don't believe how full the OSD says it is.
         self.insist(|ceph| ceph.run(&format!("ceph osd down {index}")))?;
         let give_up = Instant::now() + SUPERSEDING_TIME;
-        self.wait_until(|node| {
-            let nodes = node.plan.statuses();
+        self.wait_at_gate(|nodes| {
             let is_returning = |it: &&Status| it.stage < Stage::CaughtUp;
-            node.is_exempt()
-                || nodes.iter().flatten().filter(is_returning).count() > 1
-                || Instant::now() > give_up
+            nodes.iter().flatten().filter(is_returning).count() > 1 || Instant::now() > give_up
         })?;
         if !self.is_exempt() {
             self.enter(Stage::OsdAtGate);
-            let notice = self.insist(|ceph| Notice::Peering.post(ceph, index))?;
-            self.wait_until(|node| {
-                let nodes = node.plan.statuses();
-                // To hold the pools in vain would stall the groups that still serve.
-                node.is_exempt()
-                    || hold::is_promised(&nodes, &node.ceph, &notice)
-                        && (!nodes.contains(&None)
-                            || node.find_stand_ins().map(|found| stand_ins = found).is_some())
-            })?;
+            self.wait_at_gate(gate::admits_osd)?;
         }
         let must_peer = !self.is_exempt();
         if must_peer {
@@ -261,23 +234,13 @@ impl Node {
             self.insist(hold::take)?;
         }
         self.daemons.push(self.ceph.start("ceph-osd", &format!("-i {index}"))?);
-        if !must_peer {
-            return Ok(true);
-        }
-        loop {
-            let views = self.plan.views(Question::Daemons);
-            if gate::have_peered(&views) {
-                return Ok(true);
-            } else if self.plan.statuses().contains(&None)
-                && let Ok(map) = self.ceph.osd_map()
-            {
-                let has_peered = stand_ins.have_peered_with(index, &views, &map);
-                if has_peered || stand_ins.are_outdated(index, &map) {
-                    return Ok(has_peered);
-                }
-            }
-            self.rest()?;
-        }
+        self.wait_until(|node| {
+            !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))
+        })?;
+        self.enter(Stage::CaughtUp);
+        // Nobody needs to look for successors any more.
+        self.successors.of_osd = Arc::default();
+        self.wait_until(|node| node.ceph.osd_epoch().is_some())
     }
 
     /// The first node sets a new store up, and the others wait for that.
@@ -322,9 +285,8 @@ impl Node {
         Ok(())
     }
 
-    fn find_stand_ins(&self) -> Option<StandIns> {
-        let views = self.plan.views(Question::Daemons);
-        StandIns::find(self.index, &views, &self.ceph.osd_map().ok()?)
+    fn wait_at_gate(&mut self, admits: impl Fn(&[Option<Status>]) -> bool) -> io::Result<()> {
+        self.wait_until(|node| node.is_exempt() || admits(&node.plan.statuses()))
     }
 
     /// Whether it may start its OSD whatever the other nodes do from now on.

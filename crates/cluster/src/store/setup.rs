@@ -30,7 +30,8 @@ const POOLS: [(&str, usize); 7] = [
 ];
 
 pub fn is_done(ceph: &Ceph) -> io::Result<bool> {
-    Ok(ceph.keys()?.iter().any(|key| key == MARK))
+    let keys: Vec<String> = serde_json::from_slice(&ceph.run("ceph config-key ls")?)?;
+    Ok(keys.iter().any(|key| key == MARK))
 }
 
 pub fn make_pools_and_users(ceph: &Ceph, plan: &Plan) -> io::Result<()> {

@@ -10,9 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::ceph::Freshness;
 
 /// In the order in which a node passes them.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
     #[default]
     Starting,
@@ -54,6 +52,12 @@ pub struct Status {
 /// The status that a node gives to whoever asks.
 #[derive(Clone, Default)]
 pub(super) struct Published(Arc<Mutex<Status>>);
+
+impl Stage {
+    pub(super) fn needs_held_pools(self) -> bool {
+        matches!(self, Self::OsdAtGate | Self::OsdPeering)
+    }
+}
 
 impl Status {
     pub(super) fn is_foreign_to(&self, other: &Self) -> bool {

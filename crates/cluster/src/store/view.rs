@@ -85,8 +85,6 @@ impl Group {
         let members: Vec<_> = members.collect::<Option<_>>()?;
         let has_all = members.len() as u64 == COPIES && !is("degraded") && !is("inconsistent");
         let (is_active, is_clean) = (is("active"), is("active") && is("clean") && has_all);
-        let has_peered =
-            (is_active || is("peered")) && query.up.iter().all(|it| members.contains(it));
-        has_peered.then_some(Self { is_active, is_clean, members })
+        (is_active || is("peered")).then_some(Self { is_active, is_clean, members })
     }
 }

@@ -1,7 +1,5 @@
-//! The rules by example, and then against every order of events in models of [`monitors`], [`osds`]
-//! and [`holds`].
+//! The rules by example, and then against every order of events in models of [`monitors`] and [`osds`].
 
-mod holds;
 mod monitors;
 mod osds;
 
@@ -10,8 +8,9 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use super::*;
-use crate::store::ceph::{Osd, Pool, Quorum};
+use crate::store::ceph::Quorum;
 use crate::store::health::{Condition, judge};
+use crate::store::view::Copies;
 
 /// Visits every state that `steps` can reach, and returns them. Panics with a shortest way to one that
 /// is wrong.
@@ -131,21 +130,18 @@ fn no_majority_runs_without_the_freshest_monitor() {
 #[test]
 fn an_osd_waits_for_all_others_and_the_pools_wait_for_it() {
     let (serving, at_gate) = (at(Stage::Serving), at(Stage::OsdAtGate));
-    assert!(admits_osd(&[serving, None, at_gate], |node| node != 1));
-    let admits_osd = |nodes: &[_]| admits_osd(nodes, |_| true);
     assert!(admits_osd(&[serving, at_gate, at_gate]) && !admits_osd(&[serving, None, at_gate]));
     let releasing = serving.map(|it| Status { holds_pools: false, ..it });
     assert!(!admits_osd(&[releasing, at_gate, at_gate]));
     let releases = |third, is_trusted, is_up| {
         let first = serving.map(|it| Status { is_trusted, ..it });
-        releases_pools(&[first, serving, third], |index| index < 2 || is_up, |_| true)
+        releases_pools(&[first, serving, third], |index| index < 2 || is_up)
     };
     let (starting, peering) = (at(Stage::Starting), at(Stage::OsdPeering));
     assert!(!releases(at_gate, true, false) && !releases(peering, true, false));
     assert!(releases(starting, false, false) && !releases(starting, false, true));
     assert!(!releases(None, false, false) && !releases(None, true, true));
     assert!(releases(None, true, false));
-    assert!(releases_pools(&[serving, serving, None], |index| index < 2, |_| false));
 }
 
 /// Node 0 is the primary of the one group.
@@ -161,13 +157,6 @@ fn views(is_active: bool, members: &[usize]) -> Vec<Option<View>> {
 
 fn copies(view: &mut Option<View>) -> &mut Copies {
     view.as_mut().unwrap().copies.as_mut().unwrap()
-}
-
-/// Every OSD is up, since the epoch that is given, and was marked down just before.
-fn map(epoch: u64, groups: usize, up_from: impl Iterator<Item = u64>) -> OsdMap {
-    let osd = |(osd, up_from)| Osd { osd, up: 1, up_from, down_at: up_from - 1 };
-    let pools = vec![Pool { pool_name: "pool".into(), min_size: 3, pg_num: groups }];
-    OsdMap { epoch, osds: up_from.enumerate().map(osd).collect(), pools }
 }
 
 fn elect_again(view: &mut Option<View>) {
@@ -194,39 +183,6 @@ fn a_node_is_superseded_only_if_all_others_serve_without_it_and_by_the_same_map(
 #[test]
 fn peering_takes_every_copy() {
     assert!(have_peered(&views(false, &[0, 1, 2])) && !have_peered(&views(true, &[0, 1])));
-}
-
-#[test]
-fn a_primary_stands_in_for_an_absent_osd_only_if_it_has_peered_among_those_that_have_caught_up() {
-    let finds = |epoch, groups, members: &[usize], change: fn(&mut Vec<Option<View>>)| {
-        let mut views = views(false, members);
-        change(&mut views);
-        StandIns::find(1, &views, &map(epoch, groups, [1; 3].into_iter())).is_some()
-    };
-    assert!(finds(9, 1, &[0], |views| views[2] = None) && finds(9, 1, &[0, 2], |_| ()));
-    assert!(!finds(10, 1, &[0], |_| ()) && !finds(9, 2, &[0], |_| ()));
-    assert!(!finds(9, 0, &[0], |views| copies(&mut views[0]).groups.clear()));
-    assert!(!finds(9, 1, &[0, 1], |_| ()) && !finds(9, 1, &[0, 2], |views| views[2] = None));
-    assert!(!finds(9, 1, &[0], |views| {
-        views[0].as_mut().unwrap().status.stage = Stage::OsdPeering;
-    }));
-}
-
-#[test]
-fn an_osd_must_peer_with_the_same_run_of_the_primary_that_was_found_after_its_own_last_run() {
-    let found = StandIns::find(1, &views(false, &[0, 2]), &map(9, 1, [1; 3].into_iter())).unwrap();
-    let has_peered = |members: &[usize], up_from: [u64; 3], epochs: [u64; 3]| {
-        let mut views = views(false, members);
-        views.iter_mut().zip(epochs).for_each(|(view, epoch)| copies(view).epoch = epoch);
-        found.have_peered_with(1, &views, &map(12, 1, up_from.into_iter()))
-    };
-    assert!(has_peered(&[0, 1], [9, 10, 1], [12; 3]));
-    assert!(!has_peered(&[1, 2], [9, 10, 1], [12; 3]));
-    assert!(
-        !has_peered(&[0, 1], [10, 10, 1], [12; 3]) && !has_peered(&[0, 1], [9, 11, 1], [12; 3])
-    );
-    assert!(!has_peered(&[0, 1], [9, 10, 1], [12, 13, 12]));
-    assert!(!has_peered(&[0, 1], [9, 10, 1], [11, 12, 12]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 #!/bin/bash
-# One of a store's five nodes is dead. Its copies are not made again on the other four.
-# See journal/bugs/dead-node-not-replaced.md.
+# One of a store's five nodes is dead. Its copies are not made again on the other four, and one of those
+# that restarts then waits for it. See journal/bugs/dead-node-not-replaced.md.
 tidelock=$(realpath "$1") folder=$(mktemp -d) network=127.199.$(($$ % 250))
 declare -A nodes
 stop() { kill -KILL -- "-${nodes[$1]}"; wait "${nodes[$1]}"; unset "nodes[$1]"; } 2>/dev/null
@@ -23,7 +23,10 @@ for node in {1..5}; do start $node; done
 within 150 is_whole || cant_tell "the store didn't start"
 stop 5
 within 60 says 4 "not all copies" || cant_tell "the death went unnoticed"
-has_all_copies() { "$tidelock" store status plan.json 2> /dev/null | grep -v "not all copies" | grep -q "^$network.4 .*serving"; }
-within 45 has_all_copies && exit 0
-echo "the dead node's copies have not been made again"
+within 10 false
+stop 4; start 4
+has_decided() { says 4 "serving" || says 4 "waiting for every other node's disk"; }
+within 90 has_decided || cant_tell "the node didn't come to the gate"
+within 15 says 4 "serving" && exit 0
+echo "the node that restarted waits for the dead one"
 exit 1

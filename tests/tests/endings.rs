@@ -163,6 +163,18 @@ fn one_wrapper_is_not_excused_for_what_another_heeds() {
 }
 
 #[test]
+fn a_wrapper_is_not_excused_for_what_only_its_first_start_ignored() {
+    let script = "echo >> starts; n=$(wc -l < starts); [ $n = 3 ] && exec sleep 99; \
+                  python3 -Sc 'assert False'; s=$?; cat missing; t=$?; [ $n = 1 ] && exit $t; exit $s";
+    let process = json!({
+        "path": "sh", "args": ["-c", script], "restart": "always", "expected_final_state": "running",
+    });
+    let hosts = json!({ "db": { "processes": [process] } });
+    let scenario = format!("general: {{ stop_time: 30s }}\nhosts: {hosts}");
+    Bench::default().run(&scenario, "run", "").expect(1).says("reporting a defect");
+}
+
+#[test]
 fn a_wrapper_in_python_is_judged_in_the_same_way() {
     let head = "import os, sys, time\nfrom subprocess import *\n\
                 buggy, missing = ['python3', '-Sc', 'assert False'], ['cat', 'missing']\n";
@@ -179,6 +191,28 @@ fn a_wrapper_in_python_is_judged_in_the_same_way() {
             (script.into(), found, expected)
         }),
     );
+}
+
+#[test]
+fn a_defect_that_may_be_the_reason_is_hidden_by_no_wrapper_thread_or_exit_handler() {
+    let head = "import atexit, sys, threading, time, traceback\n\
+                def fail(): time.sleep(1); raise OSError\n";
+    let cases = [
+        (
+            "try: 1 + ''\nexcept TypeError: traceback.print_exc(); time.sleep(0.1); sys.exit(1)",
+            Undecided,
+        ),
+        ("atexit.register(fail); assert False", Undecided),
+        ("threading.Thread(target=fail).start(); assert False", Undecided),
+        ("threading.Thread(target=fail).start(); raise ConnectionError", Passed),
+    ];
+    let commands = ["python3 /scenario/app.py", "sh -c 'python3 /scenario/app.py || exit'"];
+    check(commands.into_iter().flat_map(|command| {
+        cases.map(|(script, expected)| {
+            let found = verdict(command, &format!("{head}{script}"), "");
+            (format!("{command}: {script}"), found, expected)
+        })
+    }));
 }
 
 #[test]
@@ -201,6 +235,7 @@ fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
         (handled("time.sleep(3); atexit.register(print, file=sys.stderr); sys.exit(1)"), Undecided),
         (format!("{harmless}\ntime.sleep(3); sys.stderr = sys.stdout; assert False"), Undecided),
         ("atexit.register(farewell); 1 + ''".into(), Defect),
+        ("sys.stdout = open('/dev/full', 'w'); print(); assert False".into(), Defect),
         ("threading.Thread(target=farewell).start(); 1 + ''".into(), Defect),
         (format!("{hook}; atexit.register(farewell); 1 + ''"), Defect),
     ];

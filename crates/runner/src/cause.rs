@@ -35,9 +35,27 @@ struct CrashFormat {
 
 /// AddressSanitizer's, LeakSanitizer's, ThreadSanitizer's, and that of an older MemorySanitizer.
 const SANITIZERS_EXITS: &[u8] = &[1, 23, 66, 77];
+/// 120 replaces any other status if the last flush of stdout fails.
+const PYTHONS_EXITS: &[u8] = &[1, 120];
 
-/// Only the patterns for Python have this.
-const PYTHONS_FRAME: &str = "  File ";
+/// Which of Python's reports are heeded.
+#[derive(Clone, Copy)]
+enum Tracebacks {
+    None,
+    /// Those that begin at the outermost frame, unlike a thread's or an exit handler's.
+    Outermost,
+    All,
+}
+
+impl Tracebacks {
+    fn admit(self, format: &CrashFormat) -> bool {
+        match self {
+            Self::None => !format.pattern.contains("  File "),
+            Self::Outermost => format.pattern.contains("<module>"),
+            Self::All => true,
+        }
+    }
+}
 
 const REPORTS: [CrashFormat; 14] = [
     // assert() in glibc, and in musl.
@@ -76,16 +94,16 @@ const REPORTS: [CrashFormat; 14] = [
     // Python. A traceback that anything follows was uncaught only if it begins at the outermost frame.
     CrashFormat {
         pattern: r#"^Traceback .*\n  File (?:.* in (?:<module>|_run_module_as_main)\n(?:  .*\n)*  File (?<place>".*", line \d+).*|(?<top>".*", line \d+), in <module>)\n(?:    .*\n|  \[.*\n)*(?<text>\w.*)$"#,
-        exits: &[1],
+        exits: PYTHONS_EXITS,
     },
     // The last exception of a group.
     CrashFormat {
         pattern: r#"^  \+ Exception Group .*\n  \|   File .* in (?:<module>|_run_module_as_main)\n(?: +[|+].*\n)* +\|   File (?<place>".*", line \d+).*\n(?: +\|     .*\n)* +\| (?<text>\w.*)$"#,
-        exits: &[1],
+        exits: PYTHONS_EXITS,
     },
     CrashFormat {
         pattern: r#"^  File (?<place>".*", line \d+).*\n(?:    .*\n)*(?<text>\w.*)\n\z"#,
-        exits: &[1],
+        exits: PYTHONS_EXITS,
     },
     // Java.
     CrashFormat {
@@ -128,6 +146,8 @@ pub struct Failed {
     pub ancestors: Vec<u32>,
     pub way: Way,
     pub is_defect: bool,
+    /// That defect is only its possible reason.
+    pub is_in_doubt: bool,
     command: Option<u64>,
 }
 
@@ -178,18 +198,27 @@ struct Living {
 
 impl Living {
     fn cause(self, status: Status) -> Cause {
-        let reports = |heeds_tracebacks| {
+        let reports = |tracebacks| {
             let tails = [self.last_words.as_str()].into_iter().chain(self.written.texts());
-            tails.filter_map(move |tail| last_report(tail, status, heeds_tracebacks))
+            tails.filter_map(move |tail| last_report(tail, status, tracebacks))
         };
-        let reason = reports(self.outlived_traceback.is_none()).next();
-        // The exception that it outlived was on stderr. A later one may have gone to a log.
-        let handled = (self.outlived_traceback == Some(false))
-            .then(|| reports(true).min_by_key(|it| !defects::shows_one(it, None)));
-        let relayed = self.relayed.texts().find_map(|tail| last_report(tail, status, true));
+        let is_defect = |report: &String| defects::shows_one(report, None);
+        let outermost = || reports(Tracebacks::Outermost).next().filter(is_defect);
+        let (reason, earlier) = match self.outlived_traceback {
+            // A thread or an exit handler may have failed after the main code, and for want of it.
+            None => (reports(Tracebacks::All).next(), outermost()),
+            // The exception that it outlived was on stderr. A later one may have gone to a log.
+            Some(false) => {
+                let all = reports(Tracebacks::All).chain(outermost());
+                (reports(Tracebacks::None).next(), all.min_by_key(|it| !is_defect(it)))
+            }
+            Some(true) => (reports(Tracebacks::None).next(), None),
+        };
+        let relayed =
+            self.relayed.texts().find_map(|tail| last_report(tail, status, Tracebacks::All));
         let relayed = relayed
             .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
-        let possible_reason = handled.flatten().or(relayed);
+        let possible_reason = earlier.or(relayed);
         let Self { program, planned, failed, followed, failing, .. } = self;
         Cause { status, program, planned, reason, possible_reason, failed, followed, failing }
     }
@@ -269,11 +298,20 @@ impl Causes {
                         if process.has_given_up { Excuse::GaveUp } else { Excuse::Restart };
                     let cause = process.cause(status);
                     if let Status::Exited(status @ 1..) = status {
-                        let (program, reason) = (cause.program.clone(), cause.reason.clone());
-                        let is_defect =
-                            reason.as_ref().is_some_and(|it| defects::shows_one(it, Some(excuse)));
-                        let way = Way { program, status, reason };
-                        let failed = Rc::new(Failed { id, at, ancestors, way, is_defect, command });
+                        let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
+                        let defect = reasons.find(|it| defects::shows_one(it, Some(excuse)));
+                        let reason = defect.or(cause.reason.as_ref()).cloned();
+                        let (is_defect, is_in_doubt) = (defect.is_some(), reason != cause.reason);
+                        let way = Way { program: cause.program.clone(), status, reason };
+                        let failed = Rc::new(Failed {
+                            id,
+                            at,
+                            ancestors,
+                            way,
+                            is_defect,
+                            is_in_doubt,
+                            command,
+                        });
                         for ancestor in &failed.ancestors {
                             if let Some(ancestor) = living.get_mut(ancestor) {
                                 ancestor.failed.push(failed.clone());
@@ -337,7 +375,7 @@ fn append(tail: &mut String, line: &[u8]) {
 }
 
 /// The last report in `stderr` that would end a process with `status`.
-fn last_report(stderr: &str, status: Status, heeds_tracebacks: bool) -> Option<String> {
+fn last_report(stderr: &str, status: Status, tracebacks: Tracebacks) -> Option<String> {
     static PATTERNS: LazyLock<[Regex; REPORTS.len()]> = LazyLock::new(|| {
         REPORTS.map(|it| Regex::new(&format!("(?m){}", it.pattern)).expect("valid"))
     });
@@ -345,7 +383,7 @@ fn last_report(stderr: &str, status: Status, heeds_tracebacks: bool) -> Option<S
         LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
     let fitting = REPORTS.iter().zip(&*PATTERNS).filter(|(report, _)| {
         (status == ABORTED || report.exits.iter().any(|&it| Status::Exited(it) == status))
-            && (heeds_tracebacks || !report.pattern.contains(PYTHONS_FRAME))
+            && tracebacks.admit(report)
     });
     let found = fitting.filter_map(|(_, pattern)| pattern.captures_iter(stderr).last());
     let found = found.max_by_key(|found| found.get_match().start())?;
@@ -449,14 +487,14 @@ mod tests {
         ];
         for (stderr, status, expected) in cases {
             let stderr = format!("starting\n{stderr}");
-            assert_eq!(last_report(&stderr, status, true).as_deref(), Some(expected));
+            assert_eq!(last_report(&stderr, status, Tracebacks::All).as_deref(), Some(expected));
             assert_eq!(
-                last_report(&stderr, Status::Exited(7), true),
+                last_report(&stderr, Status::Exited(7), Tracebacks::All),
                 None,
                 "it did not die of that"
             );
         }
         let handled = "Traceback (most recent call last):\n  File \"/a.py\", line 4, in f\nKeyError: 1\nbye\n";
-        assert_eq!(last_report(handled, Status::Exited(1), true), None);
+        assert_eq!(last_report(handled, Status::Exited(1), Tracebacks::All), None);
     }
 }

@@ -17,6 +17,8 @@ use crate::{Error, Result};
 
 /// No more than this many of a wrapper's defects are tried, or commands made to succeed in one control.
 const MAX_SUSPECTS: usize = 4;
+/// A script may branch between two starts that fail alike. After this many excuses, the rest share them.
+const MAX_EXCUSES: usize = 8;
 /// A job that does the same work with and without faults takes the same time, to within this.
 const JITTER: Span = Span::from_millis(100);
 /// Where a manifest's settings have the [`Launchers`].
@@ -117,11 +119,12 @@ pub enum Blame {
     Defect,
 }
 
-/// Finds out why wrappers failed. The same command, failing in the same ways, is tried only once.
+/// Finds out why wrappers failed. The same command, failing in the same ways, is not tried for ever.
 pub struct Wrappers<'a> {
     world: World<'a>,
     simulate: &'a mut Simulate<'a>,
-    known: BTreeMap<String, Blame>,
+    /// The last answer, and the number of tries.
+    known: BTreeMap<String, (Blame, usize)>,
 }
 
 /// A wrapper, and one of its defects.
@@ -191,11 +194,12 @@ impl<'a> Wrappers<'a> {
         let rivals = || case.rivals(case.cause).map(|it| &it.way);
         let ways = (&case.defect().way, BTreeSet::from_iter(rivals()), rivals().next_back());
         let key = format!("{:?}", (software, wrapper, ways, case.cause.has_retried(case.defect())));
-        if let Some(&known) = self.known.get(&key) {
+        let (known, tries) = self.known.get(&key).copied().unwrap_or((Blame::Rival, 0));
+        if known != Blame::Rival || tries == MAX_EXCUSES {
             return Ok(known);
         }
         let blame = self.try_case(case)?;
-        self.known.insert(key, blame);
+        self.known.insert(key, (blame, tries + 1));
         Ok(blame)
     }
 
@@ -208,7 +212,7 @@ impl<'a> Wrappers<'a> {
         let heeds_defect =
             !is_past_defect && self.saviours(case, Some(case.defect()), is_new)?.is_some();
         Ok(match (heeds_defect, rivals) {
-            (true, None) => Blame::Defect,
+            (true, None) if !case.defect().is_in_doubt => Blame::Defect,
             (false, Some(rivals)) if self.were_held_for_defect(case, &rivals)? => Blame::Rival,
             _ => Blame::Unknown,
         })

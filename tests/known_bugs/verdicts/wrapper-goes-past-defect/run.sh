@@ -1,0 +1,31 @@
+#!/bin/bash
+# A wrapper takes no notice of its server's failed assertion, runs another command, and is restarted. The run passes.
+tidelock=$(realpath "$1") work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+mkdir "$work/scenario" && cd "$work" || exit 2
+export XDG_CACHE_HOME=$work/cache
+cat > scenario/it.yaml <<'END'
+general: { stop_time: 60s }
+hosts:
+  db:
+    processes:
+    - path: sh
+      args: [-c, 'echo >> starts; export START=$(wc -l < starts); [ $START -gt 1 ] && exec sleep 99; exec sh /scenario/app']
+      restart: always
+      expected_final_state: running
+END
+echo 'assert False' > scenario/asserts.py
+status=0
+try() {
+    echo "$1" > scenario/app
+    rm -rf run
+    if "$tidelock" run scenario/it.yaml --workers 1 --out run > said 2>&1; then
+        echo "passed: $1"; status=1
+    else
+        grep -q 'reporting a defect' said || { cat said; exit 2; }
+    fi
+}
+try 'python3 -S /scenario/asserts.py; rm pid'
+try 'python3 -S /scenario/asserts.py; rm -f pid'
+try 'python3 -S /scenario/asserts.py | tee log; grep -q ok log'
+exit $status

@@ -176,6 +176,20 @@ static void lent_memory(void) {
     SHOW(vmsplice(ends[1], ranges, 1, SPLICE_F_NONBLOCK));
 }
 
+static void lent_memory_moved_or_withheld(void) {
+    int ends[2], advice[] = {MADV_DONTFORK, MADV_WIPEONFORK};
+    MUST(pipe(ends));
+    for (int i = 0; i < 2; i++) {
+        char *text = (char *)MUST(mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+        struct iovec range = {text, 6};
+        LEND(), text = (char *)MUST(mremap(text, 4096, 4096, MREMAP_MAYMOVE | MREMAP_FIXED, text + 4096));
+        text[0] = 'A', drain(ends[0]);
+        range.iov_base = text, MUST(madvise(text, 4096, advice[i])), LEND();
+        IN_CHILD(getppid());
+        text[1] = 'B', drain(ends[0]);
+    }
+}
+
 static void lent_shared_memory(void) {
     int file = MUST(memfd_create("file", 0)), ends[2];
     MUST(pipe(ends)), MUST(ftruncate(file, 8192));
@@ -200,6 +214,7 @@ int main(void) {
     positions();
     lent_pages();
     lent_memory();
+    lent_memory_moved_or_withheld();
     lent_shared_memory();
     long_transfers();
     return 0;

@@ -73,6 +73,7 @@ static void running(void) { copy_program("running", 1 << 30), execl("./running",
 
 int main(int count, char **arguments) {
     if (count > 2) MUST(chmod("running", 0600)), TRY(open("running", O_WRONLY)), TRY(truncate("running", 4));
+    if (count > 2) TRY(close(open("running", O_ACCMODE))), TRY(open("running", O_ACCMODE | O_TRUNC));
     if (count > 1) return 0;
     setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
     void (*parts[])(void) = {deletions, notices, leases, cut_short, stores_into_code, size_limit, running};

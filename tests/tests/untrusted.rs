@@ -70,6 +70,25 @@ fn another_build_tries_a_replay_and_says_whether_the_digest_held() {
 }
 
 #[test]
+fn an_intact_trace_in_the_format_of_another_build_is_not_called_damaged() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/echo", "honest"), "run", "").expect(0);
+    let garble = |name| {
+        let mut run = Members::of_folder(&bench.path("run"));
+        run.edit("trace/world.zst", &mut |_| b"another layout".into());
+        run.write_folder(&bench.path(name));
+    };
+    garble("ours");
+    bench.tidelock("verify ours").expect(1).says("damaged");
+    doctor(&bench, |manifest| manifest["version"] = "0.0.1+other".into());
+    bench.tidelock("verify run").expect(0);
+    garble("other");
+    bench.tidelock("verify other").expect(2).says("format of Tidelock 0.0.1+other");
+    bench.write("other/trace/world.zst", "rot");
+    bench.tidelock("verify other").expect(1).says("trace/world.zst");
+}
+
+#[test]
 fn the_kernel_never_gets_the_table_that_a_run_holds() {
     let bench = Bench::default();
     bench.run(&alone("/bin/echo", "honest"), "run", "").expect(0);

@@ -106,6 +106,11 @@ impl Sweep {
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
         let manifest = traces::download(&self.store, copy, parts, folder.path()).await?;
         let found = blocking(move || tidelock_trace::verify(folder.path())).await?;
+        // In a sweep of this build, no run has an excuse.
+        let found = match self.definition.require_this_version() {
+            Ok(()) => found,
+            Err(_) => found.if_readable_by(tidelock_runner::VERSION)?,
+        };
         Ok((found, traces::inputs_of(&manifest)?))
     }
 }

@@ -93,7 +93,9 @@ impl From<tidelock_trace::Error> for Error {
                 Exit::BadInput,
                 "`tidelock replay RUN --out RUN2` runs it again, and stores the trace",
             ),
-            Trace::Format(_) => (Exit::BadInput, "use the version that its manifest.json names"),
+            Trace::Format(_) | Trace::OtherBuild(_) => {
+                (Exit::BadInput, "use the version that its manifest.json names")
+            }
             Trace::Unknown { .. } => (Exit::BadInput, "its manifest.json lists hosts and files"),
         };
         Self::caused_by(exit, &error).help(help)

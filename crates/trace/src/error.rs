@@ -15,6 +15,11 @@ pub enum Error {
     DigestOnly,
     #[error("the run is stored in format {0}, which this version can't read")]
     Format(u64),
+    #[error(
+        "the run's files match their checksums, but this build can't read its trace, which is in the format of Tidelock {}",
+        tidelock_untrusted::Escaped::field(.0)
+    )]
+    OtherBuild(String),
     #[error("at {at}, {host} didn't do what it did in the stored run")]
     Diverged { host: String, at: tidelock_protocol::Instant },
     #[error("the run has no {kind} named {name}")]

@@ -158,7 +158,8 @@ impl OpenHow {
         if self.has(O_NOATIME) && !dentry.is_callers(kernel) {
             return Err(Errno::EPERM);
         }
-        if access.contains(Access::WRITE) && dentry.is_running(kernel) {
+        let may_write = self.has(O_TRUNC) || Access::of_flags(self.flags).contains(Access::WRITE);
+        if may_write && dentry.is_running(kernel) {
             return Err(Errno::ETXTBSY);
         }
         match dentry.regular() {

@@ -4,6 +4,8 @@
 //! can read them before that. The loan of a private page ends when that is unmapped or discarded, and at
 //! a `fork`, after which a store goes to a new page.
 
+use super::AddressSpace;
+use super::mapping::VmFlags;
 use crate::file::LentBytes;
 use crate::prelude::*;
 
@@ -15,6 +17,14 @@ pub fn lend(kernel: &mut Kernel, address: u64, bytes: &LentBytes) {
         None => space.loans.push((address, bytes)),
     }
     kernel.user.note_loan();
+}
+
+/// A page that the child doesn't get is not copied at the parent's next store.
+pub(super) fn end_loans_of_inherited(space: &mut AddressSpace) {
+    let withheld = VmFlags::NOT_INHERITED | VmFlags::WIPED_ON_FORK;
+    let mut loans = core::mem::take(&mut space.loans);
+    loans.retain(|(at, _)| space.at(*at).is_some_and(|(_, it)| it.vm_flags.intersects(withheld)));
+    space.loans = loans;
 }
 
 #[cold]

@@ -59,8 +59,9 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
 /// A copy of this address space as it will be when the handler returns. Give it a thread.
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
     growth::recall_rooms(kernel);
-    kernel.spaces.memory_here().loans.clear();
+    lending::end_loans_of_inherited(kernel.spaces.memory_here());
     let mut copy = kernel.spaces.memory_here().clone();
+    copy.loans.clear();
     copy.completions.clear();
     copy.pins.clear();
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =

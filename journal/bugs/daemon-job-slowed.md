@@ -6,9 +6,9 @@ and was blamed for the deadlines that it missed.
 **Cause.** Its rounds are those of an interpreted relay that waits: the same calls, registers and frames, and memory that changes. Telling them apart is asking whether the loop will end,
 so no rule that only watches can do it.
 
-**Fix.** A loop that has lasted 64 s gets a trial of 32,768 rounds, 10 ms apart, so such a job takes four minutes. The trace says when a thread naps with no proof. If the run then fails, a control
+**Fixed in part.** The job is still some 500 times too slow; what has changed is who is blamed. A loop that has lasted 64 s gets a trial of 32,768 rounds, 10 ms apart, so such a job takes four minutes. The trace says when a thread naps with no proof. If the run then fails, a control
 of the same seed leaves the naps out of the last two such loops (`runner/src/naps.rs`). A failure that the control lacks "could not be decided", and names `execution: counted`.
-[A longer job is still blamed](long-job-blamed.md).
+[A longer job is still blamed](long-job-blamed.md), and [a run that ends before the job does can pass](slowed-job-passes.md).
 
 **Not chosen.** A trial at once, and at the ordinary price: 20,000 rounds of 3 ms would hold the clock for a minute, and the relay of `polling.rs` must get through 40 s in 16,000 calls.
 No more naps for a thread that has finished a job: [that froze runs](logging-poller-freezes.md).

@@ -142,6 +142,14 @@ fn nobody_is_blamed_for_what_naps_have_made_late() {
 }
 
 #[test]
+fn an_error_that_only_the_control_meets_says_so() {
+    let script = "/scenario/relay jobs | { read _; while :; do i=$((i + 1)); done; }";
+    let scenario = daemon("jobs", "10s, cpu_budget: 250ms", ", { path: 'false', start_time: 5s }")
+        .replace("./relay, args: jobs", &format!("sh, args: [-c, '{script}']"));
+    Bench::with_program("relay").run(&scenario, "run", "").expect(4).says("That was in a control");
+}
+
+#[test]
 fn a_failure_that_naps_have_not_caused_keeps_its_signature() {
     let bench = Bench::with_program("relay");
     for (name, way, script) in [

@@ -312,7 +312,8 @@ impl<'a> Attempt<'a> {
             let cpu_budget = quiet.cpu_budget.saturating_mul(naps::CONTROLS_COST);
             let patient = tidelock_engine::Options { cpu_budget, ..quiet };
             let mut control = |table: &[u8]| {
-                Ok(simulate(table, Detail::DigestOnly, Observers::default(), patient)?.0)
+                let ended = simulate(table, Detail::DigestOnly, Observers::default(), patient);
+                ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
             };
             let world = World::new(table).expect("the builder wrote it");
             judge(world, &control(table)?, &[], &mut control)

@@ -1,9 +1,9 @@
-# Open: a wrapper that execs after a defect hides it
+# Open: a wrapper that execs after a defect can hide it
 
-**How it shows.** Under a `restart` policy, `server || exec report-failure` passes though the server has failed an assertion. So does `server & sleep 2; exec client`.
+**How it shows.** Under a `restart` policy, `server & sleep 2; exec client` passes though the server has failed an assertion. So does `server; exec test $? = 0`.
 
-**Cause.** `Causes::find` forgets a process's failed descendants when it execs, so that `test-for-feature; exec server` is not blamed.
+**What was tried.** A process's failed descendants used to be forgotten when it ran `exec`, so `server || exec report` passed too. Now they are kept, and each gets [a control](cleanup-replaces-assertion.md) in which it succeeds. If the wrapper then runs another command, and doesn't fail in the same program, the run is undecided: `test-for-feature || exec old-server` is the same script. That costs up to eight controls for a wrapper that execs after a harmless assertion and later fails. The test is `endings::a_wrapper_does_not_shed_a_defect_by_becoming_the_program_that_reports_it`.
 
-**What was tried.** No fix has been built. `test-for-feature || exec old-server` is the same program as the first case, so the best answer is undecided. That needs the failures kept across `exec`, and [a control](cleanup-replaces-assertion.md) for each. It must not put `test-for-feature; exec server` in doubt when the control merely shifts the server's timing among faults.
+**What is left.** The wrapper execs the same command in the control, or one that differs only in words with digits, which the trace's hash of a command leaves out. Any other end may then be due to a shift in time among faults, and `test-for-feature; exec server` must not be put in doubt by that. A control that withholds the defect's exit could tell the first case apart; it has not been built.
 
 **Script.** `tests/known_bugs/verdicts/exec-forgets-defect`.

@@ -129,6 +129,18 @@ fn a_wrapper_is_judged_by_where_it_failed_and_not_by_what_it_would_have_come_to(
 }
 
 #[test]
+fn a_wrapper_does_not_shed_a_defect_by_becoming_the_program_that_reports_it() {
+    check_wrappers(&[
+        ("BUGGY || exec false", Undecided),
+        ("BUGGY || exec MISSING; exec REFUSED", Undecided),
+        ("BUGGY || exec sh -c 'exit 1'", Undecided),
+        ("PROBE && option=-u; exec REFUSED $option", Passed),
+        ("until IS_UP; do touch up; done; exec REFUSED", Passed),
+        ("PROBE; exec sleep 1", Passed),
+    ]);
+}
+
+#[test]
 fn each_defect_of_a_wrapper_counts_however_that_ends() {
     check_wrappers(&[
         ("BUGGY; s=$?; PROBE; exit $s", Defect),

@@ -125,6 +125,7 @@ pub struct Cause {
     pub status: Status,
     /// The program that it ran last, and the place in the host's plan that it descends from.
     pub program: String,
+    pub command: Option<u64>,
     pub planned: Option<u32>,
     /// What the process itself reported.
     pub reason: Option<String>,
@@ -133,7 +134,8 @@ pub struct Cause {
     pub possible_reason: Option<String>,
     /// Its descendants that exited with a failure, in that order.
     pub failed: Vec<Rc<Failed>>,
-    /// How many of those had ended when its last descendant began.
+    /// How many of those had ended when it began that program, and when its last descendant began.
+    pub inherited: usize,
     followed: usize,
     /// The commands that have failed, and not succeeded since.
     failing: BTreeSet<u64>,
@@ -176,8 +178,8 @@ impl Tails {
     }
 }
 
-/// A process, since it began its present program. What a script and its children did says nothing
-/// of the program that replaces it.
+/// A process, since it began its present program. What a script wrote says nothing of the program that
+/// replaces it, and the failures of its children only count if they chose that program.
 #[derive(Default)]
 struct Living {
     program: String,
@@ -192,6 +194,7 @@ struct Living {
     /// Whether it has outlived its last traceback, and then whether it has given another reason.
     outlived_traceback: Option<bool>,
     failed: Vec<Rc<Failed>>,
+    inherited: usize,
     followed: usize,
     failing: BTreeSet<u64>,
 }
@@ -216,11 +219,23 @@ impl Living {
         };
         let relayed =
             self.relayed.texts().find_map(|tail| last_report(tail, status, Tracebacks::All));
-        let relayed = relayed
-            .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
+        let own = &self.failed[self.inherited..];
+        let relayed =
+            relayed.filter(|report| own.iter().all(|it| it.way.reason.as_ref() != Some(report)));
         let possible_reason = earlier.or(relayed);
-        let Self { program, planned, failed, followed, failing, .. } = self;
-        Cause { status, program, planned, reason, possible_reason, failed, followed, failing }
+        let Self { program, command, planned, failed, inherited, followed, failing, .. } = self;
+        Cause {
+            status,
+            program,
+            command,
+            planned,
+            reason,
+            possible_reason,
+            failed,
+            inherited,
+            followed,
+            failing,
+        }
     }
 }
 
@@ -267,8 +282,20 @@ impl Causes {
                     let planned =
                         planned.or_else(|| living.get(&process).or(living.get(&parent))?.planned);
                     let program = excerpt(program.rsplit('/').next().unwrap_or(program));
-                    let started =
-                        Living { program, command, planned, ancestors, ..Living::default() };
+                    let Living { failed, failing, .. } =
+                        living.remove(&process).unwrap_or_default();
+                    let (inherited, followed) = (failed.len(), failed.len());
+                    let started = Living {
+                        program,
+                        command,
+                        planned,
+                        ancestors,
+                        failed,
+                        inherited,
+                        followed,
+                        failing,
+                        ..Living::default()
+                    };
                     living.insert(process, started);
                 }
                 Event::Output { process, writer, stream, bytes } => {
@@ -359,7 +386,7 @@ impl Cause {
 
     fn likeliest_reason(&self, at: Instant) -> Option<&String> {
         let has_failed = matches!(self.status, Status::Exited(1..));
-        let recent = self.failed.iter().rev();
+        let recent = self.failed[self.inherited..].iter().rev();
         let mut recent = recent.take_while(|it| has_failed && at <= it.at + WRAPPERS_DELAY);
         let own = self.reason.as_ref().or(self.possible_reason.as_ref());
         own.or_else(|| recent.find_map(|it| it.way.reason.as_ref()))

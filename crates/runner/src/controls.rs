@@ -142,6 +142,11 @@ impl Case<'_> {
         &self.cause.failed[self.place]
     }
 
+    /// Whether the wrapper has replaced itself with another program since the defect.
+    fn is_inherited(&self) -> bool {
+        self.place < self.cause.inherited
+    }
+
     /// What has failed after the defect, in the run or a control, other than those that pass it on.
     fn rivals<'a>(&'a self, cause: &'a Cause) -> impl DoubleEndedIterator<Item = &'a Rc<Failed>> {
         let Failed { id, ancestors, .. } = &**self.defect();
@@ -193,12 +198,13 @@ impl<'a> Wrappers<'a> {
         let wrapper = (case.cause.planned, &case.cause.program, case.cause.status);
         let rivals = || case.rivals(case.cause).map(|it| &it.way);
         let ways = (&case.defect().way, BTreeSet::from_iter(rivals()), rivals().next_back());
-        let key = format!("{:?}", (software, wrapper, ways, case.cause.has_retried(case.defect())));
+        let since = (case.cause.has_retried(case.defect()), case.is_inherited());
+        let key = format!("{:?}", (software, wrapper, ways, since));
         let (known, tries) = self.known.get(&key).copied().unwrap_or((Blame::Rival, 0));
         if known != Blame::Rival || tries == MAX_EXCUSES {
             return Ok(known);
         }
-        let blame = self.try_case(case)?;
+        let blame = if case.is_inherited() { self.try_exec(case)? } else { self.try_case(case)? };
         self.known.insert(key, (blame, tries + 1));
         Ok(blame)
     }
@@ -216,6 +222,19 @@ impl<'a> Wrappers<'a> {
             (false, Some(rivals)) if self.were_held_for_defect(case, &rivals)? => Blame::Rival,
             _ => Blame::Unknown,
         })
+    }
+
+    /// `server || exec report` is the same program as `test-for-feature || exec old-server`. If the
+    /// command is the same without the defect, any other end is due to a mere shift in time.
+    fn try_exec(&mut self, case: Case<'_>) -> Result<Blame> {
+        if case.cause.has_retried(case.defect()) {
+            return Ok(Blame::Rival);
+        }
+        let Failed { id, at, .. } = **case.defect();
+        let control = self.control(case, |plan| plan.forced_successes = vec![(id, at)])?;
+        let is_saved =
+            control.is_some_and(|it| it.command != case.cause.command && !case.fails_in(&it));
+        Ok(if is_saved { Blame::Unknown } else { Blame::Rival })
     }
 
     /// Makes `first` succeed, and then one rival after another, until the wrapper no longer fails.

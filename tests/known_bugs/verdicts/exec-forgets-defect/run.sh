@@ -1,5 +1,5 @@
 #!/bin/bash
-# A wrapper replaces itself with another program after its server's failed assertion, and fails for that. The run passes.
+# A wrapper execs the same command whether or not its server has failed an assertion, and that fails for it. The run passes.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -25,6 +25,6 @@ try() {
         grep -q 'reporting a defect' said || { cat said; exit 2; }
     fi
 }
-try 'python3 -S /scenario/asserts.py || exec false'
+try 'python3 -S /scenario/asserts.py; exec test $? = 0'
 try 'python3 -S /scenario/asserts.py & sleep 2; exec cat missing'
 exit $status

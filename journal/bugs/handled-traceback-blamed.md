@@ -1,11 +1,14 @@
-# A handled exception was blamed for a later exit
+# Open: a handled exception keeps a later exit from passing
 
 **How it showed.** Under a `restart` policy, a Python program printed a `TypeError` that it had handled, slept, and called `sys.exit("the peer is away")`. The run failed for "a defect".
 
 **Cause.** An uncaught exception has the same bytes, and may be followed by the same calls if exit handlers wait and print.
 
-**Fix.** The stack tells them apart (`kernel/src/process/last_words.rs`). A traceback that is written from within `PyEval_EvalCode` was handled. If that thread then blocks, the traceback is no longer a sure reason.
-[A message for `sys.exit`](any-text-excuses-traceback.md) replaces it. With none, the run could not be decided, since a slow cleanup looks the same. Where the stack shows nothing, as in another thread, the traceback counts as before.
+**Fixed in part.** The stack tells them apart (`kernel/src/process/last_words.rs`). A traceback that is written from within `PyEval_EvalCode` was handled. If that thread then blocks, the traceback is no longer a sure reason.
+The run could then not be decided. Where the stack shows nothing, as in another thread, the traceback counts as before.
+
+**Why it can't pass.** A handler that cleans up for as long, and then calls `sys.exit("fatal")`, makes the same calls, and must fail. [Believing the message](any-text-excuses-traceback.md) passed it.
+`tests/known_bugs/verdicts/handled-traceback-blamed` shows what is left.
 
 **Test.** `endings::an_exception_that_was_handled_is_not_blamed_for_a_later_exit`.
 

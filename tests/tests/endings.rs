@@ -235,7 +235,7 @@ fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
     let harmless = "try: raise OSError\nexcept OSError: traceback.print_exc()";
     let hook = "sys.excepthook = traceback.print_exception";
     let cases = [
-        (handled("time.sleep(3); sys.exit('the peer is away')"), Passed),
+        (handled("time.sleep(3); sys.exit('fatal')"), Undecided),
         (handled("time.sleep(3); raise ConnectionError"), Passed),
         (handled("sys.exit(1)"), Defect),
         (handled("sys.exit('fatal')"), Defect),

@@ -191,8 +191,7 @@ struct Living {
     relayed: Tails,
     last_words: String,
     has_given_up: bool,
-    /// Whether it has outlived its last traceback, and then whether it has given another reason.
-    outlived_traceback: Option<bool>,
+    has_outlived_traceback: bool,
     failed: Vec<Rc<Failed>>,
     inherited: usize,
     followed: usize,
@@ -207,15 +206,13 @@ impl Living {
         };
         let is_defect = |report: &String| defects::shows_one(report, None);
         let outermost = || reports(Tracebacks::Outermost).next().filter(is_defect);
-        let (reason, earlier) = match self.outlived_traceback {
-            // A thread or an exit handler may have failed after the main code, and for want of it.
-            None => (reports(Tracebacks::All).next(), outermost()),
+        let (reason, earlier) = if self.has_outlived_traceback {
             // The exception that it outlived was on stderr. A later one may have gone to a log.
-            Some(false) => {
-                let all = reports(Tracebacks::All).chain(outermost());
-                (reports(Tracebacks::None).next(), all.min_by_key(|it| !is_defect(it)))
-            }
-            Some(true) => (reports(Tracebacks::None).next(), None),
+            let all = reports(Tracebacks::All).chain(outermost());
+            (reports(Tracebacks::None).next(), all.min_by_key(|it| !is_defect(it)))
+        } else {
+            // A thread or an exit handler may have failed after the main code, and for want of it.
+            (reports(Tracebacks::All).next(), outermost())
         };
         let relayed =
             self.relayed.texts().find_map(|tail| last_report(tail, status, Tracebacks::All));
@@ -315,8 +312,8 @@ impl Causes {
                 Event::Supervised { process, action: Action::GaveUp, .. } => {
                     living.entry(process).or_default().has_given_up = true;
                 }
-                Event::OutlivedTraceback { process, has_other_reason } => {
-                    living.entry(process).or_default().outlived_traceback = Some(has_other_reason);
+                Event::OutlivedTraceback { process } => {
+                    living.entry(process).or_default().has_outlived_traceback = true;
                 }
                 Event::ProcessEnded { process: id, status, .. } => {
                     let process = living.remove(&id).unwrap_or_default();

@@ -68,15 +68,13 @@ pub fn capture(kernel: &mut Kernel) -> String {
     text
 }
 
-/// If the thread is in a function that some file exports as `name`: the word of the stack that
-/// returns into its outermost call, and the address which that holds.
-pub fn return_into(kernel: &mut Kernel, name: &str) -> Option<(u64, u64)> {
+/// Whether the function that is exported as `name` is on the caller's stack.
+pub fn is_within(kernel: &mut Kernel, name: &str) -> bool {
     let mut functions = BTreeMap::new();
-    frames(kernel, MAX_SEARCHED_FRAMES).into_iter().rev().find_map(|(frame, module)| {
-        let module = module?;
+    frames(kernel, MAX_SEARCHED_FRAMES).into_iter().any(|(frame, module)| {
+        let Some(module) = module else { return false };
         let function = functions.entry(module.bias).or_insert_with(|| module.export(kernel, name));
-        let is_within = function.as_ref()?.contains(&frame.place.wrapping_sub(module.bias));
-        is_within.then_some((frame.stack.wrapping_sub(8), frame.place.wrapping_add(1)))
+        function.as_ref().is_some_and(|it| it.contains(&frame.place.wrapping_sub(module.bias)))
     })
 }
 

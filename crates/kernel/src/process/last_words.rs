@@ -12,11 +12,8 @@ use crate::user::IoVec;
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
-/// CPython's functions that run a whole module, and that end the line of a message for `sys.exit`.
+/// CPython's function that runs a whole module.
 const RUNS_MODULE: &str = "PyEval_EvalCode";
-const ENDS_MESSAGE: &str = "PySys_WriteStderr";
-/// A message that comes sooner than this after a traceback may well be its handler's, after a cleanup.
-const CLEANUP_TIME: Span = Span::from_secs(1);
 
 /// The caller is about to write `text` to its standard error. If that is closed, or leads to `/dev/null`
 /// or to a disk that is failing, the verdict must still learn of a defect that it reports.
@@ -37,29 +34,11 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
 }
 
 fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
-    let (writer, at) = (kernel.tid(), kernel.now);
     if bytes.split(|&byte| byte == b'\n').any(|line| line.ends_with(TRACEBACK)) {
-        kernel.process().handled_traceback =
-            backtrace::return_into(kernel, RUNS_MODULE).map(|return_slot| HandledTraceback {
-                writer,
-                at,
-                return_slot,
-                has_waited: false,
-                has_other_reason: false,
-            });
-    } else if let Some(traceback) = kernel.process().handled_traceback
-        && (traceback.writer == writer && traceback.has_waited && at > traceback.at + CLEANUP_TIME)
-        && has_returned(kernel, traceback.return_slot)
-        && backtrace::return_into(kernel, ENDS_MESSAGE).is_some()
-    {
-        kernel.process().handled_traceback =
-            Some(HandledTraceback { has_other_reason: true, ..traceback });
+        let traceback = HandledTraceback { writer: kernel.tid(), has_waited: false };
+        let is_handled = backtrace::is_within(kernel, RUNS_MODULE);
+        kernel.process().handled_traceback = is_handled.then_some(traceback);
     }
-}
-
-fn has_returned(kernel: &Kernel, (slot, address): (u64, u64)) -> bool {
-    let mut word = [0; 8];
-    kernel.user.overhear(slot, &mut word).is_ok() && u64::from_le_bytes(word) != address
 }
 
 /// A call that has blocked is returning.

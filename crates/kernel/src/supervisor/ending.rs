@@ -88,9 +88,8 @@ fn record_last_words(kernel: &mut Kernel, pid: Pid, status: Status) {
     if !bytes.is_empty() {
         kernel.record_event(Event::LastWords { process: pid.0, bytes });
     }
-    if let Some(traceback) = traceback.filter(|it| it.has_waited) {
-        let has_other_reason = traceback.has_other_reason;
-        kernel.record_event(Event::OutlivedTraceback { process: pid.0, has_other_reason });
+    if traceback.is_some_and(|it| it.has_waited) {
+        kernel.record_event(Event::OutlivedTraceback { process: pid.0 });
     }
 }
 

@@ -84,13 +84,8 @@ pub struct Process {
 #[derive(Clone, Copy)]
 pub struct HandledTraceback {
     pub writer: Tid,
-    pub at: Instant,
-    /// A word of the stack, and the return address that it holds until the program's code has ended.
-    pub return_slot: (u64, u64),
     /// Whether the writer has blocked since.
     pub has_waited: bool,
-    /// Whether the interpreter has printed a message for `sys.exit` after that.
-    pub has_other_reason: bool,
 }
 
 /// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM

@@ -267,10 +267,9 @@ pub enum Event<'a> {
         bytes: &'a [u8],
     },
     /// A Python program is about to fail. It has handled the exception of its last traceback, and
-    /// has gone on to wait for something. `has_other_reason` if it has given `sys.exit` a message.
+    /// has gone on to wait for something.
     OutlivedTraceback {
         process: u32,
-        has_other_reason: bool,
     },
     /// A thread whose loop polls has napped for some time, though it may be working and not waiting.
     Napping {

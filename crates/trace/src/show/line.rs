@@ -122,7 +122,7 @@ impl Line<'_> {
                 let quoted = bytes[bytes.len().saturating_sub(QUOTED_BYTES)..].escape_ascii();
                 write!(f, "[{process}] --- its redirected stderr ends in \"{quoted}\" ---")
             }
-            Event::OutlivedTraceback { process, .. } => {
+            Event::OutlivedTraceback { process } => {
                 write!(f, "[{process}] --- its last traceback was of a handled exception ---")
             }
             Event::Napping { process, thread } => {

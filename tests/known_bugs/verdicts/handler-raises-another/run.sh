@@ -1,5 +1,5 @@
 #!/bin/bash
-# A Python program prints its fatal exception, cleans up, and ends with a message or an exception of its own. The run passes.
+# A Python program prints its fatal exception, and ends with an exception of its own. The run passes.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -24,9 +24,6 @@ try() {
         grep -q 'reporting a defect' said || { cat said; exit 2; }
     fi
 }
-try 'import sys, time, traceback
-try: 1 + ""
-except TypeError: traceback.print_exc(); time.sleep(2); sys.exit("fatal")'
 try 'import sys, time, traceback
 try: 1 + ""
 except TypeError: traceback.print_exc(); raise RuntimeError("fatal")'

@@ -15,4 +15,17 @@
 The ranges of the times overlap, but in each round the newer build took more CPU for the unpacked run and for the sweep. The likely reason for the extra packets is that TCP now
 [acknowledges as Linux does](bugs/read-sends-no-ack.md). The tables of [the page on performance](../docs/performance.md) were not measured again, nor was a sweep into a store of several nodes.
 
+The later fixes were measured in the same way, at `048b880`. This machine was noisier.
+
+| | `b49ecbf` | `048b880` | ratio |
+|---|---|---|---|
+| Driftnet: CPU | 19.9 s (14.6 to 20.0) | 17.6 s (16.6 to 21.6) | 0.88 |
+| the same with `--pack` | 14.2 s (10.2 to 18.7) | 22.9 s (21.5 to 30.1) | 1.61 |
+| the sweep: CPU | 4.3 s (4.1 to 4.5) | 6.4 s (6.2 to 8.0) | 1.51 |
+| the sweep: wall time | 1.83 s (1.49 to 1.86) | 1.76 s (1.66 to 2.40) | 0.96 |
+| the binary | 44 MiB | 44 MiB | 0.99 |
+
+The packets are as above. The ranges of the unpacked run overlap, so its ratio shows nothing. A packed run now [runs each host again](../docs/packing.md), and takes more CPU than an unpacked one.
+The binary had outgrown its limit of 48 MiB, and two crates now have fewer units of code generation.
+
 [The changelog](../CHANGELOG.md) has what the fixes cost in availability and formats, and [each bug's entry](bugs/README.md) has its own cost.

@@ -10,6 +10,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
@@ -20,6 +21,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [branch-not-repaired](branch-not-repaired.md): No command repaired a hunt's branch
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
+- [buffered-traceback-blamed](buffered-traceback-blamed.md): Open: a handled traceback is blamed if stderr is buffered
 - [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
 - [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
 - [bundle-reads-holes](bundle-reads-holes.md): `bundle` read whole any file that a manifest listed
@@ -29,54 +31,68 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
+- [checked-line-makes-ready](checked-line-makes-ready.md): Open: an old line that a server both checks for and packs away can make it ready
 - [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
 - [cleanup-hides-assertion](cleanup-hides-assertion.md): A failed cleanup hid a server's assertion
-- [cleanup-replaces-assertion](cleanup-replaces-assertion.md): Open: a cleanup that raises an exception, or is slow, hides an assertion
+- [cleanup-replaces-assertion](cleanup-replaces-assertion.md): A cleanup that raised an exception, or was slow, hid an assertion
+- [client-excuses-server](client-excuses-server.md): A failed client excused its server's assertion
+- [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole
+- [copy-completes-line](copy-completes-line.md): Copied bytes that completed a new line were left out of it
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
 - [counted-emulated-spin](counted-emulated-spin.md): A counted spin with an emulated instruction crawled in silence
 - [counted-fault-flags](counted-fault-flags.md): A counted fault's handler saw spoilt flags
 - [counted-splits-mappings](counted-splits-mappings.md): Scattered generated code ran out of real mappings when counted
 - [counted-string-whole](counted-string-whole.md): Nothing interrupted a long string instruction
 - [counted-undecodable](counted-undecodable.md): Counted, two kinds of bad instruction gave the wrong signal (K84)
+- [counted-undefined-flags](counted-undefined-flags.md): A counted program saw the real processor's undefined flags
+- [counted-undefined-results](counted-undefined-results.md): A counted program saw the real processor's undefined results
 - [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
-- [daemon-job-slowed](daemon-job-slowed.md): Open: a daemon's job is taken for a wait
+- [daemon-job-slowed](daemon-job-slowed.md): A daemon's job was taken for a wait
 - [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
 - [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
-- [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
+- [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15, open)
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
+- [defect-shares-excuse](defect-shares-excuse.md): Open: a defect shares the excuse of one like it
+- [detach-trusts-layer](detach-trusts-layer.md): A sweep that detached didn't notice a changed file
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
 - [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
 - [diff-misses-discarded-data](diff-misses-discarded-data.md): `diff` called runs identical that moved different data (K76)
 - [direct-read-cached](direct-read-cached.md): The device seemed to hold the pages that a failed sync had lost
 - [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
+- [disguised-instruction](disguised-instruction.md): Open: a disguised instruction in generated code
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
-- [earlier-command-blamed](earlier-command-blamed.md): Open: a script is blamed for the assertion of an earlier command
+- [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
+- [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
+- [exec-forgets-defect](exec-forgets-defect.md): Open: a wrapper that execs after a defect can hide it
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
 - [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
+- [failed-flush-hides-traceback](failed-flush-hides-traceback.md): Python's status 120 hid its traceback
 - [failed-read-passes](failed-read-passes.md): `no_lost_writes` passed when the final read failed
+- [failed-sync-frees-code](failed-sync-frees-code.md): A failed sync let code run unswept
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
@@ -103,8 +119,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [gate-test-race](gate-test-race.md): A test of the gate raced with the nodes that it watched (K46)
 - [gdb-prints-controls](gdb-prints-controls.md): gdb sent a stranger's control characters to the terminal (K86)
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
+- [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
+- [handled-traceback-blamed](handled-traceback-blamed.md): Open: a handled exception keeps a later exit from passing
+- [handler-raises-another](handler-raises-another.md): Open: a Python handler's own exception hides the one that it printed
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
 - [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
@@ -129,23 +148,33 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
+- [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
+- [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
+- [killed-command-no-excuse](killed-command-no-excuse.md): Open: a command that a signal has ended excuses no wrapper
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
-- [late-quitter-stays-down](late-quitter-stays-down.md): Open: a background server that gives up with 0 after the fault stays down
+- [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
+- [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
+- [layer-names-seed](layer-names-seed.md): Open: a store's writer can choose a seed that your machine runs
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
+- [lent-page-corners](lent-page-corners.md): Open: two corners of the pages that `vmsplice` lends
+- [libraft-not-blamed-falsely](libraft-not-blamed-falsely.md): Three kinds of libraft's failures might have been false blames: they are its own (K31)
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
-- [linked-write-sigpipe](linked-write-sigpipe.md): Open: a write that is linked behind a worker's request raises `SIGPIPE`
+- [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
+- [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
+- [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
+- [long-job-blamed](long-job-blamed.md): Open: a daemon's long job is taken for a wait, and blamed
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
@@ -155,6 +184,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
+- [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
 - [nested-search-misjudged](nested-search-misjudged.md): The linker's search within a search was missed, or seen where there was none
@@ -164,29 +194,38 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
+- [older-trace-called-damaged](older-trace-called-damaged.md): `verify` called an older build's intact trace damaged
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
-- [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` can take one bug for another that ends alike (K23, open)
+- [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
+- [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
+- [pack-error-unconfirmed](pack-error-unconfirmed.md): A packed run ended with an error that the unpacked run doesn't have
+- [pack-far-pointer](pack-far-pointer.md): A pointer that was a whole home out passed in a pack
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
+- [packed-line-makes-ready](packed-line-makes-ready.md): An old line that was mapped, or packed away before the restart, made a hung server ready
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
 - [patches-can-be-read](patches-can-be-read.md): Open: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
+- [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
+- [pipes-copied-files](pipes-copied-files.md): A pipe held copies of what was spliced into it
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
+- [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
+- [preload-path-split](preload-path-split.md): `debug` loaded a stranger's library if TMPDIR had a space in it
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
-- [process-corners](process-corners.md): Rare requests that get another answer than on Linux: open
-- [quick-retry-reruns-step](quick-retry-reruns-step.md): Open: a step is run again for a job that retried quickly
+- [process-corners](process-corners.md): Rare requests got another answer than on Linux
+- [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
@@ -194,13 +233,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [rdrand-beside-data](rdrand-beside-data.md): `rdrand` with a table after it was left unpatched
 - [read-error-fails](read-error-fails.md): A real disk's error was reported as a failed run
 - [read-sends-no-ack](read-sends-no-ack.md): A read sent no acknowledgment
+- [reader-holds-layers-lock](reader-holds-layers-lock.md): A submitter could wait for ever for its own read of the layers
 - [reader-key-writes](reader-key-writes.md): The store's read-only key could write
 - [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
-- [repair-drops-trace](repair-drops-trace.md): Open: a repair that keeps only failures doesn't bring back a run whose record is damaged
+- [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
@@ -208,19 +248,25 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [reset-forgets-deaths](reset-forgets-deaths.md): A new queue forgot how many workers a seed had killed
 - [restart-delay-guessed](restart-delay-guessed.md): Whether `restart_delay` applied was guessed
 - [restart-hides-assert](restart-hides-assert.md): A restart policy hid failed assertions
+- [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
 - [ring-keeps-reset](ring-keeps-reset.md): A ring's `MSG_WAITALL` left a reset for the next call, which Linux forgets
 - [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
+- [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
+- [running-program-mode-3](running-program-mode-3.md): A running program could not be opened with access mode 3
+- [running-program-written](running-program-written.md): A running program could be written once it was no longer executable
+- [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
+- [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
 - [segment-selector](segment-selector.md): A segment selector gave two digests
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
@@ -233,27 +279,36 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
+- [slowed-job-passes](slowed-job-passes.md): Open: a daemon's job is slowed, and what fails at its end is never reached
+- [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
+- [sought-store-in-trace](sought-store-in-trace.md): Open: a program that looks for the shim's state can overwrite it
 - [sparse-file-swallowed](sparse-file-swallowed.md): The holes of an input file filled the memory
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
-- [stack-grows-ahead](stack-grows-ahead.md): Open: a stack grows 1 MiB further than on Linux
+- [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
-- [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker can store one job of old files in a store that kept only its head
+- [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
+- [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
+- [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
+- [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
 - [store-fills-disk](store-fills-disk.md): A small store could fill the disk, or earn any budget (K21)
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
 - [store-names-millions](store-names-millions.md): A store that named ten million seeds took 2 GB (K21)
-- [store-tests-guess](store-tests-guess.md): A store's writer can test a guess at the submitter's file (K21, open)
+- [store-tests-guess](store-tests-guess.md): A store's writer could test a guess at the submitter's file (K21)
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
-- [symbol-draws](symbol-draws.md): A symbol can draw on the terminal through gdb (K86, open)
+- [symbol-draws](symbol-draws.md): A symbol drew on the terminal through gdb (K86)
+- [symbol-forges-line](symbol-forges-line.md): Open: a newline in a symbol forges a line of gdb's output
+- [symbol-overwrites-line](symbol-overwrites-line.md): In gdb's TUI, a symbol wrote over its own line, and over others
 - [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
+- [tee-hides-assertion](tee-hides-assertion.md): A pipe into `tee` hid an assertion from a restart policy
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
 - [terminal-flow](terminal-flow.md): A key undid `tcflow`, and `TIOCNOTTY` left a job stopped
@@ -263,17 +318,21 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
-- [tolerated-error-reruns-step](tolerated-error-reruns-step.md): Open: a step is run again for a job that tolerated an error
+- [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
+- [trailing-job-reruns-step](trailing-job-reruns-step.md): A step was run again for a job that it had left to finish
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
-- [undefined-flags](undefined-flags.md): Open: undefined flags are the vendor's
+- [two-bugs-one-ending](two-bugs-one-ending.md): Open: two bugs that leave the very same trace can stand in for each other
+- [undefined-flags](undefined-flags.md): Open: in native code, undefined flags are the vendor's
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
+- [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
-- [unswept-code](unswept-code.md): Open: generated code that the sweep misses
+- [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
+- [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
@@ -283,6 +342,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [verify-skips-new-seeds](verify-skips-new-seeds.md): `sweep --verify` ran no new seed, and passed
 - [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
 - [version-omits-translate](version-omits-translate.md): The version left out counted execution
+- [vmsplice-copied](vmsplice-copied.md): `vmsplice` copied, and so hid a buffer that was used again too soon
 - [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
 - [volume-stays-moved](volume-stays-moved.md): After a reboot, a volume was not at its place
 - [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
@@ -291,10 +351,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [waiting-corners](waiting-corners.md): Four more small answers of sockets were not Linux's
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
-- [wild-stores](wild-stores.md): Open: a wild pointer can reach a neighbour, or the shim
+- [wild-stores](wild-stores.md): A wild store into the shim's state left a wrong trace
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
+- [wrapper-goes-past-defect](wrapper-goes-past-defect.md): Open: a wrapper that goes past its server's assertion hides it
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
+- [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack

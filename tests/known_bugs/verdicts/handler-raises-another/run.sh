@@ -1,5 +1,5 @@
 #!/bin/bash
-# A Python program prints its fatal exception, and ends with an exception of its own. The run passes.
+# A Python program prints its fatal exception, and ends with an exception or a status of its own. The run passes.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -27,4 +27,14 @@ try() {
 try 'import sys, time, traceback
 try: 1 + ""
 except TypeError: traceback.print_exc(); raise RuntimeError("fatal")'
+try 'import sys, time, traceback
+try: 1 + ""
+except TypeError: traceback.print_exc(); time.sleep(2); sys.exit(3)'
+try 'import os, sys, traceback
+try: 1 + ""
+except TypeError:
+    traceback.print_exc()
+    try: os.remove("pid")
+    except OSError: traceback.print_exc()
+    sys.exit("fatal")'
 exit $status

@@ -192,3 +192,21 @@ Two changed tests were read:
 
 - **`first_failure` skips undecided runs: stricter.** It must now find a run that really failed, and a hunt that has none fails the test.
 - **The forger keeps an archive's new flag: as strict.** It takes the old archives that it did, and without the change it would not reach the manifest of a new one.
+
+## After the last known bugs were taken up
+
+At `9a5585b`, as root, side by side, under a load of 35 to 145, by somebody who wrote none of the code. The seeds were chosen beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 15, 240, 3 | all; 8 episodes in the store | 1,800 | 3,168 | 15,865 | 8 min | all held, and 24 of 24 planted answers were caught |
+| 16, 240, 5 | all; 6 episodes in the store | 1,604 | 3,317 | 31,849 | 9 min | all held, and 24 of 24 planted answers were caught |
+
+Both met a full store, a power cut of all nodes, an old disk and an emptied queue under a detached sweep. Only the second met empty disks in the store, and a cut of the OSDs' ports.
+They were short, and neither met the cut of all Ceph's ports.
+
+The reproductions ran unchanged. All 80 of older defects pass. Of the 177, 171 pass, the same five as above can't tell, and **one failed:** `explain-denies-failure`.
+[Its bug](bugs/explain-denies-failure.md) isn't back, and it failed at `70253bb` too, in one try. It gives `explain` 2 s of core time, which is about what that needs on a busy machine.
+
+But its scenario shows another bug, **which is open.** With `--core-time 2s`, `explain` twice left out the pause that the failure needs, exited with 0, and didn't ask for more time.
+With seven other budgets from 1 s to 20 s it named the pause. No line that it printed was false. From reading: `Explainer::explain` doesn't report that its search for the last fault ran out of time.

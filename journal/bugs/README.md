@@ -87,6 +87,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
+- [explain-silent-on-time](explain-silent-on-time.md): `explain` left out a needed fault without a word
 - [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)

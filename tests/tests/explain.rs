@@ -72,6 +72,10 @@ fn a_large_chaotic_run_shrinks_to_a_few_hosts_and_faults_that_pass_once_fixed() 
 
 /// What `explain` says of a failing run of `known_causes.c`, whose arguments each host is given.
 fn explained(hosts: &[(&str, &str)], rest: &str) -> Ended {
+    failed(hosts, rest).tidelock("explain run --jobs 2 --core-time 1h").expect(0)
+}
+
+fn failed(hosts: &[(&str, &str)], rest: &str) -> Bench {
     let bench = Bench::with_program("known_causes");
     let host = |(name, arguments): &(&str, &str)| {
         format!("  {name}: {{ processes: [{{ path: ./known_causes, args: '{arguments}' }}] }}\n")
@@ -80,7 +84,7 @@ fn explained(hosts: &[(&str, &str)], rest: &str) -> Ended {
     bench
         .run(&format!("general: {{ stop_time: 60s }}\nhosts:\n{hosts}{rest}"), "run", "")
         .expect(1);
-    bench.tidelock("explain run --jobs 2 --core-time 1h").expect(0)
+    bench
 }
 
 fn stars(ended: &Ended) -> Vec<&str> {
@@ -95,19 +99,31 @@ fn a_failure_that_is_only_put_off_is_no_rescue() {
     assert!(matches!(stars(&said)[..], [only] if only.contains("set the clock")), "{said:?}");
 }
 
+const RACE: [(&str, &str); 3] = [
+    ("server", "race"),
+    ("a", "send 2000 a {address:server}"),
+    ("b", "send 2005 b {address:server}"),
+];
+
+#[test]
+fn a_needed_fault_is_named_or_more_time_is_asked_for() {
+    let bench = failed(&RACE, "faults: [{ do: pause, at: 1900ms, for: 500ms, hosts: a }]");
+    for ms in std::iter::successors(Some(100), |ms| Some(ms * 11 / 10)).take(40) {
+        let said = bench.tidelock(&format!("explain run --jobs 2 --core-time {ms}ms")).expect(0);
+        if !stars(&said).iter().any(|it| it.contains("a: pause")) {
+            said.says("Raise --core-time");
+        }
+    }
+}
+
 #[test]
 fn a_scenario_that_allows_no_early_end_is_explained_all_the_same() {
-    let hosts = [
-        ("server", "race"),
-        ("a", "send 2000 a {address:server}"),
-        ("b", "send 2005 b {address:server}"),
-    ];
     for late in [
         "  late: { processes: [{ path: 'true', start_time: 0s..30s }] }",
         "chaos: { between: 20s..40s }",
     ] {
         let rest = format!("{late}\nfaults: [{{ do: pause, at: 1900ms, for: 500ms, hosts: a }}]");
-        let said = explained(&hosts, &rest);
+        let said = explained(&RACE, &rest);
         assert!(stars(&said).iter().any(|it| it.contains("a: pause")), "{said:?}");
     }
 }

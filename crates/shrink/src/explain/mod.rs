@@ -46,6 +46,9 @@ pub struct Explanation {
     pub turning_point: Option<[Instant; 2]>,
     /// What happened at that moment, and what led there, in order of time.
     pub steps: Vec<Step>,
+    /// Time ran out in the search for an earlier fault that the failure needs.
+    #[serde(default)]
+    pub may_lack_fault: bool,
     /// Where to put a debugger. Unless a step there is needed, it is only the likeliest place.
     pub place: Option<Place>,
     pub odds: Vec<Odds>,
@@ -206,7 +209,8 @@ impl<'a, 'b> Explainer<'a, 'b> {
         let end = between[1];
         self.sample_odds(end, 2)?;
         if is_first_shown {
-            self.find_last_fault(end)?;
+            let last_fault = self.find_last_fault(end)?;
+            self.found.may_lack_fault = last_fault.conclusion == Conclusion::OutOfTime;
         }
         self.sample_odds(end, MAX_SAMPLES)?;
         self.found.steps = self.events.into_steps();

@@ -1,0 +1,11 @@
+# `explain` left out a needed fault without a word
+
+**How it showed.** With a `--core-time` that was just enough for the turning point, `explain` starred a packet, left out the pause that the failure needs too, and didn't ask for more time.
+
+**Cause.** The result of the search for the last fault was dropped, also when time had run out.
+
+**Fix.** It now says that an earlier fault may be needed, and `--json` has `may_lack_fault`.
+
+**Test.** `explain::a_needed_fault_is_named_or_more_time_is_asked_for`. It tries budgets that grow by a tenth, so it finds the bug only if one of them runs out in that search.
+
+**Cost.** Nothing.

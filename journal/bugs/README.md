@@ -122,6 +122,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
+- [half-met-monitor](half-met-monitor.md): Open: an OSD waits for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
 - [handled-traceback-blamed](handled-traceback-blamed.md): Open: a handled exception keeps a later exit from passing
 - [handler-raises-another](handler-raises-another.md): Open: a Python handler's own exception hides the one that it printed

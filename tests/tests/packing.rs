@@ -101,6 +101,15 @@ fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
     }
 }
 
+#[test]
+fn a_file_that_only_a_given_up_attempt_has_looked_at_is_no_input() {
+    let bench = Bench::with_program("lodger");
+    let hosts = [("a", 3, &*lodger("rest look-if-poked")), ("b", 1, &lodger("poke"))];
+    agrees(&bench, &scenario(&hosts), 0).expect(1).says(RESTART);
+    let inputs = |run| bench.json(&format!("{run}/manifest.json"))["inputs"].take();
+    assert_eq!(inputs("packed"), inputs("plain"));
+}
+
 /// They fill the disk that the trace needs too, and either may be the first to find it full.
 #[test]
 fn a_run_whose_packets_outgrow_the_disk_begins_again_unpacked() {

@@ -77,6 +77,12 @@ impl Inputs {
         lock(&self.listing).clone()
     }
 
+    /// Forgets what has been asked since the listing was `earlier`, by guests that are all gone.
+    pub fn go_back_to(&self, earlier: Listing) {
+        lock(&self.slots).retain(|(question, path), _| earlier.get(*question, path).is_some());
+        *lock(&self.listing) = earlier;
+    }
+
     /// Fails if the files changed under the run in a way that no replay could repeat.
     fn record(&self, question: Question, path: &Name, fact: &Fact, bytes: u64) -> Result<()> {
         let mut listing = lock(&self.listing);

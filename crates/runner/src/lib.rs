@@ -252,7 +252,7 @@ impl<'a> Attempt<'a> {
                 let writer = Writer::with_detail(out, table, detail)?;
                 let profiler = engine_options.is_profiled.then(Profiler::start);
                 let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
-                let mut packer = packer.borrow_mut();
+                let (mut packer, asked_before) = (packer.borrow_mut(), inputs.listing());
                 let result = tidelock_engine::run(
                     table,
                     &inputs,
@@ -264,6 +264,7 @@ impl<'a> Attempt<'a> {
                 );
                 if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut *packer) {
                     packer.learn(failure);
+                    inputs.go_back_to(asked_before);
                     continue;
                 }
                 // A long run is profiled for a while, and then interrupted.

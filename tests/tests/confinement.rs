@@ -1,7 +1,9 @@
 //! A stranger's run, bundle, store or image gets no command run, and none of the user's files.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Command;
 
@@ -521,6 +523,19 @@ fn gdb_loads_no_library_that_is_named_by_a_part_of_the_temporary_folders_path() 
     let shown = execute(terminal.current_dir(bench.path("")));
     assert!(!bench.path("ran").exists());
     shown.expect(0).says("gdb gets no terminal: TMPDIR");
+}
+
+#[test]
+fn gdb_finds_the_runs_files_whatever_the_temporary_folder_is_called() {
+    let bench = Bench::default();
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+    for name in [&b"two\nlines"[..], b"no \xff text"] {
+        let folder = bench.path("").join(OsStr::from_bytes(name));
+        fs::create_dir(&folder).unwrap();
+        let mut debug = bench.command("debug run --host host -- -nx -batch".split(' '));
+        let shown = execute(debug.env("TMPDIR", folder)).expect(0);
+        assert!(shown.stdout.contains("in _start ()"), "{}", shown.stdout);
+    }
 }
 
 #[test]

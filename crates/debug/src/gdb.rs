@@ -34,8 +34,9 @@ pub fn run_gdb(
     let folder = folder.map_err(cannot("make a folder for gdb"))?;
     let (root, script) = (folder.path().join("root"), folder.path().join("commands"));
     sysroot::fill(&root, alone.original, &alone.plan())?;
-    fs::write(&script, format!("set sysroot {}\n{COMMANDS}", root.display()))
-        .map_err(cannot("write gdb's commands"))?;
+    fs::write(&script, COMMANDS).map_err(cannot("write gdb's commands"))?;
+    // In a script the path would end at a newline.
+    let set_sysroot = OsString::from_iter(["set sysroot ".as_ref(), root.as_os_str()]);
 
     let place = match seek_target.moment {
         Moment::Start => "--at=0".into(),
@@ -48,7 +49,7 @@ pub fn run_gdb(
     if gdb.ends_with("gdb") {
         command.args(["-iex", DEFAULT_SAFE_PATH]);
     }
-    command.arg("--quiet").arg("-x").arg(script);
+    command.args(["--quiet", "-ex"]).arg(set_sysroot).arg("-x").arg(script);
     command.arg("-ex").arg(format!("tidelock-connect {place} --process=\"$TIDELOCK_PROCESS\""));
     command.args(arguments);
     command

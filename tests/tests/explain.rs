@@ -117,6 +117,14 @@ fn a_needed_fault_is_named_or_more_time_is_asked_for() {
 }
 
 #[test]
+fn a_search_for_a_fault_that_ran_out_of_time_is_noted_though_nothing_else_was_shown() {
+    let bench = failed(&RACE, "faults: [{ do: pause, at: 1900ms, for: 500ms, hosts: a }]");
+    let said = bench.tidelock("explain run --jobs 2 --core-time 1ms --json").expect(0);
+    let found: serde_json::Value = serde_json::from_str(&said.stdout).unwrap();
+    assert_eq!(found["may_lack_fault"], true);
+}
+
+#[test]
 fn a_scenario_that_allows_no_early_end_is_explained_all_the_same() {
     for late in [
         "  late: { processes: [{ path: 'true', start_time: 0s..30s }] }",

@@ -35,5 +35,7 @@ function explanationSection(explanation) {
       ["Event", (step) => harmless(step.text)],
       ["Shown to matter", (step) => step.is_needed && "yes"],
     ], steps, { first: 12 }),
+    (explanation.may_lack_fault || explanation.conclusion === "out_of_time") &&
+      note("Time ran out, so the failure may need more than is shown here. Run ", html("code", {}, "explain"), " with more ", html("code", {}, "--core-time"), "."),
     place && command(`tidelock debug ${quoted(data.folder)} --host ${quoted(place.host)} --at ${place.at_ns}ns`));
 }

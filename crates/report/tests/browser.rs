@@ -80,11 +80,35 @@ fn failed_run_report() -> String {
     report_of(script, publication)
 }
 
-fn report_of(mut script: Script, publication: Publication) -> String {
+fn report_of(script: Script, publication: Publication) -> String {
+    explained_report(script, publication, None)
+}
+
+fn explained_report(
+    mut script: Script,
+    publication: Publication,
+    explanation: Option<serde_json::Value>,
+) -> String {
     let scratch = tempfile::tempdir().unwrap();
     let path = scratch.path().join("run");
     script.draft(&path, 1).publish(publication).unwrap();
-    run_report(&Run::open(&path).unwrap(), signatures, None).unwrap()
+    run_report(&Run::open(&path).unwrap(), signatures, explanation).unwrap()
+}
+
+#[test]
+fn an_explanation_that_was_cut_short_says_so() {
+    for (conclusion, may_lack_fault, says_so) in
+        [("shown", false, false), ("shown", true, true), ("out_of_time", false, true)]
+    {
+        let explanation = serde_json::json!({
+            "conclusion": conclusion, "may_lack_fault": may_lack_fault,
+            "steps": [], "odds": [], "failure": { "signature": "stalls" },
+        });
+        let page = explained_report(Script::chat(false), Publication::default(), Some(explanation));
+        let body = shown(&page, "");
+        assert!(body.contains("When it went wrong"));
+        assert_eq!(body.contains("Time ran out"), says_so);
+    }
 }
 
 #[test]

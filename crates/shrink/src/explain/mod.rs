@@ -46,7 +46,7 @@ pub struct Explanation {
     pub turning_point: Option<[Instant; 2]>,
     /// What happened at that moment, and what led there, in order of time.
     pub steps: Vec<Step>,
-    /// Time ran out in the search for an earlier fault that the failure needs.
+    /// Time ran out in the search for the last fault that the failure needs.
     #[serde(default)]
     pub may_lack_fault: bool,
     /// Where to put a debugger. Unless a step there is needed, it is only the likeliest place.
@@ -209,8 +209,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
         let end = between[1];
         self.sample_odds(end, 2)?;
         if is_first_shown {
-            let last_fault = self.find_last_fault(end)?;
-            self.found.may_lack_fault = last_fault.conclusion == Conclusion::OutOfTime;
+            self.find_last_fault(end)?;
         }
         self.sample_odds(end, MAX_SAMPLES)?;
         self.found.steps = self.events.into_steps();
@@ -220,6 +219,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
     /// Looks for the last fault before `latest` that the failure needs, and notes it.
     fn find_last_fault(&mut self, latest: Instant) -> Result<Narrowed> {
         let found = self.search(Future::Calm, [self.origin, latest])?;
+        self.found.may_lack_fault = found.conclusion == Conclusion::OutOfTime;
         if found.conclusion == Conclusion::Shown {
             self.events.describe_faults(found.between[0], true)?;
         }

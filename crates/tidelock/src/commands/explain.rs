@@ -107,7 +107,7 @@ fn describe(case: &Case, found: &Explanation) -> std::result::Result<String, std
         writeln!(text, "A star marks what the failure is shown to need.")?;
     }
     if found.may_lack_fault {
-        writeln!(text, "It may need an earlier fault as well. Raise --core-time.")?;
+        writeln!(text, "It may need a fault that is not shown here. Raise --core-time.")?;
     }
     let is_starred = |at| found.steps.iter().any(|step| step.is_needed && step.at_ns == at);
     if found.place.is_some() && !found.turning_point.is_some_and(|[at, _]| is_starred(at)) {

@@ -10,6 +10,11 @@ use tidelock_tests::{Bench, Ended, alone, binary, eventually};
 
 /// Changes the manifest of `run`, and makes its checksum agree.
 fn doctor(bench: &Bench, change: impl Fn(&mut Value)) {
+    reseal(bench, change);
+    bench.tidelock("verify run").expect(0);
+}
+
+fn reseal(bench: &Bench, change: impl Fn(&mut Value)) {
     let mut run = Members::of_folder(&bench.path("run"));
     run.edit("manifest.json", &mut |bytes| {
         let mut manifest = serde_json::from_slice(&bytes).unwrap();
@@ -17,7 +22,6 @@ fn doctor(bench: &Bench, change: impl Fn(&mut Value)) {
         format!("{manifest:#}").into()
     });
     run.write_folder(&bench.path("run"));
-    bench.tidelock("verify run").expect(0);
 }
 
 /// `cargo xtask fuzz readers` tries far more. `FORGERIES=FIRST..LAST` chooses the seeds here.
@@ -82,8 +86,20 @@ fn an_intact_trace_in_the_format_of_another_build_is_not_called_damaged() {
     bench.tidelock("verify ours").expect(1).says("damaged");
     doctor(&bench, |manifest| manifest["version"] = "0.0.1+other".into());
     bench.tidelock("verify run").expect(0);
+    bench.copy("run", "alike");
+    garble("garbled");
+    bench.tidelock("verify garbled").expect(1).says("damaged");
+    // Records in another layout may also decode well, as other records.
+    reseal(&bench, |manifest| manifest["protocol"] = "other".into());
     garble("other");
-    bench.tidelock("verify other").expect(2).says("format of Tidelock 0.0.1+other");
+    for run in ["run", "other"] {
+        for command in ["verify", "trace syscalls", "diff alike", "report --out page", "explain"] {
+            let ended = bench.tidelock(&format!("{command} {run}")).expect(2);
+            ended.says("format of Tidelock 0.0.1+other");
+        }
+        bench.tidelock(&format!("replay {run}")).expect(0).says("identical");
+        bench.tidelock(&format!("bundle {run} --allow-files")).expect(0);
+    }
     bench.write("other/trace/world.zst", "rot");
     bench.tidelock("verify other").expect(1).says("trace/world.zst");
 }

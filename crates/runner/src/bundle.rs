@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use tidelock_inputs::{Bundle, Listing, Source};
-use tidelock_trace::{Manifest, Run, layout};
+use tidelock_trace::{Manifest, layout};
 
 use crate::{Recipe, Result};
 
@@ -16,11 +16,17 @@ pub struct Bundled {
 }
 
 impl Bundled {
-    pub fn write(out: &Path, run: &Run, inputs: &Listing, source: &Source) -> Result<()> {
-        let manifest = run.manifest().to_bytes();
-        let mut attachments = BTreeMap::from([(layout::MANIFEST.to_owned(), manifest)]);
-        for name in run.attachment_names() {
-            attachments.insert(name.to_owned(), run.attachment(name)?);
+    /// Of the run in `folder`, whose trace may be in a form that this version can't read.
+    pub fn write(
+        out: &Path,
+        folder: &Path,
+        manifest: &Manifest,
+        inputs: &Listing,
+        source: &Source,
+    ) -> Result<()> {
+        let mut attachments = BTreeMap::from([(layout::MANIFEST.to_owned(), manifest.to_bytes())]);
+        for name in manifest.attachment_names() {
+            attachments.insert(name.to_owned(), manifest.attachment(folder, name)?);
         }
         Ok(Bundle::write(out, inputs, source, &attachments)?)
     }

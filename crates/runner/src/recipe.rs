@@ -79,8 +79,8 @@ impl Recipe {
         Listing::deserialize(&manifest.inputs).map_err(malformed)
     }
 
-    pub fn places_of(run: &Run) -> Result<Places> {
-        let written = Written::read(run.manifest(), &|name| Ok(run.attachment(name)?))?;
+    pub fn places_of(folder: &Path, manifest: &Manifest) -> Result<Places> {
+        let written = Written::read(manifest, &|name| Ok(manifest.attachment(folder, name)?))?;
         Ok(Places::parse(&written.text, &written.settings.scenario, &written.side_files)?)
     }
 }

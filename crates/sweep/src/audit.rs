@@ -8,7 +8,7 @@ use crate::attempt::{Part, RunCopy};
 use crate::error::cannot;
 use crate::layers::Layers;
 use crate::remote_audit::{Vouchers, ask_workers};
-use crate::{CheckLevel, History, Queue, Result, State, Sweep, blocking, contents, traces};
+use crate::{CheckLevel, Error, History, Queue, Result, State, Sweep, blocking, contents, traces};
 
 /// Each takes as much temporary space as the run has.
 const PARALLEL_RUNS: usize = 4;
@@ -105,11 +105,13 @@ impl Sweep {
         let folder = temporary_folder(&std::env::temp_dir(), ".tidelock-");
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
         let manifest = traces::download(&self.store, copy, parts, folder.path()).await?;
-        let found = blocking(move || tidelock_trace::verify(folder.path())).await?;
-        // In a sweep of this build, no run has an excuse.
-        let found = match self.definition.require_this_version() {
-            Ok(()) => found,
-            Err(_) => found.if_readable_by(tidelock_runner::VERSION)?,
+        let is_ours = self.definition.require_this_version().is_ok();
+        let found = match blocking(move || tidelock_trace::verify(folder.path())).await {
+            // In a sweep of this build, no run has that excuse.
+            Err(tidelock_trace::Error::OtherBuild(_)) if is_ours => {
+                return Err(Error::Damaged("its manifest".into()));
+            }
+            found => found?,
         };
         Ok((found, traces::inputs_of(&manifest)?))
     }

@@ -54,9 +54,12 @@ pub fn limit_to(bytes: u64) {
     LEFT_BYTES.store(bytes.min(NO_LIMIT as u64 / 2) as i64, Ordering::Relaxed);
 }
 
-/// As [`limit_to`], for what is built from `run`.
-pub fn limit_for(run: &tidelock_trace::Run) {
-    limit_to(tidelock_untrusted::budget::limit(RUN_FLOOR_BYTES, run.stored_bytes()));
+/// As [`limit_to`], for what is built from the run in `folder`.
+pub fn limit_for(folder: &std::path::Path) {
+    limit_to(tidelock_untrusted::budget::limit(
+        RUN_FLOOR_BYTES,
+        tidelock_trace::stored_bytes(folder),
+    ));
 }
 
 /// `bytes` is negative for memory that is given back.

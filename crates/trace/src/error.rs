@@ -16,7 +16,7 @@ pub enum Error {
     #[error("the run is stored in format {0}, which this version can't read")]
     Format(u64),
     #[error(
-        "the run's files match their checksums, but this build can't read its trace, which is in the format of Tidelock {}",
+        "this build can't read the run's trace, which is in the format of Tidelock {}",
         tidelock_untrusted::Escaped::field(.0)
     )]
     OtherBuild(String),

@@ -23,6 +23,7 @@ pub use lines::{Lines, MAX_LINE_BYTES};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
 pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Run, Streams,
+    stored_bytes,
 };
 pub use summary::HostSummary;
 pub use tidelock_protocol::record::Counts;

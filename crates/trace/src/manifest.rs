@@ -22,6 +22,8 @@ use crate::{Digest, Error, FileHasher, Result};
 pub(crate) const FORMAT: u64 = 4;
 /// The one before, which is still read. Its checksums hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
+/// Records have no tags that would show a change of their layout, so a trace names the one that it has.
+pub(crate) const PROTOCOL: &str = env!("PROTOCOL_HASH");
 /// How much of a folder is hashed byte by byte, however little room it takes.
 const HASHED_FLOOR_BYTES: u64 = 16 << 30;
 
@@ -30,6 +32,9 @@ pub struct Manifest {
     pub format: u64,
     /// Of the simulator.
     pub version: String,
+    /// Of the trace's records and its world. Builds that agree in this can read each other's.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub protocol: String,
     pub digest: Digest,
     /// The trace was not kept, so this is not a finished run. See [`layout::DIGEST_ONLY`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -174,7 +179,13 @@ impl Manifest {
         self.read_file(folder, &format!("{}/{name}", layout::ATTACHMENTS))
     }
 
-    /// The same from elsewhere, such as a bundle, which has the `bytes`.
+    pub fn attachment_names(&self) -> impl Iterator<Item = &str> {
+        self.files
+            .keys()
+            .filter_map(|path| path.strip_prefix(layout::ATTACHMENTS)?.strip_prefix('/'))
+    }
+
+    /// An attachment from elsewhere, such as a bundle, which has the `bytes`.
     pub fn checked_attachment(&self, name: &str, bytes: Vec<u8>) -> Result<Vec<u8>> {
         self.checked(&format!("{}/{name}", layout::ATTACHMENTS), || Ok(Some(bytes)))
     }

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Bundled, Recipe};
-use tidelock_trace::Run;
+use tidelock_trace::Manifest;
 
 use crate::allocator;
 use crate::error::{Exit, Result};
@@ -30,21 +30,22 @@ pub struct Bundle {
 
 impl Bundle {
     pub fn execute(self) -> Result<Exit> {
-        let run = Run::open(&self.run)?;
+        let manifest = Manifest::read(&self.run)?;
         let out = match self.out {
             Some(out) => out,
             None if self.run.file_name().is_some() => self.run.with_added_extension("bundle"),
             None => self.run.canonicalize()?.with_added_extension("bundle"),
         };
         require_vacant(&out)?;
-        allocator::limit_for(&run);
-        let (places, inputs) = (Recipe::places_of(&run)?, Recipe::inputs_of(run.manifest())?);
+        allocator::limit_for(&self.run);
+        let (places, inputs) =
+            (Recipe::places_of(&self.run, &manifest)?, Recipe::inputs_of(&manifest)?);
         // Images have limits of their own, and files are streamed.
         allocator::limit_to(u64::MAX);
-        let is_own = self.own_files.allow_files || provenance::are_files_allowed(run.manifest());
+        let is_own = self.own_files.allow_files || provenance::are_files_allowed(&manifest);
         let source = unchanged_source(&places, &inputs, is_own)?;
-        self.own_files.admit(run.manifest(), &places, &inputs)?;
-        Bundled::write(&out, &run, &inputs, &source)?;
+        self.own_files.admit(&manifest, &places, &inputs)?;
+        Bundled::write(&out, &self.run, &manifest, &inputs, &source)?;
         note(format_args!("bundled {} files", inputs.contents().len()));
         conclude(Exit::Passed, out.display())
     }

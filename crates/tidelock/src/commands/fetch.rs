@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Bundled, Recipe};
-use tidelock_trace::{Manifest, Run};
+use tidelock_trace::Manifest;
 
 use crate::error::{Exit, Result};
 use crate::output::{conclude, require_vacant};
@@ -35,12 +35,12 @@ impl Fetch {
         self.bundle.as_deref().map(require_vacant).transpose()?;
         let digest = with_sweep(&self.store, async |sweep| {
             let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
-            provenance::note_fetched(&Manifest::read(&self.out)?, &self.store);
+            let manifest = Manifest::read(&self.out)?;
+            provenance::note_fetched(&manifest, &self.store);
             if let Some(bundle) = &self.bundle {
-                let run = Run::open(&self.out)?;
-                let inputs = Recipe::inputs_of(run.manifest())?;
+                let inputs = Recipe::inputs_of(&manifest)?;
                 let source = sweep.source(&default_cache()?).await?;
-                Bundled::write(bundle, &run, &inputs, &source)?;
+                Bundled::write(bundle, &self.out, &manifest, &inputs, &source)?;
             }
             Ok(digest)
         })?;

@@ -139,7 +139,6 @@ impl Replay {
         if let Some(original) = original.trace() {
             match tidelock_trace::diff(original, &Run::open(&out)?, signature) {
                 Ok(difference) => difference.into_iter().for_each(note),
-                // Another build may have written records that this one can't decode.
                 Err(error) => note(format_args!("note: can't say where they differ: {error}")),
             }
         }

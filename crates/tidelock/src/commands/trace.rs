@@ -166,7 +166,7 @@ impl Trace {
             View::Scenario { run } => {
                 let run = Run::open(&run)?;
                 original::require_recorded(run.manifest(), None)?;
-                allocator::limit_for(&run);
+                allocator::limit_for(run.folder());
                 let recipe = Recipe::of(&run)?;
                 let mut variant =
                     Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
@@ -177,7 +177,7 @@ impl Trace {
             }
             View::History { run, hosts, json } => {
                 let (run, filter) = Part { run, hosts, from: None, to: None }.open()?;
-                allocator::limit_for(&run);
+                allocator::limit_for(run.folder());
                 let history = tidelock_runner::read_history(run.cursors(&filter))?
                     .map_err(|malformed| Error::new(Exit::BadInput, malformed.text))?;
                 let write = if json { write_json } else { write_edn };

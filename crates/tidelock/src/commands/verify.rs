@@ -70,7 +70,7 @@ fn verify_store(location: &str, address: Option<QueueAddress>) -> Result<Exit> {
 
 fn verify_run(folder: &Path) -> Result<Exit> {
     let Verification { digest, files, records, packets, problems, .. } =
-        tidelock_trace::verify(folder)?.if_readable_by(tidelock_runner::VERSION)?;
+        tidelock_trace::verify(folder)?;
     if let Some(digest) = digest.filter(|_| problems.is_empty()) {
         let text = format!(
             "verified: digest {digest}\n\

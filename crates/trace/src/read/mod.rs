@@ -24,6 +24,7 @@ pub use self::journeys::Journey;
 use self::merge::Merged;
 pub use self::streams::Streams;
 use crate::layout::{self, Block};
+use crate::manifest::PROTOCOL;
 use crate::{Error, Manifest, Result};
 
 pub struct Run {
@@ -36,6 +37,9 @@ pub struct Run {
 impl Run {
     pub fn open(folder: &Path) -> Result<Self> {
         let manifest = Manifest::read(folder)?;
+        if manifest.protocol != PROTOCOL {
+            return Err(Error::OtherBuild(manifest.version));
+        }
         let world = read_world(folder, &manifest)?;
         let index = manifest.read_file(folder, layout::INDEX)?;
         let streams = Streams::open(folder, &index, &manifest.hosts, &manifest.files)?;
@@ -69,11 +73,6 @@ impl Run {
     /// What was given to [`crate::Draft::attach`].
     pub fn attachment(&self, name: &str) -> Result<Vec<u8>> {
         self.manifest.attachment(&self.folder, name)
-    }
-
-    pub fn attachment_names(&self) -> impl Iterator<Item = &str> {
-        let paths = self.manifest.files.keys();
-        paths.filter_map(|path| path.strip_prefix(layout::ATTACHMENTS)?.strip_prefix('/'))
     }
 
     /// All of `host`'s records.
@@ -124,14 +123,14 @@ impl Run {
         Ok(pairs.filter_map(|pair| FromBytes::read_from_bytes(pair).ok()).collect())
     }
 
-    /// The room that the hosts' records take on disk, whatever the manifest says.
-    pub fn stored_bytes(&self) -> u64 {
-        self.streams.blocks.metadata().map_or(0, |it| it.blocks().saturating_mul(512))
-    }
-
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
         self.streams.index.iter().flatten().map(|(block, _)| block)
     }
+}
+
+/// The room that the records of the run in `folder` take on disk, whatever its manifest says.
+pub fn stored_bytes(folder: &Path) -> u64 {
+    folder.join(layout::BLOCKS).symlink_metadata().map_or(0, |it| it.blocks().saturating_mul(512))
 }
 
 fn read_packed(folder: &Path, manifest: &Manifest, name: &str) -> Result<Vec<u8>> {

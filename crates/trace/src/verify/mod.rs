@@ -31,18 +31,6 @@ pub struct Verification {
     pub packets: u64,
     /// Empty if all is well. Only the first few of each host are listed.
     pub problems: Vec<Problem>,
-    /// The build that made the run, if all its files match their checksums and yet can't be read.
-    pub unreadable_build: Option<String>,
-}
-
-impl Verification {
-    /// Records change from build to build, so only `this_build`'s own are damaged if it can't read them.
-    pub fn if_readable_by(self, this_build: &str) -> Result<Self> {
-        match self.unreadable_build {
-            Some(build) if build != this_build => Err(Error::OtherBuild(build)),
-            _ => Ok(self),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,10 +126,6 @@ fn check(folder: &Path, found: &mut Verification) -> Result<()> {
     if !found.problems.is_empty() {
         return Ok(());
     }
-    check_trace(folder, found).inspect_err(|_| found.unreadable_build = Some(manifest.version))
-}
-
-fn check_trace(folder: &Path, found: &mut Verification) -> Result<()> {
     let run = Run::open(folder)?;
     let mut hosts: Vec<_> = run.world().hosts().map(|host| HostCheck::new(&run, host)).collect();
     for end in round_ends(&run) {

@@ -84,6 +84,7 @@ impl Draft {
         let mut manifest = Manifest {
             format: manifest::FORMAT,
             version,
+            protocol: manifest::PROTOCOL.into(),
             digest: Digest::of_run(&self.digests),
             digest_only,
             seed: self.seed,

@@ -57,10 +57,10 @@ the shortest run, of 26 s, in which slow start and the last jobs count most.
 | 20,000, 1,540 workers, five servers | a server lost power; one machine of workers was destroyed, two were paused and three cut off | 438 | 16 s |
 | 120 full Driftnets, 1,008 workers, five servers | the like, with one machine paused, two cut off, and the server killed | 0.5 | 98 s; the median was 11 s |
 
-In the second row NATS 2.9 elected no leader for one consumer, though two of its three servers were up. We don't know why, or whether changing the consumer's
+In the second row NATS 2.9 elected no leader for one consumer, though two of its three servers were up. We didn't know why, or whether changing the consumer's
 limit has a part in it. No job was handed out for 30 s, since the submitter waited for the workers to fall silent first. It now builds the queue again after 15 s of errors.
 That is tested in virtual time, and has not met the real fault. We later paused one of three NATS 2.9.10 servers on loopback 16 times, under load, and in half of those changed
-the limit ten times a second. Both consumers always had a leader within 9 s, so changing the limit is not enough to cause it.
+the limit ten times a second. Both consumers always had a leader within 9 s, so changing the limit is not enough to cause it. [Survivors whose logs differ are](bugs/queue-without-leader.md).
 
 The destroyed machines' logs are lost. A wait includes any run that had to be made again, and a full Driftnet took 99 s. After the 20,000, the workers verified all
 20,473 stored runs in 9 s. 150,000 tiny seeds took 1,536 workers 10 s on three servers, and the slowest 1% of their waits were 2.8 s.

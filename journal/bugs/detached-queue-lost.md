@@ -5,8 +5,8 @@ The workers waited in silence, though the store listed the pending seeds. This i
 **Cause.** Only a submitter built a queue, and only it knew how the seeds were to be run.
 
 **Fix.** A submitter leaves an order in the store, and withdraws it when it ends or stops on purpose. A worker that has seen an order beside an empty,
-closed or failing queue for three leases builds it again. Workers take turns at that by a put-if-absent. Why NATS once elected no leader is still
-unknown, but such a queue is now replaced with or without a submitter.
+closed or failing queue for three leases builds it again. Workers take turns at that by a put-if-absent. A queue that [has no leader](queue-without-leader.md)
+is thus replaced with or without a submitter.
 
 A first version took the time since it had first seen any order. A worker that woke from a stall then built a queue that a submitter was just
 building, which `fleet/` caught. Now only the time between its own looks counts, for one and the same order.

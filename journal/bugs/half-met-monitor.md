@@ -1,13 +1,21 @@
-# Open: an OSD waits for a monitor that was paused in their handshake
+# An OSD waited for a monitor that was paused in their handshake
 
-**How it shows.** One node wakes just as another is paused. Its OSD stays down, so three nodes confirm no write until the pause is over. Nothing is lost.
-`gate::a_rolled_back_node_returns_while_the_others_are_silent_in_turn` failed once in that way. Eight copies of it that went on pausing met it once in some forty such turns.
+**How it showed.** One node woke just as another was paused. Its OSD stayed down, so three nodes confirmed no write until the pause was over. Nothing was lost.
+`gate::a_rolled_back_node_returns_while_the_others_are_silent_in_turn` met that once in some forty pauses.
 
-**Cause.** The OSD's log shows that it was authenticated by the monitor just before the pause, and still sent to it two minutes later, while the other two had a quorum.
-The log also shows a connection with no features, so the handshake had not ended. It seems that Ceph 16 then never applies `mon_client_ping_timeout`.
-In another turn the woken *monitor* had begun to copy from the paused one, and stalled the store for 60 s.
+**Cause.** Ceph 16's `MonClient` ends its hunt at the frame `AUTH_DONE`. It applies `mon_client_ping_timeout` only to a connection that has the feature `KEEPALIVE2`, and
+features come one round trip later, with `SERVER_IDENT`. A monitor that is paused or dies in between is dialled for ever. That holds for an OSD that is up too, which then
+can't report the silent one, and for either of the gateway's two clients. Ceph's tools are ended after a minute anyway.
 
-**What is left to try.** No fix has been built. The node could start only its OSD again, without the gate, when that has been down for long beside a quorum. That needs
-[the care of any change to the gate](restart-waits-for-dead.md). Or each OSD could use only its own node's monitor. A lower `mon_sync_timeout` should shorten the other stall.
+**No option helps.** `ms_connection_ready_timeout` only dials the same monitor again, and `mon_host` gives way to the monitors' map. The older protocol has no such gap,
+but no encryption either.
 
-**Script.** `tests/known_bugs/hangs/half-met-monitor`. It meets the bug only by chance, and has not yet been seen to.
+**Fix** (`store/daemon.rs`). Every 4 s the node counts each daemon's connections to the monitors of the quorum. One that has had too few four times in a row is killed and started
+again. It keeps its disk and its stage, so to the gate that is a pause, and the gate's rules are untouched.
+
+**A second stall.** A monitor that had begun to copy from one that was then paused waited for 60 s, and on three nodes there was no quorum meanwhile. `mon_sync_timeout` is now 10 s.
+With the copying slowed, and the provider paused by hand, the quorum was back after 14 s, and before that after 66.
+
+**Test.** `daemons_do_not_wait_for_a_monitor_that_fell_silent_in_their_handshake` in `tests/tests/gate.rs`. A preloaded library pauses the monitor at that very frame.
+
+**Cost.** Such a stall still takes some 30 s. A gateway that is started again drops its requests, which clients repeat. A monitor that copies from another must get 1 MB in 10 s.

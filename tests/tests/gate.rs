@@ -5,6 +5,7 @@ use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -112,6 +113,31 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
     }
     store.check();
     assert!(!store.log(0).rsplit("joining").next().unwrap().contains("comparing"));
+}
+
+/// Ceph's client never gives up on a monitor that has authenticated it and then said no more.
+#[test]
+fn daemons_do_not_wait_for_a_monitor_that_fell_silent_in_their_handshake() {
+    let mut store = Rig::new(3);
+    store.bench.compile("programs/cut_handshake.c", &["-shared", "-fPIC"]);
+    let library = store.bench.path("cut_handshake");
+    store.start_node_in(0, "--size-gib 64", &[("LD_PRELOAD", &library)]);
+    [1, 2].into_iter().for_each(|node| store.start_node(node));
+    store.start_clients();
+
+    // It takes both of the other OSDs to report a silent one.
+    store.pause_in_handshake(2, "ceph-osd");
+    eventually("the paused one is given up", || !store.is_up(1, 2));
+    store.write_more();
+    store.node(2).resume().unwrap();
+    store.check();
+
+    // The gateway has two clients, and this catches only one. It would serve until its tickets expire.
+    store.pause_in_handshake(1, "radosgw");
+    store.kill(1);
+    eventually("the gateway starts again", || store.log(0).contains("radosgw has lost"));
+    store.write_more();
+    store.clients.check_through(0);
 }
 
 /// The laggard learns from an old disk, and so seems to have served last. A disk that is still being
@@ -356,6 +382,14 @@ fn a_store_that_a_burst_has_filled_refuses_writes_and_is_read_also_after_a_resta
 }
 
 #[test]
+fn nodes_of_very_different_sizes_have_all_copies() {
+    let mut store = Rig::new(3);
+    store.start_node_with(0, "--size-gib 1");
+    [1, 2].into_iter().for_each(|node| store.start_node_with(node, "--size-gib 1000"));
+    store.wait_until_whole();
+}
+
+#[test]
 fn a_node_makes_its_folder_private_and_answers_however_many_strangers_connect() {
     let mut store = Rig::new(3);
     let disk = store.cluster.disk(Server::Store(0));
@@ -451,11 +485,16 @@ impl Rig {
                 None => rig.start_node(node),
             }
         }
-        rig.check();
-        let work = |(node, clients): (_, Arc<Clients>)| thread::spawn(move || clients.work(node));
-        rig.threads = (0..count).map(|node| (node, rig.clients.clone())).map(work).collect();
-        rig.write_more();
+        rig.start_clients();
         rig
+    }
+
+    fn start_clients(&mut self) {
+        self.check();
+        let work = |(node, clients): (_, Arc<Clients>)| thread::spawn(move || clients.work(node));
+        let nodes = 0..self.nodes.len();
+        self.threads = nodes.map(|node| (node, self.clients.clone())).map(work).collect();
+        self.write_more();
     }
 
     fn start_node(&mut self, node: usize) {
@@ -464,10 +503,15 @@ impl Rig {
     }
 
     fn start_node_with(&mut self, node: usize, options: &str) {
+        self.start_node_in(node, options, &[]);
+    }
+
+    fn start_node_in(&mut self, node: usize, options: &str, environment: &[(&str, &Path)]) {
         let address = self.cluster.address(Server::Store(node)).ip().to_string();
         let disk = self.cluster.disk(Server::Store(node));
         let started = Process::start(binary("tidelock"), &disk.with_extension("log"), |command| {
             command.args(["store", "serve"]).arg(self.bench.path("plan.json")).arg(&disk);
+            command.envs(environment.iter().copied());
             command.args(["--frugal", "--address", &address]).args(options.split(' '))
         });
         self.nodes[node] = Some(started.unwrap());
@@ -490,6 +534,14 @@ impl Rig {
             _ => fs::read_dir("/proc").unwrap().flatten().find_map(daemon),
         };
         kill_process(id.and_then(Pid::from_raw).unwrap(), signal).unwrap();
+    }
+
+    /// Has a daemon of node 0, which runs with `cut_handshake.c`, meet the monitor of `node`.
+    fn pause_in_handshake(&self, node: usize, daemon: &str) {
+        let order = self.cluster.disk(Server::Store(0)).join(daemon).with_extension("cut");
+        let address = self.cluster.address(Server::Store(node));
+        fs::write(&order, format!("{} {}\n", address.ip(), self.node(node).child.id())).unwrap();
+        eventually("the handshake is cut", || !order.exists());
     }
 
     fn log(&self, node: usize) -> String {

@@ -21,6 +21,7 @@ mon_client_ping_interval = 1
 mon_client_ping_timeout = 4
 mon_client_hunt_interval = 1
 mon_client_hunt_interval_max_multiple = 2
+mon_sync_timeout = 10
 mon_osd_adjust_heartbeat_grace = false
 ms_max_backoff = 2
 osd_heartbeat_interval = 1
@@ -78,6 +79,8 @@ osd_pool_default_size = {COPIES}
 osd_pool_default_min_size = {COPIES}
 # The gate relies on an object's copies staying on the same nodes, however long one is away.
 mon_osd_down_out_interval = 0
+# Weighted by size, a small node may never be drawn for a third copy that no other can take.
+osd_crush_initial_weight = 1
 osd_pool_default_pg_autoscale_mode = off
 osd_class_update_on_start = false
 bluestore_block_size = {disk_bytes}

@@ -6,6 +6,7 @@
 
 mod ceph;
 mod configuration;
+mod daemon;
 mod election;
 mod gate;
 mod health;

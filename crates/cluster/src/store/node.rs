@@ -15,13 +15,13 @@ use tidelock_untrusted::{Directory, private};
 
 use super::ceph::{Ceph, Freshness};
 use super::configuration::{self, GATEWAY};
+use super::daemon::{self, Daemon};
 use super::health::Condition;
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
 use super::view::View;
 use super::{election, gate, hold, links, require_programs, room, setup};
-use crate::Process;
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 const SUCCESSOR_POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -51,7 +51,9 @@ pub struct Node {
     ceph: Ceph,
     status: Published,
     successors: Successors,
-    daemons: Vec<Process>,
+    daemons: Vec<Daemon>,
+    /// When it next looks for daemons that are stranded.
+    next_look: Instant,
     /// Whether it has paused its daemons, as [`links`] says.
     is_yielding: bool,
     log: Box<dyn Fn(&str) + Send>,
@@ -118,6 +120,7 @@ impl Node {
             status,
             successors,
             daemons,
+            next_look: Instant::now(),
             is_yielding: false,
             log,
             _lock,
@@ -174,8 +177,7 @@ impl Node {
             self.wait_until(|node| node.passes_monitor_gate(at_gate))?;
         }
         self.enter(Stage::MonitorAdmitted);
-        self.daemons
-            .push(self.ceph.start("ceph-mon", &format!("-i {index} --keyring mon/keyring"))?);
+        self.start("ceph-mon", format!("-i {index} --keyring mon/keyring"))?;
         self.wait_until(|node| node.ceph.quorum().is_some())?;
         while self.status.get().lineage.is_none() {
             match self.ceph.creation_time() {
@@ -233,7 +235,7 @@ impl Node {
             self.enter(Stage::OsdPeering);
             self.insist(hold::take)?;
         }
-        self.daemons.push(self.ceph.start("ceph-osd", &format!("-i {index}"))?);
+        self.start("ceph-osd", format!("-i {index}"))?;
         self.wait_until(|node| {
             !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))
         })?;
@@ -256,12 +258,17 @@ impl Node {
                 (0..25).take_while(|_| !is_first_serving()).try_for_each(|_| self.rest())?;
             }
         }
-        self.daemons.push(self.ceph.start("radosgw", &format!("--name {GATEWAY}"))?);
+        self.start("radosgw", format!("--name {GATEWAY}"))?;
         self.wait_until(|_| TcpStream::connect((plan.nodes[index], GATEWAY_PORT)).is_ok())?;
         let scheme = if self.options.tls.is_some() { "https" } else { "http" };
         if sets_up {
             self.insist(|ceph| setup::make_bucket(ceph, &plan, index, scheme))?;
         }
+        Ok(())
+    }
+
+    fn start(&mut self, program: &'static str, arguments: String) -> io::Result<()> {
+        self.daemons.push(Daemon::start(&self.ceph, program, arguments)?);
         Ok(())
     }
 
@@ -315,7 +322,7 @@ impl Node {
     /// Fails if a daemon has ended. Keeps them all paused while the node yields.
     fn rest(&mut self) -> io::Result<()> {
         sleep(POLL_PERIOD);
-        self.daemons.iter_mut().try_for_each(Process::check)?;
+        self.daemons.iter_mut().try_for_each(|daemon| daemon.process.check())?;
         let peer = self.status.get().yields_to;
         if peer.is_some() != self.is_yielding {
             let yielding = peer.map(|peer| Condition::Yielding(peer).to_string());
@@ -323,9 +330,25 @@ impl Node {
         }
         if peer.is_some() || self.is_yielding {
             let signal = if peer.is_some() { Signal::STOP } else { Signal::CONT };
-            self.daemons.iter().try_for_each(|daemon| daemon.signal(signal))?;
+            self.daemons.iter().try_for_each(|daemon| daemon.process.signal(signal))?;
         }
         self.is_yielding = peer.is_some();
+        if !self.is_yielding && Instant::now() >= self.next_look {
+            self.restart_stranded_daemons()?;
+            self.next_look = Instant::now() + daemon::LOOK_PERIOD;
+        }
+        Ok(())
+    }
+
+    fn restart_stranded_daemons(&mut self) -> io::Result<()> {
+        let members = self.ceph.quorum().into_iter().flat_map(|quorum| quorum.members);
+        let quorum: Vec<_> = members.filter_map(|it| self.plan.nodes.get(it).copied()).collect();
+        for daemon in &mut self.daemons {
+            if daemon.is_stranded(&quorum) {
+                (self.log)(&format!("{} has lost the monitors, and starts again", daemon.program));
+                daemon.restart(&self.ceph)?;
+            }
+        }
         Ok(())
     }
 

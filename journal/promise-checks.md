@@ -183,7 +183,7 @@ No record of the last two was at hand.
 |---|---|
 | layers lost with their witnesses, then a hunt, `collect`, or rot | **P31**, **P43** and **P47** broken: [a failure was forgotten, a run deleted, and rot not named](bugs/unlisted-run-forgotten.md). Fixed |
 | a changed file, with a layer that can't be confirmed | **P41** broken, [by `--detach`](bugs/detach-trusts-layer.md). Fixed |
-| forged layers | [any number of runs](bugs/layer-asks-any-work.md), which is fixed, and [any seed](bugs/layer-names-seed.md), which is open |
+| forged layers | [any number of runs](bugs/layer-asks-any-work.md), and [any seed](bugs/layer-names-seed.md), which are fixed |
 | readers that wait for each other | [a submitter could hang](bugs/reader-holds-layers-lock.md). Fixed |
 | a run of three hosts, with 12 GB of holes, lone bytes in them, and 1.2 GB of one letter | it was stored, fetched and verified. One with as many holes from `70253bb` [needs its own build](bugs/zeros-take-time.md) |
 | a store of 40 runs from `70253bb` | the same results, and it verifies |

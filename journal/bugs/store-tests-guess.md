@@ -14,7 +14,7 @@ answers that are *confirmed* in that way, and no other file is downloaded or ope
 
 The last two are also done when a sweep ends, so they cover layers that another submitter has added meanwhile.
 
-A layer [may name any seed](layer-names-seed.md). So its writer can still learn about a file that the scenario's guests read with a seed that you didn't ask for.
+A layer could still [name any seed](layer-names-seed.md). That entry has how these steps have changed since.
 
 **Tests.** In `tests/tests/stores.rs`: `a_guess_at_a_file_that_no_guest_reads_is_never_compared`, `a_sweep_runs_the_seed_of_a_layer_once_on_each_machine`
 and `a_changed_file_that_only_finished_seeds_read_is_found_on_any_machine`.
@@ -22,6 +22,6 @@ and `a_changed_file_that_only_finished_seeds_read_is_found_on_any_machine`.
 **Cost.** A sweep or a hunt that is resumed with its scenario, on another machine or without its cache, first makes one run for each layer, one after another. With 2,000 small
 seeds in four layers that took 0.34 s in place of 0.30; a large scenario takes the time of its runs. The cache gains an empty file for each layer.
 
-Those runs repeat finished seeds, which [P37](../../tests/promises/promises.md) rules out. That can't be helped: an honest layer and a forged one look the same until a guest
+Those runs repeat finished seeds, which [P37](../../tests/promises/promises.md) rules out. That [can't be helped](resume-repeats-seed.md): an honest layer and a forged one look the same until a guest
 has read the file, and without a look at it a changed file would pass. The promise holds on the machine that began the sweep, and no result is replaced on any:
 `a_sweep_on_a_new_machine_changes_nothing_in_the_store`.

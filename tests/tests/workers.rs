@@ -163,6 +163,10 @@ fn a_sweep_does_not_detach_before_it_knows_that_the_files_are_its_own() {
     let layer = text.lines().next().unwrap().replacen("[1]", "[]", 1);
     fs::write(path, format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()))).unwrap();
     rig.bench.write("conf", "new");
+    sweep("1..3 --detach").expect(2).says("/scenario/conf was");
+    // No run here says anything of this file.
+    let layer = layer.replace("/scenario/conf", "/scenario/other");
+    fs::write(path, format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()))).unwrap();
     sweep("1..3 --detach").expect(2).says("leave out --detach");
 }
 

@@ -4,23 +4,25 @@
 //! each result and names further runs, each of which replays from nothing. All that it knows comes
 //! from the results, so a hunt goes on from its store alone. `docs/hunting.md` has the rest.
 
+mod fresh;
 mod like;
 mod odds;
 mod search;
 
 use tidelock_runner::Moment;
-use tidelock_sweep::RunName;
+use tidelock_sweep::{Choice, RunName};
 
+pub use crate::fresh::FreshSeeds;
 pub use crate::like::Like;
 pub use crate::odds::{Comparison, Rate};
 pub use crate::search::Search;
 
-/// Hunts with different seeds have no run in common, unless one tries more fresh seeds than this.
-const SEEDS_PER_HUNT: u64 = 1_000_000;
-
 pub trait Strategy {
     /// Whether a run that is found in the store counts as one of this hunt's.
     fn owns(&self, run: &RunName) -> bool;
+
+    /// The runs that it could come to make, whatever the store says.
+    fn choice(&self) -> Choice;
 
     fn learn(&mut self, run: &RunName, moments: &[Moment]);
 
@@ -29,9 +31,4 @@ pub trait Strategy {
 
     /// A few words on whether the runs still show anything new.
     fn outlook(&self) -> Option<String>;
-}
-
-/// The seeds that a hunt with this seed tries, in order.
-fn fresh_seeds(hunt: u64) -> impl Iterator<Item = u64> {
-    (1..).map(move |count| hunt.wrapping_mul(SEEDS_PER_HUNT).wrapping_add(count))
 }

@@ -10,27 +10,30 @@
 use tidelock_protocol::Instant;
 use tidelock_runner::{Moment, Recipe};
 use tidelock_scenario::Branch;
-use tidelock_sweep::RunName;
+use tidelock_sweep::{Choice, RunName};
 
-use crate::{Strategy, fresh_seeds};
+use crate::{FreshSeeds, Strategy};
 
+#[derive(Clone)]
 pub struct Like {
     /// What the trials that are like the run have.
     branches: Vec<Branch>,
     /// Whether a trial has chaos without a branch that brings it.
     has_chaos: bool,
-    seeds: Box<dyn Iterator<Item = u64>>,
+    seeds: FreshSeeds,
+    known_to_fail: u64,
 }
 
 impl Like {
     /// `has_chaos` tells whether the scenario of the trials begins with chaos.
-    pub fn new(seed: u64, run: &Recipe, has_chaos: bool) -> Self {
+    pub fn new(seeds: FreshSeeds, run: &Recipe, has_chaos: bool) -> Self {
         let (scenario, known_to_fail) = (&run.scenario, run.seed);
         let start = scenario.begins_with_chaos().then_some(chaos_of(run.seed));
         Self {
             branches: start.into_iter().chain(scenario.course().branches.clone()).collect(),
             has_chaos,
-            seeds: Box::new(fresh_seeds(seed).filter(move |&seed| seed != known_to_fail)),
+            seeds,
+            known_to_fail,
         }
     }
 
@@ -52,10 +55,17 @@ impl Strategy for Like {
         *run == self.trial(run.seed)
     }
 
+    fn choice(&self) -> Choice {
+        let like = self.clone();
+        let includes = move |run: &RunName| like.owns(run) && like.seeds.includes(run.seed);
+        Choice::new(self.trial(self.seeds.first()), includes)
+    }
+
     fn learn(&mut self, _run: &RunName, _moments: &[Moment]) {}
 
     fn propose(&mut self, count: usize) -> Vec<RunName> {
-        let seeds = Vec::from_iter(self.seeds.by_ref().take(count));
+        let seeds =
+            Vec::from_iter(self.seeds.by_ref().filter(|&it| it != self.known_to_fail).take(count));
         seeds.into_iter().map(|seed| self.trial(seed)).collect()
     }
 

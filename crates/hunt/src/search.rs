@@ -12,9 +12,9 @@ use fastrand::Rng;
 use tidelock_protocol::{Instant, Span};
 use tidelock_runner::{MAX_MOMENTS, Moment};
 use tidelock_scenario::Branch;
-use tidelock_sweep::RunName;
+use tidelock_sweep::{Choice, RunName};
 
-use crate::{Strategy, fresh_seeds};
+use crate::{FreshSeeds, Strategy};
 
 /// Of the runs, while there is a rare kind. If no branch helps, a hunt still finds what seeds find.
 const BRANCH_SHARE: f64 = 0.5;
@@ -30,7 +30,7 @@ pub struct Search {
     /// When chaos may strike.
     chaos: Range<Instant>,
     may_branch: bool,
-    seeds: Box<dyn Iterator<Item = u64>>,
+    seeds: FreshSeeds,
     /// The fresh seeds that have results. A hunt that resumes passes over them.
     tried: BTreeSet<u64>,
     random: Rng,
@@ -52,8 +52,8 @@ struct Kind {
 }
 
 impl Search {
-    pub fn new(seed: u64, chaos: Range<Instant>, may_branch: bool) -> Self {
-        let (seeds, random) = (Box::new(fresh_seeds(seed)), Rng::with_seed(seed));
+    pub fn new(seed: u64, runs: u64, chaos: Range<Instant>, may_branch: bool) -> Self {
+        let (seeds, random) = (FreshSeeds::new(seed, runs), Rng::with_seed(seed));
         Self {
             chaos,
             may_branch,
@@ -101,6 +101,13 @@ impl Strategy for Search {
         true
     }
 
+    fn choice(&self) -> Choice {
+        let (seeds, may_branch) = (self.seeds.clone(), self.may_branch);
+        Choice::new(seeds.first().into(), move |run| {
+            seeds.includes(run.seed) && (may_branch || run.branches.is_empty())
+        })
+    }
+
     fn learn(&mut self, run: &RunName, moments: &[Moment]) {
         self.runs += 1;
         self.tried.extend(run.branches.is_empty().then_some(run.seed));
@@ -118,6 +125,10 @@ impl Strategy for Search {
             let kind = self.kinds.entry(moment.kind).or_default();
             let witness = (run.clone(), moment.at);
             kind.runs += 1;
+            // A branch shows this machine's files to its seed, so the store may not choose that.
+            if !self.seeds.includes(run.seed) {
+                continue;
+            }
             if kind.witnesses.len() < MAX_WITNESSES {
                 kind.witnesses.push(witness);
             } else if let Some(old) = kind.witnesses.get_mut(self.random.u64(..kind.runs) as usize)
@@ -156,7 +167,8 @@ mod tests {
 
     /// A search that has seen seeds 1 to 1,000, all with kind 0, and seed 7 with `rare` too.
     fn search(rare: Option<Instant>) -> Search {
-        let mut search = Search::new(0, Instant::ZERO..Instant::from_nanos(1_000_000), true);
+        let mut search =
+            Search::new(0, u64::MAX, Instant::ZERO..Instant::from_nanos(1_000_000), true);
         let moment = |kind, at| Moment { kind, at, host: HostId(0) };
         for seed in 1..=1000 {
             let rare = rare.filter(|_| seed == 7).map(|at| moment(1, at));

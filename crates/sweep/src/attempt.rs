@@ -111,6 +111,9 @@ pub struct RunResult {
     /// unless a hunt asked for the run.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moments: Vec<Moment>,
+    /// The hash of all that its guests saw of the files. Earlier versions had none.
+    #[serde(default)]
+    pub(crate) view: Option<Hash>,
     /// Empty if the trace was not kept.
     pub(crate) parts: Vec<Part>,
 }

@@ -85,7 +85,10 @@ impl Runner {
     async fn seek_control(&self) -> Result<()> {
         if self.control.get().is_none() {
             let mut histories = self.sweep.survey(None, CheckLevel::Quick).await?.into_values();
-            if let Some(history) = histories.find(|it| it.results().next().is_some()) {
+            let can_run = |run: &RunName| self.origin.is_none() || self.sees_origin(run);
+            if let Some(history) =
+                histories.find(|it| it.results().next().is_some() && can_run(&it.name))
+            {
                 self.control.get_or_init(|| history.name);
             }
         }

@@ -167,6 +167,7 @@ impl Bundle {
     /// Adds what `run` on this machine has seen of the origin. That is the only way by
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
     pub async fn add(&self, run: &RunName, seen: &Listing, origin: &Origin) -> Result<()> {
+        origin.remember(&seen.beyond(&origin.seen()), &self.sweep);
         origin.saw(seen)?;
         let layers = &mut self.state.lock().await.layers;
         let beyond = |layers: &Layers| {
@@ -180,9 +181,7 @@ impl Bundle {
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
             let mut layer = Layer { listing, ..Layer::default() };
             layer.add_run(run);
-            let number = layers.each.len();
             layers.push(&layer).await?;
-            origin.remember_confirmed(layers, &self.sweep, number);
         }
         Ok(())
     }

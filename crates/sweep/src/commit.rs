@@ -14,6 +14,7 @@ use tracing::{error, warn};
 use crate::attempt::{AttemptId, AttemptRecord, Event, Part};
 use crate::batch::{self, FULL_BYTES};
 use crate::error::cannot;
+use crate::origin::view_of;
 use crate::queue::{Job, Purpose, Task};
 use crate::runner::Done;
 use crate::{Result, RunResult, Runner, archive, blocking, traces, unix_time_ms};
@@ -69,12 +70,12 @@ impl<'a> PendingCommit<'a> {
     pub async fn add(&mut self, finished: FinishedRun) -> Result<()> {
         let (out, run) = (finished.out.clone(), &finished.task.run);
         let manifest = blocking(move || Manifest::read(&out)).await?;
+        let seen = traces::inputs_of(&manifest)?;
         if let Some(origin) = &self.runner.origin {
-            let seen = traces::inputs_of(&manifest)?;
             self.runner.bundle.add(run, &seen, origin).await?;
         }
         let moments = self.moments(&finished).await?;
-        let mut record = self.record(&finished, &manifest, moments);
+        let mut record = self.record(&finished, &manifest, moments, view_of(&seen));
         let keeps_trace = self.keeps(&finished, &manifest);
         let FinishedRun { out, folder, .. } = finished;
         if self.job.tasks.len() == 1 || keeps_trace && size_of(&manifest) > FULL_BYTES {
@@ -125,6 +126,7 @@ impl<'a> PendingCommit<'a> {
         finished: &FinishedRun,
         manifest: &Manifest,
         moments: Vec<Moment>,
+        view: Hash,
     ) -> AttemptRecord {
         let (failures, seed) = (manifest.verdict.signatures(), finished.task.run.seed);
         let result = RunResult {
@@ -140,6 +142,7 @@ impl<'a> PendingCommit<'a> {
             run_ms: finished.took.as_millis() as u64,
             cpu_us: cost_of(&finished.out).unwrap_or(finished.took).as_micros() as u64,
             moments,
+            view: Some(view),
             parts: Vec::new(),
         };
         histogram!("tidelock_run_seconds").record(finished.took);

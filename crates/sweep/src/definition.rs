@@ -11,7 +11,7 @@ use tidelock_runner::{Attempt, VERSION, source_of};
 use tidelock_scenario::{Course, Scenario};
 
 use crate::origin::Origin;
-use crate::{Error, Result};
+use crate::{Choice, Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Definition {
@@ -39,10 +39,10 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Finds whatever would keep `seed` from starting.
-    pub fn new(scenario: Scenario, seed: u64, keeps_payloads: bool) -> Result<Self> {
+    /// Finds whatever would keep a seed from starting.
+    pub fn new(scenario: Scenario, choice: Choice, keeps_payloads: bool) -> Result<Self> {
         let source = source_of(&scenario)?;
-        let attempt = Attempt::new(&scenario, seed, source.clone())?;
+        let attempt = Attempt::new(&scenario, choice.sample.seed, source.clone())?;
         let world = attempt.resolved().world();
         let processes = world.hosts().map(|it| world.plan(it).processes.len().max(1) as u64).sum();
         let mut inputs = attempt.looked_at().clone();
@@ -71,7 +71,8 @@ impl Proposal {
             processes,
             inputs,
         };
-        let origin = Origin::new(definition.path.clone(), source, definition.inputs.clone());
+        let origin =
+            Origin::new(definition.path.clone(), source, definition.inputs.clone(), choice);
         Ok(Self { definition, origin, files })
     }
 }

@@ -3,8 +3,9 @@
 //! Anybody may have written a layer. To compare it with this machine's files would tell its writer
 //! whether a guess at one of them is right. So a layer is compared only with what guests have *seen* in
 //! runs on this machine, which a sweep uploads in any case. An answer in a layer is *confirmed* once a
-//! guest has been given the same one here. The user's cache remembers which layers of a store have been
-//! confirmed, and those may be compared again. For any other, its runs are made here once more.
+//! guest has been given the same one here. The user's cache remembers which answers have been
+//! given, and those may be compared again. For any other, those runs of its layer that the user has
+//! chosen (`choice.rs`) are made here once more.
 //!
 //! Guests here are shown no other answer from the store. A forged one could be a program that reads our
 //! secrets, which we would then upload as inputs.
@@ -12,17 +13,19 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidelock_inputs::{Change, Hash, Listing, Source};
 use tidelock_runner::user_cache;
 
+use crate::choice::ALLOW_FILES;
 use crate::identity::USE_ANOTHER;
-use crate::layers::{Layer, Layers};
+use crate::layers::Layers;
 use crate::queue::{Job, Policy, Purpose, Queue};
 use crate::runner::Done;
 use crate::{
-    Error, History, Result, RunName, Runner, State, Survey, Sweep, blocking, records, traces,
+    Choice, Error, History, Result, RunName, Runner, State, Survey, Sweep, blocking, records,
+    traces,
 };
 
 /// The scenario and its files, on the submitter's machine.
@@ -30,36 +33,93 @@ use crate::{
 pub(crate) struct Origin {
     pub scenario: PathBuf,
     pub source: Source,
+    pub choice: Choice,
+    memory: Arc<Mutex<Memory>>,
+}
+
+/// What has been found out on this machine.
+#[derive(Default)]
+struct Memory {
     /// It holds even if a program is rebuilt afterwards.
-    seen: Arc<Mutex<Arc<Listing>>>,
+    seen: Arc<Listing>,
+    /// The [views](view_of) that are part of it.
+    views: BTreeSet<Hash>,
+    /// The runs that have been made only to see what they read.
+    runs: BTreeSet<RunName>,
+}
+
+/// Stands for all that the guests of one run have `seen`. Most runs share it with many others.
+pub(crate) fn view_of(seen: &Listing) -> Hash {
+    Hash::of(&serde_json::to_vec(seen).expect("it is plain data"))
 }
 
 impl Origin {
     /// `named` is what the scenario itself names, which counts as seen.
-    pub fn new(scenario: PathBuf, source: Source, named: Listing) -> Self {
-        Self { scenario, source, seen: Arc::new(Arc::new(named).into()) }
+    pub fn new(scenario: PathBuf, source: Source, named: Listing, choice: Choice) -> Self {
+        let memory = Memory { seen: named.into(), ..Memory::default() };
+        Self { scenario, source, choice, memory: Arc::new(memory.into()) }
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn seen(&self) -> Arc<Listing> {
-        self.seen.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.memory().seen.clone()
     }
 
     pub fn saw(&self, listing: &Listing) -> Result<()> {
-        let mut seen = self.seen.lock().unwrap_or_else(PoisonError::into_inner);
+        let Memory { seen, views, .. } = &mut *self.memory();
         if listing.iter().any(|(question, path, fact)| seen.get(question, path) != Some(fact)) {
-            Arc::make_mut(&mut seen).merge(listing)?;
+            Arc::make_mut(seen).merge(listing)?;
         }
+        views.insert(view_of(listing));
         Ok(())
+    }
+
+    fn has_made(&self, run: &RunName) -> bool {
+        self.memory().runs.contains(run)
+    }
+
+    fn has_view_of(&self, history: &History) -> bool {
+        history.results().filter_map(|it| it.view).any(|it| self.memory().views.contains(&it))
     }
 
     fn has_seen(&self, listing: &Listing) -> bool {
         listing.beyond(&self.seen()) == Listing::default()
     }
 
-    /// The file in the user's cache which says that the layer with this mark has been confirmed.
-    fn memo(&self, sweep: &Sweep, mark: Hash) -> Option<PathBuf> {
-        let name = format!("{:?}", (&self.scenario, sweep.store.place(), sweep.start, mark));
-        Some(user_cache()?.join("layers").join(Hash::of(name.as_bytes()).to_string()))
+    /// The folder in the user's cache that has what guests have seen here in earlier commands.
+    fn memos(&self, sweep: &Sweep) -> Option<PathBuf> {
+        let name = format!("{:?}", (&self.scenario, sweep.store.place(), sweep.start, sweep.id));
+        Some(user_cache()?.join("seen").join(Hash::of(name.as_bytes()).to_string()))
+    }
+
+    /// If this fails, the next sweep only makes a needless run.
+    pub fn remember(&self, seen: &Listing, sweep: &Sweep) {
+        if let Some(memos) = self.memos(sweep).filter(|_| *seen != Listing::default()) {
+            let json = serde_json::to_vec(seen).expect("it is plain data");
+            fs::create_dir_all(&memos).ok();
+            fs::write(memos.join(Hash::of(&json).to_string()), json).ok();
+        }
+    }
+
+    /// Compares this machine's files with those answers of `stored` that it has given before.
+    fn recall(&self, stored: &Listing, sweep: &Sweep) -> Result<()> {
+        let files = self.memos(sweep).and_then(|it| fs::read_dir(it).ok()).into_iter().flatten();
+        for bytes in files.filter_map(|file| fs::read(file.ok()?.path()).ok()) {
+            let Ok(memo) = serde_json::from_slice::<Listing>(&bytes) else { continue };
+            let open = stored.beyond(&self.seen());
+            let known = open.beyond(&open.beyond(&memo));
+            refuse(&known.changes(&self.source)?, sweep)?;
+            if known != Listing::default() {
+                self.saw(&known)?;
+            }
+            if self.has_seen(&memo) {
+                self.saw(&memo)?;
+            }
+        }
+        Ok(())
     }
 
     /// The marks up to which all the answers of `layers` are confirmed.
@@ -68,16 +128,6 @@ impl Origin {
         let listings = [&sweep.definition.inputs].into_iter().chain(listings);
         let marks = listings.take_while(|it| self.has_seen(it)).zip(&layers.held.marks);
         marks.map(|(_, &mark)| mark).collect()
-    }
-
-    /// If this fails, the next sweep only makes a needless run.
-    pub fn remember_confirmed(&self, layers: &Layers, sweep: &Sweep, first: usize) {
-        for (layer, &mark) in layers.each.iter().zip(&layers.held.marks[1..]).skip(first) {
-            if let Some(memo) = self.memo(sweep, mark).filter(|_| self.has_seen(&layer.listing)) {
-                memo.parent().map(fs::create_dir_all);
-                fs::write(memo, "").ok();
-            }
-        }
     }
 }
 
@@ -98,59 +148,56 @@ fn refuse(changes: &[Change], sweep: &Sweep) -> Result<()> {
     ))
 }
 
-/// The runs that a layer names. In an honest one, each gives some answer that those before it don't.
-pub(crate) struct LayerRuns {
-    runs: std::vec::IntoIter<RunName>,
-    /// The layer's answers that no run has given yet.
-    open: Listing,
-}
-
-impl LayerRuns {
-    pub fn new(layer: &Layer) -> Self {
-        Self { runs: Vec::from_iter(layer.runs()).into_iter(), open: layer.listing.clone() }
-    }
-
-    /// What the guests of the next run see, when they are shown `listing` and the origin's files.
-    /// There is none after a run that gave no new answer.
-    pub async fn make_next(
-        &mut self,
-        runner: &Runner,
-        listing: Arc<Listing>,
-    ) -> Result<Option<Listing>> {
-        let Some(run) = self.runs.next() else { return Ok(None) };
-        let seen = runner.dry_run(run, listing).await?;
-        let open = self.open.beyond(&seen);
-        if open == self.open {
-            self.runs = Default::default();
-        }
-        self.open = open;
-        Ok(Some(seen))
-    }
-}
-
 impl Runner {
     /// Finds any file that has changed since a layer was added. Returns the layers.
     pub(crate) async fn confirm_layers(&self) -> Result<Option<Layers>> {
+        self.confirm_layers_showing(async || self.bundle.listing().await).await
+    }
+
+    /// Guests get the answers that are `shown` before those of this machine.
+    pub(crate) async fn confirm_layers_showing(
+        &self,
+        shown: impl AsyncFn() -> Result<Arc<Listing>>,
+    ) -> Result<Option<Layers>> {
         let Some(origin) = &self.origin else { return Ok(None) };
         let (layers, mut is_misled) = (self.bundle.layers().await?, false);
-        for (layer, &mark) in layers.each.iter().zip(&layers.held.marks[1..]) {
-            let is_known = origin.memo(&self.sweep, mark).is_some_and(|memo| memo.exists());
-            if is_known && !origin.has_seen(&layer.listing) {
-                let (ours, source) = (layer.clone(), origin.source.clone());
-                refuse(&blocking(move || ours.listing.changes(&source)).await?, &self.sweep)?;
-                origin.saw(&layer.listing)?;
-            }
-            // Only answers that prove right earn runs, or a forged layer could ask for any number.
-            let mut runs = LayerRuns::new(layer);
-            while !is_misled && !origin.has_seen(&layer.listing) {
-                let seen = runs.make_next(self, self.bundle.listing().await?).await?;
-                is_misled = seen.is_none();
-                origin.saw(&seen.unwrap_or_default())?;
-                confirmed(&layers.listing, &origin.seen(), &self.sweep)?;
+        if origin.has_seen(&layers.listing) {
+            return Ok(Some(layers));
+        }
+        let (ours, stored, sweep) = (origin.clone(), layers.listing.clone(), self.sweep.clone());
+        blocking(move || ours.recall(&stored, &sweep)).await?;
+        for layer in &layers.each {
+            for run in layer.runs().filter(|it| origin.choice.includes(it) && !origin.has_made(it))
+            {
+                let open = layer.listing.beyond(&origin.seen());
+                if is_misled || open == Listing::default() {
+                    break;
+                }
+                self.look(origin, &run, shown().await?, &layers).await?;
+                // Only answers that prove right earn runs, or a forged layer could ask for any number.
+                is_misled = open.beyond(&origin.seen()) == open;
             }
         }
-        origin.remember_confirmed(&layers, &self.sweep, 0);
+        // The files that every run reads may be listed under somebody else's seed.
+        if !origin.has_seen(&layers.listing) && origin.memory().views.is_empty() {
+            self.look(origin, &origin.choice.sample, shown().await?, &layers).await?;
+        }
         Ok(Some(layers))
+    }
+
+    /// Makes `run` only to find what its guests see. Fails if `layers` say otherwise.
+    async fn look(
+        &self,
+        origin: &Origin,
+        run: &RunName,
+        shown: Arc<Listing>,
+        layers: &Layers,
+    ) -> Result<()> {
+        let seen = self.dry_run(run.clone(), shown).await?;
+        confirmed(&layers.listing, &seen, &self.sweep)?;
+        origin.remember(&seen, &self.sweep);
+        origin.memory().runs.insert(run.clone());
+        origin.saw(&seen)
     }
 
     /// For a submitter that leaves before the results are there to be confirmed.
@@ -163,12 +210,15 @@ impl Runner {
         }
         Err(Error::refused(
             format!("can't tell yet whether the sweep in {} has these files", self.sweep.store),
-            "leave out --detach, or leave out the scenario to go on with the stored files",
+            format!(
+                "leave out --detach, or the scenario to go on with the stored files; or, {ALLOW_FILES}"
+            ),
         ))
     }
 
-    /// A layer may have answers that its runs don't confirm, if it is forged or they are not
-    /// deterministic. Any result that may rest on those gets a rerun here.
+    /// A layer may have answers that its runs don't confirm, if it is forged, or they are not
+    /// deterministic or not chosen. A result that may rest on those is made again here, which also
+    /// confirms all that have its view. If it has another view here, it gets a rerun.
     pub(crate) async fn confirm_results(
         &self,
         survey: &mut Survey,
@@ -179,11 +229,22 @@ impl Runner {
             return Ok(());
         };
         let mut marks = origin.confirmed_marks(&layers, &self.sweep);
-        for history in survey.values_mut() {
+        // The others can look only where the chosen runs have.
+        let mut histories = Vec::from_iter(survey.values_mut());
+        histories.sort_by_key(|history| !origin.choice.includes(&history.name));
+        for history in histories {
             let results = history.entries.iter().filter(|it| it.record.result().is_some());
             let is_confirmed =
                 results.filter_map(|it| it.record.layers).any(|it| marks.contains(&it));
-            if is_confirmed || !self.may_rest_on_others(history, origin).await? {
+            if is_confirmed
+                || origin.has_view_of(history)
+                || !self.may_rest_on_others(history, origin).await?
+            {
+                continue;
+            }
+            self.look(origin, &history.name, self.bundle.listing().await?, &layers).await?;
+            marks = origin.confirmed_marks(&layers, &self.sweep);
+            if origin.has_view_of(history) {
                 continue;
             }
             let purpose = Purpose::Rerun { first_worker: String::new(), since_ms: 0 };
@@ -209,7 +270,8 @@ impl Runner {
         };
         match traces::inputs(&self.sweep.store, copy, &result.parts).await {
             Err(error) if error.is_damage() => Ok(true),
-            seen => Ok(!origin.has_seen(&seen?)),
+            Ok(seen) if origin.has_seen(&seen) => origin.saw(&seen).map(|()| false),
+            seen => seen.map(|_| true),
         }
     }
 }

@@ -12,8 +12,8 @@ use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tracing::warn;
 
 use crate::attempt::{AttemptId, Event};
+use crate::choice::ALLOW_FILES;
 use crate::layers::{Layer, Layers};
-use crate::origin::LayerRuns;
 use crate::sweep::PARALLEL_READS;
 use crate::{CheckLevel, Error, Proposal, Result, Runner, Seeds, Setup, Survey, Sweep};
 use crate::{contents, traces};
@@ -25,7 +25,7 @@ impl Sweep {
     /// Reads every input, and repairs those that are missing or damaged.
     pub async fn repair_inputs(&self, setup: Setup<'_>) -> Result<()> {
         self.definition.require_this_version()?;
-        let layers = self.repair_layers().await?;
+        self.repair_layers().await?;
         let (proposal, cache) = (setup.proposal, setup.cache);
         let runner = Runner::new(self, setup).await?;
         let mut lost = BTreeSet::new();
@@ -36,7 +36,7 @@ impl Sweep {
         }
         self.repair_from_cache(&mut lost, &runner.bundle.cache).await?;
         if let Some(proposal) = proposal {
-            self.repair_from_origin(&mut lost, proposal, &layers, &runner).await?;
+            self.repair_from_origin(&mut lost, proposal, &runner).await?;
         }
         let Some(hash) = lost.first() else { return Ok(()) };
         Err(Error::refused(
@@ -45,7 +45,9 @@ impl Sweep {
                 self.store,
                 cache.display()
             ),
-            "give the scenario too, on a machine that has the files that the sweep began with",
+            format!(
+                "give the scenario too, on a machine that has the files that the sweep began with; and {ALLOW_FILES}"
+            ),
         ))
     }
 
@@ -73,22 +75,20 @@ impl Sweep {
         Ok(survey)
     }
 
-    /// Returns all the layers.
-    async fn repair_layers(&self) -> Result<Vec<Layer>> {
+    async fn repair_layers(&self) -> Result<()> {
         // A run is stored after its layer, so a sweep that is going on shows no loss in this order.
         let survey = self.survey(None, CheckLevel::Quick).await?;
-        let (mut layers, mut holes) = (Vec::new(), Vec::new());
+        let mut holes = Vec::new();
         let mut known = self.definition.inputs.clone();
         for number in 0..Layers::count_stored(self).await? {
             let key = Layers::key(self, number);
             match unless_damaged(self.store.get_claim::<Layer>(&key).await)? {
-                Some(layer) => layers.push(known.merge(&layer.listing).map(|()| layer)?),
+                Some(layer) => known.merge(&layer.listing)?,
                 None if holes.len() < MAX_LOST_LAYERS => holes.push(key),
                 None => return Err(Error::Missing(key)),
             }
         }
         let mut lost = self.seen_beyond(&known, &survey).await?;
-        layers.push(lost.clone());
         for key in holes {
             warn!("repairing {key}");
             self.store.replace_claim(&key, &std::mem::take(&mut lost)).await?;
@@ -97,8 +97,7 @@ impl Sweep {
             warn!("repairing the list of the files that the runs read");
             Layers::read(self).await?.push(&lost).await?;
         }
-        Layers::read(self).await?.renew_witnesses().await?;
-        Ok(layers)
+        Layers::read(self).await?.renew_witnesses().await
     }
 
     /// What the stored runs saw, and `known` doesn't say. Where two disagree, one that counts wins.
@@ -135,12 +134,11 @@ impl Sweep {
 
     /// Restores files from the submitter's machine. A forged store could name any path, so its
     /// listing is never a reason to upload a file. We upload only what the scenario itself names,
-    /// and what guests read when a seed is run here.
+    /// and what guests read when a seed that the user has chosen is run here.
     async fn repair_from_origin(
         &self,
         lost: &mut BTreeSet<Hash>,
         proposal: &Proposal,
-        layers: &[Layer],
         runner: &Runner,
     ) -> Result<()> {
         let cache = ContentFolder::create(&runner.bundle.cache)?;
@@ -149,15 +147,10 @@ impl Sweep {
             self.restore(lost, file).await?;
         }
         self.restore_listed(lost, &proposal.definition.inputs, proposal).await?;
-        for layer in layers {
-            let mut runs = LayerRuns::new(layer);
-            while layer.listing.contents().keys().any(|hash| lost.contains(hash))
-                && let Some(seen) = runs.make_next(runner, Default::default()).await?
-            {
-                self.restore_listed(lost, &seen, proposal).await?;
-            }
+        if !lost.is_empty() {
+            runner.confirm_layers_showing(async || Ok(Default::default())).await?;
         }
-        Ok(())
+        self.restore_listed(lost, &proposal.origin.seen(), proposal).await
     }
 
     async fn restore_listed(

@@ -35,7 +35,7 @@ use crate::remote_audit::Vouched;
 use crate::scratch::Scratch;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::triage::Triage;
-use crate::{Error, Proposal, Result, RunName, State, Sweep, blocking, traces};
+use crate::{Error, Proposal, Result, RunName, State, Sweep, blocking, choice, traces};
 
 /// A run is set aside after this many failed attempts, or once this many workers have lived through
 /// a control run and then died of it.
@@ -351,7 +351,14 @@ impl Runner {
             let _leave = OptionFuture::from(is_exception.then(|| slot.for_unpacked_run())).await;
             let (spec, started) = (RunSpec { is_cold, packs, ..spec }, Instant::now());
             match self.simulator.run(&spec, slot).await {
-                Ending::Unrecorded(input) if self.bundle.can_answer(&input).await? => {}
+                Ending::Unrecorded(input) if self.bundle.can_answer(&input).await? => {
+                    // On the submitter's machine, guests are shown only the answers that are confirmed.
+                    if self.origin.is_some()
+                        && self.bundle.listing().await?.get(input.question, &input.path).is_none()
+                    {
+                        return Err(choice::refusal(run, input.path));
+                    }
+                }
                 Ending::Failed(_) | Ending::Unfit(_)
                     if std::mem::take(&mut trusts_cache)
                         && self.bundle.has_lost_files().await? => {}
@@ -378,12 +385,18 @@ impl Runner {
         self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))
     }
 
+    /// Whether the guests of `run` may be shown this machine's files.
+    pub(crate) fn sees_origin(&self, run: &RunName) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.choice.includes(run))
+    }
+
     fn spec(&self, run: RunName, listing: Arc<Listing>, out: &Path) -> RunSpec {
         RunSpec {
             definition: self.sweep.definition.clone(),
             listing,
             contents: self.bundle.cache.clone(),
             origin: self.origin.as_ref().map(|origin| origin.scenario.clone()),
+            sees_origin: self.sees_origin(&run),
             run,
             is_alone: self.is_alone,
             is_cold: false,
@@ -393,7 +406,7 @@ impl Runner {
         }
     }
 
-    /// Makes `run` with `listing` and the origin's files, and stores nothing. Returns what its guests saw.
+    /// Makes `run` with `listing`, and stores nothing. Returns what its guests saw.
     pub(crate) async fn dry_run(&self, run: RunName, listing: Arc<Listing>) -> Result<Listing> {
         let folder = self.scratch_folder()?;
         let spec = self.spec(run, listing, &folder.path().join("run"));

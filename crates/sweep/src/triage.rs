@@ -71,7 +71,8 @@ impl Runner {
     }
 
     pub(crate) async fn waits_for_a_submitter(&self, history: &History) -> Result<bool> {
-        let may_wait = self.origin.is_none() && matches!(history.state(), State::Waiting(_));
+        let may_wait =
+            !self.sees_origin(&history.name) && matches!(history.state(), State::Waiting(_));
         Ok(may_wait && self.bundle.lacks(history).await?.is_some())
     }
 

@@ -29,8 +29,10 @@ pub struct RunSpec {
     pub listing: Arc<Listing>,
     /// A folder with all that those two name.
     pub contents: PathBuf,
-    /// Where the scenario is, if this machine may answer what the listing can't.
+    /// Where the scenario is, if it is on this machine.
     pub origin: Option<PathBuf>,
+    /// Whether this machine may then answer what the listing can't.
+    pub sees_origin: bool,
     pub run: RunName,
     /// Whether it may use every processor.
     pub is_alone: bool,

@@ -79,7 +79,9 @@ impl Server {
             Some(setting) => setting,
             None => self.setting.insert(Setting::new(spec, self.allows_checkers)?),
         };
-        let source = self.source.get_or_insert_with(|| setting.source(&spec.listing));
+        let recorded = || Source::recorded(Listing::clone(&spec.listing), setting.contents.clone());
+        let origin = setting.origin.iter().filter(|_| spec.sees_origin).cloned();
+        let source = origin.fold(self.source.get_or_insert_with(recorded).clone(), Source::or);
         let options = Options {
             workers: (!spec.is_alone).then_some(1),
             keeps_payloads: spec.definition.keeps_payloads,
@@ -89,7 +91,7 @@ impl Server {
             durability: Durability::Scratch,
             ..Options::default()
         };
-        let attempt = Attempt::new(&setting.scenario, spec.run.seed, source.clone())?;
+        let attempt = Attempt::new(&setting.scenario, spec.run.seed, source)?;
         let mut go_on = |_| ControlFlow::Continue(());
         attempt.run_warm(&mut self.warm_state, &spec.out, options, &mut go_on)?;
         Ok(())
@@ -110,11 +112,6 @@ impl Setting {
         let places = (spec.contents.clone(), spec.origin.clone());
         let (branches, skips_checkers) = (spec.run.branches.clone(), spec.skips_checkers);
         Ok(Self { places, branches, skips_checkers, contents, scenario, origin })
-    }
-
-    fn source(&self, listing: &Listing) -> Source {
-        let recorded = Source::recorded(listing.clone(), self.contents.clone());
-        self.origin.iter().cloned().fold(recorded, Source::or)
     }
 }
 

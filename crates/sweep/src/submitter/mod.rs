@@ -21,6 +21,7 @@ use tracing::warn;
 pub use self::guided::Guide;
 use self::guided::More;
 use crate::backpressure::RecentHeartbeats;
+use crate::choice::ALLOW_FILES;
 use crate::dispatch::{self, JobSize, MIN_JOBS};
 use crate::orders::{Order, Orders};
 use crate::queue::{Job, Lane, Policy, Queue};
@@ -419,7 +420,10 @@ impl Submitter {
             return Ok(true);
         }
         if let Some(input) = self.local_runner.bundle.lacks(history).await? {
-            if self.local_runner.origin.is_none() {
+            if !self.local_runner.sees_origin(name) {
+                if self.local_runner.origin.is_some() {
+                    warn!("you didn't ask for seed {name}, which is waiting; {ALLOW_FILES}");
+                }
                 return Ok(false);
             }
             // Anybody may have written that record. Only a run here shows what guests really read.
@@ -436,7 +440,7 @@ impl Submitter {
     /// Runs a seed here, where the bundle can grow as it goes.
     async fn run_locally(&self, run: &RunName) -> Result<History> {
         let policy = self.survey[run].policy(self.policy);
-        let mut job = self.local_runner.origin.as_ref().map(|_| Job::run(run.clone(), policy));
+        let mut job = self.local_runner.sees_origin(run).then(|| Job::run(run.clone(), policy));
         while let Some(again) = job {
             let (slot, mut done) = (self.local_runner.admission.enter().await, Done::default());
             self.local_runner.attempt(&again, 0, slot, &*self.queue, &mut done).await?;

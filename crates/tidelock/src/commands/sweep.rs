@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelock_scenario::{Course, Scenario};
-use tidelock_sweep::{Bottleneck, History, Policy, Proposal, Seeds, State, Submitter};
+use tidelock_sweep::{Bottleneck, Choice, History, Policy, Proposal, Seeds, State, Submitter};
 use tokio::sync::watch;
 
 use crate::error::{Error, Exit, Result};
@@ -86,8 +86,8 @@ impl Sweep {
         let course = Course { chaos: self.chaos, ..Course::default() };
         let scenario = Scenario::load(path)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
-        let first = self.seeds.as_ref().and_then(|seeds| seeds.0.first().copied());
-        Ok(Proposal::new(scenario, first.unwrap_or_default(), self.session.payloads)?)
+        let seeds = self.seeds.as_ref().expect("a scenario requires them");
+        self.session.propose(scenario, Choice::of_seeds(seeds))
     }
 
     async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {

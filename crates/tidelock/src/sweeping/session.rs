@@ -4,7 +4,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidelock_sweep::{MemoryQueue, Proposal, Queue, Runner, Setup, Sweep, Worker};
+use tidelock_scenario::Scenario;
+use tidelock_sweep::{Choice, MemoryQueue, Proposal, Queue, Runner, Setup, Sweep, Worker};
 
 use super::{WorkerOptions, default_cache};
 use crate::error::Result;
@@ -21,7 +22,10 @@ pub struct SessionOptions {
     pub worker: WorkerOptions,
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
-    pub payloads: bool,
+    payloads: bool,
+    /// Show your files even to runs that only the store asks for, and upload what they read
+    #[arg(long, requires = "scenario")]
+    allow_files: bool,
 }
 
 /// An open store and queue, for the length of one command.
@@ -34,6 +38,10 @@ pub struct Session<'a> {
 }
 
 impl SessionOptions {
+    pub fn propose(&self, scenario: Scenario, choice: Choice) -> Result<Proposal> {
+        Ok(Proposal::new(scenario, choice.widened(self.allow_files), self.payloads)?)
+    }
+
     /// Starts or joins the proposed sweep. With no proposal, opens the sweep that the store holds.
     /// `needs_local_runs` says that the command will make runs here even if there are remote workers.
     pub async fn open<'a>(

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Like, Rate, Strategy};
+use tidelock_hunt::{FreshSeeds, Like, Rate, Strategy};
 use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of};
 use tidelock_scenario::Course;
 use tidelock_sweep::RunName;
@@ -64,7 +64,8 @@ impl Trials<'_> {
         let checkers = Checkers { allow_checkers: self.checkers.allow_checkers || is_own };
         checkers.admit(original.recipe.scenario.text())?;
         let Original { recipe, source, .. } = original;
-        let mut like = Like::new(self.seed, &recipe, recipe.scenario.begins_with_chaos());
+        let seeds = FreshSeeds::new(self.seed, self.goal.runs);
+        let mut like = Like::new(seeds, &recipe, recipe.scenario.begins_with_chaos());
         let (chaos, mut scenario) = (recipe.scenario.course().chaos, recipe.scenario);
         checkers.apply_to(&mut scenario);
 

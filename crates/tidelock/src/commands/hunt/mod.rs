@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Like, Search, Strategy};
+use tidelock_hunt::{FreshSeeds, Like, Search, Strategy};
 use tidelock_scenario::{Course, Scenario};
 use tidelock_sweep::{Policy, Proposal, Submitter};
 
@@ -83,9 +83,9 @@ impl Hunt {
 
     fn search(&self, scenario: Scenario) -> Result<Exit> {
         let scenario = scenario.on_course(Course { chaos: true, ..Course::default() })?;
-        let search = Search::new(self.seed, scenario.time_of_chaos(), self.branches);
-        let proposal = Proposal::new(scenario, self.seed, self.session.payloads)?;
         let goal = self.goal(self.until.clone(), 1);
+        let search = Search::new(self.seed, goal.runs, scenario.time_of_chaos(), self.branches);
+        let proposal = self.session.propose(scenario, search.choice())?;
         let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
         let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");
         conclude(exit, tally.summary() + others.unwrap_or_default())
@@ -107,14 +107,14 @@ impl Hunt {
         }
         let chaos = !is_same_test || recipe.scenario.begins_with_chaos();
         let scenario = scenario.on_course(Course { chaos, ..Course::default() })?;
-        let proposal = Proposal::new(scenario, self.seed, self.session.payloads)?;
         let goal = self.goal(self.until.clone().or(Some(signatures)), FAILURES_FOR_A_RATE);
+        let like = Box::new(Like::new(FreshSeeds::new(self.seed, goal.runs), &recipe, chaos));
+        let proposal = self.session.propose(scenario, like.choice())?;
         let (seed, jobs, checkers) =
             (self.seed, self.session.worker.jobs(), self.session.worker.checkers);
         let old_programs = Trials { run, seed, goal: &goal, jobs, checkers };
         let before = if is_same_test { old_programs.measure()? } else { None };
 
-        let like = Box::new(Like::new(self.seed, &recipe, chaos));
         let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, like))?;
         let mut text = format!("{}\n{}", tally.summary(), tally.compared_with(before));
         // A rebuilt program may show the same bug under another signature.

@@ -1,0 +1,162 @@
+//! A store names a seed that the user has not asked for, and whose guest reads a private file.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+use tidelock_tests::{Bench, alone, binary, execute};
+
+const PIN: &str = "CANARY";
+const OPTIONS: &str = "--store store --jobs 1";
+
+/// The scenario `s.yaml`, about half of whose seeds read `pin`.
+struct Secretive {
+    bench: Bench,
+    /// The first seed that doesn't, and the first after it that does.
+    plain: u64,
+    reader: u64,
+}
+
+impl Secretive {
+    fn new() -> Self {
+        let bench = Bench::default();
+        let script = "-c '[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] || cat /scenario/pin'";
+        bench.write("s.yaml", alone("/bin/sh", script));
+        bench.write("pin", PIN);
+        let reads = |seed: &u64| {
+            bench.tidelock(&format!("run s.yaml --seed {seed} --out run{seed}")).expect(0);
+            bench.output(&format!("run{seed}"), "host", "stdout") == PIN
+        };
+        let plain = (1..).find(|seed| !reads(seed)).unwrap();
+        let reader = (plain + 1..).find(reads).unwrap();
+        Self { bench, plain, reader }
+    }
+
+    fn sweep(&self, seeds: impl std::fmt::Display) -> String {
+        format!("sweep s.yaml {OPTIONS} --rerun-percent 0 --seeds {seeds}")
+    }
+
+    fn forge_layer(&self, guess: &str) -> String {
+        let hash = blake3::hash(guess.as_bytes()).to_string();
+        let listing = json!({ "/scenario/pin": { "content": { "blake3": hash } } });
+        let layer = json!({ "seeds": [self.reader], "listing": listing }).to_string();
+        let sealed = format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()));
+        let layers = self.bench.files("store/inputs");
+        fs::write(layers[0].with_file_name(format!("{}.json", layers.len())), sealed).unwrap();
+        hash
+    }
+
+    fn forge_record(&self, seed: u64, event: serde_json::Value) {
+        let definition = self.bench.files("store/sweep").remove(0);
+        let record = json!({
+            "sweep": definition.file_stem().unwrap().to_str(), "seed": seed,
+            "attempt": { "started_ms": 1, "nonce": 1 }, "event": event,
+        });
+        let (record, hash) = (record.to_string(), blake3::hash(record.to_string().as_bytes()));
+        self.bench.write(&format!("store/seeds/{seed}/{hash}.json"), record);
+    }
+
+    fn has_leaked(&self) -> bool {
+        let hash = blake3::hash(PIN.as_bytes());
+        self.bench.path(format!("store/contents/{hash}")).exists()
+    }
+
+    fn change_machine(&self) {
+        fs::remove_dir_all(self.bench.path(Bench::CACHE)).unwrap();
+    }
+}
+
+#[test]
+fn a_layer_that_names_it_tests_no_guess() {
+    let [right, wrong] = [PIN, "PIGEON"].map(|guess| {
+        let it = Secretive::new();
+        it.bench.tidelock(&it.sweep(it.plain)).expect(0);
+        let hash = it.forge_layer(guess);
+        let packed = zstd::encode_all(guess.as_bytes(), 1).unwrap();
+        it.bench.write(&format!("store/contents/{hash}"), packed);
+        let sweeps = ["", " --verify"].map(|more| it.bench.tidelock(&(it.sweep(it.plain) + more)));
+        (sweeps.map(|ended| ended.expect(0).stdout), it.bench.files("store").len())
+    });
+    assert_eq!(right, wrong);
+}
+
+#[test]
+fn a_repair_of_its_record_uploads_the_file_only_if_that_is_allowed() {
+    let it = Secretive::new();
+    it.bench.tidelock(&it.sweep(it.plain)).expect(0);
+    it.bench.write(&format!("store/seeds/{}/{}.json", it.reader, "0".repeat(64)), "rotten");
+    let repair = it.sweep(it.plain) + " --verify";
+    let refused = it.bench.tidelock(&repair);
+    assert!(!it.has_leaked());
+    refused.expect(4).says("--allow-files");
+    it.bench.tidelock(&format!("{repair} --allow-files")).expect(0).says("2 passed");
+    assert!(it.has_leaked());
+}
+
+#[test]
+fn so_does_a_repair_of_a_file_that_the_store_knows_by_its_hash() {
+    let it = Secretive::new();
+    it.bench.tidelock(&it.sweep(it.plain)).expect(0);
+    it.forge_layer(PIN);
+    let repair = it.sweep(it.plain) + " --verify";
+    let refused = it.bench.tidelock(&repair);
+    assert!(!it.has_leaked());
+    refused.expect(2).says("--allow-files");
+    it.bench.tidelock(&format!("{repair} --allow-files")).expect(0);
+    assert!(it.has_leaked());
+}
+
+#[test]
+fn a_hunt_that_finds_it_unfinished_uploads_nothing() {
+    let waiting = json!({ "waiting": { "question": "content", "path": "/scenario/pin" } });
+    for event in [waiting, json!("inherited")] {
+        let it = Secretive::new();
+        // The first seed of some hunt doesn't read the file.
+        let hunt = (1..).map(|seed| format!("hunt s.yaml {OPTIONS} --runs 1 --seed {seed}"));
+        let is_plain = |hunt: &String| {
+            fs::remove_dir_all(it.bench.path("store")).ok();
+            it.bench.tidelock(hunt).expect(0);
+            !it.has_leaked()
+        };
+        let hunt = hunt.into_iter().find(is_plain).unwrap();
+        it.forge_record(it.reader, event);
+        it.bench.tidelock(&hunt);
+        assert!(!it.has_leaked());
+        it.bench.tidelock(&format!("{hunt} --allow-files")).expect(0);
+        assert!(it.has_leaked());
+    }
+}
+
+#[test]
+fn a_repair_on_a_new_machine_makes_it_with_the_stored_files_or_asks() {
+    let it = Secretive::new();
+    it.bench.tidelock(&it.sweep(format!("{},{}", it.plain, it.reader))).expect(0);
+    let repair = it.sweep(it.plain) + " --verify";
+    let damage = || tidelock_tests::sweeps::rot(&it.bench, &format!("store/seeds/{}", it.reader));
+    it.change_machine();
+    damage();
+    it.bench.tidelock(&repair).expect(2).says("didn't ask for").says("--allow-files");
+    it.bench.tidelock(&format!("sweep {OPTIONS} --verify")).expect(0).says("2 passed");
+}
+
+#[test]
+fn screened_seeds_that_saw_the_same_are_confirmed_by_one_run() {
+    let it = Secretive::new();
+    it.bench.tidelock(&it.sweep(it.reader)).expect(0);
+    let sweep = it.sweep("101..160 --keep-failing-only");
+    it.bench.tidelock(&sweep).expect(0);
+    let before = it.bench.files("store");
+    it.change_machine();
+    let mut traced = Command::new("strace");
+    traced.args("-f -b execve -e trace=mkdir -o calls".split(' ')).arg(binary("tidelock"));
+    traced.args(sweep.split(' ')).current_dir(it.bench.path(""));
+    execute(traced.env("XDG_CACHE_HOME", it.bench.path(Bench::CACHE))).expect(0);
+    // Each run has a folder.
+    let folders = fs::read_to_string(it.bench.path("calls")).unwrap().matches("= 0\n").count();
+    assert!(folders < 15, "{folders}");
+    assert_eq!(it.bench.files("store"), before);
+
+    it.change_machine();
+    it.bench.write("pin", "PIGEON");
+    it.bench.tidelock(&sweep).expect(2).says("/scenario/pin was");
+}

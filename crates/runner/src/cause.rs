@@ -1,7 +1,7 @@
 //! Why a process died, as far as that is the same in every run that has the same bug: the text of
 //! its failed assertion, panic or uncaught exception, and its own innermost frame.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::LazyLock;
 
@@ -125,7 +125,6 @@ pub struct Cause {
     pub status: Status,
     /// The program that it ran last, and the place in the host's plan that it descends from.
     pub program: String,
-    pub command: Option<u64>,
     pub planned: Option<u32>,
     /// What the process itself reported.
     pub reason: Option<String>,
@@ -134,11 +133,6 @@ pub struct Cause {
     pub possible_reason: Option<String>,
     /// Its descendants that exited with a failure, in that order.
     pub failed: Vec<Rc<Failed>>,
-    /// How many of those had ended when it began that program, and when its last descendant began.
-    pub inherited: usize,
-    followed: usize,
-    /// The commands that have failed, and not succeeded since.
-    failing: BTreeSet<u64>,
 }
 
 /// A process that exited with a failure.
@@ -147,18 +141,14 @@ pub struct Failed {
     pub at: Instant,
     pub ancestors: Vec<u32>,
     pub way: Way,
-    pub is_defect: bool,
-    /// That defect is only its possible reason.
-    pub is_in_doubt: bool,
-    command: Option<u64>,
 }
 
 /// What is the same when a command fails again, or in another run.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq)]
 pub struct Way {
-    pub program: String,
+    program: String,
     status: u8,
-    pub reason: Option<String>,
+    reason: Option<String>,
 }
 
 /// The ends of the streams that are [`SEARCHED`].
@@ -178,12 +168,11 @@ impl Tails {
     }
 }
 
-/// A process, since it began its present program. What a script wrote says nothing of the program that
-/// replaces it, and the failures of its children only count if they chose that program.
+/// A process, since it began its present program. What a script and its children did says nothing of
+/// the program that replaces it.
 #[derive(Default)]
 struct Living {
     program: String,
-    command: Option<u64>,
     planned: Option<u32>,
     ancestors: Vec<u32>,
     written: Tails,
@@ -193,9 +182,6 @@ struct Living {
     has_given_up: bool,
     has_outlived_traceback: bool,
     failed: Vec<Rc<Failed>>,
-    inherited: usize,
-    followed: usize,
-    failing: BTreeSet<u64>,
 }
 
 impl Living {
@@ -216,23 +202,11 @@ impl Living {
         };
         let relayed =
             self.relayed.texts().find_map(|tail| last_report(tail, status, Tracebacks::All));
-        let own = &self.failed[self.inherited..];
-        let relayed =
-            relayed.filter(|report| own.iter().all(|it| it.way.reason.as_ref() != Some(report)));
+        let relayed = relayed
+            .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
         let possible_reason = earlier.or(relayed);
-        let Self { program, command, planned, failed, inherited, followed, failing, .. } = self;
-        Cause {
-            status,
-            program,
-            command,
-            planned,
-            reason,
-            possible_reason,
-            failed,
-            inherited,
-            followed,
-            failing,
-        }
+        let Self { program, planned, failed, .. } = self;
+        Cause { status, program, planned, reason, possible_reason, failed }
     }
 }
 
@@ -240,8 +214,8 @@ impl Causes {
     pub fn read(records: Cursor<'_>) -> Result<Self> {
         let mut causes = BTreeMap::new();
         Self::find(records, |id, at, cause| {
-            let has_defect = cause.failed.iter().any(|it| it.is_defect);
-            if has_defect || cause.likeliest_reason(at).is_some() {
+            let mut descendants = cause.failed.iter().map(|it| &it.way.reason);
+            if cause.likeliest_reason(at).is_some() || descendants.any(Option::is_some) {
                 causes.insert((id, at), cause);
             }
         })?;
@@ -265,34 +239,17 @@ impl Causes {
         while let Some(entry) = records.read()? {
             let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
             match event {
-                Event::ProcessStarted { process, parent, planned, program, command } => {
+                Event::ProcessStarted { process, parent, planned, program } => {
                     let inherited = || {
                         let all = living.get(&parent).into_iter().flat_map(|it| &it.ancestors);
                         all.chain([&parent]).copied().filter(|id| living.contains_key(id)).collect()
                     };
                     let ancestors: Vec<u32> =
                         living.get(&process).map_or_else(inherited, |it| it.ancestors.clone());
-                    let is_fork = !living.contains_key(&process);
-                    for ancestor in ancestors.iter().filter(|_| is_fork) {
-                        living.entry(*ancestor).and_modify(|it| it.followed = it.failed.len());
-                    }
                     let planned =
                         planned.or_else(|| living.get(&process).or(living.get(&parent))?.planned);
                     let program = excerpt(program.rsplit('/').next().unwrap_or(program));
-                    let Living { failed, failing, .. } =
-                        living.remove(&process).unwrap_or_default();
-                    let (inherited, followed) = (failed.len(), failed.len());
-                    let started = Living {
-                        program,
-                        command,
-                        planned,
-                        ancestors,
-                        failed,
-                        inherited,
-                        followed,
-                        failing,
-                        ..Living::default()
-                    };
+                    let started = Living { program, planned, ancestors, ..Living::default() };
                     living.insert(process, started);
                 }
                 Event::Output { process, writer, stream, bytes } => {
@@ -317,7 +274,7 @@ impl Causes {
                 }
                 Event::ProcessEnded { process: id, status, .. } => {
                     let process = living.remove(&id).unwrap_or_default();
-                    let (ancestors, command) = (process.ancestors.clone(), process.command);
+                    let ancestors = process.ancestors.clone();
                     let excuse =
                         if process.has_given_up { Excuse::GaveUp } else { Excuse::Restart };
                     let cause = process.cause(status);
@@ -325,26 +282,10 @@ impl Causes {
                         let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
                         let defect = reasons.find(|it| defects::shows_one(it, Some(excuse)));
                         let reason = defect.or(cause.reason.as_ref()).cloned();
-                        let (is_defect, is_in_doubt) = (defect.is_some(), reason != cause.reason);
                         let way = Way { program: cause.program.clone(), status, reason };
-                        let failed = Rc::new(Failed {
-                            id,
-                            at,
-                            ancestors,
-                            way,
-                            is_defect,
-                            is_in_doubt,
-                            command,
-                        });
+                        let failed = Rc::new(Failed { id, at, ancestors, way });
                         for ancestor in &failed.ancestors {
-                            if let Some(ancestor) = living.get_mut(ancestor) {
-                                ancestor.failed.push(failed.clone());
-                                ancestor.failing.extend(command);
-                            }
-                        }
-                    } else if let (Status::Exited(0), Some(command)) = (status, command) {
-                        for ancestor in ancestors {
-                            living.entry(ancestor).and_modify(|it| _ = it.failing.remove(&command));
+                            living.entry(*ancestor).and_modify(|it| it.failed.push(failed.clone()));
                         }
                     }
                     visit(id, at, cause);
@@ -371,19 +312,9 @@ impl Causes {
 }
 
 impl Cause {
-    /// Whether the very command that has `failed` has succeeded since.
-    pub fn has_retried(&self, failed: &Failed) -> bool {
-        failed.command.is_some_and(|command| !self.failing.contains(&command))
-    }
-
-    /// The failed descendants after whose end no other began.
-    pub fn last_to_run(&self) -> &[Rc<Failed>] {
-        &self.failed[self.followed..]
-    }
-
     fn likeliest_reason(&self, at: Instant) -> Option<&String> {
         let has_failed = matches!(self.status, Status::Exited(1..));
-        let recent = self.failed[self.inherited..].iter().rev();
+        let recent = self.failed.iter().rev();
         let mut recent = recent.take_while(|it| has_failed && at <= it.at + WRAPPERS_DELAY);
         let own = self.reason.as_ref().or(self.possible_reason.as_ref());
         own.or_else(|| recent.find_map(|it| it.way.reason.as_ref()))

@@ -54,7 +54,7 @@ const PASSED_ON: &[&str] = &[
 ];
 
 /// Whether `reason` takes away the `excuse` for an end. After an error of the disk any deliberate stop
-/// is correct, even by an assertion that the write succeeds, and a child's is for its parent to judge.
+/// is correct, even by an assertion that the write succeeds, and a child's is no more than a doubt.
 pub fn shows_one(reason: &str, excuse: Option<Excuse>) -> bool {
     static SETS: LazyLock<[RegexSet; 4]> = LazyLock::new(|| {
         [CRASHES, ASSERTIONS, BROKEN_INVARIANTS, PASSED_ON]

@@ -1,7 +1,7 @@
 //! Whether a host's processes ended as the scenario expects. What a fault did to them is read from
 //! the trace, where their supervisor has said so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::record::{State, Status};
@@ -15,7 +15,7 @@ use tidelock_trace::{Failure, HostSummary};
 use crate::Result;
 use crate::cause::Causes;
 use crate::checks::UNDECIDED;
-use crate::controls::{Blame, Wrappers};
+use crate::controls::{Wrapper, Wrappers};
 use crate::defects;
 use crate::service::{Overrun, Service};
 
@@ -121,61 +121,74 @@ pub fn judge(
     failures
 }
 
-/// The failures of those that have reported no defect as their own reason, and yet may have failed for one.
-pub fn judge_indirect(
+/// Adds the reports of defects that [`judge`] has let pass, since they are not plainly a service's end.
+/// None may pass: `test-for-feature; server` is the same program as `server; cleanup`.
+pub fn add_doubts(
     host: HostId,
     plan: &HostPlan,
     summary: &HostSummary,
     causes: &Causes,
     wrappers: &mut Wrappers<'_>,
-) -> Result<Vec<Failure>> {
-    let mut failures = Vec::new();
+    failures: &mut Vec<Failure>,
+) -> Result<()> {
+    let (wrapper_of, mut seen) = (failed_wrappers(summary, causes), BTreeSet::new());
     for (id, program, end) in provisionally_excused(summary) {
-        let is_defect = |reason: &&String| defects::shows_one(reason, end.excuse);
-        let cause = causes.get(id, end).filter(|_| !plan.lets_crash(program));
-        let Some(cause) = cause.filter(|it| it.reason.as_ref().filter(is_defect).is_none()) else {
+        let Some(cause) = causes.get(id, end).filter(|_| !plan.lets_crash(program)) else {
             continue;
         };
-        let label = summary.label(id);
-        // A descendant that reports a crash fails the run by itself, and other excuses cover the rest.
-        let is_judged = matches!(end.excuse, Some(Excuse::Restart | Excuse::Daemon));
-        let mut doubt = cause.possible_reason.as_ref().filter(is_defect).map(|it| (program, it));
-        if is_judged
-            && let Some((blame, failed)) = wrappers.blame((host, plan), id, cause)?
-            && let Some(reason) = &failed.way.reason
+        // A readiness probe is meant to fail until its server is up.
+        let excuse = end.excuse.filter(|&it| it != Excuse::Child || cause.planned.is_none());
+        let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
+        let Some(reason) = reasons.find(|it| defects::shows_one(it, excuse)) else { continue };
+        let is_own = cause.reason.as_ref() == Some(reason);
+        let wrapper = wrapper_of.get(&(id, end.at)).copied();
+        let is_named_at = |end: &End| {
+            failures.iter().any(|it| it.at_ns == Some(end.at) && it.signature.ends_with(reason))
+        };
+        if is_own && defects::shows_one(reason, end.excuse)
+            || wrapper.is_some_and(|it| is_named_at(it.end))
+            || !seen.insert((program, reason))
         {
-            match blame {
-                Blame::Defect => {
-                    failures.push(defect(&label, program, end, &format!(": {reason}")));
-                    continue;
-                }
-                Blame::Rival => {}
-                Blame::Unknown => doubt = Some((&failed.way.program, reason)),
-            }
+            continue;
         }
-        failures.extend(doubt.map(|(by, reason)| undecided(&label, program, end, by, reason)));
+        let label = summary.label(id);
+        let failure = match wrapper {
+            Some(wrapper) if is_own && wrappers.heeds(host, wrapper)? => {
+                defect(&label, program, end, &causes.of(id, end))
+            }
+            _ => undecided(&label, program, end, reason),
+        };
+        failures.push(Failure { host: Some(plan.name.clone()), ..failure });
     }
-    // `server | tee log` ends with 0, and is restarted. No test for a feature is the last thing to run.
-    failures.extend(summary.processes.iter().filter_map(|process| {
-        let end = process.end.as_ref().filter(|_| !plan.lets_crash(&process.program));
-        let end =
-            end.filter(|it| (it.status, it.excuse) == (Status::Exited(0), Some(Excuse::Restart)))?;
-        let mut last = causes.get(process.leader, end)?.last_to_run().iter();
-        let way = &last.rfind(|it| it.is_defect && !plan.lets_crash(&it.way.program))?.way;
-        Some(undecided(&process.label(), &process.program, end, &way.program, way.reason.as_ref()?))
-    }));
-    failures.iter_mut().for_each(|failure| failure.host = Some(plan.name.clone()));
-    Ok(failures)
+    Ok(())
 }
 
-/// The process that ends so would do the same whether or not `reason` mattered to it.
-fn undecided(label: &str, program: &str, end: &End, reporter: &str, reason: &str) -> Failure {
+/// The failed leader or daemon that each failed descendant has, by the latter's id and the time of its end.
+fn failed_wrappers<'a>(
+    summary: &'a HostSummary,
+    causes: &'a Causes,
+) -> BTreeMap<(u32, Instant), Wrapper<'a>> {
+    let starts = summary.processes.iter().filter_map(|it| Some((it.leader, it.end.as_ref()?)));
+    let daemons = summary.crashes.iter().filter(|it| it.1.excuse == Some(Excuse::Daemon));
+    let ends = starts.chain(daemons.map(|(id, end)| (*id, end))).filter(|(_, end)| {
+        !matches!(end.status, Status::Exited(0) | Status::Running)
+            && end.excuse != Some(Excuse::Fault)
+    });
+    let ends = ends.filter_map(|(id, end)| Some((id, end, causes.get(id, end)?)));
+    ends.flat_map(|(id, end, cause)| {
+        let failed = cause.failed.iter().enumerate();
+        failed.map(move |(place, it)| ((it.id, it.at), Wrapper { id, end, cause, place }))
+    })
+    .collect()
+}
+
+fn undecided(label: &str, program: &str, end: &End, reason: &str) -> Failure {
     let text = format!(
-        "{label}: {} after {reporter} was seen reporting a defect: {reason}; whether that is why{UNDECIDED}. \
-         If it is harmless, add `{reporter}` to `may_crash`",
+        "{label}: {} after reporting a defect: {reason}; whether that matters{UNDECIDED}. \
+         If it is harmless, add `{program}` to `may_crash`",
         end.status
     );
-    failure_at_end(program, end, text, &format!(": whether for {reason}{UNDECIDED}"))
+    failure_at_end(program, end, text, &format!(": whether {reason} matters{UNDECIDED}"))
 }
 
 /// The ends whose excuse holds only if the process reported no defect, each with its id and program.

@@ -34,13 +34,9 @@ pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<
         let is_in_doubt = endings::provisionally_excused(summary).next().is_some();
         if is_in_doubt || !judge(&Causes::default()).is_empty() {
             let causes = Causes::read(streams.records(host, world.name(host)))?;
-            verdict.failures.extend(judge(&causes));
-            let indirect = endings::judge_indirect(host, &plan, summary, &causes, &mut wrappers)?;
-            for failure in indirect {
-                let place = |it: &Failure| (it.host.clone(), it.at_ns, it.signature.clone());
-                verdict.failures.retain(|it| place(it) != place(&failure));
-                verdict.failures.push(failure);
-            }
+            let mut failures = judge(&causes);
+            endings::add_doubts(host, &plan, summary, &causes, &mut wrappers, &mut failures)?;
+            verdict.failures.extend(failures);
         }
     }
     let scenario = evidence.scenario;

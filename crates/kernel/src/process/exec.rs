@@ -71,12 +71,10 @@ fn take_process_id(kernel: &mut Kernel) -> Tid {
 pub(super) fn record_start(kernel: &mut Kernel, pid: Pid, planned: Option<u32>) {
     let process = kernel.process_of(pid);
     let (program, parent) = (process.program.clone(), process.parent.0);
-    let command = process.command.filter(|_| process.has_execed);
     kernel.record_event(Event::ProcessStarted {
         process: pid.0,
         parent,
         planned,
         program: &program,
-        command,
     });
 }

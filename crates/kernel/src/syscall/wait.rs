@@ -133,14 +133,13 @@ fn look_at_children(
         Which::Group(group) => kernel.process_of(pid).group == group,
         Which::OwnGroup => kernel.process_of(pid).group == own_group,
     });
-    let withheld = kernel.plan.withheld_exit.filter(|it| it.1 <= kernel.now).map(|it| Pid(it.0));
-    for &pid in children.iter().filter(|&&pid| Some(pid) != withheld) {
+    for &pid in &children {
         if let Some(change) = news(kernel.process_of(pid), options) {
             return Ok(Some(collect(kernel, pid, change, options)));
         }
     }
     let channel = kernel.process().channel;
-    match children.iter().all(|&pid| kernel.process_of(pid).is_zombie() && Some(pid) != withheld) {
+    match children.iter().all(|&pid| kernel.process_of(pid).is_zombie()) {
         true => Err(Errno::ECHILD.into()),
         false if options & WNOHANG != 0 => Ok(None),
         false => Err(kernel.block_on(channel, Events::PRI)),

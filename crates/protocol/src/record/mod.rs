@@ -139,8 +139,6 @@ pub enum Event<'a> {
         /// The place in the host's list of processes, if the scenario started this one.
         planned: Option<u32>,
         program: &'a str,
-        /// A hash of its arguments, less their numbers, once it has execed.
-        command: Option<u64>,
     },
     ProcessEnded {
         process: u32,

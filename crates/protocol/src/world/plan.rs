@@ -70,10 +70,8 @@ pub struct HostPlan {
     pub skipped_naps: Option<(Instant, u64)>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
-    /// Only in a control: processes, each with the time of its exit, whose status is changed to 0.
-    pub forced_successes: Vec<(u32, Instant)>,
-    /// Only in a control: a process that seems to its parent to run on after this time of its exit.
-    pub withheld_exit: Option<(u32, Instant)>,
+    /// Only in a control: a process, with the time of its exit, whose status is changed to 0.
+    pub forced_success: Option<(u32, Instant)>,
 }
 
 /// A loop that polls is taken to be a wait once it has made so many rounds.

@@ -104,7 +104,7 @@ impl Script {
             script.event(
                 host,
                 millis(0),
-                Event::ProcessStarted { process: PID, parent: 1, planned, program, command: None },
+                Event::ProcessStarted { process: PID, parent: 1, planned, program },
             );
         }
         script

@@ -10,3 +10,5 @@ The wrapper is blamed if only the first saves it, and excused if only the second
 **Test.** `endings::a_wrapper_that_fails_for_a_defect_is_blamed_whatever_it_does_meanwhile`, and the other tests of wrappers there.
 
 **Cost.** One to five more runs of the seed for each distinct way in which a wrapper fails after a defect, and none otherwise. A wrapper that ignores a defect and then fails of its own accord was blamed within 1 s and excused later, and is now undecided. `Event::LastWords` has lost a field.
+
+**Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.

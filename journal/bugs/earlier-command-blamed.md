@@ -9,3 +9,5 @@
 **Test.** `endings::a_wrapper_that_fails_for_a_later_command_is_not_blamed_for_an_earlier_one`.
 
 **Cost.** A seed in which such a script fails is run three times, or up to six.
+
+**Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.

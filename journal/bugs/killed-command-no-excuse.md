@@ -1,9 +1,9 @@
-# Open: a command that a signal has ended excuses no wrapper
+# A command that a signal had ended excused no wrapper
 
-**How it shows.** Under a `restart` policy, `test-for-feature; server; exit` could not be decided if the test fails an assertion and `SIGTERM` ends the server. It passes if the server exits with 1.
+**How it showed.** Under a `restart` policy, `test-for-feature; server; exit` could not be decided if the test failed an assertion and `SIGTERM` ended the server. It passed if the server exited with 1.
 
-**Cause.** [Controls](cleanup-replaces-assertion.md) only make commands succeed that have exited.
+**Cause.** The pass was the mistake. `server; kill $helper; wait $helper` is the same program as the first form, and `server; cleanup` as the second. Excusing the first as well would have added a false pass.
 
-**What was tried.** No fix has been built. Counting killed commands would also excuse `server; kill $helper; wait $helper`, which is the same program, and so trade a doubt for a wrong pass. `may_crash` settles it.
+**Fix.** [No later command excuses a defect](wrapper-goes-past-defect.md). Both forms are undecided, with a message that names the test and `may_crash`, and both pass with that setting.
 
-**Script.** `tests/known_bugs/verdicts/killed-command-no-excuse`.
+**Test.** `endings::a_harmless_assertion_is_not_blamed_however_its_wrapper_ends`.

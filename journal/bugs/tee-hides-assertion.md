@@ -9,3 +9,5 @@
 **Test.** `endings::a_wrapper_that_ends_with_0_is_not_simply_restarted_if_its_last_command_met_a_defect`.
 
 **Cost.** A periodic job that puts up with a failed assertion in its last command needs `may_crash`.
+
+**Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.

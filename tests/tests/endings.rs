@@ -40,8 +40,10 @@ fn verdict(command: &str, script: &str, host: &str) -> Verdict {
         return Passed;
     }
     ended.expect(1).says("reporting a defect");
-    let signature = bench.json("run/manifest.json")["signature"].to_string();
-    if signature.contains("could not be decided") { Undecided } else { Defect }
+    let manifest = bench.json("run/manifest.json");
+    let mut failures = manifest["failures"].as_array().unwrap().iter();
+    let is_plain = failures.any(|it| !it["signature"].to_string().contains("could not be decided"));
+    if is_plain { Defect } else { Undecided }
 }
 
 /// Lists every case that is wrong, and not just the first.
@@ -53,13 +55,24 @@ fn check<T: PartialEq + std::fmt::Debug>(cases: impl IntoIterator<Item = (String
 }
 
 fn check_wrappers(cases: &[(&str, Verdict)]) {
+    check_wrappers_on("", cases);
+}
+
+fn check_wrappers_on(host: &str, cases: &[(&str, Verdict)]) {
     check(SHELLS.into_iter().flat_map(|shell| {
         cases.iter().map(move |&(script, expected)| {
             let text = COMMANDS.iter().fold(script.to_owned(), |text, it| text.replace(it.0, it.1));
-            let found = verdict(&format!("{shell} /scenario/app.py"), &text, "");
+            let found = verdict(&format!("{shell} /scenario/app.py"), &text, host);
             (format!("{shell}: {script}"), found, expected)
         })
     }));
+}
+
+/// The scripts are right, but only the scenario can say so.
+fn check_harmless(scripts: &[&str]) {
+    let all = |verdict| Vec::from_iter(scripts.iter().map(|&script| (script, verdict)));
+    check_wrappers(&all(Undecided));
+    check_wrappers_on("may_crash: [python3]", &all(Passed));
 }
 
 #[test]
@@ -69,7 +82,7 @@ fn a_wrapper_that_fails_for_a_defect_is_blamed_whatever_it_does_meanwhile() {
         ("BUGGY 2> log; s=$?; RAISES; exit $s", Defect),
         ("BUGGY 2> log; s=$?; sleep 12; exit $s", Defect),
         ("BUGGY; s=$?; rm a; rm b; exit $s", Defect),
-        ("BUGGY 2> /dev/null || { sleep 5; rm pid; exit 1; }", Defect),
+        ("BUGGY 2> /dev/null || { sleep 5; rm -f pid; exit 1; }", Defect),
         ("BUGGY 2> log & sleep 3; rm pid; wait $!", Defect),
         ("(BUGGY 2> log; s=$?; rm pid; exit $s); s=$?; sleep 2; exit $s", Defect),
         ("set -e; trap 'sleep 2' EXIT; BUGGY 2> log", Defect),
@@ -80,16 +93,46 @@ fn a_wrapper_that_fails_for_a_defect_is_blamed_whatever_it_does_meanwhile() {
 
 #[test]
 fn a_wrapper_that_fails_for_a_later_command_is_not_blamed_for_an_earlier_one() {
+    check_harmless(&[
+        "PROBE 2> /dev/null; MISSING || exit",
+        "PROBE; MISSING || exit 1",
+        "PROBE 2>&1 | cat; REFUSED || exit",
+        "PROBE | grep -q ok; REFUSED || exit",
+        "set -e; if PROBE; then option=-u; fi; sleep 2; REFUSED; true",
+        "PROBE; REFUSED; s=$?; rm pid; exit $s",
+        "PROBE; MISSING || exit; REFUSED || exit",
+        "PROBE; MISSING || exit; exec REFUSED",
+        "(PROBE; REFUSED || exit); exit",
+        "until IS_UP; do touch up; done; rm up && MISSING; exit",
+    ]);
+    check_wrappers(&[("REFUSED; s=$?; RAISES; exit $s", Passed)]);
+}
+
+#[test]
+fn a_harmless_assertion_is_not_blamed_however_its_wrapper_ends() {
+    check_harmless(&[
+        "PROBE; exec REFUSED",
+        "PROBE && option=-u; exec REFUSED $option",
+        "until IS_UP; do touch up; done; exec REFUSED",
+        "PROBE; exec sleep 1",
+        "PROBE; sleep 1",
+        "PROBE; sleep 99",
+        "PROBE; [ -f missing ] || exit 1",
+        "PROBE; sh -c 'kill $$'; exit",
+    ]);
+}
+
+#[test]
+fn a_wrapper_that_goes_past_a_defect_does_not_hide_it() {
     check_wrappers(&[
-        ("PROBE 2> /dev/null; MISSING || exit", Passed),
-        ("PROBE; MISSING || exit 1", Passed),
-        ("PROBE 2>&1 | cat; REFUSED || exit", Passed),
-        ("set -e; if PROBE; then option=-u; fi; sleep 2; REFUSED; true", Passed),
-        ("PROBE; REFUSED; s=$?; rm pid; exit $s", Passed),
-        ("PROBE; MISSING || exit; REFUSED || exit", Passed),
-        ("(PROBE; REFUSED || exit); exit", Passed),
-        ("PROBE; exec REFUSED", Passed),
-        ("REFUSED; s=$?; RAISES; exit $s", Passed),
+        ("BUGGY; rm pid", Undecided),
+        ("BUGGY; rm -f pid", Undecided),
+        ("BUGGY | tee log; grep -q ok log", Undecided),
+        ("while :; do BUGGY; sleep 9; done", Undecided),
+        ("BUGGY; exec test $? = 0", Undecided),
+        ("BUGGY & sleep 2; exec MISSING", Undecided),
+        ("BUGGY & sleep 1; BUGGY; MISSING", Undecided),
+        ("IS_UP; s=$?; touch up; IS_UP; [ $s = 0 ] || /bin/false", Undecided),
     ]);
 }
 
@@ -99,6 +142,7 @@ fn a_wrapper_that_heeds_no_status_or_several_is_undecided() {
         ("BUGGY 2> log; sleep 5; exit 3", Undecided),
         ("BUGGY 2> log; s=$?; RAISES || exit; exit $s", Undecided),
         ("BUGGY 2> log || MISSING || exit", Undecided),
+        ("BUGGY 2> /dev/null || { sleep 5; rm pid; exit 1; }", Undecided),
     ]);
     let script = "python3 -Sc 'assert False'; exit 3";
     assert_eq!(verdict("sh /scenario/app.py", script, "may_crash: [python3]"), Passed);
@@ -111,19 +155,18 @@ fn a_command_that_ran_beside_a_defect_or_only_after_one_does_not_excuse_it() {
         ("BUGGY & sleep 2; MISSING; s=$?; wait; exit $s", Undecided),
         ("BUGGY | grep -q ok || exit 1; sleep 99", Undecided),
         ("BUGGY || { MISSING; exit; }; REFUSED || exit", Undecided),
-        ("PROBE | grep -q ok; REFUSED || exit", Passed),
     ]);
 }
 
 #[test]
-fn a_wrapper_is_judged_by_where_it_failed_and_not_by_what_it_would_have_come_to() {
+fn a_wrapper_is_blamed_only_if_it_would_have_got_past_where_it_failed() {
     check_wrappers(&[
-        ("set -e; BUGGY; REFUSED; true", Defect),
-        ("set -e; trap 'rm pid || true' EXIT; BUGGY; REFUSED", Defect),
+        ("set -e; BUGGY; sleep 99", Defect),
+        ("set -e; trap 'rm pid || true' EXIT; BUGGY; sleep 1", Defect),
         ("set -e; BUGGY; exec REFUSED", Defect),
-        ("PROBE; MISSING || exit; exec REFUSED", Passed),
+        ("set -e; BUGGY; REFUSED; true", Undecided),
+        ("set -e; trap 'rm pid || true' EXIT; BUGGY; REFUSED", Undecided),
         ("PROBE && MISSING; exit 3", Undecided),
-        ("until IS_UP; do touch up; done; rm up && MISSING; exit", Passed),
         ("s=0; for i in 1 2; do IS_UP || s=1; touch up; done; MISSING; exit $s", Defect),
     ]);
 }
@@ -134,9 +177,6 @@ fn a_wrapper_does_not_shed_a_defect_by_becoming_the_program_that_reports_it() {
         ("BUGGY || exec false", Undecided),
         ("BUGGY || exec MISSING; exec REFUSED", Undecided),
         ("BUGGY || exec sh -c 'exit 1'", Undecided),
-        ("PROBE && option=-u; exec REFUSED $option", Passed),
-        ("until IS_UP; do touch up; done; exec REFUSED", Passed),
-        ("PROBE; exec sleep 1", Passed),
     ]);
 }
 
@@ -144,7 +184,7 @@ fn a_wrapper_does_not_shed_a_defect_by_becoming_the_program_that_reports_it() {
 fn each_defect_of_a_wrapper_counts_however_that_ends() {
     check_wrappers(&[
         ("BUGGY; s=$?; PROBE; exit $s", Defect),
-        ("BUGGY; s=$?; PROBE; MISSING || exit $s", Undecided),
+        ("BUGGY; s=$?; PROBE; MISSING || exit $s", Defect),
         ("BUGGY || kill $$", Defect),
         ("trap 'kill $$' EXIT; BUGGY", Undecided),
     ]);
@@ -156,7 +196,6 @@ fn a_wrapper_that_ends_with_0_is_not_simply_restarted_if_its_last_command_met_a_
         ("BUGGY 2>&1 | tee log", Undecided),
         ("BUGGY & wait", Undecided),
         ("BUGGY; echo the server has ended", Undecided),
-        ("PROBE; sleep 1", Passed),
         ("REFUSED 2>&1 | tee log", Passed),
     ]);
 }
@@ -175,9 +214,9 @@ fn one_wrapper_is_not_excused_for_what_another_heeds() {
 }
 
 #[test]
-fn a_wrapper_is_not_excused_for_what_only_its_first_start_ignored() {
-    let script = "echo >> starts; n=$(wc -l < starts); [ $n = 3 ] && exec sleep 99; \
-                  python3 -Sc 'assert False'; s=$?; cat missing; t=$?; [ $n = 1 ] && exit $t; exit $s";
+fn a_wrapper_is_not_excused_for_what_its_earlier_starts_ignored() {
+    let script = "echo >> starts; n=$(wc -l < starts); [ $n = 10 ] && exec sleep 99; \
+                  python3 -Sc 'assert False'; s=$?; cat missing; t=$?; [ $n = 9 ] && exit $s; exit $t";
     let process = json!({
         "path": "sh", "args": ["-c", script], "restart": "always", "expected_final_state": "running",
     });
@@ -195,13 +234,40 @@ fn a_wrapper_in_python_is_judged_in_the_same_way() {
             ("run(buggy, check=True, stderr=DEVNULL)", Defect),
             ("s = call(buggy); time.sleep(5); call(missing); sys.exit(s)", Defect),
             ("s = call(buggy); os.remove('pid'); sys.exit(s)", Undecided),
-            ("call(buggy); sys.exit(call(missing))", Passed),
-            ("call(buggy); check_call(missing)", Passed),
+            ("call(buggy); sys.exit(call(missing))", Undecided),
+            ("call(buggy); check_call(missing)", Undecided),
         ]
         .map(|(script, expected)| {
             let found = verdict("python3 /scenario/app.py", &format!("{head}{script}"), "");
             (script.into(), found, expected)
         }),
+    );
+}
+
+#[test]
+fn a_script_with_a_name_of_its_own_can_be_excused_without_its_interpreter() {
+    let probe = "printf '#!/usr/bin/python3 -S\\nassert False' > probe; chmod +x probe; ./probe";
+    let with = |then| {
+        verdict("sh /scenario/app.py", &format!("{probe}; {then}"), "may_crash: [probe, sh]")
+    };
+    assert_eq!(with("sleep 99"), Passed);
+    assert_eq!(with("python3 -Sc 'assert False'; sleep 99"), Undecided);
+}
+
+#[test]
+fn a_defect_is_listed_once_and_needs_no_restart_policy_to_count() {
+    let signatures = |script: &str| {
+        let bench = Bench::default();
+        bench.write("app", script.replace(COMMANDS[1].0, COMMANDS[1].1));
+        bench.run(&tidelock_tests::alone("sh", "/scenario/app"), "run", "").expect(1);
+        let failures = bench.json("run/manifest.json")["failures"].clone();
+        Vec::from_iter(failures.as_array().unwrap().iter().map(|it| it["signature"].clone()))
+    };
+    let reason = r#"AssertionError ("<string>", line 1)"#;
+    assert_eq!(signatures("BUGGY; exit"), [format!("sh: exited with 1: {reason}")]);
+    assert_eq!(
+        signatures("BUGGY; BUGGY; true"),
+        [format!("python3: exited with 1: whether {reason} matters could not be decided")]
     );
 }
 
@@ -304,6 +370,28 @@ fn a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job() {
     check(shells.chain(python).map(|(program, script, seconds, expected)| {
         let found = starts(&Bench::default(), program, &script, seconds);
         (format!("{program}: {script}"), found, Some(expected))
+    }));
+}
+
+#[test]
+fn one_of_several_daemons_that_gives_up_is_started_again_at_once() {
+    let cases = [
+        ("sleep 99 & (sleep 2; echo x > f && sleep 99; exit 0) &", 2),
+        ("sleep 99 & (sleep 2; echo x > f && sleep 99) &", 2),
+        ("sleep 99 & (echo x > f && sleep 99) & sleep 1", 2),
+        ("sleep 99 & sleep 99 & (echo x > f && sleep 99; exit 0) & sleep 1", 2),
+        ("(sleep 1; sleep 99 & (sleep 1; echo x > f && sleep 99; exit 0) &) &", 2),
+        ("(sleep 2; touch f && sleep 99; exit 0) & (sleep 3; touch g && sleep 99; exit 0) &", 2),
+        ("sleep 99 & touch f; true", 1),
+        ("sleep 99 & (sleep 1; touch f; sleep 1) &", 1),
+        ("sleep 99 & (until touch f; do sleep 1; done) &", 1),
+        ("(while sleep 1; do ( (touch f && sleep 3; exit 0) &); done) &", 1),
+    ];
+    check(SHELLS.into_iter().flat_map(|shell| {
+        cases.map(|(script, expected)| {
+            let found = starts(&Bench::default(), shell, &format!("echo start; {script}"), 5);
+            (format!("{shell}: {script}"), found, Some(expected))
+        })
     }));
 }
 

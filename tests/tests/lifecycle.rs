@@ -522,6 +522,7 @@ fn a_restart_policy_hides_no_failed_assertion() {
         bench.run(&json!({ "general": { "stop_time": 5 }, "hosts": hosts }).to_string(), "run", "")
     };
     with("assert False, 'two leaders'", &[]).expect(1).says("reporting a defect");
-    with("assert False, 'two leaders'", &["bash"]).expect(0);
+    with("assert False, 'two leaders'", &["bash"]).expect(1).says("add `python3` to");
+    with("assert False, 'two leaders'", &["python3"]).expect(0);
     with("socket.create_connection(('127.0.0.1', 1))", &[]).expect(0);
 }

@@ -318,7 +318,9 @@ fn a_child_whose_runtime_turns_its_crash_into_an_exit_fails_the_run() {
     let master = |child: &str| shell(&format!("{child}; sleep 999"), RUNNING);
     run(&master(NIL_POINTER), "").0.expect(1).says("reporting a defect");
     run(&master(NIL_POINTER), "host_option_defaults: { may_crash: ['*'] }").0.expect(0);
-    run(&master("python3 -c \"assert False\""), "").0.expect(0);
+    let asserts = master("python3 -c \"assert False\"");
+    run(&asserts, "").0.expect(1).says("could not be decided");
+    run(&asserts, "host_option_defaults: { may_crash: [python3] }").0.expect(0);
 }
 
 #[test]
@@ -329,8 +331,8 @@ fn a_wrapper_has_the_reason_of_the_child_that_made_it_fail() {
     };
     wrapper("exit 3").expect(1).says("reporting a defect");
     wrapper("sleep 5; exit 3").expect(1).says("could not be decided");
-    wrapper("sleep 5; cat missing || exit 3").expect(0);
-    wrapper("exec false").expect(0);
+    wrapper("sleep 5; cat missing || exit 3").expect(1).says("could not be decided");
+    wrapper("exec false").expect(1).says("could not be decided");
 }
 
 #[test]

@@ -4,9 +4,9 @@
 //! passes on its server's status makes the same calls as one that passes on its cleanup's. But runs
 //! are deterministic, so we can see what either would have done otherwise.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidelock_protocol::record::{State, Status};
+use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::summary::End;
@@ -35,19 +35,20 @@ pub fn blame_control(mut error: Error) -> Error {
 }
 
 /// The processes, by their host's number and their place in its plan, that a control has shown to
-/// leave a daemon. A host that is replayed alone must be told of them.
+/// leave daemons, and how many at least. A host that is replayed alone must be told of them.
 #[derive(Default)]
-pub struct Launchers(BTreeSet<(u32, u32)>);
+pub struct Launchers(BTreeMap<(u32, u32), u32>);
 
 impl Launchers {
     pub fn of(manifest: &Manifest) -> Self {
         let listed = manifest.settings.get(LAUNCHERS).cloned();
-        Self(listed.and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default())
+        let listed = listed.and_then(|it| serde_json::from_value::<Vec<_>>(it).ok());
+        Self(listed.into_iter().flatten().collect())
     }
 
     pub fn add_to(&self, settings: &mut serde_json::Value) {
         if !self.0.is_empty() {
-            settings[LAUNCHERS] = serde_json::json!(self.0);
+            settings[LAUNCHERS] = serde_json::json!(Vec::from_iter(&self.0));
         }
     }
 
@@ -56,13 +57,13 @@ impl Launchers {
         if !self.0.is_empty() {
             *table = world_in(table).with_plans(|host, plan| {
                 for (place, process) in (0..).zip(&mut plan.processes) {
-                    process.lifecycle.is_launcher = self.0.contains(&(host.0, place));
+                    process.lifecycle.daemons = self.0.get(&(host.0, place)).copied().unwrap_or(0);
                 }
             });
         }
     }
 
-    /// Adds those that a run which `ended` then has taken for steps. If there are any, it must begin again.
+    /// Adds those that a run which `ended` then has left short of a daemon. If there are any, it must begin again.
     pub fn find_more(
         &mut self,
         world: World<'_>,
@@ -70,37 +71,38 @@ impl Launchers {
         ended: Instant,
         simulate: &mut Simulate<'_>,
     ) -> Result<bool> {
-        let (mut doubts, known) = (Vec::new(), self.0.len());
+        let (mut doubts, known) = (Vec::new(), self.0.clone());
         for (host, summary) in world.hosts().zip(hosts) {
-            let starts = summary.processes.iter();
-            let took =
-                starts.filter_map(|it| Some((it.planned, it.may_have_lost_daemon? - it.started)));
-            doubts.extend(took.map(|(place, took)| (host, place, took)));
+            for start in &summary.processes {
+                let doubt = |&(at, left)| (host, start.planned, at - start.started, left);
+                doubts.extend(start.doubtful_daemons.iter().map(doubt));
+            }
         }
         // Most controls need no longer than the run took, and its stop time may be far later.
         for stop_time in BTreeSet::from([ended, world.stop_time()]) {
             if !doubts.is_empty() {
                 let control = simulate(&world.without_faults(stop_time))?;
-                doubts.retain(|&(host, place, took)| {
-                    let answer = is_launcher(&control.hosts[host.index()], place, took);
-                    self.0.extend((answer == Some(true)).then_some((host.0, place)));
+                doubts.retain(|&(host, place, took, left)| {
+                    let answer = daemons_after(&control.hosts[host.index()], place, took);
+                    if answer > Some(left) {
+                        let daemons = self.0.entry((host.0, place)).or_default();
+                        *daemons = (left + 1).max(*daemons);
+                    }
                     answer.is_none()
                 });
             }
         }
-        Ok(self.0.len() > known)
+        Ok(self.0 != known)
     }
 }
 
-/// Whether the process at `place` leaves a daemon, which is still there after the time that it `took`
+/// How many daemons the process at `place` leaves that are still there after the time that it `took`
 /// with faults. Nobody knows yet if it has not ended.
-fn is_launcher(control: &HostSummary, place: u32, took: Span) -> Option<bool> {
+fn daemons_after(control: &HostSummary, place: u32, took: Span) -> Option<u32> {
     let last = control.processes.iter().rfind(|it| it.planned == place)?;
     last.end.as_ref().filter(|end| end.status != Status::Running)?;
-    let mut states = control.states.get(&place)?.iter();
-    let is_soon_over =
-        states.any(|&(at, it)| it == State::Finished && at <= last.started + took + JITTER);
-    Some(last.has_left_daemon && !is_soon_over)
+    let by_then = last.daemons.iter().rfind(|it| it.0 <= last.started + took + JITTER);
+    Some(by_then.or(last.daemons.first()).map_or(0, |it| it.1))
 }
 
 fn world_in(table: &[u8]) -> World<'_> {

@@ -296,7 +296,7 @@ impl<'a> Attempt<'a> {
                 break (draft, summary, profile);
             }
             launchers.mark(&mut table);
-            restarts.push("what had looked like a step leaves a daemon if no fault strikes".into());
+            restarts.push("a process lacked a daemon that it leaves if no fault strikes".into());
         };
 
         let as_run = World::new(&table).expect("the builder wrote it");

@@ -61,10 +61,10 @@ pub struct Process {
     pub started: Instant,
     /// When it showed the sign of readiness that the scenario gives it.
     pub ready_at: Option<Instant>,
-    /// It has ended as expected, and left descendants running.
-    pub has_left_daemon: bool,
-    /// When the last of its family ended, if that may have been only because of an error of the disk.
-    pub may_have_lost_daemon: Option<Instant>,
+    /// How many daemons were left when it ended as expected, and whenever one of them did.
+    pub daemons: Vec<(Instant, u32)>,
+    /// Those of these numbers that may be too low because of an error of the disk.
+    pub doubtful_daemons: Vec<(Instant, u32)>,
     pub end: Option<End>,
 }
 
@@ -170,9 +170,11 @@ impl HostSummary {
             Action::ReadsOldSign => _ = self.old_signs.entry(planned).or_insert(at),
             Action::SignIsRead => _ = self.read_signs.entry(planned).or_insert(at),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
-            Action::LeavesDaemon => latest.into_iter().for_each(|it| it.has_left_daemon = true),
-            Action::MayHaveLostDaemon => {
-                latest.into_iter().for_each(|it| it.may_have_lost_daemon = Some(at))
+            Action::LeavesDaemons(left) => {
+                latest.into_iter().for_each(|it| it.daemons.push((at, left)))
+            }
+            Action::MayHaveLostDaemon(left) => {
+                latest.into_iter().for_each(|it| it.doubtful_daemons.push((at, left)))
             }
             Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
             Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),
@@ -206,8 +208,8 @@ impl HostSummary {
                     started: at,
                     leader: id,
                     ready_at: None,
-                    has_left_daemon: false,
-                    may_have_lost_daemon: None,
+                    daemons: Vec::new(),
+                    doubtful_daemons: Vec::new(),
                     end: None,
                 });
             }

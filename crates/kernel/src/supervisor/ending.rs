@@ -3,7 +3,7 @@
 use tidelock_protocol::record::{Action, Event, Hold, State, Status, Wait};
 use tidelock_protocol::world::lifecycle::{Readiness, Runs};
 
-use super::service::{self, Phase, Strike, record, service, view};
+use super::service::{self, Phase, Service, Strike, record, service, view};
 use super::{barrier, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
@@ -110,14 +110,27 @@ fn cause_of(kernel: &Kernel, place: u32, pid: Pid, is_leader: bool, status: Stat
         return Cause::Strikes(strikes);
     }
     // A step may leave a job that ends in the same way. The runner finds out which it is.
-    let is_server = plan.lifecycle.is_launcher || plan.lifecycle.ready.is_shown();
-    let is_last_daemon = || {
-        is_server && service.phase == Phase::Detached && service::survivors(kernel, place) == [pid]
-    };
-    let is_too_soon = || is_leader && (!plan.expects(status) || is_last_daemon());
+    let needed = plan.lifecycle.daemons.max(plan.lifecycle.ready.is_shown().into());
+    let is_missed =
+        || is_daemon(service, pid) && left_by(kernel, place, pid).len() < needed as usize;
+    let is_too_soon = || is_leader && (!plan.expects(status) || is_missed());
     recent_disk_error(kernel, place, status)
         .filter(|_| status.is_crash() || is_too_soon())
         .map_or(Cause::Itself, Cause::Disk)
+}
+
+fn is_daemon(service: &Service, pid: Pid) -> bool {
+    service.phase == Phase::Detached && service.start.daemons.contains(&pid)
+}
+
+/// Those of the family that have no parent once `pid` is gone.
+fn left_by(kernel: &Kernel, place: u32, pid: Pid) -> Vec<Pid> {
+    let mut others = service::survivors(kernel, place);
+    others.retain(|&other| {
+        let parent = kernel.tasks.process(other).map(|it| it.parent);
+        other != pid && [Some(pid), Some(Pid::INIT)].contains(&parent)
+    });
+    others
 }
 
 /// The error that an end with this status may answer. To exit or abort does, and `SIGSEGV` doesn't.
@@ -132,7 +145,9 @@ fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<Disk
 fn answer(kernel: &mut Kernel, place: u32, pid: Pid, status: Status, strikes: &[Strike]) {
     let may_reload = status == Status::Exited(0) && !strikes.iter().any(Strike::asks_to_end);
     match successor(kernel, place, pid).filter(|_| may_reload) {
-        Some(_) if view(kernel, place).0.pid().is_none() => {}
+        Some(_) if view(kernel, place).0.pid().is_none() => {
+            service(kernel, place).start.daemons = left_by(kernel, place, pid);
+        }
         Some(_) if view(kernel, place).1.expects(status) => finish(kernel, place, pid, status),
         Some(heir) => {
             service(kernel, place).phase = Phase::Running(heir);
@@ -150,10 +165,7 @@ fn answer(kernel: &mut Kernel, place: u32, pid: Pid, status: Status, strikes: &[
 /// A process that has been started since the latest signal, and has no parent once `pid` is gone.
 fn successor(kernel: &Kernel, place: u32, pid: Pid) -> Option<Pid> {
     let elders = &view(kernel, place).0.start.elders;
-    service::survivors(kernel, place).into_iter().find(|&other| {
-        let parent = kernel.tasks.process(other).map(|it| it.parent);
-        other != pid && !elders.contains(&other) && [Some(pid), Some(Pid::INIT)].contains(&parent)
-    })
+    left_by(kernel, place, pid).into_iter().find(|other| !elders.contains(other))
 }
 
 pub fn restart_after_fault(kernel: &mut Kernel, place: u32, ends_outage: bool) {
@@ -173,21 +185,20 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let (service, plan) = view(kernel, place);
     let (is_main, is_probe) =
         (service.pid() == Some(pid), service.progress.probe_pid() == Some(pid));
-    let (is_expected, is_detached) =
-        (is_main && plan.expects(status), service.phase == Phase::Detached);
+    let (is_expected, is_daemon) = (is_main && plan.expects(status), is_daemon(service, pid));
     let is_final = status == Status::Exited(0) || is_expected;
     let policy = plan.lifecycle.restart.filter(|_| is_main && !service.is_shut_down);
     let retry = policy.filter(|policy| policy.always || !is_final);
     let restarts = retry.is_some();
     // What is left of a service that is down may well fail for want of the rest.
-    let is_daemon =
+    let is_unseen =
         is_orphan && !is_main && !is_probe && !matches!(service.phase, Phase::Pending { .. });
 
     let excuse = match status.is_crash() {
         // Its own final state is the scenario's to expect, whatever its children of one name may do.
         true if is_main && !restarts => None,
         true => may_crash(kernel, pid).then_some(Action::CrashAllowed),
-        false if is_daemon && matches!(status, Status::Exited(1..)) => Some(Action::FailsUnseen),
+        false if is_unseen && matches!(status, Status::Exited(1..)) => Some(Action::FailsUnseen),
         false => restarts.then_some(Action::WillRestart),
     };
     match excuse {
@@ -201,7 +212,7 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     } else if let Some(policy) = retry {
         let (not_before, reason) = (kernel.now + policy.delay, State::Waiting(Wait::Retry));
         service::service(kernel, place).phase = Phase::Pending { not_before, reason };
-    } else if is_expected || is_detached {
+    } else if is_expected || is_daemon {
         finish(kernel, place, pid, status);
     } else if is_main {
         service::service(kernel, place).phase = Phase::Failed;
@@ -213,31 +224,33 @@ fn may_crash(kernel: &mut Kernel, pid: Pid) -> bool {
     kernel.plan.lets_crash(service::file_name(&program))
 }
 
-/// The service has ended as expected, and `pid`, one of its family, is ending now.
+/// The service has ended as expected, and `pid`, its leader or a daemon, is ending now.
 fn finish(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let (service, plan) = view(kernel, place);
     let runs_once = plan.lifecycle.runs == Runs::Once;
-    let lives_on = !runs_once && service::survivors(kernel, place).iter().any(|&it| it != pid);
-    let is_main = service.pid() == Some(pid);
+    let daemons = if runs_once { Vec::new() } else { left_by(kernel, place, pid) };
+    let (is_main, left) = (service.pid() == Some(pid), daemons.len() as u32);
     let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
-    let is_launcher = is_main && (plan.lifecycle.is_launcher || owes_sign);
+    let lacks_daemon = is_main && left < plan.lifecycle.daemons.max(owes_sign.into());
     let error = match is_main {
         true => service.start.lost_child_to,
         false => recent_disk_error(kernel, place, status),
     };
-    match error {
-        _ if runs_once || lives_on && !is_main => {}
-        _ if lives_on => record(kernel, place, Some(pid), Action::LeavesDaemon),
-        Some(error) if is_launcher => return give_up(kernel, place, error),
+    match error.filter(|_| !runs_once) {
+        Some(error) if lacks_daemon => return give_up(kernel, place, error),
         // A step that has put up with a child's failure looks the same. The runner finds out which it is.
-        Some(_) => record(kernel, place, Some(pid), Action::MayHaveLostDaemon),
+        Some(_) => record(kernel, place, Some(pid), Action::MayHaveLostDaemon(left)),
         None => {}
+    }
+    if left > 0 || !is_main {
+        record(kernel, place, Some(pid), Action::LeavesDaemons(left));
     }
     if runs_once {
         // Nothing would redo the step's work if a power cut lost it.
         disk::sync_all(kernel);
     }
-    service::service(kernel, place).phase =
-        if lives_on { Phase::Detached } else { Phase::Finished };
+    let service = service::service(kernel, place);
+    service.phase = if left > 0 { Phase::Detached } else { Phase::Finished };
+    service.start.daemons = daemons;
     readiness::observe(kernel, place, &Readiness::Finished);
 }

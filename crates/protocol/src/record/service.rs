@@ -27,10 +27,10 @@ pub enum Action {
     ReadsOldSign,
     /// For the first time, such a line is read while it is ready, or by another service.
     SignIsRead,
-    /// The process that the scenario started ends as expected, and leaves descendants running.
-    LeavesDaemon,
-    /// It ends as expected and leaves none, but has lost one after an error from a fault of the disk.
-    MayHaveLostDaemon,
+    /// The process that the scenario started ends as expected, or a daemon ends, and so many run on.
+    LeavesDaemons(u32),
+    /// So many run on, and there might be more but for an error from a fault of the disk.
+    MayHaveLostDaemon(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,8 +110,10 @@ impl fmt::Display for Action {
             Self::GaveUp => "gives up after an error of the disk",
             Self::CrashAllowed => "is allowed to crash",
             Self::FailsUnseen => "loses a daemon",
-            Self::LeavesDaemon => "leaves a daemon",
-            Self::MayHaveLostDaemon => "leaves nothing running after an error of the disk",
+            Self::LeavesDaemons(0) => "leaves no daemon",
+            Self::LeavesDaemons(1) => "leaves a daemon",
+            Self::LeavesDaemons(count) => return write!(f, "leaves {count} daemons"),
+            Self::MayHaveLostDaemon(_) => "may have lost a daemon to an error of the disk",
             Self::WillRestart => "will be restarted",
         })
     }

@@ -10,8 +10,8 @@ use crate::{HostId, Span};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub runs: Runs,
-    /// A control has shown that it leaves a daemon if no fault strikes.
-    pub is_launcher: bool,
+    /// A control has shown that it leaves at least so many daemons if no fault strikes.
+    pub daemons: u32,
     pub restart: Option<Restart>,
     pub ready: Readiness,
     /// How long a later start may go without its sign of readiness, if the scenario says.

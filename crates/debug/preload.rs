@@ -20,22 +20,37 @@ core::arch::global_asm!(".weak waddch, wmove");
 unsafe extern "C" {
     fn waddch(window: Window, character: u32) -> c_int;
     fn wmove(window: Window, y: c_int, x: c_int) -> c_int;
-    fn getenv(name: *const u8) -> *mut u8;
+    fn strlen(text: *const u8) -> usize;
+    fn strncmp(one: *const u8, other: *const u8, length: usize) -> c_int;
     fn strrchr(text: *mut u8, character: c_int) -> *mut u8;
+    static environ: *const *mut u8;
 }
 
-#[used]
-#[unsafe(link_section = ".init_array")]
-static AT_START: unsafe extern "C" fn() = leave_the_environment;
-
-/// What gdb starts needn't load this. It is the last in the list, after a colon.
-unsafe extern "C" fn leave_the_environment() {
-    // The compiler would take a function's address to be more than null.
-    let has_curses = core::hint::black_box(waddch as *const () as usize) != 0;
-    let list = getenv(c"LD_PRELOAD".as_ptr().cast());
-    if has_curses && !list.is_null() {
-        strrchr(list, b':'.into()).as_mut().into_iter().for_each(|colon| *colon = 0);
+/// What gdb starts needn't load this library, but what a wrapper of gdb starts must. Every gdb asks
+/// for `GDBHISTFILE` as it begins, and then this leaves the list. It is the last, after a colon.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getenv(name: *const u8) -> *mut u8 {
+    static mut HAS_LEFT: bool = false;
+    let sign = c"GDBHISTFILE".to_bytes_with_nul();
+    if strncmp(name, sign.as_ptr(), sign.len()) == 0 && !HAS_LEFT {
+        HAS_LEFT = true;
+        let list = variable(c"LD_PRELOAD".as_ptr().cast());
+        if !list.is_null() {
+            strrchr(list, b':'.into()).as_mut().into_iter().for_each(|colon| *colon = 0);
+        }
     }
+    variable(name)
+}
+
+unsafe fn variable(name: *const u8) -> *mut u8 {
+    let (length, mut entry) = (strlen(name), environ);
+    while !entry.is_null() && !(*entry).is_null() {
+        if strncmp(*entry, name, length) == 0 && *(*entry).add(length) == b'=' {
+            return (*entry).add(length + 1);
+        }
+        entry = entry.add(1);
+    }
+    core::ptr::null_mut()
 }
 
 /// A negative length means all.

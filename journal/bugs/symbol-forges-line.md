@@ -1,9 +1,14 @@
-# Open: a newline in a symbol forges a line of gdb's output
+# A newline in a symbol forged a line of gdb's output
 
-**How it shows.** `info functions` lists a function that is named `XXXX LF No stack. LF Y`, and "No stack." stands on a line of its own. It can add text, but hide none.
+**How it showed.** `info functions` listed a function that is named `XXXX LF No stack. LF Y`, and "No stack." stood on a line of its own. So could the name of a thread, a program or a mapped file.
 
-**Cause.** gdb prints a name as it is, and [the relay](symbol-draws.md) gets its newline in the same stream as gdb's own. Those don't come from the terminal's description, so they can't bear its mark.
+**Cause.** gdb prints a name as it is, and [the relay](symbol-draws.md) gets its newline in the same stream as gdb's own. And `/proc/PID/maps` didn't write one as `\012`, as Linux does.
 
-**Tried.** Nothing was built. No filter of the stream can tell the two apart. What is left is to give gdb copies of the programs with other names in their symbol tables and DWARF, which may be compressed.
+**Fix.** In gdb's copy of each program, `debug/src/names.rs` puts `?` for a newline in the string tables, and in DWARF's attributes, line tables and macros. A constant's value is left alone.
+If such a name is compressed, or the file can't be parsed, gdb gets the file without symbols, and a note says so. The stub does the same to the names that it gives.
 
-**Test.** [The script](../../tests/known_bugs/trust/symbol-forges-line/run.sh).
+**Test.** `confinement.rs`: `no_name_in_a_program_begins_a_line_in_gdb`.
+
+**Cost.** `debug` reads all of DWARF before it starts. 3,205 files of C, C++, Go and Rust, with 5 GB, took 13 s, and none more than 0.5 s. None of them was changed or refused.
+
+[Names that gdb finds by itself](library-forges-line.md) remain.

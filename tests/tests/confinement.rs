@@ -519,10 +519,68 @@ fn gdb_loads_no_library_that_is_named_by_a_part_of_the_temporary_folders_path() 
     let debug = format!("{} debug run --host host -- -nx -batch", binary("tidelock").display());
     let mut terminal = Command::new("script");
     terminal.args(["-qec", &debug, "/dev/null"]).env("TMPDIR", bench.path("my files"));
-    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path("my files"));
     let shown = execute(terminal.current_dir(bench.path("")));
     assert!(!bench.path("ran").exists());
-    shown.expect(0).says("gdb gets no terminal: TMPDIR");
+    shown.expect(0).says("gdb gets no terminal: the cache's path");
+}
+
+#[test]
+fn only_a_wrapper_of_gdb_passes_on_the_library_and_nobody_else_can_take_its_path() {
+    let bench = Bench::default();
+    // It stands for a gdb that was built without curses.
+    let plain = r#"int main(void) { getenv("GDBHISTFILE"); system("echo $LD_PRELOAD > below"); }"#;
+    bench.write("plain.c", format!("#include <stdlib.h>\n{plain}"));
+    bench.write("wrapper", "#!/bin/sh\necho $LD_PRELOAD > beside; exec ./plain\n");
+    let build = "cc plain.c -o plain && chmod +x wrapper";
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    bench.run(&alone("/bin/true", ""), "run", "").expect(0);
+
+    let debug = format!("{} debug run --host host --gdb ./wrapper", binary("tidelock").display());
+    let mut terminal = Command::new("script");
+    terminal.args(["-qec", &debug, "/dev/null"]).current_dir(bench.path(""));
+    terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    execute(terminal.env_remove("LD_PRELOAD")).expect(0);
+    let [below, beside] = ["below", "beside"].map(|it| fs::read_to_string(bench.path(it)).unwrap());
+    assert_eq!(below, "\n");
+    assert!(fs::exists(beside.trim().trim_start_matches(':')).unwrap());
+}
+
+#[test]
+fn no_name_in_a_program_begins_a_line_in_gdb() {
+    let bench = Bench::default();
+    let source = r#"
+        #include <sys/prctl.h>
+        #define XXXXXXXX_macro 1
+        struct XXXXXXXX_type { int XXXXXXXX_field; } XXXXXXXX_variable;
+        void XXXXXXXX_function(void) {}
+        int main(void) { prctl(PR_SET_NAME, "XXXXXXXX"); XXXXXXXX_function(); }"#;
+    bench.write("XXXXXXXX.c", source);
+    let commands = "break main\ncontinue\ninfo source\ninfo macros\nbreak exit\ncontinue\ninfo threads\n\
+        info proc mappings\ninfo inferiors\ninfo functions ^X\ninfo variables ^X\ninfo types ^X";
+    let cases =
+        [("-gdwarf-4", ""), ("-gdwarf-5", ""), ("-gdwarf-5", "zlib"), ("-gdwarf-5", "zlib-gnu")];
+    for (number, (version, compression)) in cases.into_iter().enumerate() {
+        let build = format!(
+            r"cc -g3 {version} XXXXXXXX.c -o p && LC_ALL=C sed -i 's/X\{{8\}}/X\nforged/g' p &&
+            ([ -z '{compression}' ] || objcopy --compress-debug-sections={compression} p) && cp p 'p
+forged'"
+        );
+        execute(Command::new("sh").args(["-c", &build]).current_dir(bench.path(""))).expect(0);
+        let scenario =
+            r#"{general: {stop_time: 1s}, hosts: {a: {processes: [{path: "./p\nforged"}]}}}"#;
+        bench.run(scenario, &format!("run{number}"), "").expect(0);
+        let mut debug =
+            bench.command(format!("debug run{number} --host a -- -nx -batch").split(' '));
+        commands.lines().for_each(|command| _ = debug.args(["-ex", command]));
+        let shown = execute(&mut debug);
+        let text = format!("{}{}", shown.stdout, shown.stderr);
+        assert!(!text.contains("\nforged"), "{text}");
+        match compression {
+            "" => shown.says("X?forged_function").says("X?forged_macro").says("X?forged.c"),
+            _ => shown.says("gdb gets no symbols of"),
+        };
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod bookmark;
 mod connection;
 mod gdb;
 mod history;
+mod names;
 mod registers;
 mod relay;
 mod replay;

@@ -16,6 +16,7 @@ use gdbstub::target::{Target, TargetError, TargetResult};
 use tidelock_protocol::debug::{MAX_GUARDS, Request};
 use tidelock_trace::show::call_name;
 
+use crate::names::on_one_line;
 use crate::registers::{Values, X86};
 use crate::reverse::Reverse;
 use crate::session::{Motion, Session, Stop};
@@ -242,7 +243,7 @@ impl ThreadExtraInfo for Stub<'_> {
             }
             None => thread.name.clone(),
         });
-        Ok(part(text.unwrap_or_default().as_bytes(), 0, into.len(), into))
+        Ok(part(&on_one_line(text.unwrap_or_default().as_bytes()), 0, into.len(), into))
     }
 }
 
@@ -315,7 +316,7 @@ impl ExecFile for Stub<'_> {
         into: &mut [u8],
     ) -> TargetResult<usize, Self> {
         let path = self.session.process.executable.as_deref().unwrap_or_default();
-        Ok(part(path, offset, length, into))
+        Ok(part(&on_one_line(path), offset, length, into))
     }
 }
 

@@ -9,10 +9,12 @@ use tidelock_inputs::{Fact, Name};
 use tidelock_protocol::lower::split_image;
 use tidelock_protocol::world::{FileSource, HostPlan, SCENARIO_FOLDER};
 use tidelock_runner::Original;
+use tidelock_untrusted::Escaped;
 
-use crate::{Error, Result};
+use crate::{Error, Result, names};
 
-const ELF_MAGIC: &[u8] = b"\x7fELF";
+/// Of 64 bits, and little-endian.
+const ELF_MAGIC: &[u8] = b"\x7fELF\x02\x01";
 
 pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
     let cannot = |cause| Error::System { what: "copy the programs for gdb", cause };
@@ -21,9 +23,16 @@ pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
         let seen_at = paths_on(host, path);
         match fact {
             Fact::Blake3(hash) if !seen_at.is_empty() => {
-                let bytes =
+                let mut bytes =
                     original.source.read(path, *hash).map_err(tidelock_runner::Error::from)?;
-                for path in seen_at.iter().filter(|_| bytes.starts_with(ELF_MAGIC)) {
+                if !bytes.starts_with(ELF_MAGIC) {
+                    continue;
+                }
+                if let Err(why) = names::clean(&mut bytes) {
+                    eprintln!("note: gdb gets no symbols of {}: {why}", Escaped::field(path));
+                    names::strip(&mut bytes);
+                }
+                for path in &seen_at {
                     make_way(root, path).and_then(|it| fs::write(it, &bytes)).map_err(cannot)?;
                 }
             }
@@ -61,6 +70,7 @@ fn paths_on(host: &HostPlan, lower: &Name) -> Vec<Name> {
 
 /// Makes the folders above a guest's `path`, and returns its place below `root`.
 fn make_way(root: &Path, path: &Name) -> io::Result<PathBuf> {
+    let path = Name::from(&*names::on_one_line(path.as_bytes()));
     let names = path.as_path().components().filter(|it| matches!(it, Component::Normal(_)));
     let place = root.join(names.collect::<PathBuf>());
     fs::create_dir_all(place.parent().filter(|_| place != root).unwrap_or(root))?;

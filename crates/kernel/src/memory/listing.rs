@@ -42,7 +42,7 @@ impl Mapping {
         .into_bytes();
         if let Some(name) = self.name() {
             line.resize(line.len().max(NAME_COLUMN), b' ');
-            line.extend(name);
+            line.extend(name.split(|&byte| byte == b'\n').collect::<Vec<_>>().join(&b"\\012"[..]));
         }
         line.push(b'\n');
         line

@@ -4,7 +4,7 @@
 
 **Cause.** Each watched page splits a real mapping, and Linux allows 65,530.
 
-**Fix.** The cache is flushed when 8,192 pages are protected. The sweep of native generated code has a like bound.
+**Fix.** The cache is flushed when 8,192 pages are protected.
 
 **Test.** `generated_code_may_be_scattered_over_more_pages_than_linux_allows_mappings` in `processor.rs`.
 

@@ -1,17 +1,27 @@
-# Open: a disguised instruction in generated code
+# A disguised instruction in generated code reached the real processor
 
-**How it showed.** One seed gave a new digest in each run if generated code jumped into the middle of an instruction and found a `rdrand` there, after its page had run 4,096 instructions. So did a `rdrand` that was written to a page which is no longer guarded. [limits.md](../../docs/limits.md#inputs-and-the-processor) lists the other disguises. No compiler that we have tried makes them.
+**How it showed.** One seed gave a new digest in each run if generated code jumped into the middle of an instruction and found a `rdrand` there, after its page had run 4,096 instructions. So did a `rdrand` in a page that had been rewritten very often. A disguised `rsqrtps` differed between vendors, and so did any `cpuid` on a machine that can't trap it.
 
-**Cause.** A trap in those bytes would change the operand that they also are, so only [stepping](unswept-code.md) finds out whether they run.
+**Cause.** A trap in those bytes would change the operand that they also are. So a sweep guessed which bytes were code, and pages in doubt were [stepped](unswept-code.md), which is too slow to go on for ever.
 
-**Fixed in part.** When such a page is let run freely, the run gets a caveat, and counts only if a second simulation gives the same digest (`runner/src/second_run.rs`). Otherwise it begins again and stops by name at that page. The stopped run replays. The tests are `a_rdrand_that_no_trap_can_catch_stops_the_run_once_it_has_had_two_digests` and `the_same_bytes_do_no_harm_as_an_operand` in `processor.rs`.
+**Fix.** Nothing is guessed now. Generated code is never really executable, and runs from the cache of counted execution's translator, with no charge for its work (`shim/src/generated.rs`). The sweep, its guards, the second simulation and two warnings are gone. Shared memory no longer stops a run.
 
-**Cost.** Such a run takes twice as long. None of these needed it: the Java and Node.js examples, an Erlang program, and a JVM that ran `javac` 30 times, with three seeds. A host's plan has a new field.
+- A thread that enters such code faults once, and stays in the cache until it enters the kernel, or for a slice. A fault at every return from a library would have been far too many.
+- The same code in a file may thus run inside the cache or outside it. So there the translator leaves undefined flags and results to the processor.
+- The watchdog looks at a tick when the slice is over, and steps the real page. A spin is parked where it was before.
 
-**Left.** Two simulations can agree by chance. A guest that prints one bit of the value stopped in 23 runs of 40, and passed with one digest in 9 and another in 8. And a second simulation on one machine says nothing of a disguised `rsqrtps`, which differs between vendors.
+**Test.** `no_disguise_gets_an_instruction_of_generated_code_to_the_real_processor` in `processor.rs`, and the tests around it. `spins.rs` and `debug.rs` each have a case in generated code. By hand we made all the code of the 79 conformance guests count as generated, with and without their libraries: each printed the same, and replayed when disturbed. All of `debug.rs` passed in that way too.
 
-**Tried.** [Trapping wherever the bytes match](generated-rdrand.md) corrupts the JVM's pointers. Stepping every page where they match would take in 1,733 of a JVM's 2,306. We built stepping with no limit, for only the 76 or so that are in doubt: the Java example, which takes 22 s of CPU time, had not finished after 120 s. Every `rdrand` can't be stepped without a limit either, since a branch 14,577 bytes back holds one, that JVM had two such, and [a hot loop beside one](stepped-for-ever.md) takes half an hour for a tenth of a second. Counted execution misses nothing.
+**Cost.** CPU time, in single runs on a busy machine. Each pair has one digest.
 
-**Not yet built.** Pages in doubt could run from the translator's cache, at one fault for each entry. But the watchdog can't park a spin there, and the translator guards pages in its own way. Or debug registers could watch the bytes of `rdrand`. But there are four, containers forbid `perf_event_open`, and the guests' filter would have to allow it. Either would still miss the other instructions that lie inside operands, in three of a JVM's pages in four.
+| | before | after |
+|---|---|---|
+| the Java example | 20.7 s | 15.3 s |
+| `javac`, nine times in one JVM | 10.6 s | 5.9 s |
+| the Node.js example | 9.2 s | 5.1 s |
+| Node.js sorting and parsing | 6.0 s | 7.4 s |
+| a JVM that reads the clock a million times | 1.0 s | 3.6 s |
 
-**Script.** `tests/known_bugs/digests/disguised-instruction`.
+Each return to generated code after a syscall costs a fault, of about 3 µs. A process with such code has a code cache. Code in shared memory compares its own bytes as it runs, and is several times slower. We have not measured that on a runtime that maps its code twice, as Erlang does.
+
+**Tried before.** [Trapping wherever the bytes match](generated-rdrand.md) corrupts the JVM's pointers. With no limit on stepping, the Java example had not finished after 120 s. A second simulation can agree by chance: a guest that prints one bit of the value stopped in 23 runs of 40, and passed with one digest in 9 and another in 8.

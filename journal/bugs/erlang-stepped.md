@@ -6,6 +6,6 @@
 
 **Fix.** What lies inside a long conditional jump is no doubt, unless it looks like `rdrand`. It now takes 8.4 s.
 
-**Test.** `data_and_the_insides_of_instructions_are_left_alone` in `translate/src/generated.rs`.
+**Cost.** An instruction was disguised if data just before it ended like such a jump.
 
-**Cost.** An instruction is [disguised](disguised-instruction.md) if data just before it ends like such a jump.
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.

@@ -6,6 +6,8 @@
 
 **Fix.** Each is followed by `GeneratedCode::restrict`, which takes those rights away again.
 
-**Test.** `a_failed_sync_lets_no_code_of_its_file_run_unswept` in `disk_faults.rs`.
+**Test.** `a_failed_sync_lets_no_code_of_its_file_reach_the_processor` in `disk_faults.rs`.
 
 **Cost.** None.
+
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.

@@ -10,4 +10,6 @@
 
 **Cost.** A fault and a scan for each page that is entered after a change. A Java program and a Node.js program that compile for a second took the same CPU time as before, within the noise of 10%.
 
-**Not done.** Planting a trap wherever the bytes match. The JVM keeps pointers beside its code, and `0x7fffc70f0000` holds the bytes of `rdseed`. So [limits.md](../../docs/limits.md#inputs-and-the-processor) still lists ways past the sweep. Only a translator sees every instruction that runs.
+**Not done.** Planting a trap wherever the bytes match. The JVM keeps pointers beside its code, and `0x7fffc70f0000` holds the bytes of `rdseed`. Only a translator sees every instruction that runs.
+
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.

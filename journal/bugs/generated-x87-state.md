@@ -9,3 +9,5 @@
 **Test.** `generated_code_finds_no_real_state_in_the_x87_unit` and `a_load_that_would_change_a_segment_register_is_stopped_by_name` in `processor.rs`.
 
 **Cost.** Hot code in shared memory that holds such an instruction, other than `cpuid` and `rdtsc`, now needs counted execution.
+
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. Shared memory no longer needs counted execution.

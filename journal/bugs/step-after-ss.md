@@ -6,6 +6,8 @@
 
 **Fix.** It looks at the next one too. If that needs a trap, the run stops with `UnsupportedInstruction`, since no compiler loads `ss`.
 
-**Test.** `a_load_of_ss_hides_no_instruction_from_a_step` in `processor.rs`.
+**Test.** `no_disguise_gets_an_instruction_of_generated_code_to_the_real_processor` in `processor.rs`.
 
 **Cost.** One more decoding for each step.
+
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. The run no longer stops.

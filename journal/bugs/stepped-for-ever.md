@@ -8,4 +8,6 @@
 
 **Test.** `a_hot_loop_is_not_stepped_for_ever_because_of_what_shares_its_page` in `processor.rs`. We made the JVM's bytes by hand, and have not seen a JVM meet them. LuaJIT, PyPy, Erlang, SBCL, Guile, PHP, PCRE2, QEMU and `javac` print what they did before there was stepping, and replay.
 
-**Cost.** None measured. Any other idle `rdrand` that can't be proved still has its page stepped without end.
+**Cost.** None measured. Any other idle `rdrand` that couldn't be proved still had its page stepped without end.
+
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. That ends this hang for every idle `rdrand`. The test has one whose result is not used at once, and `a_spin_in_generated_code_is_parked_in_the_same_place_on_every_machine` has a spin beside one.

@@ -6,6 +6,8 @@
 
 **Fix.** It keeps the flag that `popf` or `iret` has loaded, and hands the next trap on. It looks past a load of `ss`.
 
-**Test.** `a_trap_flag_that_stepped_code_sets_is_its_own` and `generated_code_cannot_tell_that_it_is_stepped` in `processor.rs`.
+**Test.** `a_trap_flag_that_generated_code_sets_is_its_own` and `generated_code_cannot_tell_that_it_is_translated` in `processor.rs`.
 
 **Cost.** One more instruction is decoded for each step.
+
+**Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.

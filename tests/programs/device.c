@@ -86,7 +86,7 @@ static void run_beside_loss(int is_in_lost_page) {
     memset(code, 0xc3, 2 * PAGE), sync(), ((void (*)(void))code)();
     sleep(1), strcpy(code + PAGE, RDRAND), say(fsync(fd));
     if (!is_in_lost_page) memset(code + PAGE, 0, PAGE), strcpy(code, RDRAND);
-    ((void (*)(void))code + is_in_lost_page * PAGE)();
+    printf(" %lx", ((long (*)(void))code + is_in_lost_page * PAGE)());
 }
 
 static void write_by_call(int fd) { MUST(pwrite(fd, bytes, sizeof bytes, 0)); }

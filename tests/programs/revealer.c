@@ -79,8 +79,8 @@ static void later_entries(void) {
     for (int round = 0; round < 2; round++) printf("%lx\n", run(page - 1));
 }
 
-// The `rdrand` at the end never runs, and has the rest run one instruction at a time.
-static void stepped(void) {
+// Each could show how it is run. The `rdrand` at the end never runs.
+static void introspective(void) {
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\x9c\x58\xc3" NONZERO));  // xor; pushf; pop %rax
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\xb0\x27\x0f\x05\x4c\x89\xd8\xc3" NONZERO));  // getpid; mov %r11, %rax
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xc6\x05\1\0\0\0\7\xb8\0\0\0\0\xc3" NONZERO));  // writes its next immediate
@@ -94,26 +94,35 @@ static void stepped(void) {
 // Stepping any of these loops would take half an hour.
 static void hot_neighbours(void) {
     second(MAP_PRIVATE, TEXT(HOT_LOOP), TEXT(RDRAND));
+    second(MAP_PRIVATE, TEXT(HOT_LOOP), TEXT(NONZERO));
     // xor %ecx, %ecx; xgetbv; ret
     second(MAP_PRIVATE, TEXT(HOT_LOOP), TEXT("\x31\xc9\x0f\x01\xd0\xc3"));
     // How a JVM's method ends, 3.7 MB after the handler of exceptions: hlt; jmp; call; subq $5, (%rsp); jmp
     run(memcpy(map(1, ALL, MAP_PRIVATE), TEXT(HOT_LOOP "\xf4\xe9\x1b\x0f\xc7\xff\xe8\0\0\0\0\x48\x83\x2c\x24\5\xe9\x11\x22\xc6\xff")));
 }
 
-// The page has used up its steps when it is entered `skipped` bytes into `mov $..., %eax`, whose operand is a `rdrand`.
+// The page has run for long when it is entered `skipped` bytes into `mov $..., %eax`, whose operand is a `rdrand`.
 static void disguised(int skipped) {
     char *page = memcpy(map(1, ALL, MAP_PRIVATE), TEXT(LONG_LOOP "\x90\x90\x90\x90\xb8\x0f\xc7\xf0\xc3\xc3"));
     run(page), printf("%lx\n", run(page + 14 + skipped));
 }
 
-// The page is written so often that it is no longer guarded.
+// The same with `rsqrtps` and with `cpuid`, each in the operand of a `movabs`.
+static void disguised_others(void) {
+    char *page = map(1, ALL, MAP_PRIVATE);
+    memcpy(page, TEXT(LONG_LOOP "\x90\x90\x90\x90\x48\xb8\x0f\x52\xc0\x66\x0f\x7e\xc0\xc3\xc3"));
+    memcpy(page + 64, TEXT("\x90\x90\x90\x90\x48\xb8\x53\x31\xc0\x0f\xa2\x93\x5b\xc3\xc3"));
+    run(page), printf("%x\n", ((int (*)(float))(page + 16))(3)), printf("%lx\n", run(page + 70));
+}
+
+// The page is written so often that it is no longer write-protected.
 static void worn_out(void) {
     char *page = map(1, ALL, MAP_PRIVATE);
     for (int round = 0; round < 70000; round++) *(volatile char *)page = '\xc3', run(page);
     printf("%lx\n", run(memcpy(page + 64, TEXT(RDRAND))));
 }
 
-// Each call is long enough to use up the steps of its page, which has a doubt and is sealed anew each time.
+// A page with a long loop is sealed anew before each call.
 static void resealed(void) {
     char *page = memcpy(map(1, ALL, MAP_PRIVATE), TEXT(LONG_LOOP ROOT));
     for (int round = 0; round < 20000; round++) mprotect(page, PAGE, ALL), mprotect(page, PAGE, PROT_READ | PROT_EXEC), run(page);
@@ -235,20 +244,21 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "generated")) generated();
     if (!strcmp(way, "later-entries")) later_entries();
     if (!strcmp(way, "resealed")) resealed();
-    if (!strcmp(way, "stepped")) stepped();
+    if (!strcmp(way, "introspective")) introspective();
     if (!strcmp(way, "hot-neighbours")) hot_neighbours();
     if (!strcmp(way, "operand")) disguised(0);
     if (!strcmp(way, "disguised")) disguised(1);
+    if (!strcmp(way, "disguised-others")) disguised_others();
     if (!strcmp(way, "worn-out")) worn_out();
     // mov %ss, %eax; mov %eax, %ss
     if (!strcmp(way, "after-ss")) second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x8c\xd0\x8e\xd0" NONZERO));
     // pushf; orl $256, (%rsp); popf; nop; nop; ret
-    if (!strcmp(way, "stepped-trap-flag"))
+    if (!strcmp(way, "generated-trap-flag"))
         signal(SIGTRAP, ignore), second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x9c\x81\x0c\x24\0\1\0\0\x9d\x90\x90\xc3" NONZERO));
     if (!strcmp(way, "generated-environments")) generated_environments();
     // mov $1, %eax; mov %eax, %es; ret
     if (!strcmp(way, "generated-selector")) second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\xb8\1\0\0\0\x8e\xc0\xc3"));
-    if (!strcmp(way, "shared")) run(memcpy(map(1, ALL, MAP_SHARED), RDRAND, sizeof RDRAND));
+    if (!strcmp(way, "shared")) printf("%lx\n", run(memcpy(map(1, ALL, MAP_SHARED), RDRAND, sizeof RDRAND)));
     if (!strcmp(way, "beside-data")) printf("%lx %lx\n", ((long (*volatile)(void))labelled)(), called());
     if (!strcmp(way, "approximations")) approximations();
     if (strstr(way, "transcendentals")) transcendentals(way[0] == 'o');

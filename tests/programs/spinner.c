@@ -97,9 +97,16 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "dawdler")) pthread_create(&thread, 0, dawdle, 0);
     if (!strcmp(way, "clock")) pthread_create(&thread, 0, watch_the_clock, 0);
     if (!strcmp(way, "generated")) {
-        // 1: cmpl $0, (%rdi); je 1b; ret
+        // 1: cmpl $0, (%rdi); je 1b; ret; and a function with `rdrand`, which never runs.
         void *code = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-        mprotect(memcpy(code, "\x83\x3f\x00\x74\xfb\xc3", 6), 4096, PROT_READ | PROT_EXEC);
+        mprotect(memcpy(code, "\x83\x3f\x00\x74\xfb\xc3\x48\x0f\xc7\xf0\x48\x85\xc0\x74\xf7\xc3", 16), 4096, PROT_READ | PROT_EXEC);
+        pthread_create(&thread, 0, raise_flag, 0);
+        ((void (*)(atomic_int *))code)(flag);
+    }
+    if (!strcmp(way, "generated-backoff")) {
+        // 1: mov $1024, %ecx; 2: pause; dec %ecx; jnz 2b; cmpl $0, (%rdi); je 1b; ret
+        void *code = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        memcpy(code, "\xb9\0\4\0\0\xf3\x90\xff\xc9\x75\xfa\x83\x3f\0\x74\xf0\xc3", 17);
         pthread_create(&thread, 0, raise_flag, 0);
         ((void (*)(atomic_int *))code)(flag);
     }
@@ -174,7 +181,7 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "computation")) {
         static volatile long turns;
         pthread_create(&thread, 0, raise_flag, 0);
-        __asm__ volatile("1: incq %0; cmpq $400000000, %0; jne 1b" : "+m"(turns));
+        __asm__ volatile(".p2align 5; 1: incq %0; cmpq $400000000, %0; jne 1b" : "+m"(turns));
         printf("%ld turns, flag %d, ", turns, *flag);
     }
     // A loop that looks like a long cycle, and uses up what the watchdog may spend. Then a plain one.

@@ -199,3 +199,12 @@ int main(int, char **arguments) {
 #endif
     return 0;
 }
+
+#ifdef IS_GENERATED
+// Code that has been writable counts as generated.
+__attribute__((constructor)) static void rewrite_code(void) {
+    extern char _init[], etext[];
+    char *start = (char *)((long)_init & -4096);
+    if (mprotect(start, etext - start, PROT_READ | PROT_WRITE | PROT_EXEC)) abort();
+}
+#endif

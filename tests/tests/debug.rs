@@ -378,6 +378,17 @@ fn next_ends_with_a_loop_that_waits_for_another_thread_and_skips_no_line() {
 }
 
 #[test]
+fn so_it_is_in_generated_code_where_breakpoints_and_watchpoints_work_too() {
+    let generated = |part| stored(part, &["-DIS_GENERATED"], 0);
+    let commands = ["break wait_busily", "continue", "next 3", "print total", "continue"];
+    let ended = debug(&generated("wait"), "run", &commands).says(IDENTICAL);
+    assert_eq!(values(&ended), ["1"], "{ended:?}");
+    let commands =
+        ["break tick", "continue", "delete", "watch ticks", "continue", "delete", "continue"];
+    debug(&generated("count"), "run", &commands).says("New value = 1").says(IDENTICAL);
+}
+
+#[test]
 fn a_crash_can_be_left_backwards() {
     let commands = [
         "handle SIGUSR1 noprint",

@@ -25,20 +25,11 @@ fn each_thread_and_each_handler_has_its_own_vector_registers() {
 }
 
 #[test]
-fn generated_code_on_a_machine_that_cannot_trap_cpuid_is_reported() {
+fn a_spin_in_generated_code_is_parked_in_the_same_place_on_every_machine() {
     let bench = Bench::with_program("spinner");
-    let can_trap = !bench.tidelock("doctor").expect(0).stdout.contains("`cpuid`");
-    let flags = std::fs::read_to_string("/proc/cpuinfo").expect("Linux has it");
-    assert_eq!(can_trap, flags.contains("cpuid_fault"));
-    for (run, way, options, is_reported) in [
-        ("files", "thread", "--no-cpuid-faulting", false),
-        ("uncaught", "generated", "--no-cpuid-faulting", true),
-        ("plain", "generated", "", !can_trap),
-    ] {
-        let summary = bench.run(&alone("./spinner", way), run, options).expect(0).stderr;
-        assert_eq!(summary.contains("`cpuid`"), is_reported, "{run}: {summary}");
-        assert_eq!(caveats(&bench, run).contains("`cpuid`"), is_reported, "{run}");
-    }
+    bench.run(&alone("./spinner", "generated"), "run", "--no-cpuid-faulting").expect(0);
+    assert_eq!(caveats(&bench, "run"), "null");
+    bench.tidelock("replay run --disturb").expect(0);
 }
 
 #[test]
@@ -73,8 +64,7 @@ fn reveal(bench: &Bench, way: &str) -> String {
 fn random_numbers_in_generated_code_come_from_the_seed() {
     let bench = Bench::with_program("revealer");
     assert_eq!(reveal(&bench, "generated").lines().count(), 6);
-    let ended = bench.run(&alone("./revealer", "shared"), "shared", "").expect(3);
-    ended.says("UnsupportedInstruction").says("`execution: counted`");
+    assert_eq!(reveal(&bench, "shared").lines().count(), 1);
 }
 
 #[test]
@@ -83,47 +73,36 @@ fn so_do_those_that_the_first_entry_to_their_page_does_not_lead_to() {
 }
 
 #[test]
-fn generated_code_cannot_tell_that_it_is_stepped() {
+fn generated_code_cannot_tell_that_it_is_translated() {
     assert_eq!(
-        reveal(&Bench::with_program("revealer"), "stepped"),
+        reveal(&Bench::with_program("revealer"), "introspective"),
         "246\n246\n7\n246\nchild: SIGTRAP\n"
     );
 }
 
 #[test]
-fn a_rdrand_that_no_trap_can_catch_stops_the_run_once_it_has_had_two_digests() {
+fn no_disguise_gets_an_instruction_of_generated_code_to_the_real_processor() {
     let bench = Bench::with_program("revealer");
-    for way in ["disguised", "worn-out"] {
-        let ended = bench.run(&alone("./revealer", way), way, "").expect(3);
-        ended.says("UnsupportedInstruction").says("two digests").says("`execution: counted`");
+    for way in ["disguised", "disguised-others", "worn-out", "after-ss"] {
+        assert_ne!(reveal(&bench, way), "");
     }
-    bench.tidelock("replay disguised --disturb").expect(0).says("identical");
     bench.tidelock("replay disguised --host host").expect(0).says("identical");
-    bench.run(&counted(&alone("./revealer", "disguised")), "counted", "").expect(0);
 }
 
 #[test]
 fn the_same_bytes_do_no_harm_as_an_operand() {
-    let bench = Bench::with_program("revealer");
-    assert_eq!(reveal(&bench, "operand"), "c3f0c70f\n");
-    assert!(caveats(&bench, "operand").contains("simulated twice"));
+    assert_eq!(reveal(&Bench::with_program("revealer"), "operand"), "c3f0c70f\n");
 }
 
 #[test]
-fn a_load_of_ss_hides_no_instruction_from_a_step() {
-    let scenario = alone("./revealer", "after-ss");
-    Bench::with_program("revealer").run(&scenario, "run", "").expect(3).says("load of ss");
-}
-
-#[test]
-fn a_trap_flag_that_stepped_code_sets_is_its_own() {
-    let scenario = alone("./revealer", "stepped-trap-flag");
+fn a_trap_flag_that_generated_code_sets_is_its_own() {
+    let scenario = alone("./revealer", "generated-trap-flag");
     Bench::with_program("revealer").run(&scenario, "run", "").expect(3).says("single_step");
 }
 
 #[test]
 fn a_hot_loop_is_not_stepped_for_ever_because_of_what_shares_its_page() {
-    assert_eq!(reveal(&Bench::with_program("revealer"), "hot-neighbours").lines().count(), 2);
+    assert_eq!(reveal(&Bench::with_program("revealer"), "hot-neighbours").lines().count(), 3);
 }
 
 /// That would take a quarter of an hour.
@@ -144,19 +123,21 @@ fn so_do_those_in_a_routine_that_has_data_after_it() {
 }
 
 #[test]
-fn shared_code_is_swept_again_however_it_is_rewritten() {
+fn shared_code_is_translated_again_however_it_is_rewritten() {
     let bench = Bench::with_program("rewriter");
     let ways = "alias same-view own-store late-alias reopened moved read pwrite child grown";
     for way in ways.split(' ') {
         let harmless = format!("{way}-harmless");
         bench.run(&alone("./rewriter", &format!("{way} harmless")), &harmless, "").expect(0);
         bench.tidelock(&format!("replay {harmless} --disturb --pack")).expect(0);
-        let ended = bench.run(&alone("./rewriter", &format!("{way} rdrand")), way, "").expect(3);
-        ended.says("UnsupportedInstruction").says("`execution: counted`");
+        let scenario = alone("./rewriter", &format!("{way} rdrand"));
+        bench.run(&scenario, way, "").expect(0);
+        bench.run(&counted(&scenario), &format!("counted-{way}"), "").expect(0);
+        let output = |run: &str| bench.output(run, "host", "stdout");
+        assert_eq!(output(way), output(&format!("counted-{way}")));
     }
 }
 
-/// A private view takes a trap.
 #[test]
 fn so_is_a_private_view_of_a_file_that_changes() {
     let bench = Bench::with_program("rewriter");

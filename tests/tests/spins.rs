@@ -36,6 +36,7 @@ fn a_flag_is_raised_by_a_handler_that_looks_at_the_registers() {
 #[test]
 fn a_long_cycle_backs_off_with_pause() {
     assert_eq!(spin("backoff"), "done at 50 ms\n");
+    assert_eq!(spin("generated-backoff"), "done at 50 ms\n");
 }
 
 #[test]

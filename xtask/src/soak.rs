@@ -114,7 +114,7 @@ impl Tally {
 
 fn run_pair(example: &Example, seed: u64) -> [Option<String>; 2] {
     let mut random = fastrand::Rng::with_seed(seed);
-    let twists = [(); 2].map(|()| draw_twists(&example.name, &mut random));
+    let twists = [(); 2].map(|()| draw_twists(&mut random));
     let runs = twists.each_ref().map(|twists| example.bench.run_twisted(seed, twists));
     let digests = runs.each_ref().map(Twisted::digest);
     if digests[0] != digests[1] || digests[0].is_none() {
@@ -143,10 +143,7 @@ fn name_changed_inputs(runs: &[Twisted; 2]) {
     }
 }
 
-fn draw_twists(example: &str, random: &mut fastrand::Rng) -> Vec<Twist> {
+fn draw_twists(random: &mut fastrand::Rng) -> Vec<Twist> {
     let drawn = TWISTS.iter().filter_map(|group| group.get(random.usize(..2 * group.len() + 1)));
-    // The JVM runs `cpuid` in generated code, which docs/limits.md excepts.
-    let is_promised =
-        |twist: &Twist| example != "java" || *twist != Twist::Options("--no-cpuid-faulting");
-    drawn.copied().filter(is_promised).collect()
+    drawn.copied().collect()
 }

@@ -42,7 +42,6 @@ pub use crate::placement::{PackFailure, PackLimits};
 use crate::run_state::{Findings, RunState};
 use crate::shared_memory::{MailboxKey, SharedMemory};
 pub use crate::single_host::{Listener, SingleHost, TurnEnd};
-pub use crate::traps::can_trap_cpuid;
 
 /// Whether the compiler had a profile of the shim, and how well that fitted.
 pub const SHIM_GUIDANCE: &str = env!("SHIM_GUIDANCE");

@@ -26,16 +26,6 @@ pub fn arm(uses_cpuid_faulting: bool) {
     }
 }
 
-/// Whether this machine can trap `cpuid`. It changes nothing.
-pub fn can_trap_cpuid() -> bool {
-    const ARCH_GET_CPUID: c_int = 0x1011;
-    // SAFETY: they touch no memory. Where there is no such trap, Linux refuses any setting of it.
-    unsafe {
-        let setting = libc::syscall(libc::SYS_arch_prctl, ARCH_GET_CPUID, 0_usize);
-        libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, setting) == 0
-    }
-}
-
 /// The time since some moment in the past. Unlike [`std::time::Instant`] it needs no `rdtsc`.
 pub fn wall_clock() -> Duration {
     let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };

@@ -30,7 +30,6 @@ pub struct Extent {
     bytes: u64,
     /// Whether a private mapping may be running a copy of this file's code, which no write reaches.
     pub is_code_copied: Cell<bool>,
-    writes: Cell<u64>,
     loans: RefCell<Vec<Loan>>,
 }
 
@@ -64,8 +63,8 @@ impl MemoryFile {
             self.platform.give_up("the host has created too many files");
         }
         let (start, bytes) = (first * Extent::BYTES, count * Extent::BYTES);
-        let (is_code_copied, writes, loans) = Default::default();
-        Rc::new(Extent { platform: self.platform, start, bytes, is_code_copied, writes, loans })
+        let (is_code_copied, loans) = Default::default();
+        Rc::new(Extent { platform: self.platform, start, bytes, is_code_copied, loans })
     }
 
     /// The loan lasts until its page is erased.
@@ -108,13 +107,7 @@ impl Extent {
         self.platform.read_memory_file(self.start + offset, into);
     }
 
-    /// How often it has been changed, other than through a mapping.
-    pub fn writes(&self) -> u64 {
-        self.writes.get()
-    }
-
     pub fn write(&self, offset: u64, from: &[u8]) {
-        self.writes.set(self.writes() + 1);
         self.platform.write_memory_file(self.start + offset, from);
     }
 
@@ -126,7 +119,6 @@ impl Extent {
     pub fn erase(&self, bytes: Range<u64>) {
         let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
         self.loans.borrow_mut().retain(|(offset, _)| !pages.contains(offset));
-        self.writes.set(self.writes() + 1);
         self.platform.erase_memory_file(self.start + bytes.start..self.start + bytes.end);
     }
 

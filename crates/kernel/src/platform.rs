@@ -7,7 +7,6 @@ use alloc::boxed::Box;
 use core::ops::Range;
 
 use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
-use tidelock_protocol::generated::Findings;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::xsave;
@@ -38,17 +37,6 @@ pub trait Platform {
     /// The address space is empty, and its next program is to be counted. That lasts until
     /// [`Self::unmap_all`].
     fn start_counting(&self);
-    /// The guest may now run code that the patcher has not seen.
-    fn note_unpatched_code(&self);
-    /// Some of it could reach the real `rdrand` unseen.
-    fn note_unwatched_code(&self);
-    /// What could show the machine in the part `wanted` of such `code`. A thread is entering it at the
-    /// offset `entry`.
-    fn sweep_code(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Findings;
-    /// Whether the first instruction of `code` would show it.
-    fn needs_trap(&self, code: &[u8]) -> bool;
-    /// The length of that instruction if it loads `ss`, and otherwise zero.
-    fn stack_load_bytes(&self, code: &[u8]) -> usize;
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

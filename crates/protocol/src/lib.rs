@@ -14,7 +14,6 @@ pub mod deadlines;
 pub mod debug;
 pub mod echo;
 pub mod features;
-pub mod generated;
 pub mod home;
 pub mod io_uring;
 pub mod layout;

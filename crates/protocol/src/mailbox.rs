@@ -159,27 +159,17 @@ impl ControlBlock {
 /// never learns of it, and it is no part of the digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caveat {
-    UncaughtCpuid,
     BeyondModel,
-    UnwatchedCode,
 }
 
 impl Caveat {
-    const ALL: [Self; 3] = [Self::UncaughtCpuid, Self::BeyondModel, Self::UnwatchedCode];
+    const ALL: [Self; 1] = [Self::BeyondModel];
 
     pub const fn text(self) -> &'static str {
         match self {
-            Self::UncaughtCpuid => {
-                "a guest generated code, and this machine can't catch `cpuid` there, \
-                 so another machine may give another digest"
-            }
             Self::BeyondModel => {
                 "a guest used AVX-512 or APX, which the simulated processor lacks, \
                  so another machine may give another digest; build it with -march=x86-64-v3"
-            }
-            Self::UnwatchedCode => {
-                "generated code may have held the bytes of `rdrand` where they can't be trapped, \
-                 so the run was simulated twice, with the same digest"
             }
         }
     }

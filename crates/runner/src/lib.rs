@@ -19,7 +19,6 @@ mod naps;
 mod packing;
 mod profile;
 mod recipe;
-mod second_run;
 mod service;
 mod strikes;
 mod verdict;
@@ -54,7 +53,6 @@ pub use crate::packing::packing_advice;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
-use crate::second_run::SecondRun;
 pub use crate::strikes::strikes_of;
 pub use crate::warm_state::WarmState;
 
@@ -283,15 +281,9 @@ impl<'a> Attempt<'a> {
             ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
         };
         let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());
-        let mut second_run = SecondRun::default();
         let (draft, summary, profile) = loop {
             let (draft, summary, profile) =
                 simulate(&table, options.detail, observers, engine_options)?;
-            if second_run.differs(&table, &draft, &summary, &mut control)? {
-                second_run.mark(&mut table);
-                restarts.push("a second simulation gave another digest".into());
-                continue;
-            }
             if !launchers.find_more(world, &draft.hosts, summary.end, &mut control)? {
                 break (draft, summary, profile);
             }
@@ -323,7 +315,6 @@ impl<'a> Attempt<'a> {
         listing.merge(&self.looked_at)?;
         let mut settings = recipe::attach(self.scenario, &draft)?;
         launchers.add_to(&mut settings);
-        second_run.add_to(&mut settings);
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }

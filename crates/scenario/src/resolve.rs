@@ -204,7 +204,6 @@ impl<'a> Resolver<'a> {
             paths.map(|paths| Vec::from_iter(paths.iter().map(|it| files::absolute(it, host))))
         };
         Ok(HostPlan {
-            stops_at_unwatched_code: false,
             processes,
             name: host.name.clone(),
             template: scenario.places.template_for(&working_directory, self.look),

@@ -1,4 +1,5 @@
-//! Counted execution: this process's guest runs from the translator's code cache.
+//! Counted execution: this process's guest runs from the translator's code cache. A native
+//! guest's [`generated`] code uses the same cache.
 //!
 //! The frame always holds the guest's own registers while the shim runs, and every way back is
 //! through [`resume`]. So the kernel never sees an address in the cache.
@@ -20,7 +21,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, heap, host, place};
+use crate::{cause, debug, disturb, gate, generated, heap, host, place};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -48,27 +49,41 @@ fn state() -> &'static State {
     unsafe { &*(place::at(STATE) as *const State) }
 }
 
-fn translator() -> RefMut<'static, Translator> {
+pub fn translator() -> RefMut<'static, Translator> {
     state().translator.borrow_mut()
 }
 
-/// Called before the hosts are forked, so that they all share one copy of the decoder's tables.
+/// Builds the decoder's tables. Hosts that are forked afterwards all share that copy.
 pub fn prepare() {
-    heap::allocate_for_good(place::range(DECODER_TABLES), tidelock_translate::build_decoder_tables);
+    if !this().has_decoder_tables.replace(true) {
+        let place = place::range(DECODER_TABLES);
+        heap::allocate_for_good(place, tidelock_translate::build_decoder_tables);
+    }
 }
 
 /// The address space is empty, and is about to get a program.
 pub fn start() {
-    this().is_counted.set(true);
-    if this().has_code_cache.replace(true) {
-        return state().flushes.set(disturb::Flushes::new());
+    if this().has_code_cache.get() && !translator().is_counted() {
+        discard_cache();
     }
+    this().is_counted.set(true);
+    start_translating();
+    state().flushes.set(disturb::Flushes::new());
+}
+
+/// The guest in the frame is to go on in the cache.
+pub fn start_translating() {
+    this().is_translated.set(true);
+    if this().has_code_cache.replace(true) {
+        return;
+    }
+    prepare();
     // SAFETY: nothing else uses these addresses, and they are aligned far beyond what is needed.
     // [`place::open_piece`] lets the writes through.
     unsafe {
         linux::map(place::range(MAPPING), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
         let translator =
-            Translator::new(place::at(CODE_CACHE), gate::cache_entry as *const () as u64);
+            Translator::new(place::at(CODE_CACHE), gate::cache_entry as *const () as u64, is_on());
         let flushes = Cell::new(disturb::Flushes::new());
         (place::at(STATE) as *mut State)
             .write(State { translator: RefCell::new(translator), flushes });
@@ -77,6 +92,7 @@ pub fn start() {
 
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
+    this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
         discard_cache();
     }
@@ -84,6 +100,7 @@ pub fn end_program() {
 
 /// The address space is empty.
 pub fn discard_cache() {
+    this().is_translated.set(false);
     this().is_counted.set(false);
     if this().has_code_cache.take() {
         // SAFETY: no thread is in the cache, and nothing refers to it.
@@ -94,12 +111,12 @@ pub fn discard_cache() {
 /// The kernel is about to change the mapping of these pages.
 #[inline]
 pub fn before_change(pages: &Range<u64>) {
-    if is_on() {
+    if this().has_code_cache.get() {
         translator().invalidate(pages.clone(), &mut RealPlatform);
     }
 }
 
-/// A debugger has set a breakpoint, or changed a page's protection behind the translator's back.
+/// A debugger has set a breakpoint.
 pub fn flush() {
     if this().has_code_cache.get() {
         translator().flush();
@@ -110,12 +127,12 @@ pub fn step_for_debugger() {
     translator().step_for_debugger();
 }
 
-fn registers() -> Registers {
+pub fn registers() -> Registers {
     // SAFETY: the frame is ours until we return to the gate.
     unsafe { *gate::registers() }
 }
 
-fn set_registers(registers: Registers) {
+pub fn set_registers(registers: Registers) {
     // SAFETY: as above.
     unsafe { gate::registers().write(registers) };
 }
@@ -132,7 +149,7 @@ pub extern "C" fn on_exit() {
 /// The gate calls this to learn where the guest in the frame goes on.
 pub extern "C" fn resume() -> u64 {
     // While the kernel is served, this real process may be given to a program that isn't counted.
-    while is_on() {
+    while this().is_translated.get() {
         if !translator().is_in_slice() {
             let slice = host::kernel().start_slice();
             translator().start_slice(slice);
@@ -155,7 +172,15 @@ pub fn end_slice() {
     host::kernel().add_work(work);
 }
 
+/// What `syscall` does to the registers, if the instruction after it is at `next`.
+pub fn after_syscall(registers: Registers, next: u64) -> Registers {
+    Registers { rip: next, rcx: next, r11: registers.flags, ..registers }
+}
+
 fn serve(stop: Stop) {
+    if !is_on() {
+        return generated::serve(stop);
+    }
     if !matches!(stop, Stop::Breakpoint | Stop::Stepped) {
         end_slice();
     }
@@ -165,11 +190,12 @@ fn serve(stop: Stop) {
         Stop::Stepped => return debug::halt(Cause::Stepped),
         Stop::Syscall { .. } | Stop::Emulated if !host::kernel().catch_up() => Trap::Working,
         Stop::Syscall { next } => {
-            (registers.rip, registers.rcx, registers.r11) = (next, next, registers.flags);
+            registers = after_syscall(registers, next);
             Trap::Syscall
         }
         Stop::Emulated | Stop::BadTarget => Trap::Exception(Exception::PROTECTION_FAULT),
         Stop::FarBranch => Trap::Untranslatable("far branch"),
+        Stop::TrapFlag => Trap::Untranslatable("trap flag"),
         Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
@@ -179,16 +205,14 @@ fn serve(stop: Stop) {
     host::serve_cold(trap);
 }
 
-/// Makes a signal from the cache the guest's own. Returns true if the signal was the shim's write to
+/// Makes a signal from the cache the guest's own. Returns true if the signal was a write from outside the cache to
 /// a page that the translator watches, which will now work. Doesn't return if it was the guest's.
 pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
     let (is_write, rip) = (info.is_write(context), context.registers.rip);
     if !is_in_cache(rip) {
-        let place = info.address..info.address.saturating_add(1);
-        return is_write && translator().invalidate(place, &mut RealPlatform);
-    }
-    if info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE {
-        trap::enter(Trap::Untranslatable("trap flag"), context);
+        return is_write
+            && this().has_code_cache.get()
+            && translator().admit_store(info.address, &mut RealPlatform);
     }
     translator().recover(&mut context.registers);
     if info.address == rip {
@@ -198,6 +222,9 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
         extern "C" fn go_straight_on() {}
         trap::go_in(context, go_straight_on);
     }
+    if !is_on() {
+        generated::leave(&context.registers);
+    }
     false
 }
 
@@ -205,6 +232,9 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
 // through `Platform`, whose methods call `before_change`.
 unsafe impl Process for RealPlatform {
     fn code_page(&mut self, page: u64) -> Option<CodePage> {
+        if !is_on() {
+            return host::kernel().native_code_page(page);
+        }
         let (kind, needs_copy) = host::kernel().code_page(page)?;
         if needs_copy {
             self.set_writable(page, true);
@@ -216,7 +246,7 @@ unsafe impl Process for RealPlatform {
     }
 
     fn set_writable(&mut self, page: u64, is_writable: bool) {
-        let protection = PROT_READ | PROT_EXEC | if is_writable { PROT_WRITE } else { 0 };
+        let protection = PROT_READ | if is_writable { PROT_WRITE } else { 0 };
         // SAFETY: the page is the guest's.
         unsafe { real!(mprotect, page, PAGE_BYTES, protection) };
     }
@@ -230,7 +260,8 @@ unsafe impl Process for RealPlatform {
     }
 
     fn has_breakpoint(&mut self, address: u64) -> bool {
-        host::kernel().has_breakpoint(host::here(), address)
+        // Native code has them in its bytes.
+        is_on() && host::kernel().has_breakpoint(host::here(), address)
     }
 
     fn hash_of_vectors(&mut self) -> u64 {

@@ -46,6 +46,13 @@ pub fn find_period(
     let mut returns = 0;
     for _ in 0..max_steps {
         visit(&stepper.registers());
+        // A step in generated code lifts the protection of the pages that the instruction may lie in.
+        let rip = stepper.registers().rip;
+        for address in [rip, rip.saturating_add(14)] {
+            if memory.is_guarded(address) && host::kernel().is_generated(address) {
+                memory.release(address).then_some(())?;
+            }
+        }
         loop {
             match stepper.step() {
                 Step::Done => break,
@@ -158,6 +165,11 @@ impl WriteTracker {
             RealPlatform.protect(pages.clone(), *protection - Protection::WRITE);
         }
         Self { writable, before: Vec::new() }
+    }
+
+    fn is_guarded(&self, address: u64) -> bool {
+        self.before.iter().all(|it| it.0 != address & !(PAGE_BYTES - 1))
+            && self.writable.iter().any(|(pages, _)| pages.contains(&address))
     }
 
     /// Handles a fault at `address`. If only our protection caused it, copies the page, makes it

@@ -27,6 +27,10 @@ fn replace_step(step: Step) -> Step {
     this().debugger_step.replace(step)
 }
 
+pub fn is_stepping() -> bool {
+    this().debugger_step.get() != Step::None
+}
+
 /// Answers requests for as long as the host is woken for those.
 #[cold]
 pub fn answer_requests() {

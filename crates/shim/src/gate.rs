@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `syscall_entry` | the trampoline of a patched `syscall` instruction, with the return address in `rcx` |
 //! | `INSTRUCTION_ENTRY` | the trampoline of an instruction that we emulate, such as `rdtsc` |
-//! | `cache_entry` | translated code that leaves the code cache, in a counted process |
+//! | `cache_entry` | translated code that leaves the code cache |
 //! | `enter_from_signal` | the handler of a real signal: `SIGSYS` for an unpatched syscall, a fault, or the watchdog's timer |
 //!
 //! Each ends up on the shim's own stack, with the guest's general registers and `xmm0` to `xmm15`
@@ -108,7 +108,7 @@ global_asm!(
     "    lea rsp, [rip + FRAME]",
     "    mov rax, [rip + REGISTERS + {rip_at}]",
     "    mov rcx, [rip + {place}]",
-    "    cmp byte ptr [rcx + {is_counted}], 0",
+    "    cmp byte ptr [rcx + {is_translated}], 0",
     "    jne 7f",
     "5:  mov [rip + FRAME + {target}], rax",
     "    .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
@@ -187,7 +187,7 @@ global_asm!(
     on_cache_exit = sym crate::counted::on_exit,
     resume_counted = sym crate::counted::resume,
     place = sym crate::place::shim_place,
-    is_counted = const offset_of!(crate::process::Process, is_counted),
+    is_translated = const offset_of!(crate::process::Process, is_translated),
     instruction_entry = const INSTRUCTION_ENTRY - SYSCALL_ENTRY,
     on_instruction = sym crate::trap::on_instruction,
     stack = sym STACK,

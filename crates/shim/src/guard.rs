@@ -3,7 +3,7 @@
 
 use core::cell::Cell;
 
-use linux_raw_sys::general::{PROT_EXEC, PROT_WRITE, SIGSEGV};
+use linux_raw_sys::general::{PROT_WRITE, SIGSEGV};
 use tidelock_kernel::platform::{Exception, Protection};
 use tidelock_protocol::debug::MAX_GUARDS;
 use tidelock_protocol::layout::PAGE_BYTES;
@@ -44,11 +44,10 @@ pub fn set(page: u64, protection: Protection) {
 pub fn lift_all() {
     let Guards { count, pages } = &this().guards;
     for guard in pages[..count.take()].iter().map(Cell::get) {
+        let page = guard - guard % PAGE_BYTES;
+        counted::before_change(&(page..page + PAGE_BYTES));
         // SAFETY: the page is the guest's, and no mapping has changed since it was guarded.
-        unsafe { real!(mprotect, guard - guard % PAGE_BYTES, PAGE_BYTES, guard % PAGE_BYTES) };
-        if guard & u64::from(PROT_EXEC) != 0 {
-            counted::flush();
-        }
+        unsafe { real!(mprotect, page, PAGE_BYTES, guard % PAGE_BYTES) };
     }
 }
 

@@ -5,6 +5,7 @@
 
 use core::alloc::{GlobalAlloc, Layout};
 use core::cell::Cell;
+use core::mem::MaybeUninit;
 use core::ops::Range;
 use core::ptr::NonNull;
 
@@ -118,21 +119,27 @@ pub unsafe fn create() {
     unsafe { header().write(Header { allocator, accessible_bytes: STEP_BYTES.into() }) };
 }
 
-/// Gives `build` a heap of its own at `place`, before there is any other. What it allocates is then
-/// inherited by every process, and must never be freed.
+/// Gives `build` a private heap of its own at `place`. What it allocates is inherited by the processes
+/// that are forked from this one, and must never be freed.
 pub fn allocate_for_good(place: Range<u64>, build: fn()) {
     let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
     let allocator = header() as u64..(header().wrapping_add(1) as u64).next_multiple_of(PAGE_BYTES);
     let bytes = (place.end - place.start) as usize;
-    // SAFETY: neither range is in use yet. The host's heap is later mapped over the allocator.
+    // SAFETY: the place is not in use yet. If there is no heap yet, it is later mapped over the
+    // allocator. If there is, nobody uses it until its header is back.
     unsafe {
-        linux::map(allocator, protection, flags, -1, 0);
+        if this().heap_bytes.get() == 0 {
+            linux::map(allocator, protection, flags, -1, 0);
+        }
         linux::map(place.clone(), protection, flags, -1, 0);
         let mut talc = TalcCell::new(Growing { end: None });
         talc.get_mut().claim(place.start as *mut u8, bytes).expect("the place is large");
-        header().write(Header { allocator: talc, accessible_bytes: 0.into() });
+        let own = header().cast::<MaybeUninit<Header>>();
+        let usual =
+            own.replace(MaybeUninit::new(Header { allocator: talc, accessible_bytes: 0.into() }));
+        build();
+        own.write(usual);
     }
-    build();
 }
 
 // SAFETY: it forwards to an allocator that `create` has made. Only the process whose turn it is

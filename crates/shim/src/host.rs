@@ -21,7 +21,7 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, pack,
-    profiler, saved_registers, stepper, watchdog,
+    profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -146,13 +146,6 @@ fn run(mut next: Next) {
                 return disturb::keep_ticking();
             }
             Next::Halt => return debug::halt(Cause::Watched),
-            Next::Step => {
-                // SAFETY: the frame is ours until we return to the gate.
-                let rip = unsafe { (*gate::registers()).rip };
-                this().stepped_opcode.set(Some(stepper::stepped_opcode_at(rip)));
-                // SAFETY: the frame holds the guest, and nothing of the shim's is left to finish.
-                unsafe { gate::leave_for_one_instruction() }
-            }
             Next::Switch(other) if pack::is_packed() => pack::enter_space(host().spaces.get(other)),
             Next::Switch(other) => {
                 // If the engine has moved the host, it has moved this process.

@@ -147,9 +147,10 @@ fn arm_traps() {
         // Further huge pages would cost each of thousands of stacks two megabytes.
         real!(prctl, PR_SET_THP_DISABLE, 1);
         real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
-        // Where the processor can't, patching alone catches `cpuid`.
-        let is_wanted = control_block().setup.uses_cpuid_faulting;
-        this().traps_cpuid.set(is_wanted && attempt!(arch_prctl, ARCH_SET_CPUID, 0).is_ok());
+        // Where the processor can't, patching and translation alone catch `cpuid`.
+        if control_block().setup.uses_cpuid_faulting {
+            _ = attempt!(arch_prctl, ARCH_SET_CPUID, 0);
+        }
     }
     filter::install();
 }

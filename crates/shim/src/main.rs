@@ -23,6 +23,7 @@ mod doorbell;
 mod extended_state;
 mod filter;
 mod gate;
+mod generated;
 mod guard;
 mod heap;
 mod host;

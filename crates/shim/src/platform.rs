@@ -8,11 +8,10 @@ use tidelock_kernel::Platform;
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_protocol::Envelope;
 use tidelock_protocol::Instant;
-use tidelock_protocol::generated::Findings;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
-use tidelock_protocol::mailbox::{Caveat, Obstacle, PART_BYTES};
+use tidelock_protocol::mailbox::{Obstacle, PART_BYTES};
 use tidelock_protocol::record::Stream;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -169,28 +168,6 @@ impl Platform for RealPlatform {
     fn start_counting(&self) {
         pack::meet(Obstacle::Counted);
         counted::start();
-    }
-
-    fn note_unpatched_code(&self) {
-        if !this().traps_cpuid.get() {
-            doorbell::control_block().note(Caveat::UncaughtCpuid);
-        }
-    }
-
-    fn note_unwatched_code(&self) {
-        doorbell::control_block().note(Caveat::UnwatchedCode);
-    }
-
-    fn sweep_code(&self, code: &[u8], wanted: Range<usize>, entry: usize) -> Findings {
-        tidelock_translate::sweep_generated_code(code, wanted, entry)
-    }
-
-    fn needs_trap(&self, code: &[u8]) -> bool {
-        tidelock_translate::needs_trap(code)
-    }
-
-    fn stack_load_bytes(&self, code: &[u8]) -> usize {
-        tidelock_translate::stack_load_bytes(code)
     }
 
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

@@ -20,7 +20,7 @@ use crate::host::HostState;
 use crate::linux::{self, attempt};
 use crate::pack::Pack;
 use crate::space::Space;
-use crate::{debug, disturb, guard, mailbox, place, watchdog};
+use crate::{debug, disturb, generated, guard, mailbox, place, watchdog};
 
 /// The fields that every call uses come first.
 #[repr(C)]
@@ -32,7 +32,8 @@ pub struct Process {
     pub pack: Cell<Option<&'static Pack>>,
     /// Whether the processor lacks that address space's registers. See [`crate::saved_registers`].
     pub are_registers_saved: Cell<bool>,
-    /// Whether the guest runs from the code cache, where the rest of that state is.
+    /// Whether the guest runs from the code cache, where the rest of that state is. A counted one always does.
+    pub is_translated: Cell<bool>,
     pub is_counted: Cell<bool>,
     /// Whether no guest has run yet in this turn, and how many more calls the footprint is to see.
     pub is_guest_cold: Cell<bool>,
@@ -50,17 +51,16 @@ pub struct Process {
     pub extra_components: Cell<u32>,
     /// Whether the processor can say which components are in use.
     pub tracks_components: Cell<bool>,
-    pub traps_cpuid: Cell<bool>,
     /// How much of the heap is accessible here. See [`crate::heap::catch_up`].
     pub heap_bytes: Cell<u64>,
     /// Whether a code cache is mapped. It may be left from an earlier program.
     pub has_code_cache: Cell<bool>,
+    pub has_decoder_tables: Cell<bool>,
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
-    /// How the instruction of generated code begins that is being run alone, for the kernel.
-    pub stepped_opcode: Cell<Option<[Option<u8>; 2]>>,
-    /// Whether the guest had itself set the trap flag when it last faulted.
-    pub had_trap_flag: Cell<bool>,
+    pub generated_step: Cell<Option<generated::Step>>,
+    /// Whether generated code was last entered by a step of the debugger's.
+    pub is_entry_stepped: Cell<bool>,
     pub debugger_step: Cell<debug::Step>,
     /// The stack pointer at which the stepper waits while the guest runs; zero at all other times.
     pub stepper_waits_at: Cell<u64>,
@@ -78,6 +78,7 @@ static INITIAL: Process = Process {
     space: Cell::new(None),
     pack: Cell::new(None),
     are_registers_saved: Cell::new(false),
+    is_translated: Cell::new(false),
     is_counted: Cell::new(false),
     is_guest_cold: Cell::new(false),
     calls_to_look_at: Cell::new(0),
@@ -88,12 +89,12 @@ static INITIAL: Process = Process {
     x87_is_initial: Cell::new(false),
     extra_components: Cell::new(0),
     tracks_components: Cell::new(false),
-    traps_cpuid: Cell::new(false),
     heap_bytes: Cell::new(0),
     has_code_cache: Cell::new(false),
+    has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
-    stepped_opcode: Cell::new(None),
-    had_trap_flag: Cell::new(false),
+    generated_step: Cell::new(None),
+    is_entry_stepped: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),
     inspector: watchdog::Inspector::new(),

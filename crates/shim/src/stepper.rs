@@ -12,11 +12,12 @@ use linux_raw_sys::general::SIGTRAP;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::{SHIM, USER_END};
+use tidelock_translate::revealing::begins_emulated;
 
-use crate::gate;
 use crate::platform::RealPlatform;
 use crate::process::{Process, this};
 use crate::trap::{SignalContext, SignalInfo};
+use crate::{counted, gate, host};
 
 pub const TRAP_FLAG: u64 = 1 << 8;
 pub const PUSH_FLAGS: u8 = 0x9c;
@@ -31,7 +32,7 @@ pub enum Step {
     Faulted {
         address: u64,
     },
-    /// The instruction would show the trap flag to the guest, load a segment selector, or leave for the shim.
+    /// The instruction would show the trap flag to the guest, load a segment selector, need emulating, or leave for the shim.
     Refused,
 }
 
@@ -66,12 +67,16 @@ impl Stepper {
     }
 
     pub fn step(&mut self) -> Step {
-        if !can_step(self.context().registers.rip) {
+        let rip = self.context().registers.rip;
+        let is_generated = host::kernel().touches_generated_code(rip);
+        if !can_step(rip) || is_generated && !shows_nothing(rip) {
             return Step::Refused;
         }
+        host::kernel().open_generated_code(rip, true);
         self.context().registers.flags |= TRAP_FLAG;
         // SAFETY: the context is the guest's, and the instruction ends in a signal.
         let Caught { context, info } = unsafe { run_guest(self.0) };
+        host::kernel().open_generated_code(rip, false);
         self.0 = context;
         self.context().registers.flags &= !TRAP_FLAG;
         // SAFETY: it is in the same frame as the context.
@@ -96,9 +101,10 @@ pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
     [code.find(|&byte| !is_prefix(byte)), code.next()]
 }
 
-/// The same for the last instruction that a single step from `rip` runs.
-pub fn stepped_opcode_at(rip: u64) -> [Option<u8>; 2] {
-    opcode_at(rip + tidelock_translate::stack_load_bytes(&Vec::from_iter(code_at(rip))) as u64)
+/// Whether a single step from `rip` shows nothing of the machine. After a load of `ss` it runs one more instruction.
+pub fn shows_nothing(rip: u64) -> bool {
+    counted::prepare();
+    opcode_at(rip)[0] != Some(0x8e) && !begins_emulated(&Vec::from_iter(code_at(rip)))
 }
 
 /// The instruction that has just been stepped was `pushf`.

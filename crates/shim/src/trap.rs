@@ -14,7 +14,8 @@ use tidelock_protocol::xsave;
 use crate::linux::{fail, real};
 use crate::process::this;
 use crate::{
-    bytes, cause, counted, debug, disturb, gate, guard, host, place, profiler, stepper, watchdog,
+    bytes, cause, counted, debug, disturb, gate, generated, guard, host, place, profiler, stepper,
+    watchdog,
 };
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
@@ -110,10 +111,10 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     if place::open_piece(info, context) {
         return;
     }
-    if this().stepped_opcode.take().is_some_and(|opcode| end_step(opcode, info, context)) {
+    if this().generated_step.take().is_some_and(|step| generated::end_step(step, info, context)) {
         return;
     }
-    if counted::is_on() && counted::on_signal(info, context) {
+    if counted::on_signal(info, context) {
         return;
     }
     let rip = context.registers.rip;
@@ -125,6 +126,7 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
         return;
     }
     stepper::catch(info, context);
+    let is_for_debugger = debug::is_stepping();
     if debug::intercept(info, context) {
         return;
     }
@@ -132,33 +134,8 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     if SHIM.contains(&rip) || gate::is_on_stack(context.registers.rsp) {
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
-    this().had_trap_flag.set(context.registers.flags & stepper::TRAP_FLAG != 0);
+    generated::catch_entry(info, context, is_for_debugger);
     enter(cause::of(info, context), context)
-}
-
-/// An instruction of generated code has run alone, or has faulted. Returns true if the guest is simply to go on.
-fn end_step(opcode: [Option<u8>; 2], info: &SignalInfo, context: &mut SignalContext) -> bool {
-    let is_watched = host::kernel().end_step();
-    let has_run = info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
-    if this().had_trap_flag.get() {
-        // The guest steps itself, so the trap is its own.
-        return false;
-    }
-    let flags = context.registers.flags;
-    context.registers.flags &= !stepper::TRAP_FLAG;
-    match opcode {
-        [Some(0x0f), Some(0x05)] if info.signal as u32 == SIGSYS => {
-            context.registers.r11 &= !stepper::TRAP_FLAG
-        }
-        [Some(stepper::PUSH_FLAGS), _] if has_run => stepper::clear_pushed_trap_flag(context),
-        // `popf` and `iret`.
-        [Some(0x9d | 0xcf), _] if has_run => context.registers.flags = flags,
-        _ => {}
-    }
-    if has_run && is_watched && !SHIM.contains(&context.registers.rip) {
-        go_in(context, debug::after_step);
-    }
-    has_run
 }
 
 /// Takes the guest that a signal has interrupted into the kernel.

@@ -131,6 +131,10 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     if !is_running_freely(context) {
         if !counted::is_on() && !inspector().is_inspecting.get() {
             this().ticks_in_shim.fetch_add(1, Relaxed);
+            if counted::is_in_cache(context.registers.rip) && has_paused(&context.registers) {
+                let saved_steps = account().saved_steps + STEPS_A_TICK_AT_PAUSE;
+                space().watchdog.set(Account { saved_steps, ..account() });
+            }
         }
         return;
     }
@@ -193,6 +197,14 @@ pub fn charge_for_shim() {
     }
     if this().ticks_in_shim.load(Relaxed) > 0 {
         settle();
+    }
+}
+
+/// A guest is about to enter the code cache. A tick that came while it was last there is looked at now.
+pub fn take_late_tick(info: &SignalInfo, context: &mut SignalContext) {
+    if this().ticks_in_shim.load(Relaxed) > 0 {
+        this().ticks_in_shim.fetch_sub(1, Relaxed);
+        on_tick(0, info, context);
     }
 }
 

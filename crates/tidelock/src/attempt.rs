@@ -43,7 +43,7 @@ pub struct RunOptions {
     /// Cut horizons short and send watchdog ticks at random, to test Tidelock itself
     #[arg(long)]
     disturb: bool,
-    /// Act as on a processor that can't trap `cpuid`; the summary says if generated code may notice
+    /// Act as on a processor that can't trap `cpuid`
     #[arg(long)]
     no_cpuid_faulting: bool,
     /// Show where the wall time went, and which hosts took it

@@ -80,9 +80,9 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn new(region: Region, allocator: &mut RegionAllocator) -> Self {
+    pub fn new(region: Region, allocator: &mut RegionAllocator, is_counted: bool) -> Self {
         let mut cache = Self {
-            out: Emitter::new(region, allocator),
+            out: Emitter::new(region, allocator, is_counted),
             blocks: allocator.table(MAX_BLOCKS),
             buckets: allocator.table(MAX_BLOCKS),
             pages: allocator.table(1 << 18),

@@ -34,6 +34,7 @@ pub enum Reason {
     },
     Emulated,
     FarBranch,
+    TrapFlag,
     OverlongShift,
     /// The instruction at the target is to be run as a step.
     Step,
@@ -79,6 +80,8 @@ pub enum MarkKind {
 
 pub struct Emitter {
     pub region: Region,
+    /// See [`crate::Translator::new`].
+    pub is_counted: bool,
     code_end: u32,
     stubs_end: u32,
     /// The first is where an indirect branch goes whose target isn't in the jump table.
@@ -103,9 +106,10 @@ impl Emitter {
     pub const MISS: u32 = STUBS;
 
     /// It must be [reset](Self::reset) before it is used.
-    pub fn new(region: Region, allocator: &mut RegionAllocator) -> Self {
+    pub fn new(region: Region, allocator: &mut RegionAllocator, is_counted: bool) -> Self {
         Self {
             region,
+            is_counted,
             code_end: CODE,
             stubs_end: STUBS,
             exits: allocator.table(1 << 23),

@@ -17,7 +17,6 @@ extern crate alloc;
 mod cache;
 mod decode;
 mod emit;
-mod generated;
 mod pages;
 mod probe;
 mod region;
@@ -29,7 +28,6 @@ mod undefined;
 use tidelock_protocol::counted::{CodePage, Update};
 
 pub use decode::build_decoder_tables;
-pub use generated::{needs_trap, stack_load_bytes, sweep_generated_code};
 pub use region::REGION_BYTES;
 pub use run::Translator;
 
@@ -65,6 +63,8 @@ pub enum Stop {
     Emulated,
     /// The instruction is a far branch, which would leave the cache.
     FarBranch,
+    /// The instruction is a `popf` that would set the trap flag.
+    TrapFlag,
     /// The instruction is `shld` or `shrd` of 16 bits by more than 16, whose result each vendor defines.
     OverlongShift,
     /// The instruction branches to an address that isn't canonical.

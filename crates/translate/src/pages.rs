@@ -14,12 +14,17 @@ use crate::Process;
 use crate::cache::{BlockId, Cache, Health};
 use crate::decode::page_of;
 
+/// A page of a native guest's that has been written this often holds variables, and is treated as aliased.
+const MAX_STORES: u32 = 1 << 12;
+
 #[derive(Clone, Copy)]
 pub struct Page {
     address: u64,
     /// As it was when it was last watched.
     kind: CodePage,
     is_watched: bool,
+    /// How many watches a store has ended.
+    stores: u32,
     first_block: Option<BlockId>,
 }
 
@@ -63,8 +68,11 @@ impl Cache {
         {
             return Ok(self.pages[index].kind);
         }
-        let kind = process.code_page(page_of(address)).ok_or(address)?;
-        let page = Page { address: page_of(address), kind, is_watched: true, first_block: None };
+        let mut kind = process.code_page(page_of(address)).ok_or(address)?;
+        let stores = found.map_or(0, |index| self.pages[index].stores);
+        kind.is_aliased |= kind.is_writable && stores >= MAX_STORES && !self.out.is_counted;
+        let page =
+            Page { address: page_of(address), kind, is_watched: true, stores, first_block: None };
         if page.is_protected() {
             process.set_writable(page.address, false);
             self.protected_pages += 1;
@@ -108,6 +116,14 @@ impl Cache {
             }
         }
         was_protected
+    }
+
+    /// The same for the page of a store that has faulted.
+    pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {
+        if let Ok(index) = self.page_index(address) {
+            self.pages[index].stores = self.pages[index].stores.saturating_add(1);
+        }
+        self.suspect(address..address.saturating_add(1), process)
     }
 
     /// A block that starts at `guest` has found that its bytes have changed.

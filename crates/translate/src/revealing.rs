@@ -1,7 +1,7 @@
 //! The one table of the instructions that would show the real machine. The kernel carries them out.
 //! The translator leaves its cache for them, and native code gets a trap in place of their first byte.
 
-use iced_x86::{Instruction, Mnemonic, Register};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 use tidelock_protocol::layout::{
     TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SEGMENT, TRAP_SHORT_VEX, TRAP_X87, TRAP_X87_SAVE,
 };
@@ -21,6 +21,11 @@ pub fn is_emulated(instruction: &Instruction) -> bool {
         || matches!(mnemonic, Tpause | Umonitor | Umwait | Monitorx | Mwaitx)
         || reads_system_tables(instruction)
         || loads_selector(instruction)
+}
+
+/// The same for the first instruction of `code`.
+pub fn begins_emulated(code: &[u8]) -> bool {
+    is_emulated(&Decoder::new(64, code, DecoderOptions::NONE).decode())
 }
 
 /// A real interrupt may clear such a selector, and vendors differ in what becomes of the base.

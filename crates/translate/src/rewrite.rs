@@ -14,6 +14,7 @@ use crate::region::*;
 use crate::undefined::Undefined;
 
 const JNS: &[u8] = &[0x0f, 0x89];
+const JNZ: &[u8] = &[0x0f, 0x85];
 const UD2: &[u8] = &[0x0f, 0x0b];
 const HLT: &[u8] = &[0xf4];
 
@@ -226,7 +227,8 @@ impl Body<'_> {
                 self.out.exit(JMP, Reason::Emulated, ip)
             }
             FlowControl::Next | FlowControl::Interrupt => {
-                let undefined = Undefined::after(instruction, following);
+                let undefined =
+                    Undefined::after(instruction, following).filter(|_| self.out.is_counted);
                 undefined.inspect(|it| it.prepare(self.out));
                 self.straight(decoded);
                 undefined.inspect(|it| it.clear(self.out));
@@ -252,16 +254,22 @@ impl Body<'_> {
         }
         if matches!(instruction.mnemonic(), Mnemonic::Shld | Mnemonic::Shrd)
             && instruction.op1_register().is_gpr16()
+            && self.out.is_counted
         {
             self.check_short_shift(instruction);
         }
+        if matches!(instruction.code(), Code::Popfq | Code::Popfw) {
+            self.out.mark(ip, MarkKind::Rewritten);
+            self.out.put(&[0xf6, 0x44, 0x24, 1, 1]); // test byte [rsp + 1], 1
+            self.out.exit(JNZ, Reason::TrapFlag, ip);
+        }
         if instruction.is_ip_rel_memory_operand() {
             self.far_operand(decoded);
-        } else if instruction.code() == Code::Bswap_r16 {
+        } else if instruction.code() == Code::Bswap_r16 && self.out.is_counted {
             // The manuals leave its result undefined, and both makes give 0.
             let number = instruction.op0_register().number() as u8;
             self.out.put(&[0x66, 0x40 | number >> 3, 0xb8 | number & 7, 0, 0]);
-        } else if instruction.code() != Code::Pause {
+        } else if instruction.code() != Code::Pause || !self.out.is_counted {
             self.out.mark(ip, MarkKind::Copies);
             self.out.put(code(ip, instruction.len()));
         }

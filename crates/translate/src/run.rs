@@ -81,12 +81,13 @@ struct Rest {
 }
 
 impl Translator {
-    /// Translations leave by jumping to `gate`, with the guest's stack pointer and flags.
+    /// Translations leave by jumping to `gate`, with the guest's stack pointer and flags. Unless the guest
+    /// `is_counted`, it also runs outside the cache, so what the manuals leave undefined is left to the processor.
     ///
     /// # Safety
     /// `base` is a multiple of 2¹⁹, and [`REGION_BYTES`] from there are mapped as that describes, for
     /// this translator alone.
-    pub unsafe fn new(base: u64, gate: u64) -> Self {
+    pub unsafe fn new(base: u64, gate: u64, is_counted: bool) -> Self {
         // SAFETY: the caller answers for it.
         let region = unsafe { Region::new(base) };
         let allocator = &mut RegionAllocator::new(region);
@@ -95,7 +96,7 @@ impl Translator {
             region,
             probe: Probe::new(allocator),
             decoded: allocator.table(tidelock_protocol::layout::PAGE_BYTES as usize),
-            cache: Cache::new(region, allocator),
+            cache: Cache::new(region, allocator, is_counted),
             slice: None,
             phase: Phase::Blocks,
             arrival: (Edge::Plain, None),
@@ -105,6 +106,10 @@ impl Translator {
             is_flush_wanted: false,
             debugger_step: DebuggerStep::None,
         }
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.cache.out.is_counted
     }
 
     pub fn is_in_slice(&self) -> bool {
@@ -134,9 +139,14 @@ impl Translator {
     }
 
     /// The guest's pages in `range` are about to be written, or their mapping is about to change.
-    /// Returns whether any of them was read-only only because we made it so.
-    pub fn invalidate(&mut self, range: Range<u64>, process: &mut impl Process) -> bool {
-        self.cache.suspect(range, process)
+    pub fn invalidate(&mut self, range: Range<u64>, process: &mut impl Process) {
+        self.cache.suspect(range, process);
+    }
+
+    /// Code outside the cache has faulted on a write to `address`. Returns true if only our watch on that
+    /// page was in the way.
+    pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {
+        self.cache.admit_store(address, process)
     }
 
     /// All the guest's pages are about to be unmapped. Returns whether the translator is worth keeping
@@ -221,6 +231,7 @@ impl Translator {
             Reason::Breakpoint => _ = self.step.get_or_insert_with(Step::as_in_block),
             Reason::Emulated => return Some(Stop::Emulated),
             Reason::FarBranch => return Some(Stop::FarBranch),
+            Reason::TrapFlag => return Some(Stop::TrapFlag),
             Reason::OverlongShift => return Some(Stop::OverlongShift),
         }
         None
@@ -246,7 +257,7 @@ impl Translator {
     pub fn let_write(&mut self, address: u64, process: &mut impl Process) -> bool {
         let (place, step) = (address..address.saturating_add(1), self.step.get_or_insert_default());
         step.as_in_block = false;
-        if !self.cache.suspect(place.clone(), process) {
+        if !self.cache.admit_store(address, process) {
             return false;
         }
         let written = step.written.get_or_insert(place.clone());

@@ -34,7 +34,6 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
                     kernel.spaces.memory_here().break_pins(&part);
                     kernel.platform.discard(part.clone());
-                    super::code::plant_traps(kernel, &mapping, part.clone());
                 }
             }
             Advice::Remove => {

@@ -11,7 +11,7 @@
 use core::ops::Range;
 
 use tidelock_protocol::counted::CodePage;
-use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+use tidelock_protocol::layout::USER_END;
 use tidelock_protocol::lower::{Content, Patched};
 
 use super::elf::Image;
@@ -58,35 +58,6 @@ pub fn needs_patches(space: &AddressSpace, mapping: &Mapping) -> bool {
         && !space.is_counted
         && mapping.view.as_ref().is_some_and(|view| view.code_variant == CodeVariant::Original)
         && patches(mapping).is_some()
-}
-
-/// Code that was writable before it became executable may hold the program's own changes, so no
-/// patched copy can take its place. Each instruction that must trap is changed where it is instead,
-/// unless the program has overwritten it.
-pub fn plant_traps(kernel: &mut Kernel, mapping: &Mapping, pages: Range<u64>) {
-    /// The `0F`, the opcode and the byte after it say what an instruction is.
-    const TELLING_BYTES: usize = 3;
-    let Some((content, patched)) =
-        needs_patches(kernel.spaces.memory_here(), mapping).then(|| patches(mapping)).flatten()
-    else {
-        return;
-    };
-    let platform = kernel.platform;
-    let code = patched.code.offset..patched.code.offset + patched.code.length;
-    let [start, end] = [code.start, code.end].map(|offset| mapping.address_of(offset, &pages));
-    let [mut original, mut trapped] = [(); 2].map(|()| vec![0; PAGE_BYTES as usize]);
-    for page in (start..end).step_by(PAGE_BYTES as usize) {
-        let offset = mapping.offset_at(page);
-        platform.read_input(content.original.offset + offset, &mut original);
-        platform.read_input(patched.standalone + (offset - code.start), &mut trapped);
-        for at in (0..original.len()).filter(|&at| original[at] != trapped[at]) {
-            let expected = &original[at..original.len().min(at + TELLING_BYTES)];
-            let present = &mut [0; TELLING_BYTES][..expected.len()];
-            if platform.read(page + at as u64, present).is_ok() && present == expected {
-                mapping.poke(platform, page + at as u64, trapped[at]);
-            }
-        }
-    }
 }
 
 /// Called just before `mapping` is made at `pages`.

@@ -4,7 +4,6 @@
 use core::ops::Range;
 
 use super::code::{showing, without_copy};
-use super::generated::withhold;
 use super::map::install;
 use super::mapping::{Mapping, Source, VmFlags};
 use super::shared::views_of;
@@ -123,8 +122,7 @@ fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_by
                 if new_bytes < old_bytes && !mapping.vm_flags.contains(VmFlags::SHARED) {
                     kernel.platform.discard(pages.clone());
                 }
-                mapping.realise_protection(kernel.platform, pages.clone());
-                withhold(space, kernel.platform, pages, mapping);
+                mapping.realise_protection(kernel.platform, pages);
             }
         });
     }

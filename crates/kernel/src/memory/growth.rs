@@ -11,7 +11,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::map::{admit, install, unmap};
 use super::mapping::{Mapping, VmFlags};
-use super::{AddressSpace, generated, page_down, page_up};
+use super::{AddressSpace, page_down, page_up};
 use crate::prelude::*;
 use crate::task::Limits;
 use crate::user::StackRoom;
@@ -74,7 +74,9 @@ fn lend_rooms(kernel: &mut Kernel) -> bool {
     let limits = kernel.process().limits.clone();
     let space = &*kernel.spaces.memory_here();
     let rooms = space.stack_starts().filter_map(|start| room_below(space, &limits, start));
-    kernel.user.lend_stack_rooms(rooms.map(|(pages, it)| StackRoom::new(pages, it.protection)));
+    kernel.user.lend_stack_rooms(
+        rooms.map(|(pages, it)| StackRoom::new(pages, it.real_protection(kernel.platform))),
+    );
     were_lent
 }
 
@@ -84,7 +86,6 @@ pub(super) fn recall_rooms(kernel: &mut Kernel) -> bool {
     let (rooms, space) = (kernel.user.recall_stack_rooms(), kernel.spaces.memory_here());
     for pages in rooms.iter().map(StackRoom::used).filter(|pages| !pages.is_empty()) {
         let mapping = space.at(pages.end).expect("the stack is still there").1.clone();
-        generated::withhold(space, kernel.platform, pages.clone(), &mapping);
         space.set(pages, mapping);
     }
     !rooms.is_empty()

@@ -7,7 +7,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
 use super::space::{GUEST_RANGES, LOWEST_ADDRESS, is_guests};
-use super::{AddressSpace, HOST_BYTES, code, generated, growth, page_down, page_up};
+use super::{AddressSpace, HOST_BYTES, code, growth, page_down, page_up};
 use crate::platform::Protection;
 use crate::prelude::*;
 use crate::sysctl::Limit;
@@ -174,7 +174,6 @@ pub(super) fn install(kernel: &mut Kernel, pages: Range<u64>, mut mapping: Mappi
     if !old.is_some_and(|(_, old)| mapping.is_realised_by(old)) {
         mapping.realise(kernel.platform, pages.clone());
     }
-    generated::withhold(space, kernel.platform, pages.clone(), &mapping);
     let bereft = code::served_from(space, pages.clone());
     space.set(pages, mapping);
     code::drop_detours_of(kernel, &bereft);
@@ -221,10 +220,7 @@ pub fn protect(
             code::heed_shared_stores(kernel, part.start);
         } else {
             new.realise_protection(kernel.platform, part.clone());
-            code::plant_traps(kernel, &new, part.clone());
-            let space = kernel.spaces.memory_here();
-            generated::withhold(space, kernel.platform, part.clone(), &new);
-            space.set(part, new);
+            kernel.spaces.memory_here().set(part, new);
         }
     }
     if mapped == pages { Ok(()) } else { Err(Errno::ENOMEM) }

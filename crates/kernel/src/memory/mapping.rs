@@ -253,12 +253,12 @@ impl Mapping {
     /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
     /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
     pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
-        let end = self.end_of_source(&pages);
+        let (end, protection) = (self.end_of_source(&pages), self.real_protection(platform));
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));
         for part in [pages.start..from, from..to, to..end] {
             if !part.is_empty() {
-                platform.map(part.clone(), self.protection, self.backing_at(part.start));
+                platform.map(part.clone(), protection, self.backing_at(part.start));
             }
         }
         let room_to_grow =
@@ -269,18 +269,35 @@ impl Mapping {
         if room_to_grow < pages.end {
             platform.map(room_to_grow..pages.end, Protection::empty(), Backing::Zero);
         }
-        self.protect_watched_pages(platform, &pages);
+        self.protect_watched_pages(platform, &pages, protection);
+    }
+
+    /// The processor may not run [generated code](super::generated).
+    pub(crate) fn real_protection(&self, platform: &dyn Platform) -> Protection {
+        match self.is_unpatched_code(platform) {
+            true => self.protection.in_effect() - Protection::EXECUTE,
+            false => self.protection.in_effect(),
+        }
     }
 
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
+        self.protect_as(platform, pages, self.real_protection(platform));
+    }
+
+    pub(super) fn protect_as(
+        &self,
+        platform: &dyn Platform,
+        pages: Range<u64>,
+        protection: Protection,
+    ) {
         let end = self.end_of_source(&pages);
         if pages.start < end {
-            platform.protect(pages.start..end, self.protection);
+            platform.protect(pages.start..end, protection);
         }
         if end < pages.end {
             platform.protect(end..pages.end, Protection::empty());
         }
-        self.protect_watched_pages(platform, &pages);
+        self.protect_watched_pages(platform, &pages, protection);
     }
 
     /// Changes a byte, whatever the protection.
@@ -288,7 +305,7 @@ impl Mapping {
         let page = page_down(address)..page_down(address) + PAGE_BYTES;
         platform.protect(page.clone(), Protection::READ | Protection::WRITE);
         platform.write(address, &[byte]).expect("the page is writable");
-        platform.protect(page, self.protection);
+        platform.protect(page, self.real_protection(platform));
     }
 
     /// Whether it is executable, and may hold instructions that the patcher has not seen.

@@ -5,7 +5,6 @@
 //! of the machine's layout, residency or limits can show.
 
 mod advice;
-mod aliases;
 mod code;
 mod dynamic;
 mod elf;
@@ -29,7 +28,6 @@ mod watch;
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
-pub use generated::{Resumption, end_code_step, resolve_code_fault, review_code};
 pub use growth::obey_stack_limit;
 pub use lending::{lend, renew_loans};
 pub use listing::{Module, module_at};

@@ -92,13 +92,7 @@ fn carry(kernel: &mut Kernel, pages: Range<u64>, address: u64, mapping: Mapping)
         _ => {
             unmap(kernel, destination.clone());
             kernel.platform.move_pages(pages, address);
-            if moved.is_shared_memory() {
-                // Some of it may have been guarded.
-                moved.realise_protection(kernel.platform, destination.clone());
-            }
-            let space = kernel.spaces.memory_here();
-            super::generated::withhold(space, kernel.platform, destination.clone(), &moved);
-            space.set(destination, moved.clone());
+            kernel.spaces.memory_here().set(destination, moved.clone());
         }
     }
     moved

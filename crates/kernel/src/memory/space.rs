@@ -7,10 +7,9 @@ use core::ops::Range;
 use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
-use super::generated::GeneratedCode;
 use super::mapping::{Mapping, VmFlags};
 use crate::memory_file::Loan;
-use crate::platform::Protection;
+use crate::platform::{Platform, Protection};
 use crate::prelude::*;
 
 /// `vm.mmap_min_addr`, as distributions set it. The real kernel may refuse anything lower.
@@ -38,7 +37,6 @@ pub struct AddressSpace {
     pub(super) ceiling: u64,
     /// Whether its code runs from translations. Then no file is patched.
     pub is_counted: bool,
-    pub(super) generated: GeneratedCode,
     /// From the start of the heap to the break.
     pub heap: Range<u64>,
     /// What `mlockall` asked of all later mappings.
@@ -78,7 +76,6 @@ impl Default for AddressSpace {
             peak_committed_bytes: 0,
             ceiling: USER_END,
             is_counted: false,
-            generated: GeneratedCode::default(),
             heap: 0..0,
             future_vm_flags: VmFlags::empty(),
             policy: 0,
@@ -112,12 +109,14 @@ impl AddressSpace {
         self.within(pages).filter(|it| counts(it.1)).map(|(part, _)| part.end - part.start).sum()
     }
 
-    /// The pages that can be written, with all that is allowed there.
-    pub fn writable(&self) -> impl Iterator<Item = (Range<u64>, Protection)> {
+    /// The pages that can be written, with their real protection.
+    pub fn writable(
+        &self,
+        platform: &dyn Platform,
+    ) -> impl Iterator<Item = (Range<u64>, Protection)> {
         self.iter().flat_map(move |(pages, mapping)| {
-            let protection = mapping.protection.in_effect();
             let parts = mapping.freely_writable(pages).into_iter();
-            parts.flat_map(move |part| self.generated.writable_parts(part, protection))
+            parts.map(move |part| (part, mapping.real_protection(platform)))
         })
     }
 
@@ -202,7 +201,6 @@ impl AddressSpace {
         self.break_pins(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
-        self.generated.remove(pages.clone());
         self.mappings.remove(pages);
     }
 

@@ -11,7 +11,6 @@ use core::ops::Range;
 use rangemap::RangeSet;
 use tidelock_protocol::layout::USER_END;
 
-use super::generated::GeneratedCode;
 use super::mapping::{Mapping, VmFlags};
 use crate::memory_file::Extent;
 use crate::page::{page_down, page_up};
@@ -23,7 +22,7 @@ impl Kernel {
     /// Lets `attempt` store into the watched pages of the present address space, and grow its stacks.
     #[inline]
     pub(crate) fn admitting_stores<T>(&mut self, attempt: impl FnOnce(&mut Self) -> T) -> T {
-        let outer = (self.has_lost_pages() || self.user.has_guarded_code()).then(|| {
+        let outer = self.has_lost_pages().then(|| {
             let admitter = store_admitter(self);
             self.user.replace_admitter(Some(admitter))
         });
@@ -37,16 +36,12 @@ impl Kernel {
 
 #[cold]
 fn store_admitter(kernel: &mut Kernel) -> StoreAdmitter {
-    let (platform, code) = (kernel.platform, kernel.spaces.memory_here().generated.share());
-    let mut mappings = Vec::new();
-    if kernel.has_lost_pages() {
-        mappings = kernel.spaces.memory_here().pieces(0..USER_END);
-        mappings.retain(|(_, mapping)| mapping.stores_into_file());
-    }
+    let (platform, mut mappings) =
+        (kernel.platform, kernel.spaces.memory_here().pieces(0..USER_END));
+    mappings.retain(|(_, mapping)| mapping.stores_into_file());
     Box::new(move |bytes| {
-        code.admit_store(platform, bytes.clone());
         for (pages, mapping) in &mappings {
-            mapping.admit_store(platform, &code, pages, bytes.clone());
+            mapping.admit_store(platform, pages, bytes.clone());
         }
     })
 }
@@ -62,8 +57,7 @@ pub(super) fn protect_everywhere(kernel: &mut Kernel, extent: &Extent) {
         kernel.spaces.do_in(id, move |kernel| {
             let space = kernel.spaces.memory_here();
             for (pages, mapping) in space.within(pages) {
-                mapping.protect_watched_pages(kernel.platform, &pages);
-                space.generated.restrict(kernel.platform, pages, mapping);
+                mapping.realise_protection(kernel.platform, pages);
             }
         });
     }
@@ -79,7 +73,7 @@ pub fn admit_store(kernel: &mut Kernel, exception: &Exception) -> bool {
     let is_allowed =
         is_store && mapping.stores_into_file() && address < mapping.end_of_source(pages);
     if is_allowed {
-        mapping.admit_store(kernel.platform, &space.generated, pages, address..address + 1);
+        mapping.admit_store(kernel.platform, pages, address..address + 1);
         mapping.dentry().cloned().inspect(|file| file.limit_lost_runs(kernel));
     }
     is_allowed
@@ -114,27 +108,25 @@ impl Mapping {
         }
     }
 
-    pub(super) fn protect_watched_pages(&self, platform: &dyn Platform, pages: &Range<u64>) {
+    pub(super) fn protect_watched_pages(
+        &self,
+        platform: &dyn Platform,
+        pages: &Range<u64>,
+        protection: Protection,
+    ) {
         for part in self.watched(pages) {
-            platform.protect(part, self.protection.in_effect() - Protection::WRITE);
+            platform.protect(part, protection.in_effect() - Protection::WRITE);
         }
     }
 
     /// Ends the watch on those of `bytes` that lie within `pages`, which are this mapping's. Another
     /// process may have ended it already, and then only the real protection is left to change.
-    fn admit_store(
-        &self,
-        platform: &dyn Platform,
-        code: &GeneratedCode,
-        pages: &Range<u64>,
-        bytes: Range<u64>,
-    ) {
+    fn admit_store(&self, platform: &dyn Platform, pages: &Range<u64>, bytes: Range<u64>) {
         let part = page_down(bytes.start).max(pages.start)
             ..page_up(bytes.end).min(self.end_of_source(pages));
         let Some(file) = self.dentry().filter(|_| !part.is_empty()) else { return };
         let is_any_left = file.unwatch(self.offset_at(part.start)..self.offset_at(part.end));
         let freed = if is_any_left { part } else { pages.clone() };
-        self.realise_protection(platform, freed.clone());
-        code.restrict(platform, freed, self);
+        self.realise_protection(platform, freed);
     }
 }

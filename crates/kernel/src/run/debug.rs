@@ -124,12 +124,12 @@ impl Kernel {
         if self.context().is_back_at_call() { Next::Run } else { Next::Halt }
     }
 
-    /// The protection of `page`, if `here` is the space of `process` and may write there.
+    /// The real protection of `page`, if `here` is the space of `process` and may write there.
     pub fn writable(&self, here: SpaceId, process: u32, page: u64) -> Option<Protection> {
         let space = self.space_of(process).filter(|&space| space == here)?;
         let (pages, mapping) = self.spaces.memory(space).at(page)?;
         let is_writable = mapping.freely_writable(pages).iter().any(|part| part.contains(&page));
-        is_writable.then_some(mapping.protection)
+        is_writable.then(|| mapping.real_protection(self.platform))
     }
 
     pub fn has_breakpoint(&self, here: SpaceId, address: u64) -> bool {

@@ -18,7 +18,7 @@ mod watchdog;
 use tidelock_protocol::counted::Update;
 
 use crate::cpu::Emulated;
-use crate::memory::{self, Fault, Resumption};
+use crate::memory::{self, Fault};
 use crate::platform::{Exception, Outlook, Registers};
 use crate::prelude::*;
 use crate::schedule::{CALL_COST, DeferredWork, Step, Vain};
@@ -50,16 +50,13 @@ pub enum Trap {
     Untranslatable(&'static str),
 }
 
-/// What the shim is to do. After all but `Run`, `Halt` and `Step` it calls [`Kernel::proceed`] again.
+/// What the shim is to do. After all but `Run` and `Halt` it calls [`Kernel::proceed`] again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// Return to the guest with the registers that were filled in.
     Run,
     /// The same, once a debugger that watches the thread has seen it.
     Halt,
-    /// The same for one instruction of generated code. Then call [`Kernel::end_step`], and let the
-    /// guest go on.
-    Step,
     /// Go on in another real process of this host.
     Switch(SpaceId),
     /// Fork this real process, with the guest's memory or empty. The child waits to be switched to.
@@ -93,26 +90,6 @@ impl Kernel {
             Trap::Working => self.wait_for_work(registers),
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
             Trap::Exception(exception)
-                if exception.trap_number == Exception::PAGE_FAULT
-                    && let Some(resumption) = memory::resolve_code_fault(
-                        self,
-                        &exception,
-                        registers.rip,
-                        registers.rsp,
-                    ) =>
-            {
-                match resumption {
-                    _ if self.scheduler.is_stopped() => {}
-                    Resumption::ForOneInstruction => return Next::Step,
-                    Resumption::Emulated => {
-                        self.take_exception(Exception::PROTECTION_FAULT, registers)
-                    }
-                    Resumption::Freely => {
-                        return if self.is_watched() { Next::Halt } else { Next::Run };
-                    }
-                }
-            }
-            Trap::Exception(exception)
                 if self.has_lost_pages() && memory::admit_store(self, &exception) =>
             {
                 if !self.spaces.memory_here().is_counted && !self.scheduler.is_stopped() {
@@ -124,12 +101,6 @@ impl Kernel {
             Trap::Exception(exception) => self.take_exception(exception, registers),
         }
         self.proceed(self.spaces.here(), registers)
-    }
-
-    /// See [`Next::Step`]. Returns whether a debugger wants to see the thread.
-    pub fn end_step(&mut self) -> bool {
-        memory::end_code_step(self);
-        self.is_watched()
     }
 
     #[cold]
@@ -211,7 +182,6 @@ impl Kernel {
                     rseq::abort(self);
                 }
                 filesystem::disk::finish_writes(self);
-                memory::review_code(self);
                 // This step may itself have armed a timer, which the thread's next call must not pass.
                 self.quiet_until = self.quiet_until.min(self.timers.next());
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);

@@ -40,7 +40,6 @@ pub enum DeferredWork {
 pub struct Spaces<Memory> {
     all: IdMap<SpaceId, Space<Memory>>,
     here: SpaceId,
-    switches: u64,
     /// Real processes that stay, empty, for the next programs. A host's last one does, to run its
     /// kernel. So do a few that have run counted programs, for the sake of their code caches.
     spares: Vec<SpaceId>,
@@ -55,7 +54,6 @@ impl<Memory: Default> Default for Spaces<Memory> {
         Self {
             all,
             here: SpaceId::FIRST,
-            switches: 0,
             spares: vec![SpaceId::FIRST],
             deferred: VecDeque::new(),
             last_id: SpaceId::FIRST.0,
@@ -187,13 +185,7 @@ impl<Memory: Default> Spaces<Memory> {
     }
 
     pub fn arrive(&mut self, id: SpaceId) {
-        self.switches += u64::from(self.here != id);
         self.here = id;
-    }
-
-    /// How often [`Self::here`] has changed.
-    pub fn switches(&self) -> u64 {
-        self.switches
     }
 
     pub fn join(&mut self, id: SpaceId) {

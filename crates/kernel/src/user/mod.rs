@@ -97,10 +97,8 @@ pub struct UserMemory {
     stack_rooms: RefCell<Vec<StackRoom>>,
     /// See [`Self::stage`].
     staged: Vec<u8>,
-    /// Set during an attempt, if a sync has failed on the host or it has guarded code.
+    /// Set during an attempt, if a sync has failed on the host.
     admitter: Option<StoreAdmitter>,
-    /// Whether any process has had generated code that is read-only only to see the next store.
-    has_guarded_code: bool,
     /// Whether any process has had a stack that was not mapped whole.
     has_growing_stack: bool,
     /// Whether any process has lent its memory to a pipe.
@@ -140,7 +138,6 @@ impl UserMemory {
             stack_rooms: RefCell::default(),
             staged: Vec::new(),
             admitter: None,
-            has_guarded_code: false,
             has_growing_stack: false,
             has_lent: false,
         }
@@ -230,15 +227,6 @@ impl UserMemory {
         self.note_access(address, from);
         absorb(self, from);
         Ok(())
-    }
-
-    #[inline]
-    pub fn has_guarded_code(&self) -> bool {
-        self.has_guarded_code
-    }
-
-    pub fn note_guarded_code(&mut self) {
-        self.has_guarded_code = true;
     }
 
     #[inline]

@@ -51,8 +51,6 @@ pub struct HostPlan {
     pub network: NetworkPlan,
     /// The file names of programs that may die of a fault signal or abort. `*` stands for all.
     pub may_crash: Vec<String>,
-    /// The run has had two digests, so generated code that could reach the real `rdrand` stops it.
-    pub stops_at_unwatched_code: bool,
     /// The first process id of the first boot.
     pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.

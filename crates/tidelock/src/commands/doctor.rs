@@ -9,9 +9,6 @@ use tidelock_untrusted::private::temporary_folder;
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
 
-const NO_CPUID_FAULTING: &str = "warning this machine can't catch `cpuid` in generated code, so a \
-    program that runs it there, as the JVM does, may have another digest on another machine";
-
 /// Check that this machine can run simulations, or a certain scenario
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -47,9 +44,8 @@ impl Doctor {
             None => format!("ok      {what}"),
             Some(problem) => format!("FAILED  {what}: {problem}"),
         });
-        let caveat = (!tidelock_engine::can_trap_cpuid()).then(|| NO_CPUID_FAULTING.to_owned());
         let exit = if is_fit { Exit::Passed } else { Exit::NoResult };
-        conclude(exit, lines.chain(caveat).collect::<Vec<_>>().join("\n"))
+        conclude(exit, lines.collect::<Vec<_>>().join("\n"))
     }
 }
 

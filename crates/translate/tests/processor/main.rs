@@ -47,7 +47,7 @@ impl Outcome {
 fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome, Vec<(u64, u64)>) {
     let machine = &mut Machine::load(program);
     // SAFETY: the machine has mapped the region for this.
-    let translator = &mut unsafe { Translator::new(machine::REGION, GATE) };
+    let translator = &mut unsafe { Translator::new(machine::REGION, GATE, true) };
     let (mut schedule, mut disturbance) = (Rng::with_seed(seed), Rng::with_seed(!seed));
     let mut slices = Vec::new();
     loop {
@@ -138,7 +138,7 @@ fn the_count_does_not_depend_on_the_program_before() {
     let work_of_last = |programs: &[&Program]| {
         Machine::load(programs[0]);
         // SAFETY: the machine has mapped the region for this.
-        let translator = &mut unsafe { Translator::new(machine::REGION, GATE) };
+        let translator = &mut unsafe { Translator::new(machine::REGION, GATE, true) };
         let mut work = 0;
         for program in programs {
             let machine = &mut Machine::load(program);

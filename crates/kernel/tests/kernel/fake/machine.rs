@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
 use tidelock_kernel::{Platform, SpaceId};
-use tidelock_protocol::generated::Findings;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Extent, Kind, Question, push_entry};
 use tidelock_protocol::{Envelope, HostId, Instant};
@@ -136,22 +135,6 @@ impl Platform for Machine {
     }
 
     fn start_counting(&self) {}
-
-    fn note_unpatched_code(&self) {}
-
-    fn note_unwatched_code(&self) {}
-
-    fn stack_load_bytes(&self, _: &[u8]) -> usize {
-        0
-    }
-
-    fn needs_trap(&self, _: &[u8]) -> bool {
-        false
-    }
-
-    fn sweep_code(&self, _: &[u8], _: Range<usize>, _: usize) -> Findings {
-        Findings::default()
-    }
 
     /// The lower layer holds one file, the program. It is at the start of the inputs.
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

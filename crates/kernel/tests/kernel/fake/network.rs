@@ -76,7 +76,7 @@ impl<P: Program> Host<P> {
         self.next_event = loop {
             kernel.check_invariants();
             match next {
-                Next::Run | Next::Halt | Next::Step => {
+                Next::Run | Next::Halt => {
                     let trap = guest::run(program, kernel.tid(), machine, &mut registers);
                     next = kernel.enter(trap, &mut registers);
                     continue;

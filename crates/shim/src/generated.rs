@@ -1,0 +1,106 @@
+//! Generated code in a native process runs from the code cache, since only a translator sees every
+//! instruction that runs. No work is charged for it, and no guest can tell.
+//!
+//! A thread that enters such a page faults. It then stays in the cache, whatever code it calls, until it
+//! enters the kernel or has run for a [`SLICE`]. What the translator can't run is run as a single step.
+
+use linux_raw_sys::general::{SIGSEGV, SIGTRAP, TRAP_TRACE};
+use tidelock_kernel::Trap;
+use tidelock_kernel::platform::{Exception, Registers};
+use tidelock_protocol::counted::Slice;
+use tidelock_protocol::debug::Cause;
+use tidelock_translate::Stop;
+
+use crate::process::this;
+use crate::stepper::{self, TRAP_FLAG};
+use crate::trap::{self, SignalContext, SignalInfo};
+use crate::{counted, debug, gate, host, watchdog};
+
+/// Far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
+const SLICE: Slice = Slice { work: 1 << 20, cut: 0, seek: 0, is_probed: false };
+
+/// An instruction that is being run alone.
+#[derive(Clone, Copy)]
+pub struct Step {
+    rip: u64,
+    /// Whether the guest has set the trap flag itself.
+    is_guests: bool,
+}
+
+/// Doesn't return if the guest has tried to run generated code.
+pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugger: bool) {
+    extern "C" fn enter() {
+        counted::start_translating();
+        counted::translator().start_slice(SLICE);
+        if this().is_entry_stepped.get() {
+            counted::step_for_debugger();
+        }
+    }
+    extern "C" fn step_for_guest() {
+        step(true)
+    }
+    let is_fetch = info.signal as u32 == SIGSEGV
+        && context.trap_number == Exception::PAGE_FAULT
+        && context.error_code & Exception::FETCH != 0;
+    if !is_fetch || !context.is_64_bit() || !host::kernel().is_generated(info.address) {
+        return;
+    }
+    if context.registers.flags & TRAP_FLAG != 0 && stepper::shows_nothing(context.registers.rip) {
+        trap::go_in(context, step_for_guest)
+    }
+    this().is_entry_stepped.set(is_for_debugger);
+    if !is_for_debugger {
+        watchdog::take_late_tick(info, context);
+    }
+    trap::go_in(context, enter)
+}
+
+/// The thread has left the cache, with these registers.
+pub fn leave(registers: &Registers) {
+    counted::translator().end_slice(registers);
+    this().is_translated.set(false);
+}
+
+pub fn serve(stop: Stop) {
+    let registers = counted::registers();
+    leave(&registers);
+    let is_generated = host::kernel().touches_generated_code(registers.rip);
+    match stop {
+        Stop::SliceOver { .. } => {}
+        Stop::Stepped => debug::halt(Cause::Stepped),
+        Stop::Syscall { next } => {
+            counted::set_registers(counted::after_syscall(registers, next));
+            host::serve_cold(Trap::Syscall);
+        }
+        // Other code must do just what it does outside the cache.
+        _ if !is_generated => {}
+        Stop::Emulated => host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT)),
+        _ => step(false),
+    }
+}
+
+fn step(is_guests: bool) -> ! {
+    let rip = counted::registers().rip;
+    host::kernel().open_generated_code(rip, true);
+    this().generated_step.set(Some(Step { rip, is_guests }));
+    // SAFETY: the frame holds the guest, and nothing of the shim's is left to finish.
+    unsafe { gate::leave_for_one_instruction() }
+}
+
+/// The instruction has run, or has faulted. Returns true if the guest is simply to go on.
+pub fn end_step(step: Step, info: &SignalInfo, context: &mut SignalContext) -> bool {
+    host::kernel().open_generated_code(step.rip, false);
+    if step.is_guests {
+        return false;
+    }
+    let has_run = info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
+    // `popf` and `iret`.
+    if !has_run || !matches!(stepper::opcode_at(step.rip), [Some(0x9d | 0xcf), _]) {
+        context.registers.flags &= !TRAP_FLAG;
+    }
+    let is_plain = context.is_64_bit() && context.registers.flags & TRAP_FLAG == 0;
+    if has_run && is_plain && this().is_entry_stepped.get() {
+        trap::go_in(context, debug::after_step);
+    }
+    has_run
+}

@@ -5,8 +5,9 @@ at which the run itself was still polling.
 
 **Cause.** This control alone didn't go through `blame_control`.
 
-**Fix.** The error says that it was in a control. As with every control, the seed then has no result.
+**Fix.** The error says that it was in a control. And a loop no longer costs the seed its result: the control of naps is [metered](slowed-job-passes.md), and any other control that exhausts `cpu_budget` is made again metered.
+There a thread is charged for what it computes beyond a quarter of a second between two calls, so the clock moves on.
 
-**Test.** `an_error_that_only_the_control_meets_says_so` in `polling.rs`.
+**Test.** `a_loop_that_only_the_control_meets_costs_no_result` and `nor_does_one_in_the_control_without_faults` in `polling.rs`.
 
-**Cost.** None.
+**Cost.** Such a loop takes up to a real second for each simulated one, until the stop time.

@@ -6,14 +6,13 @@ and was blamed for the deadlines that it missed.
 **Cause.** Its rounds are those of an interpreted relay that waits: the same calls, registers and frames, and memory that changes. Telling them apart is asking whether the loop will end,
 so no rule that only watches can do it.
 
-**Fixed in part.** The job is still some 500 times too slow; what has changed is who is blamed. A loop that has lasted 64 s gets a trial of 32,768 rounds, 10 ms apart, so such a job takes four minutes. The trace says when a thread naps with no proof. If the run then fails, a control
-of the same seed leaves the naps out of the last two such loops (`runner/src/naps.rs`). A failure that the control lacks "could not be decided", and names `execution: counted`.
-[A longer job is still blamed](long-job-blamed.md), and [a run that ends before the job does can pass](slowed-job-passes.md).
+**Fix.** [A metered control](slowed-job-passes.md) runs the loop with no nap longer than its round. If loops end by themselves there, within a million rounds, the run begins again with their host metered until the last has ended.
+The job takes 0.48 s, and a wait that follows it naps as before. That choice never looks at a verdict, so it discards no failure for being one. Naps count towards the control by their sum on a host, so a job of many short loops gets it too.
 
-**Not chosen.** A trial at once, and at the ordinary price: 20,000 rounds of 3 ms would hold the clock for a minute, and the relay of `polling.rs` must get through 40 s in 16,000 calls.
-No more naps for a thread that has finished a job: [that froze runs](logging-poller-freezes.md).
+**Tried.** A trial of 32,768 rounds, 10 ms apart, after 64 s: the job still took four minutes. No more naps for a thread that has finished a job: [that froze runs](logging-poller-freezes.md).
+A record at the moment when a job ends: a read of the clock can end one on the fast path, so its place depended on the horizon. It is made at the end of the run.
 
-**Test.** `a_daemons_jobs_are_put_to_a_trial` and `nobody_is_blamed_for_what_naps_have_made_late` in `polling.rs`.
+**Test.** `a_daemons_jobs_are_not_slowed`, `a_daemons_job_is_in_time_whatever_it_then_does` and `a_job_of_many_short_loops_is_in_time_too` in `polling.rs`.
 
-**Cost.** A wait of over 64 s takes ten times as many rounds, for its next five minutes. A run that fails after such naps is simulated twice, with up to 65,536 more rounds for each host that polls.
-A failure that needs a rare timing may be missing from the control, and is then undecided too.
+**Cost.** A seed with such a job is simulated three times, and is not packed. Its digest changes, and can depend on `cpu_budget`. A failure that needs a rare timing may be in only one of the run and the control, and is then undecided.
+Jobs of over a million rounds are still slow in the trace, and what depends on that is undecided.

@@ -1,10 +1,12 @@
-# Open: a daemon's long job is taken for a wait, and blamed
+# A daemon's long job was taken for a wait, and blamed
 
-**How it shows.** A daemon does a job of 200,000 parts, and polls between them without reading the clock. It [naps](daemon-job-slowed.md), in the control too, and fails a deadline that it meets when it is counted.
+**How it showed.** A daemon did a job of 200,000 parts, and polled between them without reading the clock. It [napped](daemon-job-slowed.md), in the control too, and failed a deadline that it met when it was counted.
 
-**What was tried.** Calling every failure during naps undecided, and letting a thread nap no more once it has finished a job. [Both harmed ordinary pollers](logging-poller-freezes.md).
+**Cause.** The control left out the naps of only 32,768 rounds.
 
-**Why no fix is possible.** Let the control make N rounds. A job of N + 1 parts and a relay that waits for ever make the same calls in all of them, and both change their memory. The relay's failure needs a plain verdict, and the job's must not get one.
-With no bound, the control is the [frozen run](busy-poller-freezes.md) that naps are there to prevent.
+**Fix.** [The metered control](slowed-job-passes.md) is bounded by work, which is 120 million such rounds by default. This job now passes. A failure that the control lacks is undecided, and so is an abort beside a job, which may be a watchdog's.
+If the control stops by name, the message gives that name, where it used to say "it doesn't happen otherwise".
 
-**Script.** `tests/known_bugs/verdicts/long-job-blamed`.
+**Test.** `a_daemons_job_is_in_time_whatever_it_then_does`, `nobody_is_blamed_for_what_naps_have_made_late` and `a_control_that_stops_by_name_says_so` in `polling.rs`.
+
+**Cost.** That of the control. [What is left](job-outlasts-budget.md).

@@ -1,12 +1,16 @@
-# Open: a daemon's job is slowed, and what fails at its end is never reached
+# A daemon's job was slowed, and what failed at its end was never reached
 
-**How it shows.** A daemon does a job of 20,000 parts, polls between them without reading the clock, and aborts. Counted, it fails at 0.48 s. Otherwise it [naps](daemon-job-slowed.md) and needs four minutes,
-some 500 times as long. A run of one minute passes, with only a note that it was spinning.
+**How it showed.** A daemon did a job of 20,000 parts, polled between them without reading the clock, and aborted. Counted, it failed at 0.48 s. Otherwise it [napped](daemon-job-slowed.md), and a run of one minute passed.
 
-**Cause.** Nothing tells such a job from a wait, and the control with fewer naps is made only for a run that has failed.
+**Cause.** Only a run that had failed got a control with fewer naps. Nobody knew what a round costs, so that control had a fixed number of rounds: too few for cheap ones, and too many to give every passing run costly ones.
 
-**What was tried.** The trial brought the job down from half an hour. No more naps for a thread that has finished a job [froze ordinary pollers](logging-poller-freezes.md), and did nothing for a first job.
+**Fix.** Every run with such naps gets a control, in which the translator *meters* all work (`kernel/src/run/meter.rs`, `runner/src/naps.rs`). The work takes no time, so the control differs from the run in its naps,
+none of which is longer than its round would take. Its bound is on work, and not on rounds. A job that ends there [runs at its true speed](daemon-job-slowed.md), and this one fails plainly at 0.48 s.
+After a job of over a million rounds, a failure that only the control has is undecided. An assertion that must sometimes hold is met if it is in the control.
 
-**Not yet built.** A control for a run that passes, too. That of a failing run cost a Python relay ten times its own rounds, which every seed would then pay. And it would miss [a longer job](long-job-blamed.md).
+**Not chosen.** A control with `execution: counted`: it changes the time of everything, and lets threads race. A native control with a limit of real time: the digest would depend on the machine.
 
-**Script.** `tests/known_bugs/verdicts/slowed-job-passes`.
+**Test.** `what_fails_at_the_end_of_a_daemons_job_is_reached` in `polling.rs`.
+
+**Cost.** A simulated minute of a polling daemon took 0.2 s in Python, and takes 8 s. With rounds of 2.4 ms it took 10 s, and takes 43 s. The control costs each such host at most about `cpu_budget`, and is never packed.
+[A job that works for longer](job-outlasts-budget.md) is still taken for a wait.

@@ -44,6 +44,20 @@ static void jobs(void) {
     pause();
 }
 
+// Does one job, whose parts each compute for so many turns, and goes on as `then` says.
+static void job(long parts, long turns, const char *then) {
+    do {
+        for (volatile long turn = 0; turn < turns; turn++) {}
+        sched_yield();
+    } while (!has_counted_to(parts));
+    printf("done at %ld\n", microseconds()), fflush(stdout);
+    if (!strcmp(then, "abort")) abort();
+    if (!strcmp(then, "stop")) syscall(SYS_kexec_load, 0, 0, 0, 0);
+    if (!strcmp(then, "poll"))
+        for (;;) sched_yield(), has_counted_to(0);
+    pause();
+}
+
 // Never stops polling, and prints a line every so many rounds.
 static void beat(long period) {
     for (;; rounds = 0) {
@@ -67,6 +81,7 @@ static void pair(void) {
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "search")) search();
     if (!strcmp(arguments[1], "jobs")) jobs();
+    if (!strcmp(arguments[1], "parts")) job(atol(arguments[2]), atol(arguments[3]), arguments[4]);
     if (!strcmp(arguments[1], "beat")) beat(atol(arguments[2]));
     if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;

@@ -97,13 +97,15 @@ hosts: {{ host: {{ processes: [{{ path: ./relay, args: {way}, expected_final_sta
 }
 
 #[test]
-fn a_daemons_jobs_are_put_to_a_trial() {
+fn a_daemons_jobs_are_not_slowed() {
     let bench = Bench::with_program("relay");
     bench.run(&daemon("jobs", "10 min", ""), "run", "").expect(0);
     let output = bench.output("run", "host", "stdout");
-    let took_s = Vec::from_iter(output.lines().map(|it| it.parse::<u64>().unwrap() / 1_000_000));
-    assert!(matches!(took_s[..], [..250, ..250]), "{took_s:?}");
-    bench.tidelock("replay run --disturb --no-fast-path").expect(0);
+    let took_ms = Vec::from_iter(output.lines().map(|it| it.parse::<u64>().unwrap() / 1_000));
+    assert!(matches!(took_ms[..], [..=500, ..=500]), "{took_ms:?}");
+    for options in ["--disturb --no-fast-path", "--strict-lockstep --pack", "--host host"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0);
+    }
 }
 
 /// With no naps these would make millions of rounds, each of which might compute for long.
@@ -123,30 +125,95 @@ fn signature(bench: &Bench, name: &str, scenario: &str) -> String {
     bench.json(&format!("{name}/manifest.json"))["signature"].as_str().unwrap().to_owned()
 }
 
-#[test]
-fn nobody_is_blamed_for_what_naps_have_made_late() {
-    let bench = Bench::with_program("relay");
-    let deadline = daemon("jobs", "10s", "") + "checks: [{ must_print: '[0-9]', by: 1s }]";
-    assert!(signature(&bench, "deadline", &deadline).ends_with("could not be decided"));
-    let counted = format!("host_option_defaults: {{ execution: counted }}\n{deadline}");
-    bench.run(&counted, "counted", "").expect(0);
+const UNDECIDED: &str = "could not be decided";
+/// More parts than a run is given rounds for. They take 30 s.
+const LONG_JOB: &str = "parts 1200000 0";
 
-    for (name, stop_time, wait) in [("during-job", "10s", 5), ("after-job", "5 min", 290)] {
-        let script =
-            format!("(./relay jobs > out &); sleep {wait}; test $(wc -l < out) = 2 && sleep 999");
-        let scenario = daemon("jobs", stop_time, "")
-            .replace("./relay, args: jobs", &format!("sh, args: [-c, '{script}']"))
-            .replace("(./relay", "(/scenario/relay");
-        assert!(signature(&bench, name, &scenario).ends_with("could not be decided"), "{name}");
-    }
+fn shell_daemon(script: &str, stop_time: &str, more: &str) -> String {
+    daemon("jobs", stop_time, more)
+        .replace("./relay, args: jobs", &format!("sh, args: [-c, '{script}']"))
 }
 
 #[test]
-fn an_error_that_only_the_control_meets_says_so() {
-    let script = "/scenario/relay jobs | { read _; while :; do i=$((i + 1)); done; }";
-    let scenario = daemon("jobs", "10s, cpu_budget: 250ms", ", { path: 'false', start_time: 5s }")
-        .replace("./relay, args: jobs", &format!("sh, args: [-c, '{script}']"));
-    Bench::with_program("relay").run(&scenario, "run", "").expect(4).says("That was in a control");
+fn a_daemons_job_is_in_time_whatever_it_then_does() {
+    let bench = Bench::with_program("relay");
+    for (name, way) in
+        [("many", "200000 0 pause"), ("costly", "5000 100000 pause"), ("polls", "200000 0 poll")]
+    {
+        let scenario = daemon(&format!("parts {way}"), "20s", "");
+        bench.run(&(scenario + "checks: [{ must_print: done, by: 6s }]"), name, "").expect(0);
+    }
+    let calls = bench.json("polls/stats.json")["syscalls"].as_u64().unwrap();
+    assert!(calls < 210_000, "{calls}");
+    bench.tidelock("replay polls --disturb").expect(0);
+    let script = "(/scenario/relay jobs > out &); sleep 5; test $(wc -l < out) = 2 && sleep 999";
+    bench.run(&shell_daemon(script, "10s", ""), "beside", "").expect(0);
+}
+
+#[test]
+fn what_fails_at_the_end_of_a_daemons_job_is_reached() {
+    let bench = Bench::with_program("relay");
+    let short = signature(&bench, "short", &daemon("parts 20000 0 abort", "1 min", ""));
+    assert!(short.contains("SIGABRT") && !short.ends_with(UNDECIDED), "{short}");
+    let long = signature(&bench, "long", &daemon(&format!("{LONG_JOB} abort"), "1 min", ""));
+    assert_eq!(long, format!("{short} {UNDECIDED}"));
+    bench.tidelock("replay long").says("identical");
+    let stop = signature(&bench, "stop", &daemon(&format!("{LONG_JOB} stop"), "1 min", ""));
+    assert!(stop.contains("kexec_load") && stop.ends_with(UNDECIDED), "{stop}");
+}
+
+#[test]
+fn nobody_is_blamed_for_what_naps_have_made_late() {
+    let bench = Bench::with_program("relay");
+    let deadline = daemon(&format!("{LONG_JOB} pause"), "1 min", "")
+        + "checks: [{ must_print: done, by: 40s }]";
+    assert!(signature(&bench, "deadline", &deadline).ends_with(UNDECIDED));
+    let counted = format!("host_option_defaults: {{ execution: counted }}\n{deadline}");
+    bench.run(&counted, "counted", "").expect(0);
+
+    for (name, end) in [("exit", "exit 1"), ("abort", "kill -ABRT $$")] {
+        let wait = format!("sleep 40; grep -q done out || {end}; sleep 999");
+        let script = format!("(/scenario/relay {LONG_JOB} pause > out &); {wait}");
+        assert!(signature(&bench, name, &shell_daemon(&script, "1 min", "")).ends_with(UNDECIDED));
+    }
+}
+
+/// No one of these loops lasts 100 ms, but naps would make each several times as long.
+#[test]
+fn a_job_of_many_short_loops_is_in_time_too() {
+    let script = "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; sleep 999; }";
+    let scenario = shell_daemon(script, "5s", "") + "checks: [{ must_print: done, by: 3s }]";
+    Bench::with_program("relay").run(&scenario, "run", "").expect(0);
+}
+
+#[test]
+fn a_control_that_stops_by_name_says_so() {
+    let client = ", { path: 'false', start_time: 40s }";
+    let scenario = daemon(&format!("{LONG_JOB} stop"), "1 min", client);
+    let ended = Bench::with_program("relay").run(&scenario, "run", "").expect(1);
+    assert!(!ended.stderr.contains("doesn't happen otherwise"), "{}", ended.stderr);
+    ended.says("otherwise the run stops with UnsupportedSyscall: kexec_load");
+}
+
+const ENDLESS_LOOP: &str = "while :; do i=$((i + 1)); done";
+
+#[test]
+fn a_loop_that_only_the_control_meets_costs_no_result() {
+    let script = format!("/scenario/relay jobs | {{ read _; {ENDLESS_LOOP}; }}");
+    let client = ", { path: 'false', start_time: 1s }";
+    let scenario = shell_daemon(&script, "2s, cpu_budget: 250ms", client);
+    assert!(!signature(&Bench::with_program("relay"), "run", &scenario).ends_with(UNDECIDED));
+}
+
+#[test]
+fn nor_does_one_in_the_control_without_faults() {
+    let scenario = format!(
+        "general: {{ stop_time: 2s, cpu_budget: 250ms }}
+hosts: {{ host: {{ processes: [{{ path: sh, args: [-c, '(echo x > f && {ENDLESS_LOOP}) & sleep 1'] }}] }} }}
+faults: [{{ do: disk_full, at: 0s }}]"
+    );
+    let ended = Bench::default().run(&scenario, "run", "");
+    assert!(matches!(ended.code, Some(0 | 1)), "{}", ended.stderr);
 }
 
 #[test]
@@ -162,7 +229,7 @@ fn a_failure_that_naps_have_not_caused_keeps_its_signature() {
     ] {
         let client = format!(", {{ path: sh, args: [-c, '{script}'] }}");
         let signature = signature(&bench, name, &daemon(way, "10 min", &client));
-        assert!(!signature.ends_with("could not be decided"), "{name}");
+        assert!(!signature.ends_with(UNDECIDED), "{name}");
     }
 }
 

@@ -56,6 +56,7 @@ impl Kernel {
             waits: Waits::default(),
             spaces: schedule::Spaces::default(),
             debugger: run::Debugger::default(),
+            meter: run::Meter::default(),
             supervisor: Box::new(supervisor::Supervisor::new(&plan)),
             chaos: None,
 
@@ -79,6 +80,7 @@ impl Kernel {
     /// nothing is flushed and no peer hears of it.
     pub(crate) fn cut_power(&mut self) {
         self.record_deaths();
+        self.note_end_of_job();
         filesystem::crash(self);
         let lost_packets = self.network.crash(self.now);
         self.record_event(Event::PowerCut { lost_packets });
@@ -87,6 +89,7 @@ impl Kernel {
         let old = core::mem::replace(self, next);
         (self.now, self.memory_file, self.recorder) = (old.now, old.memory_file, old.recorder);
         (self.spaces, self.debugger, self.chaos) = (old.spaces, old.debugger, old.chaos);
+        self.meter = old.meter;
         self.scheduler.stay_busy_until(old.scheduler.busy_until());
         old.scheduler.threads().for_each(|(tid, it)| self.spaces.leave(it.space(), tid));
         (self.supervisor, self.network, self.clocks) = (old.supervisor, old.network, old.clocks);

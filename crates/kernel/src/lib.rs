@@ -99,6 +99,7 @@ pub struct Kernel {
     waits: wait::Waits,
     spaces: schedule::Spaces<memory::AddressSpace>,
     debugger: run::Debugger,
+    meter: run::Meter,
     supervisor: Box<supervisor::Supervisor>,
     chaos: Option<Box<chaos::Chaos>>,
 

@@ -14,6 +14,7 @@ use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
 
 use crate::arrivals::{Arrivals, Capture};
 use crate::controls::Launchers;
+use crate::naps::Jobs;
 use crate::{
     Attempt, Error, Options, Recipe, Result, VERSION, WarmState, check_processor, recipe, stats_of,
 };
@@ -70,6 +71,7 @@ impl<'a> Alone<'a> {
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
         let mut table = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved.table;
         Launchers::of(original.manifest()).mark(&mut table);
+        Jobs::of(original.manifest()).mark(&mut table);
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
         let host =
@@ -223,6 +225,7 @@ impl<'a> Alone<'a> {
         let (draft, manifest) = (writer.finish()?, self.original.manifest());
         let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
         Launchers::of(manifest).add_to(&mut settings);
+        Jobs::of(manifest).add_to(&mut settings);
         settings[Manifest::ONLY_HOST] = json!(self.name());
         draft.publish(Publication {
             version: VERSION.into(),

@@ -48,6 +48,7 @@ pub use crate::claims::false_claim;
 use crate::controls::{Launchers, Simulate, Wrappers};
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
+use crate::naps::Jobs;
 use crate::packing::Packer;
 pub use crate::packing::packing_advice;
 pub use crate::profile::{Activity, Profile};
@@ -251,13 +252,15 @@ impl<'a> Attempt<'a> {
                 let profiler = engine_options.is_profiled.then(Profiler::start);
                 let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
                 let (mut packer, asked_before) = (packer.borrow_mut(), inputs.listing());
+                let packing = packer.as_ref().filter(|_| !naps::is_metered(table));
+                let packing = packing.map(|it| it.packing(options.unpacks_on_error));
                 let result = tidelock_engine::run(
                     table,
                     &inputs,
                     &sink,
                     observers,
                     engine_options,
-                    packer.as_ref().map(|it| it.packing(options.unpacks_on_error)),
+                    packing,
                     *watch.borrow_mut(),
                 );
                 if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut *packer) {
@@ -277,18 +280,28 @@ impl<'a> Attempt<'a> {
             ..engine_options
         };
         let mut control = |table: &[u8]| {
-            let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
+            let run = |table: &_| simulate(table, Detail::DigestOnly, Observers::default(), quiet);
+            let ended = run(table).or_else(|error| run(&controls::after_stall(table, error)?));
             ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
         };
         let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());
+        let (mut jobs, mut metered) = (Jobs::default(), None);
         let (draft, summary, profile) = loop {
             let (draft, summary, profile) =
                 simulate(&table, options.detail, observers, engine_options)?;
-            if !launchers.find_more(world, &draft.hosts, summary.end, &mut control)? {
+            if launchers.find_more(world, &draft.hosts, summary.end, &mut control)? {
+                launchers.mark(&mut table);
+                restarts
+                    .push("a process lacked a daemon that it leaves if no fault strikes".into());
+                continue;
+            }
+            metered =
+                naps::Control::of(&table, &draft.hosts, self.scenario, metered, &mut control)?;
+            if !metered.as_ref().is_some_and(|it| jobs.find_more(it)) {
                 break (draft, summary, profile);
             }
-            launchers.mark(&mut table);
-            restarts.push("a process lacked a daemon that it leaves if no fault strikes".into());
+            jobs.mark(&mut table);
+            restarts.push("a daemon that had seemed to wait was doing a job".into());
         };
 
         let as_run = World::new(&table).expect("the builder wrote it");
@@ -301,20 +314,16 @@ impl<'a> Attempt<'a> {
             verdict::judge(&mut evidence, Wrappers::new(world, control))
         };
         let mut verdict = judge(as_run, &draft, &masked, &mut control)?;
-        naps::excuse(as_run, &draft.hosts, self.scenario.checks(), &mut verdict, |table| {
-            let cpu_budget = quiet.cpu_budget.saturating_mul(naps::CONTROLS_COST);
-            let patient = tidelock_engine::Options { cpu_budget, ..quiet };
-            let mut control = |table: &[u8]| {
-                let ended = simulate(table, Detail::DigestOnly, Observers::default(), patient);
-                ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
-            };
-            let world = World::new(table).expect("the builder wrote it");
-            judge(world, &control(table)?, &[], &mut control)
-        })?;
+        if let Some(metered) = &metered {
+            let otherwise = judge(metered.world(), &metered.draft, &[], &mut control)?;
+            let otherwise = (otherwise, &metered.draft.hosts[..]);
+            naps::compare(as_run, &draft.hosts, self.scenario.checks(), &mut verdict, otherwise);
+        }
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
         let mut settings = recipe::attach(self.scenario, &draft)?;
         launchers.add_to(&mut settings);
+        jobs.add_to(&mut settings);
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }
@@ -327,6 +336,7 @@ impl<'a> Attempt<'a> {
         stats.extend(summary.packable_hosts.map(|hosts| ("packable_hosts".into(), json!(hosts))));
         let hosts = draft.hosts.clone();
         let mut caveats = Vec::from_iter(summary.caveats.iter().map(|caveat| caveat.text().into()));
+        caveats.extend(metered.and_then(|it| it.caveat()));
         caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
             let (name, path) = (world.name(host), checks::excerpt(left_out.example()?));
             Some(format!(

@@ -1,61 +1,174 @@
 //! A daemon that polls and changes its memory is made to nap, though it may be working and not waiting
-//! (`kernel/src/run/spin.rs`). Nobody is blamed for what that may have made late: a failure must also come
-//! in a control, in which the last such loops before it get the rounds of a job with no naps.
+//! (`kernel/src/run/spin.rs`). Only running its loop can tell. So a run with such naps has a control in
+//! which all hosts are *metered*, and no nap is longer than a round would take (`kernel/src/run/meter.rs`).
+//!
+//! If loops end by themselves there, they are jobs, and the run begins again with their hosts metered until
+//! the last has ended. If it still has such naps, its verdict counts only as far as the control agrees.
 
-use tidelock_protocol::Instant;
-use tidelock_protocol::world::{JOB_ROUNDS, World};
-use tidelock_scenario::{Check, Requirement};
-use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelock_protocol::record::Status;
+use tidelock_protocol::world::{WORK_A_SECOND, World};
+use tidelock_protocol::{HostId, Instant};
+use tidelock_scenario::{Check, Requirement, Scenario};
+use tidelock_trace::{Draft, Failure, HostSummary, Manifest, Outcome, Verdict};
 
 use crate::Result;
-use crate::checks::UNDECIDED;
+use crate::checks::{UNDECIDED, is_about_input};
+use crate::controls::Simulate;
 
-/// How many loops of each host those are. What is late shows during its job, or in the loop after it.
-const LOOPS: usize = 2;
-/// The control's `cpu_budget` is this many times the run's, since its loops make more rounds.
-pub const CONTROLS_COST: u32 = 32;
+/// A host's allowance in the control is the work of `cpu_budget`, or of this long if that is more.
+const MIN_ALLOWANCE: Duration = Duration::from_secs(4);
+/// A relay that logs now and then does one job after another. The trace isn't filled with more rounds.
+const MAX_ROUNDS: u64 = 1 << 20;
+const ABORTED: Status = Status::Signalled(6);
+/// Where a manifest's settings have the [`Jobs`].
+const JOBS: &str = "jobs";
 
-/// Marks the failures that came after such naps, and that the control lacks. `judge` runs a table.
-pub fn excuse(
+/// The work of each host's jobs, by its number. A host that is replayed alone must be told of it.
+#[derive(Default)]
+pub struct Jobs(BTreeMap<u32, u64>);
+
+impl Jobs {
+    pub fn of(manifest: &Manifest) -> Self {
+        let listed = manifest.settings.get(JOBS).cloned();
+        Self(listed.and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default())
+    }
+
+    pub fn add_to(&self, settings: &mut serde_json::Value) {
+        if !self.0.is_empty() {
+            settings[JOBS] = serde_json::json!(self.0);
+        }
+    }
+
+    /// Puts them into the plans of `table`.
+    pub fn mark(&self, table: &mut Vec<u8>) {
+        if !self.0.is_empty() {
+            let world = World::new(table).expect("the builder wrote it");
+            *table = world.with_plans(|host, plan| plan.allowance = self.0.get(&host.0).copied());
+        }
+    }
+
+    /// Adds those of the `control`. If there are any, the run must begin again.
+    pub fn find_more(&mut self, control: &Control) -> bool {
+        let known = self.0.len();
+        for (host, summary) in (0..).zip(&control.draft.hosts) {
+            if let Some((work, ..=MAX_ROUNDS)) = summary.jobs {
+                self.0.entry(host).or_insert(work);
+            }
+        }
+        self.0.len() > known
+    }
+}
+
+pub fn is_metered(table: &[u8]) -> bool {
+    let world = World::new(table).filter(World::has_counted_process);
+    world.is_some_and(|world| world.hosts().any(|host| world.plan(host).allowance.is_some()))
+}
+
+pub struct Control {
+    pub table: Vec<u8>,
+    pub draft: Draft,
+}
+
+impl Control {
+    /// The one that a run of `table` with these `hosts` calls for. That may be the `last` one.
+    pub fn of(
+        table: &[u8],
+        hosts: &[HostSummary],
+        scenario: &Scenario,
+        last: Option<Self>,
+        simulate: &mut Simulate<'_>,
+    ) -> Result<Option<Self>> {
+        let world = World::new(table).expect("the builder wrote it");
+        if first_nap(world, hosts).is_none() {
+            return Ok(None);
+        }
+        let allowance = scenario.cpu_budget().max(MIN_ALLOWANCE).as_secs();
+        let allowance = Some(allowance.saturating_mul(WORK_A_SECOND));
+        let table = world.with_plans(|_, plan| plan.allowance = allowance);
+        Ok(Some(match last.filter(|last| last.table == table) {
+            Some(last) => last,
+            None => Self { draft: simulate(&table)?, table },
+        }))
+    }
+
+    pub fn world(&self) -> World<'_> {
+        World::new(&self.table).expect("the builder wrote it")
+    }
+
+    /// What to say if a loop has outlasted its allowance.
+    pub fn caveat(&self) -> Option<String> {
+        let (_, label, host) = first_nap(self.world(), &self.draft.hosts)?;
+        Some(format!(
+            "{label} on {} was taken to be waiting, since its polls had worked for all of `cpu_budget`; if it has a longer job, raise that",
+            self.world().name(host)
+        ))
+    }
+}
+
+fn first_nap<'a>(world: World<'_>, hosts: &'a [HostSummary]) -> Option<(Instant, &'a str, HostId)> {
+    let naps =
+        world.hosts().zip(hosts).filter_map(|(host, it)| Some((it.first_nap.as_ref()?, host)));
+    naps.map(|((since, label), host)| (*since, label.as_str(), host)).min()
+}
+
+/// What naps may have caused is no blame, and what they may have hidden is no pass.
+pub fn compare(
     world: World<'_>,
     hosts: &[HostSummary],
     checks: &[Check],
     verdict: &mut Verdict,
-    judge: impl FnOnce(&[u8]) -> Result<Verdict>,
-) -> Result<()> {
-    let firsts = world.hosts().zip(hosts).filter_map(|(host, it)| Some((it.naps.first()?, host)));
-    let Some(((since, label), host)) = firsts.min() else { return Ok(()) };
-    let in_doubt = Vec::from_iter(verdict.failures.iter_mut().filter(|failure| {
-        failure.at_ns.is_none_or(|at| at >= *since)
-            && !failure.signature.ends_with(UNDECIDED)
-            && !is_wrong_at_any_speed(world, hosts, checks, failure)
-    }));
-    let Some(first) = in_doubt.first().filter(|_| verdict.outcome == Outcome::Failed) else {
-        return Ok(());
+    (control, metered): (Verdict, &[HostSummary]),
+) {
+    let Some((since, label, host)) = first_nap(world, hosts) else { return };
+    let mark = |failure: &mut Failure, otherwise: &str| {
+        failure.signature = format!("{}{UNDECIDED}", failure.signature.trim_end_matches(UNDECIDED));
+        failure.text += &format!(
+            "; this{UNDECIDED}, because {label} on {} kept polling and was slowed down, and {otherwise}: give that host `execution: counted`",
+            world.name(host)
+        );
     };
-    let failed_at = first.at_ns.unwrap_or(Instant::NEVER);
-    let control = judge(&world.with_plans(|host, plan| {
-        let earlier = hosts[host.index()].naps.iter().rev().filter(|it| it.0 <= failed_at);
-        plan.skipped_naps = earlier.take(LOOPS).last().map(|it| (it.0, LOOPS as u64 * JOB_ROUNDS));
-    }))?;
-    for failure in in_doubt {
-        if control.failures.iter().all(|it| it.signature != failure.signature) {
-            failure.signature += UNDECIDED;
-            failure.text += &format!(
-                "; this{UNDECIDED}, because {label} on {} kept polling and was slowed down, and it doesn't happen otherwise: give that host `execution: counted`",
-                world.name(host)
-            );
+    match verdict.outcome {
+        Outcome::Stopped => return,
+        Outcome::Failed => {
+            let otherwise = match control.failures.last() {
+                Some(stop) if control.outcome == Outcome::Stopped => {
+                    format!("otherwise the run stops with {}", stop.signature)
+                }
+                _ => "it doesn't happen otherwise".into(),
+            };
+            let has_jobs = metered.iter().any(|it| it.jobs.is_some());
+            let in_doubt = verdict.failures.iter_mut().filter(|failure| {
+                failure.at_ns.is_none_or(|at| at >= since)
+                    && !failure.signature.ends_with(UNDECIDED)
+                    && !is_wrong_at_any_speed(world, hosts, checks, has_jobs, failure)
+                    && control.failures.iter().all(|it| it.signature != failure.signature)
+            });
+            in_doubt.for_each(|failure| mark(failure, &otherwise));
+        }
+        Outcome::Passed | Outcome::Unchecked | Outcome::Undecided => {
+            for failure in control.failures {
+                // The trace has nothing at that time.
+                let mut failure = Failure { at_ns: None, ..failure };
+                mark(&mut failure, "it happens only otherwise");
+                verdict.failures.push(failure);
+                verdict.outcome = Outcome::Failed;
+            }
         }
     }
+    let met = control.sometimes.into_iter().filter(|(it, is_met)| *is_met && !is_about_input(it));
+    verdict.sometimes.extend(met);
     verdict.signature = verdict.failures.first().map(|first| first.signature.clone());
-    Ok(())
 }
 
-/// No slow machine excuses a crash, or an inconsistent history.
+/// No slow machine excuses a crash, or an inconsistent history. But a watchdog may abort a late job.
 fn is_wrong_at_any_speed(
     world: World<'_>,
     hosts: &[HostSummary],
     checks: &[Check],
+    has_jobs: bool,
     failure: &Failure,
 ) -> bool {
     let host = failure.host.as_ref().and_then(|name| world.resolve(name));
@@ -65,6 +178,7 @@ fn is_wrong_at_any_speed(
     });
     let mut histories =
         checks.iter().filter(|it| matches!(it.requirement, Requirement::History(_)));
-    ends.any(|end| end.status.is_crash() && Some(end.at) == failure.at_ns)
+    let is_crash = |status: Status| status.is_crash() && !(has_jobs && status == ABORTED);
+    ends.any(|end| is_crash(end.status) && Some(end.at) == failure.at_ns)
         || histories.any(|check| check.signature() == failure.signature)
 }

@@ -40,8 +40,10 @@ pub struct HostSummary {
     /// The living processes that have written some output.
     writers: BTreeSet<u32>,
     pub spinners: Vec<Spinner>,
-    /// The loops whose naps may have made something late: since when, and the label of each one's process.
-    pub naps: Vec<(Instant, String)>,
+    /// Since when naps may have made something late, and the label of a process that took them.
+    pub first_nap: Option<(Instant, String)>,
+    /// The `work` and the `rounds` of its [`Event::Jobs`].
+    pub jobs: Option<(u64, u64)>,
     pub stop: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
@@ -249,7 +251,8 @@ impl HostSummary {
             Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
             }
-            Event::Napping { process, .. } => self.naps.push((at, self.label(process))),
+            Event::Napping { process, .. } => self.first_nap = Some((at, self.label(process))),
+            Event::Jobs { work, rounds } => self.jobs = Some((work, rounds)),
             Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),

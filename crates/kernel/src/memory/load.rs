@@ -26,7 +26,7 @@ const INITIAL_FLAGS: u64 = 0x202;
 /// Loads `program` into the current thread's empty address space, and sets its registers.
 pub fn load(kernel: &mut Kernel, program: Program) {
     let origin = kernel.process().origin as usize;
-    if kernel.plan.processes[origin].is_counted {
+    if kernel.plan.processes[origin].is_counted || kernel.plan.allowance.is_some() {
         kernel.spaces.memory_here().is_counted = true;
         kernel.platform.start_counting();
     }

@@ -7,7 +7,7 @@ use crate::prelude::*;
 use crate::schedule::Processors;
 
 impl Kernel {
-    fn processors(&self) -> Processors {
+    pub(super) fn processors(&self) -> Processors {
         let speed = self.supervisor.throttled_speed().unwrap_or(self.plan.cpu_speed);
         Processors { count: self.plan.cpus, speed }
     }
@@ -16,11 +16,13 @@ impl Kernel {
     pub fn start_slice(&mut self) -> Slice {
         let affinity = self.thread().scheduling.affinity.clone();
         self.scheduler.resume(self.processors(), &affinity, self.platform);
-        self.scheduler.slice(self.now, self.processors())
+        let may_cut = !self.is_metered();
+        self.scheduler.slice(self.now, self.processors(), may_cut)
     }
 
     /// The running thread has done this much since [`Self::start_slice`].
     pub fn add_work(&mut self, units: u64) {
+        let units = if self.is_metered() { self.meter_work(units) } else { units };
         let processors = self.processors();
         self.context().add_work(units, processors);
     }
@@ -50,9 +52,11 @@ impl Kernel {
     pub(super) fn preempt(&mut self, registers: &Registers, update: Option<Update>) {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
-        let update = update.filter(|_| self.plan.cpus > 1);
+        let update = update.filter(|_| self.plan.cpus > 1 && !self.is_metered());
         self.scheduler.current().end_slice(registers, update, &self.user);
-        self.pay();
-        self.scheduler.give_way();
+        if !self.is_metered() || self.context().has_unpaid_work() {
+            self.pay();
+            self.scheduler.give_way();
+        }
     }
 }

@@ -10,6 +10,7 @@ mod counted;
 mod debug;
 mod hooks;
 mod invariants;
+mod meter;
 mod prefetch;
 mod seccomp;
 mod spin;
@@ -25,8 +26,9 @@ use crate::schedule::{CALL_COST, DeferredWork, Step, Vain};
 use crate::task::rseq;
 use crate::{cpu, filesystem, network, process, signal, socket, supervisor};
 
+pub use self::meter::Meter;
+pub use self::watchdog::Stall;
 pub use debug::Debugger;
-pub use watchdog::Stall;
 
 /// Why a guest has entered the kernel.
 #[derive(Clone, Copy, Debug)]
@@ -234,6 +236,7 @@ impl Kernel {
         }
         self.record_waiting_threads();
         self.record_parked_threads();
+        self.record_jobs();
         process::finish(self);
         filesystem::export(self);
         self.recorder.finish();

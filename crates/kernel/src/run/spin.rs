@@ -6,8 +6,7 @@
 use core::ops::Range;
 
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::record::{Event, Status};
-use tidelock_protocol::world::JOB_ROUNDS;
+use tidelock_protocol::record::Status;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::platform::{Protection, Registers};
@@ -32,12 +31,6 @@ const EMULATED_WORK: u64 = 128;
 const SHARE_OF_WAIT: u64 = 256;
 const MIN_NAP: Span = Span::from_micros(25);
 const MAX_NAP: Span = Span::from_millis(100);
-/// A loop that may be a job, and has lasted this long, is put to a trial: its naps are short until it has
-/// made [`JOB_ROUNDS`]. Each still buys enough time to keep a loop that computes within `cpu_budget`.
-const TRIAL_AFTER: Span = Span::from_secs(64);
-const TRIAL_NAP: Span = Span::from_millis(10);
-/// Until its loop has lasted this long, naps have cost a job no more than a busy machine might.
-const HARMLESS_WAIT: Span = Span::from_millis(100);
 
 impl Kernel {
     /// The current thread is in the `cycle`, which only something outside it can end.
@@ -77,6 +70,7 @@ impl Kernel {
     pub(super) fn consider_rest(&mut self, vain: Vain) {
         if self.spaces.memory_here().is_counted {
             match vain {
+                Vain::Poll(_) if self.is_metered() => {}
                 Vain::Poll(_) => return self.scheduler.end_idleness(),
                 Vain::Instruction => self.add_work(EMULATED_WORK),
             }
@@ -106,20 +100,11 @@ impl Kernel {
 
     /// How long the current thread naps, though it may be working.
     fn nap_without_proof(&mut self) -> Span {
-        let (now, process, thread) = (self.now, self.pid().0, self.tid().0);
-        let idleness = self.context().idleness();
-        let waited = now - idleness.repeating_since.unwrap_or(now);
-        let may_be_job = waited >= HARMLESS_WAIT && idleness.rounds < JOB_ROUNDS;
-        if waited >= HARMLESS_WAIT && !core::mem::replace(&mut idleness.is_reported, true) {
-            self.record_event(Event::Napping { process, thread });
-        }
-        match &mut self.plan.skipped_naps {
-            Some((from, left @ 1..)) if may_be_job && now >= *from => {
-                *left -= 1;
-                Span::ZERO
-            }
-            _ if may_be_job && waited >= TRIAL_AFTER => TRIAL_NAP,
-            _ => MAX_NAP.min(waited / SHARE_OF_WAIT),
+        let now = self.now;
+        let waited = now - self.context().idleness().repeating_since.unwrap_or(now);
+        match MAX_NAP.min(waited / SHARE_OF_WAIT) {
+            nap if nap < MIN_NAP => nap,
+            nap => self.meter_nap(nap),
         }
     }
 

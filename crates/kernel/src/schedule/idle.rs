@@ -19,6 +19,8 @@ const MIN_QUIET_CALLS: u64 = 64;
 /// A fence's trap stands for 1,024 fences, which take as long as this many calls. Other
 /// instructions count the same.
 const CALLS_A_FENCE_TRAP: u64 = 256;
+/// What an entry to the kernel adds to the work of a metered round.
+const WORK_AN_ENTRY: u64 = 2_000;
 /// The most entries to the kernel that a round may have.
 const MAX_ROUND: u32 = 1 << 12;
 
@@ -42,10 +44,9 @@ pub struct Idleness {
     /// Since when the landmark has kept coming back.
     pub repeating_since: Option<Instant>,
     pub has_polled: bool,
-    /// How often the landmark has come back.
-    pub rounds: u64,
-    /// Whether the trace has been told that it naps with no proof.
-    pub is_reported: bool,
+    /// If it is metered: its work since it could last have napped, and whether a nap was shortened.
+    pub work: u64,
+    pub is_hurried: bool,
     pub quiet: Quiet,
 }
 
@@ -76,13 +77,12 @@ impl Idleness {
         if state == self.landmark {
             self.patience = MAX_ROUND.min(2 * core::mem::take(&mut self.entries_since_landmark));
             self.repeating_since.get_or_insert(now);
-            self.rounds += 1;
             return true;
         }
         if self.entries_since_landmark > self.patience {
             let patience = MAX_ROUND.min(2 * self.entries_since_landmark);
-            let Self { has_polled, is_reported, .. } = *self;
-            *self = Self { landmark: state, patience, has_polled, is_reported, ..Self::default() };
+            (self.landmark, self.patience, self.entries_since_landmark) = (state, patience, 0);
+            (self.repeating_since, self.quiet) = Default::default();
         }
         false
     }
@@ -105,6 +105,7 @@ impl Scheduler {
         let disturbances = self.disturbances;
         let idleness = self.current().idleness();
         idleness.has_polled |= vain != Vain::Instruction;
+        idleness.work += WORK_AN_ENTRY;
         let is_landmark = idleness.visit(state, now);
         let quiet = &mut idleness.quiet;
         if quiet.disturbances != disturbances {
@@ -143,9 +144,21 @@ impl Scheduler {
     /// The current thread has done something else than wait.
     #[inline]
     pub fn end_idleness(&mut self) {
-        if self.get_mut(self.tid()).is_some_and(|it| it.idleness.take().is_some()) {
+        if let Some(idleness) = self.get_mut(self.tid()).and_then(|it| it.idleness.take()) {
+            self.note_end_of_loop(&idleness);
             self.disturb();
         }
+    }
+
+    /// A loop that ends though it had seen all that has happened was a job.
+    pub(super) fn note_end_of_loop(&mut self, Idleness { is_hurried, quiet, .. }: &Idleness) {
+        self.has_job_ended |=
+            *is_hurried && quiet.disturbances == self.disturbances && quiet.landmarks > 1;
+    }
+
+    /// Whether a metered job has ended since this was last asked.
+    pub fn take_end_of_job(&mut self) -> bool {
+        core::mem::take(&mut self.has_job_ended)
     }
 
     /// Something has happened that an idle thread may be waiting for.

@@ -269,10 +269,16 @@ pub enum Event<'a> {
     OutlivedTraceback {
         process: u32,
     },
-    /// A thread whose loop polls has napped for some time, though it may be working and not waiting.
+    /// The host's pollers have napped for some time, though they may be working. This is the latest.
     Napping {
         process: u32,
         thread: u32,
+    },
+    /// At the end of a metered host's run, if loops of polls have ended by themselves. Until the last did,
+    /// naps were shortened in this many `rounds`, which did this much `work`.
+    Jobs {
+        work: u64,
+        rounds: u64,
     },
     /// A process of the scenario is about to exit with an error. The `hash` is of its innermost frames,
     /// and of the command that it has just run.

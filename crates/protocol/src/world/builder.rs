@@ -184,17 +184,18 @@ impl World<'_> {
         mut rows: Vec<HostRow>,
         mut edit: impl FnMut(HostId, &mut HostPlan),
     ) -> Vec<u8> {
-        let mut blobs = Vec::new();
+        let (mut blobs, mut counted_hosts) = (Vec::new(), 0);
         let zone = append(&mut blobs, self.header.zone.of(self.blobs));
         for (host, row) in self.hosts().zip(&mut rows) {
             let mut plan = self.plan(host);
             edit(host, &mut plan);
+            counted_hosts += u32::from(plan.has_counted_process());
             let plan = postcard::to_allocvec(&plan).expect("a plan is plain data");
             row.name = append(&mut blobs, row.name.of(self.blobs));
             row.plan = append(&mut blobs, &plan);
         }
         [
-            Header { zone, ..self.header }.as_bytes(),
+            Header { zone, counted_hosts, ..self.header }.as_bytes(),
             rows.as_bytes(),
             self.by_name.as_bytes(),
             self.by_address.as_bytes(),

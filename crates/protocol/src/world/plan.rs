@@ -64,16 +64,16 @@ pub struct HostPlan {
     pub watches: Vec<LineWatch>,
     /// Only in a masked run.
     pub masking: Option<Masking>,
-    /// Only in a control: from when naps are left out of loops that may be jobs, and how many.
-    pub skipped_naps: Option<(Instant, u64)>,
+    /// Given if the host is metered: for how much work its pollers' naps are no longer than their rounds.
+    pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
     /// Only in a control: a process, with the time of its exit, whose status is changed to 0.
     pub forced_success: Option<(u32, Instant)>,
 }
 
-/// A loop that polls is taken to be a wait once it has made so many rounds.
-pub const JOB_ROUNDS: u64 = 1 << 15;
+/// About how many units of counted work a real processor does in a second.
+pub const WORK_A_SECOND: u64 = 2_000_000_000;
 
 /// From whom a masked run hides the lines in a service's logs that would make it ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +134,7 @@ impl HostPlan {
     }
 
     pub fn has_counted_process(&self) -> bool {
-        self.processes.iter().any(|process| process.is_counted)
+        self.allowance.is_some() || self.processes.iter().any(|process| process.is_counted)
     }
 
     /// Whether a fault may cut the host's power. If none may, it needn't track unsynced writes.

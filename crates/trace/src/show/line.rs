@@ -128,6 +128,9 @@ impl Line<'_> {
             Event::Napping { process, thread } => {
                 write!(f, "{} --- naps between its polls ---", ProcessAndThread(process, thread))
             }
+            Event::Jobs { rounds, .. } => {
+                write!(f, "--- its jobs took {rounds} rounds of polls ---")
+            }
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")
             }

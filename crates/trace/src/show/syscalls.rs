@@ -137,6 +137,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::LastWords { .. }
             | Event::OutlivedTraceback { .. }
             | Event::LogUnopened { .. }
+            | Event::Jobs { .. }
             | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )

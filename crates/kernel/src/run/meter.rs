@@ -1,0 +1,91 @@
+//! Metered execution, in which no poller is slower than on a real machine (`runner/src/naps.rs`).
+//!
+//! A metered host's native processes run from translations, as counted ones do. But their work takes
+//! no time, and no thread is preempted, so they do what they would do natively. The count only says
+//! how long a round of a poller takes, and no nap is longer than that.
+
+use tidelock_protocol::record::{Event, Record};
+use tidelock_protocol::world::WORK_A_SECOND;
+
+use crate::prelude::*;
+
+/// The translator has no watchdog, so work that would hold the clock back is paid for after all. That
+/// is a thread's beyond this much between two calls, ...
+const FREE_WORK_A_CALL: u64 = WORK_A_SECOND / 4;
+/// ... and a host's beyond this much, plus so much for each nanosecond of the run.
+const FREE_WORK: u64 = 120 * WORK_A_SECOND;
+const FREE_WORK_A_NANOSECOND: u64 = 40;
+/// Until a host's naps add up to this, they have cost a job no more than a busy machine might.
+const HARMLESS_NAPS: Span = Span::from_millis(100);
+
+/// It outlasts a power cut.
+#[derive(Default)]
+pub struct Meter {
+    free_work: u64,
+    /// The naps that may have been longer than their rounds, until the trace is told of them.
+    guessed: Span,
+    /// The work of the rounds whose naps were shortened, and how many those were.
+    spent: u64,
+    rounds: u64,
+    /// What those two were when a job last ended.
+    jobs: Option<(u64, u64)>,
+}
+
+impl Kernel {
+    /// Whether the current thread is.
+    pub(super) fn is_metered(&mut self) -> bool {
+        self.plan.allowance.is_some() && {
+            let origin = self.process().origin as usize;
+            !self.plan.processes[origin].is_counted
+        }
+    }
+
+    /// The current thread, which is metered, has done `units` of work. Returns how many take time.
+    pub(super) fn meter_work(&mut self, units: u64) -> u64 {
+        let before = self.context().note_metered_work(units);
+        let earned = self.now.as_nanos().saturating_mul(FREE_WORK_A_NANOSECOND);
+        let left = earned.saturating_add(FREE_WORK) - self.meter.free_work;
+        let free = units.min(left).min(FREE_WORK_A_CALL.saturating_sub(before));
+        self.meter.free_work += free;
+        units - free
+    }
+
+    /// What is left of a `nap` that the current thread takes though it may be working.
+    pub(super) fn meter_nap(&mut self, nap: Span) -> Span {
+        if let Some(allowance) = self.plan.allowance {
+            self.note_end_of_job();
+            let work = core::mem::take(&mut self.context().idleness().work);
+            let round = self.processors().time_for(work);
+            if round >= nap {
+                return nap;
+            }
+            if self.meter.spent < allowance {
+                self.meter.spent += work;
+                self.meter.rounds += 1;
+                self.context().idleness().is_hurried = true;
+                return round;
+            }
+        }
+        if self.meter.guessed < HARMLESS_NAPS {
+            self.meter.guessed += nap;
+            if self.meter.guessed >= HARMLESS_NAPS {
+                let (process, thread) = (self.pid().0, self.tid().0);
+                self.record_event(Event::Napping { process, thread });
+            }
+        }
+        nap
+    }
+
+    pub(crate) fn note_end_of_job(&mut self) {
+        if self.scheduler.take_end_of_job() {
+            self.meter.jobs = Some((self.meter.spent, self.meter.rounds));
+        }
+    }
+
+    pub(super) fn record_jobs(&mut self) {
+        self.note_end_of_job();
+        if let Some((work, rounds)) = self.meter.jobs {
+            self.recorder.record(self.now, &Record::Event(Event::Jobs { work, rounds }));
+        }
+    }
+}

@@ -1,10 +1,18 @@
-# Open: an old line that a server both checks for and packs away can make it ready
+# An old line that a server both checked for and packed away made it ready
 
-**How it shows.** A first start exits unless `grep` finds its line of readiness in its log, and then compresses that log. The second start unpacks it into the log and hangs, and the run passes.
+**How it showed.** A first start exited unless `grep` found its line of readiness in its log, and then compressed that log. The second start unpacked it into the log and hung, and the run passed.
+So did one program that did both, and `if grep -q up log; then echo "$(cat log)" > log; else ...`.
 
-**Cause.** [The masked run](packed-line-makes-ready.md) hides the line from `grep` too. So its first start fails before it packs anything, and its second is a fresh one, which gets ready.
+**Cause.** [The masked run](packed-line-makes-ready.md) hid the line from the check too. So it took another course, in which the second start was a fresh one, and its readiness was believed.
 
-**What was tried.** That masked run is the attempt, and it catches the same script without the check. Doubting every run whose masked run fails would fail the usual wrapper that waits for its server's line
-(`logs::a_wrapper_may_wait_for_its_servers_line_in_the_log`). Not yet built: a masked run for each program that has read the line. That would catch this script, but not one program that does both.
+**Fix.** The kernel follows who may have *kept* the line: its readers, and whatever they write or start, through files, pipes, sockets and arguments (`kernel/src/filesystem/log_keepers.rs`).
+A masked run vouches for a keeper's sign only if it took the same course: the same starts, with the same ends, and signs from keepers in the same ones. Otherwise there is one more
+run, in which nothing is masked and no keeper's line counts. If the service is not ready in time there, its readiness could not be decided.
 
-**Script.** `tests/known_bugs/verdicts/checked-line-makes-ready`.
+Two holes in the masks were closed with it: a pattern such as `.` matched the masked line too, and a mapping that was made before the line was written showed it unmasked.
+
+**Not chosen.** A masked run for each reading program. It takes more runs, and misses one program that both checks and keeps.
+
+**Test.** `logs::an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass`, and the three that follow it.
+
+**Cost.** One more record for a keeper's sign, and one more simulation if the masked run strays. A script that gets its old line from `grep`, and then prints the sign itself, is undecided: it makes the calls of one that repeats it.

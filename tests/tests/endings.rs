@@ -302,7 +302,7 @@ fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
     let hook = "sys.excepthook = traceback.print_exception";
     let cases = [
         (handled("time.sleep(3); sys.exit('fatal')"), Undecided),
-        (handled("time.sleep(3); raise ConnectionError"), Passed),
+        (handled("time.sleep(3); raise ConnectionError"), Undecided),
         (handled("sys.exit(1)"), Defect),
         (handled("sys.exit('fatal')"), Defect),
         (handled("time.sleep(3); assert False"), Defect),
@@ -323,6 +323,149 @@ fn an_exception_that_was_handled_is_not_blamed_for_a_later_exit() {
             let found = verdict(command, &format!("{head}{script}"), "");
             (format!("{command}: {script}"), found, *expected)
         })
+    }));
+}
+
+fn check_python(head: &str, cases: &[(&str, Verdict)]) {
+    let head = format!(
+        "import json, logging, os, sys, threading, time, traceback\n\
+         def bug(): return {{}}['k']\n\
+         def connect(): raise ConnectionRefusedError\n{head}"
+    );
+    let commands = ["python3 /scenario/app.py", "python3 -m app 2> /dev/null"];
+    check(commands.into_iter().flat_map(|command| {
+        let head = &head;
+        cases.iter().map(move |(script, expected)| {
+            let found = verdict(command, &format!("{head}{script}"), "");
+            (format!("{command}: {script}"), found, *expected)
+        })
+    }));
+}
+
+#[test]
+fn a_defect_that_was_printed_is_hidden_by_no_later_exception_or_status() {
+    check_python(
+        "try: bug()\nexcept KeyError as error:\n ",
+        &[
+            ("traceback.print_exc(); raise RuntimeError('fatal')", Undecided),
+            ("traceback.print_exc(); time.sleep(2); sys.exit(3)", Undecided),
+            ("traceback.print_exc()", Undecided),
+            ("traceback.print_exc(); os.kill(os.getpid(), 15)", Undecided),
+            ("traceback.print_exc(); os.execlp('false', 'false')", Undecided),
+            (
+                "traceback.print_exc()\n try: connect()\n except OSError: traceback.print_exc(); exit(1)",
+                Undecided,
+            ),
+            ("print(json.dumps({'error': traceback.format_exc()})); exit(1)", Undecided),
+            ("sys.stderr.write(repr(error)); exit(2)", Undecided),
+            ("logging.exception('fatal'); exit(1)", Defect),
+            ("traceback.print_exc(); time.sleep(99)", Passed),
+        ],
+    );
+    check_python(
+        "def run(code): thread = threading.Thread(target=code); thread.start(); thread.join()\n",
+        &[
+            ("run(bug); time.sleep(2); exit('the worker is gone')", Undecided),
+            ("run(bug); connect()", Undecided),
+            ("run(connect); exit(1)", Passed),
+        ],
+    );
+    let script = "import traceback\ntry: 1 + ''\nexcept TypeError: traceback.print_exc()";
+    assert_eq!(verdict("sh -c 'python3 /scenario/app.py; exit'", script, ""), Undecided);
+}
+
+#[test]
+fn a_link_of_a_chain_is_harmless_only_if_the_program_was_ready_for_it() {
+    check_python(
+        "",
+        &[
+            ("try: bug()\nexcept KeyError:\n raise ValueError('no such setting')", Passed),
+            (
+                "try: bug()\nexcept KeyError as error: raise ValueError(repr(error)) from error",
+                Passed,
+            ),
+            ("try: os.environ['PEER']\nexcept KeyError: connect()", Passed),
+            ("try: os.connection\nexcept AttributeError: connect()", Passed),
+            ("try: int(None)\nexcept TypeError: raise ValueError('no port')", Passed),
+            ("try: bug()\nfinally: os.remove('pid')", Undecided),
+            ("try: 1 + ''\nfinally: connect()", Undecided),
+            ("try: assert False\nexcept Exception as error: raise OSError from error", Undecided),
+        ],
+    );
+}
+
+#[test]
+fn a_traceback_that_has_waited_in_a_buffer_is_not_blamed() {
+    check_python(
+        "sys.stderr = open(2, 'w', 8192, closefd=False)\n\
+         def go_on(file):\n try: bug()\n except KeyError: traceback.print_exc(file=file)\n time.sleep(3)\n",
+        &[
+            ("go_on(sys.stderr); exit(1)", Undecided),
+            ("go_on(sys.stdout); exit(1)", Undecided),
+            ("bug()", Defect),
+            ("connect()", Passed),
+        ],
+    );
+    let script = "import sys, time, traceback\nsys.stderr = open(2, 'w', 8192, closefd=False)\n\
+                  try: 1 + ''\nexcept TypeError: traceback.print_exc()\ntime.sleep(3)\n";
+    for end in ["exit('away')", "exit(1)", "print('away', file=sys.stderr, flush=True); exit(1)"] {
+        let found = verdict("python3 /scenario/app.py", &format!("{script}{end}"), "");
+        assert_eq!(found, Undecided, "{end}");
+    }
+}
+
+#[test]
+fn a_report_that_the_scenario_calls_harmless_hides_no_other() {
+    let script = "import time, traceback\ntry: {}['colour']\nexcept KeyError: traceback.print_exc()\n\
+                  time.sleep(3)\n";
+    let with = |end, host| verdict("python3 /scenario/app.py", &format!("{script}{end}"), host);
+    let harmless = "harmless_reports: [\"KeyError: 'colour'\"]";
+    assert_eq!(with("exit('the peer is away')", ""), Undecided);
+    assert_eq!(with("exit('the peer is away')", harmless), Passed);
+    assert_eq!(with("exit('the peer is away')", "may_crash: [sh]"), Passed);
+    assert_eq!(with("exit(repr(KeyError('b')))", harmless), Undecided);
+    assert_eq!(with("{}['size']", harmless), Defect);
+    let probe = "python3 -Sc 'assert False, \"no such feature\"'; exit 3";
+    assert_eq!(verdict("sh /scenario/app.py", probe, "harmless_reports: [no such]"), Passed);
+}
+
+/// What each runtime prints, and the status with which the program then ends.
+#[test]
+fn other_runtimes_defects_are_hidden_by_no_handler_or_thread_either() {
+    let java = |first: &str, cause: &str| {
+        format!("{first}\n\tat A.main(A.java:1)\nCaused by: {cause}\n\tat A.f(A.java:2)\n")
+    };
+    let (null, refused) =
+        ("java.lang.NullPointerException", "java.net.ConnectException: Connection refused");
+    let main = |kind| format!("Exception in thread \"main\" java.lang.{kind}Exception: fatal");
+    let rust = |text| format!("thread 'a' panicked at src/a.rs:1:1:\n{text}\n");
+    let (assertion, passed_on) = (rust("assertion failed: a"), rust("value: Os { code: 2 }"));
+    let go = |text| {
+        format!(
+            "{text}\ngoroutine 1 [running]:\nmain.f()\n\t/a.go:1\npanic({{0x1}})\n\t/panic.go:1\n"
+        )
+    };
+    let cases = [
+        (java(&main("Runtime"), null), 1, Undecided),
+        (java(&main("IllegalState"), refused), 1, Passed),
+        (java("java.lang.IllegalStateException: fatal", refused), 1, Passed),
+        ("Exception in thread \"a\" java.lang.AssertionError\n".into(), 2, Undecided),
+        ("Error: fatal\n    at /a.js:1:1 {\n  [cause]: TypeError: a\n}\n".into(), 3, Undecided),
+        ("throw a ? new TypeError('a') : b\nTypeError: fetch failed\n".into(), 1, Passed),
+        (assertion.clone(), 1, Undecided),
+        (assertion.clone() + &passed_on, 101, Undecided),
+        (assertion + &rust("value: Any { .. }"), 101, Defect),
+        (passed_on + &rust("value: Any { .. }"), 101, Passed),
+        ("12:00:00 runtime error: index out of range [1]\n".into(), 1, Undecided),
+        (go("two leaders"), 1, Undecided),
+        (go("dial: connection refused"), 1, Passed),
+        ("a: a.c:1: main: Assertion `0' failed.\n".into(), 3, Undecided),
+        ("fatal error: no settings\n".into(), 1, Passed),
+    ];
+    check(cases.map(|(text, status, expected)| {
+        let script = format!("import sys; sys.stderr.write({}); exit({status})", json!(text));
+        let found = verdict("python3 /scenario/app.py", &script, "");
+        (text, found, expected)
     }));
 }
 

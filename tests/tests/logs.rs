@@ -200,6 +200,66 @@ fn a_wrapper_may_wait_for_its_servers_line_in_the_log() {
     run("[ -e seen ] || echo up").expect(1).says("never ready again");
 }
 
+/// A server whose first start logs that it is up and does `first`, and whose second does `second`.
+fn two_starts(scenario: &str, first: &str, second: &str) -> Ended {
+    let bench = Bench::default();
+    bench.write("server", "echo up > log; sleep 99");
+    let first = format!("sh /scenario/server & sleep 1; {first}");
+    bench.write("script", format!("if [ -e kept ]; then {second}; else {first}; fi; sleep 99"));
+    bench.run(scenario, "run", "")
+}
+
+/// A masked run says nothing of these, since its first start never comes to keep the line.
+#[test]
+fn an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass() {
+    let python = |code: &str| format!("python3 -Sc 'import os, zlib; {code}'");
+    let pack = python(
+        "d = open(\"log\", \"rb\").read(); b\"up\" in d and open(\"kept\", \"wb\").write(zlib.compress(d))",
+    );
+    let unpack = python("os.write(1, zlib.decompress(open(\"kept\", \"rb\").read()))");
+    let store = python("import mmap; m = mmap.mmap(1, 3); m[:] = os.read(0, 3)");
+    let store = format!("grep -q up log || exit 3; echo .. > kept; {store} < log 1<> kept");
+    let gzip = "grep -q up log || exit 3; gzip < log > kept";
+    for (keep, restore) in [
+        (gzip, "zcat < kept > log"),
+        (gzip, "zcat < kept > new; mv new log"),
+        (gzip, "/bin/echo $(zcat < kept)"),
+        ("grep up log | base64 > new; [ -s new ] && mv new kept", "base64 -d kept | cat > log"),
+        (&pack, &unpack),
+        (&store, "cat kept"),
+    ] {
+        let ended = two_starts(RESTARTED, keep, restore).expect(1);
+        assert!(ended.stderr.contains("could not be decided"), "{restore}: {}", ended.stderr);
+        two_starts(RESTARTED, keep, &format!("{restore}; sh /scenario/server")).expect(0);
+    }
+    let script = "if grep -qs up log; then echo \"$(cat log)\" > log; else echo up > log; fi";
+    two_starts(RESTARTED, "touch kept", script).expect(1).says("could not be decided");
+}
+
+#[test]
+fn a_wrapper_that_has_read_the_line_may_leave_a_file_for_its_next_start() {
+    let first = "until [ \"$(grep up log)\" ]; do sleep 1; done; echo $! > kept";
+    two_starts(RESTARTED, first, "read pid < kept; sh /scenario/server").expect(0);
+}
+
+#[test]
+fn an_old_line_is_masked_though_the_mask_would_match() {
+    for pattern in ["'.'", r"'^\w+$'"] {
+        let scenario = RESTARTED.replace("prints: up", &format!("prints: {pattern}"));
+        two_starts(&scenario, "gzip < log > kept", "zcat < kept > log").expect(1);
+        two_starts(&scenario, "gzip < log > kept", "sh /scenario/server").expect(0);
+    }
+}
+
+#[test]
+fn an_old_line_is_not_hidden_by_a_mapping_that_was_made_before_it() {
+    let first = "echo .. > log; (sleep 1; echo up 1<> log) & \
+        python3 -Sc 'import mmap, os, time; m = mmap.mmap(0, 0, prot=1); time.sleep(2); os.write(1, m[:].hex().encode())' < log > kept";
+    let second = "python3 -Sc 'print(bytes.fromhex(input()).decode())' < kept";
+    two_starts(RESTARTED, first, second).expect(1).says("could not be decided");
+    two_starts(RESTARTED, first, &format!("{second}; echo up > log")).expect(0);
+}
+
 #[test]
 fn a_server_that_reads_its_old_log_may_begin_a_new_one_with_the_same_lines() {
     let run = |second_start: &str| {

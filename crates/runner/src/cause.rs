@@ -1,19 +1,22 @@
 //! Why a process died, as far as that is the same in every run that has the same bug: the text of
 //! its failed assertion, panic or uncaught exception, and its own innermost frame.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::rc::Rc;
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
 use tidelock_protocol::record::{Action, Event, FAULTED_HERE, Record, Status, Stream};
+use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::{Instant, Span};
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
 use crate::checks::excerpt;
-use crate::defects::{self, glibcs_checks};
+use crate::defects::{self, describe, glibcs_checks};
+use crate::suspects::Suspects;
 
 const ABORTED: Status = Status::Signalled(6);
 /// In this order. A program's stderr may have been sent to one of the others.
@@ -37,25 +40,6 @@ struct CrashFormat {
 const SANITIZERS_EXITS: &[u8] = &[1, 23, 66, 77];
 /// 120 replaces any other status if the last flush of stdout fails.
 const PYTHONS_EXITS: &[u8] = &[1, 120];
-
-/// Which of Python's reports are heeded.
-#[derive(Clone, Copy)]
-enum Tracebacks {
-    None,
-    /// Those that begin at the outermost frame, unlike a thread's or an exit handler's.
-    Outermost,
-    All,
-}
-
-impl Tracebacks {
-    fn admit(self, format: &CrashFormat) -> bool {
-        match self {
-            Self::None => !format.pattern.contains("  File "),
-            Self::Outermost => format.pattern.contains("<module>"),
-            Self::All => true,
-        }
-    }
-}
 
 const REPORTS: [CrashFormat; 14] = [
     // assert() in glibc, and in musl.
@@ -107,7 +91,7 @@ const REPORTS: [CrashFormat; 14] = [
     },
     // Java.
     CrashFormat {
-        pattern: r#"^Exception in thread "main" (?<text>.*)\n(?:\tat (?:java|jdk)\..*\n)*(?:\tat (?<place>.*))?"#,
+        pattern: r#"^Exception in thread "main" (?<text>.*)\n(?:\tat (?:java|jdk)\..*\n)*(?:\tat (?<place>.*)\n)?(?:(?:\t.*\n|Caused by: .*\n)*Caused by: (?<cause>.*))?"#,
         exits: &[1],
     },
     // Node.js points into the line that threw, and ends with its version. Its own frames say `node:`.
@@ -128,9 +112,11 @@ pub struct Cause {
     pub planned: Option<u32>,
     /// What the process itself reported.
     pub reason: Option<String>,
-    /// A report that may or may not be why it failed: of an exception that it handled before it went
-    /// on, or one that a descendant has only relayed to its output.
+    /// A defect that may or may not be why it ended: one that it has mentioned at some time, or that a
+    /// descendant has only relayed to its output.
     pub possible_reason: Option<String>,
+    /// The last report that fits its status, though it may not be why. Only its signature has that.
+    last_report: Option<String>,
     /// Its descendants that exited with a failure, in that order.
     pub failed: Vec<Rc<Failed>>,
 }
@@ -151,71 +137,80 @@ pub struct Way {
     reason: Option<String>,
 }
 
-/// The ends of the streams that are [`SEARCHED`].
+/// What is kept of one stream.
 #[derive(Default)]
-struct Tails([(Lines<()>, String); SEARCHED.len()]);
+struct Tail {
+    lines: Lines<()>,
+    text: String,
+    suspects: Suspects,
+}
 
-impl Tails {
-    fn add(&mut self, at: Instant, stream: Stream, bytes: &[u8]) {
-        if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
-            let (lines, tail) = &mut self.0[place];
-            lines.add((), at, bytes).for_each(|line| append(tail, &line));
+impl Tail {
+    fn add(&mut self, at: Instant, bytes: &[u8]) {
+        for line in self.lines.add((), at, bytes) {
+            append(&mut self.text, &line);
+            self.suspects.add(&String::from_utf8_lossy(&line));
         }
     }
 
-    fn texts(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().map(|(_, tail)| tail.as_str())
+    fn suspects(&mut self) -> BTreeSet<String> {
+        let unfinished = take(&mut self.lines).unfinished();
+        unfinished.for_each(|(.., line)| self.suspects.add(&String::from_utf8_lossy(&line)));
+        self.suspects.finish()
     }
 }
 
-/// A process, since it began its present program. What a script and its children did says nothing of
-/// the program that replaces it.
+/// A process, since it began its present program. What a script and its children did is never surely
+/// the reason of the program that replaces it.
 #[derive(Default)]
 struct Living {
     program: String,
     planned: Option<u32>,
     ancestors: Vec<u32>,
-    written: Tails,
+    /// The streams that are [`SEARCHED`].
+    written: [Tail; SEARCHED.len()],
     /// What others have written to its stdout.
-    relayed: Tails,
-    last_words: String,
+    relayed: Tail,
+    last_words: Tail,
+    /// The defects that its earlier programs have mentioned, and on stderr its children that succeeded.
+    inherited: BTreeSet<String>,
     has_given_up: bool,
-    has_outlived_traceback: bool,
+    ends_in_traceback: bool,
     failed: Vec<Rc<Failed>>,
 }
 
 impl Living {
-    fn cause(self, status: Status) -> Cause {
-        let reports = |tracebacks| {
-            let tails = [self.last_words.as_str()].into_iter().chain(self.written.texts());
-            tails.filter_map(move |tail| last_report(tail, status, tracebacks))
+    fn cause(mut self, status: Status, plan: &HostPlan) -> Cause {
+        let report = |with_tracebacks| {
+            let mut tails = [&self.last_words].into_iter().chain(&self.written);
+            tails.find_map(|tail| last_report(&tail.text, status, with_tracebacks))
         };
-        let is_defect = |report: &String| defects::shows_one(report, None);
-        let outermost = || reports(Tracebacks::Outermost).next().filter(is_defect);
-        let (reason, earlier) = if self.has_outlived_traceback {
-            // The exception that it outlived was on stderr. A later one may have gone to a log.
-            let all = reports(Tracebacks::All).chain(outermost());
-            (reports(Tracebacks::None).next(), all.min_by_key(|it| !is_defect(it)))
-        } else {
-            // A thread or an exit handler may have failed after the main code, and for want of it.
-            (reports(Tracebacks::All).next(), outermost())
-        };
-        let relayed =
-            self.relayed.texts().find_map(|tail| last_report(tail, status, Tracebacks::All));
-        let relayed = relayed
+        let is_heeded =
+            |report: &String| !plan.harmless_reports.iter().any(|it| report.contains(it));
+        let (reason, fitting) = (report(self.ends_in_traceback).filter(is_heeded), report(true));
+        let relayed = last_report(&self.relayed.text, status, true)
             .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
-        let possible_reason = earlier.or(relayed);
+        let last_report = fitting.or(relayed.clone());
+        let suspects = relayed.into_iter().chain(self.take_suspects());
+        let possible_reason = defects::gravest(suspects.filter(is_heeded));
         let Self { program, planned, failed, .. } = self;
-        Cause { status, program, planned, reason, possible_reason, failed }
+        Cause { status, program, planned, reason, possible_reason, last_report, failed }
+    }
+
+    fn take_suspects(&mut self) -> BTreeSet<String> {
+        let tails = self.written.iter_mut().chain([&mut self.last_words]);
+        tails.flat_map(Tail::suspects).chain(take(&mut self.inherited)).collect()
     }
 }
 
 impl Causes {
-    pub fn read(records: Cursor<'_>) -> Result<Self> {
+    pub fn read(records: Cursor<'_>, plan: &HostPlan) -> Result<Self> {
         let mut causes = BTreeMap::new();
-        Self::find(records, |id, at, cause| {
+        Self::find(records, plan, |id, at, cause| {
             let mut descendants = cause.failed.iter().map(|it| &it.way.reason);
-            if cause.likeliest_reason(at).is_some() || descendants.any(Option::is_some) {
+            if cause.likeliest_reason(at).or(cause.possible_reason.as_ref()).is_some()
+                || descendants.any(Option::is_some)
+            {
                 causes.insert((id, at), cause);
             }
         })?;
@@ -223,9 +218,14 @@ impl Causes {
     }
 
     /// How the process that has this `id` at the time `since` ends, whether or not it fails.
-    pub fn follow(records: Cursor<'_>, id: u32, since: Instant) -> Result<Option<Cause>> {
+    pub fn follow(
+        records: Cursor<'_>,
+        plan: &HostPlan,
+        id: u32,
+        since: Instant,
+    ) -> Result<Option<Cause>> {
         let mut found = None;
-        Self::find(records, |other, at, cause| {
+        Self::find(records, plan, |other, at, cause| {
             if other == id && at >= since {
                 found.get_or_insert(cause);
             }
@@ -234,7 +234,11 @@ impl Causes {
     }
 
     /// Tells `visit` of the end of each process, and last of those that still run.
-    fn find(mut records: Cursor<'_>, mut visit: impl FnMut(u32, Instant, Cause)) -> Result<()> {
+    fn find(
+        mut records: Cursor<'_>,
+        plan: &HostPlan,
+        mut visit: impl FnMut(u32, Instant, Cause),
+    ) -> Result<()> {
         let mut living = BTreeMap::<u32, Living>::new();
         while let Some(entry) = records.read()? {
             let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
@@ -249,35 +253,49 @@ impl Causes {
                     let planned =
                         planned.or_else(|| living.get(&process).or(living.get(&parent))?.planned);
                     let program = excerpt(program.rsplit('/').next().unwrap_or(program));
-                    let started = Living { program, planned, ancestors, ..Living::default() };
+                    let inherited =
+                        living.get_mut(&process).map(Living::take_suspects).unwrap_or_default();
+                    let started =
+                        Living { program, planned, ancestors, inherited, ..Living::default() };
                     living.insert(process, started);
                 }
                 Event::Output { process, writer, stream, bytes } => {
-                    living.entry(writer).or_default().written.add(at, stream, bytes);
+                    if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
+                        living.entry(writer).or_default().written[place].add(at, bytes);
+                    }
                     if writer != process
                         && stream == Stream::Stdout
                         && let Some(owner) = living.get_mut(&process)
                     {
-                        owner.relayed.add(at, stream, bytes);
+                        owner.relayed.add(at, bytes);
                     }
                 }
                 Event::LastWords { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().last_words;
-                    let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
-                    bytes.split(|&byte| byte == b'\n').for_each(|line| append(tail, line));
+                    tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes));
+                    tail.add(at, b"\n");
                 }
                 Event::Supervised { process, action: Action::GaveUp, .. } => {
                     living.entry(process).or_default().has_given_up = true;
                 }
-                Event::OutlivedTraceback { process } => {
-                    living.entry(process).or_default().has_outlived_traceback = true;
+                Event::EndsInTraceback { process } => {
+                    living.entry(process).or_default().ends_in_traceback = true;
                 }
                 Event::ProcessEnded { process: id, status, .. } => {
-                    let process = living.remove(&id).unwrap_or_default();
+                    let mut process = living.remove(&id).unwrap_or_default();
                     let ancestors = process.ancestors.clone();
+                    // What it has put on stdout may be any text, such as an old log.
+                    if status == Status::Exited(0)
+                        && !plan.lets_crash(&process.program)
+                        && let Some(parent) = ancestors.last().and_then(|id| living.get_mut(id))
+                    {
+                        let [stderr, ..] = &mut process.written;
+                        parent.inherited.extend(stderr.suspects());
+                        parent.inherited.extend(process.inherited.iter().cloned());
+                    }
                     let excuse =
                         if process.has_given_up { Excuse::GaveUp } else { Excuse::Restart };
-                    let cause = process.cause(status);
+                    let cause = process.cause(status, plan);
                     if let Status::Exited(status @ 1..) = status {
                         let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
                         let defect = reasons.find(|it| defects::shows_one(it, Some(excuse)));
@@ -294,7 +312,7 @@ impl Causes {
             }
         }
         for (id, process) in living {
-            visit(id, Instant::NEVER, process.cause(Status::Running));
+            visit(id, Instant::NEVER, process.cause(Status::Running, plan));
         }
         Ok(())
     }
@@ -316,7 +334,7 @@ impl Cause {
         let has_failed = matches!(self.status, Status::Exited(1..));
         let recent = self.failed.iter().rev();
         let mut recent = recent.take_while(|it| has_failed && at <= it.at + WRAPPERS_DELAY);
-        let own = self.reason.as_ref().or(self.possible_reason.as_ref());
+        let own = self.reason.as_ref().or(self.last_report.as_ref());
         own.or_else(|| recent.find_map(|it| it.way.reason.as_ref()))
     }
 }
@@ -330,26 +348,26 @@ fn append(tail: &mut String, line: &[u8]) {
 }
 
 /// The last report in `stderr` that would end a process with `status`.
-fn last_report(stderr: &str, status: Status, tracebacks: Tracebacks) -> Option<String> {
+fn last_report(stderr: &str, status: Status, with_tracebacks: bool) -> Option<String> {
     static PATTERNS: LazyLock<[Regex; REPORTS.len()]> = LazyLock::new(|| {
         REPORTS.map(|it| Regex::new(&format!("(?m){}", it.pattern)).expect("valid"))
     });
-    static VARYING: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
     let fitting = REPORTS.iter().zip(&*PATTERNS).filter(|(report, _)| {
         (status == ABORTED || report.exits.iter().any(|&it| Status::Exited(it) == status))
-            && tracebacks.admit(report)
+            && (with_tracebacks || !report.pattern.contains("  File "))
     });
-    let found = fitting.filter_map(|(_, pattern)| pattern.captures_iter(stderr).last());
+    let found = fitting.filter_map(|(_, pattern)| {
+        pattern.captures_iter(stderr).max_by_key(|it| !defects::is_echo(&it[0]))
+    });
     let found = found.max_by_key(|found| found.get_match().start())?;
-    let text = found.name("text").map(|text| VARYING.replace_all(text.as_str(), "N"));
-    let text = text.as_deref().or(found.name("fixed").map(|it| it.as_str()))?;
-    let place = found
-        .name("place")
-        .or(found.name("top"))
-        .map(|place| format!(" ({})", excerpt(place.as_str())));
-    let report = excerpt(text) + &place.unwrap_or_default();
-    Some(Vec::from_iter(report.split_whitespace()).join(" "))
+    let part = |name| found.name(name).map(|it| it.as_str());
+    let place = part("place").or(part("top"));
+    let report = match part("text") {
+        Some(text) => describe(text, place),
+        None => defects::with_place(part("fixed")?, place),
+    };
+    let cause = part("cause").map(|cause| format!(", caused by {}", describe(cause, None)));
+    Some(report + &cause.unwrap_or_default())
 }
 
 /// The innermost frame that is in a file, and not in a runtime library. A handler that raises a
@@ -442,14 +460,14 @@ mod tests {
         ];
         for (stderr, status, expected) in cases {
             let stderr = format!("starting\n{stderr}");
-            assert_eq!(last_report(&stderr, status, Tracebacks::All).as_deref(), Some(expected));
+            assert_eq!(last_report(&stderr, status, true).as_deref(), Some(expected));
             assert_eq!(
-                last_report(&stderr, Status::Exited(7), Tracebacks::All),
+                last_report(&stderr, Status::Exited(7), true),
                 None,
                 "it did not die of that"
             );
         }
         let handled = "Traceback (most recent call last):\n  File \"/a.py\", line 4, in f\nKeyError: 1\nbye\n";
-        assert_eq!(last_report(handled, Status::Exited(1), Tracebacks::All), None);
+        assert_eq!(last_report(handled, Status::Exited(1), true), None);
     }
 }

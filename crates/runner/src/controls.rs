@@ -155,7 +155,9 @@ impl<'a> Wrappers<'a> {
         }))?;
         let streams = control.streams()?;
         let records = streams.records(host, self.world.name(host));
-        let Some(control) = Causes::follow(records, id, defect.at)? else { return Ok(false) };
+        let Some(control) = Causes::follow(records, &self.world.plan(host), id, defect.at)? else {
+            return Ok(false);
+        };
         // One that has become another program has got past where it failed.
         let fails = control.program == cause.program
             && (matches!(control.status, Status::Exited(1..)) || control.status == cause.status);

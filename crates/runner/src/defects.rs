@@ -4,8 +4,10 @@
 
 use std::sync::LazyLock;
 
-use regex::RegexSet;
+use regex::{Regex, RegexSet};
 use tidelock_trace::summary::Excuse;
+
+use crate::checks::excerpt;
 
 /// The messages of glibc's checks of the heap and the stack. A program's own may look much the same:
 /// `write(): No space left on device`, or `corrupted page`.
@@ -53,6 +55,26 @@ const PASSED_ON: &[&str] = &[
     r"(?i)no space left|input/output error|^panic: (unexpected )?EOF|^TypeError: fetch failed",
 ];
 
+/// What Rust says of another thread's panic, which has had a report of its own.
+const ECHOES: &[&str] =
+    &["value: Any { .. }", ": PoisonError", ": JoinError::Panic", "a scoped thread panicked"];
+
+pub fn is_echo(report: &str) -> bool {
+    ECHOES.iter().any(|it| report.contains(it))
+}
+
+/// A reason as signatures have it, with no number in its `text` that may vary.
+pub fn describe(text: &str, place: Option<&str>) -> String {
+    static VARYING: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
+    with_place(&VARYING.replace_all(text, "N"), place)
+}
+
+pub fn with_place(text: &str, place: Option<&str>) -> String {
+    let place = place.map(|place| format!(" ({})", excerpt(place)));
+    Vec::from_iter((excerpt(text) + &place.unwrap_or_default()).split_whitespace()).join(" ")
+}
+
 /// Whether `reason` takes away the `excuse` for an end. After an error of the disk any deliberate stop
 /// is correct, even by an assertion that the write succeeds, and a child's is no more than a doubt.
 pub fn shows_one(reason: &str, excuse: Option<Excuse>) -> bool {
@@ -64,6 +86,11 @@ pub fn shows_one(reason: &str, excuse: Option<Excuse>) -> bool {
         SETS.each_ref().map(|set| set.is_match(reason));
     let may_stop = matches!(excuse, Some(Excuse::GaveUp | Excuse::Child));
     is_crash || !may_stop && (is_assertion || is_broken && !is_passed_on)
+}
+
+/// One of the defects among these `reports` that the fewest excuses cover.
+pub fn gravest(reports: impl Iterator<Item = String>) -> Option<String> {
+    reports.filter(|it| shows_one(it, None)).max_by_key(|it| shows_one(it, Some(Excuse::GaveUp)))
 }
 
 #[cfg(test)]

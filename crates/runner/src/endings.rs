@@ -185,7 +185,7 @@ fn failed_wrappers<'a>(
 fn undecided(label: &str, program: &str, end: &End, reason: &str) -> Failure {
     let text = format!(
         "{label}: {} after reporting a defect: {reason}; whether that matters{UNDECIDED}. \
-         If it is harmless, add `{program}` to `may_crash`",
+         If it is harmless, add a part of that report to `harmless_reports`, or `{program}` to `may_crash`",
         end.status
     );
     failure_at_end(program, end, text, &format!(": whether {reason} matters{UNDECIDED}"))
@@ -196,9 +196,7 @@ pub fn provisionally_excused(summary: &HostSummary) -> impl Iterator<Item = (u32
     let starts = summary.processes.iter();
     let starts = starts.filter_map(|it| Some((it.leader, it.program.as_str(), it.end.as_ref()?)));
     let descendants = summary.crashes.iter().map(|(id, end)| (*id, summary.program_of(*id), end));
-    starts.chain(descendants).filter(|(.., end)| {
-        end.excuse.is_some_and(Excuse::is_provisional) && end.status != Status::Exited(0)
-    })
+    starts.chain(descendants).filter(|(.., end)| end.excuse.is_some_and(Excuse::is_provisional))
 }
 
 fn defect(label: &str, program: &str, end: &End, cause: &str) -> Failure {

@@ -21,6 +21,7 @@ mod profile;
 mod recipe;
 mod service;
 mod strikes;
+mod suspects;
 mod verdict;
 mod warm_state;
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidelock_protocol::Instant;
+use tidelock_protocol::record::Status;
 use tidelock_protocol::world::{Masking, World};
 use tidelock_trace::{Failure, HostSummary};
 
@@ -15,6 +16,8 @@ use crate::service::{self, Service};
 
 pub struct Masked {
     masking: Masking,
+    /// For each host, what is [in doubt](in_doubt).
+    doubts: Vec<BTreeMap<u32, Instant>>,
     hosts: Vec<HostSummary>,
 }
 
@@ -24,37 +27,62 @@ pub fn run(
     hosts: &[HostSummary],
     simulate: &mut Simulate<'_>,
 ) -> Result<Vec<Masked>> {
-    let is_needed = |masking: &_| hosts.iter().any(|host| !in_doubt(host, *masking).is_empty());
-    let needed = [Masking::Starting, Masking::All].into_iter().filter(is_needed);
-    let run = |masking| {
-        let draft = simulate(&world.with_plans(|_, plan| plan.masking = Some(masking)))?;
-        Ok(Masked { masking, hosts: draft.hosts.clone() })
-    };
-    needed.map(run).collect()
+    let mut runs = Vec::<Masked>::new();
+    for masking in [Masking::Starting, Masking::All, Masking::Kept] {
+        let doubts = hosts
+            .iter()
+            .enumerate()
+            .map(|(index, host)| in_doubt(host, masking, runs.last().map(|it| &it.hosts[index])));
+        let doubts = Vec::from_iter(doubts);
+        if doubts.iter().any(|it| !it.is_empty()) {
+            let draft = simulate(&world.with_plans(|_, plan| plan.masking = Some(masking)))?;
+            runs.push(Masked { masking, doubts, hosts: draft.hosts.clone() });
+        }
+    }
+    Ok(runs)
 }
 
-/// The places of the services about which such a run is asked, each with the time of the read.
-fn in_doubt(host: &HostSummary, masking: Masking) -> BTreeMap<u32, Instant> {
+/// The places of the services about which such a run is asked, each with the time at which the doubt
+/// arose. `masked` is the same host in the latest masked run.
+fn in_doubt(
+    host: &HostSummary,
+    masking: Masking,
+    masked: Option<&HostSummary>,
+) -> BTreeMap<u32, Instant> {
     let is_ready_later = |&(place, at): &(u32, Instant)| {
         host.processes.iter().any(|it| it.planned == place && it.ready_at > Some(at))
     };
+    // A masked run vouches for a keeper only if it has come to the same point in the same way.
+    let has_strayed = |place| masked.is_none_or(|it| course(it, place) != course(host, place));
     match masking {
         Masking::Starting => host.old_signs.clone(),
         Masking::All => host.read_signs.clone().into_iter().filter(is_ready_later).collect(),
+        Masking::Kept => {
+            let starts = host.processes.iter().rev();
+            let starts = starts.filter(|it| it.may_repeat_sign && has_strayed(it.planned));
+            starts.map(|it| (it.planned, it.started)).collect()
+        }
     }
+}
+
+/// For each start of a service, whether its sign came from a keeper, and how it ended.
+fn course(host: &HostSummary, place: u32) -> Vec<(bool, Option<Status>)> {
+    let starts = host.processes.iter().filter(|it| it.planned == place);
+    starts.map(|it| (it.may_repeat_sign, it.end.as_ref().map(|end| end.status))).collect()
 }
 
 /// A service that is ready in time in only one of the two runs is neither passed nor blamed.
 pub fn compare(
     world: World<'_>,
     hosts: &[HostSummary],
-    &Masked { masking, hosts: ref masked }: &Masked,
+    &Masked { masking, ref doubts, hosts: ref masked }: &Masked,
     failures: &mut Vec<Failure>,
 ) {
     let ends = [hosts, masked].map(|hosts| (hosts, RunEnd::of(world, hosts)));
-    let readers = world.hosts().zip(hosts).flat_map(|(host, summary)| {
-        in_doubt(summary, masking).into_iter().map(move |(place, at)| (at, host, place))
-    });
+    let readers = world
+        .hosts()
+        .zip(doubts)
+        .flat_map(|(host, doubts)| doubts.iter().map(move |(&place, &at)| (at, host, place)));
     let differing = readers.filter_map(|(at, host, place)| {
         let planned = world.plan(host).processes.swap_remove(place as usize);
         let [is_in_time, is_so_masked] = ends.each_ref().map(|(hosts, end)| {
@@ -75,6 +103,9 @@ pub fn compare(
     // All that followed may be for want of that service.
     failures.retain(|it| is_in_time || it.at_ns.is_some_and(|failed_at| failed_at < at));
     let why = match is_in_time {
+        true if masking == Masking::Kept => {
+            "only a process that may have kept that line printed it"
+        }
         true => "it isn't ready in time if that line is masked, so it may only have copied it",
         false => "what it then wrote was taken for a copy, though it writes that unprompted too",
     };

@@ -33,7 +33,7 @@ pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
         let is_in_doubt = endings::provisionally_excused(summary).next().is_some();
         if is_in_doubt || !judge(&Causes::default()).is_empty() {
-            let causes = Causes::read(streams.records(host, world.name(host)))?;
+            let causes = Causes::read(streams.records(host, world.name(host)), &plan)?;
             let mut failures = judge(&causes);
             endings::add_doubts(host, &plan, summary, &causes, &mut wrappers, &mut failures)?;
             verdict.failures.extend(failures);

@@ -63,6 +63,8 @@ pub struct Process {
     pub started: Instant,
     /// When it showed the sign of readiness that the scenario gives it.
     pub ready_at: Option<Instant>,
+    /// That sign came from a process that may have kept an old one.
+    pub may_repeat_sign: bool,
     /// How many daemons were left when it ended as expected, and whenever one of them did.
     pub daemons: Vec<(Instant, u32)>,
     /// Those of these numbers that may be too low because of an error of the disk.
@@ -171,6 +173,7 @@ impl HostSummary {
             }
             Action::ReadsOldSign => _ = self.old_signs.entry(planned).or_insert(at),
             Action::SignIsRead => _ = self.read_signs.entry(planned).or_insert(at),
+            Action::MayRepeatSign => latest.into_iter().for_each(|it| it.may_repeat_sign = true),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
             Action::LeavesDaemons(left) => {
                 latest.into_iter().for_each(|it| it.daemons.push((at, left)))
@@ -210,6 +213,7 @@ impl HostSummary {
                     started: at,
                     leader: id,
                     ready_at: None,
+                    may_repeat_sign: false,
                     daemons: Vec::new(),
                     doubtful_daemons: Vec::new(),
                     end: None,

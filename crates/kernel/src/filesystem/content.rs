@@ -90,7 +90,7 @@ impl Dentry {
     /// `may_write_shared` is for a shared mapping that is writable or could be made so.
     pub fn pages(&self, kernel: &mut Kernel, may_write_shared: bool) -> Result<Pages> {
         let file = self.regular().ok_or(Errno::ENODEV)?;
-        super::log_signs::on_mapping(kernel, self)?;
+        logs::on_mapping(kernel, self, may_write_shared)?;
         if may_write_shared {
             file.prepare_change(kernel, WRITE_SEALS)?;
             disk::mapped(kernel, self);

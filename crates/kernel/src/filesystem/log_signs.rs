@@ -6,12 +6,17 @@
 //! those lines are masked as they are read. There a service can get ready only by its own words.
 //!
 //! Whoever has read the line earlier may have kept it in any form, such as a compressed file. So that
-//! calls for a masked run too, in which nobody can read it.
+//! calls for a masked run too, in which nobody can read it. But a program that misses the line may take
+//! another course, so the trace also says which signs came from its [keepers](super::log_keepers).
+
+use core::ops::Range;
 
 use tidelock_protocol::world::Masking;
 use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 
 use super::dentry::Dentry;
+use super::log_copies::Place;
+use super::log_keepers::{self, Keeper};
 use crate::prelude::*;
 
 /// How far a line is followed beyond either end of what is read.
@@ -26,15 +31,14 @@ pub fn on_read(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &mut [u8]
     }
 }
 
-/// The caller is about to map `file`, and can then read all of it with no call. So a masked run masks the
-/// file itself.
-pub fn on_mapping(kernel: &mut Kernel, file: &Dentry) -> Result<(), Errno> {
+/// This `range` of `file` can be read through a mapping. So a masked run masks the file itself.
+pub fn on_exposure(kernel: &mut Kernel, file: &Dentry, range: Range<u64>) -> Result<(), Errno> {
     let Some(regular) = file.regular().filter(|_| !signs_in(kernel, file).is_empty()) else {
         return Ok(());
     };
-    let mut offset = 0;
-    while let Some(data) = regular.data_from(offset) {
-        let mut piece = vec![0; PIECE_BYTES.min(data.end - data.start) as usize];
+    let mut offset = range.start;
+    while let Some(data) = regular.data_from(offset).filter(|it| it.start < range.end) {
+        let mut piece = vec![0; PIECE_BYTES.min(data.end.min(range.end) - data.start) as usize];
         let Ok(length @ 1..) = file.read_at(kernel.platform, data.start, &mut piece) else { break };
         let mut masked = piece[..length].to_vec();
         on_read(kernel, file, data.start, &mut masked);
@@ -43,6 +47,8 @@ pub fn on_mapping(kernel: &mut Kernel, file: &Dentry) -> Result<(), Errno> {
         }
         offset = data.start + length as u64;
     }
+    // Its readers are keepers in a masked run too, though they will find no sign.
+    log_keepers::on_write(kernel, Keeper::Place(Place::File(file.number)));
     Ok(())
 }
 
@@ -78,15 +84,21 @@ fn look_for(
     let last = read.end - 1;
     let end = text[last..].iter().position(is_newline).map_or(length, |at| last + at);
     let start = text[..before].iter().rposition(is_newline).map_or(0, |at| at + 1);
-    let mut signs = text[start..end].split_mut(is_newline).filter(|line| sign.matches(line));
-    match kernel.plan.masking {
-        None if signs.next().is_some() => kernel.on_old_sign(place, is_awaited),
-        Some(masking) if is_awaited || masking == Masking::All => {
-            signs.for_each(|line| mask(line, sign));
+    let signs = text[start..end].split_mut(is_newline).filter(|line| sign.matches(line));
+    let signs = Vec::from_iter(signs);
+    if signs.is_empty() {
+        return;
+    }
+    match (kernel.plan.masking, is_awaited) {
+        (None, _) => kernel.on_old_sign(place, is_awaited),
+        (Some(Masking::All), _) | (Some(Masking::Starting), true) => {
+            signs.into_iter().for_each(|line| mask(line, sign));
             bytes.copy_from_slice(&text[read]);
         }
         _ => {}
     }
+    let reader = Keeper::Process(kernel.pid());
+    kernel.filesystem.logs.keepers().add(reader, place);
 }
 
 /// One byte is enough as a rule, and the line's reader can then still parse it.
@@ -99,4 +111,7 @@ fn mask(line: &mut [u8], sign: &LineWatch) {
         line[at] = byte;
     }
     line.fill(MASK);
+    if sign.matches(line) {
+        line.fill(b'\n');
+    }
 }

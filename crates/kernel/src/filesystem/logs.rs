@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::dentry::Dentry;
 use super::inode::Body;
 use super::log_copies::{Copies, Place, Sign};
+use super::log_keepers::{self, Keeper, Keepers};
 use super::log_signs;
 use super::persistence::descendants;
 use super::walk::Walk;
@@ -39,6 +40,7 @@ pub struct Logs {
     /// The places of the plan's patterns that some file has matched.
     matched: BTreeSet<usize>,
     copies: Copies,
+    keepers: Keepers,
 }
 
 /// What follows a log's last newline.
@@ -69,6 +71,11 @@ struct Unfinished {
 impl Logs {
     fn has(&self, file: &Dentry) -> bool {
         self.files.contains(&file.number)
+    }
+
+    #[inline]
+    pub(super) fn keepers(&mut self) -> &mut Keepers {
+        &mut self.keepers
     }
 
     pub(super) fn is_past_of(&self, service: u32, file: &Dentry) -> bool {
@@ -231,9 +238,27 @@ fn adopt(kernel: &mut Kernel, path: &[u8], file: &Dentry) {
         offset = data.start + length as u64;
         // Room that was only set aside is no output.
         if piece.iter().any(|&byte| byte != 0) {
+            log_keepers::on_read(kernel, Place::File(file.number));
             add_new_parts(kernel, file, data.start, &piece[..length]);
         }
     }
+}
+
+/// The caller is about to map `file`, and can then read all of it with no call, and perhaps write it.
+pub fn on_mapping(kernel: &mut Kernel, file: &Dentry, may_write: bool) -> Result<(), Errno> {
+    if kernel.plan.logs.is_empty() {
+        return Ok(());
+    }
+    let (process, place) = (Keeper::Process(kernel.pid()), Keeper::Place(Place::File(file.number)));
+    let logs = &mut kernel.filesystem.logs;
+    logs.keepers.pass_on(place, process);
+    if may_write || logs.has(file) {
+        logs.keepers.link(place, process);
+    }
+    if may_write {
+        logs.keepers.link(process, place);
+    }
+    log_signs::on_exposure(kernel, file, 0..u64::MAX)
 }
 
 /// Stores into a mapping make no call, so no check would see them.
@@ -253,6 +278,7 @@ pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, byte
         return;
     }
     log_signs::on_read(kernel, file, offset, bytes);
+    log_keepers::on_read(kernel, Place::File(file.number));
     let process = kernel.pid();
     let source = (Place::File(file.number), kernel.filesystem.logs.has(file));
     kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, offset == start);
@@ -273,6 +299,8 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
     if bytes.is_empty() {
         return;
     }
+    let place = Keeper::Place(Place::File(file.number));
+    log_keepers::on_write(kernel, place);
     let (process, sign) = (kernel.pid(), sign_in(kernel, Some(file), bytes));
     if kernel.filesystem.logs.has(file) {
         resume_line(kernel, file, offset);
@@ -291,6 +319,9 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
         end_lines(kernel, |number, _| number == file.number);
     }
     add_new_parts(kernel, file, offset, bytes);
+    if kernel.filesystem.logs.keepers.linked_to(place).next().is_some() {
+        log_signs::on_exposure(kernel, file, offset..offset + bytes.len() as u64).ok();
+    }
 }
 
 /// A log that has been cut short, or is overwritten, may go on at `offset` in the middle of an old line.
@@ -315,12 +346,14 @@ fn resume_line(kernel: &mut Kernel, file: &Dentry, offset: u64) {
 }
 
 pub fn on_pipe_read(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
+    log_keepers::on_read(kernel, Place::Pipe(pipe));
     let (process, source) = (kernel.pid(), (Place::Pipe(pipe), false));
     kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, true);
 }
 
 pub fn on_pipe_write(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
     if !bytes.is_empty() {
+        log_keepers::on_write(kernel, Keeper::Place(Place::Pipe(pipe)));
         let (process, sign) = (kernel.pid(), sign_in(kernel, None, bytes));
         kernel.filesystem.logs.copies.note_write(process, Place::Pipe(pipe), offset, bytes, sign);
     }
@@ -455,7 +488,9 @@ fn record(
 /// The caller is ending. If it fails, its half of a line must not spoil the first line of its next start.
 pub fn on_exit(kernel: &mut Kernel, status: Status) {
     let process = kernel.pid();
-    kernel.filesystem.logs.copies.forget_reader(process);
+    let logs = &mut kernel.filesystem.logs;
+    logs.copies.forget_reader(process);
+    logs.keepers.forget(process);
     if status != Status::Exited(0) {
         end_lines(kernel, |_, line| line.process == process.0);
     }
@@ -463,7 +498,9 @@ pub fn on_exit(kernel: &mut Kernel, status: Status) {
 
 /// No process will add to the unfinished lines: the power has failed, or the run is over.
 pub fn flush(kernel: &mut Kernel) {
-    kernel.filesystem.logs.copies.forget_readers();
+    let logs = &mut kernel.filesystem.logs;
+    logs.copies.forget_readers();
+    logs.keepers.forget_processes();
     end_lines(kernel, |_, _| true);
 }
 

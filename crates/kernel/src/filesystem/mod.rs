@@ -24,6 +24,7 @@ pub mod leases;
 mod linker;
 pub mod locks;
 mod log_copies;
+pub mod log_keepers;
 mod log_signs;
 pub mod logs;
 mod lower;

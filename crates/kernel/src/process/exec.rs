@@ -5,6 +5,7 @@ use tidelock_protocol::record::Event;
 
 use super::{context, exit};
 use crate::filesystem::Access;
+use crate::filesystem::log_keepers;
 use crate::memory::{self, Program};
 use crate::prelude::*;
 use crate::signal::{self, SigAltStack, Signal, timer};
@@ -28,14 +29,19 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
+    let bytes = &core::mem::take(&mut kernel.process().last_words);
+    if !bytes.is_empty() {
+        kernel.record_event(Event::LastWords { process: pid.0, bytes });
+    }
     let process = kernel.process();
-    (process.last_words, process.handled_traceback) = (Vec::new(), None);
+    process.traceback = None;
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);
     (process.has_execed, process.barriers) = (true, 0);
-    (process.command, process.last_child) =
-        (Some(super::site::hash_command(&program.arguments)), None);
+    let command = super::site::hash_command(&program.arguments);
+    (process.command, process.last_child) = (Some(command), None);
+    log_keepers::on_exec(kernel, command);
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 

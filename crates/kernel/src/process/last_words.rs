@@ -1,12 +1,13 @@
 //! What a process tells its standard error, as far as the verdict needs it and the trace lacks it.
 //!
 //! Python prints the same traceback whether or not the exception was handled. Only the stack shows
-//! which it is: the interpreter reports an uncaught one after the program's code has returned.
+//! which it is: the interpreter reports an uncaught one after the program's code has returned. A write that
+//! only empties a buffer shows neither where nor when its traceback was printed.
 
 use super::backtrace;
 use crate::file::Output;
 use crate::prelude::*;
-use crate::task::HandledTraceback;
+use crate::task::Traceback;
 use crate::user::IoVec;
 
 /// At least this much is kept of a standard error that leads elsewhere.
@@ -14,6 +15,12 @@ const LAST_WORDS_BYTES: usize = 32 << 10;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// CPython's function that runs a whole module.
 const RUNS_MODULE: &str = "PyEval_EvalCode";
+/// The one that runs any Python code, such as a `sys.excepthook`.
+const RUNS_CODE: &str = "_PyEval_EvalFrameDefault";
+/// The one that runs exit handlers, and empties the buffers.
+const FINALIZES: &str = "Py_FinalizeEx";
+/// The one that reports an uncaught exception, in Python 3.8 and later.
+const DISPLAYS: &str = "_PyErr_Display";
 
 /// The caller is about to write `text` to its standard error. If that is closed, or leads to `/dev/null`
 /// or to a disk that is failing, the verdict must still learn of a defect that it reports.
@@ -34,18 +41,28 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
 }
 
 fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
-    if bytes.split(|&byte| byte == b'\n').any(|line| line.ends_with(TRACEBACK)) {
-        let traceback = HandledTraceback { writer: kernel.tid(), has_waited: false };
-        let is_handled = backtrace::is_within(kernel, RUNS_MODULE);
-        kernel.process().handled_traceback = is_handled.then_some(traceback);
-    }
+    let lines = || bytes.rsplit(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+    let Some(later_lines) = lines().position(|line| line.ends_with(TRACEBACK)) else { return };
+    let is_last = lines().take(later_lines).filter(|line| line[0] != b' ').count() <= 1;
+    let is_main = kernel.tid().0 == kernel.pid().0;
+    let mut is_within = |function| backtrace::is_within(kernel, function);
+    let traceback = if !is_main {
+        None
+    } else if is_within(RUNS_MODULE) {
+        is_last.then_some(Traceback::Handled)
+    } else {
+        let is_fresh = later_lines == 0
+            || is_within(DISPLAYS)
+            || is_last && is_within(RUNS_CODE) && !is_within(FINALIZES);
+        is_fresh.then_some(Traceback::Uncaught)
+    };
+    kernel.process().traceback = traceback;
 }
 
 /// A call that has blocked is returning.
 pub fn note_wait(kernel: &mut Kernel) {
-    let tid = kernel.tid();
-    let process = kernel.tasks.process_mut(kernel.pid());
-    if let Some(traceback) = process.and_then(|it| it.handled_traceback.as_mut()) {
-        traceback.has_waited |= traceback.writer == tid;
+    let (pid, tid) = (kernel.pid(), kernel.tid());
+    if let Some(process) = kernel.tasks.process_mut(pid).filter(|_| tid.0 == pid.0) {
+        process.traceback.take_if(|it| *it == Traceback::Handled);
     }
 }

@@ -81,15 +81,17 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 
 fn record_last_words(kernel: &mut Kernel, pid: Pid, status: Status) {
     let process = kernel.process_of(pid);
-    let (bytes, traceback) = (&core::mem::take(&mut process.last_words), process.handled_traceback);
-    if !status.is_crash() && !matches!(status, Status::Exited(1..)) {
+    let (bytes, traceback) = (&core::mem::take(&mut process.last_words), process.traceback);
+    let place = kernel.supervisor.place_of(pid);
+    let has_policy = place.is_some_and(|it| view(kernel, it).1.lifecycle.restart.is_some());
+    if !has_policy && !status.is_crash() && !matches!(status, Status::Exited(1..)) {
         return;
     }
     if !bytes.is_empty() {
         kernel.record_event(Event::LastWords { process: pid.0, bytes });
     }
-    if traceback.is_some_and(|it| it.has_waited) {
-        kernel.record_event(Event::OutlivedTraceback { process: pid.0 });
+    if traceback.is_some() {
+        kernel.record_event(Event::EndsInTraceback { process: pid.0 });
     }
 }
 

@@ -44,7 +44,7 @@ pub fn on_rejoined_line(kernel: &mut Kernel, line: &[u8], cut_bytes: usize) {
 fn act_on(kernel: &mut Kernel, meaning: Meaning) {
     match meaning {
         Meaning::Ready(place) if place == kernel.process().origin => {
-            readiness::become_ready(kernel, place);
+            readiness::on_line(kernel, place);
         }
         Meaning::Ready(_) => {}
         Meaning::Failure => barrier::report_failure(kernel),

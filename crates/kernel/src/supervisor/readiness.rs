@@ -1,10 +1,12 @@
 //! When a service is ready, and who waits for that.
 
 use tidelock_protocol::record::{Action, Status};
+use tidelock_protocol::world::Masking;
 use tidelock_protocol::world::lifecycle::{LineWatch, Meaning, Port, Probe, Readiness};
 
 use super::service::{self, Phase, view};
 use super::{barrier, state};
+use crate::filesystem::log_keepers;
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
@@ -102,6 +104,17 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));
     }
     wake_waiters(kernel, place);
+}
+
+/// The caller has printed the sign of its service.
+pub fn on_line(kernel: &mut Kernel, place: u32) {
+    if !progress(kernel, place).is_ready && log_keepers::is_keeper(kernel, place) {
+        if kernel.plan.masking == Some(Masking::Kept) {
+            return;
+        }
+        service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
+    }
+    become_ready(kernel, place);
 }
 
 pub fn awaited_line(kernel: &Kernel) -> Option<&LineWatch> {

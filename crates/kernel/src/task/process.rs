@@ -71,7 +71,7 @@ pub struct Process {
     pub last_child: Option<(Instant, u64)>,
     /// The end of what its program has written to a standard error that is not recorded.
     pub last_words: Vec<u8>,
-    pub handled_traceback: Option<HandledTraceback>,
+    pub traceback: Option<Traceback>,
     pub is_subreaper: bool,
     pub is_dumpable: bool,
     pub are_huge_pages_off: bool,
@@ -80,12 +80,12 @@ pub struct Process {
     pub barriers: u32,
 }
 
-/// The last traceback on a Python program's standard error, if it is of a handled exception.
-#[derive(Clone, Copy)]
-pub struct HandledTraceback {
-    pub writer: Tid,
-    /// Whether the writer has blocked since.
-    pub has_waited: bool,
+/// The last traceback on a Python program's standard error, if an exit now would surely be for that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Traceback {
+    Uncaught,
+    /// The main thread has handled the exception, and has not blocked since.
+    Handled,
 }
 
 /// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM
@@ -159,7 +159,7 @@ impl Process {
                 login_uid: u32::MAX,
             },
             has_execed: false,
-            handled_traceback: None,
+            traceback: None,
             command: None,
             last_child: None,
             last_words: Vec::new(),

@@ -257,16 +257,15 @@ pub enum Event<'a> {
         source: HostId,
         sequence: u64,
     },
-    /// A process is about to fail, and this is the end of what it has written to a standard error that
+    /// A process is about to fail, to be restarted or to exec, and this is the end of what it has written to a standard error that
     /// the trace doesn't have.
     LastWords {
         process: u32,
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
     },
-    /// A Python program is about to fail. It has handled the exception of its last traceback, and
-    /// has gone on to wait for something.
-    OutlivedTraceback {
+    /// A Python program is about to fail, and its last traceback is surely why.
+    EndsInTraceback {
         process: u32,
     },
     /// The host's pollers have napped for some time, though they may be working. This is the latest.

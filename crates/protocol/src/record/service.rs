@@ -27,6 +27,8 @@ pub enum Action {
     ReadsOldSign,
     /// For the first time, such a line is read while it is ready, or by another service.
     SignIsRead,
+    /// The sign that is recorded next comes from a process that may have kept such a line.
+    MayRepeatSign,
     /// The process that the scenario started ends as expected, or a daemon ends, and so many run on.
     LeavesDaemons(u32),
     /// So many run on, and there might be more but for an error from a fault of the disk.
@@ -105,6 +107,7 @@ impl fmt::Display for Action {
             Self::ShowsSign => "shows its sign of readiness",
             Self::ReadsOldSign => "reads an old sign of readiness",
             Self::SignIsRead => "has its sign of readiness read from a log",
+            Self::MayRepeatSign => "may only be repeating an old sign of readiness",
             Self::TakesOver => "hands over to this successor",
             Self::EndedByFault => "ends because of a fault",
             Self::GaveUp => "gives up after an error of the disk",

@@ -51,6 +51,8 @@ pub struct HostPlan {
     pub network: NetworkPlan,
     /// The file names of programs that may die of a fault signal or abort. `*` stands for all.
     pub may_crash: Vec<String>,
+    /// A report that has one of these texts shows no defect.
+    pub harmless_reports: Vec<String>,
     /// The first process id of the first boot.
     pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.
@@ -82,6 +84,8 @@ pub enum Masking {
     Starting,
     /// From everybody, so that no copy in any form can have them.
     All,
+    /// From nobody. But whoever may have kept one can't make the service ready.
+    Kept,
 }
 
 /// Something that is laid over the host's root before anything runs.

@@ -329,6 +329,8 @@ with_settings! {
         absent: Vec<Feature>,
         /// Programs, by file name, that may die of a fault signal or abort. `*` stands for all.
         may_crash: Vec<String>,
+        /// Texts. An exception or a panic whose report has one of them is no defect.
+        harmless_reports: Vec<String>,
         /// The first process id. A value, or a range to draw from.
         first_pid: Located<Drawn<Count>>,
     }

@@ -122,8 +122,8 @@ impl Line<'_> {
                 let quoted = bytes[bytes.len().saturating_sub(QUOTED_BYTES)..].escape_ascii();
                 write!(f, "[{process}] --- its redirected stderr ends in \"{quoted}\" ---")
             }
-            Event::OutlivedTraceback { process } => {
-                write!(f, "[{process}] --- its last traceback was of a handled exception ---")
+            Event::EndsInTraceback { process } => {
+                write!(f, "[{process}] --- its last traceback is why it ends ---")
             }
             Event::Napping { process, thread } => {
                 write!(f, "{} --- naps between its polls ---", ProcessAndThread(process, thread))

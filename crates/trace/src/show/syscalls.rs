@@ -135,7 +135,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
             | Event::LastWords { .. }
-            | Event::OutlivedTraceback { .. }
+            | Event::EndsInTraceback { .. }
             | Event::LogUnopened { .. }
             | Event::Jobs { .. }
             | Event::ExitSite { .. }

@@ -1,0 +1,121 @@
+//! Who may have kept an [old sign of readiness](super::log_signs), in whatever form.
+//!
+//! Whatever a process writes or starts after it has read one may hold it, and so may whoever reads that.
+//! A sign from anybody else is surely news. The verdict hears of one that isn't.
+
+use super::log_copies::Place;
+use crate::prelude::*;
+
+const MAX_COMMANDS: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Keeper {
+    /// Whatever is behind any socket. It sorts first.
+    Peers,
+    Process(Pid),
+    Place(Place),
+}
+
+#[derive(Default)]
+pub struct Keepers {
+    /// Each with a service whose sign it may have.
+    all: BTreeSet<(Keeper, u32)>,
+    /// Whatever the first of a pair gets, the second gets too, through a mapping and with no call.
+    links: BTreeSet<(Keeper, Keeper)>,
+    /// The hashes of the commands that were run by processes which kept nothing.
+    clean_commands: BTreeSet<u64>,
+}
+
+impl Keepers {
+    pub fn add(&mut self, keeper: Keeper, service: u32) {
+        let mut found = vec![keeper];
+        while let Some(keeper) = found.pop() {
+            if self.all.insert((keeper, service)) {
+                found.extend(self.linked_to(keeper));
+            }
+        }
+    }
+
+    pub fn link(&mut self, from: Keeper, to: Keeper) {
+        self.links.insert((from, to));
+        self.pass_on(from, to);
+    }
+
+    pub fn linked_to(&self, from: Keeper) -> impl Iterator<Item = Keeper> {
+        self.links.range((from, Keeper::Peers)..).take_while(move |it| it.0 == from).map(|it| it.1)
+    }
+
+    pub fn has(&self, keeper: Keeper, service: u32) -> bool {
+        self.all.contains(&(keeper, service))
+    }
+
+    fn services_of(&self, keeper: Keeper) -> Vec<u32> {
+        self.all.range((keeper, 0)..=(keeper, u32::MAX)).map(|it| it.1).collect()
+    }
+
+    #[inline]
+    pub fn pass_on(&mut self, from: Keeper, to: Keeper) {
+        if !self.all.is_empty() {
+            self.services_of(from).into_iter().for_each(|service| self.add(to, service));
+        }
+    }
+
+    /// A new program knows only its arguments, which hold nothing if they were the same without a sign.
+    pub fn note_exec(&mut self, process: Pid, command: u64) {
+        if self.clean_commands.contains(&command) {
+            self.forget(process);
+        } else if self.services_of(Keeper::Process(process)).is_empty()
+            && self.clean_commands.len() < MAX_COMMANDS
+        {
+            self.clean_commands.insert(command);
+        }
+    }
+
+    pub fn forget(&mut self, process: Pid) {
+        let keeper = Keeper::Process(process);
+        self.services_of(keeper).into_iter().for_each(|it| _ = self.all.remove(&(keeper, it)));
+        self.links.retain(|&(from, to)| from != keeper && to != keeper);
+    }
+
+    /// No process is left, and so no pipe either.
+    pub fn forget_processes(&mut self) {
+        self.all.retain(|it| matches!(it.0, Keeper::Place(Place::File(_)) | Keeper::Peers));
+        self.links.clear();
+    }
+}
+
+/// The caller has got something from `source`.
+pub fn on_read(kernel: &mut Kernel, source: Place) {
+    let reader = Keeper::Process(kernel.pid());
+    kernel.filesystem.logs.keepers().pass_on(Keeper::Place(source), reader);
+}
+
+/// The caller has given something to `receiver`.
+#[inline]
+pub fn on_write(kernel: &mut Kernel, receiver: Keeper) {
+    let writer = Keeper::Process(kernel.pid());
+    kernel.filesystem.logs.keepers().pass_on(writer, receiver);
+}
+
+/// The caller has got something from a socket. Only a service that awaits its sign is followed, or else
+/// one message would make keepers of all.
+#[inline]
+pub fn on_receive(kernel: &mut Kernel) {
+    if !kernel.filesystem.logs.keepers().all.is_empty() && kernel.awaited_line().is_some() {
+        let reader = Keeper::Process(kernel.pid());
+        kernel.filesystem.logs.keepers().pass_on(Keeper::Peers, reader);
+    }
+}
+
+pub fn on_exec(kernel: &mut Kernel, command: u64) {
+    if !kernel.plan.logs.is_empty() {
+        let process = kernel.pid();
+        kernel.filesystem.logs.keepers().note_exec(process, command);
+    }
+}
+
+/// Whether the caller may have an old sign of `service`.
+pub fn is_keeper(kernel: &mut Kernel, service: u32) -> bool {
+    let process = Keeper::Process(kernel.pid());
+    kernel.filesystem.logs.keepers().has(process, service)
+}

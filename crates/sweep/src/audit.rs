@@ -2,13 +2,14 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::Listing;
+use tidelock_trace::Error::OtherBuild;
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt::{Part, RunCopy};
 use crate::error::cannot;
 use crate::layers::Layers;
 use crate::remote_audit::{Vouchers, ask_workers};
-use crate::{CheckLevel, Error, History, Queue, Result, State, Sweep, blocking, contents, traces};
+use crate::{CheckLevel, History, Queue, Result, State, Sweep, blocking, contents, traces};
 
 /// Each takes as much temporary space as the run has.
 const PARALLEL_RUNS: usize = 4;
@@ -22,6 +23,8 @@ pub struct Audit {
     pub runs_by_workers: usize,
     /// Empty if all is well.
     pub problems: Vec<String>,
+    /// Another build has made traces that this one can't read, so only their files were checked.
+    pub other_build: Option<String>,
     /// What the guests of the runs saw, for one seed.
     pub(crate) seen: Vec<Listing>,
 }
@@ -50,7 +53,7 @@ impl Sweep {
         let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
         let mut seeds = seeds.buffered(PARALLEL_RUNS);
         for (done, seed) in (1..).zip(survey.keys()) {
-            let Audit { runs, packets, problems, seen, .. } =
+            let Audit { runs, packets, problems, other_build, seen, .. } =
                 seeds.try_next().await?.unwrap_or_default();
             if let Some(layers) = &mut layers {
                 let problem = audit.unless_damaged(layers.disagreement(&seen).await)?.flatten();
@@ -59,6 +62,7 @@ impl Sweep {
             audit.runs += runs;
             audit.packets += packets;
             audit.problems.extend(problems);
+            audit.other_build = audit.other_build.or(other_build);
             progress(done, survey.len());
         }
         Ok(audit)
@@ -84,36 +88,32 @@ impl Sweep {
             audit.problems.push("it is not deterministic: its runs differ".into());
         }
         for (copy, result) in history.copies() {
-            if let Some((found, seen)) =
-                audit.unless_damaged(self.verify_copy(copy, &result.parts).await)?
-            {
-                audit.runs += 1;
-                audit.seen.push(seen);
-                audit.packets += found.packets;
-                audit.problems.extend(found.problems.iter().map(ToString::to_string));
-            }
+            let checked = self.verify_copy(copy, &result.parts, &mut audit).await;
+            audit.unless_damaged(checked)?;
         }
         audit.problems.iter_mut().for_each(|it| *it = format!("seed {}: {it}", history.name));
         Ok(audit)
     }
 
-    async fn verify_copy(
-        &self,
-        copy: RunCopy,
-        parts: &[Part],
-    ) -> Result<(tidelock_trace::Verification, Listing)> {
+    async fn verify_copy(&self, copy: RunCopy, parts: &[Part], audit: &mut Audit) -> Result<()> {
         let folder = temporary_folder(&std::env::temp_dir(), ".tidelock-");
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
         let manifest = traces::download(&self.store, copy, parts, folder.path()).await?;
-        let is_ours = self.definition.require_this_version().is_ok();
-        let found = match blocking(move || tidelock_trace::verify(folder.path())).await {
-            // In a sweep of this build, no run has that excuse.
-            Err(tidelock_trace::Error::OtherBuild(_)) if is_ours => {
-                return Err(Error::Damaged("its manifest".into()));
+        match blocking(move || tidelock_trace::verify(folder.path())).await {
+            Ok(found) => {
+                audit.runs += 1;
+                audit.packets += found.packets;
+                audit.problems.extend(found.problems.iter().map(ToString::to_string));
             }
-            found => found?,
-        };
-        Ok((found, traces::inputs_of(&manifest)?))
+            // In a sweep of this build, no run has that excuse.
+            Err(OtherBuild(_)) if self.definition.require_this_version().is_ok() => {
+                audit.problems.push("its trace is another build's".into());
+            }
+            Err(OtherBuild(build)) => audit.other_build = Some(build),
+            Err(error) => return Err(error.into()),
+        }
+        audit.seen.push(traces::inputs_of(&manifest)?);
+        Ok(())
     }
 }
 

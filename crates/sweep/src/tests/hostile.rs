@@ -8,11 +8,11 @@ use tidelock_inputs::Hash;
 use tidelock_trace::{Digest, FileHasher, Manifest, Stored};
 use tidelock_untrusted::budget;
 
-use super::{Fake, Fixture, POLICY, steady};
-use crate::History;
+use super::{Ending, Fake, Fixture, JobSlot, POLICY, RunSpec, Simulator, steady, write_run};
 use crate::archive::{pack, unpack};
 use crate::attempt::{Part, RunCopy};
 use crate::traces::{download, upload};
+use crate::{Definition, History, Sweep};
 
 #[tokio::test]
 async fn a_pack_can_not_write_outside_its_folder() {
@@ -158,4 +158,36 @@ async fn zeros_are_unpacked_only_in_proportion_and_holes_not_at_all() {
     let (copy, mut end) = (std::fs::File::open(out.path().join("hosts/db")).unwrap(), [9; 6]);
     copy.read_exact_at(&mut end, file.metadata().unwrap().len() - 6).unwrap();
     assert_eq!(end, [0, 2, 2, 2, 2, 2]);
+}
+
+/// Writes runs whose records have a layout that is unknown here.
+struct OtherBuild;
+
+#[async_trait::async_trait]
+impl Simulator for OtherBuild {
+    async fn run(&self, spec: &RunSpec, _place: &JobSlot) -> Ending {
+        let ending = write_run(spec, format!("host{}", spec.run.seed));
+        let manifest = Manifest { protocol: "other".into(), ..Manifest::read(&spec.out).unwrap() };
+        std::fs::write(spec.out.join("manifest.json"), manifest.to_bytes()).unwrap();
+        ending
+    }
+}
+
+#[tokio::test]
+async fn another_builds_traces_hide_no_damage_in_its_store() {
+    let fixture = Fixture::current().await;
+    fixture.complete("1", POLICY, OtherBuild).await;
+    fixture.complete("2", POLICY, OtherBuild).await;
+    assert_eq!(fixture.sweep.audit(None, &|_, _| {}).await.unwrap().problems.len(), 2);
+
+    let definition = Definition { version: "0.0.1+other".into(), ..Definition::default() };
+    let sweep = Sweep { definition: definition.into(), ..fixture.sweep.clone() };
+    let intact = sweep.audit(None, &|_, _| {}).await.unwrap();
+    assert!(intact.problems.is_empty() && intact.other_build.is_some());
+    for object in sweep.store.list("seeds").await.unwrap() {
+        let bytes = sweep.store.get(&object.key).await.unwrap();
+        sweep.store.put(&object.key, bytes[1..].to_vec().into()).await.unwrap();
+        assert!(!sweep.audit(None, &|_, _| {}).await.unwrap().problems.is_empty());
+        sweep.store.put(&object.key, bytes.into()).await.unwrap();
+    }
 }

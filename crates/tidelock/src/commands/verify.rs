@@ -54,12 +54,15 @@ fn verify_store(location: &str, address: Option<QueueAddress>) -> Result<Exit> {
         Ok(sweep.audit(Some(&*address.open_queue(&sweep).await?), &progress).await?)
     });
     bar.finish_and_clear();
-    let Audit { inputs, runs, runs_by_workers, packets, problems, .. } = audit?;
+    let Audit { inputs, runs, runs_by_workers, packets, problems, other_build, .. } = audit?;
     if address.is_some() {
         output::note(format_args!("workers checked {runs_by_workers} runs"));
     }
     if !problems.is_empty() {
         return report_problems(location, &problems);
+    }
+    if let Some(build) = other_build {
+        return Err(tidelock_trace::Error::OtherBuild(build).into());
     }
     let text = format!(
         "verified: {runs} runs and {inputs} inputs match their checksums\n\

@@ -24,6 +24,7 @@ mod hooks;
 mod id;
 mod id_map;
 mod ipc;
+mod lent_page;
 mod memory;
 mod memory_file;
 mod network;

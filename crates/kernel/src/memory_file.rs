@@ -1,26 +1,21 @@
 //! The bytes of written files and of shared memory. Each gets an extent of the host's sparse
 //! memory file, so that any process of the host can map it.
 
-use alloc::rc::{Rc, Weak};
-use alloc::vec::Vec;
+use alloc::rc::Rc;
 use core::cell::{Cell, RefCell};
 use core::ops::Range;
 
-use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::Content;
 
+use crate::lent_page::{LentPage, Loans};
+use crate::page::page_down;
 use crate::platform::{Backing, Platform};
-
-/// Where some bytes of one page lie, and a pipe's copy of them.
-pub type Loan = (u64, Weak<RefCell<Vec<u8>>>);
 
 pub struct MemoryFile {
     platform: &'static dyn Platform,
     /// How many extents have been taken from the start of the memory file, and from its end.
     extents: u64,
     hidden_extents: u64,
-    /// The extents that have loans.
-    lenders: Vec<Weak<Extent>>,
 }
 
 /// Zeros until written. Files and mappings share it, and the last of them frees its memory.
@@ -30,7 +25,7 @@ pub struct Extent {
     bytes: u64,
     /// Whether a private mapping may be running a copy of this file's code, which no write reaches.
     pub is_code_copied: Cell<bool>,
-    loans: RefCell<Vec<Loan>>,
+    pub loans: RefCell<Loans>,
 }
 
 impl MemoryFile {
@@ -38,7 +33,7 @@ impl MemoryFile {
     const EXTENTS: u64 = 1 << 26;
 
     pub fn new(platform: &'static dyn Platform) -> Self {
-        Self { platform, extents: 0, hidden_extents: 0, lenders: Vec::new() }
+        Self { platform, extents: 0, hidden_extents: 0 }
     }
 
     pub fn allocate(&mut self) -> Rc<Extent> {
@@ -65,27 +60,6 @@ impl MemoryFile {
         let (start, bytes) = (first * Extent::BYTES, count * Extent::BYTES);
         let (is_code_copied, loans) = Default::default();
         Rc::new(Extent { platform: self.platform, start, bytes, is_code_copied, loans })
-    }
-
-    /// The loan lasts until its page is erased.
-    pub fn lend(&mut self, extent: &Rc<Extent>, loan: Loan) {
-        if extent.loans.borrow().is_empty() {
-            self.lenders.push(Rc::downgrade(extent));
-        }
-        extent.loans.borrow_mut().push(loan);
-    }
-
-    pub fn renew_loans(&mut self) {
-        self.lenders.retain(|lender| {
-            let Some(extent) = lender.upgrade() else { return false };
-            let loans = &mut *extent.loans.borrow_mut();
-            loans.retain(|(offset, lent)| {
-                lent.upgrade()
-                    .inspect(|lent| extent.read(*offset, &mut lent.borrow_mut()))
-                    .is_some()
-            });
-            !loans.is_empty()
-        });
     }
 }
 
@@ -116,9 +90,14 @@ impl Extent {
         self.platform.skip_memory_file_hole(self.start + offset) - self.start
     }
 
+    /// The loan lasts until its whole page is erased.
+    pub fn lend(&self, offset: u64, page: &Rc<LentPage>) {
+        page.follow(self.platform, self.start + offset);
+        self.loans.borrow_mut().add(offset, page);
+    }
+
     pub fn erase(&self, bytes: Range<u64>) {
-        let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
-        self.loans.borrow_mut().retain(|(offset, _)| !pages.contains(offset));
+        self.loans.borrow_mut().end(bytes.start..page_down(bytes.end));
         self.platform.erase_memory_file(self.start + bytes.start..self.start + bytes.end);
     }
 

@@ -193,12 +193,11 @@ impl Epoll {
             return Ok(0);
         }
         let mut state = self.state.borrow_mut();
-        if let Err(error) = kernel.user.write_bytes(into.address(), events.as_bytes()) {
-            ids.into_iter().rev().for_each(|id| state.queue.push_front(id));
-            return Err(error.into());
-        }
-        ids.into_iter().for_each(|id| state.after_report(id));
-        Ok(events.len())
+        let bytes = kernel.user.write_until_fault(into.address(), events.as_bytes());
+        let (told, untold) = ids.split_at(bytes / size_of::<EpollEvent>());
+        untold.iter().rev().for_each(|&id| state.queue.push_front(id));
+        told.iter().for_each(|&id| state.after_report(id));
+        if told.is_empty() { Err(Errno::EFAULT.into()) } else { Ok(told.len()) }
     }
 
     /// Drops from the head of the queue what is no longer ready.

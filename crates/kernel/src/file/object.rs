@@ -4,7 +4,8 @@
 use core::any::Any;
 use tidelock_protocol::prefetch::PrefetchBudget;
 
-use super::{ChangedAttributes, LentBytes, OpenFile, OpenFiles};
+use super::{ChangedAttributes, OpenFile, OpenFiles};
+use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
 use crate::prelude::*;
 
@@ -74,8 +75,10 @@ pub trait Object: Any {
         true
     }
 
-    /// `bytes` have just been read at `offset` for a pipe, and are to follow the file from now on.
-    fn lend(&self, _: &OpenFile, _offset: u64, _bytes: &LentBytes) {}
+    /// The page of `bytes`, which have just been read at `offset` for `splice`, if it has one to lend.
+    fn lend(&self, _: &OpenFile, _offset: u64, _bytes: &[u8]) -> Option<Rc<LentPage>> {
+        None
+    }
 
     /// Whether `lseek`, `pread` and `pwrite` apply.
     fn is_seekable(&self) -> bool {

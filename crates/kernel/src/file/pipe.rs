@@ -6,8 +6,10 @@ use core::ops::Range;
 
 use linux_raw_sys::general::{CAP_SYS_RESOURCE, O_DIRECT, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
+use tidelock_net::LentParts;
 
-use super::{ChangedAttributes, LentBytes, Object, OpenFiles, Transfer};
+use super::{ChangedAttributes, Object, OpenFiles, Transfer};
+use crate::lent_page::LentPage;
 use crate::prelude::*;
 use crate::signal::{self, Signal};
 use crate::user::UserMemory;
@@ -48,7 +50,8 @@ struct End {
 
 #[derive(Clone)]
 pub(super) struct Page {
-    bytes: PageBytes,
+    bytes: Vec<u8>,
+    lent: LentParts,
     /// The part of `bytes` that is still to be read.
     unread: Range<usize>,
     /// Written with `O_DIRECT`: one read takes it whole, or loses the rest.
@@ -57,25 +60,17 @@ pub(super) struct Page {
     can_merge: bool,
 }
 
-#[derive(Clone)]
-enum PageBytes {
-    Own(Vec<u8>),
-    Lent(LentBytes),
-}
-
 impl Page {
-    pub fn lent(bytes: LentBytes) -> Self {
-        let unread = 0..bytes.borrow().len();
-        Self { bytes: PageBytes::Lent(bytes), unread, is_packet: false, can_merge: false }
+    /// One that no write may add to.
+    pub fn spliced(bytes: Vec<u8>, lent: LentParts) -> Self {
+        Self { unread: 0..bytes.len(), bytes, lent, is_packet: false, can_merge: false }
     }
 
-    /// Shows `visit` at most `max_bytes` of what is next to be read.
-    fn look<T>(&self, max_bytes: usize, visit: impl FnOnce(&[u8]) -> T) -> T {
-        let part = self.unread.start..self.unread.start + self.unread.len().min(max_bytes);
-        match &self.bytes {
-            PageBytes::Own(bytes) => visit(&bytes[part]),
-            PageBytes::Lent(bytes) => visit(&bytes.borrow()[part]),
-        }
+    /// At most `max_bytes` of what is next to be read.
+    fn look(&mut self, max_bytes: usize) -> &[u8] {
+        let part = &mut self.bytes[self.unread.start..][..self.unread.len().min(max_bytes)];
+        self.lent.renew(self.unread.start as u64, part);
+        part
     }
 }
 
@@ -149,7 +144,7 @@ impl Pipe {
         &self,
         kernel: &mut Kernel,
         transfer: &mut Transfer,
-        lend: fn(&mut Kernel, u64, &LentBytes),
+        lend: fn(&mut Kernel, u64, &Rc<LentPage>),
     ) -> SyscallResult {
         if transfer.buffer.remaining() == 0 {
             return Ok(0);
@@ -169,9 +164,9 @@ impl Pipe {
                 Err(_) => break,
                 Ok(()) => {}
             }
-            let bytes = Rc::new(RefCell::new(bytes));
-            lend(kernel, address, &bytes);
-            pages.push(Page::lent(bytes));
+            let page = LentPage::new(&bytes);
+            lend(kernel, address, &page);
+            pages.push(Page::spliced(bytes, page.as_parts()));
         }
         Ok(self.add_pages(kernel, pages) as u64)
     }
@@ -189,6 +184,7 @@ impl Pipe {
         if !kernel.plan.logs.is_empty() && bytes > 0 {
             let state = self.state.borrow();
             let offset = state.written_bytes.saturating_sub(state.unread_bytes() as u64);
+            drop(state);
             kernel.on_pipe_read(self.channel.get().number(), offset, &self.peek(bytes));
         }
     }
@@ -202,10 +198,21 @@ impl Pipe {
     /// A copy of what is next to be read.
     pub(super) fn peek(&self, max_bytes: usize) -> Vec<u8> {
         let mut bytes = Vec::new();
-        for page in &self.state.borrow().pages {
-            page.look(max_bytes - bytes.len(), |part| bytes.extend_from_slice(part));
+        for page in &mut self.state.borrow_mut().pages {
+            bytes.extend_from_slice(page.look(max_bytes - bytes.len()));
         }
         bytes
+    }
+
+    /// What is lent of that.
+    pub(super) fn peek_lent(&self, max_bytes: usize) -> LentParts {
+        let (mut lent, mut position) = (LentParts::default(), 0);
+        for Page { lent: more, unread, .. } in &self.state.borrow().pages {
+            let end = unread.end.min(unread.start + (max_bytes - position));
+            lent.append(position as u64, more, unread.start as u64..end as u64);
+            position += end - unread.start;
+        }
+        lent
     }
 
     /// The same page by page, for another pipe. Only a whole page that `is_moved` can still be added to.
@@ -280,10 +287,15 @@ impl State {
     }
 
     /// Copies out what one read takes, and adds to `taken` all that it uses up.
-    fn copy_out(&self, user: &UserMemory, buffer: &mut Buffer, taken: &mut usize) -> Result<()> {
-        for page in &self.pages {
+    fn copy_out(
+        &mut self,
+        user: &UserMemory,
+        buffer: &mut Buffer,
+        taken: &mut usize,
+    ) -> Result<()> {
+        for page in &mut self.pages {
             let step = page.unread.len().min(buffer.remaining());
-            page.look(step, |bytes| buffer.put(user, bytes))?;
+            buffer.put(user, page.look(step))?;
             *taken += if page.is_packet { page.unread.len() } else { step };
             if page.is_packet || buffer.remaining() == 0 {
                 break;
@@ -296,22 +308,24 @@ impl State {
         let odd_bytes = if buffer.done() == 0 { buffer.remaining() % PAGE_BYTES } else { 0 };
         let mut take = |bytes: usize| {
             let mut taken = vec![0; bytes.min(buffer.remaining())];
-            buffer.take(user, &mut taken).map(|()| taken)
+            let lent = buffer.lent_ahead(taken.len());
+            buffer.take(user, &mut taken).map(|()| (taken, lent))
         };
-        if let Some(Page { bytes: PageBytes::Own(last), unread, can_merge: true, .. }) =
-            self.pages.back_mut()
-            && last.len() + odd_bytes <= PAGE_BYTES
+        if let Some(last) = self.pages.back_mut().filter(|last| last.can_merge)
+            && last.bytes.len() + odd_bytes <= PAGE_BYTES
         {
-            last.extend(take(odd_bytes)?);
-            unread.end = last.len();
+            let (bytes, lent) = take(odd_bytes)?;
+            last.lent.append(last.bytes.len() as u64, &lent, 0..bytes.len() as u64);
+            last.bytes.extend(bytes);
+            last.unread.end = last.bytes.len();
         }
         while !self.is_full() {
-            let bytes = take(PAGE_BYTES)?;
+            let (bytes, lent) = take(PAGE_BYTES)?;
             if bytes.is_empty() {
                 break;
             }
-            let (unread, bytes) = (0..bytes.len(), PageBytes::Own(bytes));
-            self.pages.push_back(Page { bytes, unread, is_packet, can_merge: !is_packet });
+            let page = Page::spliced(bytes, lent);
+            self.pages.push_back(Page { is_packet, can_merge: !is_packet, ..page });
         }
         Ok(())
     }
@@ -330,7 +344,8 @@ impl Object for Pipe {
             return Err(transfer.wait(kernel, self.channel.get(), Events::IN));
         }
         let mut taken = 0;
-        let copied = self.state.borrow().copy_out(&kernel.user, &mut transfer.buffer, &mut taken);
+        let copied =
+            self.state.borrow_mut().copy_out(&kernel.user, &mut transfer.buffer, &mut taken);
         self.report_read(kernel, taken);
         self.consume(kernel, taken);
         copied.map_or_else(|error| transfer.end_with(error), |()| Ok(transfer.buffer.done() as u64))

@@ -86,7 +86,11 @@ impl Object for SignalFd {
         while buffer.remaining() >= size_of::<SignalFdSigInfo>()
             && let Some(info) = signal::take(kernel, self.wanted.get())
         {
-            buffer.put(&kernel.user, SignalFdSigInfo::from(info).as_bytes())?;
+            let before = buffer.done() as u64;
+            match buffer.put(&kernel.user, SignalFdSigInfo::from(info).as_bytes()) {
+                Err(_) if before > 0 => return Ok(before),
+                put => put?,
+            }
         }
         match buffer.done() {
             0 if transfer.is_nonblocking => Err(Errno::EAGAIN.into()),

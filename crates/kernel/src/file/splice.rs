@@ -1,17 +1,19 @@
 //! Moving bytes from one open file to another, a piece at a time through a buffer of the kernel's.
-//! A pipe gets the very pages of another pipe or of a file, and so fills up as on Linux.
+//! A pipe gets the very pages of another pipe or of a file, and so fills up as on Linux. Pages that are
+//! [lent](crate::lent_page) stay so in sockets too.
 //!
 //! No byte may be read that then can't be written. A file is read at an offset and a pipe is
 //! peeked at, and only what the sink took is consumed. Any other source feeds a pipe, and is asked
 //! for no more than that has room for. It is asked only once in a call, since a second read could
 //! take an error that the call can't return, or join two messages.
 
-use core::cell::RefCell;
+use core::ops::Range;
 
 use linux_raw_sys::general::{S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET};
+use tidelock_net::LentParts;
 
 use super::pipe::Page;
-use super::{Facility, OpenFile, OpenFiles, Pipe, Transfer};
+use super::{Facility, OpenFiles, Pipe, Transfer};
 use crate::prelude::*;
 use crate::signal;
 
@@ -104,21 +106,29 @@ impl Side {
     }
 
     /// The next bytes of a source. They are empty at its end.
-    fn look(&self, kernel: &mut Kernel, max_bytes: usize) -> Result<Vec<u8>> {
+    fn look(&self, kernel: &mut Kernel, max_bytes: usize) -> Result<(Vec<u8>, LentParts)> {
         if let Some(pipe) = self.pipe(&kernel.files) {
             let bytes = pipe.peek(max_bytes);
             pipe.report_read(kernel, bytes.len());
             return if bytes.is_empty() && pipe.has_writers() {
                 Err(self.wait(kernel, Events::IN))
             } else {
-                Ok(bytes)
+                let lent = pipe.peek_lent(bytes.len());
+                Ok((bytes, lent))
             };
         }
         let offset =
             if self.is_seekable(&kernel.files) { Some(self.position(kernel)?) } else { None };
-        let (_, buffer) =
-            self.transfer(kernel, Events::IN, Buffer::in_kernel(vec![0; max_bytes]), offset)?;
-        Ok(buffer.into_bytes())
+        let buffer = Buffer::in_kernel(vec![0; max_bytes], LentParts::default());
+        let (bytes, mut lent) = self.transfer(kernel, Events::IN, buffer, offset)?.1.into_bytes();
+        let (open, offset) = (&kernel.files[self.file], offset.unwrap_or(0));
+        for part in split_at_pages(offset, bytes.len()) {
+            let position = part.start as u64;
+            if let Some(page) = open.object.lend(open, offset + position, &bytes[part]) {
+                lent.append(position, &page.as_parts(), 0..PAGE_BYTES as u64);
+            }
+        }
+        Ok((bytes, lent))
     }
 
     fn consume(&mut self, kernel: &mut Kernel, bytes: usize) -> Result<()> {
@@ -139,18 +149,11 @@ impl Side {
     }
 }
 
-/// The pages of `bytes`, which have been read from a regular file at `offset`.
-fn lend_pages(open: &OpenFile, mut offset: u64, mut bytes: &[u8], max_pages: usize) -> Vec<Page> {
-    let mut pages = Vec::new();
-    while !bytes.is_empty() && pages.len() < max_pages {
-        let (part, rest) =
-            bytes.split_at(bytes.len().min(PAGE_BYTES - offset as usize % PAGE_BYTES));
-        let lent = Rc::new(RefCell::new(part.to_vec()));
-        open.object.lend(open, offset, &lent);
-        pages.push(Page::lent(lent));
-        (offset, bytes) = (offset + part.len() as u64, rest);
-    }
-    pages
+/// Cuts `length` bytes that lie at `offset` in a file where its pages end.
+fn split_at_pages(offset: u64, length: usize) -> impl Iterator<Item = Range<usize>> {
+    let skipped = offset as usize % PAGE_BYTES;
+    let starts = (0..skipped + length).step_by(PAGE_BYTES).filter(move |_| length > 0);
+    starts.map(move |at| at.saturating_sub(skipped)..length.min(at + PAGE_BYTES - skipped))
 }
 
 /// Copies one piece, and leaves it in the source too. The caller takes it out of there if it `is_moved`.
@@ -177,7 +180,7 @@ pub fn duplicate(
         (None, Some(offset), Some(_)) => PIECE_BYTES - offset as usize % PAGE_BYTES,
         _ => PIECE_BYTES.max(source.ready_bytes),
     };
-    let bytes = source.look(kernel, max_bytes.min(room_bytes).min(piece_bytes))?;
+    let (bytes, lent) = source.look(kernel, max_bytes.min(room_bytes).min(piece_bytes))?;
     if bytes.is_empty() {
         return Ok(0);
     }
@@ -187,16 +190,23 @@ pub fn duplicate(
     if let Some(to) = to.filter(|_| from.is_some() || is_file) {
         let pages = match from {
             Some(from) => from.peek_pages(bytes.len(), max_pages, is_moved),
-            None => lend_pages(open, source.offset.unwrap_or(open.position), &bytes, max_pages),
+            None => {
+                let parts = split_at_pages(source.offset.unwrap_or(open.position), bytes.len());
+                let page = |part: Range<usize>| {
+                    let lent = lent.slice(part.start as u64..part.end as u64);
+                    Page::spliced(bytes[part].to_vec(), lent)
+                };
+                parts.take(max_pages).map(page).collect()
+            }
         };
         let added = to.add_pages(kernel, pages);
         kernel.user.absorb_data(&bytes[..added]);
         return Ok(added);
     }
     let (written, moved) =
-        sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes), sink.offset)?;
+        sink.transfer(kernel, Events::OUT, Buffer::in_kernel(bytes, lent), sink.offset)?;
     // No other record may ever show these bytes.
-    kernel.user.absorb_data(&moved.into_bytes());
+    kernel.user.absorb_data(&moved.into_bytes().0);
     sink.offset = sink.offset.map(|offset| offset + written as u64);
     Ok(written)
 }

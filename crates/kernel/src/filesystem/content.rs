@@ -4,6 +4,7 @@ use core::cell::RefCell;
 use core::ops::Range;
 
 use linux_raw_sys::general::*;
+use tidelock_net::LentParts;
 use tidelock_protocol::lower;
 use tidelock_protocol::world::DiskFault;
 
@@ -14,7 +15,7 @@ use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Volume};
 use super::stored::Stored;
 use super::{Mappings, device, inotify, logs};
-use crate::file::Loans;
+use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
 use crate::platform::Platform;
 use crate::prelude::*;
@@ -25,7 +26,6 @@ pub struct Content {
     /// From the first change on, and only on a host that may lose power.
     pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
-    pub(super) loans: Loans,
     pub(super) writeback_errors: WritebackErrors,
 }
 
@@ -47,13 +47,16 @@ const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 /// A sync reads no larger file to see whether it has been stored into, and takes it that it has.
 const MAX_BYTES_READ_BY_SYNC: u64 = 1 << 20;
 
+/// How long `F_SEAL_WRITE` waits for lent pages to come back, and how often it looks.
+const SEAL_PATIENCE: Span = Span::from_millis(150);
+const SEAL_RETRY: Span = Span::from_millis(10);
+
 impl Content {
     pub fn body(image: Image) -> Body {
         Body::Regular(RefCell::new(Self {
             image,
             blocks: None,
             seals: F_SEAL_SEAL,
-            loans: Loans::default(),
             writeback_errors: WritebackErrors::default(),
         }))
     }
@@ -171,8 +174,32 @@ impl Regular<'_> {
         self.prepare_change(kernel, seals)?;
         self.require_room(kernel, range.clone())?;
         self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))?;
-        self.content.borrow_mut().loans.write(offset, bytes);
         disk::written(kernel, self.dentry, range)
+    }
+
+    /// A hole of a file in memory that is lent through a mapping gets a page, as at any touch.
+    pub fn lend(self, offset: u64, page: &Rc<LentPage>) {
+        if self.dentry.volume != Volume::Disk {
+            self.dentry.with_pages(|it| it.allocate(offset..offset + 1));
+        }
+        self.content.borrow_mut().image.lend(offset, page);
+    }
+
+    /// `bytes` are to be written at `offset`, and may be `lent` by this very file. Linux copies those in
+    /// place from the first byte on, so a later one is read after an earlier one has replaced it.
+    pub(super) fn copy_in_place(self, offset: u64, bytes: &mut [u8], lent: &LentParts) {
+        let image = &mut self.content.borrow_mut().image;
+        for part in lent.within(0..bytes.len() as u64) {
+            let is_it = |page| core::ptr::addr_eq(Rc::as_ptr(&page), Rc::as_ptr(&part.bytes));
+            let found =
+                image.with_loans(|it| it.iter().find_map(|(at, it)| is_it(it).then_some(at)));
+            let Some(start) = found else { continue };
+            for (source, position) in (start + part.offset as u64..).zip(part.positions) {
+                if let Some(earlier) = source.checked_sub(offset).filter(|&it| it < position) {
+                    bytes[position as usize] = bytes[earlier as usize];
+                }
+            }
+        }
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
@@ -188,7 +215,6 @@ impl Regular<'_> {
     fn set_size(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
         let old_size = self.dentry.size();
         self.edit(kernel, |kernel, image| image.resize(kernel, size))?;
-        self.content.borrow_mut().loans.erase(size..Extent::BYTES);
         disk::resized(kernel, self.dentry, old_size)
     }
 
@@ -261,7 +287,6 @@ impl Regular<'_> {
 
     fn erase(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         self.content.borrow_mut().image.erase(kernel, range.clone())?;
-        self.content.borrow_mut().loans.erase(range.clone());
         disk::punched(kernel, self.dentry, range)
     }
 
@@ -283,12 +308,12 @@ impl Regular<'_> {
         self.content.borrow_mut().seals = seals;
     }
 
-    pub(super) fn seal(self, kernel: &Kernel, mut seals: u32) -> Result<(), Errno> {
+    pub(super) fn seal(self, kernel: &mut Kernel, mut seals: u32) -> Result<()> {
         if seals & !(WRITE_SEALS | F_SEAL_SEAL | F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_EXEC) != 0 {
-            return Err(Errno::EINVAL);
+            return Err(Errno::EINVAL.into());
         }
         if self.seals()? & F_SEAL_SEAL != 0 {
-            return Err(Errno::EPERM);
+            return Err(Errno::EPERM.into());
         }
         // A program that stays executable must also stay as it is.
         if seals & F_SEAL_EXEC != 0 && self.dentry.mode() & 0o111 != 0 {
@@ -296,11 +321,17 @@ impl Regular<'_> {
         }
         let content = &mut *self.content.borrow_mut();
         let is_writable = |extent: Rc<Extent>| kernel.may_write_through(&extent);
-        if seals & !content.seals & F_SEAL_WRITE != 0
-            && (content.image.mapped_extent().is_some_and(is_writable)
-                || content.loans.are_any_out())
-        {
-            return Err(Errno::EBUSY);
+        if seals & !content.seals & F_SEAL_WRITE != 0 {
+            if content.image.mapped_extent().is_some_and(is_writable) {
+                return Err(Errno::EBUSY.into());
+            }
+            if content.image.with_loans(|loans| loans.iter().next().is_some()) {
+                if kernel.call().started + SEAL_PATIENCE <= kernel.now {
+                    return Err(Errno::EBUSY.into());
+                }
+                kernel.wake_at(kernel.now + SEAL_RETRY);
+                return Err(Error::Block(Interruption::Restartable));
+            }
         }
         content.seals |= seals;
         Ok(())

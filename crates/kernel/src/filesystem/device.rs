@@ -60,9 +60,7 @@ impl Object for Device {
             if self.is_random() {
                 kernel.entropy.fill(piece);
             }
-            Ok(transfer
-                .buffer
-                .until_fault(piece.len(), |to, part| to.put(&kernel.user, &piece[part]))?)
+            Ok(transfer.buffer.put_until_fault(&kernel.user, piece)?)
         })
     }
 
@@ -71,14 +69,17 @@ impl Object for Device {
             return Err(Errno::ENOSPC.into());
         }
         let length = transfer.buffer.remaining();
-        // The data is read only for the trace's hash. Linux doesn't read it, and so meets no bad address.
-        let _bad_address = in_pieces(length as u64, |_, piece| {
+        // The data is read only for the trace's hash. Linux reads it only for its pool of entropy.
+        let taken = in_pieces(length as u64, |_, piece| {
             let bytes = piece.len();
             let take = |from: &mut Buffer, part: core::ops::Range<usize>| {
                 from.take(&kernel.user, &mut piece[part])
             };
             Ok(transfer.buffer.until_fault(bytes, take)?)
         });
+        if self.is_random() {
+            return taken;
+        }
         transfer.buffer.skip(transfer.buffer.remaining());
         Ok(length as u64)
     }

@@ -18,8 +18,9 @@ use super::image::PIECE_BYTES;
 use super::inode::Volume;
 use super::status::SECTOR_BYTES;
 use super::{inotify, logs};
-use crate::file::{Facility, LentBytes, Object, OpenFile, OpenFiles, Transfer};
-use crate::page::page_down;
+use crate::file::{Facility, Object, OpenFile, OpenFiles, Transfer};
+use crate::lent_page::LentPage;
+use crate::page::{page_down, page_up};
 use crate::prelude::*;
 
 pub struct RegularHandle {
@@ -160,9 +161,7 @@ impl Object for RegularHandle {
                 disk::faults::read_past_cache(kernel, &self.dentry, start + at, piece)?;
             }
             logs::on_read(kernel, &self.dentry, start, start + at, piece);
-            Ok(transfer
-                .buffer
-                .until_fault(piece.len(), |to, part| to.put(&kernel.user, &piece[part]))?)
+            Ok(transfer.buffer.put_until_fault(&kernel.user, piece)?)
         })?;
         advance(&mut kernel.files, file, transfer, start + done);
         if done > 0 {
@@ -186,13 +185,16 @@ impl Object for RegularHandle {
         let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
         let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
         if self.is_direct(flags) {
-            self.regular().content.borrow_mut().loans.end(page_down(start)..end);
+            let pages = page_down(start)..end;
+            self.regular().content.borrow_mut().image.with_loans(|loans| loans.end(pages));
             disk::faults::drop_lost_pages(kernel, &self.dentry, start..end)?;
         }
         let done = in_pieces(end - start, |at, piece| {
+            let lent = transfer.buffer.lent_ahead(piece.len());
             let taken = transfer
                 .buffer
                 .until_fault(piece.len(), |from, part| from.take(&kernel.user, &mut piece[part]))?;
+            self.regular().copy_in_place(start + at, &mut piece[..taken], &lent);
             let piece = &piece[..taken];
             self.regular().write(kernel, start + at, piece)?;
             if self.holds_assertions {
@@ -231,16 +233,17 @@ impl Object for RegularHandle {
     }
 
     /// A file in memory has no page for what has never been written.
-    fn lend(&self, open: &OpenFile, offset: u64, bytes: &LentBytes) {
-        let content = &mut *self.regular().content.borrow_mut();
+    fn lend(&self, open: &OpenFile, offset: u64, bytes: &[u8]) -> Option<Rc<LentPage>> {
+        let is_written = |it: &mut super::stored::Stored| {
+            it.first_hole(page_down(offset)..page_up(offset + 1)).is_none()
+                && !it.reserved.contains(&offset)
+        };
         let has_page = self.dentry.volume == Volume::Disk
-            || content
-                .image
-                .written()
-                .is_some_and(|it| it.pages.contains(&offset) && !it.reserved.contains(&offset));
-        if has_page && !self.is_direct(open.flags) {
-            content.loans.add(offset, bytes);
-        }
+            || self.dentry.with_pages(is_written) == Some(true)
+            || bytes.iter().any(|&byte| byte != 0);
+        let page = (has_page && !self.is_direct(open.flags)).then(|| LentPage::new(bytes))?;
+        self.regular().lend(offset, &page);
+        Some(page)
     }
 
     fn is_seekable(&self) -> bool {

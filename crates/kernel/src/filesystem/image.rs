@@ -8,7 +8,9 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower::{self, Answer, Question};
 
 use super::stored::Stored;
+use crate::lent_page::{LentPage, Loans};
 use crate::memory_file::Extent;
+use crate::page::page_down;
 use crate::platform::Platform;
 use crate::prelude::*;
 
@@ -23,6 +25,8 @@ pub struct Image {
     source: Source,
     size: u64,
     place: Place,
+    /// Until it has an extent, which takes them over.
+    loans: Loans,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -47,15 +51,12 @@ enum Source {
 
 impl Image {
     pub fn lower(path: Box<[u8]>, size: u64) -> Self {
-        Self { source: Source::Unread(path), size, place: Place::Cache }
+        Self { source: Source::Unread(path), size, ..Self::default() }
     }
 
     pub fn generated(bytes: &[u8]) -> Self {
-        Self {
-            source: Source::Generated(bytes.into()),
-            size: bytes.len() as u64,
-            place: Place::Cache,
-        }
+        let size = bytes.len() as u64;
+        Self { source: Source::Generated(bytes.into()), size, ..Self::default() }
     }
 
     pub fn empty(place: Place) -> Self {
@@ -181,7 +182,7 @@ impl Image {
 
     pub fn resize(&mut self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
         if size == 0 && self.is_installed() {
-            self.source = Source::Zeros;
+            (self.source, self.loans) = Default::default();
         } else if size <= self.size || self.is_installed() {
             self.erase(kernel, size..Extent::BYTES)?;
         } else {
@@ -201,9 +202,24 @@ impl Image {
 
     pub fn erase(&mut self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         if matches!(self.source, Source::Zeros) {
+            self.loans.end(range.start..page_down(range.end));
             return Ok(());
         }
         self.stored(kernel).map(|stored| stored.erase(range))
+    }
+
+    pub fn lend(&mut self, offset: u64, page: &Rc<LentPage>) {
+        match &self.source {
+            Source::Stored(stored) => stored.extent.lend(offset, page),
+            _ => self.loans.add(offset, page),
+        }
+    }
+
+    pub fn with_loans<T>(&mut self, visit: impl FnOnce(&mut Loans) -> T) -> T {
+        match &self.source {
+            Source::Stored(stored) => visit(&mut stored.extent.loans.borrow_mut()),
+            _ => visit(&mut self.loans),
+        }
     }
 
     /// The extent, if something has it mapped.
@@ -238,7 +254,7 @@ impl Image {
             Source::Input(content) => Source::Input(content.clone()),
             Source::Generated(bytes) => Source::Generated(bytes.clone()),
         };
-        let mut copy = Self { source, size: self.size, place };
+        let mut copy = Self { source, size: self.size, ..Self::empty(place) };
         if !self.is_installed() {
             copy.copy(kernel, self, 0..u64::MAX)?;
         }
@@ -302,6 +318,9 @@ impl Image {
             })?;
             if self.is_installed() && self.size > 0 {
                 stored.installed.insert(pages_around(0..self.size));
+            }
+            for (offset, page) in core::mem::take(&mut self.loans).iter() {
+                stored.extent.lend(offset, &page);
             }
             self.source = Source::Stored(stored);
         }

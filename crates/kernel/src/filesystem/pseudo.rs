@@ -421,7 +421,7 @@ pub fn read_text(
     let start = transfer.offset.unwrap_or(kernel.files[file].position);
     let rest = text.get(start as usize..).unwrap_or_default();
     let length = rest.len().min(transfer.buffer.remaining());
-    transfer.buffer.put(&kernel.user, &rest[..length])?;
+    let length = transfer.buffer.put_until_fault(&kernel.user, &rest[..length])?;
     handle::advance(&mut kernel.files, file, transfer, start + length as u64);
     Ok(length as u64)
 }

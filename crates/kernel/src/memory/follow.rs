@@ -118,6 +118,9 @@ fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_by
     for (id, part) in affected {
         kernel.spaces.do_in(id, move |kernel| {
             let space = kernel.spaces.memory_here();
+            if new_bytes < old_bytes {
+                space.break_pins(&part);
+            }
             for (pages, mapping) in space.within(part) {
                 if new_bytes < old_bytes && !mapping.vm_flags.contains(VmFlags::SHARED) {
                     kernel.platform.discard(pages.clone());

@@ -1,21 +1,29 @@
-//! `vmsplice` lends a pipe the caller's own pages, so the reader sees what is stored there meanwhile.
+//! `vmsplice` lends the caller's own pages, so the reader sees what is stored there meanwhile.
 //!
-//! The pipe holds copies, which are renewed whenever a thread that may have stored enters the kernel. Nobody
-//! can read them before that. The loan of a private page ends when that is unmapped or discarded, and at
-//! a `fork`, after which a store goes to a new page.
+//! A private page can be read only in its own real process. So its copy is renewed whenever a thread there
+//! enters the kernel, and whenever a call there may have stored. Its loan ends when it is unmapped or
+//! discarded, and at a `fork`, after which a store goes to a new page.
 
 use super::AddressSpace;
 use super::mapping::VmFlags;
-use crate::file::LentBytes;
+use crate::filesystem::Dentry;
+use crate::lent_page::LentPage;
 use crate::prelude::*;
 
-pub fn lend(kernel: &mut Kernel, address: u64, bytes: &LentBytes) {
-    let (space, bytes) = (kernel.spaces.memory_here(), Rc::downgrade(bytes));
-    let shared = space.at(address).map(|(_, it)| it).filter(|it| it.is_shared_memory());
-    match shared.and_then(|it| Some((it.extent()?, it.offset_at(address)))) {
-        Some((extent, offset)) => kernel.memory_file.lend(extent, (offset, bytes)),
-        None => space.loans.push((address, bytes)),
+pub fn lend(kernel: &mut Kernel, address: u64, page: &Rc<LentPage>) {
+    let space = kernel.spaces.memory_here();
+    let Some((_, mapping)) = space.at(address) else { return lend_own(kernel, address, page) };
+    let may_be_own = !mapping.vm_flags.contains(VmFlags::SHARED)
+        && mapping.vm_flags.contains(VmFlags::WAS_WRITABLE);
+    match (mapping.dentry().and_then(Dentry::regular), mapping.extent()) {
+        (Some(file), _) if !may_be_own => file.lend(mapping.offset_at(address), page),
+        (None, Some(extent)) if !may_be_own => extent.lend(mapping.offset_at(address), page),
+        _ => lend_own(kernel, address, page),
     }
+}
+
+fn lend_own(kernel: &mut Kernel, address: u64, page: &Rc<LentPage>) {
+    kernel.spaces.memory_here().loans.add(address, page);
     kernel.user.note_loan();
 }
 
@@ -23,16 +31,14 @@ pub fn lend(kernel: &mut Kernel, address: u64, bytes: &LentBytes) {
 pub(super) fn end_loans_of_inherited(space: &mut AddressSpace) {
     let withheld = VmFlags::NOT_INHERITED | VmFlags::WIPED_ON_FORK;
     let mut loans = core::mem::take(&mut space.loans);
-    loans.retain(|(at, _)| space.at(*at).is_some_and(|(_, it)| it.vm_flags.intersects(withheld)));
+    loans.retain(|at, _| space.at(at).is_some_and(|(_, it)| it.vm_flags.intersects(withheld)));
     space.loans = loans;
 }
 
 #[cold]
 pub fn renew_loans(kernel: &mut Kernel) {
-    kernel.memory_file.renew_loans();
-    kernel.spaces.memory_here().loans.retain(|(address, lent)| {
-        let Some(lent) = lent.upgrade() else { return false };
-        let _stays_while_inaccessible = kernel.platform.read(*address, &mut lent.borrow_mut());
+    kernel.spaces.memory_here().loans.retain(|address, page| {
+        let _stays_while_inaccessible = kernel.platform.read(address, &mut page.copy.borrow_mut());
         true
     });
 }

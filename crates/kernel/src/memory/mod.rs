@@ -59,7 +59,7 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
     growth::recall_rooms(kernel);
     lending::end_loans_of_inherited(kernel.spaces.memory_here());
     let mut copy = kernel.spaces.memory_here().clone();
-    copy.loans.clear();
+    copy.loans = Default::default();
     copy.completions.clear();
     copy.pins.clear();
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =

@@ -59,12 +59,13 @@ pub fn remap(
     let added = address + (kept.end - kept.start)..address + new_bytes;
     admit(kernel, added.clone(), &mapping)?;
     let space = kernel.spaces.memory_here();
-    let loans = Vec::from_iter(space.loans.extract_if(.., |(at, _)| kept.contains(at)));
+    let loans = Vec::from_iter(space.loans.iter().filter(|(at, _)| kept.contains(at)));
     space.break_pins(&old);
     space.break_pins(&(address..added.end));
     let moved = carry(kernel, kept, address, mapping.clone());
-    let loans = loans.into_iter().map(|(at, bytes)| (at - old.start + address, bytes));
-    kernel.spaces.memory_here().loans.extend(loans);
+    for (at, page) in loans {
+        kernel.spaces.memory_here().loans.add(at - old.start + address, &page);
+    }
     if !added.is_empty() {
         install(kernel, added, moved);
     }

@@ -8,7 +8,7 @@ use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
-use crate::memory_file::Loan;
+use crate::lent_page::Loans;
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
 
@@ -61,7 +61,7 @@ pub struct AddressSpace {
     /// The pages that Linux would have pinned, until they are replaced. A forked child has none.
     pub(super) pins: Vec<Rc<Range<u64>>>,
     /// What `vmsplice` has lent of its private memory.
-    pub(super) loans: Vec<Loan>,
+    pub(super) loans: Loans,
 }
 
 impl Default for AddressSpace {
@@ -89,7 +89,7 @@ impl Default for AddressSpace {
             stack_start: 0,
             completions: BTreeMap::new(),
             pins: Vec::new(),
-            loans: Vec::new(),
+            loans: Loans::default(),
         }
     }
 }
@@ -217,7 +217,7 @@ impl AddressSpace {
     /// Other memory, or none, is at `pages` from now on.
     pub(super) fn break_pins(&mut self, pages: &Range<u64>) {
         self.pins.retain(|pin| pin.end <= pages.start || pages.end <= pin.start);
-        self.loans.retain(|(address, _)| !pages.contains(address));
+        self.loans.end(pages.clone());
     }
 
     pub fn mapping_count(&self) -> usize {

@@ -30,6 +30,9 @@ impl Kernel {
         if let Some(outer) = outer {
             self.user.replace_admitter(outer);
         }
+        if self.user.has_lent() {
+            super::renew_loans(self);
+        }
         result
     }
 }

@@ -169,6 +169,7 @@ fn read_dir(
     let file = kernel.usable_file(fd)?;
     let dir = kernel.files[file].object_as::<DirHandle>().ok_or(Errno::ENOTDIR)?;
     let (mut records, position) = (Vec::new(), kernel.files[file].position);
+    let mut ends = Vec::new();
     let has_more = dir.read_entries(kernel, file, |entry: &Listed, next| {
         let (start, length) =
             (records.len(), (HEAD_BYTES + entry.name.len() + 2).next_multiple_of(8));
@@ -179,14 +180,19 @@ fn read_dir(
         records.extend_from_slice((length as u16).as_bytes());
         records.resize(start + length, 0);
         finish(&mut records[start + HEAD_BYTES..], &entry.name, (entry.kind >> 12) as u8);
+        ends.push(records.len());
         true
     })?;
     if has_more && records.is_empty() {
         return Err(Errno::EINVAL.into());
     }
-    (kernel.user.write_bytes(into.address(), &records))
-        .inspect_err(|_| kernel.files[file].position = position)?;
-    Ok(records.len() as u64)
+    let written = kernel.user.write_until_fault(into.address(), &records);
+    let whole = &ends[..ends.partition_point(|&end| end <= written)];
+    kernel.files[file].position = position + whole.len() as u64;
+    match whole.last() {
+        None if !records.is_empty() => Err(Errno::EFAULT.into()),
+        end => Ok(end.map_or(0, |&end| end as u64)),
+    }
 }
 
 fn getcwd(kernel: &mut Kernel, into: UserPtr<u8>, size: usize) -> SyscallResult {

@@ -182,7 +182,6 @@ fn tee(kernel: &mut Kernel, from: Fd, to: Fd, bytes: usize, flags: u32) -> Sysca
     })
 }
 
-/// The bytes are copied, so unlike on Linux a later change to them doesn't reach the reader.
 fn vmsplice(
     kernel: &mut Kernel,
     fd: Fd,

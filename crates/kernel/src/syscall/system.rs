@@ -77,10 +77,10 @@ fn getrandom(kernel: &mut Kernel, into: UserPtr<u8>, length: usize, flags: u32) 
     while buffer.remaining() > 0 {
         let piece = &mut piece[..buffer.remaining().min(256)];
         kernel.entropy.fill(piece);
-        match buffer.put(&kernel.user, piece) {
+        match buffer.put_until_fault(&kernel.user, piece) {
             Err(error) if buffer.done() == 0 => return Err(error.into()),
-            Err(_) => break,
-            Ok(()) => {}
+            Ok(bytes) if bytes == piece.len() => {}
+            _ => break,
         }
     }
     Ok(buffer.done() as u64)

@@ -1,6 +1,7 @@
 //! The source or destination of a transfer, consumed from the front: one range of the caller's
 //! memory, an array of `iovec`, or, for `sendfile` and its kin, the kernel's own bytes.
 
+use tidelock_net::LentParts;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::UserMemory;
@@ -23,7 +24,7 @@ pub struct Buffer {
 enum Place {
     /// What is left of the present range, and the later ranges, last first.
     User(IoVec, Vec<IoVec>),
-    Kernel(Vec<u8>),
+    Kernel(Vec<u8>, Box<LentParts>),
 }
 
 impl Buffer {
@@ -55,15 +56,30 @@ impl Buffer {
         Ok(Self { place, done: 0, length: length.min(Self::MAX_BYTES) })
     }
 
-    pub fn in_kernel(bytes: Vec<u8>) -> Self {
-        Self { done: 0, length: bytes.len(), place: Place::Kernel(bytes) }
+    pub fn in_kernel(bytes: Vec<u8>, lent: LentParts) -> Self {
+        Self { done: 0, length: bytes.len(), place: Place::Kernel(bytes, Box::new(lent)) }
     }
 
     /// The consumed part of a buffer made by [`Buffer::in_kernel`].
-    pub fn into_bytes(self) -> Vec<u8> {
-        let Place::Kernel(mut bytes) = self.place else { return Vec::new() };
+    pub fn into_bytes(self) -> (Vec<u8>, LentParts) {
+        let Place::Kernel(mut bytes, lent) = self.place else { return Default::default() };
         bytes.truncate(self.done);
-        bytes
+        (bytes, lent.slice(0..self.done as u64))
+    }
+
+    /// What is lent of the next `bytes` that will be taken. The caller's own memory is always copied.
+    #[inline]
+    pub fn lent_ahead(&self, bytes: usize) -> LentParts {
+        let Place::Kernel(_, lent) = &self.place else { return LentParts::default() };
+        lent.slice(self.done as u64..(self.done + bytes) as u64)
+    }
+
+    /// Says what is lent of the next bytes that will be put.
+    #[inline]
+    pub fn lend_ahead(&mut self, parts: impl FnOnce() -> LentParts) {
+        if let Place::Kernel(_, lent) = &mut self.place {
+            lent.append(self.done as u64, &parts(), 0..(self.length - self.done) as u64);
+        }
     }
 
     pub fn done(&self) -> usize {
@@ -121,7 +137,7 @@ impl Buffer {
 
     /// Fills `into`, which is no longer than what remains, from the buffer.
     pub fn take(&mut self, user: &UserMemory, into: &mut [u8]) -> Result<(), BadAddress> {
-        if let Place::Kernel(bytes) = &self.place {
+        if let Place::Kernel(bytes, _) = &self.place {
             into.copy_from_slice(&bytes[self.done..][..into.len()]);
         }
         self.advance(into.len(), |address, part| {
@@ -132,12 +148,17 @@ impl Buffer {
 
     /// Copies `from`, which is no longer than what remains, into the buffer.
     pub fn put(&mut self, user: &UserMemory, from: &[u8]) -> Result<(), BadAddress> {
-        if let Place::Kernel(bytes) = &mut self.place {
+        if let Place::Kernel(bytes, _) = &mut self.place {
             bytes[self.done..][..from.len()].copy_from_slice(from);
         }
         self.advance(from.len(), |address, part| {
             user.write_and_hash(address, &from[part], UserMemory::absorb_data)
         })
+    }
+
+    /// Puts what comes before the first bad page, and returns its length.
+    pub fn put_until_fault(&mut self, user: &UserMemory, from: &[u8]) -> Result<usize, BadAddress> {
+        self.until_fault(from.len(), |to, part| to.put(user, &from[part]))
     }
 
     pub fn skip(&mut self, bytes: usize) {

@@ -213,6 +213,16 @@ impl UserMemory {
         self.write_and_hash(address, from, Self::absorb)
     }
 
+    /// Writes what comes before the first bad page, and returns its length.
+    pub fn write_until_fault(&self, address: u64, from: &[u8]) -> usize {
+        let write = |buffer: &mut Buffer, part: core::ops::Range<usize>| {
+            let written =
+                self.write_bytes(address.wrapping_add(part.start as u64), &from[part.clone()]);
+            written.map(|()| buffer.skip(part.len()))
+        };
+        Buffer::new(UserPtr::new(address), from.len()).until_fault(from.len(), write).unwrap_or(0)
+    }
+
     #[inline]
     fn write_and_hash(
         &self,

@@ -10,7 +10,7 @@ use core::ops::Range;
 
 use tidelock_protocol::prefetch;
 
-use super::release_if_empty;
+use super::{LentParts, release_if_empty};
 use crate::Fault;
 
 const CHUNK_BYTES: usize = 2048;
@@ -50,11 +50,12 @@ pub struct Buffer {
     /// The position of the first chunk's first byte.
     base: u64,
     chunks: VecDeque<Chunk>,
+    pub lent: LentParts,
 }
 
 impl Buffer {
     pub fn starting_at(position: u64) -> Self {
-        Self { base: position, chunks: VecDeque::new() }
+        Self { base: position, chunks: VecDeque::new(), lent: LentParts::default() }
     }
 
     pub fn prefetch(&self) {
@@ -91,6 +92,15 @@ impl Buffer {
         });
     }
 
+    /// Reads anew what is lent in `range`, which is about to be used.
+    pub fn renew(&mut self, mut range: Range<u64>) {
+        while !self.lent.is_empty() && !range.is_empty() {
+            let (index, within) = self.locate(range.clone());
+            self.lent.renew(range.start, &mut self.chunks[index][within.clone()]);
+            range.start += within.len() as u64;
+        }
+    }
+
     /// All of `range` must have been written, and not discarded.
     pub fn pieces(&self, mut range: Range<u64>) -> impl Iterator<Item = &[u8]> {
         core::iter::from_fn(move || {
@@ -110,6 +120,7 @@ impl Buffer {
         self.chunks.drain(..spent).for_each(|chunk| pool.give(chunk));
         self.base =
             if needed.is_empty() { needed.start } else { self.base + (spent * CHUNK_BYTES) as u64 };
+        self.lent.give_back_before(needed.start);
         release_if_empty(&mut self.chunks, 64);
     }
 

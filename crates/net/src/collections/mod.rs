@@ -1,12 +1,14 @@
 //! Containers that take memory as they fill, and give it back when they empty.
 
 mod buffer;
+mod lent;
 mod queue;
 mod ranges;
 
 use alloc::collections::VecDeque;
 
 pub use self::buffer::{Buffer, Pool};
+pub use self::lent::{LentBytes, LentPart, LentParts};
 pub use self::queue::PacketQueue;
 pub use self::ranges::Ranges;
 

@@ -3,6 +3,7 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use core::net::{IpAddr, Ipv4Addr, SocketAddr};
+use core::ops::Range;
 
 use tidelock_protocol::Instant;
 
@@ -16,8 +17,8 @@ use crate::collections::PacketQueue;
 use crate::options::LOOPBACK_INDEX;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{
-    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, Options, Origin, Outgoing, Protocol,
-    QueuedError, Queues, SocketId,
+    DATAGRAM_BUFFER_BYTES, Error, Events, Fault, Incoming, LentParts, Options, Origin, Outgoing,
+    Protocol, QueuedError, Queues, SocketId,
 };
 
 /// Linux's `UDP_MAX_SEGMENTS`.
@@ -26,6 +27,9 @@ const MAX_SEGMENTS: usize = 128;
 #[derive(Default)]
 pub struct ReceiveQueue {
     received: PacketQueue<Incoming>,
+    /// The payloads in `received` as a stream: where that starts and ends, and what is lent of it.
+    positions: Range<u64>,
+    lent: LentParts,
     pub errors: VecDeque<QueuedError>,
     /// What the two queues take of the receive buffer.
     pub received_bytes: u32,
@@ -37,7 +41,7 @@ pub struct ReceiveQueue {
     /// Zero until it has sent over the link.
     serial: u64,
     /// A payload that is still being added to.
-    corked: Option<(DatagramHeader, Vec<u8>)>,
+    corked: Option<(DatagramHeader, Vec<u8>, LentParts)>,
     pub groups: Vec<Membership>,
     pub read_shut: bool,
     pub write_shut: bool,
@@ -170,13 +174,26 @@ impl Stack {
         id: SocketId,
         length: usize,
         outgoing: Outgoing,
+        fill: impl FnMut(&mut [u8]) -> Result<(), Fault>,
+    ) -> Result<(), Error> {
+        self.send_lent_datagram(now, id, (length, &LentParts::default()), outgoing, fill)
+    }
+
+    /// The same, with `lent` among the bytes. A receiver on this host reads those when it takes them.
+    pub fn send_lent_datagram(
+        &mut self,
+        now: Instant,
+        id: SocketId,
+        (length, lent): (usize, &LentParts),
+        outgoing: Outgoing,
         mut fill: impl FnMut(&mut [u8]) -> Result<(), Fault>,
     ) -> Result<(), Error> {
         self.ensure_port(id)?;
-        let (envelope, mut payload) = match self.sockets[id].receive_queue()?.0.corked.take() {
+        let corked = self.sockets[id].receive_queue()?.0.corked.take();
+        let (envelope, mut payload, mut all_lent) = match corked {
             Some(corked) => corked,
             None if outgoing.probe => return self.route_datagram(id, &outgoing).map(drop),
-            None => (self.address_datagram(id, outgoing)?, Vec::new()),
+            None => (self.address_datagram(id, outgoing)?, Vec::new(), LentParts::default()),
         };
         let (held, length) = (payload.len(), if outgoing.probe { 0 } else { length });
         self.check_length(id, &envelope, held.saturating_add(length))?;
@@ -184,35 +201,51 @@ impl Stack {
         if length > 0 {
             fill(&mut payload[held..])?;
         }
-        self.sockets[id].receive_queue()?.0.corked = Some((envelope, payload));
+        all_lent.append(held as u64, lent, 0..length as u64);
+        self.sockets[id].receive_queue()?.0.corked = Some((envelope, payload, all_lent));
         if outgoing.more { Ok(()) } else { self.uncork(now, id) }
     }
 
     /// Where the datagram that is being held back will go, whatever a later call says.
     pub fn corked_destination(&self, id: SocketId) -> Option<SocketAddr> {
         let Kind::Datagram(receive_queue) = &self.sockets[id].kind else { return None };
-        receive_queue.corked.as_ref().map(|(it, _)| SocketAddr::new(it.header.destination, it.port))
+        receive_queue
+            .corked
+            .as_ref()
+            .map(|(it, ..)| SocketAddr::new(it.header.destination, it.port))
     }
 
     /// Sends the datagram that `MSG_MORE` or `UDP_CORK` has held back, if there is one.
     pub fn uncork(&mut self, now: Instant, id: SocketId) -> Result<(), Error> {
-        let Some((envelope, payload)) = self.sockets[id].receive_queue()?.0.corked.take() else {
-            return Ok(());
-        };
+        let corked = self.sockets[id].receive_queue()?.0.corked.take();
+        let Some((envelope, mut payload, lent)) = corked else { return Ok(()) };
+        lent.renew(0, &mut payload);
         match self.sockets[id].protocol {
             Protocol::Ping => self.send_echo(id, envelope.header, &payload)?,
             Protocol::RawIcmp => self.send_raw(id, envelope.header, &payload)?,
             _ if envelope.segment_bytes == 0 || payload.is_empty() => {
-                self.send_udp(id, &envelope, &payload)
+                self.send_udp(id, &envelope, &payload);
+                self.looping_lent = lent;
             }
-            _ => payload
-                .chunks(envelope.segment_bytes)
-                .for_each(|part| self.send_udp(id, &envelope, part)),
+            _ => {
+                for (index, part) in payload.chunks(envelope.segment_bytes).enumerate() {
+                    self.send_udp(id, &envelope, part);
+                    if !lent.is_empty() {
+                        let start = (index * envelope.segment_bytes) as u64;
+                        self.looping_lent = lent.slice(start..start + part.len() as u64);
+                        self.loop_datagrams(now, &envelope);
+                    }
+                }
+            }
         }
+        self.loop_datagrams(now, &envelope);
+        Ok(())
+    }
+
+    fn loop_datagrams(&mut self, now: Instant, envelope: &DatagramHeader) {
         self.is_looping_by_lo = envelope.is_by_lo;
         self.run_loopback(now);
-        self.is_looping_by_lo = false;
-        Ok(())
+        (self.is_looping_by_lo, self.looping_lent) = Default::default();
     }
 
     /// The IP header that a datagram would get, and its destination's port.
@@ -383,10 +416,18 @@ impl Stack {
         let Some(&incoming) = receive_queue.received.label() else {
             return if receive_queue.read_shut { Ok(None) } else { Err(Error::WouldBlock) };
         };
-        let drained = drain(receive_queue.received.front(&mut Vec::new()));
+        let drained = if receive_queue.lent.is_empty() {
+            drain(receive_queue.received.front(&mut Vec::new()))
+        } else {
+            let mut payload = receive_queue.received.front(&mut Vec::new()).to_vec();
+            receive_queue.lent.renew(receive_queue.positions.start, &mut payload);
+            drain(&payload)
+        };
         receive_queue.last_arrival = Some(incoming.arrival);
         if !peek {
             receive_queue.received.pop();
+            receive_queue.positions.start += incoming.length as u64;
+            receive_queue.lent.give_back_before(receive_queue.positions.start);
             receive_queue.received_bytes -= footprint(incoming.length);
             self.counters.towards(incoming.destination).udp.in_datagrams +=
                 u64::from(self.sockets[id].protocol == Protocol::Udp);
@@ -468,6 +509,11 @@ impl Stack {
             arrival: now,
         };
         receive_queue.received.push(incoming, &[payload]);
+        if header.protocol == wire::UDP && !self.looping_lent.is_empty() {
+            let (position, length) = (receive_queue.positions.end, payload.len() as u64);
+            receive_queue.lent.append(position, &self.looping_lent, 0..length);
+        }
+        receive_queue.positions.end += payload.len() as u64;
         self.announce(id, Events::READABLE);
     }
 }

@@ -51,6 +51,8 @@ pub struct Stack {
     output: Output,
     /// What the host is now delivering to itself comes by `lo`, whichever interface has its destination.
     is_looping_by_lo: bool,
+    /// What is lent of the datagram that it is delivering to itself.
+    looping_lent: crate::LentParts,
     reassembly: Reassembly,
     pool: Pool,
     counters: Counters,
@@ -74,6 +76,7 @@ impl Stack {
             announced: VecDeque::new(),
             output: Output::default(),
             is_looping_by_lo: false,
+            looping_lent: Default::default(),
             reassembly: Reassembly::default(),
             pool: Pool::default(),
             counters: Counters::default(),

@@ -8,7 +8,7 @@ use super::socket::{Kind, Owner, Socket};
 use crate::collections::Pool;
 use crate::tcp::{Connection, TcpContext};
 use crate::wire::Segment;
-use crate::{Error, Events, Fault, SendFlags, SocketId, State};
+use crate::{Error, Events, Fault, LentParts, SendFlags, SocketId, State};
 
 impl Stack {
     /// Takes up to `length` bytes, which `fill` writes in consecutive pieces. They only go into the
@@ -25,6 +25,32 @@ impl Stack {
             .drive(now, id, |connection, context| connection.send(context, length, flags, fill));
         self.run_loopback(now);
         sent.unwrap_or_else(|| Err(self.take_error(id).unwrap_or(Error::BrokenPipe)))
+    }
+
+    /// The `length` bytes that have just been sent have `lent` among them. Those are read whenever a segment is
+    /// made of them, and by a peer on this host when it takes them.
+    pub fn lend_sent(&mut self, id: SocketId, lent: &LentParts, length: usize) {
+        let Socket { kind: Kind::Stream(connection), local, remote: Some(remote), .. } =
+            &mut self.sockets[id]
+        else {
+            return;
+        };
+        if connection.is_over() {
+            return;
+        }
+        let (before, ends) = (connection.lend_sent(lent, length as u64), (*remote, *local));
+        if let Some(peer) = self.find_connection(ends.0, ends.1)
+            && let Kind::Stream(peer) = &mut self.sockets[peer].kind
+        {
+            peer.lend_coming(before, lent, length as u64);
+        }
+    }
+
+    /// What is lent of the next `length` bytes that [`Self::receive`] would give.
+    pub fn lent_unread(&self, id: SocketId, length: usize) -> LentParts {
+        let socket = &self.sockets[id];
+        let lent = socket.connection().map(|it| it.lent_unread(&socket.options, length as u64));
+        lent.unwrap_or_default()
     }
 
     /// Gives `drain` up to `capacity` bytes in consecutive pieces, and none at the stream's end.

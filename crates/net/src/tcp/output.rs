@@ -54,6 +54,7 @@ impl Connection {
         let range = self.choose(context.options)?;
         let payload = range.start..range.end.min(self.sender.write_seq);
         let bytes = payload.end - payload.start;
+        self.sender.buffer.renew(payload.clone());
         let room_bytes = u64::from(self.sender.mss()).saturating_sub(bytes);
         let mut segment = self.header(context, range.start, room_bytes);
         segment.flags.set(Flags::FIN, range.end > payload.end);

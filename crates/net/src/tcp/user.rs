@@ -3,10 +3,13 @@
 use tidelock_protocol::{Instant, Span};
 
 use super::recovery::CaState;
+use super::sender::Sender;
 use super::statistics::Limit;
 use super::{Connection, STATE_CHANGE, TcpContext, delayed_ack};
 use crate::wire::Segment;
-use crate::{Error, Events, Fault, Options, Queues, SendFlags, Shutdown, State, TcpInfo};
+use crate::{
+    Error, Events, Fault, LentParts, Options, Queues, SendFlags, Shutdown, State, TcpInfo,
+};
 
 impl Connection {
     pub fn send(
@@ -42,6 +45,26 @@ impl Connection {
         Ok((sender.write_seq - start) as usize)
     }
 
+    /// The last `length` bytes that were sent have `lent` among them. Returns how many came before.
+    pub fn lend_sent(&mut self, lent: &LentParts, length: u64) -> u64 {
+        let Sender { buffer, first, snd_una, write_seq, .. } = &mut self.sender;
+        buffer.lent.append(*write_seq - length, lent, 0..length);
+        buffer.lent.give_back_before(*snd_una);
+        *write_seq - length - *first
+    }
+
+    /// The same for the end that receives them, if that is on the same host.
+    pub fn lend_coming(&mut self, before: u64, lent: &LentParts, length: u64) {
+        let position = self.receiver.first() + before;
+        self.receiver.buffer.lent.append(position, lent, 0..length);
+    }
+
+    /// What is lent of the next `length` bytes that a read would give.
+    pub fn lent_unread(&self, options: &Options, length: u64) -> LentParts {
+        let start = self.receiver.readable(options, 0).start;
+        self.receiver.buffer.lent.slice(start..start + length)
+    }
+
     pub fn receive(
         &mut self,
         context: &mut TcpContext,
@@ -56,6 +79,7 @@ impl Connection {
         let readable = self.receiver.readable(context.options, peek.unwrap_or(0) as u64);
         let wanted =
             readable.start..readable.end.min(readable.start.saturating_add(capacity as u64));
+        self.receiver.buffer.renew(wanted.clone());
         let reached = self.receiver.copy(wanted.clone(), drain);
         if peek.is_none() {
             self.consume(context, reached);

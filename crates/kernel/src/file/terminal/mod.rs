@@ -204,8 +204,7 @@ impl Object for Master {
             );
         }
         kernel.notify(terminal.slave_channel, terminal.slave_readiness(1) & Events::WRITABLE);
-        transfer.buffer.put(&kernel.user, &bytes)?;
-        Ok(bytes.len() as u64)
+        Ok(transfer.buffer.put_until_fault(&kernel.user, &bytes)? as u64)
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {

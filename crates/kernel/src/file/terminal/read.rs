@@ -36,8 +36,10 @@ impl Terminal {
                 if self.slave_readiness(1).contains(Events::IN) {
                     let bytes = self.discipline.borrow_mut().read(transfer.buffer.remaining());
                     kernel.notify(self.master_channel, self.master_readiness() & Events::WRITABLE);
-                    if let Err(fault) = transfer.buffer.put(&kernel.user, &bytes) {
-                        return transfer.end_with(fault);
+                    if transfer.buffer.put_until_fault(&kernel.user, &bytes).ok()
+                        != Some(bytes.len())
+                    {
+                        return transfer.end_with(Errno::EFAULT);
                     }
                     if transfer.buffer.done() >= read.min_bytes || transfer.buffer.remaining() == 0
                     {

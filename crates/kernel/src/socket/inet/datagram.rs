@@ -64,8 +64,15 @@ pub fn send(
     {
         return Err(Errno::EINVAL.into());
     }
+    let lent = message.buffer.lent_ahead(length);
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
-    match kernel.network.stack.send_datagram(kernel.now, inet.id, length, outgoing, fill) {
+    match kernel.network.stack.send_lent_datagram(
+        kernel.now,
+        inet.id,
+        (length, &lent),
+        outgoing,
+        fill,
+    ) {
         Ok(()) => Ok(length),
         // Linux would leave the MTU for `recvmsg` to find.
         Err(net::Error::MessageTooLong)

@@ -34,8 +34,13 @@ pub fn send(
     };
     let length = cut.unwrap_or(message.buffer.remaining());
     message.is_complete = cut.is_some();
+    let lent = message.buffer.lent_ahead(length);
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
-    Ok(kernel.network.stack.send(kernel.now, id, length, flags, fill)?)
+    let sent = kernel.network.stack.send(kernel.now, id, length, flags, fill)?;
+    if !lent.is_empty() {
+        kernel.network.stack.lend_sent(id, &lent, sent);
+    }
+    Ok(sent)
 }
 
 /// `MSG_FASTOPEN`. With no cookie the SYN carries no data, so this is a `connect` before the send.
@@ -78,6 +83,8 @@ pub fn receive(
     let capacity = cut.unwrap_or(message.buffer.remaining());
     let peek = message.is_peek().then(|| message.buffer.done());
     let discards = message.flags.contains(MessageFlags::TRUNCATED);
+    let stack = &kernel.network.stack;
+    message.buffer.lend_ahead(|| stack.lent_unread(id, capacity.min(stack.queues(id).readable)));
     let drain = |piece: &[u8]| {
         if discards {
             message.buffer.skip(piece.len());

@@ -89,6 +89,8 @@ struct Listener {
 
 struct Message {
     bytes: Vec<u8>,
+    /// Only a stream takes pages.
+    lent: tidelock_net::LentParts,
     /// How many of them a stream's reader has taken.
     consumed: usize,
     sender: Channel,

@@ -34,16 +34,20 @@ pub fn stream(kernel: &mut Kernel, socket: &Socket, incoming: &mut Incoming) -> 
             incoming.is_complete = true;
             break;
         }
-        let piece = &message.unread()[..message.unread().len().min(incoming.buffer.remaining())];
+        let (start, length) =
+            (message.consumed, message.unread().len().min(incoming.buffer.remaining()));
+        let piece = &mut message.bytes[start..start + length];
+        message.lent.renew(start as u64, piece);
+        incoming.buffer.lend_ahead(|| message.lent.slice(start as u64..(start + length) as u64));
         match incoming.buffer.put(&kernel.user, piece) {
-            Ok(()) => copied += piece.len(),
+            Ok(()) => copied += length,
             Err(fault) if copied == 0 => return Err(fault.into()),
             Err(_) => break,
         }
         if incoming.is_peek() {
             files = message.ancillary.files.clone();
         } else {
-            message.consumed += piece.len();
+            message.consumed += length;
             emptied += usize::from(message.unread().is_empty());
             files = core::mem::take(&mut message.ancillary.files);
         }

@@ -1,6 +1,6 @@
 //! Putting messages in another Unix socket's queue.
 
-use linux_raw_sys::net::SOCK_DGRAM;
+use linux_raw_sys::net::{SOCK_DGRAM, SOCK_STREAM};
 
 use super::ancillary::{Ancillary, Credentials};
 use super::{Message, connection, garbage, name, system_log};
@@ -97,6 +97,7 @@ fn deliver(
     if state.sent_bytes >= state.send_capacity_bytes {
         return Err(Errno::EAGAIN.into());
     }
+    let lent = buffer.lent_ahead(if state.kind == SOCK_STREAM { length } else { 0 });
     let mut bytes = vec![0; length];
     buffer.take(&kernel.user, &mut bytes)?;
     if kernel.sockets.unix.system_log == Some(receiver) {
@@ -113,7 +114,8 @@ fn deliver(
     let state = &mut kernel.sockets.unix[sender];
     ancillary.files.iter().for_each(|&file| kernel.files.retain(file));
     let source = state.name.clone();
-    let message = Message { bytes, consumed: 0, sender, source, arrival: kernel.now, ancillary };
+    let message =
+        Message { bytes, lent, consumed: 0, sender, source, arrival: kernel.now, ancillary };
     state.sent_bytes += message.cost_bytes();
     kernel.sockets.unix[receiver].queue.push_back(message);
     kernel.notify(receiver, Events::READABLE);

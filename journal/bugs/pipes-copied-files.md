@@ -5,10 +5,10 @@ file meanwhile. Such a page also takes a place of its own in the pipe, and no wr
 
 **Cause.** All transfers went through a buffer, and then through the pipe's ordinary `write`.
 
-**Fix.** A file lends its pages, and keeps them up to date until they are cut out of it (`file/lent_page.rs`). Between pipes, pages move as they are. A file with pages
+**Fix.** A file lends its pages, and keeps them up to date until they are cut out of it (`lent_page.rs`). Between pipes, pages move as they are. A file with pages
 out can't be sealed against writing.
 
 **Test.** `file_medley`, which has lost its detour, and `lent_pages` in `file_splice`. Of 20,000 further rounds of the medley, all agree with Linux 7.3 but for four
-that splice a file's own pages back over themselves, while sendfile(2) asks that they be left alone. Linux copies those in place, piece by piece, and we read all before we write.
+that splice a file's own pages back over themselves, while sendfile(2) asks that they be left alone. [Those were mended later](sockets-copied-pages.md), with sockets.
 
-**Cost.** A write to a file looks through the pages that it has lent. Sockets still copy, as [limits](../../docs/limits.md#memory-and-events) says.
+**Cost.** See there.

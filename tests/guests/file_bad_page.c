@@ -13,7 +13,7 @@ static void terminals(char *bad) {
     int master = MUST(posix_openpt(O_RDWR | O_NOCTTY));
     int slave = (MUST(unlockpt(master)), MUST(ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY)));
     MUST(write(slave, "abcdef", 6)), SHOW(read(master, bad - 1, 9));
-    MUST(write(master, "abcdef\n", 7)), SHOW(read(slave, bad - 3, 9));
+    MUST(dprintf(master, "%099d\n", 0)), SHOW(read(slave, bad - 3, 200)), SHOW(read(slave, good, 200));
 }
 
 int main(void) {

@@ -166,6 +166,18 @@ static void held_echo(void) {
     }
 }
 
+// An echo is shown at the end of the write that caused it, by the modes and at the column of that time.
+static void queued_echo(void) {
+    MUST(openpty(&master, &slave, NULL, NULL, NULL));
+    type("ab\23\n"), await(slave), SHOW(events(master));
+    struct termios settings;
+    tcgetattr(slave, &settings), settings.c_oflag |= OLCUC, settings.c_iflag |= IUCLC | IUTF8, tcsetattr(slave, TCSANOW, &settings);
+    type("\21"), expect("in the new modes", master, 4, 0), expect("line", slave, 0, 1);
+    type("x \303\251\327\220\27\303\n"), expect("Latin-1's cases", master, 15, 0), expect("line", slave, 0, 1);
+    MUST(write(slave, "$ ", 2)), type("a"), expect("prompt", master, 3, 0);
+    MUST(write(slave, "\r", 1)), type("\t\177\n"), expect("a tab after a return", master, 11, 0);
+}
+
 // Only a change is reported, whichever of the two stops makes it.
 static void flow_in_packets(void) {
     MUST(openpty(&master, &slave, NULL, NULL, NULL));
@@ -231,6 +243,7 @@ int main(void) {
     IN_CHILD(stopped_output());
     IN_CHILD(suspended_output());
     IN_CHILD(held_echo());
+    IN_CHILD(queued_echo());
     IN_CHILD(flow_in_packets());
     IN_CHILD(leader_gives_up());
     IN_CHILD(forked_too_early());

@@ -1,9 +1,11 @@
 // The entries of /proc and /sys that exporters and runtimes read, as far as every Linux has them.
 #include "guest.h"
 #include <sys/msg.h>
+#include <sys/prctl.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
+#include <sys/timerfd.h>
 
 static char text[1 << 20];
 
@@ -44,7 +46,33 @@ static void show_object(const char *path, int id, int columns) {
     printf("\n");
 }
 
+static void show_row(const char *path, const char *name) {
+    char *row = strstr(contents(path), name);
+    printf("%s\n", row ? strtok(row, "\n") : "no such row");
+}
+
+static void ended_process(void) {
+    pid_t child = MUST(fork());
+    if (child == 0) prctl(PR_SET_NAME, "a\\b\n\351"), _exit(0);
+    char path[40];
+    MUST(waitid(P_PID, child, &(siginfo_t){}, WEXITED | WNOWAIT)), sprintf(path, "/proc/%d", child);
+    int folder = MUST(open(path, O_RDONLY));
+    SHOW(strstr(contents(strcat(path, "/status")), "Name:\ta\\\\b\\n\351\n") != NULL);
+    show_row(path, "FDSize"), show_row(path, "Umask"), show_row(path, "VmRSS"), MUST(wait(NULL));
+    TRY(openat(folder, "stat", O_RDONLY)), SHOW(syscall(SYS_getdents64, folder, text, 999));
+}
+
+static void ends_and_timers(void) {
+    SHOW(lseek(open("/proc/self/status", O_RDONLY), 0, SEEK_END)), SHOW(lseek(open("/proc/self/cmdline", O_RDONLY), 0, SEEK_END));
+    SHOW(ftruncate(open("/proc/self/comm", O_WRONLY), 0)), SHOW(truncate("/proc/self/comm", 0));
+    int timer = MUST(timerfd_create(CLOCK_BOOTTIME, 0));
+    char path[40];
+    MUST(timerfd_settime(timer, TFD_TIMER_ABSTIME, &(struct itimerspec){}, NULL)), sprintf(path, "/proc/self/fdinfo/%d", timer);
+    show_row(path, "clockid"), show_row(path, "settime flags");
+}
+
 int main(void) {
+    ended_process(), ends_and_timers();
     const char *paths[] = {
         "/proc/buddyinfo", "/proc/self/oom_adj", "/proc/self/personality", "/proc/self/projid_map",
         "/proc/self/schedstat", "/proc/self/syscall", "/proc/self/timerslack_ns", "/proc/self/wchan",

@@ -258,3 +258,16 @@ fn the_settings_of_buffers_show_what_the_scenario_has_chosen() {
     bench.run(&(scenario + "experimental: { socket_recv_buffer: 50000 }"), "run", "").expect(0);
     assert_eq!(bench.output("run", "host", "stdout"), "4096\t50000\t6291456\n50000\n");
 }
+
+#[test]
+fn a_file_that_is_sent_is_read_only_when_its_bytes_leave_the_host_or_reach_their_reader() {
+    let bench = Bench::with_program("overwriter");
+    let scenario = "general: { stop_time: 5 s }
+host_option_defaults: { latency: 10ms }
+hosts:
+  far: { ip_addr: 11.1.1.1, processes: [{ path: ./overwriter }] }
+  near: { processes: [{ path: ./overwriter, args: 11.1.1.1 }] }
+";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "far", "stdout"), "datagram: nnn\nstream: on");
+}

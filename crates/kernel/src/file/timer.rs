@@ -12,6 +12,8 @@ use crate::wait::Waits;
 pub struct TimerFd {
     channel: Channel,
     clock: Clock,
+    /// The clock's id and the flags of the last setting, as the program gave them, for `/proc`.
+    pub asked: Cell<(u32, u32)>,
     /// The first expiry that is not in `expiries`.
     next: Cell<Option<(Clock, Span)>>,
     interval: Cell<Span>,
@@ -33,6 +35,7 @@ impl TimerFd {
         Self {
             channel: waits.channel(),
             clock,
+            asked: Cell::default(),
             next: Cell::default(),
             interval: Cell::default(),
             expiries: Cell::default(),
@@ -128,9 +131,12 @@ impl Object for TimerFd {
         self.count_expiries(kernel);
         let left = self.next.get().map_or(Span::ZERO, |(clock, next)| next - kernel.clock(clock));
         let pair = |span: Span| format!("({}, {})", span.as_secs(), span.subsec_nanos());
-        let (clock, ticks) = (u8::from(self.clock != Clock::Realtime), self.expiries.get());
+        let ((clock, flags), ticks) = (self.asked.get(), self.expiries.get());
         let (value, interval) = (pair(left), pair(self.interval.get()));
-        format!("clockid: {clock}\nticks: {ticks}\nit_value: {value}\nit_interval: {interval}\n")
+        format!(
+            "clockid: {clock}\nticks: {ticks}\nsettime flags: 0{flags:o}\n\
+             it_value: {value}\nit_interval: {interval}\n"
+        )
     }
 
     fn describe(&self, _: &Kernel) -> Vec<u8> {

@@ -145,6 +145,7 @@ impl Dentry {
         };
         let dir = match &self.body {
             Body::Dir(dir) => dir.borrow(),
+            Body::Pseudo(pseudo) if pseudo.is_orphaned(kernel) => return Err(Errno::ENOENT.into()),
             Body::Pseudo(pseudo) => {
                 return Ok(pseudo.list(kernel).into_iter().map(listed).collect());
             }

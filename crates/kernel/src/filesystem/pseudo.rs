@@ -111,6 +111,11 @@ impl PseudoEntry {
         self.is_closed
     }
 
+    /// Whether it is about a process that has been reaped since it was looked up.
+    pub(super) fn is_orphaned(self, kernel: &Kernel) -> bool {
+        self.subject.pid > Pid::INIT && !kernel.tasks.exists(self.subject.pid)
+    }
+
     fn mode(self) -> u32 {
         match self.shape {
             Shape::Dir(_) | Shape::Mount(..) | Shape::Each(..) | Shape::About(..) => {
@@ -162,6 +167,10 @@ impl PseudoEntry {
     }
 
     pub fn child(self, kernel: &Kernel, dir: &Dentry, name: &[u8]) -> Result<Option<Dentry>> {
+        if self.is_orphaned(kernel) {
+            let is_top = dir.name().iter().all(u8::is_ascii_digit) && !self.subject.is_thread;
+            return if is_top { Err(Errno::ESRCH.into()) } else { Ok(None) };
+        }
         let found = str::from_utf8(name).ok().and_then(|name| self.find(kernel, name));
         let Some(mut pseudo) = found else { return Ok(None) };
         let mut mode = pseudo.mode();
@@ -313,6 +322,15 @@ impl PseudoHandle {
         matches!(self.dentry.path().strip_prefix(b"/proc/"), Some([b'0'..=b'9', ..]))
     }
 
+    /// Most of `/proc` is what Linux calls a `seq_file`, which has no end to seek to.
+    fn is_sequence(&self) -> bool {
+        const OTHERS: &str =
+            "auxv cmdline coredump_filter environ loginuid oom_adj oom_score_adj sessionid";
+        let (path, name) = (self.dentry.path(), self.dentry.name());
+        let is_other = self.is_of_process() && OTHERS.split(' ').any(|it| it.as_bytes() == &*name);
+        path.starts_with(b"/proc/") && !path.starts_with(b"/proc/sys/") && !is_other
+    }
+
     fn lists_mounts(&self) -> bool {
         matches!(&*self.dentry.name(), b"mounts" | b"mountinfo")
     }
@@ -323,8 +341,7 @@ impl PseudoHandle {
     }
 
     fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
-        let pid = self.pseudo.subject.pid;
-        if pid > Pid::INIT && !kernel.tasks.exists(pid) && self.refusal_of_zombie().is_none() {
+        if self.pseudo.is_orphaned(kernel) && self.refusal_of_zombie().is_none() {
             return Err(if self.is_in(b"fdinfo") { Errno::ENOENT } else { Errno::ESRCH }.into());
         }
         if let Some(written) = kernel.filesystem.settings.get(&self.dentry.number) {
@@ -407,6 +424,9 @@ impl Object for PseudoHandle {
     }
 
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
+        if whence == SEEK_END && self.is_sequence() {
+            return Err(Errno::EINVAL.into());
+        }
         handle::seek(&mut kernel.files, file, offset, whence, 0)
     }
 }

@@ -137,6 +137,7 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let number = |number: u32| format!("{number}");
     let may_use = |cpu: u32| thread.scheduling.affinity.allows(cpu);
     let highest_fd = process.descriptors.iter().last().map_or(0, |(fd, _)| fd.0 as u32);
+    let table_size = (highest_fd + 1).next_power_of_two().max(64);
     let memory = subject.memory(kernel).ok();
     let size_of_all = |counts: &dyn Fn(&Mapping) -> bool| {
         size(memory.map_or(0, |memory| memory.bytes_where(0..USER_END, counts)))
@@ -147,7 +148,6 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         Some(memory?.executable.as_ref()?.is_same_file(file))
     };
     let rows = [
-        ("Name", String::from_utf8_lossy(thread.name.text()).replace('\n', "\\n")),
         ("Umask", format!("{:04o}", subject.fs_context(kernel)?.umask)),
         ("State", subject.state(kernel)?.into()),
         ("Tgid", number(subject.pid.0)),
@@ -157,7 +157,7 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("TracerPid", number(0)),
         ("Uid", ids(who.uid)),
         ("Gid", ids(who.gid)),
-        ("FDSize", number((highest_fd + 1).next_power_of_two().max(64))),
+        ("FDSize", number(if process.is_zombie() { 0 } else { table_size })),
         ("Groups", who.groups.iter().map(|group| format!("{group} ")).collect()),
         ("NStgid", number(subject.pid.0)),
         ("NSpid", number(subject.tid.0)),
@@ -212,5 +212,19 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("voluntary_ctxt_switches", number(0)),
         ("nonvoluntary_ctxt_switches", number(0)),
     ];
-    Ok(rows.map(|(name, value)| format!("{name}:\t{value}\n")).concat().into())
+    let is_of_the_living = |name: &str| {
+        ["Umask", "Vm", "Rss", "Hugetlb", "Core", "THP"].iter().any(|it| name.starts_with(it))
+    };
+    let mut text = b"Name:\t".to_vec();
+    for &byte in thread.name.text() {
+        match byte {
+            b'\n' | b'\\' => text.extend(byte.escape_ascii()),
+            _ => text.push(byte),
+        }
+    }
+    text.push(b'\n');
+    for (name, value) in rows.iter().filter(|it| !(process.is_zombie() && is_of_the_living(it.0))) {
+        text.extend(format!("{name}:\t{value}\n").bytes());
+    }
+    Ok(text)
 }

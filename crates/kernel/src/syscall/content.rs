@@ -31,6 +31,9 @@ fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> SyscallResult {
     let size = u64::try_from(size).map_err(|_| Errno::EINVAL)?;
     let enter = |kernel: &mut Kernel| Walk::find_text(kernel, Fd::WORKING_DIRECTORY, path, 0);
     kernel.with_state(enter, |kernel, dentry| {
+        if is_generated_file(dentry) {
+            return Ok(dentry.require(kernel.credentials(), Access::WRITE).map(|()| 0)?);
+        }
         let file =
             dentry.regular().ok_or(if dentry.is_dir() { Errno::EISDIR } else { Errno::EINVAL })?;
         dentry.require(kernel.credentials(), Access::WRITE)?;
@@ -47,8 +50,16 @@ fn ftruncate(kernel: &mut Kernel, fd: Fd, size: i64) -> SyscallResult {
     let size = u64::try_from(size).map_err(|_| Errno::EINVAL)?;
     let dentry = filesystem::usable_node(kernel, fd)?;
     let may_write = open_file(kernel, fd)?.is_writable();
+    if may_write && is_generated_file(&dentry) {
+        return Ok(0);
+    }
     dentry.regular().filter(|_| may_write).ok_or(Errno::EINVAL)?.resize(kernel, size)?;
     Ok(0)
+}
+
+/// One of `/proc` or `/sys`, which takes no notice of being truncated.
+fn is_generated_file(dentry: &filesystem::Dentry) -> bool {
+    matches!(dentry.body, filesystem::Body::Pseudo(_)) && dentry.kind() == S_IFREG
 }
 
 fn open_file(kernel: &mut Kernel, fd: Fd) -> Result<&OpenFile> {

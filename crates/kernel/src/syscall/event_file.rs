@@ -52,12 +52,14 @@ fn eventfd2(kernel: &mut Kernel, count: i32, flags: u32) -> SyscallResult {
 fn timerfd_create(kernel: &mut Kernel, clock: i32, flags: u32) -> SyscallResult {
     super::allow_only(flags, OPEN_FLAGS)?;
     Clock::check_right_to_wake(kernel, clock)?;
-    let clock = match clock as u32 {
+    let id = clock as u32;
+    let clock = match id {
         CLOCK_REALTIME | CLOCK_REALTIME_ALARM => Clock::Realtime,
         CLOCK_MONOTONIC | CLOCK_BOOTTIME | CLOCK_BOOTTIME_ALARM => Clock::Monotonic,
         _ => return Err(Errno::EINVAL.into()),
     };
     let timer = TimerFd::new(&mut kernel.waits, clock);
+    timer.asked.set((id, 0));
     kernel.open_object(Rc::new(timer), O_RDWR | flags)
 }
 
@@ -73,6 +75,7 @@ fn timerfd_settime(
     super::allow_only(flags, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET)?;
     let (file, timer) = kernel.object_at::<TimerFd>(fd)?;
     let previous = timer.setting(kernel);
+    timer.asked.update(|(id, _)| (id, flags));
     timer.set(
         kernel,
         file,

@@ -55,7 +55,7 @@ impl Terminal {
                 return answer(
                     &kernel.user,
                     argument,
-                    self.discipline.borrow().output.len() as u32,
+                    self.discipline.borrow().screen.output.len() as u32,
                 );
             }
             TIOCGPGRP => {
@@ -82,7 +82,7 @@ impl Terminal {
             TCFLSH if argument > TCIOFLUSH.into() => return Err(Errno::EINVAL.into()),
             TCFLSH if argument == TCOFLUSH.into() => {}
             TCFLSH => {
-                self.discipline.borrow_mut().output.clear();
+                self.discipline.borrow_mut().screen.output.clear();
                 self.announce(kernel);
             }
             _ => return self.control_either(kernel, request, argument),
@@ -235,7 +235,7 @@ impl Terminal {
         let key =
             discipline.settings().keys[if action == TCIOFF { VSTOP } else { VSTART } as usize];
         if key != 0 && discipline.takes_flow_key() {
-            discipline.output.push_back(key);
+            discipline.screen.output.push_back(key);
             // Linux starts the output for this key, and stops it again.
             if !discipline.is_flowing() {
                 self.report(TIOCPKT_STOP);

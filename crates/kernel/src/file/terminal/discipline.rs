@@ -3,15 +3,15 @@
 
 use linux_raw_sys::general::*;
 
+use super::screen::{BACKSPACE, Echo, Screen, is_lowercase, is_uppercase};
 use crate::prelude::*;
 use crate::signal::Signal;
 
 /// Each direction takes no more once it holds this much.
-const QUEUE_BYTES: usize = 16 << 10;
+pub const QUEUE_BYTES: usize = 16 << 10;
 const MAX_LINE_BYTES: usize = 4095;
-const TAB_COLUMNS: usize = 8;
-const DELETE: u8 = 0x7f;
-const BACKSPACE: u8 = 8;
+/// Echoes are shown at the end of a write to the keyboard, and whenever it has made this many.
+const ECHO_BATCH: usize = 256;
 
 /// `struct termios2`. The older `struct termios` lacks the speeds.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -50,6 +50,10 @@ impl Termios {
         core::iter::repeat_n(byte, 1 + usize::from(byte == 0xff && self.input & PARMRK != 0))
     }
 
+    pub fn continues_character(&self, byte: u8) -> bool {
+        self.input & IUTF8 != 0 && byte & 0xc0 == 0x80
+    }
+
     /// A key that is set to zero is switched off.
     fn is_key(&self, key: u32, byte: u8) -> bool {
         byte != 0 && self.keys[key as usize] == byte
@@ -73,18 +77,15 @@ pub struct LineDiscipline {
     /// The line that is being typed.
     line: Vec<u8>,
     is_quoting: bool,
-    pub output: VecDeque<u8>,
+    pub screen: Screen,
     /// By a key.
     is_stopped: bool,
     /// By `tcflow`, which no key undoes.
     is_suspended: bool,
-    /// The echo that waits for output to be started again.
-    held: Vec<u8>,
-    column: usize,
-    /// Where `line` began.
-    line_column: usize,
-    /// The length of `output` and the column before the present write, whose echo a signal discards.
-    committed: (usize, usize),
+    /// The present write has queued an echo.
+    has_echoed: bool,
+    /// The length of the output before that write, whose echo a signal discards.
+    committed_bytes: usize,
 }
 
 impl LineDiscipline {
@@ -108,21 +109,25 @@ impl LineDiscipline {
                 self.lines.push_back(Line { bytes: self.input.len(), has_mark });
             }
         }
-        if settings.input & IXON < self.settings.input & IXON {
+        if settings.input & IXON < core::mem::replace(&mut self.settings, settings).input & IXON {
             self.start();
         }
-        self.settings = settings;
     }
 
     pub fn flush_input(&mut self) {
         self.input.clear();
         self.lines.clear();
         self.line.clear();
-        self.is_quoting = false;
     }
 
     pub fn commit_output(&mut self) {
-        self.committed = (self.output.len(), self.column);
+        self.committed_bytes = self.screen.output.len();
+    }
+
+    pub fn finish_write(&mut self) {
+        if core::mem::take(&mut self.has_echoed) {
+            self.release_echo();
+        }
     }
 
     pub fn input_bytes(&self) -> usize {
@@ -146,7 +151,7 @@ impl LineDiscipline {
     }
 
     pub fn takes_flow_key(&self) -> bool {
-        self.output.len() < QUEUE_BYTES && !self.is_suspended
+        self.screen.output.len() < QUEUE_BYTES && !self.is_suspended
     }
 
     /// The end of a suspension starts the output, whatever keys have been typed. The echo that was held
@@ -156,13 +161,16 @@ impl LineDiscipline {
         self.is_suspended = is_suspended;
     }
 
-    /// What one read by the program takes.
-    pub fn read(&mut self, max_bytes: usize) -> Vec<u8> {
-        let bytes = max_bytes.min(self.lines.front().map_or(self.input.len(), |line| line.bytes));
+    /// What one read by the program would take.
+    pub fn peek(&self, max_bytes: usize) -> impl Iterator<Item = &u8> {
+        self.input.iter().take(max_bytes.min(self.lines.front().map_or(usize::MAX, |it| it.bytes)))
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
         if let Some(line) = self.lines.pop_front().filter(|line| line.bytes > bytes) {
             self.lines.push_front(Line { bytes: line.bytes - bytes, ..line });
         }
-        self.input.drain(..bytes).collect()
+        self.input.drain(..bytes);
     }
 
     /// A byte from the keyboard. Returns the signal that it raises.
@@ -170,8 +178,9 @@ impl LineDiscipline {
         let settings = self.settings;
         let byte = if settings.input & ISTRIP != 0 { typed & 0x7f } else { typed };
         let lowers = settings.input & IUCLC != 0 && settings.has(IEXTEN);
-        let byte = if lowers { byte.to_ascii_lowercase() } else { byte };
+        let byte = if lowers && is_uppercase(byte) { byte + 0x20 } else { byte };
         if core::mem::take(&mut self.is_quoting) {
+            self.start_at_any_key();
             self.append(byte);
             return None;
         }
@@ -181,16 +190,17 @@ impl LineDiscipline {
         if let Some(signal) = self.signal_of(byte) {
             if !settings.has(NOFLSH) {
                 self.flush_input();
-                self.output.truncate(self.committed.0);
-                self.held.clear();
-                self.column = self.committed.1;
+                self.screen.output.truncate(self.committed_bytes);
+                self.screen.echoes.clear();
             }
-            if settings.input & IXON != 0 {
-                self.start();
+            self.is_stopped &= settings.input & IXON == 0;
+            if !settings.has(ECHO) {
+                self.release_echo();
             }
             self.echo(byte);
             return Some(signal);
         }
+        self.start_at_any_key();
         let translated = match byte {
             b'\r' if settings.input & IGNCR != 0 => return None,
             b'\r' if settings.input & ICRNL != 0 => b'\n',
@@ -221,13 +231,16 @@ impl LineDiscipline {
         self.release_echo();
     }
 
-    fn controls_flow(&mut self, byte: u8) -> bool {
-        let settings = &self.settings;
-        if settings.input & IXON == 0 {
-            return false;
+    fn start_at_any_key(&mut self) {
+        if self.is_stopped && self.settings.input & (IXON | IXANY) == IXON | IXANY {
+            self.start();
         }
-        let (starts, stops) = (settings.is_key(VSTART, byte), settings.is_key(VSTOP, byte));
-        if starts || (!stops && self.is_stopped && settings.input & IXANY != 0) {
+    }
+
+    fn controls_flow(&mut self, byte: u8) -> bool {
+        let is = |key| self.settings.input & IXON != 0 && self.settings.is_key(key, byte);
+        let (starts, stops) = (is(VSTART), is(VSTOP));
+        if starts {
             self.start();
         } else {
             self.is_stopped |= stops;
@@ -251,28 +264,24 @@ impl LineDiscipline {
         } else if is_extended(VREPRINT) && settings.has(ECHO) {
             self.echo(byte);
             self.echo_as_is(b"\n");
-            self.line_column = self.column;
             self.line.clone().into_iter().for_each(|byte| self.echo(byte));
         } else if byte == b'\n' {
-            if settings.local & (ECHO | ECHONL) != 0 && self.has_room_to_echo() {
-                self.send(byte);
+            if settings.local & (ECHO | ECHONL) != 0 {
+                self.queue(Echo::Byte(byte));
             }
             self.end_line(&[byte]);
         } else if is(VEOF) {
             self.end_line(&[]);
         } else if is(VEOL) || is_extended(VEOL2) {
-            self.echo(byte);
-            self.end_line(&[byte]);
+            self.echo_in_line(byte);
+            self.end_line(&Vec::from_iter(settings.as_read(byte)));
         } else {
             self.append(byte);
         }
     }
 
     fn append(&mut self, byte: u8) {
-        if self.line.is_empty() {
-            self.line_column = self.column;
-        }
-        self.echo(byte);
+        self.echo_in_line(byte);
         if self.line.len() < MAX_LINE_BYTES {
             self.line.extend(self.settings.as_read(byte));
         }
@@ -284,44 +293,43 @@ impl LineDiscipline {
         self.input.extend(self.line.drain(..).chain(ending.iter().copied()));
     }
 
+    /// Where the last character of the line starts.
+    fn last_character(&self) -> Option<usize> {
+        self.line.iter().rposition(|&byte| !self.settings.continues_character(byte))
+    }
+
     /// Takes back one character, and rubs it out or else echoes the key.
     fn erase(&mut self, rubs_out: bool) {
-        let Some(start) = self.line.iter().rposition(|&byte| !self.continues_character(byte))
-        else {
-            return;
-        };
+        let Some(start) = self.last_character() else { return };
         let byte = self.line[start];
         self.line.truncate(start);
         if !rubs_out {
-            return self.echo(self.settings.keys[VERASE as usize]);
-        }
-        let column = self
-            .line
-            .iter()
-            .fold(self.line_column, |column, &byte| column + self.echo_columns(byte, column));
-        for _ in 0..self.echo_columns(byte, column) {
-            self.echo_as_is(if byte == b'\t' { b"\x08" } else { b"\x08 \x08" });
+            self.echo(self.settings.keys[VERASE as usize]);
+        } else if byte != b'\t' {
+            (0..self.echo_columns(byte))
+                .for_each(|_| self.echo_as_is(&[BACKSPACE, b' ', BACKSPACE]));
+        } else if self.settings.has(ECHO) {
+            let since_tab = self.line.iter().rev().take_while(|&&byte| byte != b'\t');
+            let columns = since_tab.map(|&byte| self.echo_columns(byte)).sum();
+            self.queue(Echo::EraseTab { columns, is_after_tab: self.line.contains(&b'\t') });
         }
     }
 
     fn erase_word(&mut self) {
-        // Linux takes bytes for Latin-1.
-        let is_in_word = |&byte: &u8| {
-            byte.is_ascii_alphanumeric() || byte == b'_' || byte >= 0xc0 && byte & 0xdf != 0xd7
-        };
+        let is_in_word =
+            |it: u8| it.is_ascii_digit() || it == b'_' || is_lowercase(it) || is_uppercase(it);
         for wanted in [false, true] {
-            let keep = self
-                .line
-                .iter()
-                .rposition(|byte| is_in_word(byte) != wanted)
-                .map_or(0, |last| last + 1);
-            self.erase_down_to(keep);
+            while self.last_character().is_some_and(|at| is_in_word(self.line[at]) == wanted) {
+                self.erase(true);
+            }
         }
     }
 
     fn erase_line(&mut self, key: u8) {
-        if self.settings.has(ECHOE | ECHOK | ECHOKE) {
-            self.erase_down_to(0);
+        if self.settings.has(ECHO | ECHOE | ECHOK | ECHOKE) {
+            while self.last_character().is_some() {
+                self.erase(true);
+            }
         } else if !self.line.is_empty() {
             self.line.clear();
             self.echo(key);
@@ -329,78 +337,53 @@ impl LineDiscipline {
         }
     }
 
-    fn erase_down_to(&mut self, bytes: usize) {
-        // Counted, because stray continuation bytes can't be erased.
-        for _ in bytes..self.line.len() {
-            if self.line.len() > bytes {
-                self.erase(true);
-            }
+    /// For any byte but a tab.
+    fn echo_columns(&self, byte: u8) -> usize {
+        match byte.is_ascii_control() {
+            true => 2 * usize::from(self.settings.has(ECHOCTL)),
+            false => usize::from(!self.settings.continues_character(byte)),
         }
     }
 
-    fn continues_character(&self, byte: u8) -> bool {
-        self.settings.input & IUTF8 != 0 && byte & 0xc0 == 0x80
-    }
-
-    fn echo_columns(&self, byte: u8, column: usize) -> usize {
-        match byte {
-            b'\t' => TAB_COLUMNS - column % TAB_COLUMNS,
-            ..b' ' | DELETE => 2 * usize::from(self.settings.has(ECHOCTL)),
-            _ => usize::from(!self.continues_character(byte)),
+    fn echo_in_line(&mut self, byte: u8) {
+        if self.line.is_empty() && self.settings.has(ECHO) {
+            self.queue(Echo::LineStart);
         }
+        self.echo(byte);
     }
 
     fn echo(&mut self, byte: u8) {
-        match byte.is_ascii_control() && byte != b'\t' && self.settings.has(ECHOCTL) {
-            true => self.echo_as_is(&[b'^', byte ^ 0x40]),
+        match byte.is_ascii_control() && byte != b'\t' && self.settings.has(ECHO | ECHOCTL) {
+            true => self.queue(Echo::Caret(byte)),
             false => self.echo_as_is(&[byte]),
         }
     }
 
-    fn has_room_to_echo(&self) -> bool {
-        self.output.len() + self.held.len() < QUEUE_BYTES
+    fn echo_as_is(&mut self, bytes: &[u8]) {
+        if self.settings.has(ECHO) {
+            bytes.iter().for_each(|&byte| self.queue(Echo::Byte(byte)));
+        }
+    }
+
+    fn queue(&mut self, echo: Echo) {
+        self.screen.queue(echo);
+        self.has_echoed = true;
+        if self.screen.echoes.len() >= ECHO_BATCH {
+            self.release_echo();
+        }
     }
 
     /// Returns whether there was any to release.
     pub fn release_echo(&mut self) -> bool {
-        let is_due = !self.held.is_empty() && self.is_flowing();
+        let is_due = !self.screen.echoes.is_empty() && self.is_flowing();
         if is_due {
-            self.output.extend(self.held.drain(..));
+            self.screen.show_echoes(&self.settings);
         }
         is_due
     }
 
-    /// An echo that finds no room is lost.
-    fn echo_as_is(&mut self, bytes: &[u8]) {
-        if self.settings.has(ECHO) && self.has_room_to_echo() {
-            bytes.iter().for_each(|&byte| self.send(byte));
-        }
-    }
-
-    /// A byte for the screen.
+    /// A byte of the program's for the screen.
     pub fn send(&mut self, byte: u8) {
-        let has = |flag: u32| self.settings.output & flag == flag;
-        let tab_columns = TAB_COLUMNS - self.column % TAB_COLUMNS;
-        let (bytes, column): (&[u8], _) = match byte {
-            _ if !has(OPOST) => (&[byte], self.column),
-            b'\n' if has(ONLCR) => (b"\r\n", 0),
-            b'\n' => (b"\n", if has(ONLRET) { 0 } else { self.column }),
-            b'\r' if has(ONOCR) && self.column == 0 => (b"", 0),
-            b'\r' if has(OCRNL) => (b"\n", if has(ONLRET) { 0 } else { self.column }),
-            b'\r' => (b"\r", 0),
-            b'\t' => (
-                if has(XTABS) { &b"        "[..tab_columns] } else { b"\t" },
-                self.column + tab_columns,
-            ),
-            BACKSPACE => (&[byte], self.column.saturating_sub(1)),
-            _ if byte.is_ascii_control() || self.continues_character(byte) => {
-                (&[byte], self.column)
-            }
-            _ if has(OLCUC) => (&[byte.to_ascii_uppercase()], self.column + 1),
-            _ => (&[byte], self.column + 1),
-        };
-        self.held.extend(bytes);
-        self.column = column;
-        self.release_echo();
+        self.screen.show(&self.settings, byte);
     }
 }

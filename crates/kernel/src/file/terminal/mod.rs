@@ -8,6 +8,7 @@ mod control;
 mod discipline;
 mod job;
 mod read;
+mod screen;
 
 use core::cell::{Cell, RefCell};
 
@@ -126,7 +127,7 @@ impl Terminal {
         let discipline = self.discipline.borrow();
         let has_status = self.packet_status.get().is_some_and(|status| status != 0);
         let mut events = Events::empty();
-        events.set(Events::READABLE, !discipline.output.is_empty() || has_status);
+        events.set(Events::READABLE, !discipline.screen.output.is_empty() || has_status);
         events.set(Events::PRI, has_status);
         events.set(Events::WRITABLE, discipline.takes_input());
         events.set(Events::HUP, self.open_slaves.get() == Some(0));
@@ -170,6 +171,7 @@ impl Terminal {
             }
             self.discipline.borrow_mut().commit_output();
             let signals: Vec<_> = piece.into_iter().filter_map(|byte| take(self, byte)).collect();
+            self.discipline.borrow_mut().finish_write();
             signals.into_iter().for_each(|signal| self.signal_foreground(kernel, signal));
             self.announce(kernel);
         }
@@ -197,14 +199,15 @@ impl Object for Master {
         }
         let status = terminal.packet_status.replace(terminal.packet_status.get().map(|_| 0));
         let mut bytes = Vec::from_iter(status);
+        let status_bytes = bytes.len();
         if status.unwrap_or(0) == 0 {
-            let output = &mut terminal.discipline.borrow_mut().output;
-            bytes.extend(
-                output.drain(..output.len().min(transfer.buffer.remaining() - bytes.len())),
-            );
+            let output = &terminal.discipline.borrow().screen.output;
+            bytes.extend(output.iter().take(transfer.buffer.remaining() - status_bytes));
         }
+        let (taken, _) = read::copy_out(kernel, transfer, &bytes);
+        terminal.discipline.borrow_mut().screen.output.drain(..taken - status_bytes);
         kernel.notify(terminal.slave_channel, terminal.slave_readiness(1) & Events::WRITABLE);
-        Ok(transfer.buffer.put_until_fault(&kernel.user, &bytes)? as u64)
+        transfer.end_with(Errno::EFAULT)
     }
 
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {

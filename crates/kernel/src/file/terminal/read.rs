@@ -16,6 +16,14 @@ struct Read {
     deadline: Deadline,
 }
 
+/// Returns how many of `bytes` are used up, and whether the caller has got them all. Linux copies small
+/// pieces, and loses the rest of one that meets a bad page.
+pub(super) fn copy_out(kernel: &Kernel, transfer: &mut Transfer, bytes: &[u8]) -> (usize, bool) {
+    const PIECE_BYTES: usize = 64;
+    let moved = transfer.buffer.put_until_fault(&kernel.user, bytes).unwrap_or(0);
+    (bytes.len().min((moved + 1).next_multiple_of(PIECE_BYTES)), moved == bytes.len())
+}
+
 impl Terminal {
     pub(super) fn read_input(
         &self,
@@ -34,11 +42,12 @@ impl Terminal {
                     return transfer.end_with(Errno::EIO);
                 }
                 if self.slave_readiness(1).contains(Events::IN) {
-                    let bytes = self.discipline.borrow_mut().read(transfer.buffer.remaining());
+                    let max_bytes = transfer.buffer.remaining();
+                    let bytes = Vec::from_iter(self.discipline.borrow().peek(max_bytes).copied());
+                    let (taken, is_whole) = copy_out(kernel, transfer, &bytes);
+                    self.discipline.borrow_mut().consume(taken);
                     kernel.notify(self.master_channel, self.master_readiness() & Events::WRITABLE);
-                    if transfer.buffer.put_until_fault(&kernel.user, &bytes).ok()
-                        != Some(bytes.len())
-                    {
+                    if !is_whole {
                         return transfer.end_with(Errno::EFAULT);
                     }
                     if transfer.buffer.done() >= read.min_bytes || transfer.buffer.remaining() == 0

@@ -13,7 +13,22 @@ Pools that are held when a node dies also stay held until it is back or replaced
 **Tried: to let Ceph make the copies elsewhere.** We gave the gate's model a fourth OSD that takes the place of one that is away, and it denies a write in six steps
 (`copies_that_move_defeat_the_hold`, at `6a88c49`). A hold means "three copies must be up", which takes in the one fresh copy only while the three stay where they
 are. Two stale OSDs and a new, empty one are three as well. Nor is it enough to forbid moves during a hold, since nodes may restart in the middle of a move.
-It would take a hold that doesn't count copies, and Ceph's `pause` stops only clients, not peering. That rules out this way, not every way: a fourth copy *beside* the dead
-one, with a hold that demands all four, has not been tried. So the copies stay, and the dead node must be replaced.
+It would take a hold that doesn't count copies, and Ceph's `pause` stops only clients, not peering.
+
+**Tried: a fourth copy.** We built a store that keeps four copies on five nodes, where two still confirm a write and a hold demands all four. No copy ever moves, and three
+are left beside a dead node. An OSD counted as superseded once every group was active without it among nodes that answered and had caught up, though one node was silent.
+
+| order, on Ceph | the node that restarts |
+|---|---|
+| A dies, and then B restarts: the script's order | serves |
+| Two nodes are paused, and A, B and the fifth go on. A and B die, the two resume, and B restarts | waits for A |
+
+**No number of copies ends the wait.** The second order is the two histories from above: whenever two nodes may confirm a write, A and B may have been those two. To demand
+three of four would end that, but a store of five would then stop when any two nodes are away, where now only some groups do. And two nodes that restart beside a dead one,
+as after a power cut, would wait even then.
+
+**So a fix for the commonest order is left, and we chose against it.** It costs a third more disk and traffic, does nothing for three or four nodes, and is not yet safe as built.
+By reading, the OSDs that answer could all believe an old map, while B and the silent node have served a newer one. They would have to be checked against the monitors'
+map, and the last rule of this kind lost writes after its models had held. The wait loses nothing. So the copies stay, and the dead node must be replaced.
 
 `tests/known_bugs/hangs/restart-waits-for-dead/run.sh` shows it.

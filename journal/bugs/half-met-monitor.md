@@ -17,5 +17,6 @@ again. It keeps its disk and its stage, so to the gate that is a pause, and the 
 With the copying slowed, and the provider paused by hand, the quorum was back after 14 s, and before that after 66.
 
 **Test.** `daemons_do_not_wait_for_a_monitor_that_fell_silent_in_their_handshake` in `tests/tests/gate.rs`. A preloaded library pauses the monitor at that very frame.
+In 72 pauses of the older test, four daemons were started again, and the longest wait for 30 writes was 39 s.
 
 **Cost.** Such a stall still takes some 30 s. A gateway that is started again drops its requests, which clients repeat. A monitor that copies from another must get 1 MB in 10 s.

@@ -24,7 +24,7 @@ are left beside a dead node. An OSD counted as superseded once every group was a
 | Two nodes are paused, and A, B and the fifth go on. A and B die, the two resume, and B restarts | waits for A |
 
 **No number of copies ends the wait.** The second order is the two histories from above: whenever two nodes may confirm a write, A and B may have been those two. To demand
-three of four would end that, but a store of five would then stop when any two nodes are away, where now only some groups do. And two nodes that restart beside a dead one,
+three of four would end that, but with two of five nodes away, six groups in ten would then stop, where now three do. And two nodes that restart beside a dead one,
 as after a power cut, would wait even then.
 
 **So a fix for the commonest order is left, and we chose against it.** It costs a third more disk and traffic, does nothing for three or four nodes, and is not yet safe as built.

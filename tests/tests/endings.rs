@@ -469,6 +469,56 @@ fn other_runtimes_defects_are_hidden_by_no_handler_or_thread_either() {
     }));
 }
 
+#[test]
+fn a_defect_that_ends_only_a_thread_does_not_pass() {
+    let head = "import os, threading, time, traceback\n\
+                def beside(code): threading.Thread(target=exec, args=[code]).start()\n";
+    let says = |text: &str| format!("os.write(2, b{text:?}); time.sleep(99)");
+    let cases = [
+        ("beside('import time; time.sleep(99)'); assert False".into(), Undecided),
+        ("beside('assert False'); time.sleep(99)".into(), Undecided),
+        ("beside('assert False'); time.sleep(1); os.kill(os.getpid(), 9)".into(), Undecided),
+        ("beside('assert False'); time.sleep(1); os.execlp('sleep', '', '99')".into(), Undecided),
+        (says("\nthread 'worker' (7) panicked at src/a.rs:3:5:\ntwo leaders\n"), Undecided),
+        (says("Exception in thread \"main\" java.lang.AssertionError\n"), Undecided),
+        (says("a.c:3:5: runtime error: signed integer overflow\n"), Undecided),
+        (says("SUMMARY: ThreadSanitizer: data race a.c:3 in f\n"), Undecided),
+        (says("thread 'worker' is idle\n"), Passed),
+        ("beside('raise ConnectionError'); time.sleep(99)".into(), Passed),
+        ("beside('import time; time.sleep(99)'); raise ConnectionError".into(), Passed),
+        (
+            "beside('raise OSError'); time.sleep(1)\n\
+             try: 1 + ''\nexcept TypeError: traceback.print_exc(); time.sleep(99)"
+                .into(),
+            Passed,
+        ),
+    ];
+    let commands = ["python3 /scenario/app.py", "python3 /scenario/app.py 2> /dev/null"];
+    check(commands.into_iter().flat_map(|command| {
+        cases.iter().map(move |(script, expected)| {
+            let found = verdict(command, &format!("{head}{script}"), "");
+            (format!("{command}: {script}"), found, *expected)
+        })
+    }));
+    for setting in ["may_crash: [python3]", "harmless_reports: [AssertionError]"] {
+        assert_eq!(verdict(commands[0], &format!("{head}{}", cases[1].0), setting), Passed);
+    }
+}
+
+#[test]
+fn a_disk_error_excuses_a_threads_assertion_only_if_it_came_first() {
+    let asserts = "threading.Thread(target=exec, args=['assert False']).start()";
+    let saves = "status = os.system('touch f')";
+    let passes = |first, second| {
+        let script = format!(
+            "import os, threading, time; {first}; time.sleep(1); {second}; exit(status > 0)"
+        );
+        let script = format!("echo start; [ $(date +%S) != 00 ] || exec python3 -Bc \"{script}\"");
+        starts(&Bench::default(), "sh", &script, 5).is_some()
+    };
+    assert_eq!([passes(saves, asserts), passes(asserts, saves)], [true, false]);
+}
+
 /// Runs `script` with a disk that is full for its first `seconds`, and counts its starts if it passes.
 fn starts(bench: &Bench, program: &str, script: &str, seconds: u32) -> Option<usize> {
     let process = json!({ "path": program, "args": ["-c", script] });

@@ -117,6 +117,8 @@ pub struct Cause {
     pub possible_reason: Option<String>,
     /// The last report that fits its status, though it may not be why. Only its signature has that.
     last_report: Option<String>,
+    /// The defects that its runtime has reported, and when, unless its end is judged by them.
+    pub outlived: Vec<(Instant, String)>,
     /// Its descendants that exited with a failure, in that order.
     pub failed: Vec<Rc<Failed>>,
 }
@@ -174,6 +176,8 @@ struct Living {
     last_words: Tail,
     /// The defects that its earlier programs have mentioned, and on stderr its children that succeeded.
     inherited: BTreeSet<String>,
+    /// Its runtimes' reports, by when they began, and whether each followed an error of the disk.
+    uncaught: BTreeMap<Instant, (Tail, bool)>,
     has_given_up: bool,
     ends_in_traceback: bool,
     failed: Vec<Rc<Failed>>,
@@ -193,8 +197,25 @@ impl Living {
         let last_report = fitting.or(relayed.clone());
         let suspects = relayed.into_iter().chain(self.take_suspects());
         let possible_reason = defects::gravest(suspects.filter(is_heeded));
+        let mut outlived = self.outlived(status);
+        outlived.retain(|(_, report)| is_heeded(report));
         let Self { program, planned, failed, .. } = self;
-        Cause { status, program, planned, reason, possible_reason, last_report, failed }
+        Cause { status, program, planned, reason, possible_reason, last_report, outlived, failed }
+    }
+
+    fn outlived(&mut self, status: Status) -> Vec<(Instant, String)> {
+        let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
+        let mut outlived = Vec::new();
+        for (at, (mut tail, follows_disk_error)) in take(&mut self.uncaught) {
+            // An error of the disk excuses nothing that came before it.
+            if !has_failed || self.has_given_up && !follows_disk_error {
+                let excuse = follows_disk_error.then_some(Excuse::GaveUp);
+                let reports = tail.suspects().into_iter();
+                outlived
+                    .extend(reports.filter(|it| defects::shows_one(it, excuse)).map(|it| (at, it)));
+            }
+        }
+        outlived
     }
 
     fn take_suspects(&mut self) -> BTreeSet<String> {
@@ -210,6 +231,7 @@ impl Causes {
             let mut descendants = cause.failed.iter().map(|it| &it.way.reason);
             if cause.likeliest_reason(at).or(cause.possible_reason.as_ref()).is_some()
                 || descendants.any(Option::is_some)
+                || !cause.outlived.is_empty()
             {
                 causes.insert((id, at), cause);
             }
@@ -253,10 +275,16 @@ impl Causes {
                     let planned =
                         planned.or_else(|| living.get(&process).or(living.get(&parent))?.planned);
                     let program = excerpt(program.rsplit('/').next().unwrap_or(program));
-                    let inherited =
-                        living.get_mut(&process).map(Living::take_suspects).unwrap_or_default();
-                    let started =
-                        Living { program, planned, ancestors, inherited, ..Living::default() };
+                    let mut old = living.remove(&process).unwrap_or_default();
+                    let (inherited, uncaught) = (old.take_suspects(), old.uncaught);
+                    let started = Living {
+                        program,
+                        planned,
+                        ancestors,
+                        inherited,
+                        uncaught,
+                        ..Living::default()
+                    };
                     living.insert(process, started);
                 }
                 Event::Output { process, writer, stream, bytes } => {
@@ -277,6 +305,14 @@ impl Causes {
                 }
                 Event::Supervised { process, action: Action::GaveUp, .. } => {
                     living.entry(process).or_default().has_given_up = true;
+                }
+                Event::Uncaught { process, since, follows_disk_error, bytes } => {
+                    let reports = &mut living.entry(process).or_default().uncaught;
+                    reports
+                        .entry(since)
+                        .or_insert((Tail::default(), follows_disk_error))
+                        .0
+                        .add(at, bytes);
                 }
                 Event::EndsInTraceback { process } => {
                     living.entry(process).or_default().ends_in_traceback = true;
@@ -315,6 +351,11 @@ impl Causes {
             visit(id, Instant::NEVER, process.cause(Status::Running, plan));
         }
         Ok(())
+    }
+
+    /// Each with the id of its process, and the time of its end.
+    pub fn all(&self) -> impl Iterator<Item = (u32, Instant, &Cause)> {
+        self.0.iter().map(|(&(id, at), cause)| (id, at, cause))
     }
 
     pub fn get(&self, process: u32, end: &End) -> Option<&Cause> {

@@ -13,7 +13,7 @@ use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::Result;
-use crate::cause::Causes;
+use crate::cause::{Cause, Causes};
 use crate::checks::UNDECIDED;
 use crate::controls::{Wrapper, Wrappers};
 use crate::defects;
@@ -160,7 +160,25 @@ pub fn add_doubts(
         };
         failures.push(Failure { host: Some(plan.name.clone()), ..failure });
     }
+    add_outlived(plan, causes, failures);
     Ok(())
+}
+
+/// Adds the defects that have ended only a thread, or nothing.
+fn add_outlived(plan: &HostPlan, causes: &Causes, failures: &mut Vec<Failure>) {
+    let failed = BTreeSet::from_iter(failures.iter().filter_map(|it| it.at_ns));
+    let mut seen = BTreeSet::new();
+    for (id, ended, Cause { program, planned, outlived, .. }) in causes.all() {
+        if planned.is_none() || plan.lets_crash(program) || failed.contains(&ended) {
+            continue;
+        }
+        for (at, reason) in outlived.iter().filter(|it| seen.insert((program, &it.1))) {
+            let text = doubt(&format!("{program}.{id}: ran on"), program, reason);
+            let signature = format!("{program}: ran on: whether {reason} matters{UNDECIDED}");
+            failures
+                .push(Failure { host: Some(plan.name.clone()), ..failure(*at, text, signature) });
+        }
+    }
 }
 
 /// The failed leader or daemon that each failed descendant has, by the latter's id and the time of its end.
@@ -182,12 +200,15 @@ fn failed_wrappers<'a>(
     .collect()
 }
 
+fn doubt(what: &str, program: &str, reason: &str) -> String {
+    format!(
+        "{what} after reporting a defect: {reason}; whether that matters{UNDECIDED}. \
+         If it is harmless, add a part of that report to `harmless_reports`, or `{program}` to `may_crash`"
+    )
+}
+
 fn undecided(label: &str, program: &str, end: &End, reason: &str) -> Failure {
-    let text = format!(
-        "{label}: {} after reporting a defect: {reason}; whether that matters{UNDECIDED}. \
-         If it is harmless, add a part of that report to `harmless_reports`, or `{program}` to `may_crash`",
-        end.status
-    );
+    let text = doubt(&format!("{label}: {}", end.status), program, reason);
     failure_at_end(program, end, text, &format!(": whether {reason} matters{UNDECIDED}"))
 }
 

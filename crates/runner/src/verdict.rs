@@ -31,7 +31,8 @@ pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<
         let plan = world.plan(host);
         let judge = |causes: &_| endings::judge(host, &plan, summary, &end, causes, &calm_since);
         // Finding causes takes a pass over the host's trace, which one that passed is spared.
-        let is_in_doubt = endings::provisionally_excused(summary).next().is_some();
+        let is_in_doubt =
+            summary.has_uncaught || endings::provisionally_excused(summary).next().is_some();
         if is_in_doubt || !judge(&Causes::default()).is_empty() {
             let causes = Causes::read(streams.records(host, world.name(host)), &plan)?;
             let mut failures = judge(&causes);

@@ -39,6 +39,8 @@ pub struct HostSummary {
     programs: BTreeMap<u32, String>,
     /// The living processes that have written some output.
     writers: BTreeSet<u32>,
+    /// Whether some runtime has reported a failure, which its process may have outlived.
+    pub has_uncaught: bool,
     pub spinners: Vec<Spinner>,
     /// Since when naps may have made something late, and the label of a process that took them.
     pub first_nap: Option<(Instant, String)>,
@@ -258,6 +260,7 @@ impl HostSummary {
             Event::Napping { process, .. } => self.first_nap = Some((at, self.label(process))),
             Event::Jobs { work, rounds } => self.jobs = Some((work, rounds)),
             Event::Struck { strike, .. } => self.note_strike(at, strike),
+            Event::Uncaught { .. } => self.has_uncaught = true,
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
             Event::Spinning { process, thread, number } => {

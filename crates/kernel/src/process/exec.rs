@@ -29,6 +29,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
+    thread.uncaught = None;
     let bytes = &core::mem::take(&mut kernel.process().last_words);
     if !bytes.is_empty() {
         kernel.record_event(Event::LastWords { process: pid.0, bytes });

@@ -4,15 +4,22 @@
 //! which it is: the interpreter reports an uncaught one after the program's code has returned. A write that
 //! only empties a buffer shows neither where nor when its traceback was printed.
 
+use tidelock_protocol::record::Event;
+
 use super::backtrace;
 use crate::file::Output;
 use crate::prelude::*;
+use crate::supervisor;
 use crate::task::Traceback;
 use crate::user::IoVec;
 
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
+/// How a report begins of what has ended a thread of Python or Java, of a panic in Rust, and of a sanitizer.
+const HEADLINES: [&[u8]; 3] = [b"Exception in thread ", b"thread '", b"SUMMARY: "];
+/// In the one line of GCC's UndefinedBehaviorSanitizer.
+const UNDEFINED: &[u8] = b": runtime error: ";
 /// CPython's function that runs a whole module.
 const RUNS_MODULE: &str = "PyEval_EvalCode";
 /// The one that runs any Python code, such as a `sys.excepthook`.
@@ -31,6 +38,7 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
         return;
     }
     follow_tracebacks(kernel, &bytes);
+    follow_uncaught(kernel, &bytes);
     if !kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].is::<Output>()) {
         let words = &mut kernel.process().last_words;
         words.extend(bytes);
@@ -57,6 +65,26 @@ fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
         is_fresh.then_some(Traceback::Uncaught)
     };
     kernel.process().traceback = traceback;
+}
+
+/// A failure that ends only a thread, or nothing, leaves no exit to be judged by.
+fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8]) {
+    let line = bytes.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let begins = HEADLINES.iter().any(|it| line.starts_with(it))
+        || line.windows(UNDEFINED.len()).any(|it| it == UNDEFINED)
+        || line == TRACEBACK
+            && kernel.thread().uncaught.is_none()
+            && kernel.process().traceback == Some(Traceback::Uncaught)
+            && backtrace::is_within(kernel, DISPLAYS)
+            && !backtrace::is_within(kernel, FINALIZES);
+    if begins {
+        kernel.thread().uncaught = Some((kernel.now, LAST_WORDS_BYTES));
+    }
+    if let Some((since, room)) = kernel.thread().uncaught.take() {
+        kernel.thread().uncaught = room.checked_sub(bytes.len()).map(|room| (since, room));
+        let (process, follows_disk_error) = (kernel.pid().0, supervisor::may_give_up(kernel));
+        kernel.record_event(Event::Uncaught { process, since, follows_disk_error, bytes });
+    }
 }
 
 /// A call that has blocked is returning.

@@ -143,6 +143,12 @@ fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<Disk
     error.filter(|error| is_deliberate && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
 }
 
+/// Whether the caller's service has just had an error from the disk.
+pub fn may_give_up(kernel: &mut Kernel) -> bool {
+    let place = kernel.process().origin;
+    recent_disk_error(kernel, place, Status::Exited(1)).is_some()
+}
+
 /// The leader `pid` ends in answer to `strikes`. So does the service, unless it has only reloaded.
 fn answer(kernel: &mut Kernel, place: u32, pid: Pid, status: Status, strikes: &[Strike]) {
     let may_reload = status == Status::Exited(0) && !strikes.iter().any(Strike::asks_to_end);

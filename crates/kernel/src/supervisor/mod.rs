@@ -22,7 +22,7 @@ use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
-pub use self::ending::{on_exit, on_power_cut};
+pub use self::ending::{may_give_up, on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;
 pub use self::lines::{on_abandoned_line, on_output, on_rejoined_line};

@@ -24,6 +24,8 @@ pub struct Thread {
     /// The thread that waits in `vfork` until this one execs or ends.
     pub vfork_parent: Option<Tid>,
     pub inspection: Option<Inspection>,
+    /// When it began its latest report of a failure, and how many more bytes may belong to that.
+    pub uncaught: Option<(Instant, usize)>,
 }
 
 /// A stop by `ptrace`. It lasts for as long as the thread has this.
@@ -50,6 +52,7 @@ impl Thread {
             rseq_extensions: 0,
             vfork_parent: None,
             inspection: None,
+            uncaught: None,
         }
     }
 }

@@ -268,6 +268,14 @@ pub enum Event<'a> {
     EndsInTraceback {
         process: u32,
     },
+    /// What a thread writes to its standard error, from the first line of a runtime's report of a failure on.
+    Uncaught {
+        process: u32,
+        /// When that report began.
+        since: Instant,
+        follows_disk_error: bool,
+        bytes: &'a [u8],
+    },
     /// The host's pollers have napped for some time, though they may be working. This is the latest.
     Napping {
         process: u32,

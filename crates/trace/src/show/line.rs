@@ -122,6 +122,10 @@ impl Line<'_> {
                 let quoted = bytes[bytes.len().saturating_sub(QUOTED_BYTES)..].escape_ascii();
                 write!(f, "[{process}] --- its redirected stderr ends in \"{quoted}\" ---")
             }
+            Event::Uncaught { process, bytes, .. } => {
+                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{process}] --- its runtime reports \"{quoted}\" ---")
+            }
             Event::EndsInTraceback { process } => {
                 write!(f, "[{process}] --- its last traceback is why it ends ---")
             }

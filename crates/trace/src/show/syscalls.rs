@@ -136,6 +136,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Rejoined { .. }
             | Event::LastWords { .. }
             | Event::EndsInTraceback { .. }
+            | Event::Uncaught { .. }
             | Event::LogUnopened { .. }
             | Event::Jobs { .. }
             | Event::ExitSite { .. }

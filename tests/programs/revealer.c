@@ -249,6 +249,10 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "operand")) disguised(0);
     if (!strcmp(way, "disguised")) disguised(1);
     if (!strcmp(way, "disguised-others")) disguised_others();
+    if (!strcmp(way, "rewritten-later")) {
+        char *page = map(1, ALL, MAP_PRIVATE);
+        for (int round = 0; round < 2; round++) run(memcpy(page, TEXT(RDRAND))), usleep(200000);
+    }
     if (!strcmp(way, "worn-out")) worn_out();
     // mov %ss, %eax; mov %eax, %ss
     if (!strcmp(way, "after-ss")) second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x8c\xd0\x8e\xd0" NONZERO));

@@ -239,6 +239,14 @@ fn the_full_driftnet_takes_few_process_ids() {
 }
 
 #[test]
+fn generated_code_can_be_rewritten_after_a_neighbour_has_started() {
+    let process =
+        |start| format!("{{ path: ./revealer, args: rewritten-later, start_time: {start} }}");
+    let scenario = scenario(&[("early", 1, &process("0s")), ("late", 1, &process("100ms"))]);
+    agrees(&Bench::with_program("revealer"), &scenario, 2).expect(0);
+}
+
+#[test]
 fn a_sweep_says_when_it_would_gain() {
     let bench = Bench::with_program("lodger");
     bench.write("many.yaml", scenario(&[("host", 120, &lodger("file"))]));

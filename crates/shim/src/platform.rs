@@ -130,7 +130,8 @@ impl Platform for RealPlatform {
     }
 
     fn will_load(&self, home: Option<Home>) {
-        if !counted::is_on() {
+        // A pack's cache serves its other guests too, and has write-protected their code.
+        if !counted::is_on() && !pack::is_packed() {
             counted::discard_cache();
         }
         pack::move_into(home);

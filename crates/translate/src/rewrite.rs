@@ -260,7 +260,7 @@ impl Body<'_> {
         }
         if matches!(instruction.code(), Code::Popfq | Code::Popfw) {
             self.out.mark(ip, MarkKind::Rewritten);
-            self.out.put(&[0xf6, 0x44, 0x24, 1, 1]); // test byte [rsp + 1], 1
+            self.out.put(&[0x66, 0xf7, 0x04, 0x24, 0, 1]); // test word [rsp], 0x100
             self.out.exit(JNZ, Reason::TrapFlag, ip);
         }
         if instruction.is_ip_rel_memory_operand() {

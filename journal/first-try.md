@@ -77,3 +77,7 @@ So did 40 more, in strict lockstep, of ten of the systems under chaos with failu
   Linux splices no file with an anonymous inode, and now we don't.
 
 All eight then took under 2 s each. Much later we ran 300 more seeds of 20,000 calls, with a stop time of 100,000 hours, in which any timer that went on would show. None took over 0.5 s.
+
+The first case was very probably of the first kind. The program kills all its children before it ends, and of the kernel's timers only a process's own set themselves again without end. Process 1 is then the only
+one left, and `RLIMIT_CPU` is the only timer that one process can give another. That the same arguments didn't repeat it is no surprise, since the calls depend on the answers to earlier ones, and so on the build.
+Another 376 seeds of 5,000 calls each took under 0.2 s.

@@ -8,6 +8,7 @@
 
 - A thread that enters such code faults once, and stays in the cache until it enters the kernel, or for a slice. A fault at every return from a library would have been far too many.
 - The same code in a file may thus run inside the cache or outside it. So there the translator leaves undefined flags and results to the processor.
+- A pack has one cache for all its guests. At first a neighbour's start threw it away and left their code read-only, which undid the packing (`generated_code_can_be_rewritten_after_a_neighbour_has_started` in `packing.rs`).
 - The watchdog looks at a tick when the slice is over, and steps the real page. A spin is parked where it was before.
 
 **Test.** `no_disguise_gets_an_instruction_of_generated_code_to_the_real_processor` in `processor.rs`, and the tests around it. `spins.rs` and `debug.rs` each have a case in generated code. By hand we made all the code of the 79 conformance guests count as generated, with and without their libraries: each printed the same, and replayed when disturbed. All of `debug.rs` passed in that way too.

@@ -13,7 +13,18 @@ We then built that trap, as a library that is preloaded on plain Linux, which gi
 | `gzip` of 3 MB | 2,107 | 8.4 million | 0.25 s | 23 s |
 | Python: JSON, a regular expression and a sort of 50,000 items | 4,350 | 9.1 million | 0.20 s | 26 s |
 
-To do it with no traps, the code around each site must move too, and that is what counted execution does.
+To do it with no traps, the code around each site must move too. So we also built a Tidelock that runs all code as it runs [generated code](disguised-instruction.md), from the translator's cache with no charge for work, and clears the flags there. The script then passes. In single runs on a busy machine:
+
+| | native | all translated |
+|---|---|---|
+| `gzip` of 6 MB | 0.42 s of CPU time | 0.68 s |
+| Python | 1.35 s | 2.10 s |
+| `dd` with a million calls | 0.38 s | 0.89 s |
+| a shell that runs `ls` 100 times | 0.26 s | 1.12 s |
+| a Driftnet of 130 processes | 4.1 s | 6.3 s |
+| its memory, for each process | 474 KiB | 1,610 KiB |
+
+We did not keep it. No program would run natively any more, and at that rate the full Driftnet would need 6 GiB, where [the target](../../docs/performance.md) is 4. And as built it has a worse bug: the watchdog steps the real instructions, at moments that real time decides, so a loop that reads such a flag had two digests in three runs on one machine. Clearing the flags after each step should mend that, but not the rest. Whoever needs these flags hidden can have the same translation from counted execution.
 
 **Why the kernel can't hide them.** Take `cmp; jmp L` and `imul; jmp L`, with operands that leave the same registers, and a fault at `L`. The kernel sees the same state. The first program needs its sign flag back, and may read it in its handler. The second must not be shown it.
 

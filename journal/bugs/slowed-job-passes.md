@@ -8,6 +8,8 @@
 none of which is longer than its round would take. Its bound is on work, and not on rounds. A job that ends there [runs at its true speed](daemon-job-slowed.md), and this one fails plainly at 0.48 s.
 After a job of over a million rounds, a failure that only the control has is undecided. An assertion that must sometimes hold is met if it is in the control.
 
+Since naps no longer decide a verdict, they are four times as long as they were. That pays for the control of [the relay](busy-poller-freezes.md) at a `cpu_budget` of 4 s.
+
 **Not chosen.** A control with `execution: counted`: it changes the time of everything, and lets threads race. A native control with a limit of real time: the digest would depend on the machine.
 
 **Test.** `what_fails_at_the_end_of_a_daemons_job_is_reached` in `polling.rs`.

@@ -195,6 +195,15 @@ fn a_control_that_stops_by_name_says_so() {
     ended.says("otherwise the run stops with UnsupportedSyscall: kexec_load");
 }
 
+#[test]
+fn long_work_takes_no_time_in_the_control() {
+    let worker =
+        ", { path: ./relay, args: parts 1 500000000 pause, expected_final_state: running }";
+    let scenario =
+        daemon("beat 1000000", "1s", worker) + "checks: [{ must_print: done, by: 100ms }]";
+    Bench::with_program("relay").run(&scenario, "run", "").expect(0);
+}
+
 const ENDLESS_LOOP: &str = "while :; do i=$((i + 1)); done";
 
 #[test]

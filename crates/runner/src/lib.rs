@@ -296,8 +296,7 @@ impl<'a> Attempt<'a> {
                     .push("a process lacked a daemon that it leaves if no fault strikes".into());
                 continue;
             }
-            metered =
-                naps::Control::of(&table, &draft.hosts, self.scenario, metered, &mut control)?;
+            metered = naps::Control::of(&table, &draft.hosts, metered, &mut control)?;
             if !metered.as_ref().is_some_and(|it| jobs.find_more(it)) {
                 break (draft, summary, profile);
             }

@@ -6,20 +6,17 @@
 //! the last has ended. If it still has such naps, its verdict counts only as far as the control agrees.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidelock_protocol::record::Status;
-use tidelock_protocol::world::{WORK_A_SECOND, World};
+use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{Check, Requirement, Scenario};
+use tidelock_scenario::{Check, Requirement};
 use tidelock_trace::{Draft, Failure, HostSummary, Manifest, Outcome, Verdict};
 
 use crate::Result;
 use crate::checks::{UNDECIDED, is_about_input};
 use crate::controls::Simulate;
 
-/// A host's allowance in the control is the work of `cpu_budget`, or of this long if that is more.
-const MIN_ALLOWANCE: Duration = Duration::from_secs(4);
 /// A relay that logs now and then does one job after another. The trace isn't filled with more rounds.
 const MAX_ROUNDS: u64 = 1 << 20;
 const ABORTED: Status = Status::Signalled(6);
@@ -77,7 +74,6 @@ impl Control {
     pub fn of(
         table: &[u8],
         hosts: &[HostSummary],
-        scenario: &Scenario,
         last: Option<Self>,
         simulate: &mut Simulate<'_>,
     ) -> Result<Option<Self>> {
@@ -85,9 +81,7 @@ impl Control {
         if first_nap(world, hosts).is_none() {
             return Ok(None);
         }
-        let allowance = scenario.cpu_budget().max(MIN_ALLOWANCE).as_secs();
-        let allowance = Some(allowance.saturating_mul(WORK_A_SECOND));
-        let table = world.with_plans(|_, plan| plan.allowance = allowance);
+        let table = world.with_plans(|_, plan| plan.allowance = Some(plan.work_budget));
         Ok(Some(match last.filter(|last| last.table == table) {
             Some(last) => last,
             None => Self { draft: simulate(&table)?, table },

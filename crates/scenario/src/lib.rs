@@ -226,6 +226,11 @@ impl Scenario {
         self.document.general.cpu_budget.map_or(DEFAULT, |budget| Duration::from_nanos(budget.0))
     }
 
+    /// The same in units of counted work, but never so little that a small budget weakens a verdict.
+    fn work_budget(&self) -> u64 {
+        self.cpu_budget().as_secs().max(4).saturating_mul(2_000_000_000)
+    }
+
     /// How much real memory the run may take, if the scenario says.
     pub fn memory_budget_bytes(&self) -> Option<u64> {
         self.document.general.memory_budget.map(|budget| budget.0)

@@ -210,6 +210,7 @@ impl<'a> Resolver<'a> {
             working_directory,
             has_own_root: scenario.places.root.is_some(),
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
+            work_budget: scenario.work_budget(),
             cpu_speed: self
                 .setting(host, |given| given.cpu_speed)
                 .map_or(DEFAULT_CPU_SPEED, |&range| self.draw(host, "CPU speed", range).0),

@@ -5,15 +5,15 @@
 //! how long a round of a poller takes, and no nap is longer than that.
 
 use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::world::WORK_A_SECOND;
 
 use crate::prelude::*;
 
-/// The translator has no watchdog, so work that would hold the clock back is paid for after all. That
-/// is a thread's beyond this much between two calls, ...
-const FREE_WORK_A_CALL: u64 = WORK_A_SECOND / 4;
-/// ... and a host's beyond this much, plus so much for each nanosecond of the run.
-const FREE_WORK: u64 = 120 * WORK_A_SECOND;
+/// A thread that makes no call may be spinning. Natively its fences would let others run and the clock
+/// creep on, so after each so much work it gives way, and pays for one unit in [`CREEP`].
+const LONG_WORK: u64 = 1 << 29;
+const CREEP: u64 = 256;
+/// The translator has no watchdog. So where that would give up, all work is paid for: beyond a budget
+/// since the thread's last call, or a budget and this much a nanosecond since the host's last new data.
 const FREE_WORK_A_NANOSECOND: u64 = 40;
 /// Until a host's naps add up to this, they have cost a job no more than a busy machine might.
 const HARMLESS_NAPS: Span = Span::from_millis(100);
@@ -21,7 +21,8 @@ const HARMLESS_NAPS: Span = Span::from_millis(100);
 /// It outlasts a power cut.
 #[derive(Default)]
 pub struct Meter {
-    free_work: u64,
+    /// The host's count of new data, when that was last seen to change, and the free work since.
+    stall: (u64, Instant, u64),
     /// The naps that may have been longer than their rounds, until the trace is told of them.
     guessed: Span,
     /// The work of the rounds whose naps were shortened, and how many those were.
@@ -43,11 +44,17 @@ impl Kernel {
     /// The current thread, which is metered, has done `units` of work. Returns how many take time.
     pub(super) fn meter_work(&mut self, units: u64) -> u64 {
         let before = self.context().note_metered_work(units);
-        let earned = self.now.as_nanos().saturating_mul(FREE_WORK_A_NANOSECOND);
-        let left = earned.saturating_add(FREE_WORK) - self.meter.free_work;
-        let free = units.min(left).min(FREE_WORK_A_CALL.saturating_sub(before));
-        self.meter.free_work += free;
-        units - free
+        let (budget, fresh_work) = (self.plan.work_budget, self.scheduler.fresh_work());
+        if self.meter.stall.0 != fresh_work {
+            self.meter.stall = (fresh_work, self.now, 0);
+        }
+        let (_, since, used) = &mut self.meter.stall;
+        let earned = (self.now - *since).as_nanos().saturating_mul(FREE_WORK_A_NANOSECOND);
+        let left = earned.saturating_add(budget) - *used;
+        let free = units.min(left).min(budget.saturating_sub(before));
+        *used += free;
+        let crept = |work: u64| work / LONG_WORK * (LONG_WORK / CREEP);
+        units - free + crept(before + free) - crept(before)
     }
 
     /// What is left of a `nap` that the current thread takes though it may be working.

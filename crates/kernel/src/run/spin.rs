@@ -28,9 +28,11 @@ const MAX_FAILED_PROOFS: u32 = 24;
 /// What an emulated instruction that only computes weighs when it is counted.
 const EMULATED_WORK: u64 = 128;
 /// A nap is this share of the wait so far, within these bounds.
-const SHARE_OF_WAIT: u64 = 256;
-const MIN_NAP: Span = Span::from_micros(25);
+const SHARE_OF_WAIT: u64 = 64;
+const MIN_NAP: Span = Span::from_micros(100);
 const MAX_NAP: Span = Span::from_millis(100);
+/// A metered round that is shorter than this is covered by the price of its call.
+const SHORTEST_REST: Span = Span::from_micros(25);
 
 impl Kernel {
     /// The current thread is in the `cycle`, which only something outside it can end.
@@ -93,7 +95,7 @@ impl Kernel {
             true if self.is_daemon() => self.nap_without_proof(),
             _ => return,
         };
-        if nap >= MIN_NAP {
+        if nap >= SHORTEST_REST {
             self.scheduler.nap(now, now + nap, &mut self.timers);
         }
     }
@@ -103,7 +105,7 @@ impl Kernel {
         let now = self.now;
         let waited = now - self.context().idleness().repeating_since.unwrap_or(now);
         match MAX_NAP.min(waited / SHARE_OF_WAIT) {
-            nap if nap < MIN_NAP => nap,
+            nap if nap < MIN_NAP => Span::ZERO,
             nap => self.meter_nap(nap),
         }
     }

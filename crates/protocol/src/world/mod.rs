@@ -25,7 +25,7 @@ pub use self::conditions::{Chance, Conditions, Link, Path, Route};
 use self::network::Lan;
 pub use self::plan::{
     DiskFault, FileOwner, FileSource, HostFault, HostPlan, Masking, PlannedFile, ProcessPlan,
-    Shutdown, SocketBuffer, TimedFault, WORK_A_SECOND,
+    Shutdown, SocketBuffer, TimedFault,
 };
 use crate::{HostId, Instant, Span, prefetch};
 

@@ -35,6 +35,8 @@ pub struct HostPlan {
     pub cpus: u32,
     /// The units of counted work that each of them does in a second. Not zero.
     pub cpu_speed: u64,
+    /// About how many of those units a real processor does in `cpu_budget`.
+    pub work_budget: u64,
     /// Who owns the working directory.
     pub uid: u32,
     /// The supplementary groups of its processes, in order.
@@ -73,9 +75,6 @@ pub struct HostPlan {
     /// Only in a control: a process, with the time of its exit, whose status is changed to 0.
     pub forced_success: Option<(u32, Instant)>,
 }
-
-/// About how many units of counted work a real processor does in a second.
-pub const WORK_A_SECOND: u64 = 2_000_000_000;
 
 /// From whom a masked run hides the lines in a service's logs that would make it ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

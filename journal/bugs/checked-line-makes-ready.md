@@ -5,7 +5,7 @@ So did one program that did both, and `if grep -q up log; then echo "$(cat log)"
 
 **Cause.** [The masked run](packed-line-makes-ready.md) hid the line from the check too. So it took another course, in which the second start was a fresh one, and its readiness was believed.
 
-**Fix.** The kernel follows who may have *kept* the line: its readers, and whatever they write or start, through files, pipes, sockets and arguments (`kernel/src/filesystem/log_keepers.rs`).
+**Fix.** The kernel follows who may have *kept* the line: its readers, and whatever they write or start, through files, links, attributes, pipes, sockets, queues and arguments (`kernel/src/filesystem/log_keepers.rs`).
 A masked run vouches for a keeper's sign only if it took the same course: the same starts, with the same ends, and signs from keepers in the same ones. Otherwise there is one more
 run, in which nothing is masked and no keeper's line counts. If the service is not ready in time there, its readiness could not be decided.
 
@@ -13,6 +13,9 @@ Two holes in the masks were closed with it: a pattern such as `.` matched the ma
 
 **Not chosen.** A masked run for each reading program. It takes more runs, and misses one program that both checks and keeps.
 
-**Test.** `logs::an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass`, and the three that follow it.
+**What no run can show.** A shell that reads its old log, and prints what it has read if that is the sign and else the sign itself, makes the calls of one that always prints the sign itself, masked or not.
+That one must pass. And a few bits can be kept in anything, such as a file's times; to follow those would make a keeper of every process.
+
+**Test.** `logs::an_old_line_is_followed_wherever_it_is_kept`, and the four that follow it.
 
 **Cost.** One more record for a keeper's sign, and one more simulation if the masked run strays. A script that gets its old line from `grep`, and then prints the sign itself, is undecided: it makes the calls of one that repeats it.

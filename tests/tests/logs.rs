@@ -209,6 +209,43 @@ fn two_starts(scenario: &str, first: &str, second: &str) -> Ended {
     bench.run(scenario, "run", "")
 }
 
+#[test]
+fn an_old_line_is_followed_wherever_it_is_kept() {
+    let python = |code: &str| {
+        format!("python3 -Sc 'import ctypes, os, socket; c = ctypes.CDLL(None); {code}'")
+    };
+    let listen = python(
+        "s = socket.create_server((\"\", 99)); d = s.accept()[0].recv(9); s.accept()[0].send(d)",
+    );
+    let store = serde_json::json!({ "path": "sh", "args": ["-c", format!("{listen} & sleep 99")], "expected_final_state": "running" });
+    let scenario =
+        RESTARTED.replace("}] } }", &format!("}}] }}, store: {{ processes: [{store}] }} }}"));
+    let scenario = scenario.replace("at: 10s", "at: 10s, hosts: db");
+    let connect = "socket.create_connection((\"store\", 99))";
+    for (keep, restore) in [
+        ("ln -s $(cat log) link".into(), "readlink link".into()),
+        ("mkdir old; touch old/$(cat log)".into(), "ls old".into()),
+        (
+            python("os.setxattr(\".\", \"user.a\", os.read(0, 3))"),
+            python("os.write(1, os.getxattr(\".\", \"user.a\"))"),
+        ),
+        (
+            python("c.msgsnd(c.msgget(1, 0o1600), b\"\\1\" * 8 + os.read(0, 3), 3, 0)"),
+            python(
+                "d = ctypes.create_string_buffer(11); c.msgrcv(c.msgget(1, 0), d, 3, 0, 0); os.write(1, d[8:])",
+            ),
+        ),
+        (
+            python(&format!("{connect}.send(os.read(0, 3))")),
+            python(&format!("os.write(1, {connect}.recv(9))")),
+        ),
+    ] {
+        let keep = format!("grep -q up log || exit 3; touch kept; {keep} < log");
+        let ended = two_starts(&scenario, &keep, &restore).expect(1);
+        assert!(ended.stderr.contains("may have kept"), "{restore}: {}", ended.stderr);
+    }
+}
+
 /// A masked run says nothing of these, since its first start never comes to keep the line.
 #[test]
 fn an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass() {

@@ -17,7 +17,7 @@ use super::disk::{self, Integrity};
 use super::image::PIECE_BYTES;
 use super::inode::Volume;
 use super::status::SECTOR_BYTES;
-use super::{inotify, logs};
+use super::{inotify, log_keepers, logs};
 use crate::file::{Facility, Object, OpenFile, OpenFiles, Transfer};
 use crate::lent_page::LentPage;
 use crate::page::{page_down, page_up};
@@ -309,6 +309,7 @@ impl DirHandle {
         if self.dentry.is_removed() {
             return Err(Errno::ENOENT.into());
         }
+        log_keepers::on_look(kernel, &self.dentry);
         let listing = &mut *self.listing.borrow_mut();
         if kernel.files[file].position == 0 || listing.is_empty() {
             *listing = self.dentry.list_with_dots(kernel)?;

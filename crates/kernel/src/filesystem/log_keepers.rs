@@ -3,6 +3,8 @@
 //! Whatever a process writes or starts after it has read one may hold it, and so may whoever reads that.
 //! A sign from anybody else is surely news. The verdict hears of one that isn't.
 
+use super::dentry::Dentry;
+use super::inode::Body;
 use super::log_copies::Place;
 use crate::prelude::*;
 
@@ -10,7 +12,7 @@ const MAX_COMMANDS: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Keeper {
-    /// Whatever is behind any socket. It sorts first.
+    /// Whatever is behind any socket, message queue or segment of shared memory. It sorts first.
     Peers,
     Process(Pid),
     Place(Place),
@@ -97,13 +99,34 @@ pub fn on_write(kernel: &mut Kernel, receiver: Keeper) {
     kernel.filesystem.logs.keepers().pass_on(writer, receiver);
 }
 
-/// The caller has got something from a socket. Only a service that awaits its sign is followed, or else
+/// The caller has got something from its peers. Only a service that awaits its sign is followed, or else
 /// one message would make keepers of all.
 #[inline]
 pub fn on_receive(kernel: &mut Kernel) {
     if !kernel.filesystem.logs.keepers().all.is_empty() && kernel.awaited_line().is_some() {
         let reader = Keeper::Process(kernel.pid());
         kernel.filesystem.logs.keepers().pass_on(Keeper::Peers, reader);
+    }
+}
+
+/// The caller reads a link's target, a directory's names or a file's extended attributes.
+pub fn on_look(kernel: &mut Kernel, file: &Dentry) {
+    on_read(kernel, Place::File(file.number));
+}
+
+/// The caller sets such a thing.
+pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
+    on_write(kernel, Keeper::Place(Place::File(file.number)));
+}
+
+/// The caller has given `file` a name. Only one that has a sign counts, or else a file with a process id
+/// would make a keeper of the server that lists its directory.
+pub fn on_name(kernel: &mut Kernel, file: &Dentry) {
+    if matches!(file.body, Body::Link(_)) {
+        on_change(kernel, file);
+    }
+    if kernel.plan.watches.iter().any(|it| it.matches(&file.name())) {
+        file.parent().inspect(|dir| on_change(kernel, dir));
     }
 }
 

@@ -156,6 +156,7 @@ pub fn on_name(kernel: &mut Kernel, top: &Dentry) {
     if kernel.plan.logs.is_empty() {
         return;
     }
+    log_keepers::on_name(kernel, top);
     for name in descendants(top).chain([top.clone()]) {
         let path = name.path();
         if !matches!(name.body, Body::Link(_)) {

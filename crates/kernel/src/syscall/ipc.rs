@@ -5,6 +5,7 @@ use linux_raw_sys::general::{
 };
 
 use super::timeout;
+use crate::filesystem::log_keepers::{self, Keeper};
 use crate::ipc::mqueue::{self, MqAttr, Subscriber};
 use crate::ipc::semaphores::{self, SemBuf};
 use crate::ipc::{Kind, messages, shared};
@@ -54,6 +55,8 @@ fn shmget(kernel: &mut Kernel, key: i32, bytes: usize, flags: u32) -> SyscallRes
 }
 
 fn shmat(kernel: &mut Kernel, id: i32, address: u64, flags: u32) -> SyscallResult {
+    log_keepers::on_write(kernel, Keeper::Peers);
+    log_keepers::on_receive(kernel);
     shared::attach(kernel, id, address, flags)
 }
 
@@ -156,6 +159,7 @@ fn msgsnd(
     bytes: usize,
     flags: u32,
 ) -> SyscallResult {
+    log_keepers::on_write(kernel, Keeper::Peers);
     messages::send(kernel, id, message, bytes, flags)
 }
 
@@ -167,6 +171,7 @@ fn msgrcv(
     wanted: i64,
     flags: u32,
 ) -> SyscallResult {
+    log_keepers::on_receive(kernel);
     messages::receive(kernel, id, into, room, wanted, flags)
 }
 
@@ -230,6 +235,7 @@ fn mq_timedsend(
         return Err(Errno::EINVAL.into());
     }
     let (queue, deadline) = queue_and_deadline(kernel, fd, O_RDONLY, deadline)?;
+    log_keepers::on_write(kernel, Keeper::Peers);
     queue.send(kernel, from, bytes, priority as u32, deadline)
 }
 
@@ -242,6 +248,7 @@ fn mq_timedreceive(
     deadline: UserPtr<Timespec>,
 ) -> SyscallResult {
     let (queue, deadline) = queue_and_deadline(kernel, fd, O_WRONLY, deadline)?;
+    log_keepers::on_receive(kernel);
     queue.receive(kernel, into, room, priority, deadline)
 }
 

@@ -13,8 +13,7 @@ Two holes in the masks were closed with it: a pattern such as `.` matched the ma
 
 **Not chosen.** A masked run for each reading program. It takes more runs, and misses one program that both checks and keeps.
 
-**What no run can show.** A shell that reads its old log, and prints what it has read if that is the sign and else the sign itself, makes the calls of one that always prints the sign itself, masked or not.
-That one must pass. And a few bits can be kept in anything, such as a file's times; to follow those would make a keeper of every process.
+[What is left](disguised-line-makes-ready.md) has its own entry.
 
 **Test.** `logs::an_old_line_is_followed_wherever_it_is_kept`, and the four that follow it.
 

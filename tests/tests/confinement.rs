@@ -369,6 +369,45 @@ fn a_store_gets_no_file_by_naming_its_hash() {
 }
 
 #[test]
+fn a_store_can_not_tell_from_its_reads_whether_a_fetched_run_has_guessed_a_file() {
+    for command in ["replay run", "bundle run"] {
+        let [right, wrong] = ["1234", "4321"].map(|ours| {
+            let bench = Bench::default();
+            bench.write("pin", "1234");
+            bench.write("s.yaml", alone("/bin/cat", "/scenario/pin"));
+            bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+            bench.tidelock("fetch store --seed 1 --out run").expect(0);
+            bench.write("pin", ours);
+            [(); 2].map(|()| {
+                let mut traced = Command::new("strace");
+                traced.args("-f -y -b execve -e trace=openat -o calls".split(' '));
+                traced.arg(binary("tidelock")).args(command.split(' ')).current_dir(bench.path(""));
+                fs::remove_file(bench.path("run.bundle")).ok();
+                execute(traced.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
+                fs::read_to_string(bench.path("calls")).unwrap().contains("/store/contents")
+            })
+        });
+        assert_eq!(right, wrong, "{command}");
+    }
+}
+
+#[test]
+fn a_link_that_is_put_in_a_store_during_a_sweep_is_not_followed() {
+    for folder in ["cache", "cache/contents"] {
+        let bench = Bench::default();
+        bench.write("home/contents/.keep", "");
+        // The checker stands for the store's writer, who acts after the first run.
+        let (link, home) = (bench.path("store").join(folder), bench.path("home"));
+        let swap = format!("rm -r {0} && ln -s {1} {0}", link.display(), home.display());
+        write_script(&bench, "swap", &swap);
+        bench.write("s.yaml", alone("/bin/true", "") + "checks: [{ run: ./swap }]");
+        bench.tidelock("sweep s.yaml --seeds 1..2 --jobs 1 --store store");
+        assert!(link.is_symlink());
+        assert_eq!(bench.files("home").len(), 1, "{folder}");
+    }
+}
+
+#[test]
 fn no_variant_of_a_strangers_run_is_shown_an_unlisted_file() {
     let bench = Bench::default();
     bench.write("key", SECRET);

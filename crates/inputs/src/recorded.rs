@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use tidelock_protocol::lower::Question;
 use tidelock_untrusted::{Directory, Sparse, budget};
 
@@ -61,13 +63,35 @@ impl<C: Contents> Tree for Recorded<C> {
 }
 
 /// A folder of files named by their hashes. Several processes may fill it at once.
-#[derive(Clone, Debug)]
-pub struct ContentFolder(PathBuf);
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContentFolder {
+    base: PathBuf,
+    /// The way from there, on which no link is followed.
+    names: Vec<String>,
+}
 
 impl ContentFolder {
     pub fn create(path: &Path) -> Result<Self> {
-        fs::create_dir_all(path).map_err(Error::writing(path))?;
-        Ok(Self(path.to_owned()))
+        Self::create_below(path, &[])
+    }
+
+    /// For a `base` in which somebody else may put a link at any time.
+    pub fn create_below(base: &Path, names: &[&str]) -> Result<Self> {
+        let names = names.iter().map(|&name| name.into()).collect();
+        let folder = Self { base: base.into(), names };
+        folder.make().map_err(Error::writing(&folder.place()))?;
+        Ok(folder)
+    }
+
+    /// Anybody may have cleaned the cache.
+    fn make(&self) -> io::Result<Directory> {
+        fs::create_dir_all(&self.base)?;
+        let base = Directory::open(&self.base)?;
+        self.names.iter().try_fold(base, |parent, name| parent.make_directory(name))
+    }
+
+    pub fn place(&self) -> PathBuf {
+        self.base.join(self.names.join("/"))
     }
 
     /// Whether it is there, and whole.
@@ -84,22 +108,25 @@ impl ContentFolder {
     pub fn insert_from(&self, hash: Hash, bytes: &mut dyn Read) -> Result<()> {
         let path = self.path(hash);
         let mut write = || {
-            let file = tempfile::NamedTempFile::new_in(&self.0)?;
+            let directory = self.make()?;
+            let opened =
+                PathBuf::from(format!("/proc/self/fd/{}", directory.as_file().as_raw_fd()));
+            let file = tempfile::NamedTempFile::new_in(&opened)?;
             let mut writer = BufWriter::with_capacity(1 << 20, Sparse::new(file.as_file()));
             io::copy(bytes, &mut writer).and_then(|_| writer.flush())?;
             drop(writer);
-            file.persist(&path)?;
+            file.persist(opened.join(hash.to_string()))?;
             Ok(())
         };
         write().map_err(Error::writing(&path))
     }
 
     fn open(&self, hash: Hash) -> io::Result<File> {
-        Directory::open(&self.0)?.file(&hash.to_string())
+        Directory::open(&self.base)?.directory(&self.names.join("/"))?.file(&hash.to_string())
     }
 
     pub fn path(&self, hash: Hash) -> PathBuf {
-        self.0.join(hash.to_string())
+        self.place().join(hash.to_string())
     }
 }
 

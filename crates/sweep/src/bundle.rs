@@ -2,19 +2,18 @@
 //! local copy of their contents.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Hash, Listing, Name};
 use tidelock_protocol::lower::Question;
-use tidelock_untrusted::Directory;
 use tokio::sync::Mutex;
 
 use crate::contents::{self, PARALLEL_FILES};
-use crate::error::cannot;
 use crate::layers::{Layer, Layers};
+use crate::location::CACHE;
 use crate::origin::{Origin, confirmed};
 use crate::{History, Result, RunName, Sweep, blocking};
 
@@ -29,7 +28,7 @@ pub struct InputRequest {
 
 pub(crate) struct Bundle {
     sweep: Sweep,
-    pub cache: PathBuf,
+    pub cache: ContentFolder,
     /// Whether the cache may have the files of other stores.
     is_shared: bool,
     origin: Option<Origin>,
@@ -65,18 +64,12 @@ impl Bundle {
         if let Some(origin) = &origin {
             confirmed(&layers.listing, &origin.seen(), sweep)?;
         }
-        // The cache may be part of a store that came from elsewhere, where this could be a link.
-        let made = std::fs::create_dir_all(cache)
-            .and_then(|()| Directory::open(cache)?.make_directory(CONTENTS));
-        made.map_err(cannot("write in", cache))?;
+        let cache = match sweep.store.folder().filter(|store| cache == store.join(CACHE)) {
+            Some(store) => ContentFolder::create_below(store, &[CACHE, CONTENTS])?,
+            None => ContentFolder::create_below(cache, &[CONTENTS])?,
+        };
         let state = State { layers, cached: BTreeSet::new(), ready: None };
-        Ok(Self {
-            sweep: sweep.clone(),
-            cache: cache.join(CONTENTS),
-            is_shared,
-            origin,
-            state: state.into(),
-        })
+        Ok(Self { sweep: sweep.clone(), cache, is_shared, origin, state: state.into() })
     }
 
     /// What guests are shown. Its contents are all in the cache.
@@ -97,7 +90,7 @@ impl Bundle {
             None => stored.clone(),
         };
         let needed = listing.contents().into_keys().chain(self.sweep.definition.files());
-        let (needed, folder) = (BTreeSet::from_iter(needed), ContentFolder::create(&self.cache)?);
+        let (needed, folder) = (BTreeSet::from_iter(needed), &self.cache);
         let missing: Vec<Hash> = needed.difference(&state.cached).copied().collect();
         let download =
             |hash| contents::download(&self.sweep.store, hash, folder.clone(), self.is_shared);
@@ -131,7 +124,7 @@ impl Bundle {
     /// the next [`listing`](Self::listing) then fetches again.
     pub async fn has_lost_files(&self) -> Result<bool> {
         let state = &mut *self.state.lock().await;
-        let (mut intact, folder) = (state.cached.clone(), ContentFolder::create(&self.cache)?);
+        let (mut intact, folder) = (state.cached.clone(), self.cache.clone());
         let intact =
             blocking(move || (intact.retain(|&hash| folder.contains(hash)), intact).1).await;
         let has_lost = intact.len() < state.cached.len();

@@ -99,6 +99,7 @@ pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
 pub use store::Store;
 pub use submitter::{Guide, Submitter};
 pub use sweep::Sweep;
+pub use traces::CopiedInputs;
 pub use worker::Worker;
 
 /// Gives a worker's metrics their help, and shows those that are still zero.

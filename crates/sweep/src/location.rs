@@ -12,7 +12,7 @@ use crate::identity::{DEFINITIONS, HEAD};
 use crate::{Error, Result, Store, Sweep};
 
 /// The folder, within a store that is a folder, that this machine's workers use as their cache.
-const CACHE: &str = "cache";
+pub(crate) const CACHE: &str = "cache";
 
 impl Sweep {
     /// Whether `location` is meant as a sweep's store, and not as a run's folder.

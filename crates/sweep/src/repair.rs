@@ -5,7 +5,6 @@
 //! A file is uploaded again from this machine's cache, or else from the submitter's own copy.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
@@ -121,10 +120,13 @@ impl Sweep {
         Ok(lost)
     }
 
-    async fn repair_from_cache(&self, lost: &mut BTreeSet<Hash>, cache: &Path) -> Result<()> {
+    async fn repair_from_cache(
+        &self,
+        lost: &mut BTreeSet<Hash>,
+        cache: &ContentFolder,
+    ) -> Result<()> {
         // The user's own cache has the files of other sweeps, which this store may not ask for.
-        if self.store.folder().is_some_and(|store| cache.starts_with(store)) {
-            let cache = ContentFolder::create(cache)?;
+        if self.store.folder().is_some_and(|store| cache.place().starts_with(store)) {
             for hash in lost.clone().into_iter().filter(|&hash| cache.contains(hash)) {
                 self.restore(lost, &cache.read(hash)?).await?;
             }
@@ -141,9 +143,8 @@ impl Sweep {
         proposal: &Proposal,
         runner: &Runner,
     ) -> Result<()> {
-        let cache = ContentFolder::create(&runner.bundle.cache)?;
         for file in &proposal.files {
-            cache.insert(file)?;
+            runner.bundle.cache.insert(file)?;
             self.restore(lost, file).await?;
         }
         self.restore_listed(lost, &proposal.definition.inputs, proposal).await?;

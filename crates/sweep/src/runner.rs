@@ -382,7 +382,7 @@ impl Runner {
     }
 
     fn scratch_folder(&self) -> Result<TempDir> {
-        self.scratch.folder().map_err(cannot("write in", &self.bundle.cache))
+        self.scratch.folder().map_err(cannot("write in", &self.bundle.cache.place()))
     }
 
     /// Whether the guests of `run` may be shown this machine's files.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Hash, Listing, Source};
 use tidelock_trace::{Digest, Durability, Manifest, commit};
 use tokio::runtime::Handle;
@@ -148,15 +148,22 @@ impl Sweep {
     }
 
     /// The bundle's files, copied into `cache`.
-    pub async fn source(&self, cache: &Path) -> Result<Source> {
+    pub async fn copy_inputs(&self, cache: &Path) -> Result<CopiedInputs> {
         let bundle = Bundle::open(self, &self.own_part_of(cache), false, None).await?;
-        let listing = bundle.listing().await?;
-        Ok(Source::recorded((*listing).clone(), ContentFolder::create(&bundle.cache)?))
+        Ok(CopiedInputs { listing: (*bundle.listing().await?).clone(), folder: bundle.cache })
     }
+}
 
-    /// Whether the store itself has this input, and so whoever wrote the store may know it.
-    pub async fn holds(&self, hash: Hash) -> bool {
-        crate::contents::check(&self.store, hash).await.is_ok()
+/// All of it has come from one store, so whoever wrote that store may know it.
+#[derive(Serialize, Deserialize)]
+pub struct CopiedInputs {
+    pub listing: Listing,
+    folder: ContentFolder,
+}
+
+impl CopiedInputs {
+    pub fn into_source(self) -> Source {
+        Source::recorded(self.listing, self.folder)
     }
 }
 

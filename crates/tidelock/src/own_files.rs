@@ -9,7 +9,6 @@ use tidelock_untrusted::Escaped;
 
 use crate::error::{Error, Exit, Result};
 use crate::provenance;
-use crate::sweeping::with_sweep;
 
 /// Where software is installed, which is no secret.
 pub const SYSTEM_FOLDERS: [&str; 5] = ["/usr", "/lib", "/lib64", "/bin", "/sbin"];
@@ -30,16 +29,9 @@ impl OwnFiles {
         }
         let mut wanted = inputs.contents();
         wanted.retain(|_, path| !is_installed(path, places));
-        if let Some(store) = provenance::store_of(manifest).filter(|_| !wanted.is_empty()) {
-            // A store that is gone vouches for nothing.
-            let _ = with_sweep(&store, async |sweep| {
-                for hash in Vec::from_iter(wanted.keys().copied()) {
-                    if sweep.holds(hash).await {
-                        wanted.remove(&hash);
-                    }
-                }
-                Ok(())
-            });
+        if let Some(copied) = (!wanted.is_empty()).then(|| provenance::copied(manifest)).flatten() {
+            let stored = copied.listing.contents();
+            wanted.retain(|hash, _| !stored.contains_key(hash));
         }
         if wanted.is_empty() {
             return Ok(());

@@ -7,18 +7,22 @@ use std::time::UNIX_EPOCH;
 
 use tidelock_inputs::Source;
 use tidelock_runner::{Recipe, user_cache, work_cache};
+use tidelock_sweep::{CopiedInputs, Sweep};
 use tidelock_trace::{Digest, Manifest};
+use tidelock_untrusted::private;
 
 use crate::error::Result;
 use crate::original::unchanged_source;
 use crate::output::note;
-use crate::sweeping::{default_cache, with_sweep};
+use crate::sweeping::{block_on, default_cache};
 
 /// In the user's cache, this holds the path of the scenario file that the user named to make the run.
 const MADE: &str = "made";
 const EXPLAINED: &str = "explained";
 /// The location of the store that has the run's inputs.
 const FETCHED: &str = "fetched";
+/// The inputs that have been copied from that store, or `null` if that has failed.
+const COPIED: &str = "copied";
 /// Empty. It says that the user has chosen, or allowed, the files that the run lists.
 const ALLOWED: &str = "allowed";
 
@@ -40,7 +44,7 @@ fn records() -> Option<PathBuf> {
 fn write(kind: &str, manifest: &Manifest, text: &str) {
     if let Some(path) = record(kind, manifest) {
         path.parent().map(fs::create_dir_all);
-        fs::write(path, text).ok();
+        private::write(&path, text).ok();
     }
 }
 
@@ -78,23 +82,42 @@ pub fn are_files_allowed(manifest: &Manifest) -> bool {
 pub fn note_fetched(manifest: &Manifest, store: &str) {
     let folder = fs::canonicalize(store).ok();
     write(FETCHED, manifest, folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store));
+    record(COPIED, manifest).map(fs::remove_file);
 }
 
 pub fn store_of(manifest: &Manifest) -> Option<String> {
     read(FETCHED, manifest)
 }
 
+/// The inputs of the store that the user fetched the run from. That store is read only the first time,
+/// and whether or not they are needed. If it were read when this machine's files differ from the run's,
+/// its writer could forge a run to test a guess at any of them, and watch for the reads.
+pub fn copied(manifest: &Manifest) -> Option<CopiedInputs> {
+    let store = store_of(manifest)?;
+    if let Some(json) = read(COPIED, manifest) {
+        return serde_json::from_str(&json).ok().flatten();
+    }
+    let copied = block_on(async {
+        let sweep = Sweep::open(&Sweep::open_store(&store)?).await?;
+        Ok(sweep.copy_inputs(&default_cache()?).await?)
+    });
+    let copied = copied.ok();
+    write(COPIED, manifest, &serde_json::to_string(&copied).ok()?);
+    copied
+}
+
 /// The files that a run saw: this machine's, or else all those in the store that the user fetched it from.
 pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
+    let copied = copied(manifest);
     let own =
         unchanged_source(recipe.scenario.places(), &recipe.inputs, are_files_allowed(manifest));
     own.map(|source| source.confined_to(&recipe.inputs)).or_else(|changed| {
         let Some(store) = store_of(manifest) else { return Err(changed) };
+        let is_whole = |it: &Source| recipe.inputs.changes(it).is_ok_and(|it| it.is_empty());
+        let Some(source) = copied.map(CopiedInputs::into_source).filter(is_whole) else {
+            return Err(changed.help(format_args!("if {store} has its files, fetch the run again")));
+        };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
-        let source = with_sweep(&store, async |sweep| Ok(sweep.source(&default_cache()?).await?))?;
-        match recipe.inputs.changes(&source) {
-            Ok(changes) if changes.is_empty() => Ok(source),
-            _ => Err(changed),
-        }
+        Ok(source)
     })
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use tidelock_inputs::Listing;
+use tidelock_inputs::{ContentFolder, Listing};
 
 pub use self::child::{CHILD_COMMAND, ChildProcess};
 pub use self::serve::serve_parent;
@@ -28,7 +28,7 @@ pub struct RunSpec {
     #[serde(skip)]
     pub listing: Arc<Listing>,
     /// A folder with all that those two name.
-    pub contents: PathBuf,
+    pub contents: ContentFolder,
     /// Where the scenario is, if it is on this machine.
     pub origin: Option<PathBuf>,
     /// Whether this machine may then answer what the listing can't.

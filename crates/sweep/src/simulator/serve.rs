@@ -40,7 +40,7 @@ struct Server {
 
 /// What follows from the definition, and from where the run spec says that its files are.
 struct Setting {
-    places: (PathBuf, Option<PathBuf>),
+    places: (ContentFolder, Option<PathBuf>),
     branches: Vec<Branch>,
     skips_checkers: bool,
     contents: ContentFolder,
@@ -100,7 +100,7 @@ impl Server {
 
 impl Setting {
     fn new(spec: &RunSpec, allows_checkers: bool) -> Result<Self> {
-        let contents = ContentFolder::create(&spec.contents)?;
+        let contents = spec.contents.clone();
         let path = spec.origin.as_ref().unwrap_or(&spec.definition.path).clone();
         let mut definition = Definition { path, ..Definition::clone(&spec.definition) };
         definition.course.branches.extend(&spec.run.branches);

@@ -42,6 +42,8 @@ impl Bundle {
             (Recipe::places_of(&self.run, &manifest)?, Recipe::inputs_of(&manifest)?);
         // Images have limits of their own, and files are streamed.
         allocator::limit_to(u64::MAX);
+        // The run's store must be read before any look at this machine's files.
+        provenance::copied(&manifest);
         let is_own = self.own_files.allow_files || provenance::are_files_allowed(&manifest);
         let source = unchanged_source(&places, &inputs, is_own)?;
         self.own_files.admit(&manifest, &places, &inputs)?;

@@ -39,7 +39,7 @@ impl Fetch {
             provenance::note_fetched(&manifest, &self.store);
             if let Some(bundle) = &self.bundle {
                 let inputs = Recipe::inputs_of(&manifest)?;
-                let source = sweep.source(&default_cache()?).await?;
+                let source = sweep.copy_inputs(&default_cache()?).await?.into_source();
                 Bundled::write(bundle, &self.out, &manifest, &inputs, &source)?;
             }
             Ok(digest)

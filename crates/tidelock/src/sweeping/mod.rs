@@ -70,11 +70,7 @@ pub fn default_cache() -> Result<PathBuf> {
 /// Runs `task` to its end. On a signal it is dropped, which ends what it has started, and this
 /// gives `None`.
 pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
-    let build =
-        || tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-    // Tokio panics if it can't start a thread.
-    let runtime = std::panic::catch_unwind(build).map_err(|_| Error::no_thread("see above"))??;
-    let ended = runtime.block_on(async {
+    block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -82,7 +78,16 @@ pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T
             _ = interrupt.recv() => Ok(None),
             _ = terminate.recv() => Ok(None),
         }
-    });
+    })
+}
+
+/// Leaves signals as they are.
+pub fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let build =
+        || tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    // Tokio panics if it can't start a thread.
+    let runtime = std::panic::catch_unwind(build).map_err(|_| Error::no_thread("see above"))??;
+    let ended = runtime.block_on(task);
     runtime.shutdown_timeout(std::time::Duration::from_secs(2));
     ended
 }

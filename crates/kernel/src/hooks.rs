@@ -46,6 +46,8 @@ pub trait Hooks {
     fn disk_has(&self, fault: DiskFault) -> bool;
     /// The caller gets an error because of `fault`.
     fn on_disk_error(&mut self, fault: DiskFault);
+    /// Whether the caller's service has just had such an error.
+    fn may_give_up(&mut self) -> bool;
     /// The caller's write waits for the device, as a sync does.
     fn on_synchronous_write(&mut self);
     /// Whether a sync has failed since the last boot.

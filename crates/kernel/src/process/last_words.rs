@@ -9,7 +9,6 @@ use tidelock_protocol::record::Event;
 use super::backtrace;
 use crate::file::Output;
 use crate::prelude::*;
-use crate::supervisor;
 use crate::task::Traceback;
 use crate::user::IoVec;
 
@@ -82,7 +81,7 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8]) {
     }
     if let Some((since, room)) = kernel.thread().uncaught.take() {
         kernel.thread().uncaught = room.checked_sub(bytes.len()).map(|room| (since, room));
-        let (process, follows_disk_error) = (kernel.pid().0, supervisor::may_give_up(kernel));
+        let (process, follows_disk_error) = (kernel.pid().0, kernel.may_give_up());
         kernel.record_event(Event::Uncaught { process, since, follows_disk_error, bytes });
     }
 }

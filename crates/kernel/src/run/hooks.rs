@@ -87,6 +87,10 @@ impl Hooks for Kernel {
         chaos::on_synchronous_write(self);
     }
 
+    fn may_give_up(&mut self) -> bool {
+        supervisor::may_give_up(self)
+    }
+
     fn on_disk_error(&mut self, fault: DiskFault) {
         supervisor::note_disk_error(self, fault);
     }

@@ -205,8 +205,11 @@ At `9a5585b`, as root, side by side, under a load of 35 to 145, by somebody who 
 Both met a full store, a power cut of all nodes, an old disk and an emptied queue under a detached sweep. Only the second met empty disks in the store, and a cut of the OSDs' ports.
 They were short, and neither met the cut of all Ceph's ports.
 
+**They missed a bug,** as all earlier checks had. CI later found that [an OSD can wait for a monitor that is paused in their handshake](bugs/half-met-monitor.md) (**P52**).
+That takes some forty such pauses, and a run of the check has a few.
+
 The reproductions ran unchanged. All 80 of older defects pass. Of the 177, 171 pass, the same five as above can't tell, and **one failed:** `explain-denies-failure`.
 [Its bug](bugs/explain-denies-failure.md) isn't back, and it failed at `70253bb` too, in one try. It gives `explain` 2 s of core time, which is about what that needs on a busy machine.
 
-But its scenario shows another bug, **which is open.** With `--core-time 2s`, `explain` twice left out the pause that the failure needs, exited with 0, and didn't ask for more time.
-With seven other budgets from 1 s to 20 s it named the pause. No line that it printed was false. From reading: `Explainer::explain` doesn't report that its search for the last fault ran out of time.
+But its scenario shows another bug. With `--core-time 2s`, `explain` twice left out the pause that the failure needs, exited with 0, and didn't ask for more time.
+With seven other budgets from 1 s to 20 s it named the pause. No line that it printed was false. [That is fixed](bugs/explain-silent-on-time.md), by `d3fa515`.

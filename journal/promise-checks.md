@@ -213,3 +213,42 @@ The reproductions ran unchanged. All 80 of older defects pass. Of the 177, 171 p
 
 But its scenario shows another bug. With `--core-time 2s`, `explain` twice left out the pause that the failure needs, exited with 0, and didn't ask for more time.
 With seven other budgets from 1 s to 20 s it named the pause. No line that it printed was false. [That is fixed](bugs/explain-silent-on-time.md), by `d3fa515`.
+
+## With every kind of fault
+
+Most runs above ended before some kinds of fault had had their turn. Since `fb8b5c7` faults go on until each has, and a record that lacks one can't tell.
+Only `store_long_outage` must still be asked for, and was not.
+
+At `fed6ba2`, as root, one after the other, under a load of 17 to 240, by somebody who had written none of that code. The seeds were chosen beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 17, 420, 3 | all 46 kinds, in 801 s | 3,416 | 6,192 | 38,366 | 20 min | all held, and 24 of 24 planted answers were caught |
+| 18, 420, 5 | all 46 kinds, in 1,041 s | 4,202 | 6,991 | 54,038 | 23 min | all held, and 24 of 24 planted answers were caught |
+
+Each run cut one link wholly, one for all Ceph's ports and one for the OSDs'. Each time a node stood aside, and writes went through 15 s after the cut at the latest.
+All 102 power cuts lost what wasn't synced.
+
+### The examples and the corpus
+
+At the same commit, with seeds from 1 on. That took 11 min on three cores, and 6 more for LMDB's bug.
+
+| | runs | result |
+|---|---|---|
+| 20 scenarios of the examples under chaos: 20 seeds each, but 4 to 10 of the five dearest. Driftnet's is the small one, with its fix | 338 | all passed |
+| the 20 controls: 60 seeds under chaos, and 15 with their own faults | 1,500 | 1,495 passed, and none was undecided |
+| the 20 bugs under chaos, Driftnet's small stall and Redis's lost writes | | all were found: LMDB's at seed 2,347, and the others by seed 255 |
+
+The five failures are libraft's, and of [its known kinds](../bench/corpus/README.md#the-controls-own-bugs): two crashes under `sendSnapshotGetCb`, one in `refsDecr`, and two segments past a snapshot.
+
+### The fixes that nobody else had attacked
+
+| fix | what was tried | result |
+|---|---|---|
+| [old lines](bugs/packed-line-makes-ready.md) | 34 ways to keep a line of readiness and repeat it, each for a server that hangs and one that doesn't | **P57** broken: three that hung passed, two by a pattern such as `.` and one by an early mapping. [Fixed](bugs/checked-line-makes-ready.md) |
+| [another build's trace](bugs/older-trace-called-damaged.md) | three damages to each file of a run and of a store, from three builds | **P47** broken: in an older build's store, 72 of 84 were not reported. Fixed |
+| [a packed run's error](bugs/pack-error-unconfirmed.md) | 52 pairs of a wild pointer and its neighbour's reaction, packed and unpacked | all digests and verdicts were equal. **P18** broken: twelve [listed a file that the run hadn't used](bugs/given-up-attempt-inputs.md). Fixed |
+| a load of `ss`, and the second simulation | 29 sequences, and six uses of a disguised `rdrand` | none had two digests. **P12** broken: if the value named a file, `replay` said `different`. Gone with the second simulation, in `d869707` |
+| [gdb's library](bugs/preload-path-split.md) | 14 names for TMPDIR | **P70** broken: with two, [gdb looked in the wrong folder](bugs/sysroot-path-cut.md). Fixed |
+
+Also tried, and held: a bundle in a root with only the binary and its libraries (P19), a sweep after a screening (P46), a folder that fills up at three points (P55), four outputs that exist (P69), and adding a crash (P90).

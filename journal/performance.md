@@ -111,4 +111,5 @@ memory, which [Cold turns](cold-turns.md) had seen too. Two mistakes of ours cos
   builds. The three examples are one row, so none of them got a figure.
 - The rows that ran took under 90 s, but we had split them over three commands, and some 45 s of a round went outside the rows. The row of
   30,000 processes came last and never finished. In the first round of `a0bb2d3` the memory row didn't finish either, and we didn't find out why.
-  Its longest part, an hour of the small Driftnet, later finished three times of three with one digest, in 24 to 30 s of CPU on a busy machine. So a round's limit may have cut it, but that is not proved.
+  We later built that commit again, and ran the row with its own harness. It finished three times of three, in 44 to 52 s on a busy machine, with much the same figures. A round had only some 2 s to spare,
+  so its limit very probably cut the row. That is not proved.

@@ -22,6 +22,7 @@ int main(void) {
     SHOW(syscall(SYS_getrandom, bad - 300, 400, 0));
     SHOW(write(open("/dev/urandom", O_WRONLY), bad - 10, 20));
     SHOW(read(open("/proc/self/maps", O_RDONLY), bad - 3, 20));
+    SHOW(read(open("/proc/sys/kernel/ostype", O_RDONLY), bad - 3, 20));
     terminals(bad);
 
     MUST(mkdir("folder", 0700)), MUST(creat("folder/a", 0600));

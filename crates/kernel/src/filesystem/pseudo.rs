@@ -441,9 +441,14 @@ pub fn read_text(
     let start = transfer.offset.unwrap_or(kernel.files[file].position);
     let rest = text.get(start as usize..).unwrap_or_default();
     let length = rest.len().min(transfer.buffer.remaining());
-    let length = transfer.buffer.put_until_fault(&kernel.user, &rest[..length])?;
-    handle::advance(&mut kernel.files, file, transfer, start + length as u64);
-    Ok(length as u64)
+    let moved = transfer.buffer.put_until_fault(&kernel.user, &rest[..length])?;
+    // A setting is copied whole or not at all.
+    let is_setting = |dentry: &Dentry| dentry.path().starts_with(b"/proc/sys/");
+    if moved < length && kernel.files[file].dentry.as_ref().is_some_and(is_setting) {
+        return Err(Errno::EFAULT.into());
+    }
+    handle::advance(&mut kernel.files, file, transfer, start + moved as u64);
+    Ok(moved as u64)
 }
 
 fn is_same_value(written: &[u8], shown: &[u8]) -> bool {

@@ -17,6 +17,9 @@
 | two of bundles, two of images; working directories | 50,000 |
 | `ourselves`; `readers`; `every_byte` and `link_audit` | 2,016 seeds; 1,512 forgeries; 768 runs |
 
+Five of the smaller ones have since had a million cases each, with overflow checks and no failure: the two of bundles, the two of images, and the search for an order.
+A million damaged programs, translations, forged runs or working directories would take from one to six hours of a processor.
+
 **False alarms.** Five shares failed, each by what its guest did to itself.
 
 - In a first round, at `d109bbe`, a guest of `ourselves` died of `SIGPIPE`: the descriptor of a linked write had become a broken stream's. It now handles that signal, so such seeds are compared too.

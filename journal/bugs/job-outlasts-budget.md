@@ -3,7 +3,7 @@
 **How it shows.** A daemon computes for more than `cpu_budget`, two minutes by default, and makes no call meanwhile but polls that find nothing. [Its control](slowed-job-passes.md) then naps too. The run may pass before the job
 is done, or blame it for being late. The summary and the manifest's `caveats` name the process. A higher `cpu_budget` or `execution: counted` settles it.
 
-**What was tried.** A control with no bound. It is exact, but takes half a second for each simulated second of each relay that computes: 43 s for the minute of [the relay that froze all hosts](busy-poller-freezes.md),
+**What was tried.** A control with no bound. It is exact, but takes half a second for each simulated second of each relay that computes: about 40 s on a busy machine for the minute of [the relay that froze all hosts](busy-poller-freezes.md),
 which must end within 40 s at a `cpu_budget` of 4 s, and half an hour for an hour. That is the freeze that naps are there to prevent. Calling such runs undecided takes its pass from the same relay.
 
 **Why no fix is possible.** Let the control do work W. Take the script's program with a count that needs more than W, and again with 2⁶³, which is a relay that counts its rounds for ever. Within W the two make the same calls, and have the same

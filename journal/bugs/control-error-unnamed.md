@@ -5,11 +5,12 @@ at which the run itself was still polling.
 
 **Cause.** This control alone didn't go through `blame_control`.
 
-**Fix.** The error says that it was in a control. And a loop no longer costs the seed its result: the control of naps is [metered](slowed-job-passes.md), and any other control that exhausts `cpu_budget` is made again metered.
+**Fix.** The error says that it was in a control. And that loop no longer costs the seed its result: the control of naps is [metered](slowed-job-passes.md).
 There work is charged for once the watchdog would have given up, so the clock moves on.
 
 **Tried.** Charging for all beyond a quarter of a second between two calls. A program that computes for a second then missed its deadline in the control.
+Making any other control again, metered, once it has exhausted `cpu_budget`. That [gave one seed two digests](stalled-control-two-digests.md).
 
-**Test.** `a_loop_that_only_the_control_meets_costs_no_result`, `nor_does_one_in_the_control_without_faults` and `long_work_takes_no_time_in_the_control` in `polling.rs`.
+**Test.** `a_loop_that_only_the_control_meets_costs_no_result`, `a_control_that_runs_out_of_real_time_gives_no_other_answer` and `long_work_takes_no_time_in_the_control` in `polling.rs`.
 
 **Cost.** Such a loop takes up to a real second for each simulated one, until the stop time.

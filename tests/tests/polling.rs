@@ -178,6 +178,18 @@ fn nobody_is_blamed_for_what_naps_have_made_late() {
     }
 }
 
+#[test]
+fn nor_for_a_job_that_is_seen_to_be_late_only_after_its_end() {
+    let bench = Bench::with_program("relay");
+    let job = "start=$(date +%s); /scenario/relay beat 1500 | head -n 1";
+    let script = format!("{job}; sleep 10; test $(($(date +%s) - start)) -lt 13 || exit 1");
+    bench.run(&shell_daemon(&format!("{script}; sleep 999"), "10 min", ""), "short", "").expect(0);
+    // A long job follows, so the run doesn't begin again.
+    let script = format!("{script}; /scenario/relay {LONG_JOB} pause");
+    assert!(signature(&bench, "long", &shell_daemon(&script, "10 min", "")).ends_with(UNDECIDED));
+    assert_eq!(bench.output("long", "host", "stdout"), "alive\n");
+}
+
 /// No one of these loops lasts 100 ms, but naps would make each several times as long.
 #[test]
 fn a_job_of_many_short_loops_is_in_time_too() {
@@ -214,15 +226,42 @@ fn a_loop_that_only_the_control_meets_costs_no_result() {
     assert!(!signature(&Bench::with_program("relay"), "run", &scenario).ends_with(UNDECIDED));
 }
 
+/// Whether a loop outlasts `cpu_budget` depends on the machine, so no answer may follow from that.
 #[test]
-fn nor_does_one_in_the_control_without_faults() {
+fn a_control_that_runs_out_of_real_time_gives_no_other_answer() {
     let scenario = format!(
         "general: {{ stop_time: 2s, cpu_budget: 250ms }}
 hosts: {{ host: {{ processes: [{{ path: sh, args: [-c, '(echo x > f && {ENDLESS_LOOP}) & sleep 1'] }}] }} }}
 faults: [{{ do: disk_full, at: 0s }}]"
     );
-    let ended = Bench::default().run(&scenario, "run", "");
-    assert!(matches!(ended.code, Some(0 | 1)), "{}", ended.stderr);
+    Bench::default().run(&scenario, "run", "").expect(4).says("That was in a control");
+}
+
+#[test]
+fn a_host_that_has_not_napped_is_not_translated() {
+    let scenario = "general: { stop_time: 1s }
+hosts:
+  poller: { processes: [{ path: ./relay, args: counting, expected_final_state: running }] }
+  other: { processes: [{ path: ./relay, args: far }] }";
+    Bench::with_program("relay").run(scenario, "run", "").expect(0);
+}
+
+/// Each host's job begins when the one before has ended, which the first run never comes to.
+#[test]
+fn a_job_that_only_the_control_begins_is_not_slowed_there() {
+    let host = |name: &str, before: &str, after: &str| {
+        let script =
+            format!("{before}; /scenario/relay parts 20000 0 pause | {{ read _; {after}; }}");
+        format!(
+            "  {name}: {{ processes: [{{ path: bash, args: [-c, '{script}'], expected_final_state: running }}] }}\n"
+        )
+    };
+    let scenario = String::from("general: { stop_time: 5s }\nhosts:\n")
+        + &host("a", ":", "echo > /dev/udp/b/7")
+        + &host("b", "/scenario/relay await", "echo > /dev/udp/c/7")
+        + &host("c", "/scenario/relay await", "echo all done")
+        + "checks: [{ hosts: c, must_print: all done, by: 2s }]";
+    Bench::with_program("relay").run(&scenario, "run", "").expect(0);
 }
 
 #[test]

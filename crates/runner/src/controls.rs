@@ -25,18 +25,8 @@ const LAUNCHERS: &str = "launchers";
 /// Runs the world in a table, and keeps only its events.
 pub type Simulate<'a> = dyn FnMut(&[u8]) -> Result<Draft> + 'a;
 
-/// A guest may spin in a control where it never came in the run. If that is the `error`, this is the same
-/// `table` with all hosts metered, so that no loop can hold the clock back.
-pub fn after_stall(table: &[u8], error: Error) -> Result<Vec<u8>> {
-    match error {
-        Error::Engine(tidelock_engine::Error::Guest(text)) if text.contains("`cpu_budget`") => {
-            Ok(world_in(table).with_plans(|_, plan| _ = plan.allowance.get_or_insert(0)))
-        }
-        error => Err(error),
-    }
-}
-
 /// A guest may do in a control what it never came to in the run, and be too much for the machine.
+/// No other control may stand in then: a faster machine would have had this one's answer.
 pub fn blame_control(mut error: Error) -> Error {
     use tidelock_engine::Error::{Guest, Machine};
     if let Error::Engine(Guest(text) | Machine(text)) = &mut error {

@@ -281,8 +281,7 @@ impl<'a> Attempt<'a> {
             ..engine_options
         };
         let mut control = |table: &[u8]| {
-            let run = |table: &_| simulate(table, Detail::DigestOnly, Observers::default(), quiet);
-            let ended = run(table).or_else(|error| run(&controls::after_stall(table, error)?));
+            let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
             ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
         };
         let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());

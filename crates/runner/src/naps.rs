@@ -1,11 +1,11 @@
 //! A daemon that polls and changes its memory is made to nap, though it may be working and not waiting
 //! (`kernel/src/run/spin.rs`). Only running its loop can tell. So a run with such naps has a control in
-//! which all hosts are *metered*, and no nap is longer than a round would take (`kernel/src/run/meter.rs`).
+//! which those hosts are *metered*, and no nap is longer than a round would take (`kernel/src/run/meter.rs`).
 //!
 //! If loops end by themselves there, they are jobs, and the run begins again with their hosts metered until
 //! the last has ended. If it still has such naps, its verdict counts only as far as the control agrees.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
@@ -65,7 +65,9 @@ pub fn is_metered(table: &[u8]) -> bool {
 }
 
 pub struct Control {
-    pub table: Vec<u8>,
+    /// The others run as they did, since translation is slower and lacks a few instructions.
+    metered: BTreeSet<HostId>,
+    table: Vec<u8>,
     pub draft: Draft,
 }
 
@@ -74,18 +76,32 @@ impl Control {
     pub fn of(
         table: &[u8],
         hosts: &[HostSummary],
-        last: Option<Self>,
+        mut last: Option<Self>,
         simulate: &mut Simulate<'_>,
     ) -> Result<Option<Self>> {
         let world = World::new(table).expect("the builder wrote it");
-        if first_nap(world, hosts).is_none() {
+        let nappers = |hosts: &[HostSummary]| {
+            BTreeSet::from_iter(world.hosts().filter(|it| hosts[it.index()].first_nap.is_some()))
+        };
+        let mut metered = nappers(hosts);
+        if metered.is_empty() {
             return Ok(None);
         }
-        let table = world.with_plans(|_, plan| plan.allowance = Some(plan.work_budget));
-        Ok(Some(match last.filter(|last| last.table == table) {
-            Some(last) => last,
-            None => Self { draft: simulate(&table)?, table },
-        }))
+        metered.extend(last.iter().flat_map(|last| &last.metered));
+        loop {
+            let table = world.with_plans(|host, plan| {
+                plan.allowance = metered.contains(&host).then_some(plan.work_budget);
+            });
+            let draft = match last.take().filter(|last| last.table == table) {
+                Some(last) => last.draft,
+                None => simulate(&table)?,
+            };
+            if nappers(&draft.hosts).is_subset(&metered) {
+                return Ok(Some(Self { metered, table, draft }));
+            }
+            // The end of one host's job has begun another's, and more may follow.
+            metered.extend(world.hosts());
+        }
     }
 
     pub fn world(&self) -> World<'_> {

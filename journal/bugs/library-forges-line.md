@@ -1,15 +1,15 @@
-# Open: a newline in a name that gdb finds by itself forges a line
+# A newline in a name that gdb took from a process's memory forged a line
 
-It is what remains of [symbol-forges-line](symbol-forges-line.md). It can add text, but hide none.
+**How it showed.** A program changed a library's name in the loader's list, and `info sharedlibrary` printed it. So did `info functions` for a symbol that it had registered for generated
+code, or kept in `.gnu_debugdata`. [The older fix](symbol-forges-line.md) cleaned none of them.
 
-**How it shows.** A program changes a library's name in the loader's list, and `info sharedlibrary` prints it. By reading, the same goes for symbols that a program registers for generated
-code, for a separate file of debugging information, and for sections that we don't parse, such as `.gnu_debugdata`.
+**Cause.** gdb read these by itself, with the same requests as for a user who prints memory.
 
-**Cause.** gdb takes these from the guest's memory, or from a file that it opens itself, and not from the copies that are cleaned.
+**Fix.** The stub gives gdb the list of libraries (`libraries.rs`). In gdb's copy of a program the descriptor of generated code has an address that no process can have, so the stub knows
+those reads, and answers with cleaned copies (`generated.rs`). `.gnu_debugdata` is checked like any compressed section.
 
-**Tried.** Cleaning the copies, and the names that the stub gives, which is the fix of the older bug.
+**Tests.** `confinement.rs`: `no_name_in_the_loaders_list_begins_a_line_in_gdb` and the one after it.
 
-**Why neither end can mend it.** The relay gets the same bytes for a forged line as for a true one. The stub gets the same request, for some bytes of memory, when gdb wants a name as when the user
-prints a string, and must answer the second truly. The stub could give gdb a list of libraries of its own. That was not built: it would leave generated code, for which gdb has no such list, and to hide that from gdb takes away its symbols.
+**Cost.** Without DWARF, `&__jit_debug_descriptor` shows that address. Generated code has symbols only as 64-bit ELF, or through a reader that the user loads, and up to 1 GiB of them.
 
-**Test.** [The script](../../tests/known_bugs/trust/library-forges-line/run.sh).
+[Files that gdb opens itself](split-symbols-forge-line.md) remain.

@@ -622,6 +622,81 @@ forged'"
     }
 }
 
+/// What gdb prints of a run of `program`, whose last act is to sleep.
+fn shown_by_gdb(bench: &Bench, build: &str, program: &str, commands: &[&str]) -> String {
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    fs::remove_dir_all(bench.path("run")).ok();
+    let scenario =
+        format!("{{general: {{stop_time: 2s}}, hosts: {{a: {{processes: [{program}]}}}}}}");
+    bench.run(&scenario, "run", "").expect(0);
+    let mut debug = bench.command("debug run --host a --at 0.5s -- -nx -batch".split(' '));
+    commands.iter().for_each(|command| _ = debug.args(["-ex", command]));
+    let shown = execute(&mut debug);
+    shown.stdout + &shown.stderr
+}
+
+#[test]
+fn no_name_in_the_loaders_list_begins_a_line_in_gdb() {
+    let bench = Bench::default();
+    let source = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <link.h>
+        #include <unistd.h>
+        int main(void) {
+            struct link_map *renamed = dlopen("/scenario/plain.so", RTLD_NOW);
+            renamed->l_name = "/X\nforged";
+            dlopen("/scenario/odd<&\"\1\xff.so", RTLD_NOW);
+        #ifndef STATIC
+            dlmopen(LM_ID_NEWLM, "/scenario/apart.so", RTLD_NOW);
+        #endif
+            sleep(1);
+        }"#;
+    bench.write("p.c", source);
+    bench.write("l.c", "void in_library(void) {}");
+    let libraries = r#"cc -shared -nostdlib l.c -o plain.so && cp plain.so apart.so &&
+        cp plain.so "$(printf 'odd<&"\1\377.so')""#;
+    let by_loader = "{path: /lib64/ld-linux-x86-64.so.2, args: [/scenario/p]}";
+    for (options, program) in
+        [("", "{path: ./p}"), ("", by_loader), ("-static -DSTATIC", "{path: ./p}")]
+    {
+        let build = format!("{libraries} && cc {options} p.c -o p");
+        let text = shown_by_gdb(&bench, &build, program, &["info sharedlibrary"]);
+        assert!(!text.contains("\nforged") && text.contains("/X?forged"), "{text}");
+        let is_read = |name| text.lines().any(|it| it.contains(name) && it.contains("Yes"));
+        assert!(is_read("odd<&") && is_read("apart.so") == options.is_empty(), "{text}");
+    }
+}
+
+#[test]
+fn nor_does_one_of_generated_code_or_of_a_program_within_a_program() {
+    let bench = Bench::default();
+    let source = r#"
+        #include <fcntl.h>
+        #include <unistd.h>
+        struct entry { void *next, *previous; char *object; long bytes; } entry;
+        struct { int version, action; struct entry *relevant, *first; } __jit_debug_descriptor = {1};
+        void __jit_debug_register_code(void) {}
+        char object[1 << 16];
+        int main(void) {
+            entry = (struct entry){0, 0, object, read(open("/scenario/l.so", O_RDONLY), object, sizeof object)};
+            __jit_debug_descriptor = (typeof(__jit_debug_descriptor)){1, 1, &entry, &entry};
+            __jit_debug_register_code();
+            sleep(1);
+        }"#;
+    bench.write("p.c", source);
+    bench.write("l.c", "void XXXXXXXX_function(void) {}");
+    let object = r"cc -shared -nostdlib l.c -o l.so && LC_ALL=C sed -i 's/X\{8\}/X\nforged/g' l.so";
+    let commands = ["info functions ^X", "print __jit_debug_descriptor.first->object == object"];
+    let text =
+        shown_by_gdb(&bench, &format!("{object} && cc -g p.c -o p"), "{path: ./p}", &commands);
+    assert!(text.contains("X?forged_function") && text.contains("$1 = 1"), "{text}");
+
+    let nest = "xz -k l.so && cc -s p.c -o p && objcopy --add-section .gnu_debugdata=l.so.xz p";
+    let text = shown_by_gdb(&bench, nest, "{path: ./p}", &commands);
+    assert!(!text.contains("\nforged") && text.contains("gdb gets no symbols of"), "{text}");
+}
+
 #[test]
 fn gdb_finds_the_runs_files_whatever_the_temporary_folder_is_called() {
     let bench = Bench::default();

@@ -7,7 +7,9 @@
 mod bookmark;
 mod connection;
 mod gdb;
+mod generated;
 mod history;
+mod libraries;
 mod names;
 mod registers;
 mod relay;

@@ -8,20 +8,33 @@ use std::error::Error;
 use gimli::{AttributeValue, Dwarf, EndianSlice, LittleEndian, MacroEntry};
 use object::elf::SHT_STRTAB;
 use object::read::elf::{ElfFile64, SectionHeader};
-use object::{CompressedData, CompressionFormat, Object, ObjectSection};
+use object::{CompressedData, CompressionFormat, Object, ObjectSection, ObjectSymbol};
 use tidelock_untrusted::budget;
+
+use crate::generated::DESCRIPTOR;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 type Bytes<'a> = EndianSlice<'a, LittleEndian>;
 
+/// Of 64 bits, and little-endian.
+pub const ELF_MAGIC: &[u8] = b"\x7fELF\x02\x01";
+pub const STAND_IN: u8 = b'?';
 /// The sections that hold nothing but strings, beside those of the type `SHT_STRTAB`.
 const TABLES: [&str; 3] = [".debug_str", ".debug_line_str", ".stabstr"];
 /// These begin with the name of another file.
-const LINKS: [&str; 2] = [".gnu_debuglink", ".gnu_debugaltlink"];
+const LINKS: [&str; 3] = [".gnu_debuglink", ".gnu_debugaltlink", ".interp"];
+/// It holds a compressed program with more symbols.
+const INNER_PROGRAM: &str = ".gnu_debugdata";
+const COMPRESSED: &str = "a compressed name in it would have to be changed";
 
 /// For the name of a thread or a file.
 pub fn on_one_line(name: &[u8]) -> Vec<u8> {
-    name.iter().map(|&byte| if byte == b'\n' { b'?' } else { byte }).collect()
+    name.iter().map(|&byte| if byte == b'\n' { STAND_IN } else { byte }).collect()
+}
+
+/// For the name of a library, which gdb gets in XML.
+pub fn in_xml(name: &[u8]) -> String {
+    String::from_utf8_lossy(name).replace(|it| matches!(it, ..' ' | '\u{fffe}' | '\u{ffff}'), "?")
 }
 
 /// Leaves a program no sections, and so no names.
@@ -32,27 +45,34 @@ pub fn strip(program: &mut [u8]) {
     }
 }
 
-/// Replaces each with `?`. Fails if the names can't be read, or if such a one is compressed.
+/// Replaces each with `?`, and tags the descriptor of `generated.rs`. Fails if the names can't be read, or if such a one is compressed.
 pub fn clean(program: &mut [u8]) -> Result<()> {
     // Sections may overlap, so that to change one changes the meaning of another.
     for _ in 0..2 {
-        let places = newlines(program)?;
+        let places = places_to_change(program, false)?;
         if places.is_empty() {
             return Ok(());
         }
-        places.into_iter().for_each(|place| program[place] = b'?');
+        places.into_iter().for_each(|place| program[place] = STAND_IN);
     }
     Err("its sections overlap".into())
 }
 
-fn newlines(program: &[u8]) -> Result<Vec<usize>> {
+fn places_to_change(program: &[u8], is_inner: bool) -> Result<Vec<usize>> {
     let file = ElfFile64::<object::LittleEndian>::parse(program)?;
     let (mut sections, mut tables) = (BTreeMap::new(), Vec::new());
     let mut room = budget::document_limit(program.len() as u64);
     for section in file.sections() {
         let name = String::from_utf8_lossy(section.name_bytes()?).replace(".zdebug_", ".debug_");
         let is_table = section.elf_section_header().sh_type(file.endian()) == SHT_STRTAB;
-        if is_table && !name.starts_with(".debug_") {
+        if name == INNER_PROGRAM && !section.data()?.is_empty() {
+            let inner = lzma_rust2::XzReader::new(section.data()?, true);
+            let inner = budget::read_at_most(inner, room)?;
+            room -= inner.len() as u64;
+            if is_inner || !places_to_change(&inner, true)?.is_empty() {
+                return Err(COMPRESSED.into());
+            }
+        } else if is_table && !name.starts_with(".debug_") {
             tables.push(unpack(section.compressed_data()?, &mut room)?);
         } else if name.starts_with(".debug_") || TABLES.contains(&&*name) || LINKS.contains(&&*name)
         {
@@ -71,10 +91,18 @@ fn newlines(program: &[u8]) -> Result<Vec<usize>> {
     for table in tables.iter().map(|it| &**it).chain(TABLES.map(section)).chain(links) {
         found.of_names.extend(addresses(table).filter(|it| !found.of_values.contains(it)));
     }
+    for symbol in file.symbols().chain(file.dynamic_symbols()) {
+        // It may have a version.
+        let name = symbol.name_bytes().unwrap_or_default().split(|&byte| byte == b'@').next();
+        let highest = &object::bytes_of(&symbol.elf_symbol().st_value)[7];
+        if name == Some(DESCRIPTOR) && !symbol.is_undefined() && *highest != STAND_IN {
+            found.of_names.insert(std::ptr::from_ref(highest).addr());
+        }
+    }
     let start = program.as_ptr().addr();
     let place = |address: usize| address.checked_sub(start).filter(|&it| it < program.len());
     let places: Option<_> = found.of_names.into_iter().map(place).collect();
-    Ok(places.ok_or("a compressed name in it has a newline")?)
+    Ok(places.ok_or(COMPRESSED)?)
 }
 
 fn unpack<'a>(section: CompressedData<'a>, room: &mut u64) -> Result<Cow<'a, [u8]>> {

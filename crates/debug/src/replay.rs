@@ -4,6 +4,7 @@
 //! time names the stretch of code between two calls, and within that a moment is reached by a few
 //! *legs*, such as "to the third hit of this breakpoint, and then two steps". That is a [`Position`].
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
@@ -62,7 +63,7 @@ pub struct Goal {
 pub struct Replay<'a> {
     alone: &'a Alone<'a>,
     /// It is dropped before the next is started.
-    single_host: Option<SingleHost>,
+    single_host: Option<RefCell<SingleHost>>,
     hasher: HostHasher,
     process: u32,
     /// When the process began to run its program, and whether it has. No trap belongs in an earlier one.
@@ -157,13 +158,13 @@ impl<'a> Replay<'a> {
     /// Starts the host again, and runs it at full speed until `at`.
     pub fn restart(&mut self, at: Instant) -> Result<()> {
         *self = Self::without_host(self.alone, self.process, self.started);
-        self.single_host = Some(self.alone.start_for_debugging()?);
+        self.single_host = Some(self.alone.start_for_debugging()?.into());
         (self.position.at, self.has_begun) = (at, at > self.started);
         self.run_until(at).map(drop)
     }
 
-    pub fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<Option<T>> {
-        Ok(self.single_host.as_mut().expect("it has been started").ask(request)?)
+    pub fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<Option<T>> {
+        Ok(self.single_host.as_ref().expect("it has been started").borrow_mut().ask(request)?)
     }
 
     /// Whether the host has halted in the process that is being debugged.
@@ -259,7 +260,7 @@ impl<'a> Replay<'a> {
     }
 
     fn run_until(&mut self, horizon: Instant) -> Result<TurnEnd> {
-        let single_host = self.single_host.as_mut().expect("it has been started");
+        let single_host = self.single_host.as_mut().expect("it has been started").get_mut();
         Ok(single_host.run_until(horizon, &mut |records| {
             self.hasher.add(records);
             Ok(())
@@ -324,7 +325,7 @@ impl<'a> Replay<'a> {
         self.guard(BTreeSet::new())?;
         self.ask::<()>(Request::Direct { watched: Watched::Nobody, steps: false })?;
         self.run_until(self.alone.end())?;
-        let single_host = self.single_host.as_mut().expect("it has been started");
+        let single_host = self.single_host.as_mut().expect("it has been started").get_mut();
         single_host.finish(self.alone.end(), &mut |records| {
             self.hasher.add(records);
             Ok(())

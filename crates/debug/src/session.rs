@@ -14,7 +14,7 @@ use tidelock_runner::Alone;
 
 use crate::history::{Delivery, Destination, End, Life};
 use crate::replay::{Goal, Leg, Position, Replay, Traps};
-use crate::{Error, Result};
+use crate::{Error, Result, sysroot};
 
 /// How far the host goes between two looks for Ctrl-C.
 const STRIDE: Span = Span::from_millis(50);
@@ -115,8 +115,24 @@ impl<'a> Session<'a> {
         self.replay.position.at
     }
 
-    pub fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<Option<T>> {
+    pub fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<Option<T>> {
         self.replay.ask(request)
+    }
+
+    /// Of the process's memory, as many as can be read. A host that has failed shows that at its next move.
+    pub fn bytes(&self, address: u64, bytes: u32) -> Vec<u8> {
+        let request = Request::Read { process: self.life.process, address, bytes };
+        self.ask(request).ok().flatten().unwrap_or_default()
+    }
+
+    pub fn words<const N: usize>(&self, address: u64) -> Option<[u64; N]> {
+        let bytes = self.bytes(address, N as u32 * 8);
+        Some(<[_; N]>::try_from(bytes.as_chunks().0).ok()?.map(u64::from_le_bytes))
+    }
+
+    /// The program's file, if it is one of the run's inputs.
+    pub fn executable(&self) -> Option<Vec<u8>> {
+        sysroot::read(self.alone.original, &self.alone.plan(), self.process.executable.as_ref()?)
     }
 
     fn look(&mut self) -> Result<()> {

@@ -10,18 +10,20 @@ use gdbstub::target::ext::breakpoints::*;
 use gdbstub::target::ext::exec_file::{ExecFile, ExecFileOps};
 use gdbstub::target::ext::extended_mode::*;
 use gdbstub::target::ext::host_io::*;
+use gdbstub::target::ext::libraries::{LibrariesSvr4, LibrariesSvr4Ops};
 use gdbstub::target::ext::monitor_cmd::{ConsoleOutput, MonitorCmd, MonitorCmdOps, outputln};
 use gdbstub::target::ext::thread_extra_info::{ThreadExtraInfo, ThreadExtraInfoOps};
 use gdbstub::target::{Target, TargetError, TargetResult};
 use tidelock_protocol::debug::{MAX_GUARDS, Request};
 use tidelock_trace::show::call_name;
 
+use crate::generated::Generated;
 use crate::names::on_one_line;
 use crate::registers::{Values, X86};
 use crate::reverse::Reverse;
 use crate::session::{Motion, Session, Stop};
 use crate::spin::Spins;
-use crate::{Error, Result};
+use crate::{Error, Result, libraries};
 
 pub type Reason = MultiThreadStopReason<u64>;
 
@@ -34,12 +36,13 @@ pub struct Stub<'a> {
     /// The next move is backwards: by a step of `motion.stepping`, if there is one.
     is_reversed: bool,
     spins: Spins,
+    generated: Generated,
 }
 
 impl<'a> Stub<'a> {
     pub fn new(session: Session<'a>, selected: Option<u32>) -> Self {
-        let (motion, spins) = Default::default();
-        Self { session, selected, motion, continued: None, is_reversed: false, spins }
+        let (motion, spins, generated) = Default::default();
+        Self { session, selected, motion, continued: None, is_reversed: false, spins, generated }
     }
 
     /// Does what gdb last asked for, until there is something to tell it.
@@ -137,6 +140,7 @@ impl Target for Stub<'_> {
         support_exec_file: ExecFileOps,
         support_extended_mode: ExtendedModeOps,
         support_host_io: HostIoOps,
+        support_libraries_svr4: LibrariesSvr4Ops,
         support_monitor_cmd: MonitorCmdOps,
     }
 }
@@ -154,7 +158,10 @@ impl MultiThreadBase for Stub<'_> {
 
     fn read_addrs(&mut self, address: u64, into: &mut [u8], _: Tid) -> TargetResult<usize, Self> {
         let (process, bytes) = (self.session.life.process, into.len() as u32);
-        let seen: Vec<u8> = self.ask(Request::Read { process, address, bytes })?;
+        let seen = match self.generated.read(&self.session, address, bytes) {
+            Some(seen) => seen,
+            None => self.ask(Request::Read { process, address, bytes })?,
+        };
         if seen.is_empty() {
             Err(TargetError::NonFatal)
         } else {
@@ -317,6 +324,17 @@ impl ExecFile for Stub<'_> {
     ) -> TargetResult<usize, Self> {
         let path = self.session.process.executable.as_deref().unwrap_or_default();
         Ok(part(&on_one_line(path), offset, length, into))
+    }
+}
+
+impl LibrariesSvr4 for Stub<'_> {
+    fn get_libraries_svr4(
+        &self,
+        offset: u64,
+        length: usize,
+        into: &mut [u8],
+    ) -> TargetResult<usize, Self> {
+        Ok(part(libraries::list(&self.session).as_bytes(), offset, length, into))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A folder in which gdb finds the programs and libraries that the guests read, under the guests'
 //! paths. They come from the run's inputs, so a bundle or an image needs nothing of this machine.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -13,19 +14,18 @@ use tidelock_untrusted::Escaped;
 
 use crate::{Error, Result, names};
 
-/// Of 64 bits, and little-endian.
-const ELF_MAGIC: &[u8] = b"\x7fELF\x02\x01";
-
 pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
     let cannot = |cause| Error::System { what: "copy the programs for gdb", cause };
-    let mut links = Vec::new();
+    let mut links = BTreeMap::new();
     for (_, path, fact) in original.recipe.inputs.iter() {
-        let seen_at = paths_on(host, path);
+        let mut seen_at = paths_on(host, path);
+        let listed = seen_at.iter().map(|it| Name::from(names::in_xml(it.as_bytes()).as_bytes()));
+        seen_at.extend(Vec::from_iter(listed.filter(|it| !seen_at.contains(it))));
         match fact {
             Fact::Blake3(hash) if !seen_at.is_empty() => {
                 let mut bytes =
                     original.source.read(path, *hash).map_err(tidelock_runner::Error::from)?;
-                if !bytes.starts_with(ELF_MAGIC) {
+                if !bytes.starts_with(names::ELF_MAGIC) {
                     continue;
                 }
                 if let Err(why) = names::clean(&mut bytes) {
@@ -38,19 +38,29 @@ pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
             }
             Fact::Symlink(target) => {
                 for path in &seen_at {
-                    links.push((make_way(root, path).map_err(cannot)?, target));
+                    links.insert(make_way(root, path).map_err(cannot)?, target);
                 }
             }
             _ => {}
         }
     }
-    // A bind may have taken a link's place.
-    links.retain(|(place, _)| !place.exists());
+    // A bind may have taken a link's place, and two names may have become one.
+    links.retain(|place, _| !place.exists());
     // Links come last, so that nothing is written through one.
     links.into_iter().try_for_each(|(place, target)| {
         let target = target.as_path();
         let inside = target.strip_prefix("/").map_or(target.into(), |below| root.join(below));
         std::os::unix::fs::symlink(inside, place).map_err(cannot)
+    })
+}
+
+/// The input that `host` finds at `path`.
+pub fn read(original: &Original, host: &HostPlan, path: &[u8]) -> Option<Vec<u8>> {
+    original.recipe.inputs.iter().find_map(|(_, lower, fact)| match fact {
+        Fact::Blake3(hash) if paths_on(host, lower).contains(&path.into()) => {
+            original.source.read(lower, *hash).ok()
+        }
+        _ => None,
     })
 }
 

@@ -140,6 +140,23 @@ fn a_repair_on_a_new_machine_makes_it_with_the_stored_files_or_asks() {
 }
 
 #[test]
+fn a_repair_makes_a_layers_second_run_though_its_first_shows_nothing_new() {
+    let it = Secretive::new();
+    let repair = it.sweep(format!("{},{} --verify", it.plain, it.reader));
+    let lose = |folders: &[&str]| {
+        folders.iter().for_each(|name| fs::remove_dir_all(it.bench.path(name)).unwrap());
+    };
+    it.bench.tidelock(&repair).expect(0);
+    lose(&["store/inputs"]);
+    it.bench.tidelock(&repair).expect(0);
+    it.change_machine();
+    it.bench.tidelock(&it.sweep(it.plain)).expect(0);
+    lose(&["store/contents", "store/cache"]);
+    it.bench.tidelock(&repair).expect(0).says("2 passed");
+    it.bench.tidelock("verify store").expect(0);
+}
+
+#[test]
 fn screened_seeds_that_saw_the_same_are_confirmed_by_one_run() {
     let it = Secretive::new();
     it.bench.tidelock(&it.sweep(it.reader)).expect(0);

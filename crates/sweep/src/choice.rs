@@ -50,6 +50,6 @@ pub(crate) fn refusal(run: &RunName, path: impl Display) -> Error {
         format!(
             "the store wants seed {run} run here, which you didn't ask for, and it looks at {path}"
         ),
-        format!("{ALLOW_FILES}; or leave out the scenario to go on with the stored files"),
+        format!("{ALLOW_FILES}; or use another store. A sweep can also leave out the scenario"),
     )
 }

@@ -109,8 +109,8 @@ impl Origin {
         let files = self.memos(sweep).and_then(|it| fs::read_dir(it).ok()).into_iter().flatten();
         for bytes in files.filter_map(|file| fs::read(file.ok()?.path()).ok()) {
             let Ok(memo) = serde_json::from_slice::<Listing>(&bytes) else { continue };
-            let open = stored.beyond(&self.seen());
-            let known = open.beyond(&open.beyond(&memo));
+            let open = memo.beyond(&self.seen());
+            let known = open.beyond(&open.beyond(stored));
             refuse(&known.changes(&self.source)?, sweep)?;
             if known != Listing::default() {
                 self.saw(&known)?;
@@ -166,16 +166,19 @@ impl Runner {
         }
         let (ours, stored, sweep) = (origin.clone(), layers.listing.clone(), self.sweep.clone());
         blocking(move || ours.recall(&stored, &sweep)).await?;
+        let mut given = Listing::default();
         for layer in &layers.each {
             for run in layer.runs().filter(|it| origin.choice.includes(it) && !origin.has_made(it))
             {
-                let open = layer.listing.beyond(&origin.seen());
-                if is_misled || open == Listing::default() {
+                if is_misled || origin.has_seen(&layer.listing) {
                     break;
                 }
-                self.look(origin, &run, shown().await?, &layers).await?;
+                let seen = self.look(origin, &run, shown().await?, &layers).await?;
                 // Only answers that prove right earn runs, or a forged layer could ask for any number.
-                is_misled = open.beyond(&origin.seen()) == open;
+                // One that was known before counts, since the next run may give the rest.
+                let open = layer.listing.beyond(&given);
+                is_misled = open.beyond(&seen) == open;
+                given.merge(&seen)?;
             }
         }
         // The files that every run reads may be listed under somebody else's seed.
@@ -192,12 +195,12 @@ impl Runner {
         run: &RunName,
         shown: Arc<Listing>,
         layers: &Layers,
-    ) -> Result<()> {
+    ) -> Result<Listing> {
         let seen = self.dry_run(run.clone(), shown).await?;
         confirmed(&layers.listing, &seen, &self.sweep)?;
         origin.remember(&seen, &self.sweep);
         origin.memory().runs.insert(run.clone());
-        origin.saw(&seen)
+        origin.saw(&seen).map(|()| seen)
     }
 
     /// For a submitter that leaves before the results are there to be confirmed.

@@ -519,6 +519,121 @@ fn a_disk_error_excuses_a_threads_assertion_only_if_it_came_first() {
     assert_eq!([passes(saves, asserts), passes(asserts, saves)], [true, false]);
 }
 
+/// Runs Python, which only sleeps if it is started after 4 s. `process` adds to its entry.
+fn python(script: &str, process: &str, rest: &str) -> Verdict {
+    let bench = Bench::default();
+    let head = "import os, signal, socket, sys, threading, time\n\
+                if time.time() % 60 > 4: time.sleep(99)\n";
+    bench.write("app.py", format!("{head}{script}"));
+    let hosts = format!(
+        "{{ db: {{ processes: [{{ path: python3, args: /scenario/app.py, {process} }}] }} }}"
+    );
+    let ended =
+        bench.run(&format!("general: {{ stop_time: 40s }}\nhosts: {hosts}\n{rest}"), "run", "");
+    if ended.code == Some(0) {
+        return Passed;
+    }
+    ended.expect(1);
+    let signature = bench.json("run/manifest.json")["signature"].to_string();
+    if signature.contains("could not be decided") { Undecided } else { Defect }
+}
+
+const RUNS_ON: &str = "expected_final_state: running";
+const THREAD_ASSERTS: &str = "threading.Thread(target=exec, args=['assert False']).start()";
+
+#[test]
+fn a_threads_defect_is_not_hidden_by_the_status_with_which_its_process_leaves() {
+    let script =
+        format!("signal.signal(15, lambda *_: os._exit(143)); {THREAD_ASSERTS}; time.sleep(99)");
+    let cases = [
+        (RUNS_ON, "faults: [{ do: kill, signal: SIGTERM, at: 5s, for: 1s }]"),
+        (RUNS_ON, "faults: [{ do: kill, signal: SIGABRT, at: 5s, for: 1s }]"),
+        ("shutdown_time: 5s, expected_final_state: { exited: 143 }", ""),
+    ];
+    check(
+        cases.map(|(entry, rest)| {
+            (format!("{entry} {rest}"), python(&script, entry, rest), Undecided)
+        }),
+    );
+    assert_eq!(python("assert False", "expected_final_state: { exited: 1 }", ""), Passed);
+}
+
+#[test]
+fn a_defect_that_ends_only_a_task_or_a_request_does_not_pass() {
+    let asyncio = |start| {
+        format!(
+            "import asyncio\nasync def task(): fail()\n\
+             async def main(): {start}; await asyncio.sleep(1)\nasyncio.run(main())"
+        )
+    };
+    let server = |kind| {
+        format!(
+            "from socketserver import *\nserver = {kind}(('127.0.0.1', 80), lambda *_: fail())\n\
+             client = socket.create_connection(('127.0.0.1', 80)); server.handle_request()"
+        )
+    };
+    let scripts = [
+        asyncio("asyncio.create_task(task())"),
+        asyncio("asyncio.get_running_loop().call_soon(fail)"),
+        server("TCPServer"),
+        server("ThreadingTCPServer"),
+    ];
+    let handled = "import traceback\ntry: {}[1]\nexcept KeyError: traceback.print_exc()";
+    check(scripts.iter().flat_map(|script| {
+        [("AssertionError", Undecided), ("ConnectionError", Passed)].map(|(error, expected)| {
+            let script = format!("def fail(): raise {error}\n{script}\n{handled}\ntime.sleep(99)");
+            (script.clone(), python(&script, RUNS_ON, ""), expected)
+        })
+    }));
+    let caught = "import ctypes; c = ctypes.CDLL(None); c.signal(6, c.pause)\n\
+                  c.__assert_fail(b'term > 0', b'a.c', 3, b'f')";
+    assert_eq!(python(caught, RUNS_ON, ""), Undecided);
+}
+
+#[test]
+fn pythons_defect_is_found_wherever_it_has_pointed_its_stderr() {
+    let setups = [
+        "sys.stderr = open(os.devnull, 'w')",
+        "sys.stderr = open('log', 'w', buffering=1)",
+        "sys.stdout = sys.stderr = open('log', 'w'); print('up')",
+        "import logging; logging.basicConfig(filename='log')\n\
+         sys.excepthook = lambda *it: logging.error('died', exc_info=it)",
+    ];
+    let entry = format!("{RUNS_ON}, restart: always");
+    check(setups.into_iter().flat_map(|setup| {
+        [("assert False", Defect), ("raise OSError", Passed)].map(|(end, expected)| {
+            let script = format!("{setup}; time.sleep(5); {end}");
+            (script.clone(), python(&script, &entry, ""), expected)
+        })
+    }));
+    let beside = format!("sys.stderr = sys.stdout; {THREAD_ASSERTS}; time.sleep(99)");
+    assert_eq!(python(&beside, RUNS_ON, ""), Undecided);
+    let closed = |script| verdict("python3 /scenario/app.py 2>&-", script, "");
+    assert_eq!(["assert False", "exit(1)"].map(closed), [Undecided, Passed]);
+}
+
+#[test]
+fn a_disk_error_excuses_no_end_that_comes_without_it() {
+    let thread = format!("{THREAD_ASSERTS}; time.sleep(99)");
+    let ends = [
+        ("assert False", Defect),
+        ("os.abort()", Defect),
+        ("sys.exit('a write was lost')", Defect),
+        ("os.fork() or os.abort()", Defect),
+        ("os.system('python3 -Sc \"assert False\"')", Undecided),
+        (&thread, Undecided),
+    ];
+    let fault = "faults: [{ do: disk_full, at: 0s, for: 20s }]";
+    check(ends.into_iter().flat_map(|(end, verdict)| {
+        let is_slow = "failed and [os.system('touch g; sleep 1') for _ in range(12)]";
+        [("True", verdict), ("failed", Passed), (is_slow, Passed)].map(|(condition, expected)| {
+            let script =
+                format!("failed = os.system('touch f')\nif {condition}: {end}\ntime.sleep(99)");
+            (script.clone(), python(&script, RUNS_ON, fault), expected)
+        })
+    }));
+}
+
 /// Runs `script` with a disk that is full for its first `seconds`, and counts its starts if it passes.
 fn starts(bench: &Bench, program: &str, script: &str, seconds: u32) -> Option<usize> {
     let process = json!({ "path": program, "args": ["-c", script] });

@@ -117,10 +117,20 @@ pub struct Cause {
     pub possible_reason: Option<String>,
     /// The last report that fits its status, though it may not be why. Only its signature has that.
     last_report: Option<String>,
-    /// The defects that its runtime has reported, and when, unless its end is judged by them.
-    pub outlived: Vec<(Instant, String)>,
+    /// The defects that its runtime has reported, unless its end is judged by them.
+    pub outlived: Vec<Outlived>,
+    has_given_up: bool,
+    /// It has given up, and its reason or its last words name an error of the disk.
+    pub blames_disk: bool,
     /// Its descendants that exited with a failure, in that order.
     pub failed: Vec<Rc<Failed>>,
+}
+
+pub struct Outlived {
+    pub at: Instant,
+    pub report: String,
+    /// By an error of the disk.
+    pub is_excused: bool,
 }
 
 /// A process that exited with a failure.
@@ -179,11 +189,19 @@ struct Living {
     /// Its runtimes' reports, by when they began, and whether each followed an error of the disk.
     uncaught: BTreeMap<Instant, (Tail, bool)>,
     has_given_up: bool,
+    is_ended_by_fault: bool,
+    last_write: Vec<u8>,
     ends_in_traceback: bool,
     failed: Vec<Rc<Failed>>,
 }
 
 impl Living {
+    fn note_write(&mut self, bytes: &[u8]) {
+        if !bytes.trim_ascii().is_empty() {
+            bytes[bytes.len().saturating_sub(MAX_LINE_BYTES)..].clone_into(&mut self.last_write);
+        }
+    }
+
     fn cause(mut self, status: Status, plan: &HostPlan) -> Cause {
         let report = |with_tracebacks| {
             let mut tails = [&self.last_words].into_iter().chain(&self.written);
@@ -197,22 +215,40 @@ impl Living {
         let last_report = fitting.or(relayed.clone());
         let suspects = relayed.into_iter().chain(self.take_suspects());
         let possible_reason = defects::gravest(suspects.filter(is_heeded));
-        let mut outlived = self.outlived(status);
-        outlived.retain(|(_, report)| is_heeded(report));
-        let Self { program, planned, failed, .. } = self;
-        Cause { status, program, planned, reason, possible_reason, last_report, outlived, failed }
+        // A final state may expect a report that ends the process, but says nothing of any other.
+        let is_expected = reason.is_none()
+            && self.planned.is_some_and(|it| plan.processes[it as usize].expects(status));
+        let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
+        let mut outlived = self.outlived(has_failed && !is_expected && !self.is_ended_by_fault);
+        outlived.retain(|it| is_heeded(&it.report));
+        let last_write = String::from_utf8_lossy(&self.last_write);
+        let last_words = reason.as_deref().or(last_write.trim_end().lines().last());
+        let blames_disk = self.has_given_up && last_words.is_some_and(defects::names_disk_error);
+        let Self { program, planned, has_given_up, failed, .. } = self;
+        Cause {
+            status,
+            program,
+            planned,
+            reason,
+            possible_reason,
+            last_report,
+            outlived,
+            has_given_up,
+            blames_disk,
+            failed,
+        }
     }
 
-    fn outlived(&mut self, status: Status) -> Vec<(Instant, String)> {
-        let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
+    fn outlived(&mut self, is_end_judged: bool) -> Vec<Outlived> {
         let mut outlived = Vec::new();
         for (at, (mut tail, follows_disk_error)) in take(&mut self.uncaught) {
             // An error of the disk excuses nothing that came before it.
-            if !has_failed || self.has_given_up && !follows_disk_error {
+            if !is_end_judged || self.has_given_up && !follows_disk_error {
                 let excuse = follows_disk_error.then_some(Excuse::GaveUp);
-                let reports = tail.suspects().into_iter();
-                outlived
-                    .extend(reports.filter(|it| defects::shows_one(it, excuse)).map(|it| (at, it)));
+                for report in tail.suspects() {
+                    let is_excused = !defects::shows_one(&report, excuse);
+                    outlived.push(Outlived { at, report, is_excused });
+                }
             }
         }
         outlived
@@ -232,6 +268,7 @@ impl Causes {
             if cause.likeliest_reason(at).or(cause.possible_reason.as_ref()).is_some()
                 || descendants.any(Option::is_some)
                 || !cause.outlived.is_empty()
+                || cause.blames_disk
             {
                 causes.insert((id, at), cause);
             }
@@ -289,7 +326,9 @@ impl Causes {
                 }
                 Event::Output { process, writer, stream, bytes } => {
                     if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
-                        living.entry(writer).or_default().written[place].add(at, bytes);
+                        let writer = living.entry(writer).or_default();
+                        writer.written[place].add(at, bytes);
+                        writer.note_write(bytes);
                     }
                     if writer != process
                         && stream == Stream::Stdout
@@ -299,12 +338,17 @@ impl Causes {
                     }
                 }
                 Event::LastWords { process, bytes } => {
-                    let tail = &mut living.entry(process).or_default().last_words;
+                    let process = living.entry(process).or_default();
+                    process.note_write(bytes);
+                    let tail = &mut process.last_words;
                     tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes));
                     tail.add(at, b"\n");
                 }
                 Event::Supervised { process, action: Action::GaveUp, .. } => {
                     living.entry(process).or_default().has_given_up = true;
+                }
+                Event::Supervised { process, action: Action::EndedByFault, .. } => {
+                    living.entry(process).or_default().is_ended_by_fault = true;
                 }
                 Event::Uncaught { process, since, follows_disk_error, bytes } => {
                     let reports = &mut living.entry(process).or_default().uncaught;
@@ -371,6 +415,14 @@ impl Causes {
 }
 
 impl Cause {
+    /// Whether it has reported that, with no error of the disk to excuse it.
+    pub fn owns_up_to(&self, report: &str) -> bool {
+        let mut reasons = self.reason.iter().chain(&self.possible_reason);
+        let has_failed = self.status.is_crash() || matches!(self.status, Status::Exited(1..));
+        has_failed && !self.has_given_up && reasons.any(|it| it == report)
+            || self.outlived.iter().any(|it| !it.is_excused && it.report == report)
+    }
+
     fn likeliest_reason(&self, at: Instant) -> Option<&String> {
         let has_failed = matches!(self.status, Status::Exited(1..));
         let recent = self.failed.iter().rev();

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
+use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, HostSummary, Manifest};
@@ -106,15 +107,24 @@ fn daemons_after(control: &HostSummary, place: u32, took: Span) -> Option<u32> {
     Some(by_then.or(last.daemons.first()).map_or(0, |it| it.1))
 }
 
+/// When the faults began whose errors may excuse an end `at` that time.
+fn troubles_began(summary: &HostSummary, at: Instant) -> Instant {
+    let mut faults = summary.faults_in_force.iter();
+    let first = faults.find(|it| it.start <= at && at <= it.end.min(at) + GRACE_AFTER_DISK_ERROR);
+    first.map_or(Instant::ZERO, |it| it.start)
+}
+
 fn world_in(table: &[u8]) -> World<'_> {
     World::new(table).expect("the builder wrote it")
 }
 
-/// Finds out whether wrappers failed for their descendants' defects. The run fails either way.
+/// Finds out whether wrappers failed for their descendants' defects, and whether those answered the disk.
 pub struct Wrappers<'a> {
     world: World<'a>,
     simulate: &'a mut Simulate<'a>,
     controls: usize,
+    /// By host, program and report.
+    comes_anyway: BTreeMap<(HostId, String, String), bool>,
 }
 
 /// A process that has failed, and one of its failed descendants.
@@ -129,7 +139,45 @@ pub struct Wrapper<'a> {
 
 impl<'a> Wrappers<'a> {
     pub fn new(world: World<'a>, simulate: &'a mut Simulate<'a>) -> Self {
-        Self { world, simulate, controls: 0 }
+        Self { world, simulate, controls: 0, comes_anyway: BTreeMap::new() }
+    }
+
+    /// Whether a `report` that followed an error of the disk, `at` that time, also comes without any.
+    pub fn comes_anyway(
+        &mut self,
+        (host, summary): (HostId, &HostSummary),
+        at: Instant,
+        cause: &Cause,
+        report: &str,
+    ) -> Result<bool> {
+        let key = (host, cause.program.clone(), report.into());
+        if let Some(&known) = self.comes_anyway.get(&key) {
+            return Ok(known);
+        }
+        let since = troubles_began(summary, at);
+        let control =
+            (self.simulate)(&self.world.with_sound_disk(host, since, self.world.stop_time()))?;
+        let streams = control.streams()?;
+        let records = streams.records(host, self.world.name(host));
+        let causes = Causes::read(records, &self.world.plan(host))?;
+        let comes = causes.all().any(|(_, ended, it)| {
+            ended >= since
+                && (&it.program, it.planned) == (&cause.program, cause.planned)
+                && it.owns_up_to(report)
+        });
+        Ok(*self.comes_anyway.entry(key).or_insert(comes))
+    }
+
+    /// The same host with no error of the disk, for as long as a process that gave up `at` that time
+    /// may take to end anyway.
+    pub fn with_sound_disk(
+        &mut self,
+        (host, summary): (HostId, &HostSummary),
+        at: Instant,
+    ) -> Result<HostSummary> {
+        let stop_time = self.world.stop_time().min(at + GRACE_AFTER_DISK_ERROR);
+        let table = self.world.with_sound_disk(host, troubles_began(summary, at), stop_time);
+        Ok((self.simulate)(&table)?.hosts[host.index()].clone())
     }
 
     /// Whether the wrapper is known not to fail if that descendant, and nothing else, succeeds.

@@ -44,6 +44,8 @@ const BROKEN_INVARIANTS: &[&str] = &[
     r"^panic: |^fatal error: |\.rs:\d+:\d+\)$",
     // The exceptions by which Python, Node.js and Java report a mistake in the program.
     r"^(Type|Attribute|Name|UnboundLocal|Index|Key|ZeroDivision|Recursion|Reference|Range)Error\b",
+    // The kernel's name for one that may be any of them.
+    r"^UnprintedError: ",
     r"^java\.(lang\.(IllegalState|StackOverflow)|util\.(ConcurrentModification|NoSuchElement))",
 ];
 
@@ -54,6 +56,14 @@ const PASSED_ON: &[&str] = &[
     r"(?i)network is unreachable|i/o timeout|deadline exceeded|address already in use",
     r"(?i)no space left|input/output error|^panic: (unexpected )?EOF|^TypeError: fetch failed",
 ];
+
+pub fn names_disk_error(text: &str) -> bool {
+    static NAMES: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i)no space left|input/output error|i/o error|disk is full|\bENOSPC|\bEIO\b")
+            .expect("valid")
+    });
+    NAMES.is_match(text)
+}
 
 /// What Rust says of another thread's panic, which has had a report of its own.
 const ECHOES: &[&str] =

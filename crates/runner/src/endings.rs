@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::record::{State, Status};
-use tidelock_protocol::world::lifecycle::Lifecycle;
+use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Lifecycle};
 use tidelock_protocol::world::{HostPlan, ProcessPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_scenario::FinalState;
@@ -13,7 +13,7 @@ use tidelock_trace::summary::{End, Excuse, Process};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::Result;
-use crate::cause::{Cause, Causes};
+use crate::cause::{Cause, Causes, Outlived};
 use crate::checks::UNDECIDED;
 use crate::controls::{Wrapper, Wrappers};
 use crate::defects;
@@ -138,8 +138,16 @@ pub fn add_doubts(
         };
         // A readiness probe is meant to fail until its server is up.
         let excuse = end.excuse.filter(|&it| it != Excuse::Child || cause.planned.is_none());
-        let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
-        let Some(reason) = reasons.find(|it| defects::shows_one(it, excuse)) else { continue };
+        let find = |excuse| {
+            let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
+            reasons.find(|it| defects::shows_one(it, excuse))
+        };
+        let may_answer_disk = excuse == Some(Excuse::GaveUp) && cause.planned.is_some();
+        let reason = match (find(excuse), find(None).filter(|_| may_answer_disk)) {
+            (Some(reason), _) => reason,
+            (_, Some(it)) if wrappers.comes_anyway((host, summary), end.at, cause, it)? => it,
+            _ => continue,
+        };
         let is_own = cause.reason.as_ref() == Some(reason);
         let wrapper = wrapper_of.get(&(id, end.at)).copied();
         let is_named_at = |end: &End| {
@@ -152,33 +160,101 @@ pub fn add_doubts(
             continue;
         }
         let label = summary.label(id);
-        let failure = match wrapper {
-            Some(wrapper) if is_own && wrappers.heeds(host, wrapper)? => {
-                defect(&label, program, end, &causes.of(id, end))
-            }
-            _ => undecided(&label, program, end, reason),
+        let is_start =
+            summary.processes.iter().any(|it| it.end.as_ref() == Some(end) && it.leader == id);
+        let is_heeded = match wrapper {
+            _ if !is_own => false,
+            _ if is_start || end.status.is_crash() => true,
+            Some(wrapper) => wrappers.heeds(host, wrapper)?,
+            None => false,
+        };
+        let failure = match is_heeded {
+            true => defect(&label, program, end, &causes.of(id, end)),
+            false => undecided(&label, program, end, reason),
         };
         failures.push(Failure { host: Some(plan.name.clone()), ..failure });
     }
-    add_outlived(plan, causes, failures);
+    add_unprovoked((host, summary), plan, causes, wrappers, failures)?;
+    add_outlived((host, summary), plan, causes, wrappers, failures)
+}
+
+/// Adds the ends that followed an error of the disk, but are the same without it.
+fn add_unprovoked(
+    host: (HostId, &HostSummary),
+    plan: &HostPlan,
+    causes: &Causes,
+    wrappers: &mut Wrappers<'_>,
+    failures: &mut Vec<Failure>,
+) -> Result<()> {
+    let summary = host.1;
+    let is_in_doubt = |id, end: &End, failures: &[Failure]| {
+        end.excuse == Some(Excuse::GaveUp)
+            && !causes.get(id, end).is_some_and(|it| it.blames_disk)
+            && failures.iter().all(|it| it.at_ns != Some(end.at))
+    };
+    let is_same = |end: &End, other: &End| {
+        other.excuse.is_none()
+            && other.status == end.status
+            && end.at <= other.at + GRACE_AFTER_DISK_ERROR
+    };
+    let mut found = None;
+    for process in &summary.processes {
+        let (planned, Some(end)) = (&plan.processes[process.planned as usize], &process.end) else {
+            continue;
+        };
+        let would_fail = end.status.is_crash() || planned.lifecycle.restart.is_none();
+        if found.is_none()
+            && would_fail
+            && !planned.expects(end.status)
+            && is_in_doubt(process.leader, end, failures)
+        {
+            let control = wrappers.with_sound_disk(host, end.at)?;
+            let starts = control.processes.iter().filter(|it| it.planned == process.planned);
+            let mut ends = starts.filter_map(|it| it.end.as_ref());
+            found =
+                ends.any(|it| is_same(end, it)).then(|| wrong_state(planned, process, end, causes));
+        }
+    }
+    for (id, end) in summary.crashes.iter().filter(|it| it.1.status.is_crash()) {
+        let program = summary.program_of(*id);
+        if found.is_none() && !plan.lets_crash(program) && is_in_doubt(*id, end, failures) {
+            let control = wrappers.with_sound_disk(host, end.at)?;
+            let mut alike = control.crashes.iter().filter(|it| control.program_of(it.0) == program);
+            found = alike.any(|it| is_same(end, &it.1)).then(|| crash(summary, *id, end, causes));
+        }
+    }
+    failures.extend(found.map(|it| Failure { host: Some(plan.name.clone()), ..it }));
     Ok(())
 }
 
 /// Adds the defects that have ended only a thread, or nothing.
-fn add_outlived(plan: &HostPlan, causes: &Causes, failures: &mut Vec<Failure>) {
+fn add_outlived(
+    host: (HostId, &HostSummary),
+    plan: &HostPlan,
+    causes: &Causes,
+    wrappers: &mut Wrappers<'_>,
+    failures: &mut Vec<Failure>,
+) -> Result<()> {
     let failed = BTreeSet::from_iter(failures.iter().filter_map(|it| it.at_ns));
     let mut seen = BTreeSet::new();
-    for (id, ended, Cause { program, planned, outlived, .. }) in causes.all() {
+    for (id, ended, cause) in causes.all() {
+        let Cause { program, planned, outlived, .. } = cause;
         if planned.is_none() || plan.lets_crash(program) || failed.contains(&ended) {
             continue;
         }
-        for (at, reason) in outlived.iter().filter(|it| seen.insert((program, &it.1))) {
+        for Outlived { at, report: reason, is_excused } in outlived {
+            if *is_excused && !wrappers.comes_anyway(host, *at, cause, reason)?
+                || !seen.insert((program, reason))
+            {
+                continue;
+            }
             let text = doubt(&format!("{program}.{id}: ran on"), program, reason);
             let signature = format!("{program}: ran on: whether {reason} matters{UNDECIDED}");
             failures
                 .push(Failure { host: Some(plan.name.clone()), ..failure(*at, text, signature) });
         }
     }
+    Ok(())
 }
 
 /// The failed leader or daemon that each failed descendant has, by the latter's id and the time of its end.

@@ -52,6 +52,7 @@ pub struct AddressSpace {
     /// The two as they were when they were last fetched, for other processes to read.
     pub strings: [Rc<[u8]>; 2],
     pub executable: Option<crate::filesystem::Dentry>,
+    pub is_python: bool,
     /// Where the program's dynamic linker was loaded.
     pub linker: Range<u64>,
     /// The stack pointer with which the program started.
@@ -85,6 +86,7 @@ impl Default for AddressSpace {
             first_strings: Rc::default(),
             strings: Default::default(),
             executable: None,
+            is_python: false,
             linker: 0..0,
             stack_start: 0,
             completions: BTreeMap::new(),

@@ -64,6 +64,9 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     space.environment = strings[argument_count]..pointers.path;
     space.first_strings = data[offsets[0] as usize..offsets[path_index] as usize].into();
     space.executable = Some(program.dentry.clone());
+    let path = program.dentry.path();
+    space.is_python =
+        path.rsplit(|&byte| byte == b'/').next().is_some_and(|it| it.starts_with(b"python"));
     space.stack_start = stack_start;
     contents
 }

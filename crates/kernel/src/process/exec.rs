@@ -29,13 +29,14 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
-    thread.uncaught = None;
+    (thread.uncaught, thread.other_stderr) = (None, None);
     let bytes = &core::mem::take(&mut kernel.process().last_words);
     if !bytes.is_empty() {
         kernel.record_event(Event::LastWords { process: pid.0, bytes });
     }
+    let lacks_stderr = kernel.usable_file(super::last_words::STDERR).is_err();
     let process = kernel.process();
-    process.traceback = None;
+    (process.traceback, process.lacks_stderr) = (None, lacks_stderr);
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);

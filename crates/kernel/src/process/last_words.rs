@@ -4,7 +4,7 @@
 //! which it is: the interpreter reports an uncaught one after the program's code has returned. A write that
 //! only empties a buffer shows neither where nor when its traceback was printed.
 
-use tidelock_protocol::record::Event;
+use tidelock_protocol::record::{Event, Status};
 
 use super::backtrace;
 use crate::file::Output;
@@ -12,28 +12,51 @@ use crate::prelude::*;
 use crate::task::Traceback;
 use crate::user::IoVec;
 
+pub const STDERR: Fd = Fd(2);
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
+/// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
+const UNPRINTED: &[u8] = b"UnprintedError: some exception ended Python, whose stderr was closed";
 /// How a report begins of what has ended a thread of Python or Java, of a panic in Rust, and of a sanitizer.
 const HEADLINES: [&[u8]; 3] = [b"Exception in thread ", b"thread '", b"SUMMARY: "];
-/// In the one line of GCC's UndefinedBehaviorSanitizer.
-const UNDEFINED: &[u8] = b": runtime error: ";
+/// These may follow something else in the first line, such as a logger's prefix.
+const MARKS: [&[u8]; 9] = [
+    // GCC's UndefinedBehaviorSanitizer, and `assert` in glibc, whose abort a handler may catch.
+    b": runtime error: ",
+    b": Assertion `",
+    // What has ended a task, a callback or a request in the libraries of Python and Go.
+    b" exception was never retrieved",
+    b"Exception in callback ",
+    b"Unhandled exception in ",
+    b"Fatal error: protocol.",
+    b"Exception occurred during processing of request",
+    b"Exception ignored ",
+    b": panic serving ",
+];
+/// Ends a report of Python's `socketserver`.
+const SOCKETSERVERS_RULE: &[u8] = &[b'-'; 40];
 /// CPython's function that runs a whole module.
 const RUNS_MODULE: &str = "PyEval_EvalCode";
 /// The one that runs any Python code, such as a `sys.excepthook`.
 const RUNS_CODE: &str = "_PyEval_EvalFrameDefault";
 /// The one that runs exit handlers, and empties the buffers.
 const FINALIZES: &str = "Py_FinalizeEx";
+/// The one that carries out a `sys.exit`.
+const EXITS: &str = "Py_Exit";
 /// The one that reports an uncaught exception, in Python 3.8 and later.
 const DISPLAYS: &str = "_PyErr_Display";
 
 /// The caller is about to write `text` to its standard error. If that is closed, or leads to `/dev/null`
-/// or to a disk that is failing, the verdict must still learn of a defect that it reports.
+/// or to a disk that is failing, the verdict must still learn of a defect that it reports. In Python
+/// it may be any descriptor.
 pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
     let mut bytes = vec![0; text.length.min(LAST_WORDS_BYTES as u64) as usize];
     let start = text.base.wrapping_add(text.length - bytes.len() as u64);
     if kernel.user.overhear(start, &mut bytes).is_err() {
+        return;
+    }
+    if fd != STDERR && !is_other_stderr(kernel, fd, &bytes) {
         return;
     }
     follow_tracebacks(kernel, &bytes);
@@ -45,6 +68,29 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
             words.drain(..words.len() - LAST_WORDS_BYTES);
         }
     }
+}
+
+/// Whether `sys.stderr` has been pointed at `fd`, or a `sys.excepthook` writes there.
+fn is_other_stderr(kernel: &mut Kernel, fd: Fd, bytes: &[u8]) -> bool {
+    if kernel.thread().other_stderr != Some(fd) && contains(bytes, TRACEBACK) {
+        let is_main = kernel.tid().0 == kernel.pid().0;
+        let mut is_within = |function| backtrace::is_within(kernel, function);
+        if is_within(DISPLAYS) {
+            kernel.thread().other_stderr = Some(fd);
+            kernel.thread().uncaught = (!is_main).then_some((kernel.now, LAST_WORDS_BYTES));
+        } else if is_main
+            && !is_within(RUNS_MODULE)
+            && is_within(RUNS_CODE)
+            && !is_within(FINALIZES)
+        {
+            kernel.thread().other_stderr = Some(fd);
+        }
+    }
+    kernel.thread().other_stderr == Some(fd)
+}
+
+fn contains(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|it| it[0] == part[0] && it == part)
 }
 
 fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
@@ -69,8 +115,9 @@ fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
 /// A failure that ends only a thread, or nothing, leaves no exit to be judged by.
 fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8]) {
     let line = bytes.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let is_marked = MARKS.iter().any(|it| contains(line, it));
     let begins = HEADLINES.iter().any(|it| line.starts_with(it))
-        || line.windows(UNDEFINED.len()).any(|it| it == UNDEFINED)
+        || is_marked
         || line == TRACEBACK
             && kernel.thread().uncaught.is_none()
             && kernel.process().traceback == Some(Traceback::Uncaught)
@@ -80,9 +127,27 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8]) {
         kernel.thread().uncaught = Some((kernel.now, LAST_WORDS_BYTES));
     }
     if let Some((since, room)) = kernel.thread().uncaught.take() {
-        kernel.thread().uncaught = room.checked_sub(bytes.len()).map(|room| (since, room));
+        // A thread that runs on may later print exceptions that it has handled.
+        let is_whole = is_marked && contains(bytes, TRACEBACK) || line == SOCKETSERVERS_RULE;
+        let room = room.checked_sub(bytes.len()).filter(|_| !is_whole);
+        kernel.thread().uncaught = room.map(|room| (since, room));
         let (process, follows_disk_error) = (kernel.pid().0, kernel.may_give_up());
         kernel.record_event(Event::Uncaught { process, since, follows_disk_error, bytes });
+    }
+}
+
+/// The caller is exiting. A Python that began with no standard error prints no uncaught exception, but only
+/// for one does it return 1 from `main`.
+pub fn note_exit(kernel: &mut Kernel, status: Status) {
+    let process = kernel.process();
+    if status == Status::Exited(1)
+        && process.lacks_stderr
+        && process.traceback.is_none()
+        && kernel.spaces.memory_here().is_python
+        && ![EXITS, RUNS_CODE].into_iter().any(|it| backtrace::is_within(kernel, it))
+    {
+        let process = kernel.pid().0;
+        kernel.record_event(Event::LastWords { process, bytes: UNPRINTED });
     }
 }
 

@@ -1,16 +1,13 @@
 //! What the end of a process means for its service, and for the verdict.
 
 use tidelock_protocol::record::{Action, Event, Hold, State, Status, Wait};
-use tidelock_protocol::world::lifecycle::{Readiness, Runs};
+use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness, Runs};
 
 use super::service::{self, Phase, Service, Strike, record, service, view};
 use super::{barrier, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
 use crate::signal::Signal;
-
-/// How long a program may take to give up after an error from the disk.
-const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
 
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]

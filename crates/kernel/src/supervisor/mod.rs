@@ -104,6 +104,7 @@ pub fn strike_at(kernel: &mut Kernel, at: Instant, strike: Strike) {
 
 pub fn disk_has(kernel: &Kernel, fault: DiskFault) -> bool {
     kernel.supervisor.faults.until(HostFault::Disk(fault)).is_some()
+        && kernel.plan.sound_disk_from.is_none_or(|it| kernel.now < it)
 }
 
 pub fn is_probe(kernel: &Kernel) -> bool {

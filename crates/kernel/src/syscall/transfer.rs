@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use crate::file::{EventFd, Facility, Transfer};
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
-use crate::process::last_words::note_error_text;
+use crate::process::last_words::{STDERR, note_error_text};
 use crate::user::IoVec;
 
 syscalls![
@@ -33,8 +33,6 @@ pub(super) enum Direction {
 }
 
 use Direction::{Read, Write};
-
-const STDERR: Fd = Fd(2);
 
 /// The open file, if it allows such a transfer.
 #[inline]
@@ -167,7 +165,7 @@ fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Syscall
 }
 
 fn write(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize) -> SyscallResult {
-    if fd == STDERR {
+    if fd == STDERR || kernel.spaces.memory_here().is_python {
         note_error_text(kernel, fd, IoVec { base: from.address(), length: bytes as u64 });
     }
     single(kernel, Write, fd, from, bytes, None, 0)

@@ -72,6 +72,8 @@ pub struct Process {
     /// The end of what its program has written to a standard error that is not recorded.
     pub last_words: Vec<u8>,
     pub traceback: Option<Traceback>,
+    /// Its program began with descriptor 2 closed.
+    pub lacks_stderr: bool,
     pub is_subreaper: bool,
     pub is_dumpable: bool,
     pub are_huge_pages_off: bool,
@@ -160,6 +162,7 @@ impl Process {
             },
             has_execed: false,
             traceback: None,
+            lacks_stderr: false,
             command: None,
             last_child: None,
             last_words: Vec::new(),

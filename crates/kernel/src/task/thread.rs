@@ -26,6 +26,8 @@ pub struct Thread {
     pub inspection: Option<Inspection>,
     /// When it began its latest report of a failure, and how many more bytes may belong to that.
     pub uncaught: Option<(Instant, usize)>,
+    /// Where Python has reported an uncaught exception, if that is not descriptor 2.
+    pub other_stderr: Option<Fd>,
 }
 
 /// A stop by `ptrace`. It lasts for as long as the thread has this.
@@ -53,6 +55,7 @@ impl Thread {
             vfork_parent: None,
             inspection: None,
             uncaught: None,
+            other_stderr: None,
         }
     }
 }

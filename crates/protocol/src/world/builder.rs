@@ -179,6 +179,13 @@ impl World<'_> {
         })
     }
 
+    /// The table of the same world up to `stop_time`, in which the disk of `host` works `since` then.
+    pub fn with_sound_disk(&self, host: HostId, since: Instant, stop_time: Instant) -> Vec<u8> {
+        World { header: Header { stop_time, ..self.header }, ..*self }.with_plans(|other, plan| {
+            plan.sound_disk_from = (other == host).then_some(since);
+        })
+    }
+
     fn rewrite(
         &self,
         mut rows: Vec<HostRow>,

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HostId, Span};
 
+/// How long a program may take to give up after an error from the disk.
+pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub runs: Runs,

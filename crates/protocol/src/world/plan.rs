@@ -74,6 +74,8 @@ pub struct HostPlan {
     pub when_failed: Option<Barrier>,
     /// Only in a control: a process, with the time of its exit, whose status is changed to 0.
     pub forced_success: Option<(u32, Instant)>,
+    /// Only in a control: from when faults of the disk have no effect.
+    pub sound_disk_from: Option<Instant>,
 }
 
 /// From whom a masked run hides the lines in a service's logs that would make it ready.

@@ -8,6 +8,6 @@ one of Rust, and the report of a sanitizer that doesn't halt passed in the same 
 **Fix.** When a write to stderr begins a runtime's own report, the kernel records it and the next 32 KiB from that thread as `Event::Uncaught`, wherever stderr leads.
 If that shows a defect, and the process's end isn't judged by it, the run could not be decided (`endings::add_outlived`). What a program catches and logs in its own words is not such a report.
 
-**Tests.** `endings::a_defect_that_ends_only_a_thread_does_not_pass` and `a_disk_error_excuses_a_threads_assertion_only_if_it_came_first`.
+**Tests.** `endings::a_defect_that_ends_only_a_thread_does_not_pass` and `a_disk_error_excuses_a_threads_assertion_only_if_it_causes_that`.
 
 **Cost.** A server that is meant to outlive panics needs `harmless_reports`. A trace has such reports twice, and its host takes one more pass.

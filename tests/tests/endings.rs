@@ -506,8 +506,8 @@ fn a_defect_that_ends_only_a_thread_does_not_pass() {
 }
 
 #[test]
-fn a_disk_error_excuses_a_threads_assertion_only_if_it_came_first() {
-    let asserts = "threading.Thread(target=exec, args=['assert False']).start()";
+fn a_disk_error_excuses_a_threads_assertion_only_if_it_causes_that() {
+    let answers = "threading.Thread(target=exec, args=['assert %d == 0' % status]).start()";
     let saves = "status = os.system('touch f')";
     let passes = |first, second| {
         let script = format!(
@@ -516,7 +516,8 @@ fn a_disk_error_excuses_a_threads_assertion_only_if_it_came_first() {
         let script = format!("echo start; [ $(date +%S) != 00 ] || exec python3 -Bc \"{script}\"");
         starts(&Bench::default(), "sh", &script, 5).is_some()
     };
-    assert_eq!([passes(saves, asserts), passes(asserts, saves)], [true, false]);
+    assert!(passes(saves, answers));
+    assert!(!passes(saves, THREAD_ASSERTS) && !passes(THREAD_ASSERTS, saves));
 }
 
 /// Runs Python, which only sleeps if it is started after 4 s. `process` adds to its entry.

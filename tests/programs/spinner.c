@@ -103,6 +103,26 @@ int main(int count, char **arguments) {
         pthread_create(&thread, 0, raise_flag, 0);
         ((void (*)(atomic_int *))code)(flag);
     }
+    if (!strcmp(way, "generated-pages")) {
+        // Each page jumps to the next. The last has: cmpl $0, (%rdi); je the first; ret
+        char *code = mmap(0, 101 * 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        for (int page = 0; page < 100; page++) memcpy(code + page * 4096, "\xe9\xfb\x0f\0\0", 5);
+        memcpy(code + 100 * 4096, "\x83\x3f\0\x0f\x84\xf7\xbf\xf9\xff\xc3", 10);
+        pthread_create(&thread, 0, raise_flag, 0);
+        ((void (*)(atomic_int *))code)(flag);
+    }
+    if (!strcmp(way, "generated-count")) {
+        // 1: incl 2f + 1(%rip); 2: mov $0, %eax; jmp 1b
+        void *code = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        ((void (*)(void))memcpy(code, "\xff\x05\1\0\0\0\xb8\0\0\0\0\xeb\xf3", 13))();
+    }
+    if (!strcmp(way, "generated-prefix")) {
+        // It looks like a spin, and so is stepped. 1: data16 jmp 2f; 2: decq (%rdi); jnz 1b; ret
+        static long turns = 400000000;
+        void *code = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        pthread_create(&thread, 0, raise_flag, 0);
+        ((void (*)(long *))memcpy(code, "\x66\xeb\0\x48\xff\x0f\x75\xf8\xc3", 9))(&turns);
+    }
     if (!strcmp(way, "generated-backoff")) {
         // 1: mov $1024, %ecx; 2: pause; dec %ecx; jnz 2b; cmpl $0, (%rdi); je 1b; ret
         void *code = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

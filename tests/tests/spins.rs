@@ -46,6 +46,25 @@ fn a_cycle_may_show_only_in_memory_or_in_floating_point_registers() {
 }
 
 #[test]
+fn a_cycle_may_run_through_many_pages_of_writable_code() {
+    assert_eq!(spin("generated-pages"), "done at 50 ms\n");
+}
+
+/// Only on AMD's processors could this fail.
+#[test]
+fn the_watchdog_steps_no_instruction_that_its_translation_differs_from() {
+    assert_eq!(spin("generated-prefix"), "done at 50 ms\n");
+}
+
+/// Charged one tick for each slice, this loop would take a quarter of an hour to use up its budget.
+#[test]
+fn slow_generated_code_is_charged_all_its_time() {
+    let scenario =
+        alone("./spinner", "generated-count").replace("10 min", "10 min, cpu_budget: 4s");
+    Bench::with_program("spinner").run(&scenario, "run", "").expect(4).says("has made no call");
+}
+
+#[test]
 fn spinning_counts_as_cpu_time() {
     assert_ends_in_time("profiler");
 }

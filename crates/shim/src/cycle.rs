@@ -46,15 +46,11 @@ pub fn find_period(
     let mut returns = 0;
     for _ in 0..max_steps {
         visit(&stepper.registers());
-        // A step in generated code lifts the protection of the pages that the instruction may lie in.
         let rip = stepper.registers().rip;
-        for address in [rip, rip.saturating_add(14)] {
-            if memory.is_guarded(address) && host::kernel().is_generated(address) {
-                memory.release(address).then_some(())?;
-            }
-        }
         loop {
-            match stepper.step() {
+            let step = stepper.step_after(|| memory.guard_code(rip, Protection::EXECUTE));
+            memory.guard_code(rip, Protection::empty());
+            match step {
                 Step::Done => break,
                 Step::Faulted { address } if memory.release(address) => {}
                 _ => return None,
@@ -167,18 +163,29 @@ impl WriteTracker {
         Self { writable, before: Vec::new() }
     }
 
-    fn is_guarded(&self, address: u64) -> bool {
-        self.before.iter().all(|it| it.0 != address & !(PAGE_BYTES - 1))
-            && self.writable.iter().any(|(pages, _)| pages.contains(&address))
+    /// A step in generated code sets the protection of the pages that the instruction at `rip` may lie
+    /// in. This guards them again, with an `extra` right.
+    fn guard_code(&self, rip: u64, extra: Protection) {
+        for page in host::kernel().generated_pages(rip) {
+            if let Some(protection) = self.lifted_protection(page) {
+                let protection = (protection - Protection::WRITE) | extra;
+                RealPlatform.protect(page..page + PAGE_BYTES, protection);
+            }
+        }
+    }
+
+    /// What `page` has without the guard, if it is still guarded.
+    fn lifted_protection(&self, page: u64) -> Option<Protection> {
+        let mapping = self.writable.iter().find(|(pages, _)| pages.contains(&page))?;
+        self.before.iter().all(|it| it.0 != page).then_some(mapping.1)
     }
 
     /// Handles a fault at `address`. If only our protection caused it, copies the page, makes it
     /// writable and returns `true`.
     fn release(&mut self, address: u64) -> bool {
         let page = address & !(PAGE_BYTES - 1);
-        let is_new = self.before.len() < MAX_PAGES && self.before.iter().all(|it| it.0 != page);
-        let mapping = self.writable.iter().find(|(pages, _)| is_new && pages.contains(&page));
-        let Some((&(_, protection), bytes)) = mapping.zip(mapping.and_then(|_| contents(page)))
+        let protection = self.lifted_protection(page).filter(|_| self.before.len() < MAX_PAGES);
+        let Some((protection, bytes)) = protection.and_then(|it| Some((it, contents(page)?)))
         else {
             return false;
         };

@@ -4,11 +4,11 @@
 //! - The host pauses at extra horizons of its own, which may be only a nanosecond apart.
 //! - A second timer interrupts each process thousands of times a second, and often has the
 //!   [`watchdog`] inspect whatever the guest is doing.
-//! - A counted process flushes its code cache now and then.
+//! - A process that has a code cache flushes it now and then.
 
 use core::cell::Cell;
-use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::SeqCst;
+use core::sync::atomic::{AtomicBool, AtomicUsize};
 
 use linux_raw_sys::general::{CLOCK_MONOTONIC, SIGALRM};
 use tidelock_protocol::profile::Activity;
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::process::{host, this};
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{doorbell, gate, linux, profiler, watchdog};
+use crate::{counted, doorbell, gate, linux, profiler, watchdog};
 
 /// Longer than a tick takes, or the guest would never get on.
 const MIN_GAP_NS: u64 = 30_000;
@@ -44,11 +44,17 @@ pub struct Disturbance {
     /// Set while a tick sets the timer for the next. On a slow machine that one may come at once, and
     /// were it to set the timer too, frames would pile up until they overwrote the stepper's stack.
     is_in_tick: AtomicBool,
+    /// The length of an inspection that waits for generated code to be entered again, or zero.
+    late_steps: AtomicUsize,
 }
 
 impl Disturbance {
     pub const fn new() -> Self {
-        Self { timer: Cell::new(None), is_in_tick: AtomicBool::new(false) }
+        Self {
+            timer: Cell::new(None),
+            is_in_tick: AtomicBool::new(false),
+            late_steps: AtomicUsize::new(0),
+        }
     }
 }
 
@@ -100,7 +106,18 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     this().disturbance.is_in_tick.store(false, SeqCst);
     // Half of the ticks only come and go.
     if let Some(doublings) = hash(!timer.draws).trailing_zeros().checked_sub(1) {
-        watchdog::inspect_now(context, MIN_STEPS << doublings.min(MAX_DOUBLINGS));
+        let steps = MIN_STEPS << doublings.min(MAX_DOUBLINGS);
+        match counted::is_in_cache(context.registers.rip) {
+            true => this().disturbance.late_steps.store(steps, SeqCst),
+            false => watchdog::inspect_now(context, steps),
+        }
+    }
+}
+
+/// A guest is about to enter the code cache, where it can't be inspected.
+pub fn take_late_tick(context: &mut SignalContext) {
+    if let steps @ 1.. = this().disturbance.late_steps.swap(0, SeqCst) {
+        watchdog::inspect_now(context, steps);
     }
 }
 

@@ -14,9 +14,9 @@ use tidelock_translate::Stop;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, debug, gate, host, watchdog};
+use crate::{counted, debug, disturb, gate, host, watchdog};
 
-/// Far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
+/// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
 const SLICE: Slice = Slice { work: 1 << 20, cut: 0, seek: 0, is_probed: false };
 
 /// An instruction that is being run alone.
@@ -50,7 +50,8 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     }
     this().is_entry_stepped.set(is_for_debugger);
     if !is_for_debugger {
-        watchdog::take_late_tick(info, context);
+        watchdog::take_late_ticks(context);
+        disturb::take_late_tick(context);
     }
     trap::go_in(context, enter)
 }

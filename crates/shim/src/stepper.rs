@@ -12,7 +12,7 @@ use linux_raw_sys::general::SIGTRAP;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::{SHIM, USER_END};
-use tidelock_translate::revealing::begins_emulated;
+use tidelock_translate::revealing::runs_as_translated;
 
 use crate::platform::RealPlatform;
 use crate::process::{Process, this};
@@ -67,12 +67,18 @@ impl Stepper {
     }
 
     pub fn step(&mut self) -> Step {
+        self.step_after(|| {})
+    }
+
+    /// `prepare` is called once the instruction's pages may be run.
+    pub fn step_after(&mut self, prepare: impl FnOnce()) -> Step {
         let rip = self.context().registers.rip;
         let is_generated = host::kernel().touches_generated_code(rip);
         if !can_step(rip) || is_generated && !shows_nothing(rip) {
             return Step::Refused;
         }
         host::kernel().open_generated_code(rip, true);
+        prepare();
         self.context().registers.flags |= TRAP_FLAG;
         // SAFETY: the context is the guest's, and the instruction ends in a signal.
         let Caught { context, info } = unsafe { run_guest(self.0) };
@@ -104,7 +110,7 @@ pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
 /// Whether a single step from `rip` shows nothing of the machine. After a load of `ss` it runs one more instruction.
 pub fn shows_nothing(rip: u64) -> bool {
     counted::prepare();
-    opcode_at(rip)[0] != Some(0x8e) && !begins_emulated(&Vec::from_iter(code_at(rip)))
+    opcode_at(rip)[0] != Some(0x8e) && runs_as_translated(&Vec::from_iter(code_at(rip)))
 }
 
 /// The instruction that has just been stepped was `pushf`.

@@ -138,22 +138,27 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
         }
         return;
     }
+    look(context, 1);
+}
+
+/// The guest in `context` has run for this many more `ticks`.
+fn look(context: &mut SignalContext, ticks: u32) {
     let (mut account, progress) = (account(), host::kernel().progress());
     let is_quiet = core::mem::replace(&mut account.progress, progress) == progress;
-    account.quiet = if is_quiet { account.quiet + TICK } else { Span::ZERO };
+    account.quiet = if is_quiet { account.quiet + TICK * u64::from(ticks) } else { Span::ZERO };
     let silent_ticks = account.quiet.as_nanos() / TICK.as_nanos();
-    if is_quiet && silent_ticks.is_multiple_of(TICKS_A_GIFT) {
+    if is_quiet && silent_ticks % TICKS_A_GIFT < u64::from(ticks) {
         let doublings = (silent_ticks / TICKS_A_GIFT).trailing_zeros().min(MAX_GIFT_DOUBLINGS);
         account.gift_steps = MIN_STEPS << doublings;
     }
-    account.saved_steps +=
-        if has_paused(&context.registers) { STEPS_A_TICK_AT_PAUSE } else { STEPS_A_TICK };
-    account.idle_ticks = account.idle_ticks.saturating_sub(1);
+    account.saved_steps += ticks as usize
+        * if has_paused(&context.registers) { STEPS_A_TICK_AT_PAUSE } else { STEPS_A_TICK };
+    account.idle_ticks = account.idle_ticks.saturating_sub(ticks as usize);
     let seen = sample(&context.registers);
     let is_short_loop = core::mem::replace(&mut account.last_sample, seen) == seen;
     space().watchdog.set(account);
 
-    if let Some(stall) = charge(1, account.quiet) {
+    if let Some(stall) = charge(ticks, account.quiet) {
         inspector().stall.set(Some(stall));
         stepper::take_over(context, |stepper| {
             give_up(inspector().stall.get().expect("the tick has left it"), &stepper.registers())
@@ -200,11 +205,12 @@ pub fn charge_for_shim() {
     }
 }
 
-/// A guest is about to enter the code cache. A tick that came while it was last there is looked at now.
-pub fn take_late_tick(info: &SignalInfo, context: &mut SignalContext) {
-    if this().ticks_in_shim.load(Relaxed) > 0 {
-        this().ticks_in_shim.fetch_sub(1, Relaxed);
-        on_tick(0, info, context);
+/// A guest is about to enter the code cache. The ticks that came while it was last there are looked at now.
+pub fn take_late_ticks(context: &mut SignalContext) {
+    if is_running_freely(context)
+        && let ticks @ 1.. = this().ticks_in_shim.swap(0, Relaxed)
+    {
+        look(context, ticks);
     }
 }
 

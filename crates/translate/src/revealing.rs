@@ -23,9 +23,14 @@ pub fn is_emulated(instruction: &Instruction) -> bool {
         || loads_selector(instruction)
 }
 
-/// The same for the first instruction of `code`.
-pub fn begins_emulated(code: &[u8]) -> bool {
-    is_emulated(&Decoder::new(64, code, DecoderOptions::NONE).decode())
+/// Whether every processor does with the first instruction of `code` what its translation does. Some
+/// accept what the decoder doesn't, and AMD's heed a prefix that cuts a branch to 16 bits.
+pub fn runs_as_translated(code: &[u8]) -> bool {
+    let decoded = |options| Decoder::new(64, code, options).decode();
+    let instruction = decoded(DecoderOptions::NONE);
+    !instruction.is_invalid()
+        && !is_emulated(&instruction)
+        && instruction.code() == decoded(DecoderOptions::AMD).code()
 }
 
 /// A real interrupt may clear such a selector, and vendors differ in what becomes of the base.

@@ -34,9 +34,13 @@ impl Kernel {
         self.generated_at(address).is_some()
     }
 
-    /// Whether the instruction at `rip` may have a byte in generated code.
+    /// The pages of generated code in which the instruction at `rip` may have a byte.
+    pub fn generated_pages(&self, rip: u64) -> impl Iterator<Item = u64> {
+        pages_of(rip).filter(|&page| self.is_generated(page))
+    }
+
     pub fn touches_generated_code(&self, rip: u64) -> bool {
-        pages_of(rip).any(|page| self.is_generated(page))
+        self.generated_pages(rip).next().is_some()
     }
 
     /// Lets the processor itself run the instruction at `rip`, or takes that right away again.

@@ -118,12 +118,7 @@ fn a_rolled_back_node_returns_while_the_others_are_silent_in_turn() {
 /// Ceph's client never gives up on a monitor that has authenticated it and then said no more.
 #[test]
 fn daemons_do_not_wait_for_a_monitor_that_fell_silent_in_their_handshake() {
-    let mut store = Rig::new(3);
-    store.bench.compile("programs/cut_handshake.c", &["-shared", "-fPIC"]);
-    let library = store.bench.path("cut_handshake");
-    store.start_node_in(0, "--size-gib 64", &[("LD_PRELOAD", &library)]);
-    [1, 2].into_iter().for_each(|node| store.start_node(node));
-    store.start_clients();
+    let mut store = Rig::start_with_cut_handshakes();
 
     // It takes both of the other OSDs to report a silent one.
     store.pause_in_handshake(2, "ceph-osd");
@@ -138,6 +133,34 @@ fn daemons_do_not_wait_for_a_monitor_that_fell_silent_in_their_handshake() {
     eventually("the gateway starts again", || store.log(0).contains("radosgw has lost"));
     store.write_more();
     store.clients.check_through(0);
+}
+
+/// The OSD goes on with the file that it has open, so it meets the backup only when it starts again.
+#[test]
+fn an_osd_that_starts_again_does_not_take_a_backup_past_the_gate() {
+    let store = Rig::start_with_cut_handshakes();
+    store.back_up(0);
+    store.node(1).pause().unwrap();
+    store.write_more();
+    store.pause_in_handshake(2, "ceph-osd");
+    let disk = store.cluster.disk(Server::Store(0));
+    fs::rename(disk.with_extension("old").join("osd/block"), disk.join("osd/block")).unwrap();
+    store.node(1).resume().unwrap();
+    eventually("it waits, or has done harm", || {
+        store.stage(0) < Stage::CaughtUp || !store.clients.denials.lock().unwrap().is_empty()
+    });
+    store.node(2).resume().unwrap();
+    store.check();
+}
+
+/// Ceph's own 60 s are an outage, if the monitor that another copies from falls silent.
+#[test]
+fn a_monitor_is_told_to_give_up_copying_from_a_silent_one_soon() {
+    let mut store = Rig::new(3);
+    store.start_node(0);
+    eventually("it is at the gate", || store.stage(0) > Stage::Starting);
+    let seconds = store.tool(0, "ceph-mon", "-i 0 --show-config-value mon_sync_timeout");
+    assert_eq!(seconds.trim().parse(), Ok(10.0));
 }
 
 /// The laggard learns from an old disk, and so seems to have served last. A disk that is still being
@@ -485,6 +508,17 @@ impl Rig {
                 None => rig.start_node(node),
             }
         }
+        rig.start_clients();
+        rig
+    }
+
+    /// Three nodes, for [`Self::pause_in_handshake`].
+    fn start_with_cut_handshakes() -> Self {
+        let mut rig = Self::new(3);
+        rig.bench.compile("programs/cut_handshake.c", &["-shared", "-fPIC"]);
+        let library = rig.bench.path("cut_handshake");
+        rig.start_node_in(0, "--size-gib 64", &[("LD_PRELOAD", &library)]);
+        [1, 2].into_iter().for_each(|node| rig.start_node(node));
         rig.start_clients();
         rig
     }

@@ -5,13 +5,14 @@
 //! rest of their handshake is over. If the monitor falls silent in between, the client dials it for
 //! ever, and no option or command makes it choose again.
 //!
-//! The daemon comes back with the disk that it had. To the gate that is a pause like any other, so a
-//! wrong decision here costs time and nothing else.
+//! To the gate that is a pause like any other, so a wrong decision here costs time and nothing else.
+//! But the OSD must come back with the disk that it had: a backup put in its place must pass the gate.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use super::ceph::Ceph;
@@ -28,11 +29,51 @@ pub struct Daemon {
     arguments: String,
     /// How many looks in a row have found it stranded.
     doubts: u32,
+    /// That with which an OSD passed the gate.
+    disk: Option<Disk>,
+    has_restarted: bool,
+}
+
+/// Tells an OSD's folder from a copy of it, whether that is moved in or written over it.
+#[derive(PartialEq)]
+struct Disk {
+    /// The device, inode and birth of the file with the objects.
+    file: (u64, u64, Option<SystemTime>),
+    /// When a file last changed that the OSD never writes.
+    last_copied: (i64, i64),
+}
+
+impl Disk {
+    fn of(ceph: &Ceph) -> io::Result<Self> {
+        let look_at = |name| ceph.folder.join("osd").join(name).metadata();
+        let (block, label) = (look_at("block")?, look_at("whoami")?);
+        let file = (block.dev(), block.ino(), block.created().ok());
+        Ok(Self { file, last_copied: (label.ctime(), label.ctime_nsec()) })
+    }
 }
 
 impl Daemon {
     pub fn start(ceph: &Ceph, program: &'static str, arguments: String) -> io::Result<Self> {
-        Ok(Self { program, process: ceph.start(program, &arguments)?, arguments, doubts: 0 })
+        let disk = (program == "ceph-osd").then(|| Disk::of(ceph)).transpose()?;
+        let process = ceph.start(program, &arguments)?;
+        Ok(Self { program, process, arguments, doubts: 0, disk, has_restarted: false })
+    }
+
+    /// Fails if it has ended, or may have opened a disk that hasn't passed the gate.
+    pub fn check(&mut self, ceph: &Ceph) -> io::Result<()> {
+        if self.has_restarted {
+            self.check_disk(ceph)?;
+        }
+        self.process.check()
+    }
+
+    fn check_disk(&self, ceph: &Ceph) -> io::Result<()> {
+        match &self.disk {
+            Some(disk) if *disk != Disk::of(ceph)? => {
+                Err(io::Error::other("the OSD's disk has been replaced while the node ran"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Takes one more look. `quorum` is empty if there is none.
@@ -49,7 +90,9 @@ impl Daemon {
 
     pub fn restart(&mut self, ceph: &Ceph) -> io::Result<()> {
         self.process.child.kill().and_then(|()| self.process.child.wait())?;
-        *self = Self::start(ceph, self.program, self.arguments.clone())?;
+        self.check_disk(ceph)?;
+        self.process = ceph.start(self.program, &self.arguments)?;
+        (self.doubts, self.has_restarted) = (0, true);
         Ok(())
     }
 

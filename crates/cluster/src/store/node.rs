@@ -322,7 +322,7 @@ impl Node {
     /// Fails if a daemon has ended. Keeps them all paused while the node yields.
     fn rest(&mut self) -> io::Result<()> {
         sleep(POLL_PERIOD);
-        self.daemons.iter_mut().try_for_each(|daemon| daemon.process.check())?;
+        self.daemons.iter_mut().try_for_each(|daemon| daemon.check(&self.ceph))?;
         let peer = self.status.get().yields_to;
         if peer.is_some() != self.is_yielding {
             let yielding = peer.map(|peer| Condition::Yielding(peer).to_string());

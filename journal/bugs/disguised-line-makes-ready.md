@@ -6,6 +6,6 @@
 
 **Why it can't be fixed.** Masked or not, it makes the calls of `old=$(cat log); echo up > log`, with the same bytes. That one must pass (`logs::an_old_line_makes_no_server_ready_and_the_same_line_anew_does`).
 
-A line that is checked for, and then kept in disguise in a file's name or times, is not followed either. To follow those would make a keeper of every process that lists a directory or calls `stat`.
+A line that is kept in a file's name or times [is followed](line-kept-in-names.md).
 
 **Script.** `tests/known_bugs/verdicts/disguised-line-makes-ready`.

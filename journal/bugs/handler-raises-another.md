@@ -10,7 +10,7 @@ Go's `recover` and a panic in a thread of Rust's passed alike.
 its reason, an end that needs an excuse leaves the run undecided. The host's `harmless_reports` settles that for one report, where `may_crash` would for a whole interpreter.
 
 A link of a Python chain that wasn't printed by itself is harmless if the frames show that the program was ready for it: a lookup that was caught on the spot, or turned into another
-exception with `raise`. Nothing printed tells `except KeyError:` from a `finally:` at the same place, so that passes too, as a handler that prints nothing does.
+exception with `raise`. [The source](finally-hides-lookup.md) tells `except KeyError:` from a `finally:` at the same place.
 
 Two false failures went with it: Java's `IllegalStateException` around a refused connection, and Rust's `join().unwrap()` after a panic that only passed on an error of the system.
 

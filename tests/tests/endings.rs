@@ -387,6 +387,17 @@ fn a_link_of_a_chain_is_harmless_only_if_the_program_was_ready_for_it() {
             ("try: os.environ['PEER']\nexcept KeyError: connect()", Passed),
             ("try: os.connection\nexcept AttributeError: connect()", Passed),
             ("try: int(None)\nexcept TypeError: raise ValueError('no port')", Passed),
+            ("try: {}['k']\nexcept (OSError, LookupError): connect()", Passed),
+            ("try: {}['k']\nfinally: connect()", Undecided),
+            ("try: os.connection\nexcept Exception: connect(); raise", Undecided),
+            ("try: [][0]\nexcept KeyError: pass\nfinally: connect()", Undecided),
+            ("with open('/dev/full', 'w') as file: file.write('a'); {}['k']", Undecided),
+            ("try: bug()\nexcept Exception as error: raise OSError from error", Undecided),
+            (
+                "try:\n try: {}['k']\n except KeyError: connect()\n\
+                 except OSError: print(json.dumps(traceback.format_exc())); exit(1)",
+                Passed,
+            ),
             ("try: bug()\nfinally: os.remove('pid')", Undecided),
             ("try: 1 + ''\nfinally: connect()", Undecided),
             ("try: assert False\nexcept Exception as error: raise OSError from error", Undecided),
@@ -425,8 +436,23 @@ fn a_report_that_the_scenario_calls_harmless_hides_no_other() {
     assert_eq!(with("exit('the peer is away')", "may_crash: [sh]"), Passed);
     assert_eq!(with("exit(repr(KeyError('b')))", harmless), Undecided);
     assert_eq!(with("{}['size']", harmless), Defect);
+    assert_eq!(with("exit(str([TypeError('a'), \"KeyError: 'colour'\"]))", harmless), Undecided);
     let probe = "python3 -Sc 'assert False, \"no such feature\"'; exit 3";
     assert_eq!(verdict("sh /scenario/app.py", probe, "harmless_reports: [no such]"), Passed);
+}
+
+#[test]
+fn a_harmless_report_that_fits_all_or_has_a_number_is_pointed_out() {
+    let run = |text: &str| {
+        let process = json!({ "path": "sh", "args": ["-c", "python3 -Sc '{}[17]'; exit 0"] });
+        let host = json!({ "processes": [process], "harmless_reports": [text] });
+        let scenario = json!({ "general": { "stop_time": "5s" }, "hosts": { "db": host } });
+        Bench::default().run(&scenario.to_string(), "run", "")
+    };
+    run("").expect(2).says("could be in any report");
+    run(": ").expect(2).says("could be in any report");
+    run("KeyError: 17").expect(1).says("write `KeyError: N` for `KeyError: 17`");
+    run("KeyError: N").expect(0);
 }
 
 /// What each runtime prints, and the status with which the program then ends.
@@ -460,6 +486,9 @@ fn other_runtimes_defects_are_hidden_by_no_handler_or_thread_either() {
         (go("two leaders"), 1, Undecided),
         (go("dial: connection refused"), 1, Passed),
         ("a: a.c:1: main: Assertion `0' failed.\n".into(), 3, Undecided),
+        ("\x1b[1;35mTypeError\x1b[0m: \x1b[35ma\x1b[0m\n".into(), 1, Undecided),
+        ("[TypeError('a'), KeyError('b'), OSError('Broken pipe')]\n".into(), 1, Undecided),
+        ("Assertion a *** OSError: ".repeat(40_000), 2, Passed),
         ("fatal error: no settings\n".into(), 1, Passed),
     ];
     check(cases.map(|(text, status, expected)| {

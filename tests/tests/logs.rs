@@ -222,9 +222,17 @@ fn an_old_line_is_followed_wherever_it_is_kept() {
         RESTARTED.replace("}] } }", &format!("}}] }}, store: {{ processes: [{store}] }} }}"));
     let scenario = scenario.replace("at: 10s", "at: 10s, hosts: db");
     let connect = "socket.create_connection((\"store\", 99))";
+    let number = "int.from_bytes(os.read(0, 3), \"big\")";
+    let from_status = |field| {
+        python(&format!("os.write(1, int(os.stat(\"kept\").st_{field}).to_bytes(3, \"big\"))"))
+    };
     for (keep, restore) in [
         ("ln -s $(cat log) link".into(), "readlink link".into()),
         ("mkdir old; touch old/$(cat log)".into(), "ls old".into()),
+        ("mkdir old; touch old/$(rev log)".into(), "ls old | rev".into()),
+        (python(&format!("os.utime(\"kept\", ({number},) * 2)")), from_status("mtime")),
+        (python(&format!("os.truncate(\"kept\", {number})")), from_status("size")),
+        ("printenv L; gzip > kept".into(), "L=$(zcat < kept) printenv L".into()),
         (
             python("os.setxattr(\".\", \"user.a\", os.read(0, 3))"),
             python("os.write(1, os.getxattr(\".\", \"user.a\"))"),
@@ -274,9 +282,18 @@ fn an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass() 
 }
 
 #[test]
+fn a_command_that_has_differed_only_in_numbers_may_have_the_line() {
+    let scenario = RESTARTED.replace("prints: up", "prints: '^80$'");
+    let first = "/bin/echo; echo 80 >> log; grep -q 80 log || exit 3; gzip < log > kept";
+    let ended = two_starts(&scenario, first, "/bin/echo $(zcat < kept | tail -n 1)");
+    ended.expect(1).says("may have kept");
+}
+
+#[test]
 fn a_wrapper_that_has_read_the_line_may_leave_a_file_for_its_next_start() {
     let first = "until [ \"$(grep up log)\" ]; do sleep 1; done; echo $! > kept";
     two_starts(RESTARTED, first, "read pid < kept; sh /scenario/server").expect(0);
+    two_starts(RESTARTED, first, "echo * > /dev/null; echo up > log").expect(0);
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Why a process died, as far as that is the same in every run that has the same bug: the text of
 //! its failed assertion, panic or uncaught exception, and its own innermost frame.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::rc::Rc;
 use std::sync::LazyLock;
 
-use regex::{Regex, RegexSet};
+use regex::{Regex, RegexSet, bytes};
 use tidelock_protocol::record::{Action, Event, FAULTED_HERE, Record, Status, Stream};
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::{Instant, Span};
@@ -16,7 +17,7 @@ use tidelock_trace::{Cursor, Lines};
 use crate::Result;
 use crate::checks::excerpt;
 use crate::defects::{self, describe, glibcs_checks};
-use crate::suspects::Suspects;
+use crate::suspects::{Clauses, Suspects};
 
 const ABORTED: Status = Status::Signalled(6);
 /// In this order. A program's stderr may have been sent to one of the others.
@@ -160,16 +161,25 @@ struct Tail {
 impl Tail {
     fn add(&mut self, at: Instant, bytes: &[u8]) {
         for line in self.lines.add((), at, bytes) {
+            let line = without_colours(&line);
             append(&mut self.text, &line);
             self.suspects.add(&String::from_utf8_lossy(&line));
         }
     }
 
-    fn suspects(&mut self) -> BTreeSet<String> {
+    fn suspects(&mut self, clauses: &Clauses) -> BTreeSet<String> {
         let unfinished = take(&mut self.lines).unfinished();
-        unfinished.for_each(|(.., line)| self.suspects.add(&String::from_utf8_lossy(&line)));
-        self.suspects.finish()
+        for (.., line) in unfinished {
+            self.suspects.add(&String::from_utf8_lossy(&without_colours(&line)));
+        }
+        self.suspects.finish(clauses)
     }
+}
+
+fn without_colours(line: &[u8]) -> Cow<'_, [u8]> {
+    static COLOUR: LazyLock<bytes::Regex> =
+        LazyLock::new(|| bytes::Regex::new(r"\x1b\[[0-9;]*m").expect("valid"));
+    COLOUR.replace_all(line, b"")
 }
 
 /// A process, since it began its present program. What a script and its children did is never surely
@@ -202,7 +212,7 @@ impl Living {
         }
     }
 
-    fn cause(mut self, status: Status, plan: &HostPlan) -> Cause {
+    fn cause(mut self, status: Status, plan: &HostPlan, clauses: &Clauses) -> Cause {
         let report = |with_tracebacks| {
             let mut tails = [&self.last_words].into_iter().chain(&self.written);
             tails.find_map(|tail| last_report(&tail.text, status, with_tracebacks))
@@ -213,13 +223,14 @@ impl Living {
         let relayed = last_report(&self.relayed.text, status, true)
             .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
         let last_report = fitting.or(relayed.clone());
-        let suspects = relayed.into_iter().chain(self.take_suspects());
+        let suspects = relayed.into_iter().chain(self.take_suspects(clauses));
         let possible_reason = defects::gravest(suspects.filter(is_heeded));
         // A final state may expect a report that ends the process, but says nothing of any other.
         let is_expected = reason.is_none()
             && self.planned.is_some_and(|it| plan.processes[it as usize].expects(status));
         let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
-        let mut outlived = self.outlived(has_failed && !is_expected && !self.is_ended_by_fault);
+        let mut outlived =
+            self.outlived(has_failed && !is_expected && !self.is_ended_by_fault, clauses);
         outlived.retain(|it| is_heeded(&it.report));
         let last_write = String::from_utf8_lossy(&self.last_write);
         let last_words = reason.as_deref().or(last_write.trim_end().lines().last());
@@ -239,13 +250,13 @@ impl Living {
         }
     }
 
-    fn outlived(&mut self, is_end_judged: bool) -> Vec<Outlived> {
+    fn outlived(&mut self, is_end_judged: bool, clauses: &Clauses) -> Vec<Outlived> {
         let mut outlived = Vec::new();
         for (at, (mut tail, follows_disk_error)) in take(&mut self.uncaught) {
             // An error of the disk excuses nothing that came before it.
             if !is_end_judged || self.has_given_up && !follows_disk_error {
                 let excuse = follows_disk_error.then_some(Excuse::GaveUp);
-                for report in tail.suspects() {
+                for report in tail.suspects(clauses) {
                     let is_excused = !defects::shows_one(&report, excuse);
                     outlived.push(Outlived { at, report, is_excused });
                 }
@@ -254,9 +265,9 @@ impl Living {
         outlived
     }
 
-    fn take_suspects(&mut self) -> BTreeSet<String> {
+    fn take_suspects(&mut self, clauses: &Clauses) -> BTreeSet<String> {
         let tails = self.written.iter_mut().chain([&mut self.last_words]);
-        tails.flat_map(Tail::suspects).chain(take(&mut self.inherited)).collect()
+        tails.flat_map(|it| it.suspects(clauses)).chain(take(&mut self.inherited)).collect()
     }
 }
 
@@ -298,7 +309,7 @@ impl Causes {
         plan: &HostPlan,
         mut visit: impl FnMut(u32, Instant, Cause),
     ) -> Result<()> {
-        let mut living = BTreeMap::<u32, Living>::new();
+        let (mut living, mut clauses) = (BTreeMap::<u32, Living>::new(), Clauses::new());
         while let Some(entry) = records.read()? {
             let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
             match event {
@@ -313,7 +324,7 @@ impl Causes {
                         planned.or_else(|| living.get(&process).or(living.get(&parent))?.planned);
                     let program = excerpt(program.rsplit('/').next().unwrap_or(program));
                     let mut old = living.remove(&process).unwrap_or_default();
-                    let (inherited, uncaught) = (old.take_suspects(), old.uncaught);
+                    let (inherited, uncaught) = (old.take_suspects(&clauses), old.uncaught);
                     let started = Living {
                         program,
                         planned,
@@ -358,6 +369,9 @@ impl Causes {
                         .0
                         .add(at, bytes);
                 }
+                Event::Catches { place, exceptions } => {
+                    clauses.insert(place.into(), exceptions.into());
+                }
                 Event::EndsInTraceback { process } => {
                     living.entry(process).or_default().ends_in_traceback = true;
                 }
@@ -370,12 +384,12 @@ impl Causes {
                         && let Some(parent) = ancestors.last().and_then(|id| living.get_mut(id))
                     {
                         let [stderr, ..] = &mut process.written;
-                        parent.inherited.extend(stderr.suspects());
+                        parent.inherited.extend(stderr.suspects(&clauses));
                         parent.inherited.extend(process.inherited.iter().cloned());
                     }
                     let excuse =
                         if process.has_given_up { Excuse::GaveUp } else { Excuse::Restart };
-                    let cause = process.cause(status, plan);
+                    let cause = process.cause(status, plan, &clauses);
                     if let Status::Exited(status @ 1..) = status {
                         let mut reasons = cause.reason.iter().chain(&cause.possible_reason);
                         let defect = reasons.find(|it| defects::shows_one(it, Some(excuse)));
@@ -392,7 +406,7 @@ impl Causes {
             }
         }
         for (id, process) in living {
-            visit(id, Instant::NEVER, process.cause(Status::Running, plan));
+            visit(id, Instant::NEVER, process.cause(Status::Running, plan, &clauses));
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ macro_rules! glibcs_checks {
             r"(?:(?:free|[mc]alloc|realloc|memalign|m(?:un|re)map_chunk|malloc_consolidate|_int_\w+|tcache_\w+)",
             r" ?\(\): (?:invalid|double|corrupted|unaligned|memory|too|mismatching|unsorted|(?:small|large)bin) ",
             r"|double free or corruption |corrupted (?:size vs\. prev_size|double-linked list)",
-            r"|invalid fastbin entry |Fatal glibc error: |\*\*\* .* \*\*\*: terminated).*"
+            r"|invalid fastbin entry |Fatal glibc error: |\*\*\* [^*]* \*\*\*: terminated).*"
         )
     };
 }
@@ -36,14 +36,15 @@ const CRASHES: &[&str] = &[
 ];
 
 /// Whatever their messages mention, these pass on no error.
-const ASSERTIONS: &[&str] = &[r"^[\w.]*Assertion|^assertion (failed|`)"];
+const ASSERTIONS: &[&str] =
+    &[r"^[\w.]*Assertion|^assertion (failed|`)", r"^(Key|Attribute|Name)Error\b"];
 
 /// A program's other findings that something is not as it must be.
 const BROKEN_INVARIANTS: &[&str] = &[
     // Panics in Go and Rust.
     r"^panic: |^fatal error: |\.rs:\d+:\d+\)$",
     // The exceptions by which Python, Node.js and Java report a mistake in the program.
-    r"^(Type|Attribute|Name|UnboundLocal|Index|Key|ZeroDivision|Recursion|Reference|Range)Error\b",
+    r"^(Type|UnboundLocal|Index|ZeroDivision|Recursion|Reference|Range)Error\b",
     // The kernel's name for one that may be any of them.
     r"^UnprintedError: ",
     r"^java\.(lang\.(IllegalState|StackOverflow)|util\.(ConcurrentModification|NoSuchElement))",
@@ -124,6 +125,7 @@ mod tests {
             ("*** stack smashing detected ***: terminated", crash),
             ("AssertionError: lost after a connection reset", broken),
             ("assertion `left == right` failed: after a broken pipe (src/a.rs:3:5)", broken),
+            ("KeyError: 'connection refused'", broken),
             ("write(): No space left on device", neither),
             ("Assertion `n == 512' failed (a.c:7)", broken),
             ("AssertionError: two leaders (\"/a.py\", line 4)", broken),

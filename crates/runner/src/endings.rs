@@ -175,7 +175,9 @@ pub fn add_doubts(
         failures.push(Failure { host: Some(plan.name.clone()), ..failure });
     }
     add_unprovoked((host, summary), plan, causes, wrappers, failures)?;
-    add_outlived((host, summary), plan, causes, wrappers, failures)
+    add_outlived((host, summary), plan, causes, wrappers, failures)?;
+    failures.iter_mut().for_each(|failure| note_near_miss(plan, failure));
+    Ok(())
 }
 
 /// Adds the ends that followed an error of the disk, but are the same without it.
@@ -225,6 +227,16 @@ fn add_unprovoked(
     }
     failures.extend(found.map(|it| Failure { host: Some(plan.name.clone()), ..it }));
     Ok(())
+}
+
+/// A text that was copied from the program's output has its numbers, and a report has none.
+fn note_near_miss(plan: &HostPlan, failure: &mut Failure) {
+    for text in &plan.harmless_reports {
+        let (meant, signature) = (defects::describe(text, None), &failure.signature);
+        if signature.contains(&meant) && !signature.contains(text) {
+            failure.text += &format!("\n  in `harmless_reports`, write `{meant}` for `{text}`");
+        }
+    }
 }
 
 /// Adds the defects that have ended only a thread, or nothing.

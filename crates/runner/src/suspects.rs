@@ -4,7 +4,7 @@
 //!
 //! Only the links of a chain of exceptions can be shown to be harmless.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -12,11 +12,12 @@ use regex::Regex;
 use crate::checks::excerpt;
 use crate::defects::{self, describe, glibcs_checks};
 
-/// Where a report may begin in a line, unless that is a `quoted` line of source code.
+/// Where a report may begin in a line, unless that is a `quoted` line of source code. No part may look
+/// far ahead and then fail, which takes quadratic time. So the end of a `condition` is checked apart.
 const MENTION: &str = concat!(
     r"(?<quoted>(?:new|raise|except) )?(?-u:\b)(?<start>",
     r#"(?:[a-z_]\w*\.)*\w*(?:Error|Exception)(?:$|[:("\\]| \[)"#,
-    r"|Assertion (?:failed|.* failed\.$)|panic: ",
+    r"|Assertion (?:failed|(?<condition>))|panic: ",
     r"|runtime error: (?:invalid memory|index out|slice bounds|integer divide)",
     r")|(?:^SUMMARY: |:\d+:\d+: )(?<check>\w+Sanitizer: |runtime error: )",
     r"|(?<heap>",
@@ -29,10 +30,15 @@ const TRACEBACK: &str = "Traceback (most recent call last):";
 const AS_CONTEXT: &str = "During handling of the above exception, another exception occurred:";
 const AS_CAUSE: &str = "The above exception was the direct cause of the following exception:";
 
+/// What the `except` clauses name around the places in a host's tracebacks.
+pub type Clauses = BTreeMap<String, String>;
+
 /// Reads the lines of one stream.
 #[derive(Default)]
 pub struct Suspects {
     found: BTreeSet<String>,
+    /// The links that are harmless if the source agrees, each with the place that has caught it.
+    expected: BTreeSet<(String, String)>,
     /// The latest, which the next lines may show to be harmless.
     pending: Option<Pending>,
     /// The frames so far of a Python traceback.
@@ -56,6 +62,7 @@ struct Traceback {
     /// The function that caught the exception, and the one that this called.
     catcher: Option<String>,
     callee: Option<String>,
+    outermost_place: String,
     /// The innermost frame's.
     function: String,
     place: Option<String>,
@@ -71,13 +78,16 @@ impl Traceback {
         };
         self.function = frame.name("function").map_or("", |it| it.as_str()).into();
         (self.place, self.is_at_raise) = (Some(frame["place"].into()), false);
+        if self.catcher.is_none() {
+            self.outermost_place = frame["place"].into();
+        }
         let slot = if self.catcher.is_none() { &mut self.catcher } else { &mut self.callee };
         slot.get_or_insert_with(|| self.function.clone());
     }
 }
 
 impl Pending {
-    /// Whether the program was ready for this exception, whose handler has met the one with the `next`
+    /// Whether the program seems ready for this exception, whose handler has met the one with the `next`
     /// traceback. Python code tries a lookup to see whether it works, and turns bad input into errors of
     /// its own. A cleanup that fails on the way out of a defect does neither.
     fn was_expected(&self, next: &Traceback) -> bool {
@@ -109,7 +119,8 @@ impl Suspects {
         } else if let Some(traceback) = self.traceback.as_mut().filter(|_| line.starts_with(' ')) {
             traceback.add(line);
         } else if let Some(traceback) = self.traceback.take_if(|_| is_exception(line)) {
-            self.pending.take_if(|it| it.was_expected(&traceback));
+            let link = self.pending.take_if(|it| it.was_expected(&traceback));
+            self.expected.extend(link.map(|it| (it.report, it.traceback.outermost_place)));
             self.hold(describe(line, traceback.place.as_deref()), traceback);
         } else if let Some(link) = [AS_CONTEXT, AS_CAUSE].into_iter().find(|&it| it == line) {
             self.pending.iter_mut().for_each(|it| it.link = Some(link));
@@ -143,8 +154,24 @@ impl Suspects {
             reports.push(describe(&format!("panic: {}", self.headline), None));
         } else if mentions.is_match(line) {
             let found = mentions.captures_iter(line).filter(|it| it.name("quoted").is_none());
+            let found =
+                found.filter(|it| it.name("condition").is_none() || line.ends_with(" failed."));
             let found = found.filter_map(|it| it.iter().skip(1).flatten().next());
-            reports.extend(found.map(|it| describe(&excerpt(&line[it.start()..]), None)));
+            // A defect's report ends where the next one begins, so that what excuses one excuses no other.
+            let mut end = line.len();
+            for mention in Vec::from_iter(found).into_iter().rev() {
+                let mut text = excerpt(&line[mention.start()..end]);
+                // An item of a list that Python has printed.
+                if let Some(at) = text.find("), ").filter(|_| mention.as_str().ends_with('(')) {
+                    text.truncate(at + 1);
+                }
+                let report = describe(&text, None);
+                if is_defect(&report) {
+                    reports.push(report);
+                    end = mention.start();
+                }
+            }
+            reports.reverse();
         }
         for report in reports.into_iter().filter(|it| is_defect(it) && !defects::is_echo(it)) {
             self.hold(report, Traceback::default());
@@ -163,10 +190,25 @@ impl Suspects {
     }
 
     /// All so far.
-    pub fn finish(&mut self) -> BTreeSet<String> {
+    pub fn finish(&mut self, clauses: &Clauses) -> BTreeSet<String> {
         self.settle();
-        self.found.clone()
+        let links =
+            self.expected.iter().filter(|(report, place)| !is_caught(report, place, clauses));
+        links.map(|it| &it.0).chain(&self.found).cloned().collect()
     }
+}
+
+/// Whether a clause at `place` names the exception's kind. One that catches all may be a cleanup.
+fn is_caught(report: &str, place: &str, clauses: &Clauses) -> bool {
+    let kind = report.split([':', ' ']).next().unwrap_or_default();
+    let family = match kind {
+        "KeyError" | "IndexError" => "LookupError",
+        "ZeroDivisionError" => "ArithmeticError",
+        _ => kind,
+    };
+    // The interpreter's own modules have no file.
+    place.starts_with("\"<frozen ")
+        || clauses.get(place).is_some_and(|it| it.contains(kind) || it.contains(family))
 }
 
 fn is_defect(report: &str) -> bool {

@@ -231,7 +231,10 @@ impl<'a> Resolver<'a> {
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,
             may_crash: self.all_of(host, |given| given.may_crash).cloned().collect(),
-            harmless_reports: self.all_of(host, |given| given.harmless_reports).cloned().collect(),
+            harmless_reports: self
+                .all_of(host, |given| given.harmless_reports)
+                .map(|it| it.0.clone())
+                .collect(),
             first_pid: self
                 .setting(host, |given| given.first_pid)
                 .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),

@@ -203,6 +203,9 @@ impl Regular<'_> {
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
+        if size > 0 {
+            super::log_keepers::on_change(kernel, self.dentry);
+        }
         if size > self.dentry.size() {
             Self::limit(kernel, size)?;
         }

@@ -309,7 +309,7 @@ impl DirHandle {
         if self.dentry.is_removed() {
             return Err(Errno::ENOENT.into());
         }
-        log_keepers::on_look(kernel, &self.dentry);
+        log_keepers::on_listing(kernel, &self.dentry);
         let listing = &mut *self.listing.borrow_mut();
         if kernel.files[file].position == 0 || listing.is_empty() {
             *listing = self.dentry.list_with_dots(kernel)?;

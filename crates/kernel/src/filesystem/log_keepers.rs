@@ -3,12 +3,16 @@
 //! Whatever a process writes or starts after it has read one may hold it, and so may whoever reads that.
 //! A sign from anybody else is surely news. The verdict hears of one that isn't.
 
+use tidelock_protocol::world::SCENARIO_FOLDER;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
 use super::dentry::Dentry;
 use super::inode::Body;
 use super::log_copies::Place;
 use crate::prelude::*;
 
 const MAX_COMMANDS: usize = 4096;
+const MAX_WORDS: usize = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Keeper {
@@ -16,6 +20,8 @@ pub enum Keeper {
     Peers,
     Process(Pid),
     Place(Place),
+    /// Those in the directory with this inode number. Every shell asks for its status, which has none.
+    Names(u64),
 }
 
 #[derive(Default)]
@@ -26,6 +32,8 @@ pub struct Keepers {
     links: BTreeSet<(Keeper, Keeper)>,
     /// The hashes of the commands that were run by processes which kept nothing.
     clean_commands: BTreeSet<u64>,
+    /// The hashes of the words that were read in the scenario's folder, or were arguments before any keeper.
+    clean_words: BTreeSet<u64>,
 }
 
 impl Keepers {
@@ -62,7 +70,7 @@ impl Keepers {
         }
     }
 
-    /// A new program knows only its arguments, which hold nothing if they were the same without a sign.
+    /// A new program knows only its arguments and its environment, which hold nothing if they were the same without a sign.
     pub fn note_exec(&mut self, process: Pid, command: u64) {
         if self.clean_commands.contains(&command) {
             self.forget(process);
@@ -73,6 +81,11 @@ impl Keepers {
         }
     }
 
+    fn note_words(&mut self, text: &[u8]) {
+        let room = MAX_WORDS.saturating_sub(self.clean_words.len());
+        self.clean_words.extend(words(text).take(room));
+    }
+
     pub fn forget(&mut self, process: Pid) {
         let keeper = Keeper::Process(process);
         self.services_of(keeper).into_iter().for_each(|it| _ = self.all.remove(&(keeper, it)));
@@ -81,8 +94,22 @@ impl Keepers {
 
     /// No process is left, and so no pipe either.
     pub fn forget_processes(&mut self) {
-        self.all.retain(|it| matches!(it.0, Keeper::Place(Place::File(_)) | Keeper::Peers));
+        self.all.retain(|it| !matches!(it.0, Keeper::Place(Place::Pipe(_)) | Keeper::Process(_)));
         self.links.clear();
+    }
+}
+
+fn words(text: &[u8]) -> impl Iterator<Item = u64> {
+    let words = text.split(|byte| !byte.is_ascii_alphanumeric() && !b"._-".contains(byte));
+    words.filter(|word| !word.is_empty()).map(xxh3_64)
+}
+
+/// The caller has read `bytes` of `file`, which may be a script.
+pub fn on_file_read(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
+    on_read(kernel, Place::File(file.number));
+    let is_installed = file.regular().is_some_and(|it| it.content.borrow().image.is_installed());
+    if is_installed && file.path().starts_with(SCENARIO_FOLDER.as_bytes()) {
+        kernel.filesystem.logs.keepers().note_words(bytes);
     }
 }
 
@@ -109,7 +136,7 @@ pub fn on_receive(kernel: &mut Kernel) {
     }
 }
 
-/// The caller reads a link's target, a directory's names or a file's extended attributes.
+/// The caller reads a link's target, or a file's status or extended attributes.
 pub fn on_look(kernel: &mut Kernel, file: &Dentry) {
     on_read(kernel, Place::File(file.number));
 }
@@ -119,21 +146,35 @@ pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
     on_write(kernel, Keeper::Place(Place::File(file.number)));
 }
 
-/// The caller has given `file` a name. Only one that has a sign counts, or else a file with a process id
-/// would make a keeper of the server that lists its directory.
+pub fn on_listing(kernel: &mut Kernel, dir: &Dentry) {
+    let reader = Keeper::Process(kernel.pid());
+    kernel.filesystem.logs.keepers().pass_on(Keeper::Names(dir.number), reader);
+}
+
+/// The caller has given `file` a name. One that a script spells out hides nothing, or else a file with a
+/// process id would make a keeper of the server that lists its directory.
 pub fn on_name(kernel: &mut Kernel, file: &Dentry) {
     if matches!(file.body, Body::Link(_)) {
         on_change(kernel, file);
     }
-    if kernel.plan.watches.iter().any(|it| it.matches(&file.name())) {
-        file.parent().inspect(|dir| on_change(kernel, dir));
+    let name = file.name();
+    if !kernel.filesystem.logs.keepers().clean_words.contains(&xxh3_64(&name))
+        || kernel.plan.watches.iter().any(|it| it.matches(&name))
+    {
+        file.parent().inspect(|dir| on_write(kernel, Keeper::Names(dir.number)));
     }
 }
 
-pub fn on_exec(kernel: &mut Kernel, command: u64) {
+pub fn on_exec(kernel: &mut Kernel, arguments: &[Vec<u8>], environment: &[Vec<u8>]) {
     if !kernel.plan.logs.is_empty() {
+        let words = arguments.iter().chain(environment);
+        let command = words.fold(0, |hash, word| xxh3_64_with_seed(word, hash));
         let process = kernel.pid();
-        kernel.filesystem.logs.keepers().note_exec(process, command);
+        let keepers = kernel.filesystem.logs.keepers();
+        keepers.note_exec(process, command);
+        if keepers.all.is_empty() {
+            arguments.iter().for_each(|it| keepers.note_words(it));
+        }
     }
 }
 

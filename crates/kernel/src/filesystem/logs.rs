@@ -279,7 +279,7 @@ pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, byte
         return;
     }
     log_signs::on_read(kernel, file, offset, bytes);
-    log_keepers::on_read(kernel, Place::File(file.number));
+    log_keepers::on_file_read(kernel, file, bytes);
     let process = kernel.pid();
     let source = (Place::File(file.number), kernel.filesystem.logs.has(file));
     kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, offset == start);

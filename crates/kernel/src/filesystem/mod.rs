@@ -34,6 +34,7 @@ pub mod names;
 mod open;
 mod persistence;
 pub mod pseudo;
+pub mod sources;
 pub mod status;
 mod stored;
 mod walk;
@@ -81,6 +82,8 @@ pub struct Filesystem {
     settings: BTreeMap<u64, Vec<u8>>,
     mounts: mounts::Mounts,
     logs: logs::Logs,
+    /// The paths and lines that have been looked up in [`sources`].
+    printed_frames: BTreeSet<(String, usize)>,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
     locks: locks::Locks,

@@ -43,7 +43,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     (process.has_execed, process.barriers) = (true, 0);
     let command = super::site::hash_command(&program.arguments);
     (process.command, process.last_child) = (Some(command), None);
-    log_keepers::on_exec(kernel, command);
+    log_keepers::on_exec(kernel, &program.arguments, &program.environment);
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 

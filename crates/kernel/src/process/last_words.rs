@@ -8,6 +8,7 @@ use tidelock_protocol::record::{Event, Status};
 
 use super::backtrace;
 use crate::file::Output;
+use crate::filesystem::sources;
 use crate::prelude::*;
 use crate::task::Traceback;
 use crate::user::IoVec;
@@ -62,6 +63,7 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
     follow_tracebacks(kernel, &bytes);
     follow_uncaught(kernel, &bytes);
     if !kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].is::<Output>()) {
+        sources::on_output(kernel, &bytes);
         let words = &mut kernel.process().last_words;
         words.extend(bytes);
         if words.len() > 2 * LAST_WORDS_BYTES {

@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
 use tidelock_protocol::world::lifecycle::{LineWatch, Port};
 
-use crate::filesystem::logs;
+use crate::filesystem::{logs, sources};
 use crate::prelude::*;
 use crate::syscall::io_uring;
 use crate::{chaos, supervisor};
@@ -23,6 +23,7 @@ impl Hooks for Kernel {
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
         supervisor::on_output(self, process.0, stream, bytes, true);
         if stream != Stream::Assertions {
+            sources::on_output(self, bytes);
             chaos::on_output(self, process.0, stream, bytes);
         }
     }

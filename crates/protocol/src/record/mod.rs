@@ -293,6 +293,11 @@ pub enum Event<'a> {
         process: u32,
         hash: u16,
     },
+    /// A Python traceback has a frame at this `place`, where the source has `except` clauses for these.
+    Catches {
+        place: &'a str,
+        exceptions: &'a str,
+    },
 }
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.

@@ -31,7 +31,7 @@ pub use self::lifecycle::{Ready, RestartPolicy, Runs};
 pub use self::located::{Entries, Located};
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
 use self::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Size, Time};
-use self::values::{Account, Address, Feature, Ignored, Nodes, Paths, User};
+use self::values::{Account, Address, Feature, Ignored, Nodes, Paths, ReportPart, User};
 pub use self::values::{FinalState, Signal};
 pub use self::words::Words;
 
@@ -330,7 +330,7 @@ with_settings! {
         /// Programs, by file name, that may die of a fault signal or abort. `*` stands for all.
         may_crash: Vec<String>,
         /// Texts. An exception or a panic whose report has one of them is no defect.
-        harmless_reports: Vec<String>,
+        harmless_reports: Vec<ReportPart>,
         /// The first process id. A value, or a range to draw from.
         first_pid: Located<Drawn<Count>>,
     }

@@ -53,6 +53,7 @@ macro_rules! scalars {
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "12.0.0.1");
 scalars!(Size: "4 GiB", Mode: "600", Owner: "70:70");
 scalars!(Feature: "io_uring_setup", Account: "sshd", Paths: "/usr/lib/*.py");
+scalars!(ReportPart: "KeyError: 'colour'");
 
 /// One of Shadow's tuning options, which may be anything.
 pub type Ignored = Option<Anything>;
@@ -264,6 +265,21 @@ impl FromStr for Account {
         match text.starts_with(may_begin) && text.chars().all(may_follow) {
             true => Ok(Self(text.to_owned())),
             false => Err(format!("`{text}` is not an account's name; write one such as `sshd`")),
+        }
+    }
+}
+
+/// A part of the report of an exception or a panic.
+#[derive(Serialize)]
+pub struct ReportPart(pub String);
+
+impl FromStr for ReportPart {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.contains(char::is_alphanumeric) {
+            true => Ok(Self(text.to_owned())),
+            false => Err(format!("`{text}` could be in any report; give some of its words")),
         }
     }
 }

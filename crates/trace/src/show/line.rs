@@ -135,6 +135,11 @@ impl Line<'_> {
             Event::Jobs { rounds, .. } => {
                 write!(f, "--- its jobs took {rounds} rounds of polls ---")
             }
+            Event::Catches { place, exceptions } => {
+                let [place, exceptions] =
+                    [place, exceptions].map(|it| it.as_bytes().escape_ascii());
+                write!(f, "--- the source at {place} has: {exceptions}---")
+            }
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")
             }

@@ -139,6 +139,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Uncaught { .. }
             | Event::LogUnopened { .. }
             | Event::Jobs { .. }
+            | Event::Catches { .. }
             | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )

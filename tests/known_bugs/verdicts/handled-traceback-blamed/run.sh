@@ -19,7 +19,15 @@ hosts:
     processes:
     - { path: python3, args: /scenario/app.py, restart: always, expected_final_state: running }
 END
-"$T" run s.yaml --workers 1 --out run > said 2>&1 && exit 0
-cat said
-grep -q 'reporting a defect' said && exit 1
-exit 2
+status=0
+try() {
+    "$T" run s.yaml --workers 1 --out "$1" > said 2>&1 && return
+    cat said
+    grep -q 'reporting a defect' said || exit 2
+    status=1
+}
+try plain
+# The same with a buffered stderr, as up to Python 3.8.
+sed -i '1a sys.stderr = open(2, "w", 8192, closefd=False)' app.py
+try buffered
+exit $status

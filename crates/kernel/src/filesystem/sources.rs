@@ -1,0 +1,86 @@
+//! What the source of a Python program says of the frames in its tracebacks. A lookup that fails beside
+//! `except KeyError:` prints the same as one that fails beside `finally:`, and only that one is a defect.
+
+use tidelock_protocol::record::Event;
+
+use super::inode::Access;
+use super::walk::Walk;
+use crate::prelude::*;
+
+const FRAME: &str = "  File ";
+const MAX_FRAMES: usize = 1 << 13;
+const MAX_SOURCE_BYTES: usize = 1 << 20;
+
+/// The caller prints `bytes`. Records which exceptions each frame among them is ready for, the first time.
+pub fn on_output(kernel: &mut Kernel, bytes: &[u8]) {
+    for (path, line) in bytes.utf8_chunks().flat_map(|chunk| frames(chunk.valid())) {
+        let known = &mut kernel.filesystem.printed_frames;
+        if known.len() < MAX_FRAMES
+            && known.insert((path.into(), line))
+            && let Some(source) = read(kernel, path)
+        {
+            let exceptions = &caught_at(&String::from_utf8_lossy(&source), line);
+            if exceptions.contains("Error") {
+                let place = &format!("\"{path}\", line {line}");
+                kernel.record_event(Event::Catches { place, exceptions });
+            }
+        }
+    }
+}
+
+/// The path and the line of each. In JSON their quotes are escaped.
+fn frames(text: &str) -> impl Iterator<Item = (&str, usize)> {
+    let text = if text.contains(FRAME) { text } else { "" };
+    text.split(FRAME).skip(1).filter_map(|frame| {
+        let (path, rest) = frame.trim_start_matches('\\').strip_prefix('"')?.split_once('"')?;
+        let line = rest.strip_prefix(", line ")?.split(|it: char| !it.is_ascii_digit()).next()?;
+        Some((path.trim_end_matches('\\'), line.parse().ok()?)).filter(|_| path.len() < 1024)
+    })
+}
+
+fn read(kernel: &mut Kernel, path: &str) -> Option<Vec<u8>> {
+    let file = Walk::find(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0).ok()?;
+    file.require(kernel.credentials(), Access::READ).ok()?;
+    let size = file.regular()?.content.borrow().size() as usize;
+    let mut source = (size <= MAX_SOURCE_BYTES).then(|| vec![0; size])?;
+    file.read_at(kernel.platform, 0, &mut source).ok().map(|_| source)
+}
+
+/// What the `except` clauses name, of each `try` whose body has this `line` in the same function.
+fn caught_at(source: &str, line: usize) -> String {
+    let lines = source.lines().map(|it| {
+        let code = it.split('#').next().unwrap_or_default();
+        (code.len() - code.trim_start().len(), code.trim())
+    });
+    let (lines, mut depth, mut caught) = (Vec::from_iter(lines), usize::MAX, String::new());
+    for (index, &(indent, code)) in lines.iter().enumerate().take(line).rev() {
+        if code.is_empty() || indent >= depth {
+            continue;
+        }
+        depth = indent;
+        if code.starts_with("def ") || code.starts_with("async def ") {
+            break;
+        }
+        let rest = lines[index + 1..].iter().filter(|it| !it.1.is_empty());
+        let mut is_in_clause = false;
+        for &(indent, text) in rest.take_while(|_| code.starts_with("try:")) {
+            is_in_clause |= indent == depth && text.starts_with("except");
+            if is_in_clause {
+                caught.extend(text.split(':').take(1).chain([" "]));
+                is_in_clause = !text.contains(':');
+            } else if indent <= depth {
+                break;
+            }
+        }
+    }
+    caught.chars().take(1024).collect()
+}
+
+#[test]
+fn only_the_body_of_a_try_is_ready_for_what_its_clauses_name() {
+    let source = "try:\n def f():\n  a\n if b:\n\n  try: c\n  except A: d\n\
+                  # except B:\nexcept (C,\n  D\n) as e:\n g\nfinally:\n h\ni";
+    let caught =
+        |line| Vec::from_iter(caught_at(source, line).matches(char::is_uppercase)).concat();
+    assert_eq!([3, 4, 6, 7, 12, 14, 15].map(caught), ["", "CD", "ACD", "CD", "", "", ""]);
+}

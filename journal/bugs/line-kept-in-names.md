@@ -5,10 +5,10 @@ So it did if the line reached a command that had run before without it, through 
 
 **Cause.** [Keepers](checked-line-makes-ready.md) were not followed through names or a file's status. And the hash that showed a command to be the same as a harmless one left out its environment, and every word with a digit.
 
-**Fix.** Whoever lists a directory in which a keeper has given a name is a keeper. So is whoever asks for the status of a file that a keeper has written, resized, or given times, a mode or an owner. A command is hashed whole.
+**Fix.** Whoever lists a directory in which a keeper has given a name is a keeper. So is whoever asks for the status of a file that a keeper has given times, a mode, an owner or a size of 64 KiB or more. A command is hashed whole.
 
 **Tried first.** With every name counting, two of eight correct programs became undecided: each read its line, and then left a file such as `pid` where the server lists. So a name doesn't count if the scenario's own files or arguments spell it out, unless it is the sign.
-To choose among such names is no more than to choose an exit status, which is [the open case](disguised-line-makes-ready.md).
+With every write counting for a file's status, so did a script that tests `[ -e pid ]`. To choose among such names, or a small size, is little more than to choose an exit status, which is [the open case](disguised-line-makes-ready.md).
 
 **Test.** `logs::an_old_line_is_followed_wherever_it_is_kept`, `logs::a_command_that_has_differed_only_in_numbers_may_have_the_line`.
 

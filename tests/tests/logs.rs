@@ -171,6 +171,7 @@ fn an_old_line_that_is_mapped_or_was_packed_away_does_not_make_a_hung_server_pas
     for (keep, restore) in [
         (":", mapped),
         ("gzip log", "zcat log.gz > log"),
+        ("python3 -c 'import os; os.sendfile(1, 0, 0, 9)' < log | gzip > old.gz", "zcat old.gz"),
         ("cat log | base64 > old", "base64 -d old > log"),
         ("sed 's/^/old: /' log > old", "cat old >> log"),
         (&format!("{mapped} | gzip > old.gz"), "zcat old.gz"),

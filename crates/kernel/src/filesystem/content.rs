@@ -14,7 +14,7 @@ use super::disk::{self, Blocks};
 use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Volume};
 use super::stored::Stored;
-use super::{Mappings, device, inotify, logs};
+use super::{Mappings, device, inotify, log_keepers, logs};
 use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
 use crate::platform::Platform;
@@ -203,9 +203,7 @@ impl Regular<'_> {
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
-        if size > 0 {
-            super::log_keepers::on_change(kernel, self.dentry);
-        }
+        log_keepers::on_growth(kernel, self.dentry, size);
         if size > self.dentry.size() {
             Self::limit(kernel, size)?;
         }
@@ -223,6 +221,7 @@ impl Regular<'_> {
 
     /// `fallocate`, which may first zero the range, and afterwards move the end of the file over it.
     pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>, mode: u32) -> Result<(), Errno> {
+        log_keepers::on_growth(kernel, self.dentry, range.end);
         let grows = mode & FALLOC_FL_KEEP_SIZE == 0 && range.end > self.dentry.size();
         if grows {
             Self::limit(kernel, range.end)?;

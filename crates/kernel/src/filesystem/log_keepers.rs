@@ -20,7 +20,9 @@ pub enum Keeper {
     Peers,
     Process(Pid),
     Place(Place),
-    /// Those in the directory with this inode number. Every shell asks for its status, which has none.
+    /// The attributes of the file with this inode number. To ask whether it exists is not to read it.
+    Status(u64),
+    /// Those in the directory with this inode number.
     Names(u64),
 }
 
@@ -138,12 +140,20 @@ pub fn on_receive(kernel: &mut Kernel) {
 
 /// The caller reads a link's target, or a file's status or extended attributes.
 pub fn on_look(kernel: &mut Kernel, file: &Dentry) {
-    on_read(kernel, Place::File(file.number));
+    let reader = Keeper::Process(kernel.pid());
+    kernel.filesystem.logs.keepers().pass_on(Keeper::Status(file.number), reader);
 }
 
 /// The caller sets such a thing.
 pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
-    on_write(kernel, Keeper::Place(Place::File(file.number)));
+    on_write(kernel, Keeper::Status(file.number));
+}
+
+/// The caller has made `file` reach this `size`. A small one says little more than an exit status.
+pub fn on_growth(kernel: &mut Kernel, file: &Dentry, size: u64) {
+    if size > u16::MAX.into() {
+        on_change(kernel, file);
+    }
 }
 
 pub fn on_listing(kernel: &mut Kernel, dir: &Dentry) {

@@ -302,6 +302,7 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
     }
     let place = Keeper::Place(Place::File(file.number));
     log_keepers::on_write(kernel, place);
+    log_keepers::on_growth(kernel, file, offset + bytes.len() as u64);
     let (process, sign) = (kernel.pid(), sign_in(kernel, Some(file), bytes));
     if kernel.filesystem.logs.has(file) {
         resume_line(kernel, file, offset);

@@ -83,6 +83,7 @@ fn a_wrapper_that_fails_for_a_defect_is_blamed_whatever_it_does_meanwhile() {
         ("BUGGY 2> log; s=$?; sleep 12; exit $s", Defect),
         ("BUGGY; s=$?; rm a; rm b; exit $s", Defect),
         ("BUGGY 2> /dev/null || { sleep 5; rm -f pid; exit 1; }", Defect),
+        ("BUGGY 2> /dev/null || { sleep 5; rm pid; exit 1; }", Defect),
         ("BUGGY 2> log & sleep 3; rm pid; wait $!", Defect),
         ("(BUGGY 2> log; s=$?; rm pid; exit $s); s=$?; sleep 2; exit $s", Defect),
         ("set -e; trap 'sleep 2' EXIT; BUGGY 2> log", Defect),
@@ -142,7 +143,8 @@ fn a_wrapper_that_heeds_no_status_or_several_is_undecided() {
         ("BUGGY 2> log; sleep 5; exit 3", Undecided),
         ("BUGGY 2> log; s=$?; RAISES || exit; exit $s", Undecided),
         ("BUGGY 2> log || MISSING || exit", Undecided),
-        ("BUGGY 2> /dev/null || { sleep 5; rm pid; exit 1; }", Undecided),
+        ("PROBE || { MISSING || exit; REFUSED || exit; }", Undecided),
+        ("if PROBE; then REFUSED; else MISSING; fi", Undecided),
     ]);
     let script = "python3 -Sc 'assert False'; exit 3";
     assert_eq!(verdict("sh /scenario/app.py", script, "may_crash: [python3]"), Passed);
@@ -164,8 +166,8 @@ fn a_wrapper_is_blamed_only_if_it_would_have_got_past_where_it_failed() {
         ("set -e; BUGGY; sleep 99", Defect),
         ("set -e; trap 'rm pid || true' EXIT; BUGGY; sleep 1", Defect),
         ("set -e; BUGGY; exec REFUSED", Defect),
-        ("set -e; BUGGY; REFUSED; true", Undecided),
-        ("set -e; trap 'rm pid || true' EXIT; BUGGY; REFUSED", Undecided),
+        ("set -e; BUGGY; REFUSED; true", Defect),
+        ("set -e; trap 'rm pid || true' EXIT; BUGGY; REFUSED", Defect),
         ("PROBE && MISSING; exit 3", Undecided),
         ("s=0; for i in 1 2; do IS_UP || s=1; touch up; done; MISSING; exit $s", Defect),
     ]);

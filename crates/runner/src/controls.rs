@@ -5,6 +5,7 @@
 //! are deterministic, so we can see what either would have done otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
@@ -13,7 +14,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, HostSummary, Manifest};
 
-use crate::cause::{Cause, Causes, Way};
+use crate::cause::{Cause, Causes, Failed, Way};
 use crate::{Error, Result};
 
 /// No more than this many wrappers of a run get a control.
@@ -180,28 +181,56 @@ impl<'a> Wrappers<'a> {
         Ok((self.simulate)(&table)?.hosts[host.index()].clone())
     }
 
-    /// Whether the wrapper is known not to fail if that descendant, and nothing else, succeeds.
+    /// Whether the wrapper is known to fail for that descendant, and for nothing else that has failed.
     pub fn heeds(&mut self, host: HostId, wrapper: Wrapper<'_>) -> Result<bool> {
         if self.controls == MAX_WRAPPERS {
             return Ok(false);
         }
         self.controls += 1;
-        let Wrapper { id, cause, place, .. } = wrapper;
-        let defect = &cause.failed[place];
+        let Wrapper { cause, place, .. } = wrapper;
+        let (defect, later) = (&*cause.failed[place], &cause.failed[place + 1..]);
+        // One that has become another program has got past where it failed.
+        let fails = |control: &Cause| {
+            control.program == cause.program
+                && (matches!(control.status, Status::Exited(1..)) || control.status == cause.status)
+        };
+        let mut control = self.force(host, wrapper, &[defect])?;
+        // A command that fails only in the control can't have been the reason.
+        let after =
+            control.iter().filter(|it| fails(it)).flat_map(|it| it.failed.iter().skip(place));
+        let mut others = after.filter(|it| !defect.ancestors.contains(&it.id)).cloned();
+        if let Some(new) = others.find(|new| later.iter().all(|it| it.way != new.way)) {
+            control = self.force(host, wrapper, &[defect, &new])?;
+        }
+        let Some(control) = control.filter(|it| !fails(it)) else { return Ok(false) };
+        // A later failure that is gone as well, if only by a shift in time, may have been the reason.
+        let recurs = |way: &Way| control.failed.iter().skip(place).any(|it| it.way == *way);
+        let gone = later.iter().filter(|it| !defect.ancestors.contains(&it.id) && !recurs(&it.way));
+        Ok(match Vec::from_iter(gone)[..] {
+            [] => true,
+            [other] => self.force(host, wrapper, &[other])?.is_some_and(|control| {
+                let others = cause.failed.iter().filter(|it| !Rc::ptr_eq(it, other));
+                fails(&control)
+                    && others.map(|it| &it.way).eq(control.failed.iter().map(|it| &it.way))
+            }),
+            _ => false,
+        })
+    }
+
+    /// How the wrapper ends if these descendants succeed.
+    fn force(
+        &mut self,
+        host: HostId,
+        wrapper: Wrapper<'_>,
+        forced: &[&Failed],
+    ) -> Result<Option<Cause>> {
         let control = (self.simulate)(&self.world.with_plans(|other, plan| {
-            plan.forced_success = (other == host).then_some((defect.id, defect.at));
+            if other == host {
+                plan.forced_successes = forced.iter().map(|it| (it.id, it.at)).collect();
+            }
         }))?;
         let streams = control.streams()?;
         let records = streams.records(host, self.world.name(host));
-        let Some(control) = Causes::follow(records, &self.world.plan(host), id, defect.at)? else {
-            return Ok(false);
-        };
-        // One that has become another program has got past where it failed.
-        let fails = control.program == cause.program
-            && (matches!(control.status, Status::Exited(1..)) || control.status == cause.status);
-        // A later failure that is gone as well, if only by a shift in time, may have been the reason.
-        let mut later = cause.failed[place + 1..].iter();
-        let recurs = |way: &Way| control.failed.iter().skip(place).any(|it| it.way == *way);
-        Ok(!fails && later.all(|it| defect.ancestors.contains(&it.id) || recurs(&it.way)))
+        Causes::follow(records, &self.world.plan(host), wrapper.id, forced[0].at)
     }
 }

@@ -72,8 +72,8 @@ pub struct HostPlan {
     pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
-    /// Only in a control: a process, with the time of its exit, whose status is changed to 0.
-    pub forced_success: Option<(u32, Instant)>,
+    /// Only in a control: processes, with the times of their exits, whose status is changed to 0.
+    pub forced_successes: Vec<(u32, Instant)>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
 }

@@ -233,6 +233,7 @@ fn an_old_line_is_followed_wherever_it_is_kept() {
         ("mkdir old; touch old/$(rev log)".into(), "ls old | rev".into()),
         (python(&format!("os.utime(\"kept\", ({number},) * 2)")), from_status("mtime")),
         (python(&format!("os.truncate(\"kept\", {number})")), from_status("size")),
+        ("gzip > kept".into(), "python3 -c 'import pty; pty.spawn([\"zcat\", \"kept\"])'".into()),
         ("printenv L; gzip > kept".into(), "L=$(zcat < kept) printenv L".into()),
         (
             python("os.setxattr(\".\", \"user.a\", os.read(0, 3))"),

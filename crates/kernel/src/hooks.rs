@@ -31,6 +31,9 @@ pub trait Hooks {
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
     /// The same for what it takes out.
     fn on_pipe_read(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
+    /// A terminal too may carry an old line of readiness.
+    fn on_terminal_write(&mut self);
+    fn on_terminal_read(&mut self);
     /// The line that `process` has begun in a log gets no newline.
     fn on_abandoned_line(&mut self, process: Pid);
     /// The caller has completed a `line` of a log whose first `cut_bytes` had been abandoned. The rest

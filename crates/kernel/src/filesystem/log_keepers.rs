@@ -16,7 +16,7 @@ const MAX_WORDS: usize = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Keeper {
-    /// Whatever is behind any socket, message queue or segment of shared memory. It sorts first.
+    /// Whatever is behind any socket, terminal, message queue or segment of shared memory. It sorts first.
     Peers,
     Process(Pid),
     Place(Place),

@@ -6,6 +6,7 @@ use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
 use tidelock_protocol::world::lifecycle::{LineWatch, Port};
 
+use crate::filesystem::log_keepers::{self, Keeper};
 use crate::filesystem::{logs, sources};
 use crate::prelude::*;
 use crate::syscall::io_uring;
@@ -47,6 +48,14 @@ impl Hooks for Kernel {
 
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {
         logs::on_pipe_write(self, pipe, offset, bytes);
+    }
+
+    fn on_terminal_write(&mut self) {
+        log_keepers::on_write(self, Keeper::Peers);
+    }
+
+    fn on_terminal_read(&mut self) {
+        log_keepers::on_receive(self);
     }
 
     fn on_pipe_read(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {

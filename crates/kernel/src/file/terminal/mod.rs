@@ -161,6 +161,7 @@ impl Terminal {
         has_room: fn(&LineDiscipline) -> bool,
         take: fn(&Self, u8) -> Option<Signal>,
     ) -> SyscallResult {
+        kernel.on_terminal_write();
         while transfer.buffer.remaining() > 0 {
             if !has_room(&self.discipline.borrow()) {
                 return transfer.wait_for_room(kernel, channel);
@@ -185,6 +186,7 @@ impl Object for Master {
     }
 
     fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
+        kernel.on_terminal_read();
         let (terminal, readiness) = (&self.0, self.0.master_readiness());
         if transfer.buffer.remaining() == 0 {
             return Ok(0);
@@ -254,6 +256,7 @@ impl Object for Slave {
     }
 
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
+        kernel.on_terminal_read();
         self.0.read_input(kernel, file, transfer)
     }
 

@@ -10,4 +10,4 @@ Whenever the linker maps a library, its mapping of the cache is exchanged for on
 **Test.** `a_library_that_is_opened_by_its_name_knows_its_place_and_so_do_its_needs` in `libraries.rs`.
 
 **Cost.** Caches are padded to 64 KiB, so the digests of dynamic programs change. A constructor's own `dlopen` within `dlopen` comes with no
-open of the cache, so its name is still learnt too late; docs/limits.md says what follows.
+open of the cache, so its name is still learnt too late; [the linker is then told the path](nested-dlopen-wrong-path.md).

@@ -9,5 +9,5 @@
 
 **Test.** The guest `memory_stores.c`.
 
-**Cost.** The file is read when it is first mapped writable and at those calls, and a write to it reads its pages twice. A sync of over 1 MiB
-of data moves the times without looking. The time is that of the look, which is never too early.
+**Cost.** The file is read when it is first mapped writable and at those calls, and a write to it reads its pages twice.
+The time is that of the look, which is never too early, but [can be late](store-dated-late.md).

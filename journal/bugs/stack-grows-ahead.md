@@ -6,7 +6,7 @@ that was not a buffer stopped the run with `StackNotGrown`. A stack didn't grow 
 **Cause.** A handler can't change the list of mappings while it reads memory, so stacks were grown ahead. The main stack is mapped whole.
 
 **Fix.** The room below each stack is lent to `UserMemory` for an attempt, and for a signal's frame. An access that fails there maps the pages and is made again, and the
-list catches up afterwards (`memory/growth.rs`). So a stack grows to the very page, for any pointer, and the named stop is gone. A lowered limit unmaps the blank pages beyond it.
+list catches up afterwards (`memory/growth.rs`). So a stack grows to the very page, for any pointer, and the named stop is gone. [Later](stack-mapped-whole.md) the main stack came to grow in this way from its start.
 
 **Test.** The guest `memory_growing_stack`, and `a_stack_grows_to_any_pointer_of_a_call`, which replaces the check for the stop.
 

@@ -59,6 +59,7 @@ static void limits(void) {
     limit_stack(8 << 20), handle(SIGUSR1, ignore, 0);
     IN_CHILD(limit_stack(1 << 20), top[-(1 << 19)] = 1, TRY(uname((void *)top - (4 << 20))), top[-(4 << 20)] = 1);
     IN_CHILD(top[-(4 << 20)] = 7, limit_stack(1 << 20), SHOW(top[-(4 << 20)]), top[-(5 << 20)] = 1);
+    IN_CHILD(top[-(4 << 20)] = 0, limit_stack(1 << 20), SHOW(top[-(4 << 20)]), top[-(5 << 20)] = 1);
     IN_CHILD(limit_stack(1 << 18), limit_stack(8 << 20), SHOW(descend(200)));
     IN_CHILD(if (fork() == 0) prlimit(getppid(), RLIMIT_STACK, &(struct rlimit){1 << 20, 1 << 20}, 0), _exit(0); wait(0), top[-(4 << 20)] = 1);
 }

@@ -43,6 +43,12 @@ int main(void) {
     MUST(close(fd));
     SHOW(status("file").st_mtime);
 
+    // A sync moves the time only after a store, however much the file holds.
+    fd = MUST(open("file", O_RDWR | O_TRUNC)), MUST(ftruncate(fd, 4 * MIB));
+    map = memset((char *)MUST(mmap(0, 4 * MIB, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0)), 1, 4 * MIB);
+    MUST(msync(map, 4 * MIB, MS_SYNC)), has_moved();
+    MUST(msync(map, 4 * MIB, MS_SYNC)), SHOW(has_moved());
+
     int refused = 0;
     for (int round = 0; round < 33000; round++)
         refused += mmap(0, 1L << 47, PROT_NONE, MAP_SHARED | MAP_ANONYMOUS, -1, 0) == MAP_FAILED;

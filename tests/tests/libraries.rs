@@ -155,12 +155,30 @@ fn a_search_within_a_search_finds_the_same_code_or_stops_by_name() {
         printf("%d", *(int *)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"));
     }"#;
     assert_eq!(printed_alike(&bench, program, "", "NAME=libopened.so.2"), "1");
-    for name in ["libouter.so.1", "libz.so.1"] {
+    // The path of this one is longer than any that the linker tries.
+    shell(&bench, "mkdir -p local/glibc-hwcaps/x86-64-v2").expect(0);
+    add_library(&bench, "glibc-hwcaps/x86-64-v2/libfar.so", "int far;", "");
+    for name in ["libfar.so", "libz.so.1"] {
         let arguments = format!("NAME={name} /scenario/program");
         bench.write("scenario.yaml", tidelock_tests::alone("/usr/bin/env", &arguments));
         let ended = with_libraries(&bench, "rm -rf run; $0 run scenario.yaml --out run");
         ended.expect(3).says(name);
     }
+}
+
+#[test]
+fn a_library_that_is_found_by_a_search_within_a_search_knows_its_place() {
+    let bench = machine("");
+    let source = r#"#include <dlfcn.h>
+        void *found;
+        __attribute__((constructor)) void start() { found = dlopen("libouter.so.1", RTLD_NOW); }"#;
+    add_library(&bench, "libnesting.so", source, "-fPIC");
+    let program = r#"int main() {
+        int (*outer)(void) = dlsym(*(void **)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"), "outer");
+        Dl_info place;
+        dladdr(outer, &place), printf("%d %s", outer(), place.dli_fname);
+    }"#;
+    assert_eq!(printed_alike(&bench, program, "", ""), "11 /usr/local/lib/libouter.so.1");
 }
 
 #[test]

@@ -69,6 +69,15 @@ fn what_is_written_through_a_vast_and_empty_mapping_is_found() {
 }
 
 #[test]
+fn a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name() {
+    let bench = Bench::with_program("untouched_loan");
+    let run = |name| bench.run(&tidelock_tests::alone("./untouched_loan", name), name, "");
+    run("filled").expect(0);
+    run("zeros").expect(3).says("LentPageChanged");
+    run("program").expect(3).says("LentPageChanged");
+}
+
+#[test]
 fn no_call_reaches_the_shim() {
     let (bench, ended) = greedy("shim");
     ended.expect(0);

@@ -16,11 +16,14 @@ pub struct LentPage {
     /// What they are while they have no place in the memory file.
     pub copy: RefCell<Vec<u8>>,
     place: Cell<Option<(&'static dyn Platform, u64)>>,
+    /// The lender may never have stored into the page, and then its first store goes to another.
+    pub may_be_untouched: Cell<bool>,
 }
 
 impl LentPage {
     pub fn new(bytes: &[u8]) -> Rc<Self> {
-        Rc::new(Self { copy: RefCell::new(bytes.to_vec()), place: Cell::new(None) })
+        let (place, may_be_untouched) = Default::default();
+        Rc::new(Self { copy: RefCell::new(bytes.to_vec()), place, may_be_untouched })
     }
 
     /// From now on they are those at `offset` in the memory file.

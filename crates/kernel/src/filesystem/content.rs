@@ -44,9 +44,6 @@ pub struct Regular<'a> {
 
 const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
-/// A sync reads no larger file to see whether it has been stored into, and takes it that it has.
-const MAX_BYTES_READ_BY_SYNC: u64 = 1 << 20;
-
 /// How long `F_SEAL_WRITE` waits for lent pages to come back, and how often it looks.
 const SEAL_PATIENCE: Span = Span::from_millis(150);
 const SEAL_RETRY: Span = Span::from_millis(10);
@@ -124,16 +121,6 @@ impl Dentry {
     pub fn notice_stores(&self, kernel: &mut Kernel) {
         if self.with_pages(Stored::find_stores) == Some(true) {
             self.touch(kernel);
-        }
-    }
-
-    /// The same before a sync, which a database makes too often to have all its pages read.
-    pub(super) fn notice_stores_cheaply(&self, kernel: &mut Kernel) {
-        let is_large =
-            |it: &mut Stored| it.may_have_stores() && it.used_bytes > MAX_BYTES_READ_BY_SYNC;
-        match self.with_pages(is_large) {
-            Some(true) => self.touch(kernel),
-            _ => self.notice_stores(kernel),
         }
     }
 

@@ -10,7 +10,8 @@
 //!
 //! One name can't be known in time: that which a constructor passes to `dlopen` while its own library
 //! is being loaded by `dlopen`. The linker then searches its default directories, and is handed the
-//! library there. If that might load other code than Linux would, the run stops.
+//! library there. The path in its buffer is replaced with the true one, which it keeps for `$ORIGIN` and
+//! `dladdr`. If that doesn't fit, or two files could be meant, the run stops.
 //!
 //! Any other reader, such as `ldconfig -p`, sees the real file. So does the linker, once a guest has
 //! replaced it.
@@ -59,13 +60,18 @@ pub fn substitute(kernel: &mut Kernel, path: &[u8], flags: u32) -> Option<Dentry
     }
     let name = in_default_directory(path)?;
     // The linker keeps the cache mapped while it searches for a name, but not for a whole path.
-    let (cache, library) = (mapped_cache(kernel)?, find(kernel, name)?);
+    let (cache, (place, library)) = (mapped_cache(kernel)?, find(kernel, name)?);
     // Another process may have asked for the name since this one got its cache.
     if contents(kernel, &cache).split(|&byte| byte == 0).any(|text| text == name) {
         return None;
     }
     let exists = Walk::find(kernel, Fd::WORKING_DIRECTORY, path, 0).ok();
-    if exists.is_some_and(|it| !it.is_same_file(&library)) || kernel.refers_to_origin(&library) {
+    // The second argument of `openat`.
+    let buffer = kernel.context().registers.rsi;
+    if exists.is_some_and(|it| !it.is_same_file(&library))
+        || place.len() > path.len()
+        || kernel.user.write_bytes(buffer, &[&place[..], b"\0"].concat()).is_err()
+    {
         let name = name.escape_ascii();
         let detail = format!("a constructor loads {name} within `dlopen`: name it in `LD_PRELOAD`");
         kernel.stop("NestedLibrarySearch", &detail);
@@ -160,8 +166,8 @@ fn need(kernel: &mut Kernel, name: Vec<u8>) {
     }
 }
 
-/// The library of this name, if the real cache finds it outside the default directories.
-fn find(kernel: &mut Kernel, name: &[u8]) -> Option<Dentry> {
+/// The library of this name and its path, if the real cache finds it outside the default directories.
+fn find(kernel: &mut Kernel, name: &[u8]) -> Option<(Vec<u8>, Dentry)> {
     if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') {
         return None;
     }
@@ -170,5 +176,6 @@ fn find(kernel: &mut Kernel, name: &[u8]) -> Option<Dentry> {
     let Answer::Symlink { target } = place else { return None };
     let path = read_input(kernel.platform, target);
     kernel.filesystem.scratch_targets.insert(path.clone());
-    Walk::find(kernel, Fd::WORKING_DIRECTORY, &path, 0).ok().filter(|it| it.regular().is_some())
+    let library = Walk::find(kernel, Fd::WORKING_DIRECTORY, &path, 0).ok()?;
+    library.regular().is_some().then_some((path, library))
 }

@@ -42,8 +42,6 @@ pub trait Mappings {
     fn mapped_files(&mut self, protection: Protection) -> impl Iterator<Item = &Dentry>;
     /// The libraries that are loaded with an ELF file, and nothing for a damaged one.
     fn needed_libraries(&mut self, file: &Dentry) -> Vec<Vec<u8>>;
-    /// Whether an ELF file names anything by `$ORIGIN`.
-    fn refers_to_origin(&mut self, file: &Dentry) -> bool;
     /// Strings among which are the name that the calling linker looks for, and those that it preloads.
     fn possible_library_names(&mut self) -> Vec<Vec<u8>>;
     /// The caller's mappings of `old` show `new` from now on. Returns the offset at which they end.

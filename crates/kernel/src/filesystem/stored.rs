@@ -124,10 +124,6 @@ impl Stored {
         }
     }
 
-    pub fn may_have_stores(&self) -> bool {
-        self.expected_digest.is_some()
-    }
-
     /// Whether anything has it mapped.
     pub fn is_mapped(&self) -> bool {
         Rc::strong_count(&self.extent) > 1

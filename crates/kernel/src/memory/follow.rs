@@ -73,14 +73,6 @@ impl Mappings for Kernel {
         super::dynamic::needed_libraries(self.platform, file)
     }
 
-    fn refers_to_origin(&mut self, file: &Dentry) -> bool {
-        let names = super::dynamic::dynamic_names(self.platform, file);
-        names
-            .split(|&byte| byte == b'$')
-            .skip(1)
-            .any(|rest| rest.starts_with(b"ORIGIN") || rest.starts_with(b"{ORIGIN}"))
-    }
-
     fn possible_library_names(&mut self) -> Vec<Vec<u8>> {
         super::dynamic::possible_names(self)
     }

@@ -3,9 +3,14 @@
 //! A private page can be read only in its own real process. So its copy is renewed whenever a thread there
 //! enters the kernel, and whenever a call there may have stored. Its loan ends when it is unmapped or
 //! discarded, and at a `fork`, after which a store goes to a new page.
+//!
+//! So does the first store into a page that has never had one. Such a page can't be told from one that was
+//! filled with the bytes that it had anyway, so a change of either stops the run.
 
-use super::AddressSpace;
+use tidelock_protocol::layout::PAGE_BYTES;
+
 use super::mapping::VmFlags;
+use super::{AddressSpace, page_down};
 use crate::filesystem::Dentry;
 use crate::lent_page::LentPage;
 use crate::prelude::*;
@@ -23,8 +28,20 @@ pub fn lend(kernel: &mut Kernel, address: u64, page: &Rc<LentPage>) {
 }
 
 fn lend_own(kernel: &mut Kernel, address: u64, page: &Rc<LentPage>) {
+    page.may_be_untouched.set(is_as_mapped(kernel, page_down(address)));
     kernel.spaces.memory_here().loans.add(address, page);
     kernel.user.note_loan();
+}
+
+/// Whether the private page at `address` holds what it would with no store: zeros, or its file's bytes.
+fn is_as_mapped(kernel: &mut Kernel, address: u64) -> bool {
+    let [mut now, mut at_first] = [[0; PAGE_BYTES as usize]; 2];
+    if let Some((_, mapping)) = kernel.spaces.memory_here().at(address)
+        && let Some(file) = mapping.dentry()
+    {
+        let _stays_zeros = file.read_at(kernel.platform, mapping.offset_at(address), &mut at_first);
+    }
+    kernel.platform.read(address, &mut now).is_ok() && now == at_first
 }
 
 /// A page that the child doesn't get is not copied at the parent's next store.
@@ -37,8 +54,17 @@ pub(super) fn end_loans_of_inherited(space: &mut AddressSpace) {
 
 #[cold]
 pub fn renew_loans(kernel: &mut Kernel) {
+    let mut is_in_doubt = false;
     kernel.spaces.memory_here().loans.retain(|address, page| {
-        let _stays_while_inaccessible = kernel.platform.read(address, &mut page.copy.borrow_mut());
+        let copy = &mut page.copy.borrow_mut();
+        let before = page.may_be_untouched.get().then(|| copy.clone());
+        let _stays_while_inaccessible = kernel.platform.read(address, copy);
+        is_in_doubt |= before.is_some_and(|before| before != **copy);
         true
     });
+    if is_in_doubt {
+        let detail =
+            "a page that `vmsplice` has lent is changed, and may have been untouched until then";
+        kernel.stop("LentPageChanged", detail);
+    }
 }

@@ -16,8 +16,6 @@ use super::{code, page_down, page_up, vdso};
 use crate::platform::{Platform, Protection, Registers};
 use crate::prelude::*;
 
-/// The stack is mapped whole, since untouched pages are free, but no more of it than this.
-const USUAL_STACK_BYTES: u64 = 8 << 20;
 /// Other mappings start at least this far down, so that the limit on the stack can be raised.
 const STACK_ROOM_BYTES: core::ops::RangeInclusive<u64> = 128 << 20..=2 << 30;
 /// Interrupts enabled, and the bit that is always set.
@@ -65,13 +63,11 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     };
     let addresses = Addresses { bias, linker_bias, vdso: map_vdso(kernel), stack_top };
     let contents = stack::build(kernel, &program, &addresses);
-    let stack_bytes =
-        stack_limit.min(USUAL_STACK_BYTES).max(page_up(contents.len() as u64) + MIN_STACK_BYTES);
+    let stack_bytes = page_up(contents.len() as u64) + MIN_STACK_BYTES;
     let mut protection = Protection::READ | Protection::WRITE;
     protection.set(Protection::EXECUTE, main.executable_stack);
     let stack =
         Mapping::zeros(protection, VmFlags::MAIN_STACK | VmFlags::GROWS_DOWN | VmFlags::SPARSE);
-    kernel.user.note_stack(stack_limit > stack_bytes);
     install(kernel, stack_top - stack_bytes..stack_top, stack);
     let rsp = stack_top - contents.len() as u64;
     kernel.platform.write(rsp, &contents).expect("the stack was just mapped");

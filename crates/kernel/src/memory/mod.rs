@@ -28,7 +28,6 @@ mod watch;
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
-pub use growth::obey_stack_limit;
 pub use lending::{lend, renew_loans};
 pub use listing::{Module, module_at};
 pub use load::load;

@@ -28,6 +28,8 @@ pub struct AddressSpace {
     gaps: RangeSet<u64>,
     /// The mappings that grow down.
     stacks: RangeSet<u64>,
+    /// The room below each of them under these limits, until any mapping changes.
+    pub(super) stack_rooms: Option<(super::growth::Limits, Vec<crate::user::StackRoom>)>,
     mapped_bytes: u64,
     committed_bytes: u64,
     /// The most that those two have been.
@@ -71,6 +73,7 @@ impl Default for AddressSpace {
             mappings: RangeMap::new(),
             gaps: GUEST_RANGES.into_iter().collect(),
             stacks: RangeSet::new(),
+            stack_rooms: None,
             mapped_bytes: 0,
             committed_bytes: 0,
             peak_mapped_bytes: 0,
@@ -244,6 +247,7 @@ impl AddressSpace {
     fn discount(&mut self, pages: Range<u64>) {
         let (mapped, committed) = self.usage(pages.clone());
         self.stacks.remove(pages);
+        self.stack_rooms = None;
         self.mapped_bytes -= mapped;
         self.committed_bytes -= committed;
     }

@@ -69,7 +69,6 @@ fn mmap(
     let file = if flags & MAP_ANONYMOUS == 0 { Some(kernel.usable_file(fd)?) } else { None };
     let (bytes, protection) = (page_up(length as u64), Protection::from_bits_truncate(protection));
     let vm_flags = traits_of(flags, bytes, file.is_some())?;
-    kernel.user.note_stack(flags & MAP_GROWSDOWN != 0);
     let placement = match flags {
         _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Exactly(address),
         _ if flags & MAP_FIXED != 0 => Placement::Over(address),

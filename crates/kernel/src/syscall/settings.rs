@@ -1,8 +1,6 @@
 //! A thread's and a process's settings: `prctl`, segment bases, personality and limits.
 
-use linux_raw_sys::general::{
-    CAP_LAST_CAP, CAP_SETPCAP, CAP_SYS_RESOURCE, RLIMIT_NOFILE, RLIMIT_STACK,
-};
+use linux_raw_sys::general::{CAP_LAST_CAP, CAP_SETPCAP, CAP_SYS_RESOURCE, RLIMIT_NOFILE};
 use linux_raw_sys::prctl as option;
 use tidelock_protocol::layout::USER_END;
 use tidelock_protocol::xsave;
@@ -261,9 +259,6 @@ fn prlimit64(
             kernel.credentials().require(CAP_SYS_RESOURCE)?;
         }
         kernel.process_of(pid).limits.set(resource, new);
-        if resource == RLIMIT_STACK && new.current != before.current {
-            crate::memory::obey_stack_limit(kernel, pid);
-        }
         timer::watch_cpu_time(kernel, pid);
     }
     kernel.user.write_optional(old, &before)?;

@@ -99,8 +99,6 @@ pub struct UserMemory {
     staged: Vec<u8>,
     /// Set during an attempt, if a sync has failed on the host.
     admitter: Option<StoreAdmitter>,
-    /// Whether any process has had a stack that was not mapped whole.
-    has_growing_stack: bool,
     /// Whether any process has lent its memory to a pipe.
     has_lent: bool,
 }
@@ -138,7 +136,6 @@ impl UserMemory {
             stack_rooms: RefCell::default(),
             staged: Vec::new(),
             admitter: None,
-            has_growing_stack: false,
             has_lent: false,
         }
     }
@@ -240,15 +237,6 @@ impl UserMemory {
     }
 
     #[inline]
-    pub fn has_growing_stack(&self) -> bool {
-        self.has_growing_stack
-    }
-
-    pub fn note_stack(&mut self, may_grow: bool) {
-        self.has_growing_stack |= may_grow;
-    }
-
-    #[inline]
     pub fn has_lent(&self) -> bool {
         self.has_lent
     }
@@ -279,12 +267,12 @@ impl UserMemory {
         self.stack_rooms.borrow_mut().iter_mut().for_each(|it| it.cover(self.platform, address));
     }
 
-    pub fn lend_stack_rooms(&mut self, rooms: impl Iterator<Item = StackRoom>) {
-        self.stack_rooms.get_mut().extend(rooms);
+    pub fn lend_stack_rooms(&mut self, rooms: &[StackRoom]) {
+        self.stack_rooms.get_mut().extend_from_slice(rooms);
     }
 
-    pub fn recall_stack_rooms(&mut self) -> Vec<StackRoom> {
-        self.stack_rooms.take()
+    pub fn recall_stack_rooms(&mut self) -> impl ExactSizeIterator<Item = StackRoom> {
+        self.stack_rooms.get_mut().drain(..)
     }
 
     /// Reads without hashing, for a structure with padding or with fields that the call ignores.

@@ -5,6 +5,7 @@ use core::ops::Range;
 use crate::page::page_down;
 use crate::platform::{Backing, Platform, Protection};
 
+#[derive(Clone)]
 pub struct StackRoom {
     pages: Range<u64>,
     /// Where the stack really starts by now.

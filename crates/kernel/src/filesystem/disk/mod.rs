@@ -230,7 +230,7 @@ pub fn sync(
     bytes: Range<u64>,
     integrity: Integrity,
 ) -> Result<(), Errno> {
-    dentry.notice_stores_cheaply(kernel);
+    dentry.notice_stores(kernel);
     faults::before_sync(kernel, dentry, bytes.clone())?;
     write_and_commit(kernel, &dentry.inode(), bytes, Some(integrity))
 }

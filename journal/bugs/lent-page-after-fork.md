@@ -1,0 +1,11 @@
+# Open: the reader of a pipe sees the first store after a `fork` into a lent page
+
+**How it shows.** A process gives `vmsplice` a page that it hasn't written since a `fork`, and then stores into it. On Linux the store goes to a copy, so the reader gets the old bytes. Here it gets the new
+([script](../../tests/known_bugs/linux/lent-page-after-fork/run.sh)). Only a program that changes a buffer while it is lent can tell.
+
+**Cause.** The real kernel copies such pages, unseen. So we don't know whether a page has been written since the `fork`, and its bytes don't say: a store may have left them as they were.
+
+**Tried.** We built a stop by name for a change of any lent page that was mapped at the last `fork`, as [for pages of zeros](lent-page-untouched.md). It stopped the script, but also the guest `file_splice`, which fills its buffer
+before it lends it and gets Linux's answers now. That is the usual case, and the one in which a test should show the program's bug.
+
+**Not built.** To protect all private memory at each `fork` needs a real mapping for each run of written pages, which [failed for files](store-dated-late.md). Whether the real page is shared depends on the machine's swapping and merging of pages.

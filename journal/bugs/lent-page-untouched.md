@@ -1,0 +1,12 @@
+# The reader of a pipe saw a store into a page that was untouched when `vmsplice` lent it
+
+**How it showed.** On Linux the pipe holds the page of zeros, or the file's page, and the first store goes to a new one. Here the reader got the stored byte.
+
+**Cause.** Every private page was taken for the lender's own.
+
+**Fix.** A page that holds anything but zeros, or its file's bytes, has had a store. Of any other that isn't known, so if it changes while it is lent the run stops with `LentPageChanged`.
+[A page that is shared with a `fork`](lent-page-after-fork.md) is still open.
+
+**Test.** `a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name` in `memory.rs`.
+
+**Cost.** The run stops too if the page had been filled with zeros. Each private page is read once more when it is lent.

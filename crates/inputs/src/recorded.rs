@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -106,19 +105,12 @@ impl ContentFolder {
 
     /// Nothing is synced: this is a cache, and whoever reads a file checks it.
     pub fn insert_from(&self, hash: Hash, bytes: &mut dyn Read) -> Result<()> {
-        let path = self.path(hash);
-        let mut write = || {
-            let directory = self.make()?;
-            let opened =
-                PathBuf::from(format!("/proc/self/fd/{}", directory.as_file().as_raw_fd()));
-            let file = tempfile::NamedTempFile::new_in(&opened)?;
-            let mut writer = BufWriter::with_capacity(1 << 20, Sparse::new(file.as_file()));
-            io::copy(bytes, &mut writer).and_then(|_| writer.flush())?;
-            drop(writer);
-            file.persist(opened.join(hash.to_string()))?;
-            Ok(())
+        let write = |file: &File| {
+            let mut writer = BufWriter::with_capacity(1 << 20, Sparse::new(file));
+            io::copy(bytes, &mut writer).and_then(|_| writer.flush())
         };
-        write().map_err(Error::writing(&path))
+        let written = self.make().and_then(|directory| directory.replace(&hash.to_string(), write));
+        written.map_err(Error::writing(&self.path(hash)))
     }
 
     fn open(&self, hash: Hash) -> io::Result<File> {

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::guard;
 use crate::linux::{self, attempt, real};
-use crate::process::{host, space, this};
+use crate::process::{host, space};
 use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to

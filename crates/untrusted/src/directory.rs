@@ -2,12 +2,15 @@
 //! link leads anywhere, even one that is planted while we work.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, mkdirat, openat, statat, unlinkat};
+use rustix::fs::{
+    AtFlags, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat,
+};
 use rustix::io::Errno;
 
 use crate::invalid;
@@ -72,6 +75,20 @@ impl Directory {
     pub fn create_new(&self, path: &str) -> io::Result<File> {
         let (parent, name) = self.split(path)?;
         parent.open_entry(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
+    }
+
+    /// Has `write` fill a private file, which then takes the place of whatever is called `name`.
+    pub fn replace(
+        &self,
+        name: &str,
+        write: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (name, draft) =
+            (checked(name)?, format!(".tmp{:016x}", RandomState::new().hash_one(name)));
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let file = openat(self, &draft, flags, Mode::RUSR | Mode::WUSR)?.into();
+        let written = write(&file).and_then(|()| Ok(renameat(self, &draft, self, name)?));
+        written.inspect_err(|_| drop(self.remove_file(&draft)))
     }
 
     pub fn remove_file(&self, path: &str) -> io::Result<()> {

@@ -256,3 +256,35 @@ fn a_program_that_single_steps_itself_is_stopped_by_name() {
     let ended = Bench::with_program("revealer").run(&alone("./revealer", "trap-flag"), "run", "");
     ended.expect(3).says("single_step");
 }
+
+fn signals_of_oddities(bench: &Bench, way: &str) -> String {
+    bench.run(&alone("./oddity", way), way, "").expect(0);
+    bench.tidelock(&format!("replay {way} --disturb")).expect(0);
+    bench.output(way, "host", "stdout")
+}
+
+/// The watchdog takes a thread out of the cache at any moment. Most of these cases differed only on AMD's processors.
+#[test]
+fn code_from_a_file_does_the_same_when_generated_code_calls_it() {
+    let bench = Bench::with_program("oddity");
+    assert_eq!(signals_of_oddities(&bench, "generated"), signals_of_oddities(&bench, "direct"));
+}
+
+/// AMD's processors take it for a call to their hypervisor.
+#[test]
+fn the_watchdog_runs_no_instruction_that_its_translation_refuses() {
+    assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "vmgexit"), "4 ".repeat(200));
+}
+
+#[test]
+fn the_watchdog_follows_no_far_branch() {
+    let bench = Bench::with_program("oddity");
+    for run in 0..12 {
+        bench.run(&alone("./oddity", "far"), &run.to_string(), "--disturb").says("ia32");
+    }
+}
+
+#[test]
+fn xgetbv_with_a_prefix_is_invalid() {
+    assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "xgetbv"), "4 4 4 4 4 ");
+}

@@ -20,6 +20,8 @@ pub struct CodePage {
     /// Whether its bytes can change with no write to its own addresses: through a second mapping,
     /// by another process, or by a write to its file.
     pub is_aliased: bool,
+    /// Whether it also runs outside the code cache, at moments that real time decides.
+    pub runs_natively: bool,
 }
 
 /// The memory that an instruction loads, changes and stores with no lock.

@@ -128,6 +128,9 @@ fn can_step(rip: u64) -> bool {
         && match opcode_at(rip) {
             // A move to a segment register, `pushf`, `popf`, the interrupts and `iret`.
             [None | Some(0x8e | 0x9c | 0x9d | 0xcc | 0xcd | 0xcf | 0xf1), _] => false,
+            // A far return, call or jump.
+            [Some(0xca | 0xcb), _] => false,
+            [Some(0xff), Some(modrm)] if matches!(modrm >> 3 & 7, 3 | 5) => false,
             // `syscall` and `sysenter`.
             [Some(0x0f), Some(0x05 | 0x34)] => false,
             // `pop fs`, `pop gs`, `lss`, `lfs` and `lgs`.

@@ -114,6 +114,17 @@ pub fn is_backward(branch: &Instruction) -> bool {
     branch.near_branch_target() <= branch.ip()
 }
 
+/// Whether it is a near branch or a `syscall` that all processors take alike. AMD's heed a prefix that cuts
+/// a branch to 16 bits. `bytes` begin with the instruction.
+pub fn is_ordinary_branch(instruction: &Instruction, bytes: &[u8]) -> bool {
+    use Mnemonic::*;
+    let is_branch = instruction.flow_control() == FlowControl::ConditionalBranch
+        || matches!(instruction.mnemonic(), Jmp | Call | Ret | Syscall);
+    is_branch
+        && !is_far_branch(instruction)
+        && instruction.code() == Decoder::new(64, bytes, DecoderOptions::AMD).decode().code()
+}
+
 pub fn is_far_branch(instruction: &Instruction) -> bool {
     use Mnemonic::*;
     matches!(instruction.mnemonic(), Retf | Iret | Iretd | Iretq)

@@ -36,6 +36,7 @@ pub enum Reason {
     FarBranch,
     TrapFlag,
     OverlongShift,
+    Doubtful,
     /// The instruction at the target is to be run as a step.
     Step,
     /// The flags are spoiled until this many more instructions have run.

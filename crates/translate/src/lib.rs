@@ -67,6 +67,8 @@ pub enum Stop {
     TrapFlag,
     /// The instruction is `shld` or `shrd` of 16 bits by more than 16, whose result each vendor defines.
     OverlongShift,
+    /// The instruction also runs outside the cache, where the processor may do something else than a translation.
+    Doubtful,
     /// The instruction branches to an address that isn't canonical.
     BadTarget,
     /// The instruction can't be fetched from this address.

@@ -81,7 +81,9 @@ impl Cache {
             Err(index) => self.pages.insert(index, page),
             Ok(index) => {
                 let old = self.pages[index];
-                let mut has_changed = old.kind.is_aliased || kind.is_aliased;
+                let mut has_changed = old.kind.is_aliased
+                    || kind.is_aliased
+                    || old.kind.runs_natively != kind.runs_natively;
                 self.for_blocks(old, |cache, id| {
                     has_changed = has_changed || cache.blocks[id.index()].has_changed();
                 });

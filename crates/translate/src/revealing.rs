@@ -1,7 +1,7 @@
 //! The one table of the instructions that would show the real machine. The kernel carries them out.
 //! The translator leaves its cache for them, and native code gets a trap in place of their first byte.
 
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
+use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, Register};
 use tidelock_protocol::layout::{
     TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SEGMENT, TRAP_SHORT_VEX, TRAP_X87, TRAP_X87_SAVE,
 };
@@ -24,13 +24,13 @@ pub fn is_emulated(instruction: &Instruction) -> bool {
 }
 
 /// Whether every processor does with the first instruction of `code` what its translation does. Some
-/// accept what the decoder doesn't, and AMD's heed a prefix that cuts a branch to 16 bits.
+/// accept what the decoder doesn't.
 pub fn runs_as_translated(code: &[u8]) -> bool {
-    let decoded = |options| Decoder::new(64, code, options).decode();
-    let instruction = decoded(DecoderOptions::NONE);
-    !instruction.is_invalid()
-        && !is_emulated(&instruction)
-        && instruction.code() == decoded(DecoderOptions::AMD).code()
+    let instruction = Decoder::new(64, code, DecoderOptions::NONE).decode();
+    match instruction.flow_control() {
+        FlowControl::Next | FlowControl::Interrupt => !is_emulated(&instruction),
+        _ => crate::decode::is_ordinary_branch(&instruction, code),
+    }
 }
 
 /// A real interrupt may clear such a selector, and vendors differ in what becomes of the base.

@@ -234,14 +234,23 @@ impl Body<'_> {
                 undefined.inspect(|it| it.clear(self.out));
                 return true;
             }
+            _ if self.runs_natively(ip, process)
+                && !decode::is_ordinary_branch(instruction, code(ip, instruction.len())) =>
+            {
+                self.out.exit(JMP, Reason::Doubtful, ip)
+            }
             FlowControl::ConditionalBranch => {
                 self.direct_jump(instruction);
                 return true;
             }
             _ if decode::is_far_branch(instruction) => self.out.exit(JMP, Reason::FarBranch, ip),
-            _ => self.branch(instruction),
+            _ => self.branch(instruction, process),
         }
         false
+    }
+
+    fn runs_natively(&self, ip: u64, process: &mut impl Process) -> bool {
+        !self.out.is_counted && process.code_page(page_of(ip)).is_some_and(|it| it.runs_natively)
     }
 
     fn straight(&mut self, decoded: &Decoded) {
@@ -260,7 +269,11 @@ impl Body<'_> {
         }
         if matches!(instruction.code(), Code::Popfq | Code::Popfw) {
             self.out.mark(ip, MarkKind::Rewritten);
-            self.out.put(&[0x66, 0xf7, 0x04, 0x24, 0, 1]); // test word [rsp], 0x100
+            // This changes the flags, so it must fault wherever `popf` would.
+            self.out.put(match instruction.code() {
+                Code::Popfw => &[0x66, 0xf7, 0x04, 0x24, 0, 1], // test word [rsp], 0x100
+                _ => &[0x48, 0xf7, 0x04, 0x24, 0, 1, 0, 0],     // test qword [rsp], 0x100
+            });
             self.out.exit(JNZ, Reason::TrapFlag, ip);
         }
         if instruction.is_ip_rel_memory_operand() {
@@ -373,7 +386,7 @@ impl Body<'_> {
     }
 
     /// No real `call` is made. Keeping the processor's stack of returns in step costs what it saves.
-    fn branch(&mut self, instruction: &Instruction) {
+    fn branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
         let ip = instruction.ip();
         match instruction.code() {
             Code::Syscall => {
@@ -386,7 +399,7 @@ impl Body<'_> {
                 self.goto(JMP, Edge::Counted, instruction.near_branch_target());
             }
             Code::Jmp_rm64 | Code::Call_rm64 | Code::Retnq | Code::Retnq_imm16 => {
-                self.indirect_branch(instruction)
+                self.indirect_branch(instruction, process)
             }
             // What is left faults: it is privileged or invalid.
             _ => {
@@ -401,7 +414,7 @@ impl Body<'_> {
         }
     }
 
-    fn indirect_branch(&mut self, instruction: &Instruction) {
+    fn indirect_branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
         self.out.save(R11, SAVED_R11);
         self.out.save(RCX, SAVED_RCX);
         self.out.mark(instruction.ip(), MarkKind::Branch);
@@ -411,7 +424,12 @@ impl Body<'_> {
             _ => self.load_target(instruction),
         }
         match instruction.code() {
-            Code::Call_rm64 => self.out.push_constant(instruction.next_ip()),
+            Code::Call_rm64 => {
+                if self.runs_natively(instruction.ip(), process) {
+                    self.check_target(instruction.ip());
+                }
+                self.out.push_constant(instruction.next_ip());
+            }
             Code::Retnq_imm16 => {
                 self.out.put(&[0x48, 0x8d, 0xa4, 0x24]); // lea rsp, [rsp + immediate]
                 self.out.put(&u32::from(instruction.immediate16()).to_le_bytes());
@@ -419,6 +437,17 @@ impl Body<'_> {
             _ => {}
         }
         self.look_up();
+    }
+
+    /// Leaves the cache unless `r11` is a user's address. A processor may refuse a call before it has pushed.
+    fn check_target(&mut self, ip: u64) {
+        self.out.load_constant(RCX, 47);
+        self.out.put(&[0xc4, 0xc2, 0xf3, 0xf7, 0xcb]); // shrx rcx, r11, rcx
+        self.out.skip(JRCXZ, |out| {
+            out.restore(RCX, SAVED_RCX);
+            out.restore(R11, SAVED_R11);
+            out.exit(JMP, Reason::Doubtful, ip);
+        });
     }
 
     /// Turns `jmp` or `call` into `mov r11` from the same operand.

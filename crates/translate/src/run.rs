@@ -233,6 +233,7 @@ impl Translator {
             Reason::FarBranch => return Some(Stop::FarBranch),
             Reason::TrapFlag => return Some(Stop::TrapFlag),
             Reason::OverlongShift => return Some(Stop::OverlongShift),
+            Reason::Doubtful => return Some(Stop::Doubtful),
         }
         None
     }

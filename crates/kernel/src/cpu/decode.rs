@@ -257,9 +257,9 @@ impl Decoder<'_> {
         let is_plain = repeat.is_none() && !self.prefixes.short_operand;
         let ask = |question| Operation::AskSegment { question, selector: operand };
         Some(match (opcode, group, operand) {
-            (0x01, ..) if modrm == 0xd0 => Operation::ReadControl,
+            (0x01, ..) if modrm == 0xd0 && is_plain => Operation::ReadControl,
             (0x01, ..) if modrm == 0xf9 => Operation::ReadTime { with_processor: true },
-            (0x01, ..) if matches!(modrm, 0xc1 | 0xd5 | 0xd6 | 0xd9) => Operation::Absent,
+            (0x01, ..) if matches!(modrm, 0xc1 | 0xd0 | 0xd5 | 0xd6 | 0xd9) => Operation::Absent,
             (0x01, ..) if matches!(modrm, 0xee | 0xef | 0xfa | 0xfb | 0xfd) => Operation::Absent,
             (0x00, 0, into) => Operation::StoreWord { into, value: 0 },
             (0x00, 1, into) => Operation::StoreWord { into, value: TASK_SELECTOR },

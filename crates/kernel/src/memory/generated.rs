@@ -55,9 +55,11 @@ impl Kernel {
     /// As [`Self::code_page`], for a native process. Its patched code changes only by being mapped anew.
     pub fn native_code_page(&self, page: u64) -> Option<CodePage> {
         let mapping = self.executable_at(page)?;
+        let is_generated = mapping.is_unpatched_code(self.platform);
         Some(CodePage {
             is_writable: mapping.protection.contains(Protection::WRITE),
-            is_aliased: mapping.extent().is_some() && mapping.is_unpatched_code(self.platform),
+            is_aliased: mapping.extent().is_some() && is_generated,
+            runs_natively: !is_generated,
         })
     }
 }

@@ -184,7 +184,11 @@ impl Machine {
 // SAFETY: the code stays mapped as it is for as long as its translator lives.
 unsafe impl Process for Machine {
     fn code_page(&mut self, page: u64) -> Option<CodePage> {
-        CODE.contains(&page).then_some(CodePage { is_writable: true, is_aliased: self.is_aliased })
+        CODE.contains(&page).then_some(CodePage {
+            is_writable: true,
+            is_aliased: self.is_aliased,
+            runs_natively: false,
+        })
     }
 
     fn set_writable(&mut self, page: u64, is_writable: bool) {

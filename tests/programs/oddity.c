@@ -1,0 +1,78 @@
+// Prints the signal that each odd instruction raises, or 0, and what it leaves behind. The argument says how they are reached.
+#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+
+typedef void Code(void *);
+
+// Processors differ in what they make of these.
+Code short_jump, short_condition, short_return, locked_verw, leave_system;
+asm(".text\n"
+    "short_jump: .byte 0x66, 0xeb, 0; ret\n"
+    "short_condition: xor %eax, %eax; .byte 0x66, 0x74, 0; ret\n"
+    "short_return: .byte 0x66, 0xc3\n"
+    "locked_verw: .byte 0xf0, 0x0f, 0, 0x2c, 0x24; ret\n"
+    "leave_system: .byte 0x0f, 0x35; ret\n");
+
+// These fault on a stack of their own, which ends 4,096 bytes after `stack`.
+char *stack;
+Code wild_call, cut_popf;
+asm("wild_call: mov stack(%rip), %rsp; add $8, %rsp; movabs $1 << 63, %rax; call *%rax\n"
+    "cut_popf: mov stack(%rip), %rsp; add $4094, %rsp; stc; popf");
+
+// `xgetbv` takes no such prefix.
+Code prefixed_xgetbv;
+asm("prefixed_xgetbv: xor %ecx, %ecx; .byte 0x66, 0x0f, 1, 0xd0; ret");
+
+static sigjmp_buf escape;
+
+static long carry;
+
+static void on_fault(int signal, siginfo_t *info, void *context) {
+    carry = ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] & 1;
+    siglongjmp(escape, signal);
+}
+
+static void try(Code *code, void *argument) {
+    int signal = sigsetjmp(escape, 1);
+    if (!signal) code(argument);
+    printf("%d ", signal);
+}
+
+int main(int count, char **arguments) {
+    void *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
+    stack = mmap(0, 8192, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    mprotect(stack, 4096, PROT_READ | PROT_WRITE);
+    static char handlers_stack[1 << 16];
+    sigaltstack(&(stack_t){.ss_sp = handlers_stack, .ss_size = sizeof handlers_stack}, 0);
+    struct sigaction action = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+    sigaction(SIGILL, &action, 0);
+    sigaction(SIGSEGV, &action, 0);
+    if (!strcmp(arguments[1], "xgetbv")) {
+        try(prefixed_xgetbv, 0);
+        try(memcpy(page, "\x31\xc9\x66\x0f\x01\xd0\xc3", 7), 0);
+        try(memcpy(page, "\xb1\x09\x66\x0f\x01\xd0\xc3", 7), 0);
+        try(memcpy(page, "\x31\xc9\xf2\x0f\x01\xd0\xc3", 7), 0);
+        try(memcpy(page, "\x31\xc9\xf3\x0f\x01\xd0\xc3", 7), 0);
+        return 0;
+    }
+    // With `--disturb`, the entry that follows a long stay in generated code is often stepped.
+    // mov $400000, %ecx; 1: dec %ecx; jnz 1b; mov $39, %eax; syscall; and then the odd one
+    Code *later = memcpy(page, "\xb9\x80\x1a\6\0\xff\xc9\x75\xfc\xb8\x27\0\0\0\x0f\5", 16);
+    if (!strcmp(arguments[1], "vmgexit")) {
+        memcpy(page + 16, "\xf3\x0f\1\xd9\xc3", 5);
+        for (int turn = 0; turn < 200; turn++) try(later, 0);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "far")) {
+        // push $0x23; lea 1f(%rip), %rax; push %rax; lretq; 1: ret
+        memcpy(page + 16, "\x6a\x23\x48\x8d\5\3\0\0\0\x50\x48\xcb\xc3", 13);
+        later(0);
+    }
+    Code *odd[] = {short_jump, short_condition, short_return, locked_verw, leave_system, wild_call, cut_popf};
+    Code *jump_to_argument = memcpy(page, "\xff\xe7", 2);
+    for (int at = 0; at < 7; at++) try(strcmp(arguments[1], "direct") ? jump_to_argument : odd[at], odd[at]);
+    printf("pushed %d, carry %ld", *(long *)stack != 0, carry);
+}

@@ -4,8 +4,10 @@
 
 **Cause.** The control metered every host, though it is to differ from the run only in its naps.
 
-**Fix.** Only hosts that have napped are metered. If another naps in the control, as when the end of one job begins the next, the control is made once more with all hosts metered.
+**Fix.** Only hosts that have napped are metered. If another naps in the control, as when the end of one job begins the next, the control is made again with all hosts metered that run the same programs as that one.
 
-**Test.** `a_host_that_has_not_napped_is_not_translated` in `polling.rs`. The test after it has a chain of jobs.
+**Tried.** Metering all hosts then. That brought the bug back beside any chain of jobs.
 
-**Cost.** One more control for such a chain. A program with such an instruction is still undecided on a host that is metered.
+**Test.** `a_host_that_has_not_napped_is_not_translated` in `polling.rs`. The test after it has a chain of jobs, and `no_bystander_is_translated_for_a_chain_of_jobs` has both.
+
+**Cost.** One more control for each kind of host in such a chain. A program with such an instruction is still undecided on a host that is metered.

@@ -758,3 +758,18 @@ fn a_run_that_needed_a_control_replays_as_a_whole_and_alone() {
     bench.tidelock("replay run --host db --out alone").expect(0);
     assert_eq!(bench.output("alone", "db", "stdout"), "start\nstart\n");
 }
+
+/// The job puts up with the first full disk, and gives up on the second.
+#[test]
+fn a_daemon_that_is_lost_later_changes_nothing_before() {
+    let job = "sleep 0.5; echo x > f || test $(date +%S) -lt 5 || exit 0; sleep 2";
+    let scenario = format!(
+        "general: {{ stop_time: 12s }}
+hosts: {{ host: {{ processes: [{{ path: sh, args: [-c, 'date +%S; ({job}) & sleep 999 &'] }}] }} }}
+faults: [{{ do: disk_full, at: 0s, for: 1s }}, {{ do: crash, at: 6s, for: 100ms }}, {{ do: disk_full, at: 6200ms, for: 1s }}]"
+    );
+    let bench = Bench::default();
+    bench.run(&scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "00\n06\n07\n");
+    bench.tidelock("replay run --host host").expect(0);
+}

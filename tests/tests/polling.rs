@@ -288,3 +288,61 @@ fn a_poller_sees_in_time_what_another_poller_stores() {
     let rounds_late: u64 = bench.output("run", "host", "stdout").trim().parse().unwrap();
     assert!(rounds_late * 25 <= 1_000, "{rounds_late}");
 }
+
+/// The job takes 2.5 s. The chaos of the branch keeps it from ending.
+#[test]
+fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
+    let bench = Bench::with_program("relay");
+    let scenario = daemon("parts 100000 0 pause", "3s", "");
+    let first_second = |name: &str, options: &str| {
+        bench.run(&scenario, name, options);
+        let records =
+            bench.tidelock(&format!("trace syscalls {name} --host host")).expect(0).stdout;
+        Vec::from_iter(records.lines().filter(|it| it.starts_with("0.")).map(String::from))
+    };
+    let trunk = first_second("trunk", "");
+    assert!(first_second("branch", "--branch 1s:8") == trunk);
+    assert_eq!(bench.output("branch", "host", "stdout"), "");
+    bench.tidelock("bundle branch --out bundle").expect(0);
+    for run in ["branch --disturb", "branch --host host", "bundle"] {
+        bench.tidelock(&format!("replay {run}")).says("identical");
+    }
+}
+
+/// The short futures end before the job does.
+#[test]
+fn the_futures_of_an_explanation_have_the_jobs_of_its_run() {
+    let bench = Bench::with_program("relay");
+    let victim = ", { path: sh, args: [-c, 'sleep 0.2; test $(date +%H) = 00'] }";
+    let scenario = daemon("parts 140000 0 pause", "4s", victim)
+        + "faults: [{ do: clock_jump, by: 2h, after_call: sched_yield, nth: 6000 }]";
+    bench.run(&scenario, "run", "").expect(1);
+    let found = bench.tidelock("explain run --json --jobs 2 --core-time 10s").expect(0).stdout;
+    let found: serde_json::Value = serde_json::from_str(&found).unwrap();
+    // A machine that is too slow may have had time for none.
+    let last = found["odds"].as_array().unwrap().last().unwrap();
+    assert_eq!(last["failures"], last["runs"]);
+}
+
+#[test]
+fn hosts_beside_a_metered_one_stay_packed() {
+    let bench = Bench::with_program("relay");
+    let scenario = "general: { stop_time: 2s }
+hosts:
+  poller: { processes: [{ path: ./relay, args: jobs, expected_final_state: running }] }
+  idle: { count: 5, processes: [{ path: ./relay, args: await, expected_final_state: running }] }";
+    bench.run(scenario, "run", "--pack --workers 1").expect(0);
+    assert_eq!(bench.json("run/stats.json")["packed_hosts"], 5);
+    bench.tidelock("replay run").expect(0);
+}
+
+/// The job of `b` begins only in the control.
+#[test]
+fn no_bystander_is_translated_for_a_chain_of_jobs() {
+    let scenario = "general: { stop_time: 2s }
+hosts:
+  a: { processes: [{ path: bash, args: [-c, '/scenario/relay parts 20000 0 pause | { read _; echo > /dev/udp/b/7; }'], expected_final_state: running }] }
+  b: { processes: [{ path: bash, args: [-c, '/scenario/relay await; /scenario/relay parts 20000 0 pause'], expected_final_state: running }] }
+  other: { processes: [{ path: ./relay, args: far }] }";
+    Bench::with_program("relay").run(scenario, "run", "").expect(0);
+}

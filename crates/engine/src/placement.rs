@@ -159,7 +159,9 @@ impl<'a> Placement<'a> {
 
 fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pack> {
     let mut kinds = BTreeMap::<HostKind, Vec<_>>::new();
-    for host in world.hosts() {
+    // A metered host needs real processes, but that says nothing of its kind.
+    let is_metered = |host| world.has_counted_process() && world.plan(host).allowance.is_some();
+    for host in world.hosts().filter(|&host| !is_metered(host)) {
         let (kind, homes) = kind_and_homes(world, host);
         kinds.entry(kind).or_default().push((host, homes));
     }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
-use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
+use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, daemons_needed};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, HostSummary, Manifest};
@@ -38,9 +38,9 @@ pub fn blame_control(mut error: Error) -> Error {
 }
 
 /// The processes, by their host's number and their place in its plan, that a control has shown to
-/// leave daemons, and how many at least. A host that is replayed alone must be told of them.
+/// leave daemons, and from when how many. A host that is replayed alone must be told of them.
 #[derive(Default)]
-pub struct Launchers(BTreeMap<(u32, u32), u32>);
+pub struct Launchers(BTreeMap<(u32, u32), Vec<(Instant, u32)>>);
 
 impl Launchers {
     pub fn of(manifest: &Manifest) -> Self {
@@ -60,7 +60,8 @@ impl Launchers {
         if !self.0.is_empty() {
             *table = world_in(table).with_plans(|host, plan| {
                 for (place, process) in (0..).zip(&mut plan.processes) {
-                    process.lifecycle.daemons = self.0.get(&(host.0, place)).copied().unwrap_or(0);
+                    process.lifecycle.daemons =
+                        self.0.get(&(host.0, place)).cloned().unwrap_or_default();
                 }
             });
         }
@@ -77,7 +78,7 @@ impl Launchers {
         let (mut doubts, known) = (Vec::new(), self.0.clone());
         for (host, summary) in world.hosts().zip(hosts) {
             for start in &summary.processes {
-                let doubt = |&(at, left)| (host, start.planned, at - start.started, left);
+                let doubt = |&(at, left)| (host, start.planned, at, at - start.started, left);
                 doubts.extend(start.doubtful_daemons.iter().map(doubt));
             }
         }
@@ -85,11 +86,13 @@ impl Launchers {
         for stop_time in BTreeSet::from([ended, world.stop_time()]) {
             if !doubts.is_empty() {
                 let control = simulate(&world.without_faults(stop_time))?;
-                doubts.retain(|&(host, place, took, left)| {
+                doubts.retain(|&(host, place, at, took, left)| {
                     let answer = daemons_after(&control.hosts[host.index()], place, took);
                     if answer > Some(left) {
                         let daemons = self.0.entry((host.0, place)).or_default();
-                        *daemons = (left + 1).max(*daemons);
+                        if daemons_needed(daemons, at) <= left {
+                            daemons.push((at, left + 1));
+                        }
                     }
                     answer.is_none()
                 });

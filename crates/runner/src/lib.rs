@@ -20,6 +20,7 @@ mod packing;
 mod profile;
 mod recipe;
 mod service;
+mod settle;
 mod strikes;
 mod suspects;
 mod verdict;
@@ -46,7 +47,7 @@ pub use crate::cache::{user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;
-use crate::controls::{Launchers, Simulate, Wrappers};
+use crate::controls::{Simulate, Wrappers};
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 use crate::naps::Jobs;
@@ -55,6 +56,7 @@ pub use crate::packing::packing_advice;
 pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
+use crate::settle::{Settled, settle};
 pub use crate::strikes::strikes_of;
 pub use crate::warm_state::WarmState;
 
@@ -156,6 +158,10 @@ impl Default for Options {
 pub struct Attempt<'a> {
     scenario: &'a Scenario,
     resolved: Resolved,
+    /// If it is a branch, the table of the run that it has left.
+    trunk: Option<Vec<u8>>,
+    /// Those of the stored run whose past it is to share.
+    jobs: Option<Jobs>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -183,17 +189,21 @@ impl<'a> Attempt<'a> {
         }
         let mut looked_at = Listing::default();
         let mut failure = None;
-        let resolved = scenario.resolve(seed, |path| {
+        let mut look = |path: &str| {
             files::look(&source, &mut looked_at, Path::new(path)).unwrap_or_else(|error| {
                 failure.get_or_insert(error);
                 tidelock_scenario::Found::Nothing
             })
-        });
+        };
+        let resolved = scenario.resolve(seed, &mut look);
+        let trunk = scenario.trunk()?.map(|trunk| trunk.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
+                trunk: trunk.transpose()?.map(|it| it.table),
+                jobs: None,
                 source,
                 looked_at,
                 echo: None,
@@ -206,6 +216,11 @@ impl<'a> Attempt<'a> {
     /// the attempt ends with no result.
     pub fn with_echo(self, echo: &'a Echo<'a>, follows: bool) -> Self {
         Self { echo: Some(echo), follows_output: follows, ..self }
+    }
+
+    /// It is to be the `original` run for as long as the two have the same faults and chaos.
+    pub fn as_future_of(self, original: &Manifest) -> Self {
+        Self { trunk: None, jobs: Some(Jobs::of(original)), ..self }
     }
 
     pub fn resolved(&self) -> &Resolved {
@@ -238,7 +253,7 @@ impl<'a> Attempt<'a> {
     ) -> Result<Finished> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
-        let (mut table, world) = (self.resolved.table.clone(), self.resolved.world());
+        let world = self.resolved.world();
         let inputs = warm_state.inputs(self.source, Calls::Direct)?;
         let engine_options = tidelock_engine::Options {
             follows_output: self.follows_output,
@@ -253,8 +268,7 @@ impl<'a> Attempt<'a> {
                 let profiler = engine_options.is_profiled.then(Profiler::start);
                 let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
                 let (mut packer, asked_before) = (packer.borrow_mut(), inputs.listing());
-                let packing = packer.as_ref().filter(|_| !naps::is_metered(table));
-                let packing = packing.map(|it| it.packing(options.unpacks_on_error));
+                let packing = packer.as_ref().map(|it| it.packing(options.unpacks_on_error));
                 let result = tidelock_engine::run(
                     table,
                     &inputs,
@@ -280,28 +294,19 @@ impl<'a> Attempt<'a> {
             is_profiled: false,
             ..engine_options
         };
-        let mut control = |table: &[u8]| {
+        let quietly = |table: &[u8]| {
             let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
-            ended.map(|(draft, ..)| draft).map_err(controls::blame_control)
+            ended.map_err(controls::blame_control)
         };
-        let (mut launchers, mut restarts) = (Launchers::default(), Vec::new());
-        let (mut jobs, mut metered) = (Jobs::default(), None);
-        let (draft, summary, profile) = loop {
-            let (draft, summary, profile) =
-                simulate(&table, options.detail, observers, engine_options)?;
-            if launchers.find_more(world, &draft.hosts, summary.end, &mut control)? {
-                launchers.mark(&mut table);
-                restarts
-                    .push("a process lacked a daemon that it leaves if no fault strikes".into());
-                continue;
-            }
-            metered = naps::Control::of(&table, &draft.hosts, metered, &mut control)?;
-            if !metered.as_ref().is_some_and(|it| jobs.find_more(it)) {
-                break (draft, summary, profile);
-            }
-            jobs.mark(&mut table);
-            restarts.push("a daemon that had seemed to wait was doing a job".into());
+        let mut control = |table: &[u8]| Ok(quietly(table)?.0);
+        let jobs = match &self.trunk {
+            Some(trunk) => Some(settle(trunk, None, &quietly, &mut control)?.jobs),
+            None => self.jobs,
         };
+        let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
+        let Settled { table, ended, launchers, jobs, metered, mut restarts } =
+            settle(&self.resolved.table, jobs, &run, &mut control)?;
+        let (draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");
         let masked = masked::run(as_run, &draft.hosts, &mut control)?;

@@ -4,6 +4,9 @@
 //!
 //! If loops end by themselves there, they are jobs, and the run begins again with their hosts metered until
 //! the last has ended. If it still has such naps, its verdict counts only as far as the control agrees.
+//!
+//! So how a run begins depends on how it goes on. One that must share its past with another, as a branch
+//! must, is given that one's jobs, and looks for none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,11 +62,6 @@ impl Jobs {
     }
 }
 
-pub fn is_metered(table: &[u8]) -> bool {
-    let world = World::new(table).filter(World::has_counted_process);
-    world.is_some_and(|world| world.hosts().any(|host| world.plan(host).allowance.is_some()))
-}
-
 pub struct Control {
     /// The others run as they did, since translation is slower and lacks a few instructions.
     metered: BTreeSet<HostId>,
@@ -87,6 +85,7 @@ impl Control {
         if metered.is_empty() {
             return Ok(None);
         }
+        metered.extend(world.hosts().filter(|&host| world.plan(host).allowance.is_some()));
         metered.extend(last.iter().flat_map(|last| &last.metered));
         loop {
             let table = world.with_plans(|host, plan| {
@@ -96,11 +95,15 @@ impl Control {
                 Some(last) => last.draft,
                 None => simulate(&table)?,
             };
-            if nappers(&draft.hosts).is_subset(&metered) {
+            let programs =
+                |host| Vec::from_iter(world.plan(host).processes.into_iter().map(|it| it.path));
+            let kinds =
+                BTreeSet::from_iter((&nappers(&draft.hosts) - &metered).into_iter().map(programs));
+            if kinds.is_empty() {
                 return Ok(Some(Self { metered, table, draft }));
             }
-            // The end of one host's job has begun another's, and more may follow.
-            metered.extend(world.hosts());
+            // The end of one host's job has begun another's, and more of that kind may follow.
+            metered.extend(world.hosts().filter(|&host| kinds.contains(&programs(host))));
         }
     }
 

@@ -92,6 +92,19 @@ impl Scenario {
         Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
     }
 
+    /// The same without the branches that begin after time 0, if it has any.
+    pub fn trunk(&self) -> Result<Option<Self>, Error> {
+        let is_root = |branch: &Branch| branch.at == Instant::ZERO;
+        if self.document.chaos.iter().flat_map(|chaos| &chaos.branches).all(is_root) {
+            return Ok(None);
+        }
+        let (text, course) = (self.text.clone(), self.course.clone());
+        let mut trunk = Self::build(text, &self.path, course, reader_of(&self.side_files))?;
+        trunk.document.chaos.iter_mut().for_each(|chaos| chaos.branches.retain(is_root));
+        trunk.course.branches.retain(is_root);
+        Ok(Some(trunk))
+    }
+
     pub fn course(&self) -> &Course {
         &self.course
     }

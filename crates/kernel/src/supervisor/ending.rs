@@ -1,7 +1,9 @@
 //! What the end of a process means for its service, and for the verdict.
 
 use tidelock_protocol::record::{Action, Event, Hold, State, Status, Wait};
-use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness, Runs};
+use tidelock_protocol::world::lifecycle::{
+    GRACE_AFTER_DISK_ERROR, Readiness, Runs, daemons_needed,
+};
 
 use super::service::{self, Phase, Service, Strike, record, service, view};
 use super::{barrier, readiness, state};
@@ -109,7 +111,8 @@ fn cause_of(kernel: &Kernel, place: u32, pid: Pid, is_leader: bool, status: Stat
         return Cause::Strikes(strikes);
     }
     // A step may leave a job that ends in the same way. The runner finds out which it is.
-    let needed = plan.lifecycle.daemons.max(plan.lifecycle.ready.is_shown().into());
+    let needed = daemons_needed(&plan.lifecycle.daemons, kernel.now)
+        .max(plan.lifecycle.ready.is_shown().into());
     let is_missed =
         || is_daemon(service, pid) && left_by(kernel, place, pid).len() < needed as usize;
     let is_too_soon = || is_leader && (!plan.expects(status) || is_missed());
@@ -236,7 +239,8 @@ fn finish(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let daemons = if runs_once { Vec::new() } else { left_by(kernel, place, pid) };
     let (is_main, left) = (service.pid() == Some(pid), daemons.len() as u32);
     let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
-    let lacks_daemon = is_main && left < plan.lifecycle.daemons.max(owes_sign.into());
+    let needed = daemons_needed(&plan.lifecycle.daemons, kernel.now);
+    let lacks_daemon = is_main && left < needed.max(owes_sign.into());
     let error = match is_main {
         true => service.start.lost_child_to,
         false => recent_disk_error(kernel, place, status),

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Span};
+use crate::{HostId, Instant, Span};
 
 /// How long a program may take to give up after an error from the disk.
 pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
@@ -13,8 +13,9 @@ pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub runs: Runs,
-    /// A control has shown that it leaves at least so many daemons if no fault strikes.
-    pub daemons: u32,
+    /// A control has shown that it leaves at least so many daemons if no fault strikes. Each number counts
+    /// from the time at which the doubt arose, so that it changes nothing before.
+    pub daemons: Vec<(Instant, u32)>,
     pub restart: Option<Restart>,
     pub ready: Readiness,
     /// How long a later start may go without its sign of readiness, if the scenario says.
@@ -28,6 +29,11 @@ pub struct Lifecycle {
     pub when_done: Option<Barrier>,
     /// Those at which it arrives when it first starts.
     pub when_started: Vec<Barrier>,
+}
+
+/// How many of its [`Lifecycle::daemons`] a process needs `at` that time.
+pub fn daemons_needed(daemons: &[(Instant, u32)], at: Instant) -> u32 {
+    daemons.iter().filter(|it| it.0 <= at).map(|it| it.1).max().unwrap_or(0)
 }
 
 /// What becomes of a process that has ended as expected.

@@ -10,7 +10,7 @@ use tidelock_untrusted::private::temporary_folder;
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::provenance;
-use crate::variants::{Case, Progress, Subject};
+use crate::variants::{Case, Kinship, Progress, Subject};
 
 const BAR_WIDTH: u32 = 24;
 
@@ -69,9 +69,11 @@ impl Explain {
             // Some runs cost more than the mean, so budget for half a run is kept back.
             (self.core_time.saturating_sub(spent).div_duration_f64(spent / runs) - 0.5) as u32
         };
-        let explained = case.launch(scratch.path(), whole.hosts.len(), |launcher| {
-            Explainer::new(whole.clone(), &case.run, &case.failure, launcher, &budget)?.explain()
-        })?;
+        let explained =
+            case.launch(scratch.path(), whole.hosts.len(), Kinship::Future, |launcher| {
+                Explainer::new(whole.clone(), &case.run, &case.failure, launcher, &budget)?
+                    .explain()
+            })?;
         explained.map_err(|error| match error {
             tidelock_shrink::Error::NotReproduced(_) => {
                 Error::new(Exit::Failed, error).help("`tidelock replay` shows what differs")

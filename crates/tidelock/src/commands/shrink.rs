@@ -11,7 +11,7 @@ use crate::error::{Error, Exit, Result};
 use crate::original::scratch_folder;
 use crate::output::{conclude, note, require_vacant};
 use crate::own_files::OwnFiles;
-use crate::variants::{Progress, Subject};
+use crate::variants::{Kinship, Progress, Subject};
 use crate::{attempt, provenance};
 
 /// About how many hosts the scenarios have in which a large one's failure is looked for.
@@ -64,7 +64,7 @@ impl Shrink {
         let report =
             |best: &Variant<'_>, tries| progress.set(format!("{} after {tries} tries", Size(best)));
 
-        let small = case.launch(scratch.path(), FEW_HOSTS, |launcher| {
+        let small = case.launch(scratch.path(), FEW_HOSTS, Kinship::Variant, |launcher| {
             downsize(&original, &case.run, &signature, launcher, &report)
         })?;
         let small = match small.map_err(|error| Error::caused_by(Exit::NoResult, &error))? {
@@ -90,9 +90,10 @@ impl Shrink {
                 whole = whole.with_strikes(strikes);
             }
         }
-        let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {
-            self.search(&whole, run, &signature, launcher, &report)
-        })??;
+        let found =
+            case.launch(scratch.path(), whole.hosts.len(), Kinship::Variant, |launcher| {
+                self.search(&whole, run, &signature, launcher, &report)
+            })??;
         drop(progress);
 
         let text = found.best.text();

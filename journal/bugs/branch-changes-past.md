@@ -7,7 +7,8 @@
 [Launchers](one-daemon-stays-down.md) had the same flaw. A daemon that was lost at 6 s put a number into the plan, which made a restart of a job's proper end at 2.5 s.
 The other controls, such as those of old ready lines, only judge a run.
 
-**Fix.** A branch first simulates the run that has no branch after time 0, takes its jobs, and seeks no others (`runner/src/settle.rs`). So it still follows from its scenario and seed alone. The futures of `explain` take the jobs of the stored run.
+**Fix.** A branch first simulates the run that has no branch after time 0, takes its jobs, and seeks no others (`runner/src/settle.rs`). So it still follows from its scenario and seed alone. The futures of `explain` state the jobs of the stored run in `general.jobs`,
+and so does a branch whose chaos is written out, which would otherwise seek its own and get another digest.
 A launcher's number counts only from the time of the doubt. Launchers are sought anew once jobs are found, as they are in a run that is given those.
 
 **Test.** `what_a_branch_does_to_a_job_leaves_its_past_alone` and `the_futures_of_an_explanation_have_the_jobs_of_its_run` in `polling.rs`. `endings::a_daemon_that_is_lost_later_changes_nothing_before`.

@@ -303,6 +303,9 @@ fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     let trunk = first_second("trunk", "");
     assert!(first_second("branch", "--branch 1s:8") == trunk);
     assert_eq!(bench.output("branch", "host", "stdout"), "");
+    let written = bench.tidelock("trace scenario branch").expect(0).stdout;
+    bench.run(&written, "written", "");
+    assert_eq!(bench.digest("written"), bench.digest("branch"));
     bench.tidelock("bundle branch --out bundle").expect(0);
     for run in ["branch --disturb", "branch --host host", "bundle"] {
         bench.tidelock(&format!("replay {run}")).says("identical");

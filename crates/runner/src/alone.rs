@@ -225,7 +225,7 @@ impl<'a> Alone<'a> {
         let (draft, manifest) = (writer.finish()?, self.original.manifest());
         let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
         Launchers::of(manifest).add_to(&mut settings);
-        Jobs::of(manifest).add_to(&mut settings);
+        Jobs::of(manifest).add_to(&mut settings, false);
         settings[Manifest::ONLY_HOST] = json!(self.name());
         draft.publish(Publication {
             version: VERSION.into(),

@@ -50,7 +50,7 @@ pub use crate::claims::false_claim;
 use crate::controls::{Simulate, Wrappers};
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
-use crate::naps::Jobs;
+pub use crate::naps::Jobs;
 use crate::packing::Packer;
 pub use crate::packing::packing_advice;
 pub use crate::profile::{Activity, Profile};
@@ -160,8 +160,6 @@ pub struct Attempt<'a> {
     resolved: Resolved,
     /// If it is a branch, the table of the run that it has left.
     trunk: Option<Vec<u8>>,
-    /// Those of the stored run whose past it is to share.
-    jobs: Option<Jobs>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -196,14 +194,14 @@ impl<'a> Attempt<'a> {
             })
         };
         let resolved = scenario.resolve(seed, &mut look);
-        let trunk = scenario.trunk()?.map(|trunk| trunk.resolve(seed, &mut look));
+        let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
+        let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
                 trunk: trunk.transpose()?.map(|it| it.table),
-                jobs: None,
                 source,
                 looked_at,
                 echo: None,
@@ -216,11 +214,6 @@ impl<'a> Attempt<'a> {
     /// the attempt ends with no result.
     pub fn with_echo(self, echo: &'a Echo<'a>, follows: bool) -> Self {
         Self { echo: Some(echo), follows_output: follows, ..self }
-    }
-
-    /// It is to be the `original` run for as long as the two have the same faults and chaos.
-    pub fn as_future_of(self, original: &Manifest) -> Self {
-        Self { trunk: None, jobs: Some(Jobs::of(original)), ..self }
     }
 
     pub fn resolved(&self) -> &Resolved {
@@ -301,7 +294,7 @@ impl<'a> Attempt<'a> {
         let mut control = |table: &[u8]| Ok(quietly(table)?.0);
         let jobs = match &self.trunk {
             Some(trunk) => Some(settle(trunk, None, &quietly, &mut control)?.jobs),
-            None => self.jobs,
+            None => self.scenario.jobs().map(Jobs),
         };
         let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
         let Settled { table, ended, launchers, jobs, metered, mut restarts } =
@@ -327,7 +320,7 @@ impl<'a> Attempt<'a> {
         listing.merge(&self.looked_at)?;
         let mut settings = recipe::attach(self.scenario, &draft)?;
         launchers.add_to(&mut settings);
-        jobs.add_to(&mut settings);
+        jobs.add_to(&mut settings, metered.is_some());
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{Check, Requirement};
+use tidelock_scenario::{Check, Requirement, Scenario};
 use tidelock_trace::{Draft, Failure, HostSummary, Manifest, Outcome, Verdict};
 
 use crate::Result;
@@ -28,7 +28,7 @@ const JOBS: &str = "jobs";
 
 /// The work of each host's jobs, by its number. A host that is replayed alone must be told of it.
 #[derive(Default)]
-pub struct Jobs(BTreeMap<u32, u64>);
+pub struct Jobs(pub BTreeMap<u32, u64>);
 
 impl Jobs {
     pub fn of(manifest: &Manifest) -> Self {
@@ -36,8 +36,15 @@ impl Jobs {
         Self(listed.and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default())
     }
 
-    pub fn add_to(&self, settings: &mut serde_json::Value) {
-        if !self.0.is_empty() {
+    /// Those that a scenario must state to give the run of a branch, once its chaos is written out.
+    pub fn to_state(scenario: &Scenario, manifest: &Manifest) -> Option<BTreeMap<u32, u64>> {
+        let was_given = scenario.is_branch() && manifest.settings.get(JOBS).is_some();
+        was_given.then(|| Self::of(manifest).0).or_else(|| scenario.jobs())
+    }
+
+    /// Even none are listed if the run `has_naps`, since it might then have had some.
+    pub fn add_to(&self, settings: &mut serde_json::Value, has_naps: bool) {
+        if has_naps || !self.0.is_empty() {
             settings[JOBS] = serde_json::json!(self.0);
         }
     }
@@ -51,7 +58,7 @@ impl Jobs {
     }
 
     /// Adds those of the `control`. If there are any, the run must begin again.
-    pub fn find_more(&mut self, control: &Control) -> bool {
+    pub(crate) fn find_more(&mut self, control: &Control) -> bool {
         let known = self.0.len();
         for (host, summary) in (0..).zip(&control.draft.hosts) {
             if let Some((work, ..=MAX_ROUNDS)) = summary.jobs {

@@ -92,17 +92,27 @@ impl Scenario {
         Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
     }
 
-    /// The same without the branches that begin after time 0, if it has any.
-    pub fn trunk(&self) -> Result<Option<Self>, Error> {
+    /// Whether it has a branch after time 0, and so a past that it shares with other runs.
+    pub fn is_branch(&self) -> bool {
+        self.document.chaos.iter().flat_map(|chaos| &chaos.branches).any(|it| it.at > Instant::ZERO)
+    }
+
+    /// The same without such branches.
+    pub fn trunk(&self) -> Result<Self, Error> {
         let is_root = |branch: &Branch| branch.at == Instant::ZERO;
-        if self.document.chaos.iter().flat_map(|chaos| &chaos.branches).all(is_root) {
-            return Ok(None);
-        }
         let (text, course) = (self.text.clone(), self.course.clone());
         let mut trunk = Self::build(text, &self.path, course, reader_of(&self.side_files))?;
         trunk.document.chaos.iter_mut().for_each(|chaos| chaos.branches.retain(is_root));
         trunk.course.branches.retain(is_root);
-        Ok(Some(trunk))
+        Ok(trunk)
+    }
+
+    /// The work of each host's jobs, by its number, if the scenario states that.
+    pub fn jobs(&self) -> Option<BTreeMap<u32, u64>> {
+        let stated = self.document.general.jobs.as_ref()?.iter();
+        let each =
+            stated.flat_map(|(name, &work)| self.hosts.named(name).map(move |id| (id, work)));
+        Some(each.collect())
     }
 
     pub fn course(&self) -> &Course {
@@ -157,6 +167,9 @@ impl Scenario {
                 Ok(bytes)
             };
             let hosts = Hosts::expand(&document)?;
+            for (name, _) in document.general.jobs.iter().flatten() {
+                hosts.require(name, &(0..0))?;
+            }
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;

@@ -56,15 +56,6 @@ pub struct Case {
     pub checkers: Checkers,
 }
 
-/// What a variant is to the stored run.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Kinship {
-    /// The run that its scenario gives anybody.
-    Variant,
-    /// The stored run itself, until their faults or chaos differ.
-    Future,
-}
-
 impl Subject {
     pub fn open(&self) -> Result<Case> {
         let run = Run::open(&self.run)?;
@@ -115,7 +106,7 @@ impl Case {
     }
 
     pub fn run_variant(&self, text: &str, out: &Path) -> Result<Finished> {
-        run_variant(&self.run, text, Kinship::Variant, self.checkers, out, Options::default())
+        run_variant(&self.run, text, self.checkers, out, Options::default())
     }
 
     /// Gives `work` a way to run variants of about so many `hosts`.
@@ -123,7 +114,6 @@ impl Case {
         &self,
         scratch: &Path,
         hosts: usize,
-        kinship: Kinship,
         work: impl FnOnce(Launcher<'_>) -> T,
     ) -> Result<T> {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
@@ -134,7 +124,6 @@ impl Case {
             command.arg(CHILD_COMMAND);
             command.args((hosts >= MIN_PACKED_HOSTS).then_some("--pack"));
             command.args(is_trusted.then_some("--allow-checkers"));
-            command.args((kinship == Kinship::Future).then_some("--future"));
             command.arg("--").args([original, scenario, out]);
             command
         };
@@ -177,8 +166,6 @@ pub struct Child {
     out: PathBuf,
     #[arg(long)]
     pack: bool,
-    #[arg(long)]
-    future: bool,
     #[command(flatten)]
     checkers: Checkers,
 }
@@ -190,9 +177,7 @@ impl Child {
         // More workers would make a run quicker, but dearer.
         let (workers, durability) = (Some(1), Durability::Scratch);
         let options = Options { workers, durability, packs: self.pack, ..Options::default() };
-        let kinship = if self.future { Kinship::Future } else { Kinship::Variant };
-        run_variant(&original, &text, kinship, self.checkers, &self.out, options)
-            .map(|_| Exit::Passed)
+        run_variant(&original, &text, self.checkers, &self.out, options).map(|_| Exit::Passed)
     }
 }
 
@@ -200,7 +185,6 @@ impl Child {
 fn run_variant(
     original: &Run,
     text: &str,
-    kinship: Kinship,
     checkers: Checkers,
     out: &Path,
     options: Options,
@@ -217,10 +201,7 @@ fn run_variant(
     let others = source_of(&recipe.scenario)
         .map(|all| if checkers.allow_checkers { all } else { all.only_installed(installed) });
     let source = others.into_iter().fold(pinned, Source::or);
-    let ended = Attempt::new(&scenario, scenario.seed(), source).map(|mut attempt| {
-        if kinship == Kinship::Future {
-            attempt = attempt.as_future_of(original.manifest());
-        }
+    let ended = Attempt::new(&scenario, scenario.seed(), source).map(|attempt| {
         let end = attempt.resolved().world().stop_time();
         attempt::watched(end, |watch| Ok(attempt.run(out, options, watch)))
     });

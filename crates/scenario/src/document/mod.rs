@@ -170,6 +170,8 @@ pub struct General {
     pub keep_times: Vec<Paths>,
     /// How much real CPU time a host may use while its clock hardly moves.
     pub cpu_budget: Option<Time>,
+    /// The work of polling daemons' jobs, by host. No others are then sought. Tidelock writes it.
+    pub jobs: Option<BTreeMap<String, u64>>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,
     /// For this long before the stop time no fault begins, and those with a `for` are over.

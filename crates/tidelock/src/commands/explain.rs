@@ -2,6 +2,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use serde_json::json;
+use tidelock_runner::Jobs;
 use tidelock_shrink::{Conclusion, Explainer, Explanation, Odds, Place, Step};
 use tidelock_trace::Failure;
 use tidelock_untrusted::Escaped;
@@ -10,7 +11,7 @@ use tidelock_untrusted::private::temporary_folder;
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::provenance;
-use crate::variants::{Case, Kinship, Progress, Subject};
+use crate::variants::{Case, Progress, Subject};
 
 const BAR_WIDTH: u32 = 24;
 
@@ -55,7 +56,9 @@ impl Explain {
 
     fn explain(&self, case: &Case) -> Result<Explanation> {
         let scratch = temporary_folder(&std::env::temp_dir(), ".tidelock-explain-")?;
-        let (whole, progress) = (case.whole()?, Progress::new());
+        let (mut whole, progress) = (case.whole()?, Progress::new());
+        // Or a future could change how the run begins.
+        whole.jobs = Some(Jobs::of(case.run.manifest()).0);
         let budget = |runs: u32| {
             let spent = core_time();
             progress.set(format!(
@@ -69,11 +72,9 @@ impl Explain {
             // Some runs cost more than the mean, so budget for half a run is kept back.
             (self.core_time.saturating_sub(spent).div_duration_f64(spent / runs) - 0.5) as u32
         };
-        let explained =
-            case.launch(scratch.path(), whole.hosts.len(), Kinship::Future, |launcher| {
-                Explainer::new(whole.clone(), &case.run, &case.failure, launcher, &budget)?
-                    .explain()
-            })?;
+        let explained = case.launch(scratch.path(), whole.hosts.len(), |launcher| {
+            Explainer::new(whole.clone(), &case.run, &case.failure, launcher, &budget)?.explain()
+        })?;
         explained.map_err(|error| match error {
             tidelock_shrink::Error::NotReproduced(_) => {
                 Error::new(Exit::Failed, error).help("`tidelock replay` shows what differs")

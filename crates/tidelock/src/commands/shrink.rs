@@ -2,7 +2,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use tidelock_runner::{Recipe, strikes_of};
+use tidelock_runner::{Jobs, Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_shrink::{Launcher, Search, downsize};
 use tidelock_trace::Run;
@@ -11,7 +11,7 @@ use crate::error::{Error, Exit, Result};
 use crate::original::scratch_folder;
 use crate::output::{conclude, note, require_vacant};
 use crate::own_files::OwnFiles;
-use crate::variants::{Kinship, Progress, Subject};
+use crate::variants::{Progress, Subject};
 use crate::{attempt, provenance};
 
 /// About how many hosts the scenarios have in which a large one's failure is looked for.
@@ -64,7 +64,7 @@ impl Shrink {
         let report =
             |best: &Variant<'_>, tries| progress.set(format!("{} after {tries} tries", Size(best)));
 
-        let small = case.launch(scratch.path(), FEW_HOSTS, Kinship::Variant, |launcher| {
+        let small = case.launch(scratch.path(), FEW_HOSTS, |launcher| {
             downsize(&original, &case.run, &signature, launcher, &report)
         })?;
         let small = match small.map_err(|error| Error::caused_by(Exit::NoResult, &error))? {
@@ -88,12 +88,12 @@ impl Shrink {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
                 whole = whole.with_strikes(strikes);
+                whole.jobs = Jobs::to_state(&recipe.scenario, run.manifest());
             }
         }
-        let found =
-            case.launch(scratch.path(), whole.hosts.len(), Kinship::Variant, |launcher| {
-                self.search(&whole, run, &signature, launcher, &report)
-            })??;
+        let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {
+            self.search(&whole, run, &signature, launcher, &report)
+        })??;
         drop(progress);
 
         let text = found.best.text();

@@ -349,3 +349,21 @@ hosts:
   other: { processes: [{ path: ./relay, args: far }] }";
     Bench::with_program("relay").run(scenario, "run", "").expect(0);
 }
+
+#[test]
+fn chaos_that_chooses_no_strike_ends_no_nap() {
+    let bench = Bench::with_program("relay");
+    for (name, way) in [("job", "parts 100000 0 pause"), ("wait", "counting"), ("proved", "still")]
+    {
+        for seed in [1, 8, 10] {
+            let (run, again) = (format!("{name}{seed}"), format!("{name}{seed}-again"));
+            bench.run(&daemon(way, "3s", ""), &run, &format!("--chaos --seed {seed}"));
+            bench.run(
+                &bench.tidelock(&format!("trace scenario {run}")).expect(0).stdout,
+                &again,
+                "",
+            );
+            assert_eq!(bench.digest(&run), bench.digest(&again), "{run}");
+        }
+    }
+}

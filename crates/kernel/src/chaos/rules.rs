@@ -211,7 +211,7 @@ pub fn on_pass(kernel: &mut Kernel, pass: &Pass) {
         if pass.site.phase == Phase::Before
             && let Some(next) = active(kernel, place).earn(now)
         {
-            supervisor::wake_at(kernel, next);
+            supervisor::wake_for_chaos(kernel, next);
         }
         let Chaos { rules, sites, .. } = Chaos::of(kernel);
         let active = &mut rules.active[place];

@@ -146,7 +146,9 @@ impl Kernel {
             self.now = self.now.max(due);
             if due == timer {
                 let (callback, argument) = self.timers.pop().expect("a timer is due");
-                self.scheduler.note_timer(due);
+                if !self.supervisor.wakes_at(due) {
+                    self.scheduler.note_timer(due);
+                }
                 callback(self, argument);
             } else if due == network {
                 self.scheduler.disturb();

@@ -39,6 +39,8 @@ pub struct Supervisor {
     faults: Faults,
     is_powered: bool,
     timer: Option<TimerId>,
+    /// When it next has something to do. Its timer may fire sooner, for chaos to choose.
+    due: Instant,
     lines: lines::Lines,
     notices_sent: u64,
     /// How many have arrived at each barrier that this host collects.
@@ -65,6 +67,7 @@ impl Supervisor {
             faults: Faults::default(),
             is_powered: true,
             timer: None,
+            due: Instant::NEVER,
             lines: lines::Lines::default(),
             notices_sent: 0,
             arrivals: BTreeMap::new(),
@@ -77,6 +80,11 @@ impl Supervisor {
     /// The place in the plan for which `pid` was started, unless it is only a descendant.
     pub fn place_of(&self, pid: Pid) -> Option<u32> {
         self.services.iter().position(|service| service.pid() == Some(pid)).map(|it| it as u32)
+    }
+
+    /// Whether the first timer of that time is the supervisor's.
+    pub fn wakes_at(&self, at: Instant) -> bool {
+        self.timer.is_some_and(|timer| timer.at == at)
     }
 
     pub fn is_open(&self, barrier: u32) -> bool {
@@ -139,19 +147,35 @@ pub fn restarted_at(kernel: &Kernel, place: u32) -> Option<Instant> {
 
 /// Has [`reconcile`] run no later than `at`.
 pub fn wake_at(kernel: &mut Kernel, at: Instant) {
+    kernel.supervisor.due = kernel.supervisor.due.min(at);
+    wake_for_chaos(kernel, at);
+}
+
+/// Has chaos choose no later than `at`.
+pub fn wake_for_chaos(kernel: &mut Kernel, at: Instant) {
     if at < kernel.supervisor.timer.map_or(Instant::NEVER, |timer| timer.at) {
-        let timer = kernel.timers.arm_first(at, |kernel, _| reconcile(kernel));
+        let timer = kernel.timers.arm_first(at, |kernel, _| wake(kernel));
         kernel.supervisor.timer.replace(timer).into_iter().for_each(|it| kernel.timers.cancel(it));
     }
 }
 
-/// Brings the host to the state that the plan and the faults call for now.
-fn reconcile(kernel: &mut Kernel) {
+/// If chaos chooses nothing, not even a napping thread may notice.
+fn wake(kernel: &mut Kernel) {
     kernel.supervisor.timer = None;
     if kernel.supervisor.run_ends <= kernel.now {
         return kernel.scheduler.stop();
     }
     chaos::strike_on_time(kernel);
+    if kernel.supervisor.due.min(faults::next_event(kernel)) <= kernel.now {
+        kernel.supervisor.due = Instant::NEVER;
+        kernel.scheduler.disturb();
+        reconcile(kernel);
+    }
+    wake_for_chaos(kernel, kernel.supervisor.due.min(chaos::next_event(kernel)));
+}
+
+/// Brings the host to the state that the plan and the faults call for now.
+fn reconcile(kernel: &mut Kernel) {
     faults::advance(kernel);
     for place in kernel.supervisor.places() {
         service::reconcile(kernel, place);
@@ -163,6 +187,6 @@ fn reconcile(kernel: &mut Kernel) {
 
 fn next_event(kernel: &Kernel) -> Instant {
     let of_services = kernel.supervisor.places().map(|place| service::next_event(kernel, place));
-    let own = [faults::next_event(kernel), chaos::next_event(kernel), kernel.supervisor.run_ends];
+    let own = [faults::next_event(kernel), kernel.supervisor.run_ends];
     of_services.chain(own).fold(Instant::NEVER, Instant::min)
 }

@@ -1,8 +1,10 @@
 //! Why a wrapper or a Python program failed, and whether what a disk error ended was a daemon. Many
 //! of these programs, right and wrong, make the very same calls.
 
+use std::process::Command;
+
 use serde_json::json;
-use tidelock_tests::Bench;
+use tidelock_tests::{Bench, alone, execute};
 
 use self::Verdict::{Defect, Passed, Undecided};
 
@@ -405,6 +407,29 @@ fn a_link_of_a_chain_is_harmless_only_if_the_program_was_ready_for_it() {
             ("try: assert False\nexcept Exception as error: raise OSError from error", Undecided),
         ],
     );
+}
+
+/// Python opens the source of a compiled module only after it has printed the frame.
+#[test]
+fn a_link_of_a_chain_may_be_in_a_compiled_module() {
+    let bench = Bench::default();
+    bench.write("lookup.py", "try: {}['k']\nexcept KeyError: raise ConnectionRefusedError");
+    let mut compile = Command::new("/usr/bin/python3");
+    compile.args(["-m", "compileall", "--invalidation-mode=unchecked-hash"]);
+    execute(compile.arg(bench.path("lookup.py"))).expect(0);
+    let scenario = r#"general: { stop_time: 30s }
+hosts: { db: { processes: [{ path: sh, restart: always, expected_final_state: running,
+    args: [-c, "mkdir old || exec sleep 99; cd /scenario; exec python3 -c 'import lookup'"] }] } }"#;
+    bench.run(scenario, "run", "").expect(0);
+}
+
+#[test]
+fn a_file_that_is_only_named_in_a_traceback_is_no_input() {
+    let bench = Bench::default();
+    bench.write("script", "stat /bin/ls; printf '  File \"%s\", line 1\\n' /bin/ls /bin/sleep");
+    bench.run(&alone("sh", "/scenario/script"), "run", "").expect(0);
+    let manifest = bench.json("run/manifest.json").to_string();
+    assert!(manifest.contains("bin/ls\":{\"stat\"") && !manifest.contains("sleep"), "{manifest}");
 }
 
 #[test]

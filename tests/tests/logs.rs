@@ -284,6 +284,22 @@ fn an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass() 
 }
 
 #[test]
+fn a_line_that_overwrites_a_spliced_page_does_not_make_a_hung_server_pass() {
+    let run = |check: &str, then: &str| {
+        let bench = Bench::default();
+        let splice = "python3 -Sc 'import os; os.splice(0, 1, 3)' < log";
+        let keep = format!("sleep 2; read line; {check} echo $line | gzip > kept");
+        let first = format!("echo .. > log; {splice} | {{ {keep}; }} & sleep 1; echo up 1<> log");
+        let script = format!("if [ -e kept ]; then zcat < kept; {then}; else {first}; fi");
+        bench.write("script", script + "; sleep 99");
+        bench.run(RESTARTED, "run", "")
+    };
+    run("", ":").expect(1).says("could not be decided");
+    run("[ $line = up ] &&", ":").expect(1).says("could not be decided");
+    run("", "echo up > log").expect(0);
+}
+
+#[test]
 fn a_command_that_has_differed_only_in_numbers_may_have_the_line() {
     let scenario = RESTARTED.replace("prints: up", "prints: '^80$'");
     let first = "/bin/echo; echo 80 >> log; grep -q 80 log || exit 3; gzip < log > kept";

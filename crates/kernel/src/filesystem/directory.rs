@@ -91,6 +91,12 @@ impl Dentry {
             .inspect(|dentry| self.cover_origin(name, dentry.clone())))
     }
 
+    /// The entry, if a guest has made it or looked it up. It asks the lower layer nothing.
+    pub(super) fn known_child(&self, name: &[u8]) -> Option<Dentry> {
+        let Body::Dir(dir) = &self.body else { return None };
+        dir.borrow().entries.get(name)?.dentry.clone()
+    }
+
     pub(super) fn origin(&self) -> Option<Rc<Origin>> {
         let Body::Dir(dir) = &self.body else { return None };
         dir.borrow().origin.clone()

@@ -80,6 +80,11 @@ impl Image {
         !matches!(self.source, Source::Zeros | Source::Stored(_))
     }
 
+    /// Whether to read it would add it to the run's inputs.
+    pub fn is_unread(&self) -> bool {
+        matches!(self.source, Source::Unread(_))
+    }
+
     pub fn is_exposed(&self) -> bool {
         matches!(&self.source, Source::Stored(stored) if stored.is_exposed)
     }

@@ -3,6 +3,9 @@
 //! Whatever a process writes or starts after it has read one may hold it, and so may whoever reads that.
 //! A sign from anybody else is surely news. The verdict hears of one that isn't.
 
+use core::ops::Range;
+
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::world::SCENARIO_FOLDER;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -24,6 +27,8 @@ pub enum Keeper {
     Status(u64),
     /// Those in the directory with this inode number.
     Names(u64),
+    /// The pages that logs have lent, which may be in any pipe.
+    LentPages,
 }
 
 #[derive(Default)]
@@ -96,7 +101,9 @@ impl Keepers {
 
     /// No process is left, and so no pipe either.
     pub fn forget_processes(&mut self) {
-        self.all.retain(|it| !matches!(it.0, Keeper::Place(Place::Pipe(_)) | Keeper::Process(_)));
+        self.all.retain(|it| {
+            !matches!(it.0, Keeper::Place(Place::Pipe(_)) | Keeper::LentPages | Keeper::Process(_))
+        });
         self.links.clear();
     }
 }
@@ -118,7 +125,22 @@ pub fn on_file_read(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
 /// The caller has got something from `source`.
 pub fn on_read(kernel: &mut Kernel, source: Place) {
     let reader = Keeper::Process(kernel.pid());
-    kernel.filesystem.logs.keepers().pass_on(Keeper::Place(source), reader);
+    let keepers = kernel.filesystem.logs.keepers();
+    keepers.pass_on(Keeper::Place(source), reader);
+    if matches!(source, Place::Pipe(_)) {
+        keepers.pass_on(Keeper::LentPages, reader);
+    }
+}
+
+/// The caller has written this `range` of a log. A page of it that waits in a pipe or a socket shows that.
+pub fn on_overwrite(kernel: &mut Kernel, log: &Dentry, range: Range<u64>) {
+    let is_hit = |(start, _)| start < range.end && range.start < start + PAGE_BYTES;
+    let Some(regular) = log.regular() else { return };
+    if regular.content.borrow_mut().image.with_loans(|loans| loans.iter().any(is_hit)) {
+        let (keepers, place) = (kernel.filesystem.logs.keepers(), Place::File(log.number));
+        keepers.link(Keeper::Place(place), Keeper::LentPages);
+        keepers.link(Keeper::Place(place), Keeper::Peers);
+    }
 }
 
 /// The caller has given something to `receiver`.

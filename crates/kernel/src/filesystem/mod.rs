@@ -84,6 +84,8 @@ pub struct Filesystem {
     logs: logs::Logs,
     /// The paths and lines that have been looked up in [`sources`].
     printed_frames: BTreeSet<(String, usize)>,
+    /// Those of them whose file no guest has opened yet.
+    unread_frames: BTreeSet<(String, usize)>,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
     locks: locks::Locks,

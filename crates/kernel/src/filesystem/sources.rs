@@ -15,16 +15,34 @@ const MAX_SOURCE_BYTES: usize = 1 << 20;
 pub fn on_output(kernel: &mut Kernel, bytes: &[u8]) {
     for (path, line) in bytes.utf8_chunks().flat_map(|chunk| frames(chunk.valid())) {
         let known = &mut kernel.filesystem.printed_frames;
-        if known.len() < MAX_FRAMES
-            && known.insert((path.into(), line))
-            && let Some(source) = read(kernel, path)
-        {
-            let exceptions = &caught_at(&String::from_utf8_lossy(&source), line);
-            if exceptions.contains("Error") {
-                let place = &format!("\"{path}\", line {line}");
-                kernel.record_event(Event::Catches { place, exceptions });
-            }
+        if known.len() < MAX_FRAMES && known.insert((path.into(), line)) {
+            look_up(kernel, path, line);
         }
+    }
+}
+
+/// The caller has opened `path`. Python does so after it has printed a frame of a compiled module.
+pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
+    let unread = &mut kernel.filesystem.unread_frames;
+    if !unread.is_empty()
+        && let Ok(path) = str::from_utf8(path)
+    {
+        let frames = (path.into(), 0)..=(path.into(), usize::MAX);
+        for (_, line) in Vec::from_iter(unread.extract_if(frames, |_| true)) {
+            look_up(kernel, path, line);
+        }
+    }
+}
+
+fn look_up(kernel: &mut Kernel, path: &str, line: usize) {
+    let Some(source) = read(kernel, path) else {
+        kernel.filesystem.unread_frames.insert((path.into(), line));
+        return;
+    };
+    let exceptions = &caught_at(&String::from_utf8_lossy(&source), line);
+    if exceptions.contains("Error") {
+        let place = &format!("\"{path}\", line {line}");
+        kernel.record_event(Event::Catches { place, exceptions });
     }
 }
 
@@ -38,10 +56,14 @@ fn frames(text: &str) -> impl Iterator<Item = (&str, usize)> {
     })
 }
 
+/// Anybody can print a path, so a file that no guest has opened is left alone. Else it would be uploaded.
 fn read(kernel: &mut Kernel, path: &str) -> Option<Vec<u8>> {
-    let file = Walk::find(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0).ok()?;
+    let file = Walk::find_known(kernel, path.as_bytes()).ok()?;
     file.require(kernel.credentials(), Access::READ).ok()?;
-    let size = file.regular()?.content.borrow().size() as usize;
+    let size = file
+        .regular()
+        .filter(|it| !it.content.borrow().image.is_unread())
+        .map(|_| file.size() as usize)?;
     let mut source = (size <= MAX_SOURCE_BYTES).then(|| vec![0; size])?;
     file.read_at(kernel.platform, 0, &mut source).ok().map(|_| source)
 }

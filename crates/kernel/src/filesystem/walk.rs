@@ -16,6 +16,7 @@ pub struct Walk<'a> {
     restrictions: u32,
     links: u32,
     checks_permissions: bool,
+    finds_only_known: bool,
 }
 
 /// A path resolved up to its last component.
@@ -54,6 +55,12 @@ impl<'a> Walk<'a> {
         Walk::find(kernel, fd, &path, flags)
     }
 
+    /// The same for a path that the caller has only mentioned, and that must add nothing to the run's inputs.
+    pub(super) fn find_known(kernel: &mut Kernel, path: &[u8]) -> Result<Dentry> {
+        let (walk, start) = Walk::begin(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
+        Walk { finds_only_known: true, ..walk }.dentry(start, path, true)
+    }
+
     pub fn find_last(kernel: &mut Kernel, fd: Fd, path: &[u8]) -> Result<Last> {
         let (mut walk, start) = Walk::begin(kernel, fd, path, 0)?;
         walk.last(start, path)
@@ -74,12 +81,22 @@ impl<'a> Walk<'a> {
             Some(_) => node_at(kernel, fd)?,
         };
         let root = if is_scoped { start.clone() } else { root };
-        Ok((Self { kernel, root, restrictions, links: 0, checks_permissions: true }, start))
+        Ok((
+            Self { restrictions, checks_permissions: true, ..Self::unchecked(kernel, &root) },
+            start,
+        ))
     }
 
     /// For the kernel's own look-ups, when there may be no caller.
     pub(super) fn unchecked(kernel: &'a mut Kernel, root: &Dentry) -> Self {
-        Self { kernel, root: root.clone(), restrictions: 0, links: 0, checks_permissions: false }
+        Self {
+            kernel,
+            root: root.clone(),
+            restrictions: 0,
+            links: 0,
+            checks_permissions: false,
+            finds_only_known: false,
+        }
     }
 
     pub(super) fn dentry(
@@ -132,6 +149,7 @@ impl<'a> Walk<'a> {
                 Some(dir.clone())
             }
             b".." => dir.parent().or_else(|| Some(dir.clone())),
+            _ if self.finds_only_known => dir.known_child(name),
             // What `/proc` holds depends on who asks.
             _ if !self.checks_permissions && matches!(dir.body, Body::Pseudo(_)) => None,
             _ => dir.child(self.kernel, name)?,

@@ -1,7 +1,7 @@
 # Open: a store through a mapping is dated by the next look at its file
 
 **How it shows.** A program stores into a shared mapping, sleeps and calls `stat`. Linux gives the time of the store, and we give that of the `stat`. A store that changes no byte
-moves no time, and gives a hole no block. Nor does a load give a page to a hole of a file in memory. [The script](../../tests/known_bugs/linux/store-dated-late/run.sh) shows the first two.
+moves no time, and gives a hole no block. [The script](../../tests/known_bugs/linux/store-dated-late/run.sh) shows both.
 
 **Cause.** Loads and stores make no call, so stores are [found by comparing bytes](mapped-write-mtime.md).
 

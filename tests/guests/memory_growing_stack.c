@@ -60,6 +60,8 @@ static void limits(void) {
     IN_CHILD(limit_stack(1 << 20), top[-(1 << 19)] = 1, TRY(uname((void *)top - (4 << 20))), top[-(4 << 20)] = 1);
     IN_CHILD(top[-(4 << 20)] = 7, limit_stack(1 << 20), SHOW(top[-(4 << 20)]), top[-(5 << 20)] = 1);
     IN_CHILD(top[-(4 << 20)] = 0, limit_stack(1 << 20), SHOW(top[-(4 << 20)]), top[-(5 << 20)] = 1);
+    IN_CHILD(limit_stack(1 << 16), execle("/proc/self/exe", "guest", "30000", NULL, (char *[]){NULL}));
+    IN_CHILD(limit_stack(1 << 16), execle("/proc/self/exe", "guest", "90000", NULL, (char *[]){NULL}));
     IN_CHILD(limit_stack(1 << 18), limit_stack(8 << 20), SHOW(descend(200)));
     IN_CHILD(if (fork() == 0) prlimit(getppid(), RLIMIT_STACK, &(struct rlimit){1 << 20, 1 << 20}, 0), _exit(0); wait(0), top[-(4 << 20)] = 1);
 }
@@ -71,7 +73,8 @@ static void ids_of_a_child(void) {
     wait(&status), SHOW(WEXITSTATUS(status)), SHOW(*in_parent == child);
 }
 
-int main(void) {
+int main(int count, char **arguments) {
+    if (count > 1) return ((volatile char *)&count)[-atoi(arguments[1])] = 0;
     setrlimit(RLIMIT_CORE, &(struct rlimit){0}), any_pointer(), neighbours(), limits(), ids_of_a_child();
     int ends[2];
     MUST(pipe(ends));

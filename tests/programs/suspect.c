@@ -182,6 +182,13 @@ void bypass(void) {
     }
 }
 
+// Its first store makes the stack grow.
+void deep(void) {
+    volatile char frame[1 << 20];
+    frame[0] = 1;
+    frame[1] = 2;
+}
+
 int main(int, char **arguments) {
     if (!strcmp(arguments[1], "count")) count();
     if (!strcmp(arguments[1], "threads")) threads();
@@ -194,6 +201,7 @@ int main(int, char **arguments) {
     if (!strcmp(arguments[1], "wait")) wait_busily();
     if (!strcmp(arguments[1], "receive")) receive();
     if (!strcmp(arguments[1], "reuse")) reuse();
+    if (!strcmp(arguments[1], "deep")) deep();
 #ifdef PLUGINS
     if (!strcmp(arguments[1], "plugins")) plugins();
 #endif

@@ -261,6 +261,21 @@ fn reverse_continue_visits_the_hits_of_a_breakpoint_backwards() {
     ended.says("No more reverse-execution history").says(IDENTICAL);
 }
 
+#[test]
+fn a_stack_grows_unseen() {
+    let commands = [
+        ["break deep", "continue", "set $start = $pc", "print/d frame[0]"],
+        ["stepi", "print/d frame[0]", "reverse-stepi", "print $pc == $start"],
+        ["reverse-stepi", "print $pc < $start", "continue", "next"],
+        ["reverse-continue", "print $pc == $start", "reverse-continue", "print $pc == $start"],
+        ["continue", "watch frame[0]", "continue", "print/d frame[0] + frame[1]"],
+    ];
+    let commands = [commands.as_flattened(), &["delete", "continue"]].concat();
+    let ended = debug(&stored("deep", &[], 0), "run", &commands).expect(0);
+    assert_eq!(values(&ended), ["0", "1", "1", "1", "1", "0", "1"], "{ended:?}");
+    ended.says(IDENTICAL);
+}
+
 /// The way back passes calls, the vDSO and instructions that the kernel emulates.
 #[test]
 fn reverse_steps_retrace_the_steps_forwards() {

@@ -182,6 +182,24 @@ fn a_library_that_is_found_by_a_search_within_a_search_knows_its_place() {
 }
 
 #[test]
+fn a_constructor_opens_its_neighbour_in_a_directory_with_a_long_name() {
+    let (bench, directory) = (machine(""), "glibc-hwcaps/x86-64-v2");
+    let source = r#"#include <dlfcn.h>
+        void *found;
+        __attribute__((constructor)) void start() { found = dlopen("libfar.so", RTLD_NOW); }"#;
+    shell(&bench, &format!("mkdir -p local/{directory}")).expect(0);
+    add_library(&bench, &format!("{directory}/libfar.so"), "int far;", "");
+    add_library(&bench, &format!("{directory}/libnesting.so"), source, "-fPIC");
+    let program = r#"int main() {
+        Dl_info place;
+        dladdr(dlsym(*(void **)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"), "far"), &place);
+        printf("%s", place.dli_fname);
+    }"#;
+    let printed = printed_alike(&bench, program, "", "");
+    assert_eq!(printed, format!("/usr/local/lib/{directory}/libfar.so"));
+}
+
+#[test]
 fn a_host_may_open_any_number_of_libraries_one_after_another() {
     let bench = machine("");
     let build = "for n in $(seq 100); do name=lib$(printf %0200d $n).so

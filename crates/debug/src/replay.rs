@@ -172,6 +172,11 @@ impl<'a> Replay<'a> {
         self.halt.filter(|halt| halt.process == self.process)
     }
 
+    /// Whether the halted thread has halted at this instruction before, and has not run it yet.
+    pub fn is_retrying(&self) -> bool {
+        self.halt.is_some_and(|halt| matches!(halt.cause, Cause::Retried))
+    }
+
     /// Runs to the next halt, or to `horizon`. If the host halts, returns the leg that led there.
     pub fn advance(
         &mut self,
@@ -251,7 +256,7 @@ impl<'a> Replay<'a> {
         }
         self.halt = halt;
         let leg = halt.map(|halt| match halt.cause {
-            Cause::Watched => Leg::Exit(halt.thread),
+            Cause::Watched | Cause::Retried => Leg::Exit(halt.thread),
             Cause::Breakpoint => Leg::Hit(halt.address),
             Cause::Stepped | Cause::Store { .. } => stored.map_or(Leg::Step, Leg::Store),
         })?;

@@ -147,7 +147,7 @@ impl Reverse<'_, '_> {
             let thread = halt.map_or(anyone, |halt| halt.thread);
             let is_hit = halt.is_some_and(|halt| traps.breakpoints.contains_key(&halt.address));
             let stop = match replay.changed {
-                _ if is_hit && !is_here => Stop::Breakpoint { thread },
+                _ if is_hit && !is_here && !replay.is_retrying() => Stop::Breakpoint { thread },
                 changed => Stop::Watchpoint { thread, address: changed? },
             };
             Some((replay.position.clone(), stop))
@@ -167,6 +167,18 @@ impl Reverse<'_, '_> {
 
     /// Where `thread` was about to run the last instruction that it has run at `position`.
     fn before(&mut self, position: &Position, thread: u32) -> Result<Option<Position>> {
+        let mut found = self.last_try(position, thread)?;
+        while let Some(tried) = &found
+            && tried.legs().last() == Some(Leg::Exit(thread))
+            && self.thread_at(tried)?.is_some()
+            && self.session.replay.is_retrying()
+        {
+            found = self.last_try(tried, thread)?;
+        }
+        Ok(found)
+    }
+
+    fn last_try(&mut self, position: &Position, thread: u32) -> Result<Option<Position>> {
         let mut end = position.clone();
         let mut base = position.clone();
         let halted = self.thread_at(position)?;

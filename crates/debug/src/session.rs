@@ -174,6 +174,8 @@ impl<'a> Session<'a> {
                 let (thread, is_stepped) = (halt.thread, motion.stepping == Some(halt.thread));
                 if let Some(address) = self.replay.changed {
                     return Ok(Some(Stop::Watchpoint { thread, address }));
+                } else if self.replay.is_retrying() {
+                    has_moved |= is_stepped;
                 } else if is_stepped && std::mem::replace(&mut has_moved, true) {
                     return Ok(Some(Stop::Stepped { thread }));
                 } else if !is_stepped && self.traps.breakpoints.contains_key(&halt.address) {

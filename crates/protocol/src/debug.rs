@@ -88,6 +88,8 @@ pub enum Cause {
     Breakpoint,
     Stepped,
     Watched,
+    /// The same, but it is only back at an instruction that had to wait for its stack to grow.
+    Retried,
     /// The instruction is about to write to a page that was guarded.
     Store {
         page: u64,

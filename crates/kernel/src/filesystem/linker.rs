@@ -11,12 +11,13 @@
 //! One name can't be known in time: that which a constructor passes to `dlopen` while its own library
 //! is being loaded by `dlopen`. The linker then searches its default directories, and is handed the
 //! library there. The path in its buffer is replaced with the true one, which it keeps for `$ORIGIN` and
-//! `dladdr`. If that doesn't fit, or two files could be meant, the run stops.
+//! `dladdr`. If that doesn't fit, or two files could be meant, the run stops. A path that long is usually
+//! that of a neighbour, so any name that a library in such a directory spells out is put in the cache.
 //!
 //! Any other reader, such as `ldconfig -p`, sees the real file. So does the linker, once a guest has
 //! replaced it.
 
-use linux_raw_sys::general::{O_ACCMODE, O_RDONLY, S_IFREG};
+use linux_raw_sys::general::{NAME_MAX, O_ACCMODE, O_RDONLY, S_IFREG};
 use tidelock_protocol::lower::linker::{CACHE, PLACES};
 use tidelock_protocol::lower::{Answer, Question};
 
@@ -37,6 +38,8 @@ const SUBSTITUTE_NAME: &[u8] = b"/";
 
 /// Those of the common distributions.
 const DEFAULT_DIRECTORIES: [&[u8]; 3] = [b"/lib/x86_64-linux-gnu/", b"/lib64/", b"/lib/"];
+/// So much of a library is searched for the names of others.
+const MAX_SEARCHED_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub struct Libraries {
@@ -44,6 +47,8 @@ pub struct Libraries {
     examined: BTreeSet<u64>,
     /// The names that have been asked for, and lie outside the default directories.
     needed: BTreeSet<Vec<u8>>,
+    /// The inode numbers of those whose paths wouldn't fit into the linker's buffer.
+    far: BTreeSet<u64>,
     /// The inode number of every cache that the linker is given.
     cache_number: Option<u64>,
     /// The cache with all of `needed`, if it has been made.
@@ -154,13 +159,35 @@ fn examine(kernel: &mut Kernel, file: &Dentry) {
     let is_fixed = file.regular().is_some_and(|it| it.content.borrow().image.is_installed());
     if !is_fixed || kernel.filesystem.libraries.examined.insert(file.number) {
         kernel.needed_libraries(file).into_iter().for_each(|name| need(kernel, name));
+        if kernel.filesystem.libraries.far.contains(&file.number) {
+            need_what_it_may_open(kernel, file);
+        }
+    }
+}
+
+fn need_what_it_may_open(kernel: &mut Kernel, library: &Dentry) {
+    let mut bytes = vec![0; library.size().min(MAX_SEARCHED_BYTES) as usize];
+    let _stays_zeros = library.read_at(kernel.platform, 0, &mut bytes);
+    let texts = bytes.split(|byte| !byte.is_ascii_graphic());
+    let is_name = |text: &&[u8]| {
+        text.starts_with(b"lib")
+            && text.len() <= NAME_MAX as usize
+            && text.windows(3).any(|it| it == b".so")
+    };
+    if texts.clone().any(|text| text == b"dlopen") {
+        texts.filter(is_name).for_each(|name| need(kernel, name.to_vec()));
     }
 }
 
 fn need(kernel: &mut Kernel, name: Vec<u8>) {
     // Opening such a path must not be taken for the search that follows a miss in the cache.
     let name = in_default_directory(&name).unwrap_or(&name).to_vec();
-    if !kernel.filesystem.libraries.needed.contains(&name) && find(kernel, &name).is_some() {
+    if !kernel.filesystem.libraries.needed.contains(&name)
+        && let Some((path, library)) = find(kernel, &name)
+    {
+        if path.len() > DEFAULT_DIRECTORIES[0].len() + name.len() {
+            kernel.filesystem.libraries.far.insert(library.number);
+        }
         kernel.filesystem.libraries.needed.insert(name);
         kernel.filesystem.libraries.latest = None;
     }

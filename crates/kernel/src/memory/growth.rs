@@ -13,13 +13,14 @@ use super::map::{admit, install};
 use super::mapping::{Mapping, VmFlags};
 use super::{AddressSpace, page_up};
 use crate::prelude::*;
+use crate::task::Process;
 use crate::user::StackRoom;
 
 /// A stack stops this far from the mapping below it, unless that is inaccessible or a stack too.
 const STACK_GAP_BYTES: u64 = 256 * PAGE_BYTES;
 /// Even with no limit: beyond this it is runaway recursion, which should crash and not hog.
 const MAX_STACK_BYTES: u64 = 1 << 30;
-/// What Linux maps below a new program's arguments.
+/// What Linux maps below a new program's arguments, if the limit allows.
 pub(super) const MIN_STACK_BYTES: u64 = 128 << 10;
 
 /// The caller's limits on its stack and on its address space.
@@ -31,7 +32,11 @@ pub(super) struct Limits {
 
 impl Limits {
     fn of_caller(kernel: &mut Kernel) -> Self {
-        let limits = &kernel.process().limits;
+        Self::of(kernel.process())
+    }
+
+    fn of(process: &Process) -> Self {
+        let limits = &process.limits;
         Self { stack_bytes: limits.current(RLIMIT_STACK), space_bytes: limits.current(RLIMIT_AS) }
     }
 }
@@ -62,6 +67,13 @@ pub(super) fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
 }
 
 impl Kernel {
+    /// Whether a stack would grow to the free `address`, where the process would then find zeros.
+    pub(crate) fn is_room_of_stack(&self, space: SpaceId, pid: Pid, address: u64) -> bool {
+        let (space, limits) = (self.spaces.memory(space), self.tasks.process(pid).map(Limits::of));
+        let room = || room_below(space, limits?, space.gap_at(address)?.end);
+        room().is_some_and(|(pages, _)| pages.contains(&address))
+    }
+
     /// Has the caller's stacks grow to whatever `attempt` touches. Uses may nest.
     #[inline]
     pub(crate) fn growing_stacks<T>(&mut self, attempt: impl FnOnce(&mut Self) -> T) -> T {

@@ -63,7 +63,8 @@ pub fn load(kernel: &mut Kernel, program: Program) {
     };
     let addresses = Addresses { bias, linker_bias, vdso: map_vdso(kernel), stack_top };
     let contents = stack::build(kernel, &program, &addresses);
-    let stack_bytes = page_up(contents.len() as u64) + MIN_STACK_BYTES;
+    let used_bytes = page_up(contents.len() as u64);
+    let stack_bytes = stack_limit.clamp(used_bytes, used_bytes + MIN_STACK_BYTES);
     let mut protection = Protection::READ | Protection::WRITE;
     protection.set(Protection::EXECUTE, main.executable_stack);
     let stack =

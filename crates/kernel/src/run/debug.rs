@@ -17,11 +17,13 @@ pub struct Debugger {
     watched: Watched,
     /// By address, the space that each is in and the byte that it covers.
     breakpoints: BTreeMap<u64, (SpaceId, u8)>,
+    /// The thread whose stack has last grown and the instruction that it tries again, until it runs on.
+    pub(super) retrying: Option<(Tid, u64)>,
 }
 
 impl Default for Debugger {
     fn default() -> Self {
-        Self { watched: Watched::Nobody, breakpoints: BTreeMap::new() }
+        Self { watched: Watched::Nobody, breakpoints: BTreeMap::new(), retrying: None }
     }
 }
 
@@ -36,7 +38,7 @@ impl Kernel {
     /// Whether the debugger wants to see the thread that is about to leave the kernel.
     #[inline]
     pub(super) fn is_watched(&self) -> bool {
-        let Debugger { watched, breakpoints } = &self.debugger;
+        let Debugger { watched, breakpoints, .. } = &self.debugger;
         match *watched {
             Watched::Everyone => true,
             Watched::Thread(thread) if thread == self.tid().0 => true,
@@ -82,7 +84,8 @@ impl Kernel {
             Request::Describe { process } => debug::encode(&self.describe(process)),
             Request::Registers { thread } => debug::encode(&self.processor_of(Tid(thread))),
             Request::Read { process, address, bytes } => {
-                debug::encode(&self.space_of(process).map(|_| self.peek(here, address, bytes)))
+                let peek = |_| self.peek(here, Pid(process), address, bytes);
+                debug::encode(&self.space_of(process).map(peek))
             }
             Request::Mappings { process } => {
                 debug::encode(&self.space_of(process).map(|it| self.spaces.memory(it).listing()))
@@ -113,7 +116,18 @@ impl Kernel {
         // Meanwhile the horizon may come nearer, and threads may come to be watched.
         self.quiet_until = Instant::ZERO;
         let (Pid(process), Tid(thread)) = (self.pid(), self.tid());
+        let retried = self.debugger.retrying.take_if(|it| it.0 == Tid(thread));
+        let is_retry = retried.is_some_and(|it| it.1 == registers.rip);
+        let cause = if is_retry { Cause::Retried } else { cause };
         Halt { cause, at: self.now, process, thread, address: registers.rip }
+    }
+
+    /// The thread is about to run, and the debugger won't see that.
+    #[inline]
+    pub(super) fn run_unseen(&mut self) -> Next {
+        let tid = self.tid();
+        self.debugger.retrying.take_if(|it| it.0 == tid);
+        Next::Run
     }
 
     /// A watched thread is about to run. If it only goes back to a call that it had to pay for first,
@@ -185,15 +199,18 @@ impl Kernel {
         Some(Processor { general, flags: it.flags, fs_base, gs_base, xsave: cpu.xsave.into() })
     }
 
-    fn peek(&self, here: SpaceId, address: u64, bytes: u32) -> Vec<u8> {
+    fn peek(&self, here: SpaceId, pid: Pid, address: u64, bytes: u32) -> Vec<u8> {
         let memory = self.spaces.memory(here);
         let (mut seen, end) = (Vec::new(), address.saturating_add(bytes.into()));
         while let start = address + seen.len() as u64
             && start < end
-            && memory.at(start).is_some()
         {
             let mut page = vec![0; (end.min(page_down(start) + PAGE_BYTES) - start) as usize];
-            if self.platform.read(start, &mut page).is_err() {
+            let is_known = match memory.at(start) {
+                Some(_) => self.platform.read(start, &mut page).is_ok(),
+                None => self.is_room_of_stack(here, pid, start),
+            };
+            if !is_known {
                 break;
             }
             seen.extend(page);

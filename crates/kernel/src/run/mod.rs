@@ -114,8 +114,9 @@ impl Kernel {
             Some(Emulated::Other) => {}
             None => {
                 self.scheduler.charge(CALL_COST, None, self.now, &mut self.recorder);
-                if let Fault::Signal(exception) = memory::examine_fault(self, exception) {
-                    signal::raise_exception(self, &exception);
+                match memory::examine_fault(self, exception) {
+                    Fault::Signal(exception) => signal::raise_exception(self, &exception),
+                    Fault::Resolved => self.debugger.retrying = Some((self.tid(), registers.rip)),
                 }
                 self.settle_network();
             }
@@ -191,7 +192,7 @@ impl Kernel {
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);
                 *registers = self.context().registers;
                 let is_watched = self.is_watched();
-                return Some(if is_watched { self.show_to_debugger() } else { Next::Run });
+                return Some(if is_watched { self.show_to_debugger() } else { self.run_unseen() });
             }
         }
         None

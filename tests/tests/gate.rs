@@ -153,6 +153,33 @@ fn an_osd_that_starts_again_does_not_take_a_backup_past_the_gate() {
     store.check();
 }
 
+/// The same with a backup that is written into the open file, of which no name or time gives a sign.
+#[test]
+fn an_osd_that_starts_again_does_not_take_a_backup_in_its_own_file_past_the_gate() {
+    let store = Rig::start_with_cut_handshakes();
+    store.back_up(0);
+    store.node(1).pause().unwrap();
+    store.write_more();
+    store.pause_in_handshake(2, "ceph-osd");
+    // With the other OSDs silent it soon writes nothing more, which would damage the backup.
+    ["tidelock", "ceph-mon"].into_iter().for_each(|it| store.signal(1, it, Signal::CONT));
+    thread::sleep(Duration::from_secs(8));
+    let disk = store.cluster.disk(Server::Store(0));
+    let files = [disk.with_extension("old"), disk].map(|it| it.join("osd/block"));
+    store.node(0).pause().unwrap();
+    execute(Command::new("cp").args(files)).expect(0);
+    store.node(0).resume().unwrap();
+    eventually("it is stranded", || {
+        store.stage(0) < Stage::CaughtUp || store.log(0).contains("ceph-osd has lost")
+    });
+    store.node(1).resume().unwrap();
+    eventually("it waits, or has done harm", || {
+        store.stage(0) < Stage::CaughtUp || !store.clients.denials.lock().unwrap().is_empty()
+    });
+    store.node(2).resume().unwrap();
+    store.check();
+}
+
 /// Ceph's own 60 s are an outage, if the monitor that another copies from falls silent.
 #[test]
 fn a_monitor_is_told_to_give_up_copying_from_a_silent_one_soon() {

@@ -101,9 +101,9 @@ impl Ceph {
         self.run_with("ceph", &commands.map(|it| it + "\n").collect::<String>(), "").map(drop)
     }
 
-    pub fn start(&self, daemon: &str, arguments: &str) -> io::Result<Process> {
+    pub fn start(&self, daemon: &str, arguments: &str, input: Stdio) -> io::Result<Process> {
         Process::start_in_our_group(daemon, &self.folder.join(format!("{daemon}.log")), |command| {
-            self.prepare(command.arg("--foreground").args(arguments.split(' ')))
+            self.prepare(command.arg("--foreground").args(arguments.split(' ')).stdin(input))
         })
     }
 

@@ -10,18 +10,20 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::process::Stdio;
+use std::time::Duration;
 use std::{fs, io};
 
 use super::ceph::Ceph;
+use super::disk::{self, Disk};
 use super::plan::MONITOR_PORT;
 use crate::Process;
 
 pub const LOOK_PERIOD: Duration = Duration::from_secs(4);
 /// So many looks in a row take longer than a sound client does to give up on a silent monitor.
 const LOOKS: u32 = 4;
+const OSD: &str = "ceph-osd";
 
 pub struct Daemon {
     pub program: &'static str,
@@ -29,51 +31,29 @@ pub struct Daemon {
     arguments: String,
     /// How many looks in a row have found it stranded.
     doubts: u32,
-    /// That with which an OSD passed the gate.
+    /// That with which an OSD passed the gate, unless the system can't watch it.
     disk: Option<Disk>,
     has_restarted: bool,
 }
 
-/// Tells an OSD's folder from a copy of it, whether that is moved in or written over it.
-#[derive(PartialEq)]
-struct Disk {
-    /// The device, inode and birth of the file with the objects.
-    file: (u64, u64, Option<SystemTime>),
-    /// When a file last changed that the OSD never writes.
-    last_copied: (i64, i64),
-}
-
-impl Disk {
-    fn of(ceph: &Ceph) -> io::Result<Self> {
-        let look_at = |name| ceph.folder.join("osd").join(name).metadata();
-        let (block, label) = (look_at("block")?, look_at("whoami")?);
-        let file = (block.dev(), block.ino(), block.created().ok());
-        Ok(Self { file, last_copied: (label.ctime(), label.ctime_nsec()) })
-    }
-}
-
 impl Daemon {
     pub fn start(ceph: &Ceph, program: &'static str, arguments: String) -> io::Result<Self> {
-        let disk = (program == "ceph-osd").then(|| Disk::of(ceph)).transpose()?;
-        let process = ceph.start(program, &arguments)?;
+        let disk = (program == OSD).then(|| Disk::watch(&ceph.folder).ok()).flatten();
+        let process = launch(ceph, program, &arguments, disk.as_ref())?;
         Ok(Self { program, process, arguments, doubts: 0, disk, has_restarted: false })
     }
 
     /// Fails if it has ended, or may have opened a disk that hasn't passed the gate.
-    pub fn check(&mut self, ceph: &Ceph) -> io::Result<()> {
-        if self.has_restarted {
-            self.check_disk(ceph)?;
-        }
-        self.process.check()
+    pub fn check(&mut self) -> io::Result<()> {
+        self.check_disk().and_then(|()| self.process.check())
     }
 
-    fn check_disk(&self, ceph: &Ceph) -> io::Result<()> {
-        match &self.disk {
-            Some(disk) if *disk != Disk::of(ceph)? => {
-                Err(io::Error::other("the OSD's disk has been replaced while the node ran"))
-            }
-            _ => Ok(()),
+    fn check_disk(&mut self) -> io::Result<()> {
+        let is_intact = self.program != OSD || self.disk.as_mut().is_some_and(Disk::is_intact);
+        if self.has_restarted && !is_intact {
+            return Err(io::Error::other("the OSD's disk may have been changed while it ran"));
         }
+        Ok(())
     }
 
     /// Takes one more look. `quorum` is empty if there is none.
@@ -89,11 +69,11 @@ impl Daemon {
     }
 
     pub fn restart(&mut self, ceph: &Ceph) -> io::Result<()> {
-        self.process.child.kill().and_then(|()| self.process.child.wait())?;
-        self.check_disk(ceph)?;
-        self.process = ceph.start(self.program, &self.arguments)?;
         (self.doubts, self.has_restarted) = (0, true);
-        Ok(())
+        self.process.child.kill().and_then(|()| self.process.child.wait())?;
+        self.check_disk()?;
+        self.process = launch(ceph, self.program, &self.arguments, self.disk.as_ref())?;
+        self.check_disk()
     }
 
     /// How many connections to monitors it should have. A daemon that is paused needs none, and nor does
@@ -106,10 +86,16 @@ impl Daemon {
         let messengers = stats.filter(is_running_messenger).count();
         Ok(match self.program {
             "radosgw" => messengers,
-            "ceph-osd" => messengers.min(1),
+            OSD => messengers.min(1),
             _ => 0,
         })
     }
+}
+
+fn launch(ceph: &Ceph, program: &str, arguments: &str, disk: Option<&Disk>) -> io::Result<Process> {
+    let Some(disk) = disk else { return ceph.start(program, arguments, Stdio::null()) };
+    let arguments = format!("{arguments} --osd-data {}", disk::FOLDER);
+    ceph.start(program, &arguments, disk.file.try_clone()?.into())
 }
 
 /// How many connections a process has to the monitors at these addresses.

@@ -7,6 +7,7 @@
 mod ceph;
 mod configuration;
 mod daemon;
+mod disk;
 mod election;
 mod gate;
 mod health;

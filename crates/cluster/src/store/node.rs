@@ -85,9 +85,10 @@ impl Node {
         let lineage = read_lineage(folder)?;
         status.change(|status| (status.is_trusted, status.lineage) = (options.is_trusted, lineage));
         let asked = (ceph.clone(), status.clone());
+        let gateway = (plan.nodes[index], GATEWAY_PORT).into();
         plan.publish(index, move |question| match question {
             Question::Status => serde_json::to_vec(&asked.1.get()),
-            _ => serde_json::to_vec(&View::take(&asked.0, &asked.1, question)),
+            _ => serde_json::to_vec(&View::take(&asked.0, &asked.1, gateway, question)),
         })?;
         // Another node may fail at any moment, so this comes before anything that takes time.
         let successors = Successors::look_for(&plan, index);
@@ -322,7 +323,7 @@ impl Node {
     /// Fails if a daemon has ended. Keeps them all paused while the node yields.
     fn rest(&mut self) -> io::Result<()> {
         sleep(POLL_PERIOD);
-        self.daemons.iter_mut().try_for_each(|daemon| daemon.check(&self.ceph))?;
+        self.daemons.iter_mut().try_for_each(Daemon::check)?;
         let peer = self.status.get().yields_to;
         if peer.is_some() != self.is_yielding {
             let yielding = peer.map(|peer| Condition::Yielding(peer).to_string());

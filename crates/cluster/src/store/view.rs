@@ -3,12 +3,13 @@
 //! prove something only together, and only if they name one election and one map.
 
 use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpStream};
 
 use serde::{Deserialize, Serialize};
 
 use super::ceph::{Ceph, GroupQuery, Quorum};
 use super::configuration::COPIES;
-use super::port::Question;
+use super::port::{Question, TIMEOUT};
 use super::room;
 use super::status::{Published, Status};
 
@@ -42,7 +43,7 @@ pub struct Group {
 }
 
 impl View {
-    pub fn take(ceph: &Ceph, status: &Published, question: Question) -> Self {
+    pub fn take(ceph: &Ceph, status: &Published, gateway: SocketAddr, question: Question) -> Self {
         let before = status.get();
         let mut view = Self { status: before, ..Self::default() };
         if before.yields_to.is_some() {
@@ -53,7 +54,9 @@ impl View {
             view.copies = Copies::take(ceph);
             let used_percent = view.copies.as_ref().and_then(|_| room::used_percent(ceph));
             view.status.used_percent = used_percent.or(before.used_percent);
-            view.has_gateway = ceph.has_gateway();
+            // One that has just started again answers on its admin socket before it listens.
+            view.has_gateway =
+                ceph.has_gateway() && TcpStream::connect_timeout(&gateway, TIMEOUT).is_ok();
         }
         view.status.stage = before.stage.min(status.get().stage);
         view
@@ -86,5 +89,35 @@ impl Group {
         let has_all = members.len() as u64 == COPIES && !is("degraded") && !is("inconsistent");
         let (is_active, is_clean) = (is("active"), is("active") && is("clean") && has_all);
         (is_active || is("peered")).then_some(Self { is_active, is_clean, members })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::os::unix::net::UnixListener;
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    #[test]
+    fn a_gateway_that_does_not_listen_yet_is_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let admin = UnixListener::bind(folder.path().join("gateway.asok")).unwrap();
+        std::thread::spawn(move || {
+            for mut peer in admin.incoming().flatten() {
+                BufReader::new(&peer).skip_until(0).unwrap();
+                peer.write_all(b"\0\0\0\x02{}").unwrap();
+            }
+        });
+        let port = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        port.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        let address = port.local_addr().unwrap().as_socket().unwrap();
+        let ceph = Ceph { folder: folder.path().into() };
+        let view = || View::take(&ceph, &Published::default(), address, Question::Daemons);
+        assert!(!view().has_gateway);
+        port.listen(1).unwrap();
+        assert!(view().has_gateway);
     }
 }

@@ -26,6 +26,12 @@ asm("wild_call: mov stack(%rip), %rsp; add $8, %rsp; movabs $1 << 63, %rax; call
 Code prefixed_xgetbv;
 asm("prefixed_xgetbv: xor %ecx, %ecx; .byte 0x66, 0x0f, 1, 0xd0; ret");
 
+// A page that ends in two `rsqrtss`, which the patcher takes for operands. The second goes on in the next page.
+extern char next_page[];
+asm(".balign 4096; .fill 4096 - 10, 1, 0x90\n"
+    ".byte 0x48, 0xb8; rsqrtss %xmm0, %xmm0; ret; .byte 0xf3, 0x0f, 0x52\n"
+    "next_page: .fill 4096, 1, 0x90");
+
 static sigjmp_buf escape;
 
 static long carry;
@@ -70,6 +76,15 @@ int main(int count, char **arguments) {
         // push $0x23; lea 1f(%rip), %rax; push %rax; lretq; 1: ret
         memcpy(page + 16, "\x6a\x23\x48\x8d\5\3\0\0\0\x50\x48\xcb\xc3", 13);
         later(0);
+    }
+    if (!strcmp(arguments[1], "edge")) {
+        char *next = mmap(next_page, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+        memcpy(next, "\xc0\xc3", 2);
+        float (*within)(float) = (void *)(next - 8), (*across)(float) = (void *)(next - 3);
+        float (*through)(void *, float) = memcpy(page, "\xff\xe7", 2);
+        float direct = within(3);
+        printf("same %d, across %a", through(within, 3) == direct, across(3));
+        return 0;
     }
     Code *odd[] = {short_jump, short_condition, short_return, locked_verw, leave_system, wild_call, cut_popf};
     Code *jump_to_argument = memcpy(page, "\xff\xe7", 2);

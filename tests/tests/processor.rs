@@ -270,6 +270,13 @@ fn code_from_a_file_does_the_same_when_generated_code_calls_it() {
     assert_eq!(signals_of_oddities(&bench, "generated"), signals_of_oddities(&bench, "direct"));
 }
 
+/// Only an instruction with a byte in generated code is emulated, since the other also runs outside the cache.
+#[test]
+fn a_missed_instruction_just_before_generated_code_does_the_same_in_the_cache() {
+    let printed = signals_of_oddities(&Bench::with_program("oddity"), "edge");
+    assert_eq!(printed, "same 1, across 0x1.279a74p-1");
+}
+
 /// AMD's processors take it for a call to their hypervisor.
 #[test]
 fn the_watchdog_runs_no_instruction_that_its_translation_refuses() {

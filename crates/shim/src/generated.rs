@@ -65,7 +65,7 @@ pub fn leave(registers: &Registers) {
 pub fn serve(stop: Stop) {
     let registers = counted::registers();
     leave(&registers);
-    let is_generated = host::kernel().touches_generated_code(registers.rip);
+    let may_be_generated = host::kernel().touches_generated_code(registers.rip);
     match stop {
         Stop::SliceOver { .. } => {}
         Stop::Stepped => debug::halt(Cause::Stepped),
@@ -74,7 +74,8 @@ pub fn serve(stop: Stop) {
             host::serve_cold(Trap::Syscall);
         }
         // Other code must do just what it does outside the cache.
-        _ if !is_generated => {}
+        _ if !may_be_generated => {}
+        Stop::Emulated if !stepper::is_generated(registers.rip) => {}
         Stop::Emulated => host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT)),
         _ => step(false),
     }

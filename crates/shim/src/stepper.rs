@@ -12,7 +12,7 @@ use linux_raw_sys::general::SIGTRAP;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::{SHIM, USER_END};
-use tidelock_translate::revealing::runs_as_translated;
+use tidelock_translate::revealing::{instruction_bytes, runs_as_translated};
 
 use crate::platform::RealPlatform;
 use crate::process::{Process, this};
@@ -105,6 +105,13 @@ fn code_at(rip: u64) -> impl Iterator<Item = u8> {
 pub fn opcode_at(rip: u64) -> [Option<u8>; 2] {
     let mut code = code_at(rip);
     [code.find(|&byte| !is_prefix(byte)), code.next()]
+}
+
+/// Whether the valid instruction at `rip` has a byte in generated code.
+pub fn is_generated(rip: u64) -> bool {
+    let kernel = host::kernel();
+    kernel.is_generated(rip)
+        || kernel.is_generated(rip + instruction_bytes(&Vec::from_iter(code_at(rip))) - 1)
 }
 
 /// Whether a single step from `rip` shows nothing of the machine. After a load of `ss` it runs one more instruction.

@@ -33,6 +33,11 @@ pub fn runs_as_translated(code: &[u8]) -> bool {
     }
 }
 
+/// How many bytes the first instruction of `code` has.
+pub fn instruction_bytes(code: &[u8]) -> u64 {
+    Decoder::new(64, code, DecoderOptions::NONE).decode().len() as u64
+}
+
 /// A real interrupt may clear such a selector, and vendors differ in what becomes of the base.
 pub fn loads_selector(instruction: &Instruction) -> bool {
     use {Mnemonic::*, Register::*};

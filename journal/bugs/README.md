@@ -10,28 +10,33 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [bad-page-loses-all](bad-page-loses-all.md): A transfer that met a bad page gave up the bytes before it
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
 - [binary-too-large](binary-too-large.md): The fixes took the binary over its limit of 48 MiB
 - [bind-shows-home](bind-shows-home.md): An image saw the whole of the scenario's folder, and of a bind's parent
 - [bind-uploads-unread](bind-uploads-unread.md): A sweep uploaded bound files that no guest opened
 - [bind-zero-exhausted](bind-zero-exhausted.md): All addresses shared one set of ephemeral ports
+- [branch-changes-past](branch-changes-past.md): A branch could differ from its seed's run before its own time
 - [branch-not-repaired](branch-not-repaired.md): No command repaired a hunt's branch
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
-- [buffered-traceback-blamed](buffered-traceback-blamed.md): Open: a handled traceback is blamed if stderr is buffered
+- [buffered-traceback-blamed](buffered-traceback-blamed.md): A handled traceback was blamed if stderr was buffered
 - [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
 - [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
 - [bundle-reads-holes](bundle-reads-holes.md): `bundle` read whole any file that a manifest listed
 - [burst-aborts-osds](burst-aborts-osds.md): A burst of writes ran small OSDs out of space (K75)
 - [busy-poller-freezes](busy-poller-freezes.md): A poller that computed in each round froze all hosts
+- [bystander-translated](bystander-translated.md): The control of naps translated hosts that had never napped
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
 - [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
+- [chaos-ends-naps](chaos-ends-naps.md): Chaos that struck nothing still ended a poller's nap
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
-- [checked-line-makes-ready](checked-line-makes-ready.md): Open: an old line that a server both checks for and packs away can make it ready
+- [checked-line-makes-ready](checked-line-makes-ready.md): An old line that a server both checked for and packed away made it ready
 - [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
@@ -65,7 +70,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15, open)
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
-- [defect-shares-excuse](defect-shares-excuse.md): Open: a defect shares the excuse of one like it
+- [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
+- [defect-shares-excuse](defect-shares-excuse.md): A defect shared the excuse of one like it
 - [detach-trusts-layer](detach-trusts-layer.md): A sweep that detached didn't notice a changed file
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
 - [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
@@ -73,17 +79,19 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [direct-read-cached](direct-read-cached.md): The device seemed to hold the pages that a failed sync had lost
 - [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
-- [disguised-instruction](disguised-instruction.md): Open: a disguised instruction in generated code
+- [disguised-instruction](disguised-instruction.md): A disguised instruction in generated code reached the real processor
+- [disguised-line-makes-ready](disguised-line-makes-ready.md): Open: a process that repeats its old line, and would have said the same anew, is taken to be ready
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
+- [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
-- [exec-forgets-defect](exec-forgets-defect.md): Open: a wrapper that execs after a defect can hide it
+- [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
@@ -95,10 +103,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [failed-read-passes](failed-read-passes.md): `no_lost_writes` passed when the final read failed
 - [failed-sync-frees-code](failed-sync-frees-code.md): A failed sync let code run unswept
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
+- [far-neighbour-stops](far-neighbour-stops.md): A constructor that opened its neighbour in a directory with a long name stopped the run
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
 - [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
+- [fetched-run-tests-guess](fetched-run-tests-guess.md): A fetched run told its store whether a guess at a file was right
+- [file-code-unlike-in-cache](file-code-unlike-in-cache.md): Code from a file did something else when generated code had called it
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
+- [finally-hides-lookup](finally-hides-lookup.md): A cleanup that failed hid the failed lookup beside it
 - [finished-before-synced](finished-before-synced.md): A seed was reported before its record was synced
 - [finished-job-reruns-step](finished-job-reruns-step.md): A step was run again for a background job that had done its work
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
@@ -121,11 +133,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [gdb-prints-controls](gdb-prints-controls.md): gdb sent a stranger's control characters to the terminal (K86)
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
+- [given-up-attempt-inputs](given-up-attempt-inputs.md): A packed run listed inputs that only a given-up attempt had read
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
-- [half-met-monitor](half-met-monitor.md): Open: an OSD waits for a monitor that was paused in their handshake
+- [half-met-monitor](half-met-monitor.md): An OSD waited for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
 - [handled-traceback-blamed](handled-traceback-blamed.md): Open: a handled exception keeps a later exit from passing
-- [handler-raises-another](handler-raises-another.md): Open: a Python handler's own exception hides the one that it printed
+- [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
 - [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
@@ -151,24 +164,32 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
+- [job-outlasts-budget](job-outlasts-budget.md): Open: a daemon's job that works for longer than `cpu_budget` is taken for a wait
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
-- [killed-command-no-excuse](killed-command-no-excuse.md): Open: a command that a signal has ended excuses no wrapper
+- [killed-command-no-excuse](killed-command-no-excuse.md): Open: a harmless assertion keeps its wrapper from passing
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
+- [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
 - [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
-- [layer-names-seed](layer-names-seed.md): Open: a store's writer can choose a seed that your machine runs
+- [layer-names-seed](layer-names-seed.md): A store's writer could choose a seed that your machine ran
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
-- [lent-page-corners](lent-page-corners.md): Open: two corners of the pages that `vmsplice` lends
+- [lent-page-after-fork](lent-page-after-fork.md): Open: the reader of a pipe sees the first store after a `fork` into a lent page
+- [lent-page-corners](lent-page-corners.md): Two corners of the pages that `vmsplice` lends
+- [lent-page-unmasks-line](lent-page-unmasks-line.md): A line that `sendfile` had read was not masked
+- [lent-page-untouched](lent-page-untouched.md): The reader of a pipe saw a store into a page that was untouched when `vmsplice` lent it
 - [libraft-not-blamed-falsely](libraft-not-blamed-falsely.md): Three kinds of libraft's failures might have been false blames: they are its own (K31)
+- [library-forges-line](library-forges-line.md): A newline in a name that gdb took from a process's memory forged a line
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
+- [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
+- [line-overwrites-lent-page](line-overwrites-lent-page.md): A line that overwrote a spliced page made a hung server pass
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
@@ -176,7 +197,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
-- [long-job-blamed](long-job-blamed.md): Open: a daemon's long job is taken for a wait, and blamed
+- [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
@@ -184,21 +205,28 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
+- [mishandled-error-excused](mishandled-error-excused.md): Open: an assertion that a mishandled error of the disk causes is excused
+- [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
+- [nested-dlopen-wrong-path](nested-dlopen-wrong-path.md): A library that a constructor opened within `dlopen` was told a false path
 - [nested-search-misjudged](nested-search-misjudged.md): The linker's search within a search was missed, or seen where there was none
+- [new-stack-beyond-limit](new-stack-beyond-limit.md): A new program's stack was larger than a small limit
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
-- [older-trace-called-damaged](older-trace-called-damaged.md): `verify` called an older build's intact trace damaged
+- [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
+- [older-trace-called-damaged](older-trace-called-damaged.md): An older build's intact trace was called damaged, or could be misread
+- [one-daemon-stays-down](one-daemon-stays-down.md): One of several daemons stayed down after an error of the disk
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
+- [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
@@ -220,13 +248,20 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
+- [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
+- [pollers-cannot-be-packed](pollers-cannot-be-packed.md): Open: a world of pollers that fits only packed has no result
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
+- [prefixed-xgetbv](prefixed-xgetbv.md): An invalid form of `xgetbv` was carried out
+- [preload-inherited](preload-inherited.md): What gdb started could load a library from a path that was free for anybody
 - [preload-path-split](preload-path-split.md): `debug` loaded a stranger's library if TMPDIR had a space in it
+- [printed-path-is-uploaded](printed-path-is-uploaded.md): A file that a traceback only named went into the bundle
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
+- [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
+- [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
@@ -240,18 +275,23 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
+- [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
+- [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
+- [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
 - [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever
 - [reset-forgets-deaths](reset-forgets-deaths.md): A new queue forgot how many workers a seed had killed
 - [restart-delay-guessed](restart-delay-guessed.md): Whether `restart_delay` applied was guessed
 - [restart-hides-assert](restart-hides-assert.md): A restart policy hid failed assertions
+- [restart-opens-backup](restart-opens-backup.md): An OSD that was started again took a backup past the gate
 - [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
+- [resume-repeats-seed](resume-repeats-seed.md): Open: a sweep that is resumed on a new machine repeats a finished seed
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
@@ -268,9 +308,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
+- [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
 - [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
 - [segment-selector](segment-selector.md): A segment selector gave two digests
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
+- [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
@@ -281,24 +323,34 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
-- [slowed-job-passes](slowed-job-passes.md): Open: a daemon's job is slowed, and what fails at its end is never reached
+- [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
+- [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
+- [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
+- [sockets-copied-pages](sockets-copied-pages.md): Sockets got copies of the pages that `sendfile` and `splice` lend
 - [sought-store-in-trace](sought-store-in-trace.md): Open: a program that looks for the shim's state can overwrite it
 - [sparse-file-swallowed](sparse-file-swallowed.md): The holes of an input file filled the memory
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
+- [spin-through-many-pages](spin-through-many-pages.md): A spin through many pages of writable code was never parked
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
+- [split-symbols-forge-line](split-symbols-forge-line.md): Open: a newline in a file that gdb opens itself forges a line
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
+- [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
+- [stalled-control-two-digests](stalled-control-two-digests.md): A control that ran out of real time gave a slow machine another digest
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
+- [status-hides-outlived-defect](status-hides-outlived-defect.md): A thread's defect passed if its process later left with 143
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
+- [step-unlike-translation](step-unlike-translation.md): The watchdog's step did something else than the translation
 - [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
 - [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
+- [store-dated-late](store-dated-late.md): Open: a store through a mapping is dated by the next look at its file
 - [store-fills-disk](store-fills-disk.md): A small store could fill the disk, or earn any budget (K21)
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
 - [store-names-millions](store-names-millions.md): A store that named ten million seeds took 2 GB (K21)
@@ -307,9 +359,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
 - [symbol-draws](symbol-draws.md): A symbol drew on the terminal through gdb (K86)
-- [symbol-forges-line](symbol-forges-line.md): Open: a newline in a symbol forges a line of gdb's output
+- [symbol-forges-line](symbol-forges-line.md): A newline in a symbol forged a line of gdb's output
 - [symbol-overwrites-line](symbol-overwrites-line.md): In gdb's TUI, a symbol wrote over its own line, and over others
+- [sync-moves-mtime](sync-moves-mtime.md): A sync moved the time of a mapped file that nobody had changed
 - [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
+- [sysroot-path-cut](sysroot-path-cut.md): `debug` looked in the wrong folder if TMPDIR had a newline in it, or wasn't UTF-8
+- [task-defect-passes](task-defect-passes.md): An assertion that ended only a task or a request passed
 - [tee-hides-assertion](tee-hides-assertion.md): A pipe into `tee` hid an assertion from a restart policy
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
@@ -332,6 +387,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
+- [unreported-defect-passes](unreported-defect-passes.md): Open: a defect that a program keeps to itself passes under a restart policy
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
@@ -353,11 +409,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [waiting-corners](waiting-corners.md): Four more small answers of sockets were not Linux's
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
+- [watchdog-steps-odd-branches](watchdog-steps-odd-branches.md): The watchdog stepped far branches, and instructions that the translator refuses
 - [wild-stores](wild-stores.md): A wild store into the shim's state left a wrong trace
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
-- [wrapper-goes-past-defect](wrapper-goes-past-defect.md): Open: a wrapper that goes past its server's assertion hides it
+- [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted

@@ -798,3 +798,13 @@ faults: [{{ do: disk_full, at: 0s, for: 1s }}, {{ do: crash, at: 6s, for: 100ms 
     assert_eq!(bench.output("run", "host", "stdout"), "00\n06\n07\n");
     bench.tidelock("replay run --host host").expect(0);
 }
+
+#[test]
+fn a_launchers_control_has_no_fault_that_a_line_sets_off() {
+    let scenario = "general: { stop_time: 10s }
+hosts: { db: { processes: [{ path: sh, args: [-c, 'echo start; (sleep 1; echo x > f && sleep 99; exit 0) &'] }] } }
+faults: [{ do: disk_full, on_output: start, nth: 1, for: 5s }]";
+    let bench = Bench::default();
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout"), "start\nstart\n");
+}

@@ -7,6 +7,7 @@ use core::net::Ipv4Addr;
 
 use zerocopy::IntoBytes;
 
+use super::lifecycle::Meaning;
 use super::{
     AddressSlot, Chance, Conditions, Extent, Header, HostPlan, HostRow, NO_GATEWAY, Route, World,
     address_slots, folded, probe_order,
@@ -175,6 +176,7 @@ impl World<'_> {
         let rows = self.hosts().map(|host| HostRow { changes, ..self.row(host) }).collect();
         World { header: Header { stop_time, ..self.header }, ..*self }.rewrite(rows, |_, plan| {
             (plan.faults, plan.triggered, plan.chaos, plan.when_failed) = Default::default();
+            plan.watches.retain(|it| !matches!(it.meaning, Meaning::Trigger(_)));
             plan.processes.iter_mut().for_each(|it| it.lifecycle.when_done = None);
         })
     }

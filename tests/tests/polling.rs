@@ -367,3 +367,12 @@ fn chaos_that_chooses_no_strike_ends_no_nap() {
         }
     }
 }
+
+/// Chaos keeps the job from ending in the control too. The strikes of the run alone would not.
+#[test]
+fn chaos_that_is_written_out_finds_no_other_jobs() {
+    let bench = Bench::with_program("relay");
+    bench.run(&daemon("parts 100000 0 pause", "3s", ""), "run", "--chaos --seed 14").expect(0);
+    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
+    assert_eq!(bench.digest("written"), bench.digest("run"));
+}

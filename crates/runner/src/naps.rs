@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{Check, Requirement, Scenario};
+use tidelock_scenario::{Check, Requirement};
 use tidelock_trace::{Draft, Failure, HostSummary, Manifest, Outcome, Verdict};
 
 use crate::Result;
@@ -32,14 +32,13 @@ pub struct Jobs(pub BTreeMap<u32, u64>);
 
 impl Jobs {
     pub fn of(manifest: &Manifest) -> Self {
-        let listed = manifest.settings.get(JOBS).cloned();
-        Self(listed.and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default())
+        Self(Self::to_state(manifest).unwrap_or_default())
     }
 
-    /// Those that a scenario must state to give the run of a branch, once its chaos is written out.
-    pub fn to_state(scenario: &Scenario, manifest: &Manifest) -> Option<BTreeMap<u32, u64>> {
-        let was_given = scenario.is_branch() && manifest.settings.get(JOBS).is_some();
-        was_given.then(|| Self::of(manifest).0).or_else(|| scenario.jobs())
+    /// Those that a scenario must state to give this run, once its chaos is written out. It could find
+    /// others itself, since its control has the strikes of the run, and not those that chaos would choose.
+    pub fn to_state(manifest: &Manifest) -> Option<BTreeMap<u32, u64>> {
+        serde_json::from_value(manifest.settings.get(JOBS)?.clone()).ok()
     }
 
     /// Even none are listed if the run `has_naps`, since it might then have had some.

@@ -111,7 +111,7 @@ impl Scenario {
     pub fn jobs(&self) -> Option<BTreeMap<u32, u64>> {
         let stated = self.document.general.jobs.as_ref()?.iter();
         let each =
-            stated.flat_map(|(name, &work)| self.hosts.named(name).map(move |id| (id, work)));
+            stated.flat_map(|(name, work)| self.hosts.named(name).map(|id| (id, work.value)));
         Some(each.collect())
     }
 
@@ -167,8 +167,8 @@ impl Scenario {
                 Ok(bytes)
             };
             let hosts = Hosts::expand(&document)?;
-            for (name, _) in document.general.jobs.iter().flatten() {
-                hosts.require(name, &(0..0))?;
+            for (name, work) in document.general.jobs.iter().flatten() {
+                hosts.require(name, &work.bytes)?;
             }
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;

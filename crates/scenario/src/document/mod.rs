@@ -101,11 +101,12 @@ impl Document {
         })
     }
 
-    /// All but the seed, and what says which programs run with which arguments, variables and files.
+    /// All but the seed, and what says which programs run with which arguments, variables, files and jobs.
     pub fn without_programs(&self) -> serde_json::Value {
         fn strip(value: &mut serde_json::Value) {
-            const KEYS: [&str; 9] = [
+            const KEYS: [&str; 10] = [
                 "seed",
+                "jobs",
                 "folder",
                 "root",
                 "image",
@@ -171,7 +172,7 @@ pub struct General {
     /// How much real CPU time a host may use while its clock hardly moves.
     pub cpu_budget: Option<Time>,
     /// The work of polling daemons' jobs, by host. No others are then sought. Tidelock writes it.
-    pub jobs: Option<BTreeMap<String, u64>>,
+    pub jobs: Option<BTreeMap<String, Located<u64>>>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,
     /// For this long before the stop time no fault begins, and those with a `for` are over.

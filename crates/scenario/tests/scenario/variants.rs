@@ -178,3 +178,13 @@ hosts:
         variant.hosts = if checks == 2 { vec![HostId(1), HostId(2)] } else { vec![HostId(1)] };
     }
 }
+
+/// Users are told to delete them when their programs change.
+#[test]
+fn jobs_make_no_other_test() {
+    let [with, without] = [", jobs: { peer: 5 }", ""].map(|jobs| {
+        crate::parse(&format!("general: {{ stop_time: 1s{jobs} }}\nhosts: {{ peer: {{}} }}"))
+            .unwrap()
+    });
+    assert!(with.is_same_test_as(&without));
+}

@@ -88,7 +88,7 @@ impl Shrink {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
                 whole = whole.with_strikes(strikes);
-                whole.jobs = Jobs::to_state(&recipe.scenario, run.manifest());
+                whole.jobs = Jobs::to_state(run.manifest());
             }
         }
         let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {

@@ -172,7 +172,7 @@ impl Trace {
                     Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
                 if recipe.scenario.has_chaos() {
                     variant = variant.with_strikes(strikes_of(&run)?);
-                    variant.jobs = Jobs::to_state(&recipe.scenario, run.manifest());
+                    variant.jobs = Jobs::to_state(run.manifest());
                 }
                 write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?))
             }

@@ -14,5 +14,5 @@ A record at the moment when a job ends: a read of the clock can end one on the f
 
 **Test.** `a_daemons_jobs_are_not_slowed`, `a_daemons_job_is_in_time_whatever_it_then_does` and `a_job_of_many_short_loops_is_in_time_too` in `polling.rs`.
 
-**Cost.** A seed with such a job is simulated three times, and the job's host is not packed. Its digest changes, and can depend on `cpu_budget`. A failure that needs a rare timing may be in only one of the run and the control, and is then undecided.
+**Cost.** A seed with such a job is simulated three times. Its digest changes, and can depend on `cpu_budget`. A failure that needs a rare timing may be in only one of the run and the control, and is then undecided.
 Jobs of over a million rounds are still slow in the trace, and what depends on that is undecided.

@@ -2,7 +2,7 @@
 
 **How it showed.** With `--pack`, a seed in which one daemon napped had a real process for every host in its [control](slowed-job-passes.md), and in the run too if that daemon had a job. A world that fits only packed had no result.
 
-**Cause.** A metered host can't be packed, and packing was turned off for any table that had one.
+**Cause.** A metered host couldn't [yet](pollers-cannot-be-packed.md) be packed, and packing was turned off for any table that had one.
 
 **Fix.** The engine leaves only the metered hosts out of its packs, and learns nothing about their kind.
 

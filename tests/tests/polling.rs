@@ -376,3 +376,37 @@ fn chaos_that_is_written_out_finds_no_other_jobs() {
     bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
     assert_eq!(bench.digest("written"), bench.digest("run"));
 }
+
+/// Each `worker` has a job, so the run itself is metered. Its neighbours of the same kind have none.
+#[test]
+fn metered_hosts_are_packed_with_each_other() {
+    let bench = Bench::with_program("relay");
+    let scenario = "general: { stop_time: 1500ms }
+hosts:
+  worker:
+    count: 4
+    processes:
+      - { path: ./relay, args: parts 10000 0 poll, expected_final_state: running, restart: always }
+      - { path: env, args: /scenario/relay parts 100 1000 abort, start_time: 10ms..900ms, expected_final_state: { signaled: SIGABRT } }
+  idle:
+    count: 3
+    processes: [{ path: ./relay, args: await, expected_final_state: running }, { path: env, args: 'true' }]
+faults:
+  - { do: kill, hosts: worker0, at: 100ms, for: 50ms }
+  - { do: crash, hosts: worker1, at: 150ms, for: 50ms }";
+    let said = bench.run(scenario, "run", "--pack --workers 1").expect(0).stderr;
+    assert!(said.contains("was doing a job") && !said.contains("packed"), "{said}");
+    assert_eq!(bench.json("run/stats.json")["packed_hosts"], 7);
+    for options in ["--workers 2", "--pack --workers 2 --disturb"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0).says("identical");
+    }
+}
+
+/// In real processes of their own, the hosts of the control take over 300 MiB.
+#[test]
+fn a_world_of_pollers_that_fits_only_packed_has_a_result() {
+    let scenario = "general: { stop_time: 300ms, memory_budget: 220 MiB }
+hosts: { poller: { count: 300, processes: [{ path: ./relay, args: counting, expected_final_state: running }] } }";
+    let said = Bench::with_program("relay").run(scenario, "run", "--pack --workers 1").expect(0);
+    assert!(!said.stderr.contains("began again"), "{}", said.stderr);
+}

@@ -1,7 +1,8 @@
 //! Which hosts get a real process of their own, and which are packed together into one.
 //!
 //! Hosts that run the same programs are of one kind, and a kind is packed whole or not at all. A
-//! pack belongs to one worker for good.
+//! pack belongs to one worker for good. It counts the work of all its hosts or of none, so metered hosts
+//! have packs of their own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -101,6 +102,7 @@ pub struct Placement<'a> {
 
 pub struct Pack {
     pub worker: usize,
+    is_metered: bool,
     hosts: Vec<HostId>,
     homes: BTreeSet<usize>,
 }
@@ -159,9 +161,11 @@ impl<'a> Placement<'a> {
 
 fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pack> {
     let mut kinds = BTreeMap::<HostKind, Vec<_>>::new();
-    // A metered host needs real processes, but that says nothing of its kind.
     let is_metered = |host| world.has_counted_process() && world.plan(host).allowance.is_some();
-    for host in world.hosts().filter(|&host| !is_metered(host)) {
+    // Alone in its pack, a metered host would only be run twice.
+    let metered_hosts = world.hosts().filter(|&host| is_metered(host)).count();
+    let packs_metered = metered_hosts > options.workers || options.is_disturbed;
+    for host in world.hosts().filter(|&host| packs_metered || !is_metered(host)) {
         let (kind, homes) = kind_and_homes(world, host);
         kinds.entry(kind).or_default().push((host, homes));
     }
@@ -179,7 +183,7 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
         for (place, (host, homes)) in small {
             // Neighbours are dealt to different workers, since the busiest often come first.
             let worker = place % options.workers;
-            let pack = pack_with_room(&mut packs, worker, homes, max_processes);
+            let pack = pack_with_room(&mut packs, worker, is_metered(*host), homes, max_processes);
             pack.hosts.push(*host);
             pack.homes.extend(homes.iter().map(|home| home.index()));
         }
@@ -190,16 +194,17 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
 fn pack_with_room<'a>(
     packs: &'a mut Vec<Pack>,
     worker: usize,
+    is_metered: bool,
     homes: &[Home],
     max_processes: usize,
 ) -> &'a mut Pack {
     let has_room = |pack: &Pack| {
-        pack.worker == worker
+        (pack.worker, pack.is_metered) == (worker, is_metered)
             && pack.processes() + homes.len() <= max_processes
             && homes.iter().all(|home| !pack.homes.contains(&home.index()))
     };
     let place = packs.iter().position(has_room).unwrap_or_else(|| {
-        packs.push(Pack { worker, hosts: Vec::new(), homes: BTreeSet::new() });
+        packs.push(Pack { worker, is_metered, hosts: Vec::new(), homes: BTreeSet::new() });
         packs.len() - 1
     });
     &mut packs[place]

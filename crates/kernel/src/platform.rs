@@ -35,8 +35,8 @@ pub trait Platform {
     fn discard(&self, pages: Range<u64>);
 
     /// The address space is empty, and its next program is to be counted. That lasts until
-    /// [`Self::unmap_all`].
-    fn start_counting(&self);
+    /// [`Self::unmap_all`]. If the host `is_metered`, all its programs are.
+    fn start_counting(&self, is_metered: bool);
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

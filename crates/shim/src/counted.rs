@@ -3,6 +3,9 @@
 //!
 //! The frame always holds the guest's own registers while the shim runs, and every way back is
 //! through [`resume`]. So the kernel never sees an address in the cache.
+//!
+//! Metered hosts are packed only with each other, so a pack counts all its guests or none. They share one
+//! cache: no two have code at the same address, and a slice ends before the kernel can pass the turn on.
 
 use core::cell::{Cell, RefCell, RefMut};
 use core::ops::Range;
@@ -21,7 +24,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, generated, heap, host, place};
+use crate::{cause, debug, disturb, gate, generated, heap, host, pack, place};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -69,6 +72,10 @@ pub fn start() {
     this().is_counted.set(true);
     start_translating();
     state().flushes.set(disturb::Flushes::new());
+    // Most of what the neighbours have translated has run once, as they started.
+    if pack::is_packed() {
+        translator().flush_if_large();
+    }
 }
 
 /// The guest in the frame is to go on in the cache.
@@ -92,6 +99,9 @@ pub fn start_translating() {
 
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
+    if is_on() && pack::is_packed() {
+        return;
+    }
     this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
         discard_cache();

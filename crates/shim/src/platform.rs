@@ -166,8 +166,10 @@ impl Platform for RealPlatform {
         unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
     }
 
-    fn start_counting(&self) {
-        pack::meet(Obstacle::Counted);
+    fn start_counting(&self, is_metered: bool) {
+        if !is_metered {
+            pack::meet(Obstacle::Counted);
+        }
         counted::start();
     }
 

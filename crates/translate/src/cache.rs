@@ -114,9 +114,13 @@ impl Cache {
         self.reset();
     }
 
+    pub fn is_large(&self) -> bool {
+        self.blocks.len() > MAX_KEPT_BLOCKS
+    }
+
     /// See [`crate::Translator::end_program`].
     pub fn end_program(&mut self, process: &mut impl Process) -> bool {
-        if self.blocks.len() > MAX_KEPT_BLOCKS {
+        if self.is_large() {
             return false;
         }
         self.suspect(0..u64::MAX, process);
@@ -134,7 +138,8 @@ impl Cache {
     }
 
     fn bucket_of(&self, guest: u64) -> usize {
-        (guest ^ guest >> 17) as usize & (self.buckets.len() - 1)
+        // The addresses of one program on the hosts of a pack differ only in their high bits.
+        (guest ^ guest >> 17 ^ guest >> 33) as usize & (self.buckets.len() - 1)
     }
 
     fn add_to_bucket(&mut self, index: usize) {

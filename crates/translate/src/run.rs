@@ -161,6 +161,11 @@ impl Translator {
         self.is_flush_wanted = true;
     }
 
+    /// The same, if they are more than [`Self::end_program`] would keep.
+    pub fn flush_if_large(&mut self) {
+        self.is_flush_wanted |= self.cache.is_large();
+    }
+
     /// The guest is to stop with [`Stop::Stepped`] after one instruction, unless its slice ends first.
     pub fn step_for_debugger(&mut self) {
         self.debugger_step = DebuggerStep::Wanted;

@@ -134,7 +134,7 @@ impl Platform for Machine {
         self.process().memory.discard(pages);
     }
 
-    fn start_counting(&self) {}
+    fn start_counting(&self, _: bool) {}
 
     /// The lower layer holds one file, the program. It is at the start of the inputs.
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

@@ -13,5 +13,6 @@ A launcher's number counts only from the time of the doubt. Launchers are sought
 
 **Test.** `what_a_branch_does_to_a_job_leaves_its_past_alone` and `the_futures_of_an_explanation_have_the_jobs_of_its_run` in `polling.rs`. `endings::a_daemon_that_is_lost_later_changes_nothing_before`.
 
-**Cost.** Every branch takes about twice as long, since nothing but that run says whether it has jobs, and has no result if that run has none.
+**Cost.** Every branch costs its seed's run too, since nothing but that run says whether it has jobs, and has no result if that run has none.
+In CPU time that is 1.9 times as much with no poller (0.95 s to 1.84 s), 1.8 times with a daemon that waits (0.79 s to 1.44 s), and 1.5 times with one that has a job (0.34 s to 0.53 s).
 A job that only a branch has stays slow, which leaves its verdict undecided if that matters. `launchers` in a manifest has the times, and a run may begin again more often for them.

@@ -1,6 +1,8 @@
 //! Loops of calls see their event in time, cost little, and are named.
 
-use tidelock_tests::{Bench, alone};
+use std::process::Command;
+
+use tidelock_tests::{Bench, alone, binary, execute};
 
 /// Three seconds of calls at their least cost.
 const CHEAP_CALLS: u64 = 3_000_000;
@@ -409,4 +411,18 @@ fn a_world_of_pollers_that_fits_only_packed_has_a_result() {
 hosts: { poller: { count: 300, processes: [{ path: ./relay, args: counting, expected_final_state: running }] } }";
     let said = Bench::with_program("relay").run(scenario, "run", "--pack --workers 1").expect(0);
     assert!(!said.stderr.contains("began again"), "{}", said.stderr);
+}
+
+/// A hunt's budget goes by it. Nine tenths of it are in the controls, and in the seed's own run.
+#[test]
+fn the_cpu_time_of_a_run_includes_its_controls() {
+    let bench = Bench::with_program("relay");
+    bench.write("scenario.yaml", daemon("counting", "20s", ""));
+    let script = "TIMEFORMAT=%U; time $0 run scenario.yaml --branch 1s:3 --out run &> log";
+    let mut shell = Command::new("bash");
+    shell.args(["-c", script]).arg(binary("tidelock")).current_dir(bench.path(""));
+    shell.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)).env("LC_ALL", "C");
+    let used_s: f64 = execute(&mut shell).expect(0).stderr.trim().parse().unwrap();
+    let told_s = bench.json("run/stats.json")["cpu_s"].as_f64().unwrap();
+    assert!(told_s > used_s / 2.0, "{told_s} s of {used_s} s");
 }

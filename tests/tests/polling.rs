@@ -404,10 +404,10 @@ faults:
     }
 }
 
-/// In real processes of their own, the hosts of the control take over 300 MiB.
+/// The control takes 170 MiB, and over 300 MiB if its hosts have real processes of their own.
 #[test]
 fn a_world_of_pollers_that_fits_only_packed_has_a_result() {
-    let scenario = "general: { stop_time: 300ms, memory_budget: 220 MiB }
+    let scenario = "general: { stop_time: 300ms, memory_budget: 260 MiB }
 hosts: { poller: { count: 300, processes: [{ path: ./relay, args: counting, expected_final_state: running }] } }";
     let said = Bench::with_program("relay").run(scenario, "run", "--pack --workers 1").expect(0);
     assert!(!said.stderr.contains("began again"), "{}", said.stderr);

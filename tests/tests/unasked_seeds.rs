@@ -128,6 +128,29 @@ fn a_hunt_that_finds_it_unfinished_uploads_nothing() {
 }
 
 #[test]
+fn a_hunt_that_cannot_confirm_it_still_reports_its_own_runs() {
+    for (status, exit) in [(0, 2), (1, 1)] {
+        let bench = Bench::default();
+        let script = "[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] || exec cat /scenario/pin";
+        bench.write("s.yaml", alone("/bin/sh", &format!("-c '{script}; exit {status}'")));
+        bench.write("pin", PIN);
+        let hunt = |seed| format!("hunt s.yaml {OPTIONS} --keep-going --runs 1 --seed {seed}");
+        let is_plain = |seed: &u64| {
+            fs::remove_dir_all(bench.path("store")).ok();
+            bench.tidelock(&hunt(*seed));
+            !bench.path(format!("store/contents/{}", blake3::hash(PIN.as_bytes()))).exists()
+        };
+        let short = hunt((1..).find(is_plain).unwrap());
+        bench.tidelock(&short.replace("--runs 1", "--runs 12")).expect(status);
+        fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+        let refused = bench.tidelock(&short).expect(exit).says("--allow-files").says("leaves out");
+        assert!(refused.stdout.contains(" runs (0 branches)"), "{}", refused.stdout);
+        assert_eq!(refused.stdout.contains("tidelock fetch"), status == 1, "{}", refused.stdout);
+        bench.tidelock(&format!("{short} --allow-files")).expect(status).says("12 runs");
+    }
+}
+
+#[test]
 fn a_repair_on_a_new_machine_makes_it_with_the_stored_files_or_asks() {
     let it = Secretive::new();
     it.bench.tidelock(&it.sweep(format!("{},{}", it.plain, it.reader))).expect(0);

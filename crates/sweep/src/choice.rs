@@ -46,10 +46,12 @@ impl Choice {
 }
 
 pub(crate) fn refusal(run: &RunName, path: impl Display) -> Error {
-    Error::refused(
-        format!(
+    Error::Unasked {
+        problem: format!(
             "the store wants seed {run} run here, which you didn't ask for, and it looks at {path}"
         ),
-        format!("{ALLOW_FILES}; or use another store. A sweep can also leave out the scenario"),
-    )
+        help: format!(
+            "{ALLOW_FILES}; or use another store. A sweep can also leave out the scenario"
+        ),
+    }
 }

@@ -10,6 +10,9 @@ pub enum Error {
     /// The user asked for something that must not be done.
     #[error("{problem}")]
     Refused { problem: String, help: String },
+    /// A run that the user has not chosen needs a file of this machine.
+    #[error("{problem}")]
+    Unasked { problem: String, help: String },
     #[error("can't use the store {location}: {problem}")]
     Store { location: String, problem: String },
     #[error("can't use the queue: {0}")]

@@ -17,6 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidelock_inputs::{Change, Hash, Listing, Source};
 use tidelock_runner::user_cache;
+use tracing::warn;
 
 use crate::choice::ALLOW_FILES;
 use crate::identity::USE_ANOTHER;
@@ -222,15 +223,18 @@ impl Runner {
     /// A layer may have answers that its runs don't confirm, if it is forged, or they are not
     /// deterministic or not chosen. A result that may rest on those is made again here, which also
     /// confirms all that have its view. If it has another view here, it gets a rerun.
+    ///
+    /// Results that can't be confirmed without `--allow-files` leave the survey, and the reason is returned.
     pub(crate) async fn confirm_results(
         &self,
         survey: &mut Survey,
         policy: Policy,
         queue: &dyn Queue,
-    ) -> Result<()> {
+    ) -> Result<Option<Error>> {
         let (Some(origin), Some(layers)) = (&self.origin, self.confirm_layers().await?) else {
-            return Ok(());
+            return Ok(None);
         };
+        let (mut refusal, mut unconfirmed) = (None, BTreeSet::new());
         let mut marks = origin.confirmed_marks(&layers, &self.sweep);
         // The others can look only where the chosen runs have.
         let mut histories = Vec::from_iter(survey.values_mut());
@@ -245,6 +249,10 @@ impl Runner {
             {
                 continue;
             }
+            if refusal.is_some() {
+                unconfirmed.insert(history.name.clone());
+                continue;
+            }
             self.look(origin, &history.name, self.bundle.listing().await?, &layers).await?;
             marks = origin.confirmed_marks(&layers, &self.sweep);
             if origin.has_view_of(history) {
@@ -253,7 +261,14 @@ impl Runner {
             let purpose = Purpose::Rerun { first_worker: String::new(), since_ms: 0 };
             let job = Job { is_fresh: true, ..Job::new(vec![history.task()], purpose, policy) };
             let (mut done, mut news) = (Done::default(), Survey::new());
-            self.attempt(&job, 0, self.admission.enter().await, queue, &mut done).await?;
+            match self.attempt(&job, 0, self.admission.enter().await, queue, &mut done).await {
+                Err(error @ Error::Unasked { .. }) => {
+                    refusal = Some(error);
+                    unconfirmed.insert(history.name.clone());
+                    continue;
+                }
+                attempted => attempted?,
+            }
             for key in &done.records {
                 records::merge(&mut news, self.sweep.read_key(key).await?);
             }
@@ -264,7 +279,13 @@ impl Runner {
             })?);
             marks = origin.confirmed_marks(&layers, &self.sweep);
         }
-        Ok(())
+        survey.retain(|name, _| !unconfirmed.contains(name));
+        if let count @ 1.. = unconfirmed.len() {
+            warn!(
+                "the summary leaves out {count} of the store's runs, which may have seen other files"
+            );
+        }
+        Ok(refusal)
     }
 
     async fn may_rest_on_others(&self, history: &History, origin: &Origin) -> Result<bool> {

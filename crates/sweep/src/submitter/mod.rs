@@ -226,8 +226,8 @@ impl Submitter {
     }
 
     /// Adds to the survey all that the store has gained unheard, such as a stalled worker's late
-    /// result. Only then does the survey give a verdict.
-    pub async fn settle(&mut self) -> Result<()> {
+    /// result. Only then does the survey give a verdict. If it had to leave out runs, this returns why.
+    pub async fn settle(&mut self) -> Result<Option<Error>> {
         // The store may have got other layers since these were read, and then they are judged afresh.
         let provenance = self.sweep.provenance(None).await?;
         let entries = self.survey.values_mut().map(|history| &mut history.entries);

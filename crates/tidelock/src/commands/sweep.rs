@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::{
-    Session, SessionOptions, VARIABLES, findings, log_warnings, until_interrupted,
+    Session, SessionOptions, VARIABLES, findings, log_warnings, unless_refused, until_interrupted,
 };
 
 /// Run a scenario with many seeds, store each run, and group the failures by cause
@@ -109,10 +109,10 @@ impl Sweep {
             never = reporting => match never {},
         }
         drop(progress);
-        submitter.settle().await?;
+        let refusal = submitter.settle().await?;
         let (survey, policy) = (&submitter.survey, &self.policy());
         let exit = findings::exit(survey.values(), policy, !findings::unmet(survey).is_empty());
-        conclude(exit, findings::summary(&session.sweep, survey, policy))
+        conclude(unless_refused(exit, refusal), findings::summary(&session.sweep, survey, policy))
     }
 
     fn policy(&self) -> Policy {

@@ -113,11 +113,19 @@ pub fn with_sweep<T>(location: &str, task: impl AsyncFnOnce(Sweep) -> Result<T>)
     done?.ok_or_else(|| Error::new(Exit::NoResult, "interrupted"))
 }
 
+/// Prints the `refusal` for which runs were left out. What the others found stands, but they make no pass.
+pub fn unless_refused(exit: Exit, refusal: Option<tidelock_sweep::Error>) -> Exit {
+    let refused = refusal.map(|it| Error::from(it).report());
+    refused.filter(|_| exit == Exit::Passed).unwrap_or(exit)
+}
+
 impl From<tidelock_sweep::Error> for Error {
     fn from(error: tidelock_sweep::Error) -> Self {
         use tidelock_sweep::Error as Sweep;
         match error {
-            Sweep::Refused { problem, help } => Self::new(Exit::BadInput, problem).help(help),
+            Sweep::Refused { problem, help } | Sweep::Unasked { problem, help } => {
+                Self::new(Exit::BadInput, problem).help(help)
+            }
             Sweep::Runner(error) => error.into(),
             // What is only missing may lie on a node that has just gone away.
             Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(REPAIR_ADVICE),

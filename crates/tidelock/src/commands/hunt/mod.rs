@@ -16,7 +16,7 @@ use self::before::Trials;
 use self::tally::{Goal, Tally};
 use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
-use crate::sweeping::{SessionOptions, VARIABLES, log_warnings, until_interrupted};
+use crate::sweeping::{SessionOptions, VARIABLES, log_warnings, unless_refused, until_interrupted};
 
 const POLICY: Policy = Policy {
     keeps_passing: true,
@@ -152,9 +152,9 @@ impl Hunt {
             done = session.serve_while(exploring) => done?,
             never = report(&tally) => match never {},
         }
-        submitter.settle().await?;
+        let refusal = submitter.settle().await?;
         let mut tally = tally.into_inner();
-        Ok((tally.conclude(&submitter.survey), tally))
+        Ok((unless_refused(tally.conclude(&submitter.survey), refusal), tally))
     }
 }
 

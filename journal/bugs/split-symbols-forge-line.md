@@ -1,13 +1,18 @@
-# Open: a newline in a file that gdb opens itself forges a line
+# A newline in a file that gdb opened itself forged a line
 
-It can add text, but hide none.
+**How it showed.** A program named a file of split DWARF, and a type in it had a newline in its name. So could a file behind a debug link or a build id, CTF, a probe, the true path of a source,
+and a vDSO or an interpreter's name that the process had overwritten.
 
-**How it shows.** A program names a file of split DWARF, which gdb opens on this machine, and a type in it has a newline in its name. A stranger must get that file there too, say in the run's folder.
-By reading, the same goes for the other links to debugging information, for CTF, for a vDSO or an interpreter's name that a process has overwritten, and for a forged load address that cancels the tag of `generated.rs`.
+**Cause.** gdb prints a name as it is, and these reached it past [our copies](symbol-forges-line.md).
 
-**Cause.** gdb prints a name as it is, and the relay gets the same bytes for a forged line as for a true one. So each way by which a name reaches gdb needs a fix of its own.
+**Fix.** The library that gdb is started with has each stream that gdb opens checked (`debug/src/separate.rs`), and puts a cleaned copy in its place if need be. The copy keeps the checksum that a debug link wants.
+A path with a newline is not found. The cleaning now also knows split DWARF and its packages, CTF, probes, relocations, and the names of scripts. gdb isn't told of the vDSO, which has no sections,
+nor of an address so large that it could cancel the tag of `generated.rs`.
 
-**Tried.** Built and kept: cleaning [the programs](symbol-forges-line.md), and [the list of libraries and the symbols of generated code](library-forges-line.md). The script exits with 1 after all of them.
-Not built: a check of the separate files. They are no inputs of the run, and gdb seeks them along paths that the user can change while it runs. To cut the links would take the symbols from a user's own split build.
+**Tests.** `confinement.rs`: `nor_does_one_in_a_separate_file_whose_symbols_are_still_read` and the three after it. Relocations and scripts were found by reading, and have none.
 
-**Test.** [The script](../../tests/known_bugs/trust/split-symbols-forge-line/run.sh).
+**Cost.** A process for each file that gdb opens: 1,444 installed programs, libraries and files of symbols took 27 s on a busy machine, and none lost its symbols. `info auxv` lacks `AT_SYSINFO_EHDR`.
+gdb finds no source below a folder with a newline in its name. A compressed file of dwz loses its symbols if it has a newline in a string that only other files use.
+If the library can't be loaded from the cache's path, `debug` warns and checks no such file.
+
+[One way](supplement-forges-line.md) remains.

@@ -697,6 +697,127 @@ fn nor_does_one_of_generated_code_or_of_a_program_within_a_program() {
     assert!(!text.contains("\nforged") && text.contains("gdb gets no symbols of"), "{text}");
 }
 
+const FORGE: &str = r"LC_ALL=C sed -i 's/X\{8\}/X\nforged/g'";
+const SLEEPER: &str = "unsigned sleep(unsigned); struct XXXXXXXX_type { int field; } variable;
+    int main(void) { sleep(1); }";
+
+#[test]
+fn nor_does_one_in_a_separate_file_whose_symbols_are_still_read() {
+    let keep = format!("cc -g p.c -o p && objcopy --only-keep-debug p p.debug && {FORGE} p.debug");
+    let split = |options| format!("cc -g3 -gsplit-dwarf {options} -c p.c && cc p.o -o p");
+    let builds = [
+        format!("{} && {FORGE} p.dwo", split("-gdwarf-5")),
+        format!("{} && {FORGE} p.dwo", split("-gdwarf-4 -fdebug-types-section")),
+        format!("{} && dwp p.dwo -o p.dwp && rm p.dwo && {FORGE} p.dwp", split("-gdwarf-4")),
+        format!(
+            "{keep} && mkdir scenario && mv p.debug scenario && objcopy -g --add-gnu-debuglink=scenario/p.debug p"
+        ),
+        format!(
+            r"{keep} && at=.build-id/$(readelf -n p | sed -n 's|.*ID: \(..\)|\1/|p').debug &&
+            mkdir -p ${{at%/*}} && mv p.debug $at && objcopy -g p"
+        ),
+        format!(
+            "cc -gctf -Wl,--ctf-variables p.c -o p && objcopy --dump-section .ctf=ctf p && {FORGE} ctf && objcopy --update-section .ctf=ctf p"
+        ),
+    ];
+    for build in builds {
+        let bench = Bench::default();
+        bench.write("p.c", SLEEPER);
+        let search = format!("set debug-file-directory {}", bench.path("").display());
+        let commands = [&search, "symbol-file", "goto 0.5s", "whatis variable"];
+        let text = shown_by_gdb(&bench, &build, "{path: ./p}", &commands);
+        assert!(text.contains("struct X?forged_type"), "{build}\n{text}");
+    }
+}
+
+#[test]
+fn nor_does_one_that_a_process_writes_over_its_vdso_or_its_interpreters_name() {
+    let bench = Bench::default();
+    let source = r#"
+        #include <fcntl.h>
+        #include <link.h>
+        #include <sys/auxv.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        int main(void) {
+            void *vdso = (void *)getauxval(AT_SYSINFO_EHDR);
+            mprotect(vdso, 4096, PROT_READ | PROT_WRITE);
+            read(open("/scenario/l.so", O_RDONLY), vdso, 4096);
+            sleep(1);
+            _exit(0);
+        }"#;
+    bench.write("p.c", source);
+    bench.write("l.c", "void XXXXXXXX_function(void) {}");
+    let build = format!(
+        "cc -shared -nostdlib -Wl,-z,noseparate-code,-z,norelro,-z,max-page-size=16 l.c -o l.so && {FORGE} l.so && cc p.c -o p"
+    );
+    let text = shown_by_gdb(&bench, &build, "{path: ./p}", &["info functions ^X", "info shared"]);
+    assert!(
+        !text.contains("\nforged") && !text.contains("vdso") && text.contains("libc"),
+        "{text}"
+    );
+
+    let source = r#"
+        #include <link.h>
+        #include <string.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        extern char __executable_start[];
+        int main(void) {
+            mprotect(__executable_start, 4096, PROT_READ | PROT_WRITE);
+            strcpy(__executable_start + 0x40 + ((Elf64_Ehdr *)__executable_start)->e_phnum * 56, "./X\nforged");
+            _r_debug.r_map->l_next = 0;
+            sleep(1);
+            _exit(0);
+        }"#;
+    bench.write("p.c", source);
+    let build = "cc p.c -Wl,-z,now -o p && sed -i 's/[.]interp/.hidden/' p && cp /lib64/ld-linux-x86-64.so.2 'X\nforged'";
+    let text = shown_by_gdb(&bench, build, "{path: ./p}", &["info shared", "when"]);
+    assert!(!text.contains("\nforged") && text.contains("0.5"), "{text}");
+}
+
+#[test]
+fn nor_does_a_probes_name_or_the_true_path_of_a_source() {
+    let bench = Bench::default();
+    let probe = r#"asm(".section .note.stapsdt, \"\", @note\n.long 8, 40, 3\n.asciz \"stapsdt\"\n"
+        ".quad main, base, 0\n.asciz \"XXXXXXXX\", \"probe\", \"\"\n"
+        ".section .stapsdt.base, \"a\"\nbase: .byte 0\n.text");"#;
+    bench.write("p.c", format!("{probe}\n{SLEEPER}"));
+    let build =
+        format!("cc -g p.c -o p && {FORGE} p && mv p.c 'p\nforged' && ln -s 'p\nforged' p.c");
+    let commands = ["info probes", "list main", "info source"];
+    let text = shown_by_gdb(&bench, &build, "{path: ./p}", &commands);
+    assert!(!text.contains("\nforged") && text.contains("X?forged"), "{text}");
+}
+
+#[test]
+fn no_load_address_gets_generated_code_past_the_cleaning() {
+    let bench = Bench::default();
+    let source = r#"
+        #include <dlfcn.h>
+        #include <fcntl.h>
+        #include <link.h>
+        #include <unistd.h>
+        char object[1 << 16];
+        int main(void) {
+            struct link_map *library = dlopen("/scenario/j.so", RTLD_NOW);
+            long entry[] = {0, 0, (long)object, read(open("/scenario/l.so", O_RDONLY), object, sizeof object)};
+            ((void **)dlsym(library, "__jit_debug_descriptor"))[2] = entry;
+            library->l_addr -= 0x3fL << 56;
+            library->l_ld = (void *)((long)library->l_ld - (0x3fL << 56));
+            sleep(1);
+            _exit(0);
+        }"#;
+    bench.write("p.c", source);
+    bench.write("l.c", "void XXXXXXXX_function(void) {}");
+    let registry = "long __jit_debug_descriptor[3] = {1}; void __jit_debug_register_code(void) {}";
+    bench.write("j.c", registry);
+    let build = "cc p.c -o p && cc -shared j.c -o j.so && cc -shared -nostdlib l.c -o l.so";
+    let build = format!("{build} && {FORGE} l.so");
+    let text = shown_by_gdb(&bench, &build, "{path: ./p}", &["info functions ^X", "when"]);
+    assert!(!text.contains("\nforged") && text.contains("0.5"), "{text}");
+}
+
 #[test]
 fn gdb_finds_the_runs_files_whatever_the_temporary_folder_is_called() {
     let bench = Bench::default();

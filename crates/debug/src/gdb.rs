@@ -30,7 +30,8 @@ pub fn run_gdb(
     let destination = Destination::find(alone, seek_target)?;
     let cannot = |what| move |cause| Error::System { what, cause };
     // Guests see no name that starts like this.
-    let folder = temporary_folder(&std::env::temp_dir(), ".tidelock-gdb-");
+    let folder = fs::canonicalize(std::env::temp_dir());
+    let folder = folder.and_then(|it| temporary_folder(&it, ".tidelock-gdb-"));
     let folder = folder.map_err(cannot("make a folder for gdb"))?;
     let (root, script) = (folder.path().join("root"), folder.path().join("commands"));
     sysroot::fill(&root, alone.original, &alone.plan())?;

@@ -14,10 +14,9 @@ const OF_DESCRIPTOR: u8 = names::STAND_IN;
 const OF_ENTRY: u8 = OF_DESCRIPTOR + 1;
 const OF_COPY: u8 = OF_DESCRIPTOR + 2;
 const ADDRESS_BITS: u32 = 56;
+/// gdb adds and subtracts the addresses of symbols, sections and libraries. Within this they leave a tag alone.
+pub const MAX_ADDRESS: u64 = 1 << 50;
 const MAX_COPIED_BYTES: usize = 1 << 30;
-/// How the other kinds of object begin that gdb reads by itself. The rest are for a reader that the user loads.
-const OTHER_FORMATS: [&[u8]; 6] =
-    [b"\x7fELF", b"MZ", b"\x64\x86", b"\x4c\x01", b"\0\0\xff\xff", b"%"];
 
 #[derive(Default)]
 pub struct Generated {
@@ -52,14 +51,7 @@ impl Generated {
     fn copy(&mut self, session: &Session, address: u64, bytes: u64) -> u64 {
         let room = MAX_COPIED_BYTES - self.copies.len();
         let mut object = session.bytes(address, bytes.min(room as u64) as u32);
-        if object.starts_with(names::ELF_MAGIC) {
-            if let Err(why) = names::clean(&mut object) {
-                eprintln!("tidelock: gdb gets no symbols of some generated code: {why}");
-                names::strip(&mut object);
-            }
-        } else if OTHER_FORMATS.iter().any(|it| object.starts_with(it)) {
-            object.fill(0);
-        }
+        names::clean(&mut object, "some generated code");
         self.copies.extend(&object);
         object.len() as u64
     }

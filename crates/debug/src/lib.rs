@@ -6,6 +6,7 @@
 
 mod bookmark;
 mod connection;
+mod ctf;
 mod gdb;
 mod generated;
 mod history;
@@ -16,6 +17,7 @@ mod relay;
 mod replay;
 mod reverse;
 mod screen;
+mod separate;
 mod session;
 mod spin;
 mod stub;
@@ -24,6 +26,7 @@ mod sysroot;
 pub use crate::connection::serve;
 pub use crate::gdb::run_gdb;
 pub use crate::history::{Moment, SeekTarget};
+pub use crate::separate::{CLEAN_COMMAND, clean_for_gdb};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

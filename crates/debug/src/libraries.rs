@@ -4,11 +4,13 @@
 use std::fmt::Write;
 use std::iter::successors;
 
-use linux_raw_sys::auxvec::{AT_ENTRY, AT_PHDR, AT_PHNUM};
+use linux_raw_sys::auxvec::{AT_ENTRY, AT_PHDR, AT_PHNUM, AT_SYSINFO_EHDR};
 use object::elf::{DT_DEBUG, PT_DYNAMIC, PT_PHDR};
 use object::read::elf::ElfFile64;
 use object::{LittleEndian, Object, ObjectSymbol};
+use tidelock_protocol::layout::PAGE_BYTES;
 
+use crate::generated::MAX_ADDRESS;
 use crate::names::in_xml;
 use crate::session::Session;
 
@@ -35,9 +37,11 @@ pub fn list(session: &Session) -> String {
             let Some([bias, name, dynamic, next, _]) = entry else { break };
             let name = session.bytes(name, MAX_NAME_BYTES);
             let name = in_xml(name.split(|&byte| byte == 0).next().unwrap_or_default());
+            let is_placed = dynamic.max((bias as i64).unsigned_abs()) < MAX_ADDRESS;
+            let is_vdso = auxiliary(session, AT_SYSINFO_EHDR) == Some(dynamic & !(PAGE_BYTES - 1));
             if program.is_empty() {
                 program = format!(r#" main-lm="{at:#x}""#);
-            } else if !name.is_empty() {
+            } else if !name.is_empty() && is_placed && !is_vdso {
                 let name = name.replace('&', "&amp;").replace('<', "&lt;").replace('"', "&quot;");
                 write!(
                     libraries,

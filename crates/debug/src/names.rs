@@ -4,28 +4,51 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
+use std::fmt::Display;
 
-use gimli::{AttributeValue, Dwarf, EndianSlice, LittleEndian, MacroEntry};
-use object::elf::SHT_STRTAB;
-use object::read::elf::{ElfFile64, SectionHeader};
-use object::{CompressedData, CompressionFormat, Object, ObjectSection, ObjectSymbol};
+use gimli::{
+    AttributeValue, DebugLineOffset, Dwarf, DwarfFileType, DwarfPackage, EndianSlice,
+    LineInstruction, LittleEndian, MacroEntry,
+};
+use object::elf::{
+    R_X86_64_32, R_X86_64_64, R_X86_64_DTPOFF32, R_X86_64_DTPOFF64, R_X86_64_NONE, SHT_DYNAMIC,
+    SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_STRTAB, SectionType,
+};
+use object::read::elf::{ElfFile64, ElfSection64, FileHeader, SectionHeader};
+use object::{
+    CompressedData, CompressionFormat, Object, ObjectKind, ObjectSection, ObjectSymbol,
+    RelocationFlags, RelocationTarget,
+};
 use tidelock_untrusted::budget;
 
-use crate::generated::DESCRIPTOR;
+use crate::ctf;
+use crate::generated::{DESCRIPTOR, MAX_ADDRESS};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 type Bytes<'a> = EndianSlice<'a, LittleEndian>;
+type File<'a> = ElfFile64<'a, object::LittleEndian>;
+type Section<'a, 'file> = ElfSection64<'a, 'file, object::LittleEndian>;
+/// By name.
+type Sections<'a> = BTreeMap<String, Vec<Cow<'a, [u8]>>>;
 
 /// Of 64 bits, and little-endian.
 pub const ELF_MAGIC: &[u8] = b"\x7fELF\x02\x01";
+/// How the kinds of object begin that gdb reads: ELF, PE, three of COFF, and two that are text.
+const FORMATS: [&[u8]; 7] =
+    [b"\x7fELF", b"MZ", b"\x64\x86", b"\x4c\x01", b"\0\0\xff\xff", b"%", b"$$"];
 pub const STAND_IN: u8 = b'?';
-/// The sections that hold nothing but strings, beside those of the type `SHT_STRTAB`.
-const TABLES: [&str; 3] = [".debug_str", ".debug_line_str", ".stabstr"];
+/// DWARF's strings, which are names or the values of constants.
+const TABLES: [&str; 3] = [".debug_str", ".debug_str.dwo", ".debug_line_str"];
+const STABS: &str = ".stabstr";
 /// These begin with the name of another file.
 const LINKS: [&str; 3] = [".gnu_debuglink", ".gnu_debugaltlink", ".interp"];
+const SCRIPTS: &str = ".debug_gdb_scripts";
+/// DTrace's probes. We don't parse them, so whatever looks like a newline counts as one.
+const SHT_SUNW_DOF: SectionType = SectionType(0x6fff_fff4);
 /// It holds a compressed program with more symbols.
 const INNER_PROGRAM: &str = ".gnu_debugdata";
-const COMPRESSED: &str = "a compressed name in it would have to be changed";
+const COMPRESSED: &str = "a compressed or relocated name in it would have to be changed";
+const FAR: &str = "it has an address that no process can have";
 
 /// For the name of a thread or a file.
 pub fn on_one_line(name: &[u8]) -> Vec<u8> {
@@ -37,21 +60,36 @@ pub fn in_xml(name: &[u8]) -> String {
     String::from_utf8_lossy(name).replace(|it| matches!(it, ..' ' | '\u{fffe}' | '\u{ffff}'), "?")
 }
 
-/// Leaves a program no sections, and so no names.
-pub fn strip(program: &mut [u8]) {
-    // `e_shoff`, and `e_shnum` with `e_shstrndx`.
-    for field in [40..48, 60..64] {
-        program.get_mut(field).unwrap_or_default().fill(0);
-    }
+/// Whether gdb could read symbols from a file that begins so. Any other is for a reader that the user loads.
+pub fn is_object(start: &[u8]) -> bool {
+    FORMATS.iter().any(|it| start.starts_with(it))
 }
 
-/// Replaces each with `?`, and tags the descriptor of `generated.rs`. Fails if the names can't be read, or if such a one is compressed.
-pub fn clean(program: &mut [u8]) -> Result<()> {
+/// Replaces each with `?`, and tags the descriptor of `generated.rs`. If that can't be done, it leaves
+/// no names at all, and says so of `what`. Returns whether anything has changed.
+pub fn clean(object: &mut [u8], what: impl Display) -> bool {
+    if !is_object(object) {
+        return false;
+    }
+    replace_newlines(object).unwrap_or_else(|why| {
+        eprintln!("note: gdb gets no symbols of {what}: {why}");
+        if !object.starts_with(ELF_MAGIC) {
+            object.fill(0);
+        }
+        // `e_shoff`, and `e_phnum` to `e_shstrndx`. A newer gdb finds symbols by the segments too.
+        for field in [40..48, 56..58, 60..64] {
+            object.get_mut(field).unwrap_or_default().fill(0);
+        }
+        true
+    })
+}
+
+fn replace_newlines(program: &mut [u8]) -> Result<bool> {
     // Sections may overlap, so that to change one changes the meaning of another.
-    for _ in 0..2 {
+    for has_changed in [false, true] {
         let places = places_to_change(program, false)?;
         if places.is_empty() {
-            return Ok(());
+            return Ok(has_changed);
         }
         places.into_iter().for_each(|place| program[place] = STAND_IN);
     }
@@ -59,12 +97,14 @@ pub fn clean(program: &mut [u8]) -> Result<()> {
 }
 
 fn places_to_change(program: &[u8], is_inner: bool) -> Result<Vec<usize>> {
-    let file = ElfFile64::<object::LittleEndian>::parse(program)?;
-    let (mut sections, mut tables) = (BTreeMap::new(), Vec::new());
+    let file = File::parse(program)?;
+    let (mut sections, mut tables) = (Sections::new(), Vec::new());
     let mut room = budget::document_limit(program.len() as u64);
     for section in file.sections() {
         let name = String::from_utf8_lossy(section.name_bytes()?).replace(".zdebug_", ".debug_");
-        let is_table = section.elf_section_header().sh_type(file.endian()) == SHT_STRTAB;
+        if section.address() >= MAX_ADDRESS {
+            return Err(FAR.into());
+        }
         if name == INNER_PROGRAM && !section.data()?.is_empty() {
             let inner = lzma_rust2::XzReader::new(section.data()?, true);
             let inner = budget::read_at_most(inner, room)?;
@@ -72,37 +112,101 @@ fn places_to_change(program: &[u8], is_inner: bool) -> Result<Vec<usize>> {
             if is_inner || !places_to_change(&inner, true)?.is_empty() {
                 return Err(COMPRESSED.into());
             }
-        } else if is_table && !name.starts_with(".debug_") {
-            tables.push(unpack(section.compressed_data()?, &mut room)?);
-        } else if name.starts_with(".debug_") || TABLES.contains(&&*name) || LINKS.contains(&&*name)
-        {
-            let bytes = unpack(section.compressed_data()?, &mut room)?;
-            if sections.insert(name, bytes).is_some() {
+        } else if name == ctf::SECTION && !section.data()?.is_empty() {
+            let strings = ctf::string_tables(section.data()?, &mut room);
+            tables.extend(strings.ok_or("its CTF can't be read")?);
+        } else if name.starts_with(".debug_") || name == STABS || LINKS.contains(&&*name) {
+            let bytes = relocated(unpack(section.compressed_data()?, &mut room)?, &section, &file)?;
+            if sections.contains_key(&name) && !name.ends_with(".dwo") {
                 return Err("two of its sections have one name".into());
             }
+            sections.entry(name).or_default().push(bytes);
         }
+        tables.extend(strings_by_type(&section, &file)?.into_iter().map(Cow::from));
     }
-    let section = |name: &str| sections.get(name).map_or(&[][..], |it| it);
-    let load =
-        |id: gimli::SectionId| gimli::Result::Ok(Bytes::new(section(id.name()), LittleEndian));
+    let all = |name| sections.get(name).into_iter().flatten().map(|it| &**it);
     let mut found = Newlines::default();
-    found.in_dwarf(&Dwarf::load(load)?)?;
-    let links = LINKS.map(|name| section(name).split(|&byte| byte == 0).next().unwrap_or_default());
-    for table in tables.iter().map(|it| &**it).chain(TABLES.map(section)).chain(links) {
+    found.in_sections(&sections)?;
+    let texts = |name| all(name).flat_map(|it| it.split(|&byte| byte == 0));
+    let links = LINKS.into_iter().filter_map(|name| texts(name).next());
+    // The other entries are whole scripts, whose first line is their name.
+    let scripts = texts(SCRIPTS).filter(|it| matches!(it, [1 | 3, ..]));
+    let others = tables.iter().map(|it| &**it).chain(all(STABS)).chain(links).chain(scripts);
+    found.of_names.extend(others.flat_map(addresses));
+    for table in TABLES.into_iter().flat_map(all) {
         found.of_names.extend(addresses(table).filter(|it| !found.of_values.contains(it)));
     }
     for symbol in file.symbols().chain(file.dynamic_symbols()) {
         // It may have a version.
         let name = symbol.name_bytes().unwrap_or_default().split(|&byte| byte == b'@').next();
         let highest = &object::bytes_of(&symbol.elf_symbol().st_value)[7];
-        if name == Some(DESCRIPTOR) && !symbol.is_undefined() && *highest != STAND_IN {
-            found.of_names.insert(std::ptr::from_ref(highest).addr());
+        if name == Some(DESCRIPTOR) && !symbol.is_undefined() {
+            if symbol.address() << 8 >= MAX_ADDRESS << 8 {
+                return Err(FAR.into());
+            }
+            found
+                .of_names
+                .extend((*highest != STAND_IN).then(|| std::ptr::from_ref(highest).addr()));
         }
     }
     let start = program.as_ptr().addr();
     let place = |address: usize| address.checked_sub(start).filter(|&it| it < program.len());
     let places: Option<_> = found.of_names.into_iter().map(place).collect();
     Ok(places.ok_or(COMPRESSED)?)
+}
+
+/// The strings that gdb finds in `section` whatever that is called.
+fn strings_by_type<'a>(section: &Section<'a, '_>, file: &File<'a>) -> Result<Vec<&'a [u8]>> {
+    let (header, endian) = (section.elf_section_header(), file.endian());
+    let mut strings = Vec::new();
+    let is_section_names =
+        file.elf_header().section_strings_index(endian, file.data())? == section.index();
+    match header.sh_type(endian) {
+        kind if is_section_names || matches!(kind, SHT_STRTAB | SHT_SUNW_DOF) => {
+            strings.push(section.data()?);
+        }
+        SHT_DYNAMIC | SHT_GNU_VERDEF | SHT_GNU_VERNEED => {
+            let linked = file.section_by_index(header.link(endian)).ok();
+            strings.extend(linked.map(|it| it.data()).transpose()?);
+        }
+        _ => {}
+    }
+    let mut notes = header.notes(endian, file.data()).ok().flatten();
+    while let Some(note) = notes.as_mut().and_then(|it| it.next().ok()?) {
+        // SystemTap's probes have three addresses before their names.
+        strings.extend(note.desc().get(24..).filter(|_| note.name() == b"stapsdt"));
+    }
+    Ok(strings)
+}
+
+/// gdb relocates the sections of an object that is not linked, as generated code and split DWARF are.
+fn relocated<'a>(
+    mut bytes: Cow<'a, [u8]>,
+    section: &Section,
+    file: &File,
+) -> Result<Cow<'a, [u8]>> {
+    for (at, relocation) in section.relocations().filter(|_| file.kind() == ObjectKind::Relocatable)
+    {
+        let width = match relocation.flags() {
+            RelocationFlags::Elf { r_type: R_X86_64_NONE } => continue,
+            RelocationFlags::Elf { r_type: R_X86_64_32 | R_X86_64_DTPOFF32 } => 4,
+            RelocationFlags::Elf { r_type: R_X86_64_64 | R_X86_64_DTPOFF64 } => 8,
+            _ => return Err("its debugging information has an unusual relocation".into()),
+        };
+        let mut value = relocation.addend() as u64;
+        if let RelocationTarget::Symbol(index) = relocation.target() {
+            let symbol = file.symbol_by_index(index)?;
+            let home = symbol.section_index().map(|it| file.section_by_index(it)).transpose()?;
+            value = value
+                .wrapping_add(symbol.address())
+                .wrapping_add(home.map_or(0, |it| it.address()));
+        }
+        let field = bytes.to_mut().get_mut(at as usize..).and_then(|it| it.get_mut(..width));
+        field
+            .ok_or("a relocation is out of bounds")?
+            .copy_from_slice(&value.to_le_bytes()[..width]);
+    }
+    Ok(bytes)
 }
 
 fn unpack<'a>(section: CompressedData<'a>, room: &mut u64) -> Result<Cow<'a, [u8]>> {
@@ -133,6 +237,37 @@ fn addresses(text: &[u8]) -> impl Iterator<Item = usize> {
 }
 
 impl Newlines {
+    fn in_sections(&mut self, sections: &Sections) -> Result<()> {
+        let all =
+            |name| sections.get(name).into_iter().flatten().map(|it| Bytes::new(it, LittleEndian));
+        let empty = Bytes::new(&[], LittleEndian);
+        let last = |name: Option<_>| {
+            gimli::Result::Ok(name.and_then(|it| all(it).next_back()).unwrap_or(empty))
+        };
+        let whole = Dwarf::load(|id| last(Some(id.name())))?;
+        self.in_dwarf(&whole)?;
+
+        // Split DWARF is either a package with an index, or has a section for each type.
+        let package = DwarfPackage::load(|id| last(id.dwo_name()), empty)?;
+        let (units, types) = (package.cu_index.unit_count(), package.tu_index.unit_count());
+        for index in 1..=units {
+            self.in_dwarf(&package.cu_sections(index, &whole)?)?;
+        }
+        for index in 1..=types {
+            self.in_dwarf(&package.tu_sections(index, &whole)?)?;
+        }
+        if units == 0 {
+            let mut split = Dwarf::load(|id| last(id.dwo_name()))?;
+            split.make_dwo(&whole);
+            let infos = all(".debug_info.dwo").map(|it| (it, empty));
+            for (info, types) in infos.chain(all(".debug_types.dwo").map(|it| (empty, it))) {
+                (split.debug_info, split.debug_types) = (info.into(), types.into());
+                self.in_dwarf(&split)?;
+            }
+        }
+        Ok(())
+    }
+
     fn in_dwarf(&mut self, dwarf: &Dwarf<Bytes>) -> Result<()> {
         let (mut units, mut types, mut macros) =
             (dwarf.units(), dwarf.type_units(), BTreeSet::new());
@@ -153,10 +288,32 @@ impl Newlines {
                     }
                 }
             }
-            if let Some(lines) = unit.line_program.as_ref().map(|it| it.header()) {
+            // A split unit's table of files is the first, though the unit doesn't say so.
+            let first = (dwarf.file_type == DwarfFileType::Dwo).then(|| {
+                dwarf.debug_line.program(
+                    DebugLineOffset(0),
+                    unit.encoding().address_size,
+                    None,
+                    None,
+                )
+            });
+            let first = first.and_then(|it| it.ok());
+            for lines in unit.line_program.iter().chain(&first).map(|it| it.header()) {
                 let files = lines.file_names().iter().map(|file| file.path_name());
                 for path in files.chain(lines.include_directories().iter().copied()) {
                     self.note(unit.attr_string(path));
+                }
+                let mut instructions = lines.instructions();
+                while let Some(instruction) = instructions.next_instruction(lines)? {
+                    match instruction {
+                        LineInstruction::DefineFile(it) => {
+                            self.note(unit.attr_string(it.path_name()))
+                        }
+                        LineInstruction::UnknownExtended(gimli::DW_LNE_define_file, it) => {
+                            self.note(Ok(it))
+                        }
+                        _ => {}
+                    }
                 }
             }
             while let Some(list) = lists.last_mut() {

@@ -22,6 +22,7 @@ use rustix::termios::{
 use tidelock_untrusted::Escaped;
 
 use crate::screen::{Screen, whole_length};
+use crate::separate;
 
 const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 
@@ -46,8 +47,12 @@ impl Relay {
         let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
         // One channel keeps their order.
         let are_one = identity(&stdout)? == identity(&stderr)?;
+        let preloaded = separate::preload(gdb, folder).inspect_err(|why| {
+            eprintln!("warning: the files that gdb finds are not checked: {}", Escaped::lines(why));
+        });
         let opened = (stdout.is_terminal() && is_in_foreground()).then(|| {
-            Screen::describe_to(gdb, folder)
+            preloaded
+                .and_then(|()| Screen::describe_to(gdb, folder))
                 .and_then(|screen| Ok((screen, Terminal::open()?)))
                 .inspect_err(|why| eprintln!("gdb gets no terminal: {}", Escaped::lines(why)))
         });

@@ -9,8 +9,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
-use tidelock_runner::work_cache;
-use tidelock_untrusted::{Escaped, private};
+use tidelock_untrusted::Escaped;
 
 /// The first group is a mark, and the second what gdb's colours, line editing and TUI need. None of it
 /// has a terminal answer, or touches its title, clipboard or keys.
@@ -40,7 +39,7 @@ pub struct Screen {
 }
 
 impl Screen {
-    /// Writes the description into `folder`, and has `gdb` use it and the library of `preload.rs`.
+    /// Writes the description into `folder`, and has `gdb` use it.
     pub fn describe_to(gdb: &mut Command, folder: &Path) -> io::Result<Self> {
         let secret = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         let secret = format!("{secret:016x}");
@@ -59,18 +58,7 @@ impl Screen {
         if !output_of(describe().env("TERMINFO", &compiled))?.contains(&secret) {
             return Err(io::Error::other("TERMINFO is not heeded"));
         }
-        // What a wrapper of gdb starts may go on loading it, so its path must never be free for others.
-        let library = work_cache()?.join("preload.so");
-        // The loader would split or expand the path, and load whatever anybody has put there.
-        if library.to_string_lossy().contains([' ', ':', '$']) {
-            return Err(io::Error::other(
-                "the cache's path has a space, a colon or a dollar sign in it; set XDG_CACHE_HOME",
-            ));
-        }
-        private::write(&library, include_bytes!(concat!(env!("OUT_DIR"), "/libpreload.so")))?;
-        let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
-        preloaded.extend([":".as_ref(), library.as_os_str()]);
-        gdb.env("TERMINFO", compiled).env("LD_PRELOAD", preloaded);
+        gdb.env("TERMINFO", compiled);
         Ok(Self { mark: format!("\x1b_{secret}") })
     }
 

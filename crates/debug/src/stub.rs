@@ -14,6 +14,7 @@ use gdbstub::target::ext::libraries::{LibrariesSvr4, LibrariesSvr4Ops};
 use gdbstub::target::ext::monitor_cmd::{ConsoleOutput, MonitorCmd, MonitorCmdOps, outputln};
 use gdbstub::target::ext::thread_extra_info::{ThreadExtraInfo, ThreadExtraInfoOps};
 use gdbstub::target::{Target, TargetError, TargetResult};
+use linux_raw_sys::auxvec::AT_SYSINFO_EHDR;
 use tidelock_protocol::debug::{MAX_GUARDS, Request};
 use tidelock_trace::show::call_name;
 
@@ -304,7 +305,9 @@ impl HwWatchpoint for Stub<'_> {
 
 impl Auxv for Stub<'_> {
     fn get_auxv(&self, offset: u64, length: usize, into: &mut [u8]) -> TargetResult<usize, Self> {
-        let words = self.session.process.auxiliary_vector.as_flattened().iter();
+        // gdb would read the vDSO from memory. Ours has no sections, so any would be the process's forgery.
+        let entries = self.session.process.auxiliary_vector.iter();
+        let words = entries.filter(|it| it[0] != u64::from(AT_SYSINFO_EHDR)).flatten();
         Ok(part(
             &words.flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>(),
             offset,

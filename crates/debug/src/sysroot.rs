@@ -28,10 +28,7 @@ pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
                 if !bytes.starts_with(names::ELF_MAGIC) {
                     continue;
                 }
-                if let Err(why) = names::clean(&mut bytes) {
-                    eprintln!("note: gdb gets no symbols of {}: {why}", Escaped::field(path));
-                    names::strip(&mut bytes);
-                }
+                names::clean(&mut bytes, Escaped::field(path));
                 for path in &seen_at {
                     make_way(root, path).and_then(|it| fs::write(it, &bytes)).map_err(cannot)?;
                 }

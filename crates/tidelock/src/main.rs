@@ -83,6 +83,8 @@ enum Command {
     RunForWorker(checkers::Checkers),
     #[command(name = variants::CHILD_COMMAND, hide = true)]
     RunForShrink(variants::Child),
+    #[command(name = tidelock_debug::CLEAN_COMMAND, hide = true)]
+    CleanForGdb,
 }
 
 impl Command {
@@ -106,6 +108,7 @@ impl Command {
                 Ok(tidelock_sweep::serve_parent(checkers.allow_checkers).map(|()| Exit::Passed)?)
             }
             Self::RunForShrink(command) => command.execute(),
+            Self::CleanForGdb => Ok(tidelock_debug::clean_for_gdb().map(|()| Exit::Passed)?),
             Self::Explain(command) => command.execute(),
             Self::Shrink(command) => command.execute(),
             Self::Verify(command) => command.execute(),
@@ -124,6 +127,7 @@ fn start_threads(command: &Command) -> Result<()> {
     let count = match command {
         Command::Run(run) => run.run_options.helper_threads(),
         Command::Replay(replay) => replay.run_options.helper_threads(),
+        Command::CleanForGdb => Some(1),
         _ => None,
     };
     // Zero stands for Rayon's own choice.

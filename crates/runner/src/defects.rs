@@ -55,7 +55,12 @@ const PASSED_ON: &[&str] = &[
     r"\bOs \{ code: |\(os error |\bkind: (UnexpectedEof|TimedOut|Uncategorized)|\bElapsed\(",
     r"(?i)connection (refused|reset|closed)|broken pipe|no such host|no route to host",
     r"(?i)network is unreachable|i/o timeout|deadline exceeded|address already in use",
-    r"(?i)no space left|input/output error|^panic: (unexpected )?EOF|^TypeError: fetch failed",
+    r"(?i)no space left|input/output error|^panic: (unexpected )?EOF",
+    r"(?i)connection timed out|\blookup \S+.*: (server misbehaving|temporary failure in name resolution)",
+    // How HTTP clients say that their server has gone or is silent: Go's, Node.js's, and Rust's reqwest.
+    r#""https?://[^"]*": ((unexpected )?EOF|http: server closed idle|net/http: TLS handshake timeout)"#,
+    r"^TypeError: (fetch failed|terminated($| \())",
+    r"\bhyper::Error\(IncompleteMessage\)|\bsource: TimedOut\b",
 ];
 
 pub fn names_disk_error(text: &str) -> bool {
@@ -135,6 +140,15 @@ mod tests {
             ("panic: two leaders (/app/f.go:12)", broken),
             ("panic: dial tcp N.N.N.N:N: connect: connection refused (/app/f.go:12)", neither),
             ("called `Result::unwrap()` on an `Err` value: Os { code: N } (src/a.rs:3:5)", neither),
+            ("panic: Get \"http://db:N/\": EOF (/app/f.go:12)", neither),
+            ("panic: Get \"http://db:N/\": malformed HTTP status code (/app/f.go:12)", broken),
+            ("panic: reading the journal: EOF (/app/f.go:12)", broken),
+            ("panic: dial tcp: lookup db on N.N.N.N:N: server misbehaving (/app/f.go:12)", neither),
+            ("panic: read tcp N.N.N.N:N: read: connection timed out (/app/f.go:12)", neither),
+            ("TypeError: terminated", neither),
+            ("TypeError: terminated is not a function (/a.js:1:1)", broken),
+            ("value: Error(SendRequest, hyper::Error(IncompleteMessage)) (src/a.rs:3:5)", neither),
+            ("value: reqwest::Error { kind: Body, source: TimedOut } (src/a.rs:3:5)", neither),
             ("ConnectionRefusedError: [Errno N] Connection refused (\"/a.py\", line 4)", neither),
             ("RuntimeError: the database is not up yet (\"/a.py\", line 4)", neither),
         ] {

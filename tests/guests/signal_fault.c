@@ -44,6 +44,8 @@ int main(void) {
     FAULT(__builtin_trap());
     FAULT(expected = 0; __asm__("int3"));
     FAULT(__asm__("hlt"));
+    // Past the end of a file, in a mapping that is not executable.
+    FAULT(((void (*)(void))mmap(0, 4096, PROT_READ, MAP_SHARED, memfd_create("empty", 0), 0))());
 
     handle(SIGILL, mend, 0);
     long vector, counter = 1;

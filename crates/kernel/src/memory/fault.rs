@@ -18,9 +18,9 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
     if exception.trap_number != Exception::PAGE_FAULT {
         return Fault::Signal(exception);
     }
+    // Linux looks for the page before a fetch is refused, so there a fetch is like a read.
     let access = match exception.error_code {
         code if code & Exception::WRITE != 0 => Protection::WRITE,
-        code if code & Exception::FETCH != 0 => Protection::EXECUTE,
         _ => Protection::READ,
     };
     let (signal, code) = match kernel.spaces.memory_here().at(exception.address) {

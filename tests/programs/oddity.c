@@ -2,8 +2,11 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 typedef void Code(void *);
 
@@ -63,6 +66,10 @@ int main(int count, char **arguments) {
         try(memcpy(page, "\x31\xc9\xf2\x0f\x01\xd0\xc3", 7), 0);
         try(memcpy(page, "\x31\xc9\xf3\x0f\x01\xd0\xc3", 7), 0);
         return 0;
+    }
+    if (!strcmp(arguments[1], "call")) {
+        if (fork() == 0) syscall(atoi(arguments[2]));
+        return wait(0), 0;
     }
     // With `--disturb`, the entry that follows a long stay in generated code is often stepped.
     // mov $400000, %ecx; 1: dec %ecx; jnz 1b; mov $39, %eax; syscall; and then the odd one

@@ -295,3 +295,14 @@ fn the_watchdog_follows_no_far_branch() {
 fn xgetbv_with_a_prefix_is_invalid() {
     assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "xgetbv"), "4 4 4 4 4 ");
 }
+
+/// Only on a Linux that has these calls could this fail.
+#[test]
+fn calls_that_pass_every_seccomp_filter_are_trapped_too() {
+    let bench = Bench::with_program("oddity");
+    for (name, number) in [("uretprobe", 335), ("uprobe", 336)] {
+        let scenario = alone("./oddity", &format!("call {number}"));
+        let ended = bench.run(&scenario, name, "--no-fast-path");
+        ended.expect(3).says(&format!("UnsupportedSyscall: {name}"));
+    }
+}

@@ -4,16 +4,18 @@
 //!
 //! A guest can jump to that instruction, so the list also says which descriptors,
 //! flags and operations each call may have. Anything else kills the process.
+//!
+//! Newer kernels let `uretprobe` and `uprobe` past every filter. Syscall user dispatch traps those too.
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::prctl::{PR_SET_NO_NEW_PRIVS, PR_SET_PDEATHSIG, PR_SET_THP_DISABLE};
+use linux_raw_sys::prctl::*;
 use linux_raw_sys::ptrace::*;
 use syscalls::Sysno;
 use tidelock_protocol::layout::{FIRST_MEMORY_FILE_FD, INPUTS_FD, MESSAGES_FD, RUN_FD};
 
 use self::Values::{AtLeast, OneOf};
 use crate::gate;
-use crate::linux::real;
+use crate::linux::{attempt, real};
 
 /// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
 type Condition = (u32, Values<'static>);
@@ -57,7 +59,7 @@ const RULES: &[(Sysno, &[Condition])] = {
         (clone, &[(0, OneOf(&[CLONE_PARENT]))]),
         (setitimer, &[(0, OneOf(&[ITIMER_VIRTUAL]))]),
         (prctl, &[(0, OneOf(&[PR_SET_PDEATHSIG])), (1, OneOf(&[SIGKILL]))]),
-        (prctl, &[(0, OneOf(&[PR_SET_THP_DISABLE]))]),
+        (prctl, &[(0, OneOf(&[PR_SET_THP_DISABLE, PR_SET_SYSCALL_USER_DISPATCH]))]),
         (getppid, &[]),
         (getpid, &[]),
         (exit_group, &[]),
@@ -125,11 +127,24 @@ impl Program {
     }
 }
 
+fn past_the_call() -> u64 {
+    gate::real_syscall as *const () as u64 + 2
+}
+
+/// Unlike the filter, this is not inherited. A Linux that lacks it lets no call past the filter.
+pub fn dispatch_guests_calls() {
+    // SAFETY: with no selector, it touches no memory.
+    _ = unsafe {
+        attempt!(prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, past_the_call(), 1, 0)
+    };
+}
+
 pub fn install() {
+    dispatch_guests_calls();
     let mut program =
         Program { steps: [sock_filter { code: 0, jt: 0, jf: 0, k: 0 }; _], length: 0 };
     program.answer_unless(SECCOMP_RET_TRAP, ARCH, AUDIT_ARCH_X86_64);
-    let past_the_call = gate::real_syscall as *const () as u64 + 2;
+    let past_the_call = past_the_call();
     program.answer_unless(SECCOMP_RET_TRAP, RIP + 4, (past_the_call >> 32) as u32);
     program.answer_unless(SECCOMP_RET_TRAP, RIP, past_the_call as u32);
     for &(call, conditions) in RULES {

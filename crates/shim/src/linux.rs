@@ -134,6 +134,7 @@ pub fn fork() -> Option<u32> {
     let pid = unsafe { real!(clone, CLONE_PARENT) };
     if pid == 0 {
         die_with_engine();
+        crate::filter::dispatch_guests_calls();
         return None;
     }
     Some(pid as u32)

@@ -11,12 +11,13 @@
 typedef void Code(void *);
 
 // Processors differ in what they make of these.
-Code short_jump, short_condition, short_return, locked_verw, leave_system;
+Code short_jump, short_condition, short_return, locked_verw, leave_system, repeated_loop;
 asm(".text\n"
     "short_jump: .byte 0x66, 0xeb, 0; ret\n"
     "short_condition: xor %eax, %eax; .byte 0x66, 0x74, 0; ret\n"
     "short_return: .byte 0x66, 0xc3\n"
     "locked_verw: .byte 0xf0, 0x0f, 0, 0x2c, 0x24; ret\n"
+    "repeated_loop: mov $2, %ecx; xor %eax, %eax; .byte 0xf2, 0xe1, 2; ud2; ret\n"
     "leave_system: .byte 0x0f, 0x35; ret\n");
 
 // These fault on a stack of their own, which ends 4,096 bytes after `stack`.
@@ -38,9 +39,11 @@ asm(".balign 4096; .fill 4096 - 10, 1, 0x90\n"
 static sigjmp_buf escape;
 
 static long carry;
+static void *fault_address;
 
 static void on_fault(int signal, siginfo_t *info, void *context) {
     carry = ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] & 1;
+    fault_address = info->si_addr;
     siglongjmp(escape, signal);
 }
 
@@ -67,9 +70,40 @@ int main(int count, char **arguments) {
         try(memcpy(page, "\x31\xc9\xf3\x0f\x01\xd0\xc3", 7), 0);
         return 0;
     }
+    if (!strcmp(arguments[1], "loops")) {
+        // mov $2, %ecx; a test of it or not; a `loop` with a prefix that skips the `ud2`; ret
+        try(memcpy(page, "\xb9\2\0\0\0\x31\xc0\x66\xe2\2\x0f\x0b\xc3", 13), 0);
+        try(memcpy(page, "\xb9\2\0\0\0\x31\xc9\x66\xe3\2\x0f\x0b\xc3", 13), 0);
+        try(memcpy(page, "\xb9\2\0\0\0\x31\xc0\xf2\xe1\2\x0f\x0b\xc3", 13), 0);
+        try(memcpy(page, "\xb9\2\0\0\0\x85\xc9\xf3\xe0\2\x0f\x0b\xc3", 13), 0);
+        // mov $1 << 32, %rcx; jecxz
+        try(memcpy(page, "\x48\xb9\0\0\0\0\1\0\0\0\x66\x67\xe3\2\x0f\x0b\xc3", 17), 0);
+        return 0;
+    }
+    char *pair = mmap(0, 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (!strcmp(arguments[1], "faults")) {
+        // mov %rdi, -8(%rsp); call *-8(%rsp); pop %rax; ret
+        try(memcpy(page, "\x48\x89\x7c\x24\xf8\xff\x54\x24\xf8\x58\xc3", 11), (void *)(1ul << 63));
+        // A jump that lacks two bytes, unless its prefix is heeded.
+        mprotect(pair + 4096, 4096, PROT_READ);
+        try(memcpy(pair + 4092, "\x66\xe9\0\0", 4), 0);
+        printf("%d", fault_address == pair + 4096);
+        return 0;
+    }
+    // pushf; orb $1, 1(%rsp); popf; and then the instruction; ret
+    if (!strcmp(arguments[1], "step-rdtsc")) return try(memcpy(page, "\x9c\x80\x4c\x24\1\1\x9d\x0f\x31\xc3", 10), 0), 0;
+    if (!strcmp(arguments[1], "step-syscall"))
+        return try(memcpy(page, "\xb8\x27\0\0\0\x9c\x80\x4c\x24\1\1\x9d\x0f\5\xc3", 15), 0), 0;
     if (!strcmp(arguments[1], "call")) {
         if (fork() == 0) syscall(atoi(arguments[2]));
         return wait(0), 0;
+    }
+    if (!strcmp(arguments[1], "overwrite-across")) {
+        // mov $0xc3, %al; mov $5000, %ecx; rep stosb; which goes on into a page that has run too
+        try(memcpy(pair + 4096, "\x90\xc3", 2), 0);
+        try(memcpy(pair, "\xb0\xc3\xb9\x88\x13\0\0\xf3\xaa", 9), pair);
+        printf("%hhx", pair[4999]);
+        return 0;
     }
     // With `--disturb`, the entry that follows a long stay in generated code is often stepped.
     // mov $400000, %ecx; 1: dec %ecx; jnz 1b; mov $39, %eax; syscall; and then the odd one
@@ -77,6 +111,11 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "vmgexit")) {
         memcpy(page + 16, "\xf3\x0f\1\xd9\xc3", 5);
         for (int turn = 0; turn < 200; turn++) try(later, 0);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "overwrite")) {
+        // mov $0x90, %al; mov $4, %ecx; rep stosb; ud2; ret. It writes `nop` over itself and the `ud2`.
+        for (int turn = 0; turn < 200; turn++) memcpy(page + 16, "\xb0\x90\xb9\4\0\0\0\xf3\xaa\x0f\x0b\xc3", 12), try(later, page + 23);
         return 0;
     }
     if (!strcmp(arguments[1], "far")) {
@@ -93,8 +132,8 @@ int main(int count, char **arguments) {
         printf("same %d, across %a", through(within, 3) == direct, across(3));
         return 0;
     }
-    Code *odd[] = {short_jump, short_condition, short_return, locked_verw, leave_system, wild_call, cut_popf};
+    Code *odd[] = {short_jump, short_condition, short_return, locked_verw, leave_system, repeated_loop, wild_call, cut_popf};
     Code *jump_to_argument = memcpy(page, "\xff\xe7", 2);
-    for (int at = 0; at < 7; at++) try(strcmp(arguments[1], "direct") ? jump_to_argument : odd[at], odd[at]);
+    for (int at = 0; at < 8; at++) try(strcmp(arguments[1], "direct") ? jump_to_argument : odd[at], odd[at]);
     printf("pushed %d, carry %ld", *(long *)stack != 0, carry);
 }

@@ -296,6 +296,40 @@ fn xgetbv_with_a_prefix_is_invalid() {
     assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "xgetbv"), "4 4 4 4 4 ");
 }
 
+/// AMD's processors would cut the address to 16 bits, or take the condition from the prefix.
+#[test]
+fn a_translated_loop_heeds_no_prefix_but_that_of_the_address_size() {
+    let bench = Bench::with_program("oddity");
+    assert_eq!(signals_of_oddities(&bench, "loops"), "0 0 0 0 0 ");
+    bench.run(&counted(&alone("./oddity", "loops")), "counted", "").expect(0);
+    assert_eq!(bench.output("counted", "host", "stdout"), "0 0 0 0 0 ");
+}
+
+#[test]
+fn a_fault_that_the_translator_has_found_is_not_left_to_the_processor() {
+    assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "faults"), "11 11 1");
+}
+
+#[test]
+fn a_repeated_store_that_overwrites_itself_runs_to_its_end() {
+    let bench = Bench::with_program("oddity");
+    assert_eq!(signals_of_oddities(&bench, "overwrite"), "0 ".repeat(200));
+}
+
+#[test]
+fn a_repeated_store_that_overwrites_itself_runs_on_into_other_code() {
+    let bench = Bench::with_program("oddity");
+    assert_eq!(signals_of_oddities(&bench, "overwrite-across"), "0 0 c3");
+}
+
+#[test]
+fn a_trap_flag_is_not_lost_on_the_way_into_the_kernel() {
+    let bench = Bench::with_program("oddity");
+    for way in ["step-rdtsc", "step-syscall"] {
+        bench.run(&alone("./oddity", way), way, "").expect(3).says("a single step into the kernel");
+    }
+}
+
 /// Only on a Linux that has these calls could this fail.
 #[test]
 fn calls_that_pass_every_seccomp_filter_are_trapped_too() {

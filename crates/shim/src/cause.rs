@@ -9,6 +9,7 @@ use tidelock_kernel::{Platform, Trap};
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use crate::platform::RealPlatform;
+use crate::stepper::TRAP_FLAG;
 use crate::trap::{SignalContext, SignalInfo};
 
 const USER_FETCH: u64 = Exception::USER | Exception::FETCH;
@@ -28,6 +29,11 @@ pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
     let is_protection_fault = !is_call && context.trap_number == Exception::GENERAL_PROTECTION;
     if !context.is_64_bit() || is_call && info.architecture != AUDIT_ARCH_X86_64 {
         return Trap::Syscall32;
+    }
+    // The kernel knows of a guest's trap flag only from the trap that it has raised.
+    let is_step = info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
+    if context.registers.flags & TRAP_FLAG != 0 && !is_step {
+        return Trap::SingleStep;
     }
     let registers = &mut context.registers;
     if is_call && is_in_vsyscall_page(info.address) {
@@ -55,7 +61,7 @@ pub fn of_fetch(address: u64, registers: &mut Registers) -> Trap {
     }
 }
 
-fn fetch_fault(address: u64) -> Exception {
+pub fn fetch_fault(address: u64) -> Exception {
     let (signal, code) = (SIGSEGV as i32, SEGV_MAPERR as i32);
     Exception { signal, code, address, trap_number: Exception::PAGE_FAULT, error_code: USER_FETCH }
 }

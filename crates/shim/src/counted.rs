@@ -216,14 +216,17 @@ fn serve(stop: Stop) {
     host::serve_cold(trap);
 }
 
-/// Makes a signal from the cache the guest's own. Returns true if the signal was a write from outside the cache to
-/// a page that the translator watches, which will now work. Doesn't return if it was the guest's.
+/// Makes a signal from the cache the guest's own. Returns true if the signal was a write to a page that the
+/// translator watches, which will now work. Doesn't return if that write was a block's.
 pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
     let (is_write, rip) = (info.is_write(context), context.registers.rip);
+    let admit_store = || is_write && translator().admit_store(info.address, &mut RealPlatform);
     if !is_in_cache(rip) {
-        return is_write
-            && this().has_code_cache.get()
-            && translator().admit_store(info.address, &mut RealPlatform);
+        return this().has_code_cache.get() && admit_store();
+    }
+    // A string instruction may have overwritten itself by now, so it must not be decoded again.
+    if translator().is_in_step() && admit_store() {
+        return true;
     }
     translator().recover(&mut context.registers);
     if info.address == rip {

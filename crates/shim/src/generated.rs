@@ -14,7 +14,7 @@ use tidelock_translate::Stop;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, debug, disturb, gate, host, watchdog};
+use crate::{cause, counted, debug, disturb, gate, host, watchdog};
 
 /// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
 const SLICE: Slice = Slice { work: 1 << 20, cut: 0, seek: 0, is_probed: false };
@@ -27,7 +27,7 @@ pub struct Step {
     is_guests: bool,
 }
 
-/// Doesn't return if the guest has tried to run generated code.
+/// Doesn't return if the guest has tried to run generated code, unless its own trap flag is in the way.
 pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugger: bool) {
     extern "C" fn enter() {
         counted::start_translating();
@@ -45,8 +45,11 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     if !is_fetch || !context.is_64_bit() || !host::kernel().is_generated(info.address) {
         return;
     }
-    if context.registers.flags & TRAP_FLAG != 0 && stepper::shows_nothing(context.registers.rip) {
-        trap::go_in(context, step_for_guest)
+    if context.registers.flags & TRAP_FLAG != 0 {
+        if stepper::shows_nothing(context.registers.rip) {
+            trap::go_in(context, step_for_guest)
+        }
+        return;
     }
     this().is_entry_stepped.set(is_for_debugger);
     if !is_for_debugger {
@@ -75,8 +78,13 @@ pub fn serve(stop: Stop) {
         }
         // Other code must do just what it does outside the cache.
         _ if !may_be_generated => {}
-        Stop::Emulated if !stepper::is_generated(registers.rip) => {}
-        Stop::Emulated => host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT)),
+        Stop::Emulated | Stop::BadTarget if !stepper::is_generated(registers.rip) => {}
+        Stop::Emulated | Stop::BadTarget => {
+            host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT))
+        }
+        Stop::NotExecutable { address } if host::kernel().is_generated(registers.rip) => {
+            host::serve_cold(Trap::Exception(cause::fetch_fault(address)))
+        }
         _ => step(false),
     }
 }

@@ -11,7 +11,7 @@ use core::mem::offset_of;
 use linux_raw_sys::general::SIGTRAP;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::Registers;
-use tidelock_protocol::layout::{SHIM, USER_END};
+use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 use tidelock_translate::revealing::{instruction_bytes, runs_as_translated};
 
 use crate::platform::RealPlatform;
@@ -32,7 +32,7 @@ pub enum Step {
     Faulted {
         address: u64,
     },
-    /// The instruction would show the trap flag to the guest, load a segment selector, need emulating, or leave for the shim.
+    /// The instruction would show the trap flag to the guest, load a segment selector, need emulating, overwrite itself, or leave for the shim.
     Refused,
 }
 
@@ -72,9 +72,11 @@ impl Stepper {
 
     /// `prepare` is called once the instruction's pages may be run.
     pub fn step_after(&mut self, prepare: impl FnOnce()) -> Step {
-        let rip = self.context().registers.rip;
+        let registers = self.context().registers;
+        let rip = registers.rip;
         let is_generated = host::kernel().touches_generated_code(rip);
-        if !can_step(rip) || is_generated && !shows_nothing(rip) {
+        if !can_step(rip) || is_generated && (!shows_nothing(rip) || overwrites_itself(&registers))
+        {
             return Step::Refused;
         }
         host::kernel().open_generated_code(rip, true);
@@ -118,6 +120,22 @@ pub fn is_generated(rip: u64) -> bool {
 pub fn shows_nothing(rip: u64) -> bool {
     counted::prepare();
     opcode_at(rip)[0] != Some(0x8e) && runs_as_translated(&Vec::from_iter(code_at(rip)))
+}
+
+/// Whether the next instruction is a repeated store that may reach its own bytes. A translation goes on to
+/// its end, but a single step does one element, after which the new bytes would run.
+fn overwrites_itself(&Registers { rip, rdi, rcx, .. }: &Registers) -> bool {
+    let element_bytes = match opcode_at(rip)[0] {
+        Some(0xa4 | 0xaa) => 1,
+        Some(0xa5 | 0xab) => 8,
+        _ => return false,
+    };
+    let repeats = code_at(rip).take_while(|&it| is_prefix(it)).any(|it| matches!(it, 0xf2 | 0xf3));
+    let is_aliased = |page| host::kernel().native_code_page(page).is_some_and(|it| it.is_aliased);
+    // A second mapping keeps only the offset in a page, and a short address the low half.
+    let period = if is_aliased(rip) || is_aliased(rip + 14) { PAGE_BYTES } else { 1 << 32 };
+    let distance = (rdi.wrapping_sub(rip) % period).min(rip.wrapping_sub(rdi) % period);
+    repeats && distance.saturating_sub(15) < rcx.saturating_mul(element_bytes)
 }
 
 /// The instruction that has just been stepped was `pushf`.

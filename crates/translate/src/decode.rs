@@ -115,12 +115,14 @@ pub fn is_backward(branch: &Instruction) -> bool {
 }
 
 /// Whether it is a near branch or a `syscall` that all processors take alike. AMD's heed a prefix that cuts
-/// a branch to 16 bits. `bytes` begin with the instruction.
+/// a branch to 16 bits, and take the condition of a `loope` from `repne`. `bytes` begin with the instruction.
 pub fn is_ordinary_branch(instruction: &Instruction, bytes: &[u8]) -> bool {
     use Mnemonic::*;
     let is_branch = instruction.flow_control() == FlowControl::ConditionalBranch
         || matches!(instruction.mnemonic(), Jmp | Call | Ret | Syscall);
+    let repeats = instruction.has_rep_prefix() || instruction.has_repne_prefix();
     is_branch
+        && !(instruction.is_loopcc() && repeats)
         && !is_far_branch(instruction)
         && instruction.code() == Decoder::new(64, bytes, DecoderOptions::AMD).decode().code()
 }

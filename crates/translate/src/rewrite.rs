@@ -379,8 +379,13 @@ impl Body<'_> {
         }
         // `loop` and `jrcxz` have only a short form. It is aimed past a short jump, at a long one.
         if instruction.flow_control() == FlowControl::ConditionalBranch {
-            self.out.put(code(instruction.ip(), instruction.len() - 1));
-            self.out.put(&[2, SHORT_JMP, 5]);
+            let bytes = code(instruction.ip(), instruction.len() - 1);
+            let (&opcode, prefixes) = bytes.split_last().expect("it has an opcode");
+            // Only the address size counts. AMD's processors would heed other prefixes too.
+            if prefixes.contains(&0x67) {
+                self.out.put(&[0x67]);
+            }
+            self.out.put(&[opcode, 2, SHORT_JMP, 5]);
         }
         self.goto(JMP, edge, target);
     }

@@ -143,10 +143,15 @@ impl Translator {
         self.cache.suspect(range, process);
     }
 
-    /// Code outside the cache has faulted on a write to `address`. Returns true if only our watch on that
-    /// page was in the way.
+    /// A step, or code outside the cache, has faulted on a write to `address`. Returns true if only our watch
+    /// on that page was in the way.
     pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {
         self.cache.admit_store(address, process)
+    }
+
+    /// Whether what runs is a step. It needs no new translation after a fault that [`Self::admit_store`] has ended.
+    pub fn is_in_step(&self) -> bool {
+        self.before_step.is_some()
     }
 
     /// All the guest's pages are about to be unmapped. Returns whether the translator is worth keeping

@@ -252,3 +252,21 @@ The five failures are libraft's, and of [its known kinds](../bench/corpus/README
 | [gdb's library](bugs/preload-path-split.md) | 14 names for TMPDIR | **P70** broken: with two, [gdb looked in the wrong folder](bugs/sysroot-path-cut.md). Fixed |
 
 Also tried, and held: a bundle in a root with only the binary and its libraries (P19), a sweep after a screening (P46), a folder that fills up at three points (P55), four outputs that exist (P69), and adding a crash (P90).
+
+## What the fixes did to ordinary users
+
+`28b8f09` was compared with `fed6ba2`, by somebody who had written none of the code, under a load of 150 to 660.
+
+The examples under chaos (318 runs), the corpus's controls (1,500) and the searches for the 22 bugs had the same verdicts and signatures in both builds, seed for seed:
+only libraft's five failed, and every bug was found. LMDB's was tried only at its known seed. All digests differ, as they must when the layout of plans and records changes.
+
+Some 95 new scenarios ran for one to six seeds each, and two for 30. They have Redis, PostgreSQL, nginx, etcd, memcached, gunicorn, Flask, supervisord and runit, and servers and clients in Python, PyPy, Node.js, Java, Go and Rust,
+with restart policies, shell wrappers, logs and `prints`, under chaos or faults of their own. Over half ran on both builds.
+
+| looked for | result |
+|---|---|
+| a correct system that doesn't pass | [clients in Go, Node.js and Rust that had lost their server](bugs/lost-server-called-defect.md) were undecided. Fixed. Redis also failed in some seeds; in the one that we read, it refused its damaged append-only file. With snapshots instead it passed |
+| readiness, with some 20 ways to follow, show, trim, archive or ship an old log | all passed |
+| defects planted in seven servers | none passed that was reported. In two runs of six, the `asyncio` server printed nothing, and passed. In one of those it did meet its defect: Python reports a task's exception only when it collects the task |
+| 15 runs on one worker, replayed on eight | all were equal |
+| a run that is many times slower | a daemon that polls, by 4 to 6 times in C, Java and Python, and 15 in Bash. A program that [syncs a mapped file](bugs/sync-moves-mtime.md) of 64 MiB, by 18. Both are recorded costs of fixes |

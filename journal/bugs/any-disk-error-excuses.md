@@ -5,8 +5,8 @@
 **Cause.** Any error that any process of a service got excused every exit and abort for 10 s.
 
 **Fix.** A control in which that host's disk works from the start of the fault (`HostPlan::sound_disk_from`). A report of a defect that the same program makes there counts as if there had been no error.
-So does an end with no report, if the same process ends with the same status within 10 s of that time. An end whose last words name the error needs no control. [What is left](mishandled-error-excused.md) can't be told from giving up.
+So does an end with no report, if the same process ends with the same status within 10 s of that time. [What is left](mishandled-error-excused.md) can't be told from giving up.
 
 **Test.** `endings::a_disk_error_excuses_no_end_that_comes_without_it`.
 
-**Cost.** One more simulation for each distinct assertion that follows an error, and one, up to that time, for each process that gives up without saying why.
+**Cost.** One more simulation for each distinct assertion that follows an error, and one, up to that time, for [each process that gives up](disk-warning-excuses.md).

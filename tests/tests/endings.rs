@@ -691,6 +691,56 @@ fn a_disk_error_excuses_no_end_that_comes_without_it() {
     }));
 }
 
+#[test]
+fn a_warning_about_the_disk_excuses_no_end_that_comes_without_it() {
+    let fault = "faults: [{ do: disk_full, at: 0s, for: 20s }]";
+    check(["os.abort()", "os._exit(3)", "os.fork() or os.abort()"].into_iter().flat_map(|end| {
+        [("True", Defect), ("error", Passed)].map(|(condition, expected)| {
+            let script = format!(
+                "error = None\ntry: open('log', 'w')\n\
+                 except OSError as it: error = it; print(it, flush=True)\n\
+                 if {condition}: {end}\ntime.sleep(99)"
+            );
+            (script.clone(), python(&script, RUNS_ON, fault), expected)
+        })
+    }));
+}
+
+#[test]
+fn one_services_excuse_does_not_cover_another_that_makes_the_same_report() {
+    let script = "is_bad = os.system('touch f') or sys.argv[1:]\n\
+                  threading.Thread(target=exec, args=['assert not is_bad', globals()]).start()\n\
+                  time.sleep(99)";
+    let fault = "faults: [{ do: disk_full, at: 0s, for: 20s }]";
+    let verdicts = ["", "buggy"].map(|argument| {
+        let second = format!("path: python3, args: /scenario/app.py {argument}, {RUNS_ON}");
+        python(script, &format!("{RUNS_ON} }}, {{ {second}"), fault)
+    });
+    assert_eq!(verdicts, [Passed, Undecided]);
+}
+
+#[test]
+fn javas_defect_is_found_wherever_it_has_pointed_its_stderr() {
+    let bench = Bench::default();
+    let source = r#"class App { public static void main(String[] arguments) throws Exception {
+        System.setErr(new java.io.PrintStream(arguments[0]));
+        new Thread(() -> {
+            if (arguments.length > 1) throw new AssertionError("two leaders");
+            throw new java.io.UncheckedIOException(new java.net.ConnectException());
+        }).start();
+        Thread.sleep(99_000);
+    } }"#;
+    bench.write("App.java", source);
+    execute(Command::new("javac").arg(bench.path("App.java"))).expect(0);
+    let run = |arguments, out| {
+        let process = format!("path: java, args: -cp /scenario App {arguments}, {RUNS_ON}");
+        let hosts = format!("{{ db: {{ processes: [{{ {process} }}] }} }}");
+        bench.run(&format!("general: {{ stop_time: 30s }}\nhosts: {hosts}"), out, "")
+    };
+    run("log", "right").expect(0);
+    run("log buggy", "wrong").expect(1).says("AssertionError: two leaders");
+}
+
 /// Runs `script` with a disk that is full for its first `seconds`, and counts its starts if it passes.
 fn starts(bench: &Bench, program: &str, script: &str, seconds: u32) -> Option<usize> {
     let process = json!({ "path": program, "args": ["-c", script] });

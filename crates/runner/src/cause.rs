@@ -121,8 +121,6 @@ pub struct Cause {
     /// The defects that its runtime has reported, unless its end is judged by them.
     pub outlived: Vec<Outlived>,
     has_given_up: bool,
-    /// It has given up, and its reason or its last words name an error of the disk.
-    pub blames_disk: bool,
     /// Its descendants that exited with a failure, in that order.
     pub failed: Vec<Rc<Failed>>,
 }
@@ -200,18 +198,11 @@ struct Living {
     uncaught: BTreeMap<Instant, (Tail, bool)>,
     has_given_up: bool,
     is_ended_by_fault: bool,
-    last_write: Vec<u8>,
     ends_in_traceback: bool,
     failed: Vec<Rc<Failed>>,
 }
 
 impl Living {
-    fn note_write(&mut self, bytes: &[u8]) {
-        if !bytes.trim_ascii().is_empty() {
-            bytes[bytes.len().saturating_sub(MAX_LINE_BYTES)..].clone_into(&mut self.last_write);
-        }
-    }
-
     fn cause(mut self, status: Status, plan: &HostPlan, clauses: &Clauses) -> Cause {
         let report = |with_tracebacks| {
             let mut tails = [&self.last_words].into_iter().chain(&self.written);
@@ -232,9 +223,6 @@ impl Living {
         let mut outlived =
             self.outlived(has_failed && !is_expected && !self.is_ended_by_fault, clauses);
         outlived.retain(|it| is_heeded(&it.report));
-        let last_write = String::from_utf8_lossy(&self.last_write);
-        let last_words = reason.as_deref().or(last_write.trim_end().lines().last());
-        let blames_disk = self.has_given_up && last_words.is_some_and(defects::names_disk_error);
         let Self { program, planned, has_given_up, failed, .. } = self;
         Cause {
             status,
@@ -245,7 +233,6 @@ impl Living {
             last_report,
             outlived,
             has_given_up,
-            blames_disk,
             failed,
         }
     }
@@ -279,7 +266,6 @@ impl Causes {
             if cause.likeliest_reason(at).or(cause.possible_reason.as_ref()).is_some()
                 || descendants.any(Option::is_some)
                 || !cause.outlived.is_empty()
-                || cause.blames_disk
             {
                 causes.insert((id, at), cause);
             }
@@ -337,9 +323,7 @@ impl Causes {
                 }
                 Event::Output { process, writer, stream, bytes } => {
                     if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
-                        let writer = living.entry(writer).or_default();
-                        writer.written[place].add(at, bytes);
-                        writer.note_write(bytes);
+                        living.entry(writer).or_default().written[place].add(at, bytes);
                     }
                     if writer != process
                         && stream == Stream::Stdout
@@ -349,9 +333,7 @@ impl Causes {
                     }
                 }
                 Event::LastWords { process, bytes } => {
-                    let process = living.entry(process).or_default();
-                    process.note_write(bytes);
-                    let tail = &mut process.last_words;
+                    let tail = &mut living.entry(process).or_default().last_words;
                     tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes));
                     tail.add(at, b"\n");
                 }

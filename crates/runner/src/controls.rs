@@ -127,8 +127,8 @@ pub struct Wrappers<'a> {
     world: World<'a>,
     simulate: &'a mut Simulate<'a>,
     controls: usize,
-    /// By host, program and report.
-    comes_anyway: BTreeMap<(HostId, String, String), bool>,
+    /// By host, place in its plan, program and report.
+    comes_anyway: BTreeMap<(HostId, Option<u32>, String, String), bool>,
 }
 
 /// A process that has failed, and one of its failed descendants.
@@ -154,7 +154,7 @@ impl<'a> Wrappers<'a> {
         cause: &Cause,
         report: &str,
     ) -> Result<bool> {
-        let key = (host, cause.program.clone(), report.into());
+        let key = (host, cause.planned, cause.program.clone(), report.into());
         if let Some(&known) = self.comes_anyway.get(&key) {
             return Ok(known);
         }

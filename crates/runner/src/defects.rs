@@ -63,14 +63,6 @@ const PASSED_ON: &[&str] = &[
     r"\bhyper::Error\(IncompleteMessage\)|\bsource: TimedOut\b",
 ];
 
-pub fn names_disk_error(text: &str) -> bool {
-    static NAMES: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?i)no space left|input/output error|i/o error|disk is full|\bENOSPC|\bEIO\b")
-            .expect("valid")
-    });
-    NAMES.is_match(text)
-}
-
 /// What Rust says of another thread's panic, which has had a report of its own.
 const ECHOES: &[&str] =
     &["value: Any { .. }", ": PoisonError", ": JoinError::Panic", "a scoped thread panicked"];

@@ -189,10 +189,8 @@ fn add_unprovoked(
     failures: &mut Vec<Failure>,
 ) -> Result<()> {
     let summary = host.1;
-    let is_in_doubt = |id, end: &End, failures: &[Failure]| {
-        end.excuse == Some(Excuse::GaveUp)
-            && !causes.get(id, end).is_some_and(|it| it.blames_disk)
-            && failures.iter().all(|it| it.at_ns != Some(end.at))
+    let is_in_doubt = |end: &End, failures: &[Failure]| {
+        end.excuse == Some(Excuse::GaveUp) && failures.iter().all(|it| it.at_ns != Some(end.at))
     };
     let is_same = |end: &End, other: &End| {
         other.excuse.is_none()
@@ -208,7 +206,7 @@ fn add_unprovoked(
         if found.is_none()
             && would_fail
             && !planned.expects(end.status)
-            && is_in_doubt(process.leader, end, failures)
+            && is_in_doubt(end, failures)
         {
             let control = wrappers.with_sound_disk(host, end.at)?;
             let starts = control.processes.iter().filter(|it| it.planned == process.planned);
@@ -219,7 +217,7 @@ fn add_unprovoked(
     }
     for (id, end) in summary.crashes.iter().filter(|it| it.1.status.is_crash()) {
         let program = summary.program_of(*id);
-        if found.is_none() && !plan.lets_crash(program) && is_in_doubt(*id, end, failures) {
+        if found.is_none() && !plan.lets_crash(program) && is_in_doubt(end, failures) {
             let control = wrappers.with_sound_disk(host, end.at)?;
             let mut alike = control.crashes.iter().filter(|it| control.program_of(it.0) == program);
             found = alike.any(|it| is_same(end, &it.1)).then(|| crash(summary, *id, end, causes));

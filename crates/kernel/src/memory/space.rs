@@ -55,6 +55,7 @@ pub struct AddressSpace {
     pub strings: [Rc<[u8]>; 2],
     pub executable: Option<crate::filesystem::Dentry>,
     pub is_python: bool,
+    pub is_java: bool,
     /// Where the program's dynamic linker was loaded.
     pub linker: Range<u64>,
     /// The stack pointer with which the program started.
@@ -90,6 +91,7 @@ impl Default for AddressSpace {
             strings: Default::default(),
             executable: None,
             is_python: false,
+            is_java: false,
             linker: 0..0,
             stack_start: 0,
             completions: BTreeMap::new(),

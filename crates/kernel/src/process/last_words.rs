@@ -19,8 +19,9 @@ const LAST_WORDS_BYTES: usize = 32 << 10;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
 const UNPRINTED: &[u8] = b"UnprintedError: some exception ended Python, whose stderr was closed";
+const IN_THREAD: &[u8] = b"Exception in thread ";
 /// How a report begins of what has ended a thread of Python or Java, of a panic in Rust, and of a sanitizer.
-const HEADLINES: [&[u8]; 3] = [b"Exception in thread ", b"thread '", b"SUMMARY: "];
+const HEADLINES: [&[u8]; 3] = [IN_THREAD, b"thread '", b"SUMMARY: "];
 /// These may follow something else in the first line, such as a logger's prefix.
 const MARKS: [&[u8]; 9] = [
     // GCC's UndefinedBehaviorSanitizer, and `assert` in glibc, whose abort a handler may catch.
@@ -50,7 +51,7 @@ const DISPLAYS: &str = "_PyErr_Display";
 
 /// The caller is about to write `text` to its standard error. If that is closed, or leads to `/dev/null`
 /// or to a disk that is failing, the verdict must still learn of a defect that it reports. In Python
-/// it may be any descriptor.
+/// and Java it may be any descriptor.
 pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
     let mut bytes = vec![0; text.length.min(LAST_WORDS_BYTES as u64) as usize];
     let start = text.base.wrapping_add(text.length - bytes.len() as u64);
@@ -87,6 +88,18 @@ fn is_other_stderr(kernel: &mut Kernel, fd: Fd, bytes: &[u8]) -> bool {
         {
             kernel.thread().other_stderr = Some(fd);
         }
+    }
+    kernel.thread().other_stderr == Some(fd)
+}
+
+/// Whether the caller is about to report an uncaught exception on `fd`, or has done so.
+pub fn is_javas_stderr(kernel: &mut Kernel, fd: Fd, text: IoVec) -> bool {
+    let mut start = [0; IN_THREAD.len()];
+    if text.length >= start.len() as u64
+        && kernel.user.overhear(text.base, &mut start).is_ok()
+        && start == IN_THREAD
+    {
+        kernel.thread().other_stderr = Some(fd);
     }
     kernel.thread().other_stderr == Some(fd)
 }

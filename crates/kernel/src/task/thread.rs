@@ -26,7 +26,7 @@ pub struct Thread {
     pub inspection: Option<Inspection>,
     /// When it began its latest report of a failure, and how many more bytes may belong to that.
     pub uncaught: Option<(Instant, usize)>,
-    /// Where Python has reported an uncaught exception, if that is not descriptor 2.
+    /// Where Python or Java has reported an uncaught exception, if that is not descriptor 2.
     pub other_stderr: Option<Fd>,
 }
 

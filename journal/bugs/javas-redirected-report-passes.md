@@ -4,8 +4,8 @@
 
 **Cause.** [Other descriptors than 2](redirected-report-passes.md) were followed only in Python.
 
-**Fix.** In a program whose file is called `java`, a write that begins with `Exception in thread ` makes that descriptor count as the thread's stderr. A stream that puts something before those words is not followed.
+**Fix.** Java writes `Exception in thread "NAME" ` by itself, and that makes the descriptor count as the thread's stderr. A stream that joins those words to others is not followed: a first fix took any write that began with them, and blamed a Java program that copied an old log.
 
-**Test.** `endings::javas_defect_is_found_wherever_it_has_pointed_its_stderr`.
+**Test.** `endings::javas_defect_is_found_wherever_it_has_pointed_its_stderr` and `a_java_program_is_not_blamed_for_the_reports_that_it_copies`.
 
-**Cost.** The first 20 bytes of each `write` of Java's are read once more.
+**Cost.** That of [the general rule](panic-hook-hides-defect.md).

@@ -2,7 +2,7 @@
 
 **How it showed.** `try: serve()` with `except Exception: sys.exit("fatal error")` hides a failed assertion, and so does a `sys.excepthook` that prints no traceback. The process is restarted, and the run passes.
 
-**Tried.** [Reports are now followed to any descriptor](redirected-report-passes.md), and the stack shows an uncaught exception where stderr is closed. Here there is neither a report nor such a stack.
+**Tried.** [Reports are now followed to any descriptor](redirected-report-passes.md), and the stack shows an uncaught exception where stderr is closed. Here there is no report. The silent hook does leave that stack, but it doesn't say which exception it was, so no program with such a hook could pass after a refused connection.
 
-**Why it can't fail.** With `raise ConnectionError` in place of the assertion, the program makes the same calls with the same bytes, and that exit is what the policy is for.
+**Why it can't fail.** With `raise ConnectionError` in place of the assertion, the program makes the same calls with the same bytes, and that exit is what the policy is for. Only the interpreter's heap differs, which we don't read.
 `tests/known_bugs/verdicts/unreported-defect-passes` shows it.

@@ -4,7 +4,7 @@
 use std::process::Command;
 
 use serde_json::json;
-use tidelock_tests::{Bench, alone, execute};
+use tidelock_tests::{Bench, alone, execute, root};
 
 use self::Verdict::{Defect, Passed, Undecided};
 
@@ -31,6 +31,10 @@ const COMMANDS: [(&str, &str); 6] = [
 fn verdict(command: &str, script: &str, host: &str) -> Verdict {
     let bench = Bench::default();
     bench.write("app.py", script);
+    verdict_in(&bench, command, host)
+}
+
+fn verdict_in(bench: &Bench, command: &str, host: &str) -> Verdict {
     let start = format!("mkdir old || exec sleep 99; exec {command}");
     let process = json!({
         "path": "sh", "args": ["-c", start], "restart": "always", "expected_final_state": "running",
@@ -739,6 +743,145 @@ fn javas_defect_is_found_wherever_it_has_pointed_its_stderr() {
     };
     run("log", "right").expect(0);
     run("log buggy", "wrong").expect(1).says("AssertionError: two leaders");
+}
+
+/// What other programs have reported, which the right ones below copy.
+const OLD_LOG: &str = "2020/01/01 http: panic serving 10.0.0.1:5: two leaders
+goroutine 7 [running]:
+panic({0x1, 0x2})\n\truntime/panic.go:884 +0x212
+main.f()\n\t/old/main.go:3 +0x1
+Exception in thread \"main\" java.lang.AssertionError\n\tat Old.main(Old.java:3)
+thread 'main' panicked at src/old.rs:7003:5:\nassertion failed: term > 0
+old.c:3:5: runtime error: signed integer overflow
+SUMMARY: AddressSanitizer: heap-use-after-free old.c:9 in main
+Traceback (most recent call last):\n  File \"/old.py\", line 1, in <module>\nAssertionError
+TypeError: a is null\n    at f (/old.js:1:1)
+";
+
+/// Builds a program of `programs/reports` with the command `build`, and runs each case's command.
+fn check_reports(build: &str, source: &str, cases: &[(impl AsRef<str>, Verdict)]) {
+    let (bench, mut words) = (Bench::default(), build.split(' '));
+    bench.write("old.log", OLD_LOG);
+    let source = root().join("tests/programs/reports").join(source);
+    let mut compiler = Command::new(words.next().unwrap());
+    execute(compiler.args(words).arg(source).current_dir(bench.path(""))).expect(0);
+    check(cases.iter().map(|(command, expected)| {
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        (command.as_ref().into(), verdict_in(&bench, command.as_ref(), ""), *expected)
+    }));
+}
+
+#[test]
+fn a_panic_is_found_wherever_its_hook_writes() {
+    let hooks = ["whole", "pieces", "json", "stdout", "stderr", "log-panics", "logger"];
+    let cases = hooks.into_iter().flat_map(|hook| {
+        let is_plain = !["json", "log-panics"].contains(&hook);
+        let ends = [
+            ("main buggy", if is_plain { Defect } else { Undecided }),
+            ("thread buggy", Undecided),
+            ("main right", Passed),
+            ("thread right", Passed),
+        ];
+        ends.map(|(end, expected)| (format!("/scenario/app {hook} {end}"), expected))
+    });
+    check_reports(
+        "rustc --edition=2021 -Cstrip=symbols -O -o app",
+        "hooks.rs",
+        &Vec::from_iter(cases),
+    );
+}
+
+#[test]
+fn a_sanitizers_report_is_found_wherever_its_log_path_leads() {
+    let run =
+        |end| format!("env ASAN_OPTIONS=log_path=a UBSAN_OPTIONS=log_path=u /scenario/app {end}");
+    let cases = [(run("freed"), Defect), (run("overflow"), Undecided), (run("copy"), Passed)];
+    for linked in ["", " -static-libasan -static-libubsan"] {
+        let build = format!("cc -g -fsanitize=address,undefined{linked} -o app");
+        check_reports(&build, "sanitized.c", &cases);
+    }
+}
+
+#[test]
+fn gos_races_and_panics_are_found_wherever_it_logs() {
+    let cases = [
+        ("/scenario/app race", Undecided),
+        ("env GORACE=log_path=race /scenario/app race", Undecided),
+        ("env GORACE=halt_on_error=1 /scenario/app race", Defect),
+        ("/scenario/app panic", Undecided),
+        ("/scenario/app copy", Passed),
+    ];
+    check_reports("go build -race -trimpath -o app", "logs.go", &cases);
+}
+
+#[test]
+fn a_java_program_is_not_blamed_for_the_reports_that_it_copies() {
+    check_reports("javac -d .", "Copier.java", &[("java -cp /scenario Copier", Passed)]);
+}
+
+#[test]
+fn a_scripts_defect_is_found_wherever_it_logs_its_stack() {
+    let task = "import asyncio\nasync def task(): fail()\n\
+                async def main(): asyncio.create_task(task()); await asyncio.sleep(1)\n\
+                asyncio.run(main()); time.sleep(99)";
+    let handler = "try: fail()\nexcept Exception: logging.exception('failed')\ntime.sleep(1)";
+    let ends = [
+        (task.into(), Undecided),
+        (format!("{handler}; exit(1)"), Undecided),
+        (format!("{handler}; time.sleep(99)"), Passed),
+    ];
+    check(ends.iter().flat_map(|(end, if_buggy)| {
+        let cases = [
+            ("filename='log'", "AssertionError", *if_buggy),
+            ("stream=sys.stdout", "AssertionError", *if_buggy),
+            ("filename='log'", "ConnectionError", Passed),
+        ];
+        cases.map(|(log, error, expected)| {
+            let script = format!(
+                "import logging, sys, time; logging.basicConfig({log})\n\
+                 def fail(): raise {error}\n{end}"
+            );
+            (script.clone(), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
+    }));
+    let copier = format!("open('copy', 'w').write({OLD_LOG:?}); exit(1)");
+    assert_eq!(verdict("python3 /scenario/app.py", &copier, ""), Passed);
+
+    let node = |end: &str| {
+        let bench = Bench::default();
+        let script = format!(
+            "const log = text => {{ require('fs').appendFileSync('log', text); process.exit(1) }}\n\
+             process.on('uncaughtException', error => log(error.stack)); {end}"
+        );
+        bench.write("app.js", script);
+        verdict_in(&bench, "node /scenario/app.js", "")
+    };
+    let ends = ["null.leader", "throw Error('refused')", &format!("log({OLD_LOG:?})")];
+    assert_eq!(ends.map(node), [Undecided, Passed, Passed]);
+}
+
+#[test]
+fn an_ignored_exception_draws_no_handled_one_into_its_report() {
+    let cases = [("BrokenPipeError", Passed), ("AssertionError", Undecided)];
+    check(["", "-u"].into_iter().flat_map(|option| {
+        cases.map(|(error, expected)| {
+            let script = format!(
+                "import logging, time\nclass A:\n def __del__(self): raise {error}\nA()\n\
+                 try: {{}}[1]\nexcept KeyError: logging.exception('bad request')\ntime.sleep(99)"
+            );
+            let found = verdict(&format!("python3 {option} /scenario/app.py"), &script, "");
+            (format!("{option} {error}"), found, expected)
+        })
+    }));
+}
+
+#[test]
+fn a_threads_defect_is_not_buried_under_later_words() {
+    let script = format!(
+        "import os, threading, time; {THREAD_ASSERTS}; time.sleep(1)\n\
+         for _ in range(99): os.write(2, b'busy\\n' * 999)\nexit(1)"
+    );
+    assert_eq!(verdict("python3 /scenario/app.py 2> log", &script, ""), Undecided);
 }
 
 /// Runs `script` with a disk that is full for its first `seconds`, and counts its starts if it passes.

@@ -42,7 +42,7 @@ const SANITIZERS_EXITS: &[u8] = &[1, 23, 66, 77];
 /// 120 replaces any other status if the last flush of stdout fails.
 const PYTHONS_EXITS: &[u8] = &[1, 120];
 
-const REPORTS: [CrashFormat; 14] = [
+const REPORTS: [CrashFormat; 15] = [
     // assert() in glibc, and in musl.
     CrashFormat {
         pattern: r"^.*?: (?<place>\S+:\d+): .*?(?<fixed>Assertion .* failed)\.$",
@@ -66,9 +66,11 @@ const REPORTS: [CrashFormat; 14] = [
         pattern: r"^SUMMARY: (?:(?<text>\w+Sanitizer: \d+ byte.*)|(?<fixed>\w+Sanitizer: .*))$",
         exits: SANITIZERS_EXITS,
     },
-    // Rust. A panic that can't unwind is followed by a second, which says no more than that.
+    // Go's race detector has no summary either.
+    CrashFormat { pattern: r"^WARNING: (?<fixed>DATA RACE)$", exits: SANITIZERS_EXITS },
+    // Rust, or a hook. A panic that can't unwind is followed by a second, which says no more than that.
     CrashFormat {
-        pattern: r"^thread '.* panicked at (?<place>.*):\n(?<text>.*)(?:(?s:.*)\npanic in a .*)?",
+        pattern: r"^.*?\bpanicked at (?<place>.*):\n(?<text>.*)(?:(?s:.*)\npanic in a .*)?",
         exits: &[101],
     },
     // Go lists the innermost frames first, and those of its runtime are not the program's own.
@@ -192,6 +194,8 @@ struct Living {
     /// What others have written to its stdout.
     relayed: Tail,
     last_words: Tail,
+    /// The stacks that it has logged elsewhere.
+    logged: Tail,
     /// The defects that its earlier programs have mentioned, and on stderr its children that succeeded.
     inherited: BTreeSet<String>,
     /// Its runtimes' reports, by when they began, and whether each followed an error of the disk.
@@ -214,7 +218,10 @@ impl Living {
         let relayed = last_report(&self.relayed.text, status, true)
             .filter(|report| self.failed.iter().all(|it| it.way.reason.as_ref() != Some(report)));
         let last_report = fitting.or(relayed.clone());
-        let suspects = relayed.into_iter().chain(self.take_suspects(clauses));
+        // Its last words may no longer reach back to a thread's report.
+        let uncaught = self.uncaught.values_mut().flat_map(|it| it.0.suspects(clauses));
+        let uncaught = Vec::from_iter(uncaught);
+        let suspects = relayed.into_iter().chain(uncaught).chain(self.take_suspects(clauses));
         let possible_reason = defects::gravest(suspects.filter(is_heeded));
         // A final state may expect a report that ends the process, but says nothing of any other.
         let is_expected = reason.is_none()
@@ -253,7 +260,7 @@ impl Living {
     }
 
     fn take_suspects(&mut self, clauses: &Clauses) -> BTreeSet<String> {
-        let tails = self.written.iter_mut().chain([&mut self.last_words]);
+        let tails = self.written.iter_mut().chain([&mut self.last_words, &mut self.logged]);
         tails.flat_map(|it| it.suspects(clauses)).chain(take(&mut self.inherited)).collect()
     }
 }
@@ -335,6 +342,11 @@ impl Causes {
                 Event::LastWords { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().last_words;
                     tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes));
+                    tail.add(at, b"\n");
+                }
+                Event::LoggedStack { process, bytes } => {
+                    let tail = &mut living.entry(process).or_default().logged;
+                    tail.add(at, bytes);
                     tail.add(at, b"\n");
                 }
                 Event::Supervised { process, action: Action::GaveUp, .. } => {

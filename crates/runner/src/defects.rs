@@ -25,7 +25,7 @@ pub(crate) use glibcs_checks;
 
 /// What would be a crash, or worse, if a sanitizer, the allocator or the runtime had not noticed it.
 const CRASHES: &[&str] = &[
-    r"^\w+Sanitizer\b|^runtime error: ",
+    r"^\w+Sanitizer\b|^runtime error: |^DATA RACE",
     concat!("^", glibcs_checks!()),
     // Go.
     r"^panic: runtime error: |^panic: (assignment to entry in nil map|send on closed channel)",
@@ -42,7 +42,7 @@ const ASSERTIONS: &[&str] =
 /// A program's other findings that something is not as it must be.
 const BROKEN_INVARIANTS: &[&str] = &[
     // Panics in Go and Rust.
-    r"^panic: |^fatal error: |\.rs:\d+:\d+\)$",
+    r"^panic: |^fatal error: |\.rs(:\d+)+\)$",
     // The exceptions by which Python, Node.js and Java report a mistake in the program.
     r"^(Type|UnboundLocal|Index|ZeroDivision|Recursion|Reference|Range)Error\b",
     // The kernel's name for one that may be any of them.

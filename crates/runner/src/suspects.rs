@@ -20,11 +20,16 @@ const MENTION: &str = concat!(
     r"|Assertion (?:failed|(?<condition>))|panic: ",
     r"|runtime error: (?:invalid memory|index out|slice bounds|integer divide)",
     r")|(?:^SUMMARY: |:\d+:\d+: )(?<check>\w+Sanitizer: |runtime error: )",
+    r"|^WARNING: (?<race>DATA RACE)$",
     r"|(?<heap>",
     glibcs_checks!(),
     ")",
 );
-const PANIC: &str = r"panicked at (?:'(?<text>.*)', )?(?<place>\S+\.rs:\d+:\d+)";
+/// An older Rust, and the crate `log-panics`, put the place after the text, which may have more lines.
+const PANIC: &str = concat!(
+    r"panicked at (?:(?:'(?<text>.*)'[,:] )?(?<place>\S+\.rs:\d+(?::\d+)?)",
+    r"|'(?<first_line>.*))",
+);
 const FRAME: &str = r#"^  File (?<place>".*", line \d+)(?:, in (?<function>.*))?"#;
 const TRACEBACK: &str = "Traceback (most recent call last):";
 const AS_CONTEXT: &str = "During handling of the above exception, another exception occurred:";
@@ -144,9 +149,10 @@ impl Suspects {
         if let Some(place) = self.panic_place.take() {
             reports.push(describe(line, Some(&place)));
         } else if let Some(panic) = panics.captures(line) {
-            match panic.name("text") {
-                Some(text) => reports.push(describe(text.as_str(), Some(&panic["place"]))),
-                None => self.panic_place = Some(panic["place"].into()),
+            let place = panic.name("place").map(|it| it.as_str());
+            match panic.name("text").or(panic.name("first_line")) {
+                Some(text) => reports.push(describe(text.as_str(), place)),
+                None => self.panic_place = place.map(String::from),
             }
         } else if line.starts_with("goroutine ") {
             self.headline = std::mem::take(&mut self.last_line);

@@ -9,6 +9,7 @@ use crate::prelude::*;
 
 const FRAME: &str = "  File ";
 const MAX_FRAMES: usize = 1 << 13;
+const MAX_SCRIPTS: usize = 1 << 15;
 const MAX_SOURCE_BYTES: usize = 1 << 20;
 
 /// The caller prints `bytes`. Records which exceptions each frame among them is ready for, the first time.
@@ -23,6 +24,12 @@ pub fn on_output(kernel: &mut Kernel, bytes: &[u8]) {
 
 /// The caller has opened `path`. Python does so after it has printed a frame of a compiled module.
 pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
+    if is_script(path) {
+        let scripts = &mut kernel.spaces.memory_here().scripts;
+        if scripts.len() < MAX_SCRIPTS {
+            Rc::make_mut(scripts).insert(path.into());
+        }
+    }
     let unread = &mut kernel.filesystem.unread_frames;
     if !unread.is_empty()
         && let Ok(path) = str::from_utf8(path)
@@ -32,6 +39,12 @@ pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
             look_up(kernel, path, line);
         }
     }
+}
+
+/// Whether a stack of Python's or of Node.js's may name this `path`.
+pub fn is_script(path: &[u8]) -> bool {
+    path.starts_with(b"/")
+        && [".py", ".js", ".mjs", ".cjs"].iter().any(|it| path.ends_with(it.as_bytes()))
 }
 
 fn look_up(kernel: &mut Kernel, path: &str, line: usize) {
@@ -47,7 +60,7 @@ fn look_up(kernel: &mut Kernel, path: &str, line: usize) {
 }
 
 /// The path and the line of each. In JSON their quotes are escaped.
-fn frames(text: &str) -> impl Iterator<Item = (&str, usize)> {
+pub fn frames(text: &str) -> impl Iterator<Item = (&str, usize)> {
     let text = if text.contains(FRAME) { text } else { "" };
     text.split(FRAME).skip(1).filter_map(|frame| {
         let (path, rest) = frame.trim_start_matches('\\').strip_prefix('"')?.split_once('"')?;

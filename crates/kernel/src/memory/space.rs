@@ -55,7 +55,10 @@ pub struct AddressSpace {
     pub strings: [Rc<[u8]>; 2],
     pub executable: Option<crate::filesystem::Dentry>,
     pub is_python: bool,
-    pub is_java: bool,
+    /// The paths of the scripts that the program has opened.
+    pub scripts: Rc<BTreeSet<Vec<u8>>>,
+    /// Whether its file with this inode number has these bytes.
+    pub sought_constants: BTreeMap<(u64, Vec<u8>), bool>,
     /// Where the program's dynamic linker was loaded.
     pub linker: Range<u64>,
     /// The stack pointer with which the program started.
@@ -91,7 +94,8 @@ impl Default for AddressSpace {
             strings: Default::default(),
             executable: None,
             is_python: false,
-            is_java: false,
+            scripts: Rc::default(),
+            sought_constants: BTreeMap::new(),
             linker: 0..0,
             stack_start: 0,
             completions: BTreeMap::new(),

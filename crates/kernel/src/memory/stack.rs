@@ -65,8 +65,8 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     space.first_strings = data[offsets[0] as usize..offsets[path_index] as usize].into();
     space.executable = Some(program.dentry.clone());
     let path = program.dentry.path();
-    let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-    (space.is_python, space.is_java) = (name.starts_with(b"python"), name == b"java");
+    space.is_python =
+        path.rsplit(|&byte| byte == b'/').next().is_some_and(|it| it.starts_with(b"python"));
     space.stack_start = stack_start;
     contents
 }

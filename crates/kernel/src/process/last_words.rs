@@ -6,11 +6,12 @@
 
 use tidelock_protocol::record::{Event, Status};
 
+use super::authors::{self, Report, contains};
 use super::backtrace;
 use crate::file::Output;
 use crate::filesystem::sources;
 use crate::prelude::*;
-use crate::task::Traceback;
+use crate::task::{Traceback, Uncaught};
 use crate::user::IoVec;
 
 pub const STDERR: Fd = Fd(2);
@@ -19,9 +20,11 @@ const LAST_WORDS_BYTES: usize = 32 << 10;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
 const UNPRINTED: &[u8] = b"UnprintedError: some exception ended Python, whose stderr was closed";
-const IN_THREAD: &[u8] = b"Exception in thread ";
 /// How a report begins of what has ended a thread of Python or Java, of a panic in Rust, and of a sanitizer.
-const HEADLINES: [&[u8]; 3] = [IN_THREAD, b"thread '", b"SUMMARY: "];
+const HEADLINES: [&[u8]; 4] =
+    [b"Exception in thread ", b"thread '", b"SUMMARY: ", b"WARNING: DATA RACE"];
+/// Python says so of an exception that it can't raise, as in a finalizer.
+const IGNORED: &[u8] = b"Exception ignored ";
 /// These may follow something else in the first line, such as a logger's prefix.
 const MARKS: [&[u8]; 9] = [
     // GCC's UndefinedBehaviorSanitizer, and `assert` in glibc, whose abort a handler may catch.
@@ -33,7 +36,7 @@ const MARKS: [&[u8]; 9] = [
     b"Unhandled exception in ",
     b"Fatal error: protocol.",
     b"Exception occurred during processing of request",
-    b"Exception ignored ",
+    IGNORED,
     b": panic serving ",
 ];
 /// Ends a report of Python's `socketserver`.
@@ -49,21 +52,34 @@ const EXITS: &str = "Py_Exit";
 /// The one that reports an uncaught exception, in Python 3.8 and later.
 const DISPLAYS: &str = "_PyErr_Display";
 
-/// The caller is about to write `text` to its standard error. If that is closed, or leads to `/dev/null`
-/// or to a disk that is failing, the verdict must still learn of a defect that it reports. In Python
-/// and Java it may be any descriptor.
+/// The caller is about to write `text`, which may be a report of a defect. The verdict must learn of that, also if
+/// its standard error is closed, leads to `/dev/null` or to a disk that is failing, or is another descriptor.
 pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
-    let mut bytes = vec![0; text.length.min(LAST_WORDS_BYTES as u64) as usize];
-    let start = text.base.wrapping_add(text.length - bytes.len() as u64);
+    let length = text.length.min(LAST_WORDS_BYTES as u64) as usize;
+    let start = text.base.wrapping_add(text.length - length as u64);
+    let is_stderr = fd == STDERR || kernel.thread().other_stderr == Some(fd);
+    if !is_stderr && !is_text(kernel, start, length) {
+        return;
+    }
+    let mut bytes = vec![0; length];
     if kernel.user.overhear(start, &mut bytes).is_err() {
         return;
     }
-    if fd != STDERR && !is_other_stderr(kernel, fd, &bytes) {
-        return;
+    let text = String::from_utf8_lossy(&bytes);
+    let report = authors::own_report(kernel, &text);
+    if !is_stderr {
+        if report == Some(Report::Begun) || is_pythons_stderr(kernel, &bytes) {
+            kernel.thread().other_stderr = Some(fd);
+        } else if report.is_none() {
+            if authors::has_own_stack(kernel, &text) {
+                note_logged(kernel, fd, &bytes);
+            }
+            return;
+        }
     }
     follow_tracebacks(kernel, &bytes);
-    follow_uncaught(kernel, &bytes);
-    if !kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].is::<Output>()) {
+    follow_uncaught(kernel, &bytes, report);
+    if !is_in_trace(kernel, fd) {
         sources::on_output(kernel, &bytes);
         let words = &mut kernel.process().last_words;
         words.extend(bytes);
@@ -73,39 +89,52 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
     }
 }
 
-/// Whether `sys.stderr` has been pointed at `fd`, or a `sys.excepthook` writes there.
-fn is_other_stderr(kernel: &mut Kernel, fd: Fd, bytes: &[u8]) -> bool {
-    if kernel.thread().other_stderr != Some(fd) && contains(bytes, TRACEBACK) {
-        let is_main = kernel.tid().0 == kernel.pid().0;
-        let mut is_within = |function| backtrace::is_within(kernel, function);
-        if is_within(DISPLAYS) {
-            kernel.thread().other_stderr = Some(fd);
-            kernel.thread().uncaught = (!is_main).then_some((kernel.now, LAST_WORDS_BYTES));
-        } else if is_main
-            && !is_within(RUNS_MODULE)
-            && is_within(RUNS_CODE)
-            && !is_within(FINALIZES)
-        {
-            kernel.thread().other_stderr = Some(fd);
+fn is_in_trace(kernel: &mut Kernel, fd: Fd) -> bool {
+    kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].is::<Output>())
+}
+
+/// The caller logs a stack of its own on `fd`, which is not its standard error.
+fn note_logged(kernel: &mut Kernel, fd: Fd, bytes: &[u8]) {
+    let (process, since, follows_disk_error) = (kernel.pid().0, kernel.now, kernel.may_give_up());
+    if !is_in_trace(kernel, fd) {
+        sources::on_output(kernel, bytes);
+        kernel.record_event(Event::LoggedStack { process, bytes });
+    }
+    if is_marked(first_line(bytes)) {
+        kernel.record_event(Event::Uncaught { process, since, follows_disk_error, bytes });
+    }
+}
+
+fn first_line(bytes: &[u8]) -> &[u8] {
+    bytes.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default()
+}
+
+fn is_marked(line: &[u8]) -> bool {
+    MARKS.iter().any(|it| contains(line, it))
+}
+
+/// Most other data shows in its first bytes that it is no text, which spares us from searching it.
+fn is_text(kernel: &Kernel, start: u64, length: usize) -> bool {
+    let head = &mut [0; 32][..length.min(32)];
+    kernel.user.overhear(start, head).is_ok()
+        && head.iter().all(|it| *it >= b' ' || b"\t\n\r\x1b".contains(it))
+}
+
+/// Whether Python writes these `bytes` to `sys.stderr` for an uncaught exception, or a `sys.excepthook` does.
+fn is_pythons_stderr(kernel: &mut Kernel, bytes: &[u8]) -> bool {
+    if !kernel.spaces.memory_here().is_python || !contains(bytes, TRACEBACK) {
+        return false;
+    }
+    let is_main = kernel.tid().0 == kernel.pid().0;
+    let mut is_within = |function| backtrace::is_within(kernel, function);
+    if is_within(DISPLAYS) {
+        kernel.thread().uncaught = None;
+        if !is_main {
+            begin_uncaught(kernel, false);
         }
+        return true;
     }
-    kernel.thread().other_stderr == Some(fd)
-}
-
-/// Whether the caller is about to report an uncaught exception on `fd`, or has done so.
-pub fn is_javas_stderr(kernel: &mut Kernel, fd: Fd, text: IoVec) -> bool {
-    let mut start = [0; IN_THREAD.len()];
-    if text.length >= start.len() as u64
-        && kernel.user.overhear(text.base, &mut start).is_ok()
-        && start == IN_THREAD
-    {
-        kernel.thread().other_stderr = Some(fd);
-    }
-    kernel.thread().other_stderr == Some(fd)
-}
-
-fn contains(bytes: &[u8], part: &[u8]) -> bool {
-    bytes.windows(part.len()).any(|it| it[0] == part[0] && it == part)
+    is_main && !is_within(RUNS_MODULE) && is_within(RUNS_CODE) && !is_within(FINALIZES)
 }
 
 fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
@@ -127,11 +156,17 @@ fn follow_tracebacks(kernel: &mut Kernel, bytes: &[u8]) {
     kernel.process().traceback = traceback;
 }
 
+fn begin_uncaught(kernel: &mut Kernel, has_no_chain: bool) {
+    kernel.thread().uncaught =
+        Some(Uncaught { since: kernel.now, room: LAST_WORDS_BYTES, has_no_chain });
+}
+
 /// A failure that ends only a thread, or nothing, leaves no exit to be judged by.
-fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8]) {
-    let line = bytes.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
-    let is_marked = MARKS.iter().any(|it| contains(line, it));
-    let begins = HEADLINES.iter().any(|it| line.starts_with(it))
+fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) {
+    let line = first_line(bytes);
+    let is_marked = is_marked(line);
+    let begins = report.is_some()
+        || HEADLINES.iter().any(|it| line.starts_with(it))
         || is_marked
         || line == TRACEBACK
             && kernel.thread().uncaught.is_none()
@@ -139,13 +174,23 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8]) {
             && backtrace::is_within(kernel, DISPLAYS)
             && !backtrace::is_within(kernel, FINALIZES);
     if begins {
-        kernel.thread().uncaught = Some((kernel.now, LAST_WORDS_BYTES));
+        begin_uncaught(kernel, contains(line, IGNORED));
     }
-    if let Some((since, room)) = kernel.thread().uncaught.take() {
+    if let Some(uncaught @ Uncaught { since, room, has_no_chain }) = kernel.thread().uncaught.take()
+    {
         // A thread that runs on may later print exceptions that it has handled.
-        let is_whole = is_marked && contains(bytes, TRACEBACK) || line == SOCKETSERVERS_RULE;
+        let is_exception = !begins
+            && bytes.first().is_some_and(u8::is_ascii_alphabetic)
+            && bytes.ends_with(b"\n")
+            && line != TRACEBACK;
+        if has_no_chain && is_exception && contains(bytes, TRACEBACK) {
+            return;
+        }
+        let is_whole = is_marked && contains(bytes, TRACEBACK)
+            || line == SOCKETSERVERS_RULE
+            || has_no_chain && is_exception;
         let room = room.checked_sub(bytes.len()).filter(|_| !is_whole);
-        kernel.thread().uncaught = room.map(|room| (since, room));
+        kernel.thread().uncaught = room.map(|room| Uncaught { room, ..uncaught });
         let (process, follows_disk_error) = (kernel.pid().0, kernel.may_give_up());
         kernel.record_event(Event::Uncaught { process, since, follows_disk_error, bytes });
     }

@@ -2,6 +2,7 @@
 //! those steps concerns nearly every subsystem, so this lies above them all, while the tables of
 //! threads and processes lie below, in `task`.
 
+mod authors;
 pub mod backtrace;
 mod context;
 pub mod create;

@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use crate::file::{EventFd, Facility, Transfer};
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
-use crate::process::last_words::{STDERR, is_javas_stderr, note_error_text};
+use crate::process::last_words::{STDERR, note_error_text};
 use crate::user::IoVec;
 
 syscalls![
@@ -165,11 +165,7 @@ fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Syscall
 }
 
 fn write(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize) -> SyscallResult {
-    let (space, text) =
-        (kernel.spaces.memory_here(), IoVec { base: from.address(), length: bytes as u64 });
-    if fd == STDERR || space.is_python || space.is_java && is_javas_stderr(kernel, fd, text) {
-        note_error_text(kernel, fd, text);
-    }
+    note_error_text(kernel, fd, IoVec { base: from.address(), length: bytes as u64 });
     single(kernel, Write, fd, from, bytes, None, 0)
 }
 

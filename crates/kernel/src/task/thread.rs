@@ -24,10 +24,19 @@ pub struct Thread {
     /// The thread that waits in `vfork` until this one execs or ends.
     pub vfork_parent: Option<Tid>,
     pub inspection: Option<Inspection>,
-    /// When it began its latest report of a failure, and how many more bytes may belong to that.
-    pub uncaught: Option<(Instant, usize)>,
-    /// Where Python or Java has reported an uncaught exception, if that is not descriptor 2.
+    pub uncaught: Option<Uncaught>,
+    /// Where it has begun a report of a failure, if that is not descriptor 2.
     pub other_stderr: Option<Fd>,
+}
+
+/// A thread's latest report of a failure.
+#[derive(Clone, Copy)]
+pub struct Uncaught {
+    pub since: Instant,
+    /// How many more bytes may belong to it.
+    pub room: usize,
+    /// It ends with its first exception.
+    pub has_no_chain: bool,
 }
 
 /// A stop by `ptrace`. It lasts for as long as the thread has this.

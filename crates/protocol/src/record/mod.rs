@@ -298,6 +298,11 @@ pub enum Event<'a> {
         place: &'a str,
         exceptions: &'a str,
     },
+    /// A process writes a stack of its own code to a descriptor that is no standard error, and that the trace doesn't have.
+    LoggedStack {
+        process: u32,
+        bytes: &'a [u8],
+    },
 }
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.

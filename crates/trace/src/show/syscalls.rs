@@ -135,6 +135,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
             | Event::LastWords { .. }
+            | Event::LoggedStack { .. }
             | Event::EndsInTraceback { .. }
             | Event::Uncaught { .. }
             | Event::LogUnopened { .. }

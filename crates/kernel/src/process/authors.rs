@@ -1,0 +1,131 @@
+//! Whether a report of a defect is the work of the process that writes it. A runtime or a hook may send one to
+//! any descriptor, but so does a program that only copies or stores such text. The author's own
+//! code has the places that the report names, and a copier's doesn't.
+
+use crate::filesystem::{Dentry, sources};
+use crate::prelude::*;
+
+const PANICKED: &str = "panicked at ";
+/// A sanitizer's runtime has the name of this option.
+const SANITIZERS_OPTION: &[u8] = b"log_exe_name";
+const CHUNK_BYTES: usize = 64 << 10;
+const MAX_CONSTANT_BYTES: usize = 1024;
+const MAX_REMEMBERED: usize = 1 << 13;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Report {
+    /// The thread's next writes to that descriptor have the rest.
+    Begun,
+    Whole,
+}
+
+/// The caller's own report in `text`, which it is about to write.
+pub fn own_report(kernel: &mut Kernel, text: &str) -> Option<Report> {
+    if is_bare_headline(text) || is_sanitizers(kernel, text) {
+        return Some(Report::Begun);
+    }
+    // A stream that is buffered by lines has the message of a panic in its next write.
+    let report = if text.ends_with(":\n") { Report::Begun } else { Report::Whole };
+    has_rusts_panic(kernel, text).then_some(report)
+}
+
+/// Java and Rust write these words by themselves, before they format the rest. A copier writes lines or blocks.
+fn is_bare_headline(text: &str) -> bool {
+    text.len() < MAX_CONSTANT_BYTES
+        && (text.starts_with("Exception in thread \"") && text.ends_with("\" ")
+            || text.trim_end_matches('\'').ends_with(PANICKED))
+        && !text.trim_start().contains('\n')
+}
+
+/// A sanitizer makes its own calls, while the program beside it goes through the C library.
+fn is_sanitizers(kernel: &mut Kernel, text: &str) -> bool {
+    let is_report = text.starts_with("SUMMARY: ")
+        || text.starts_with("WARNING: DATA RACE")
+        || text.lines().next().is_some_and(|it| it.contains(": runtime error: "));
+    is_report && {
+        let place = kernel.context().registers.rip;
+        let caller = kernel.spaces.memory_here().at(place).and_then(|it| it.1.dentry().cloned());
+        caller.is_some_and(|file| has_constant(kernel, &file, SANITIZERS_OPTION))
+    }
+}
+
+/// For each place that can panic, a program has a `Location`: the address and the length of its
+/// path, its line and its column.
+fn has_rusts_panic(kernel: &mut Kernel, text: &str) -> bool {
+    text.contains(PANICKED)
+        && text.split(PANICKED).skip(1).filter_map(|it| it.split_once(".rs:")).any(
+            |(before, after)| {
+                let path = [before.rsplit(' ').next().unwrap_or_default(), ".rs"].concat();
+                let mut location = Vec::from((path.len() as u64).to_le_bytes());
+                let numbers = after.split(|it: char| it != ':' && !it.is_ascii_digit()).next();
+                let numbers = numbers.unwrap_or_default().split(':').take(2);
+                location.extend(numbers.map_while(|it| it.parse().ok()).flat_map(u32::to_le_bytes));
+                location.len() > size_of::<u64>()
+                    && is_in_program(kernel, path.as_bytes())
+                    && is_in_program(kernel, &location)
+            },
+        )
+}
+
+/// Whether `text` has a stack of the caller's own code, though perhaps for a failure that it has handled.
+pub fn has_own_stack(kernel: &mut Kernel, text: &str) -> bool {
+    has_scripts_stack(kernel, text) || has_gos_panic(kernel, text)
+}
+
+/// Node.js opens a script to run it, and Python at the latest to quote it.
+fn has_scripts_stack(kernel: &mut Kernel, text: &str) -> bool {
+    let opened = &kernel.spaces.memory_here().scripts;
+    if opened.is_empty() {
+        return false;
+    }
+    let nodes = text.split("    at ").skip(1).filter_map(|frame| {
+        let frame = frame.split(['\n', '\\']).next()?.rsplit(['(', ' ']).next()?;
+        frame.trim_start_matches("file://").split(':').next()
+    });
+    let paths = sources::frames(text).map(|it| it.0).chain(nodes);
+    let mut paths = paths.filter(|it| sources::is_script(it.as_bytes())).peekable();
+    paths.peek().is_some() && paths.all(|it| opened.contains(it.as_bytes()))
+}
+
+/// Any program in Go has the files of the standard library.
+fn has_gos_panic(kernel: &mut Kernel, text: &str) -> bool {
+    let after_panic = ["\npanic(", "\\npanic("].into_iter().filter(|_| text.contains("panic("));
+    after_panic.filter_map(|it| text.split_once(it)).any(|(_, stack)| {
+        let stack = stack.replace("\\t", "\t");
+        let frames = stack.split('\t').skip(1);
+        let paths = frames.map_while(|it| Some(&it[..it.find(".go:")? + ".go".len()]));
+        let paths = Vec::from_iter(paths.take_while(|it| !it.contains([' ', '\n'])));
+        paths.iter().any(|it| !it.contains("runtime/") && !it.contains("net/http/"))
+            && paths.iter().all(|it| is_in_program(kernel, it.as_bytes()))
+    })
+}
+
+fn is_in_program(kernel: &mut Kernel, constant: &[u8]) -> bool {
+    let program = kernel.spaces.memory_here().executable.clone();
+    program.is_some_and(|file| has_constant(kernel, &file, constant))
+}
+
+fn has_constant(kernel: &mut Kernel, file: &Dentry, constant: &[u8]) -> bool {
+    let key = (file.number, Vec::from(constant));
+    if let Some(&is_there) = kernel.spaces.memory_here().sought_constants.get(&key) {
+        return is_there;
+    }
+    if constant.len() > MAX_CONSTANT_BYTES {
+        return false;
+    }
+    let mut chunk = vec![0; CHUNK_BYTES + constant.len()];
+    let is_there = (0..file.size()).step_by(CHUNK_BYTES).any(|offset| {
+        let length = file.read_at(kernel.platform, offset, &mut chunk).unwrap_or(0);
+        contains(&chunk[..length], constant)
+    });
+    let known = &mut kernel.spaces.memory_here().sought_constants;
+    if known.len() == MAX_REMEMBERED {
+        known.clear();
+    }
+    known.insert(key, is_there);
+    is_there
+}
+
+pub fn contains(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|it| it[0] == part[0] && it == part)
+}

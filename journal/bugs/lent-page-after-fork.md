@@ -8,4 +8,6 @@
 **Tried.** We built a stop by name for a change of any lent page that was mapped at the last `fork`, as [for pages of zeros](lent-page-untouched.md). It stopped the script, but also the guest `file_splice`, which fills its buffer
 before it lends it and gets Linux's answers now. That is the usual case, and the one in which a test should show the program's bug.
 
-**Not built.** To protect all private memory at each `fork` needs a real mapping for each run of written pages, which [failed for files](store-dated-late.md). Whether the real page is shared depends on the machine's swapping and merging of pages.
+**Not built.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
+and a real `mprotect` for each page, in every shell and server. And its fallback for many runs of pages forgets just what is needed here. A hash of all private memory at each `fork` would only tell when to stop by name.
+Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.

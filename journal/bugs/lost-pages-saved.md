@@ -4,8 +4,6 @@
 
 **Cause.** All of the file's pages were watched for stores, and beyond 1,024 runs the watch was given up in silence.
 
-**Fix.** Only the lost pages are watched, and never given up. Each run takes real mappings, so over 16,384 of them stop the run by name.
+**Fix.** The watch on a lost page is never given up. At first over 16,384 runs of them stopped the run by name. Now [all clean pages are watched](store-dated-late.md), and there is no limit.
 
-**Test.** `scattered_stores_save_no_other_lost_pages_or_stop_the_run` in `disk_faults.rs`.
-
-**Cost.** The new stop `TooManyLostPages`.
+**Test.** `scattered_stores_save_no_other_lost_pages` in `disk_faults.rs`.

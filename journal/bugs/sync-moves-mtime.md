@@ -4,8 +4,6 @@
 
 **Cause.** To save time, a sync didn't read so large a file, and took it to be changed.
 
-**Fix.** It reads it, as `stat` does.
+**Fix.** It read it, as `stat` did. Now [stores are seen as they happen](store-dated-late.md), and neither reads anything.
 
 **Test.** The guest `memory_stores`.
-
-**Cost.** Each such sync reads all the file's data: 17 ms for 64 MiB. Files that are mapped only for reading cost nothing.

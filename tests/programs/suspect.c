@@ -189,6 +189,17 @@ void deep(void) {
     frame[1] = 2;
 }
 
+// Its first store is into a clean page.
+void store(volatile char *frame) {
+    frame[0] = 1;
+    frame[1] = 2;
+}
+
+void mapped(void) {
+    int file = fileno(tmpfile());
+    if (!ftruncate(file, 4096)) store(mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+}
+
 int main(int, char **arguments) {
     if (!strcmp(arguments[1], "count")) count();
     if (!strcmp(arguments[1], "threads")) threads();
@@ -202,6 +213,7 @@ int main(int, char **arguments) {
     if (!strcmp(arguments[1], "receive")) receive();
     if (!strcmp(arguments[1], "reuse")) reuse();
     if (!strcmp(arguments[1], "deep")) deep();
+    if (!strcmp(arguments[1], "mapped")) mapped();
 #ifdef PLUGINS
     if (!strcmp(arguments[1], "plugins")) plugins();
 #endif

@@ -276,6 +276,19 @@ fn a_stack_grows_unseen() {
     ended.says(IDENTICAL);
 }
 
+#[test]
+fn a_page_becomes_dirty_unseen() {
+    let commands = [
+        ["break store", "continue", "stepi", "set $start = $pc"],
+        ["print/d frame[0]", "stepi", "print/d frame[0]", "reverse-stepi"],
+        ["print $pc == $start", "reverse-stepi", "print $pc < $start", "watch -l frame[0]"],
+        ["continue", "print/d frame[0] + frame[1]", "delete", "continue"],
+    ];
+    let ended = debug(&stored("mapped", &[], 0), "run", commands.as_flattened()).expect(0);
+    assert_eq!(values(&ended), ["0", "1", "1", "1", "1"], "{ended:?}");
+    ended.says(IDENTICAL);
+}
+
 /// The way back passes calls, the vDSO and instructions that the kernel emulates.
 #[test]
 fn reverse_steps_retrace_the_steps_forwards() {

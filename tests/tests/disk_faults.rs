@@ -232,9 +232,9 @@ fn a_loss_that_no_sync_of_the_file_has_reported_is_told_to_the_next_that_waits()
 }
 
 #[test]
-fn scattered_stores_save_no_other_lost_pages_or_stop_the_run() {
+fn scattered_stores_save_no_other_lost_pages() {
     assert_eq!(with_device("failed_sync", "store 3000", 0), " EIO ok 1500 0");
-    assert!(with_device("failed_sync", "store 33000", 3).contains("runs of lost pages"));
+    assert_eq!(with_device("failed_sync", "store 33000", 0), " EIO ok 16500 0");
 }
 
 #[test]

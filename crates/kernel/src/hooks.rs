@@ -53,8 +53,6 @@ pub trait Hooks {
     fn may_give_up(&mut self) -> bool;
     /// The caller's write waits for the device, as a sync does.
     fn on_synchronous_write(&mut self);
-    /// Whether a sync has failed since the last boot.
-    fn has_lost_pages(&self) -> bool;
 
     /// If not, the next two needn't be asked.
     fn may_cut_transfers(&self) -> bool;

@@ -12,7 +12,7 @@ use super::dentry::Dentry;
 use super::disk::faults::WritebackErrors;
 use super::disk::{self, Blocks};
 use super::image::{Image, Place, QUOTA_BYTES};
-use super::inode::{Body, Volume};
+use super::inode::{Body, Timestamp, Volume};
 use super::stored::Stored;
 use super::{Mappings, device, inotify, log_keepers, logs};
 use crate::lent_page::LentPage;
@@ -104,7 +104,7 @@ impl Dentry {
 
     /// A shared mapping of it has become writable.
     pub fn expose(&self) {
-        self.with_pages(Stored::expose);
+        self.with_pages(|stored| stored.is_exposed = true);
     }
 
     /// A private mapping through a writable descriptor is about to be made. If it could have changes
@@ -116,12 +116,40 @@ impl Dentry {
         file.content.borrow_mut().image.stored(kernel).map(drop)
     }
 
-    /// Gives the file the blocks and the times that stores through mappings would have given it. It
-    /// comes before whatever shows or sets those.
-    pub fn notice_stores(&self, kernel: &mut Kernel) {
-        if self.with_pages(Stored::find_stores) == Some(true) {
+    /// A mapping is about to make its first store into `pages`, which are clean.
+    pub fn will_be_stored_into(&self, pages: Range<u64>) {
+        self.with_pages(|stored| stored.will_write(pages));
+    }
+
+    /// Follows that, before the clock moves.
+    pub fn date_store(&self, kernel: &mut Kernel) {
+        let (attributes, now) = (self.attributes.get(), Timestamp::now(kernel));
+        if attributes.modified != now || attributes.changed != now {
             self.touch(kernel);
         }
+    }
+
+    /// A mapping may store anywhere in it, unseen, until the time that is returned.
+    pub fn expect_unseen_stores(&self, kernel: &mut Kernel) -> Instant {
+        let until = kernel.clocks.hold_tick(kernel.now);
+        self.with_pages(|stored| stored.unseen_until = Some(until));
+        until
+    }
+
+    /// Comes before its times are set, which any later store into a clean page must undo.
+    pub fn end_unseen_stores(&self, kernel: &Kernel) {
+        if self.with_pages(|stored| stored.unseen_until > Some(kernel.now)) == Some(true) {
+            kernel.pages_cleaned(Some(self), disk::WHOLE_FILE);
+        }
+    }
+
+    /// Gives the file the blocks that unseen stores have filled. It comes before whatever shows those.
+    pub fn notice_stores(&self, kernel: &Kernel) {
+        self.with_pages(|stored| stored.find_stores(kernel.now));
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.volume == Volume::Disk
     }
 
     /// `None` unless it is a regular file that has been written.
@@ -276,6 +304,7 @@ impl Regular<'_> {
 
     fn erase(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         self.content.borrow_mut().image.erase(kernel, range.clone())?;
+        kernel.pages_cleaned(Some(self.dentry), range.clone());
         disk::punched(kernel, self.dentry, range)
     }
 
@@ -335,6 +364,9 @@ impl Regular<'_> {
         let old_size = self.dentry.size();
         change(kernel, &mut self.content.borrow_mut().image)?;
         let Some(extent) = self.content.borrow().image.mapped_extent() else { return Ok(()) };
+        if self.dentry.size() < old_size {
+            kernel.pages_cleaned(Some(self.dentry), self.dentry.size()..old_size);
+        }
         kernel.file_resized(&extent, old_size, self.dentry.size());
         Ok(())
     }

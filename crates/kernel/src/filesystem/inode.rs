@@ -82,7 +82,7 @@ pub struct Attributes {
 }
 
 /// A time since the Unix epoch, laid out as `struct timespec`. It may be negative.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Timestamp {
     pub seconds: i64,
@@ -117,7 +117,7 @@ impl Timestamp {
     const INSTALLED: Self = Self { seconds: START_OF_RUN.as_secs() as i64 - 86_400, nanos: 0 };
 
     pub fn now(kernel: &Kernel) -> Self {
-        let time = kernel.realtime();
+        let time = kernel.clocks.coarse_realtime(kernel.now);
         Self { seconds: time.as_secs() as i64, nanos: time.subsec_nanos() as i64 }
     }
 }

@@ -19,8 +19,8 @@ use crate::prelude::*;
 pub trait Mappings {
     /// The file whose bytes are in `extent` has grown or shrunk.
     fn file_resized(&mut self, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64);
-    /// A sync of the file in `extent` has failed, and stores into its lost pages must be seen.
-    fn pages_watched(&mut self, extent: &Extent);
+    /// The next store into the pages around the `bytes` of `file`, or of any on the disk, must be seen.
+    fn pages_cleaned(&self, file: Option<&Dentry>, bytes: Range<u64>);
     /// A file of the lower layer is about to be copied up.
     fn file_will_change(&mut self, file: &Dentry);
     /// The file whose bytes are in `extent` is about to change, and its code may be running.

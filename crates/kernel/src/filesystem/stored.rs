@@ -1,15 +1,13 @@
 //! The pages of a file that has been written: their bytes, and which of them have a block or are lost.
 //!
-//! Stores through a shared mapping make no call, so they are found by reading the pages whenever a
-//! guest asks what they would have changed. A page that isn't all zeros has a block, and the file has
-//! been modified if the digest of its pages has.
+//! The first store into a page is [usually seen](crate::memory). If some may not have been, the pages are
+//! read whenever a guest asks which have a block, and one that isn't all zeros has.
 
 use core::cell::Cell;
 use core::ops::Range;
 
 use rangemap::RangeSet;
 use tidelock_protocol::layout::PAGE_BYTES;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::image::{PIECE_BYTES, pages_around};
 use crate::memory_file::Extent;
@@ -32,9 +30,8 @@ pub struct Stored {
     pub is_mapped_shared: bool,
     /// One has been writable, so that any page may hold data.
     pub is_exposed: bool,
-    /// The digest that the pages would have if nothing had been stored into them since the last
-    /// [`Self::find_stores`]. `None` if nothing can have been.
-    expected_digest: Option<u64>,
+    /// Stores until then may be unseen, and not in `pages` yet.
+    pub unseen_until: Option<Instant>,
 }
 
 impl Stored {
@@ -49,7 +46,7 @@ impl Stored {
             total_bytes,
             is_mapped_shared: false,
             is_exposed: false,
-            expected_digest: None,
+            unseen_until: None,
         }
     }
 
@@ -64,7 +61,7 @@ impl Stored {
 
     /// The first of `pages` that has no block.
     pub fn first_hole(&mut self, pages: Range<u64>) -> Option<u64> {
-        if self.expected_digest.is_some() {
+        if self.unseen_until.is_some() {
             self.scan(pages.clone());
         }
         self.pages.gaps(&pages).find_map(|gap| Some(self.installed.gaps(&gap).next()?.start))
@@ -85,9 +82,12 @@ impl Stored {
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) {
-        let range = offset..offset + bytes.len() as u64;
+        self.will_write(offset..offset + bytes.len() as u64);
+        self.extent.write(offset, bytes);
+    }
+
+    pub fn will_write(&mut self, range: Range<u64>) {
         self.allocate(range.clone());
-        self.change(range.clone(), |extent| extent.write(offset, bytes));
         for set in [&mut self.lost, &mut self.reserved] {
             if !set.is_empty() && !range.is_empty() {
                 set.remove(pages_around(range.clone()));
@@ -97,7 +97,7 @@ impl Stored {
 
     pub fn erase(&mut self, bytes: Range<u64>) {
         if !bytes.is_empty() {
-            self.change(bytes.clone(), |extent| extent.erase(bytes.clone()));
+            self.extent.erase(bytes.clone());
         }
         let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
         if !pages.is_empty() {
@@ -108,53 +108,35 @@ impl Stored {
         }
     }
 
-    /// Changes `bytes` in a way that is not taken for a store.
-    fn change(&mut self, bytes: Range<u64>, change: impl FnOnce(&Extent)) {
-        let Some(expected) = self.expected_digest else { return change(&self.extent) };
-        let before = self.scan(pages_around(bytes.clone()));
-        change(&self.extent);
-        self.expected_digest = Some(expected ^ before ^ self.scan(pages_around(bytes)));
-    }
-
-    /// A shared mapping has become writable.
-    pub fn expose(&mut self) {
-        self.is_exposed = true;
-        if self.expected_digest.is_none() {
-            self.expected_digest = Some(self.scan(0..Extent::BYTES));
-        }
-    }
-
     /// Whether anything has it mapped.
     pub fn is_mapped(&self) -> bool {
         Rc::strong_count(&self.extent) > 1
     }
 
-    /// Brings `pages` up to date, and returns whether stores have changed any since the last time.
-    pub fn find_stores(&mut self) -> bool {
-        let Some(expected) = self.expected_digest else { return false };
-        let digest = self.scan(0..Extent::BYTES);
-        self.expected_digest = self.is_mapped().then_some(digest);
-        digest != expected
+    /// Brings `pages` up to date.
+    pub fn find_stores(&mut self, now: Instant) {
+        if self.unseen_until.is_some() {
+            self.scan(0..Extent::BYTES);
+            self.unseen_until.take_if(|until| *until <= now);
+        }
     }
 
-    /// Allocates those of `pages` that aren't all zeros, and returns the XOR of their hashes.
-    fn scan(&mut self, pages: Range<u64>) -> u64 {
+    /// Allocates those of `pages` that aren't all zeros.
+    fn scan(&mut self, pages: Range<u64>) {
         const ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
         let mut buffer = vec![0; PIECE_BYTES.min(pages.end - pages.start) as usize];
-        let (mut offset, mut digest) = (pages.start, 0);
+        let mut offset = pages.start;
         while offset < pages.end {
             offset = self.extent.skip_hole(offset).min(pages.end) / PAGE_BYTES * PAGE_BYTES;
             let piece = &mut buffer[..PIECE_BYTES.min(pages.end - offset) as usize];
             self.extent.read(offset, piece);
             for page in piece.chunks(ZEROS.len()) {
                 if page != ZEROS {
-                    digest ^= xxh3_64_with_seed(page, offset);
                     self.allocate(offset..offset + PAGE_BYTES);
                 }
                 offset += PAGE_BYTES;
             }
         }
-        digest
     }
 }
 

@@ -22,8 +22,8 @@ impl Mappings for Kernel {
         file_will_change(self, file);
     }
 
-    fn pages_watched(&mut self, extent: &Extent) {
-        super::watch::protect_everywhere(self, extent);
+    fn pages_cleaned(&self, file: Option<&Dentry>, bytes: Range<u64>) {
+        super::watch::clean_everywhere(self, file, bytes);
     }
 
     fn code_will_change(&mut self, extent: &Rc<Extent>) {

@@ -46,9 +46,13 @@ impl Kernel {
     /// Lets the processor itself run the instruction at `rip`, or takes that right away again.
     pub fn open_generated_code(&self, rip: u64, is_open: bool) {
         for (page, mapping) in pages_of(rip).filter_map(|it| Some((it, self.generated_at(it)?))) {
-            let protection =
+            let pages = page..page + PAGE_BYTES;
+            let mut protection =
                 if is_open { mapping.protection } else { mapping.real_protection(self.platform) };
-            mapping.protect_as(self.platform, page..page + PAGE_BYTES, protection);
+            if self.spaces.memory(self.spaces.here()).freely_writable(&pages, mapping).is_empty() {
+                protection = protection.in_effect() - Protection::WRITE;
+            }
+            mapping.protect_as(self.platform, pages, protection);
         }
     }
 

@@ -269,7 +269,6 @@ impl Mapping {
         if room_to_grow < pages.end {
             platform.map(room_to_grow..pages.end, Protection::empty(), Backing::Zero);
         }
-        self.protect_watched_pages(platform, &pages, protection);
     }
 
     /// The processor may not run [generated code](super::generated).
@@ -280,8 +279,13 @@ impl Mapping {
         }
     }
 
+    /// The pages of a file are taken to be [clean](super::watch).
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
-        self.protect_as(platform, pages, self.real_protection(platform));
+        let mut protection = self.real_protection(platform);
+        if self.stores_into_file() {
+            protection -= Protection::WRITE;
+        }
+        self.protect_as(platform, pages, protection);
     }
 
     pub(super) fn protect_as(
@@ -297,7 +301,6 @@ impl Mapping {
         if end < pages.end {
             platform.protect(end..pages.end, Protection::empty());
         }
-        self.protect_watched_pages(platform, &pages, protection);
     }
 
     /// Changes a byte, whatever the protection.

@@ -59,6 +59,7 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
     lending::end_loans_of_inherited(kernel.spaces.memory_here());
     let mut copy = kernel.spaces.memory_here().clone();
     copy.loans = Default::default();
+    copy.watch = copy.watch.map(|watch| Rc::new(watch.for_child()));
     copy.completions.clear();
     copy.pins.clear();
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =
@@ -76,5 +77,6 @@ pub fn clear(kernel: &mut Kernel) {
     growth::recall_rooms(kernel);
     kernel.platform.unmap_all();
     *kernel.spaces.memory_here() = AddressSpace::default();
+    kernel.settle_stores();
     crate::filesystem::release_unmapped(kernel);
 }

@@ -8,6 +8,7 @@ use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
+use super::watch::Watch;
 use crate::lent_page::Loans;
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
@@ -69,6 +70,8 @@ pub struct AddressSpace {
     pub(super) pins: Vec<Rc<Range<u64>>>,
     /// What `vmsplice` has lent of its private memory.
     pub(super) loans: Loans,
+    /// While any mapping can store into a file. A forked child has its own.
+    pub(super) watch: Option<Rc<Watch>>,
 }
 
 impl Default for AddressSpace {
@@ -101,6 +104,7 @@ impl Default for AddressSpace {
             completions: BTreeMap::new(),
             pins: Vec::new(),
             loans: Loans::default(),
+            watch: None,
         }
     }
 }
@@ -126,9 +130,19 @@ impl AddressSpace {
         platform: &dyn Platform,
     ) -> impl Iterator<Item = (Range<u64>, Protection)> {
         self.iter().flat_map(move |(pages, mapping)| {
-            let parts = mapping.freely_writable(pages).into_iter();
+            let parts = self.freely_writable(pages, mapping).into_iter();
             parts.map(move |part| (part, mapping.real_protection(platform)))
         })
+    }
+
+    /// Which of `pages`, which are `mapping`'s, a store may change without the kernel's knowledge.
+    pub fn freely_writable(&self, pages: &Range<u64>, mapping: &Mapping) -> Vec<Range<u64>> {
+        let backed = pages.start..mapping.end_of_source(pages);
+        match &self.watch {
+            _ if !mapping.protection.contains(Protection::WRITE) || backed.is_empty() => Vec::new(),
+            Some(watch) if mapping.stores_into_file() => watch.dirty_within(&backed),
+            _ => vec![backed],
+        }
     }
 
     pub fn at(&self, address: u64) -> Option<(&Range<u64>, &Mapping)> {
@@ -204,6 +218,7 @@ impl AddressSpace {
         if mapping.vm_flags.contains(VmFlags::GROWS_DOWN) {
             self.stacks.insert(pages.clone());
         }
+        self.update_watch(&pages, Some(&mapping));
         self.mappings.insert(pages, mapping);
     }
 
@@ -212,7 +227,16 @@ impl AddressSpace {
         self.break_pins(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
+        self.update_watch(&pages, None);
         self.mappings.remove(pages);
+    }
+
+    fn update_watch(&mut self, pages: &Range<u64>, mapping: Option<&Mapping>) {
+        if mapping.is_some_and(Mapping::stores_into_file) {
+            self.watch.get_or_insert_default();
+        }
+        self.watch.iter().for_each(|watch| watch.replace(pages, mapping));
+        self.watch.take_if(|watch| watch.is_empty());
     }
 
     /// Gives a reference that lasts until any of `pages` is unmapped, discarded or mapped over.

@@ -35,11 +35,17 @@ impl Kernel {
         let is_next = started < self.quiet_until;
         if is_next {
             self.now = started;
+            if self.user.has_admitter() {
+                self.settle_stores();
+            }
             if let Some(clock_read) = clock_read.filter(|_| self.can_take_fast_path())
                 && let Ok(value) = (clock_read.run)(self, &call.arguments)
             {
                 self.recorder.count_clock_reads(self.tid(), 1, started);
                 registers.rax = value;
+                if self.user.has_admitter() {
+                    self.prepare_to_run();
+                }
                 return true;
             }
         }

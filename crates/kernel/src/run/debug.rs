@@ -17,7 +17,7 @@ pub struct Debugger {
     watched: Watched,
     /// By address, the space that each is in and the byte that it covers.
     breakpoints: BTreeMap<u64, (SpaceId, u8)>,
-    /// The thread whose stack has last grown and the instruction that it tries again, until it runs on.
+    /// The thread whose page fault was last resolved and the instruction that it tries again, until it runs on.
     pub(super) retrying: Option<(Tid, u64)>,
 }
 
@@ -141,8 +141,9 @@ impl Kernel {
     /// The real protection of `page`, if `here` is the space of `process` and may write there.
     pub fn writable(&self, here: SpaceId, process: u32, page: u64) -> Option<Protection> {
         let space = self.space_of(process).filter(|&space| space == here)?;
-        let (pages, mapping) = self.spaces.memory(space).at(page)?;
-        let is_writable = mapping.freely_writable(pages).iter().any(|part| part.contains(&page));
+        let memory = self.spaces.memory(space);
+        let (pages, mapping) = memory.at(page)?;
+        let is_writable = memory.freely_writable(pages, mapping).iter().any(|it| it.contains(&page));
         is_writable.then(|| mapping.real_protection(self.platform))
     }
 

@@ -88,11 +88,6 @@ impl Hooks for Kernel {
         supervisor::disk_has(self, fault)
     }
 
-    #[inline]
-    fn has_lost_pages(&self) -> bool {
-        self.supervisor.has_lost_pages()
-    }
-
     fn on_synchronous_write(&mut self) {
         chaos::on_synchronous_write(self);
     }

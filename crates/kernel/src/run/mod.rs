@@ -97,10 +97,12 @@ impl Kernel {
             Trap::Working => self.wait_for_work(registers),
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
             Trap::Exception(exception)
-                if self.has_lost_pages() && memory::admit_store(self, &exception) =>
+                if self.user.has_admitter() && memory::admit_store(self, &exception) =>
             {
+                self.debugger.retrying = Some((self.tid(), registers.rip));
                 if !self.spaces.memory_here().is_counted && !self.scheduler.is_stopped() {
-                    return Next::Run;
+                    self.prepare_to_run();
+                    return if self.is_watched() { Next::Halt } else { self.run_unseen() };
                 }
                 // A counted thread has ended its slice, and needs a new one.
                 self.context().interrupt(registers);
@@ -179,6 +181,7 @@ impl Kernel {
 
     /// Does the next thing that the chosen thread needs of the kernel, or lets it run.
     fn step_thread(&mut self, registers: &mut Registers) -> Option<Next> {
+        self.settle_stores();
         match self.scheduler.next_step(self.spaces.here(), &mut self.timers) {
             Step::Switch(space) => return Some(Next::Switch(space)),
             Step::Work(work) => work(self),
@@ -192,8 +195,7 @@ impl Kernel {
                     rseq::abort(self);
                 }
                 filesystem::disk::finish_writes(self);
-                // This step may itself have armed a timer, which the thread's next call must not pass.
-                self.quiet_until = self.quiet_until.min(self.timers.next());
+                self.prepare_to_run();
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);
                 *registers = self.context().registers;
                 let is_watched = self.is_watched();
@@ -203,9 +205,18 @@ impl Kernel {
         None
     }
 
+    /// The last step may have stored into a file, which must be dated before the clock moves. And it may
+    /// have armed a timer, which the thread's next call must not pass.
+    #[inline]
+    fn prepare_to_run(&mut self) {
+        self.settle_stores();
+        self.quiet_until = self.quiet_until.min(self.timers.next());
+    }
+
     /// Does what handlers have left to be done in a certain real process, until the shim is needed.
     fn do_deferred_work(&mut self) -> Option<Next> {
         loop {
+            self.settle_stores();
             match self.spaces.next_deferred()? {
                 Err(elsewhere) => return Some(Next::Switch(elsewhere)),
                 Ok(DeferredWork::Fork { child, is_empty }) => {
@@ -213,6 +224,8 @@ impl Kernel {
                 }
                 Ok(DeferredWork::Work(work)) => work(self),
                 Ok(DeferredWork::Release) => {
+                    // It would keep the space's files mapped.
+                    self.user.set_admitter(None);
                     let is_counted = self.spaces.memory_here().is_counted;
                     if let Some(successor) = self.spaces.release_here(is_counted) {
                         filesystem::release_unmapped(self);

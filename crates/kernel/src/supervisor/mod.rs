@@ -56,11 +56,6 @@ impl Supervisor {
         self.faults.throttled_speed()
     }
 
-    /// Whether a sync has failed since the last boot.
-    pub fn has_lost_pages(&self) -> bool {
-        self.faults.has_lost_pages
-    }
-
     pub fn new(plan: &HostPlan) -> Self {
         Self {
             services: plan.processes.iter().map(|_| Service::default()).collect(),

@@ -268,7 +268,7 @@ fn set_times(
         }
         dentry.require(kernel.credentials(), Access::WRITE)?;
     }
-    dentry.notice_stores(kernel);
+    dentry.end_unseen_stores(kernel);
     dentry.change(kernel, |attributes| {
         for (stamp, time) in
             [&mut attributes.accessed, &mut attributes.modified].into_iter().zip(times)

@@ -21,7 +21,11 @@ syscalls![
 ];
 
 fn clock_gettime(kernel: &mut Kernel, id: i32, into: UserPtr<Timespec>) -> SyscallResult {
-    kernel.user.write(into, &kernel.clock(Clock::from_id(kernel, id)?).into())?;
+    let time = match id as u32 {
+        linux::CLOCK_REALTIME_COARSE => kernel.clocks.coarse_realtime(kernel.now),
+        _ => kernel.clock(Clock::from_id(kernel, id)?),
+    };
+    kernel.user.write(into, &time.into())?;
     Ok(0)
 }
 
@@ -42,7 +46,7 @@ fn gettimeofday(
 }
 
 fn time(kernel: &mut Kernel, into: UserPtr<u64>) -> SyscallResult {
-    let seconds = kernel.realtime().as_secs();
+    let seconds = kernel.clocks.coarse_realtime(kernel.now).as_secs();
     kernel.user.write_optional(into, &seconds)?;
     Ok(seconds)
 }

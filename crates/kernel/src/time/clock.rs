@@ -36,9 +36,14 @@ pub struct Clocks {
     /// What `adjtime` has asked the clocks to gain, and they hadn't at `since`.
     slew_ns: i64,
     discipline: NtpState,
+    /// The end of the last tick that was [held](Self::hold_tick), and the real time at its start.
+    tick: Option<(Instant, Span)>,
 }
 
 impl Clocks {
+    /// At 250 Hz.
+    pub const JIFFY: Span = Span::from_millis(4);
+
     /// Linux can't be set past 2232, thirty years before its count of nanoseconds overflows.
     pub const LATEST_STEP: Span = Span::from_secs(8_277_292_036);
 
@@ -61,6 +66,19 @@ impl Clocks {
         self.realtime + self.elapsed(now)
     }
 
+    /// The time that files get, and `time` and `CLOCK_REALTIME_COARSE` read. It is usually exact.
+    #[inline]
+    pub fn coarse_realtime(&self, now: Instant) -> Span {
+        self.tick.filter(|&(end, _)| now < end).map_or_else(|| self.realtime(now), |(_, time)| time)
+    }
+
+    /// Has that stand still for a jiffy, as it always does on Linux. Returns when it moves again.
+    pub fn hold_tick(&mut self, now: Instant) -> Instant {
+        let fresh = (now + Self::JIFFY, self.realtime(now));
+        self.tick.take_if(|(end, _)| *end <= now);
+        self.tick.get_or_insert(fresh).0
+    }
+
     pub fn discipline(&self) -> NtpState {
         self.discipline
     }
@@ -74,7 +92,7 @@ impl Clocks {
     }
 
     pub fn with_realtime(self, now: Instant, realtime: Span) -> Self {
-        Self { realtime, ..self.anchored_at(now) }
+        Self { realtime, tick: None, ..self.anchored_at(now) }
     }
 
     pub fn with_skew(self, now: Instant, parts_per_billion: i64) -> Self {
@@ -160,6 +178,7 @@ impl Default for Clocks {
             realtime: START_OF_RUN,
             rate: BILLION as u64,
             crystal_rate: BILLION as u64,
+            tick: None,
             slew_ns: 0,
             discipline: NtpState::default(),
         }

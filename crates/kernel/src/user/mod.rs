@@ -6,6 +6,7 @@ mod stack_room;
 
 use core::cell::{Cell, RefCell};
 use core::marker::PhantomData;
+use core::ops::Range;
 
 use tidelock_protocol::call::Access;
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
@@ -97,14 +98,20 @@ pub struct UserMemory {
     stack_rooms: RefCell<Vec<StackRoom>>,
     /// See [`Self::stage`].
     staged: Vec<u8>,
-    /// Set during an attempt, if a sync has failed on the host.
-    admitter: Option<StoreAdmitter>,
+    /// That of the present address space, if it can store into a file.
+    admitter: Option<Rc<dyn StoreAdmitter>>,
+    admitted_stores: RefCell<Vec<AdmittedStore>>,
     /// Whether any process has lent its memory to a pipe.
     has_lent: bool,
 }
 
-/// Makes the bytes writable, if they are read-only only so that the kernel sees the first store.
-pub type StoreAdmitter = Box<dyn Fn(core::ops::Range<u64>)>;
+pub trait StoreAdmitter {
+    /// Makes `bytes` writable, where they are read-only only so that the kernel sees the first store.
+    fn admit(self: Rc<Self>, platform: &dyn Platform, bytes: Range<u64>) -> Vec<AdmittedStore>;
+}
+
+/// What is left to do for such a store.
+pub type AdmittedStore = Box<dyn FnOnce(&mut Kernel)>;
 
 /// What a call that is not the thread's own keeps of [`UserMemory`] between its attempts.
 #[derive(Default)]
@@ -136,6 +143,7 @@ impl UserMemory {
             stack_rooms: RefCell::default(),
             staged: Vec::new(),
             admitter: None,
+            admitted_stores: RefCell::default(),
             has_lent: false,
         }
     }
@@ -212,7 +220,7 @@ impl UserMemory {
 
     /// Writes what comes before the first bad page, and returns its length.
     pub fn write_until_fault(&self, address: u64, from: &[u8]) -> usize {
-        let write = |buffer: &mut Buffer, part: core::ops::Range<usize>| {
+        let write = |buffer: &mut Buffer, part: Range<usize>| {
             let written =
                 self.write_bytes(address.wrapping_add(part.start as u64), &from[part.clone()]);
             written.map(|()| buffer.skip(part.len()))
@@ -245,15 +253,32 @@ impl UserMemory {
         self.has_lent = true;
     }
 
-    /// Returns the one that it had.
-    pub fn replace_admitter(&mut self, admitter: Option<StoreAdmitter>) -> Option<StoreAdmitter> {
-        core::mem::replace(&mut self.admitter, admitter)
+    #[inline]
+    pub fn has_admitter(&self) -> bool {
+        self.admitter.is_some()
+    }
+
+    pub fn set_admitter(&mut self, admitter: Option<Rc<dyn StoreAdmitter>>) {
+        self.admitter = admitter;
+    }
+
+    /// Returns whether any of `bytes` have become writable.
+    pub fn admit_store(&self, bytes: Range<u64>) -> bool {
+        let Some(admitter) = self.admitter.clone() else { return false };
+        let stores = admitter.admit(self.platform, bytes);
+        let is_admitted = !stores.is_empty();
+        self.admitted_stores.borrow_mut().extend(stores);
+        is_admitted
+    }
+
+    pub fn take_admitted_stores(&mut self) -> Vec<AdmittedStore> {
+        self.admitted_stores.take()
     }
 
     #[cold]
     fn admit_and_write(&self, address: u64, from: &[u8]) -> Result<(), BadAddress> {
         self.grow_stack_to(address);
-        self.admitter.as_ref().inspect(|admit| admit(address..address + from.len() as u64));
+        self.admit_store(address..address + from.len() as u64);
         self.platform.write(address, from)
     }
 

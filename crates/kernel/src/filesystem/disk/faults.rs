@@ -14,10 +14,8 @@ use crate::filesystem::dentry::Dentry;
 use crate::filesystem::inode::Volume;
 use crate::filesystem::mapped::Mappings;
 use crate::filesystem::persistence::all_dentries;
+use crate::filesystem::stored::Stored;
 use crate::prelude::*;
-
-/// Each run of lost pages takes two real mappings, of the 65,530 that a process usually may have.
-const MAX_MAPPED_LOST_RUNS: usize = 16_384;
 
 /// The failed writebacks of a file, or of the whole disk, since the last boot: Linux's `errseq_t`.
 #[derive(Default)]
@@ -116,13 +114,7 @@ fn lose(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), E
     blocks::edit(kernel, &dentry.inode(), |kernel, blocks, cache| {
         blocks.find_mapped_writes(kernel, cache, bytes.clone())?;
         blocks.lose(kernel, cache, bytes)
-    })?;
-    let extent = dentry.regular().and_then(|file| file.content.borrow().image.mapped_extent());
-    if let Some(extent) = extent.filter(|extent| kernel.may_write_through(extent)) {
-        dentry.limit_lost_runs(kernel);
-        kernel.pages_watched(&extent);
-    }
-    Ok(())
+    })
 }
 
 /// `syncfs`. It fails as a sync of each written file would, and also, once, if any other sync has.
@@ -199,23 +191,14 @@ impl Dentry {
         lost.unwrap_or_default()
     }
 
-    /// A mapping is about to store into `pages`. Returns whether any others are still lost.
-    pub fn unwatch(&self, pages: Range<u64>) -> bool {
-        let is_any_left = self.with_pages(|stored| {
-            stored.lost.remove(pages);
-            !stored.lost.is_empty()
+    /// The longest run of pages around `offset` of which none is lost.
+    pub fn pages_not_lost_around(&self, offset: u64) -> Range<u64> {
+        let around = self.with_pages(|Stored { lost, .. }| {
+            let start = lost.overlapping(0..offset).next_back().map_or(0, |run| run.end);
+            let next = lost.overlapping(offset..WHOLE_FILE.end).next();
+            start..next.map_or(WHOLE_FILE.end, |run| run.start)
         });
-        is_any_left == Some(true)
-    }
-
-    /// Stops the run if mappings of the file can't watch its lost pages for stores.
-    pub fn limit_lost_runs(&self, kernel: &mut Kernel) {
-        if self.with_pages(|stored| stored.lost.len()) > Some(MAX_MAPPED_LOST_RUNS) {
-            let detail = format!(
-                "a failed sync has left a mapped file with over {MAX_MAPPED_LOST_RUNS} runs of lost pages"
-            );
-            kernel.stop("TooManyLostPages", &detail);
-        }
+        around.unwrap_or(WHOLE_FILE)
     }
 }
 

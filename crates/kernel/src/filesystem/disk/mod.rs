@@ -27,8 +27,8 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
 use super::dentry::Dentry;
-use super::inode::{Body, Inode, Volume};
-use crate::filesystem::Filesystem;
+use super::inode::{Inode, Volume};
+use crate::filesystem::{Filesystem, Mappings};
 use crate::memory_file::Extent;
 use crate::prelude::*;
 use journal::{Journal, Undo};
@@ -205,12 +205,13 @@ pub(super) fn closed(kernel: &mut Kernel, dentry: &Dentry) {
     };
     let take_flag = |blocks: &mut Box<Blocks>| core::mem::take(&mut blocks.is_rewritten);
     if file.content.borrow_mut().blocks.as_mut().is_some_and(take_flag) {
-        start_write_back(kernel, dentry, WHOLE_FILE);
+        writeback::start(kernel, dentry.inode(), WHOLE_FILE);
     }
 }
 
 /// Submits the dirty pages within `bytes` to the device, and doesn't wait for them.
 pub fn start_write_back(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) {
+    clean(kernel, dentry, bytes.clone());
     if follows(&kernel.filesystem, dentry) {
         writeback::start(kernel, dentry.inode(), bytes);
     }
@@ -219,6 +220,7 @@ pub fn start_write_back(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>)
 /// Writes the dirty pages within `bytes` to the device. Those that needed new blocks can't be
 /// found after a power cut until the journal has committed.
 pub fn write_back(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), Errno> {
+    clean(kernel, dentry, bytes.clone());
     write_and_commit(kernel, &dentry.inode(), bytes, None)
 }
 
@@ -230,9 +232,16 @@ pub fn sync(
     bytes: Range<u64>,
     integrity: Integrity,
 ) -> Result<(), Errno> {
-    dentry.notice_stores(kernel);
+    clean(kernel, dentry, bytes.clone());
     faults::before_sync(kernel, dentry, bytes.clone())?;
     write_and_commit(kernel, &dentry.inode(), bytes, Some(integrity))
+}
+
+/// A guest has asked for writeback of `bytes`. Mappings are told on any host, since guests can see that.
+fn clean(kernel: &Kernel, dentry: &Dentry, bytes: Range<u64>) {
+    if dentry.is_on_disk() && dentry.with_pages(|stored| stored.is_exposed) == Some(true) {
+        kernel.pages_cleaned(Some(dentry), bytes.start..bytes.end.min(Extent::BYTES));
+    }
 }
 
 fn write_and_commit(
@@ -246,13 +255,7 @@ fn write_and_commit(
     }
     writeback::write(kernel, inode, bytes)?;
     let Some(integrity) = integrity else { return Ok(()) };
-    // A store puts the inode in the journal even if it changes no byte, and so can't be found.
-    let is_touched = integrity == Integrity::File
-        && matches!(&inode.body, Body::Regular(content) if content.borrow().image.is_exposed());
-    if inode.is_dir()
-        || is_touched
-        || Disk::of(&mut kernel.filesystem).journal.holds(inode, integrity)
-    {
+    if inode.is_dir() || Disk::of(&mut kernel.filesystem).journal.holds(inode, integrity) {
         journal::commit(kernel);
     }
     Ok(())
@@ -266,6 +269,7 @@ pub(super) fn write_through(
     bytes: Range<u64>,
     integrity: Option<Integrity>,
 ) -> Result<(), Errno> {
+    clean(kernel, dentry, bytes.clone());
     if integrity.is_some() {
         faults::before_sync(kernel, dentry, bytes.clone())?;
     }
@@ -295,6 +299,7 @@ pub fn finish_writes(kernel: &mut Kernel) {
 }
 
 pub fn sync_all(kernel: &mut Kernel) {
+    kernel.pages_cleaned(None, WHOLE_FILE);
     if kernel.filesystem.disk.is_some() {
         writeback::write_all(kernel);
         journal::commit(kernel);

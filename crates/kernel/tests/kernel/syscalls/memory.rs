@@ -48,6 +48,8 @@ fn a_shared_mapping_and_its_file_are_the_same_bytes() {
     let main = Thread::boot();
     let file = main.create("file", "abcd");
     let mapping = Pointer::at(call!(main, mmap(0, 4096, READ_WRITE, MAP_SHARED, file)).unwrap());
+    // A thread of the fake machine takes no page faults, so a call makes the page dirty.
+    call!(main, getrandom(mapping, 1)).unwrap();
     main.set(mapping, *b"wxyz");
     assert_eq!(main.read_file("file").unwrap(), "wxyz");
     call!(main, pwrite64(file, "12", 2, 1)).unwrap();

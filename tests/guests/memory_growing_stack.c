@@ -1,6 +1,7 @@
 // A stack grows down to the page that the program or a call touches, and no further than its limit.
 #include "io_uring.h"
 #include "task.h"
+#include <linux/futex.h>
 #include <sched.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -31,6 +32,39 @@ static void any_pointer(void) {
     GROWS(recvmsg(ends[0], &(struct msghdr){.msg_iov = &(struct iovec){at, 2}, .msg_iovlen = 1}, 0));
     GROWS(DO(&ring, READ, .fd = ends[0], .addr = AT(at), .len = 2));
     GROWS(recv(ends[0], at, 1, MSG_DONTWAIT));
+}
+
+// A call that looks up pages takes no fault, and so grows no stack.
+static void pinned_pages(void) {
+    int ends[2], word = 0, direct = open("file", O_RDWR | O_CREAT | O_DIRECT, 0600);
+    struct iovec own = {&word, 4};
+    MUST(pipe(ends));
+    GROWS(syscall(SYS_futex, at, FUTEX_WAKE, 1)), GROWS(syscall(SYS_futex, at, FUTEX_WAIT_PRIVATE, 1, 0));
+    GROWS(syscall(SYS_futex, at, FUTEX_LOCK_PI_PRIVATE, 0, 0));
+    GROWS(syscall(SYS_futex, &word, FUTEX_WAKE_OP_PRIVATE, 1, 1, at, 0));
+    GROWS(vmsplice(ends[1], &(struct iovec){at, 4}, 1, 0));
+    GROWS(process_vm_readv(getpid(), &own, 1, &(struct iovec){at, 4}, 1, 0));
+    GROWS(process_vm_readv(getpid(), &(struct iovec){at, 4}, 1, &own, 1, 0));
+    GROWS(process_vm_writev(getpid(), &own, 1, &(struct iovec){at, 4}, 1, 0));
+    GROWS(write(open("/dev/null", O_WRONLY), at, 4));
+    GROWS(pwrite(direct, at, 4096, 0));
+}
+
+// Nothing is put right below a stack, unless it must be there.
+static void gap(void) {
+    char *at = below_a_stack(), *frame = __builtin_frame_address(0);
+    SHOW(mmap(at, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == at);
+    IN_CHILD(mmap(frame - (512 << 10), 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), *(volatile char *)(frame - (2 << 20)) = 1);
+    at = mmap(0, 64 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0);
+    SHOW((char *)mmap(0, 64 << 20, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (64 << 20) == at);
+    GROWS(mprotect(at, 4 << 12, PROT_READ | PROT_GROWSDOWN));
+}
+
+// A stack is no data, but it may be locked.
+static void other_limits(void) {
+    IN_CHILD(char *at = below_a_stack(); setrlimit(RLIMIT_DATA, &(struct rlimit){4096, 4096}), *(volatile char *)at = 1);
+    IN_CHILD(MUST(setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){8192, 8192})), setuid(65534);
+             GROWS((MUST(mlock(at + (3 << 12), 4096)), uname((void *)at))));
 }
 
 // Only a neighbour that can be touched keeps a stack at a distance.
@@ -76,6 +110,7 @@ static void ids_of_a_child(void) {
 int main(int count, char **arguments) {
     if (count > 1) return ((volatile char *)&count)[-atoi(arguments[1])] = 0;
     setrlimit(RLIMIT_CORE, &(struct rlimit){0}), any_pointer(), neighbours(), limits(), ids_of_a_child();
+    pinned_pages(), gap(), other_limits();
     int ends[2];
     MUST(pipe(ends));
     SHOW(write(ends[1], "first second", 12));

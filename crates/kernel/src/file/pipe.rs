@@ -159,7 +159,7 @@ impl Pipe {
             && let Some(address) = buffer.next_range().map(|range| range.base)
         {
             let mut bytes = vec![0; buffer.left_in_page()];
-            match buffer.take(&kernel.user, &mut bytes) {
+            match kernel.user.without_growth(|user| buffer.take(user, &mut bytes)) {
                 Err(error) if pages.is_empty() => return Err(error.into()),
                 Err(_) => break,
                 Ok(()) => {}

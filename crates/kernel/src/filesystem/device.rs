@@ -72,8 +72,9 @@ impl Object for Device {
         // The data is read only for the trace's hash. Linux reads it only for its pool of entropy.
         let taken = in_pieces(length as u64, |_, piece| {
             let bytes = piece.len();
-            let take = |from: &mut Buffer, part: core::ops::Range<usize>| {
-                from.take(&kernel.user, &mut piece[part])
+            let take = |from: &mut Buffer, part: core::ops::Range<usize>| match self.is_random() {
+                true => from.take(&kernel.user, &mut piece[part]),
+                false => kernel.user.without_growth(|user| from.take(user, &mut piece[part])),
             };
             Ok(transfer.buffer.until_fault(bytes, take)?)
         });

@@ -22,6 +22,7 @@ use crate::file::{Facility, Object, OpenFile, OpenFiles, Transfer};
 use crate::lent_page::LentPage;
 use crate::page::{page_down, page_up};
 use crate::prelude::*;
+use crate::user::UserMemory;
 
 pub struct RegularHandle {
     dentry: Dentry,
@@ -62,6 +63,11 @@ pub fn in_pieces(
         }
     }
     Ok(length)
+}
+
+/// A direct transfer pins the caller's pages.
+fn copy<T>(user: &UserMemory, is_direct: bool, copy: impl FnOnce(&UserMemory) -> T) -> T {
+    if is_direct { user.without_growth(copy) } else { copy(user) }
 }
 
 /// Linux refuses a transfer whose end would overflow `off_t`, however short the file is.
@@ -161,7 +167,7 @@ impl Object for RegularHandle {
                 disk::faults::read_past_cache(kernel, &self.dentry, start + at, piece)?;
             }
             logs::on_read(kernel, &self.dentry, start, start + at, piece);
-            Ok(transfer.buffer.put_until_fault(&kernel.user, piece)?)
+            Ok(copy(&kernel.user, is_direct, |user| transfer.buffer.put_until_fault(user, piece))?)
         })?;
         advance(&mut kernel.files, file, transfer, start + done);
         if done > 0 {
@@ -191,9 +197,11 @@ impl Object for RegularHandle {
         }
         let done = in_pieces(end - start, |at, piece| {
             let lent = transfer.buffer.lent_ahead(piece.len());
-            let taken = transfer
-                .buffer
-                .until_fault(piece.len(), |from, part| from.take(&kernel.user, &mut piece[part]))?;
+            let taken = copy(&kernel.user, self.is_direct(flags), |user| {
+                transfer
+                    .buffer
+                    .until_fault(piece.len(), |from, part| from.take(user, &mut piece[part]))
+            })?;
             self.regular().copy_in_place(start + at, &mut piece[..taken], &lent);
             let piece = &piece[..taken];
             self.regular().write(kernel, start + at, piece)?;

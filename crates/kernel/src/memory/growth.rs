@@ -6,8 +6,8 @@
 
 use core::ops::Range;
 
-use linux_raw_sys::general::{RLIMIT_AS, RLIMIT_STACK};
-use tidelock_protocol::layout::PAGE_BYTES;
+use linux_raw_sys::general::{CAP_IPC_LOCK, RLIMIT_AS, RLIMIT_MEMLOCK, RLIMIT_STACK};
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::map::{admit, install};
 use super::mapping::{Mapping, VmFlags};
@@ -17,27 +17,33 @@ use crate::task::Process;
 use crate::user::StackRoom;
 
 /// A stack stops this far from the mapping below it, unless that is inaccessible or a stack too.
-const STACK_GAP_BYTES: u64 = 256 * PAGE_BYTES;
+pub(super) const STACK_GAP_BYTES: u64 = 256 * PAGE_BYTES;
 /// Even with no limit: beyond this it is runaway recursion, which should crash and not hog.
 const MAX_STACK_BYTES: u64 = 1 << 30;
 /// What Linux maps below a new program's arguments, if the limit allows.
 pub(super) const MIN_STACK_BYTES: u64 = 128 << 10;
 
-/// The caller's limits on its stack and on its address space.
+/// The caller's limits on its stack, its address space and its locked memory.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Limits {
     stack_bytes: u64,
     space_bytes: u64,
+    locked_bytes: u64,
 }
 
 impl Limits {
     fn of_caller(kernel: &mut Kernel) -> Self {
-        Self::of(kernel.process())
+        let limits = Self::of(kernel.process());
+        match kernel.credentials().can(CAP_IPC_LOCK) {
+            true => Self { locked_bytes: u64::MAX, ..limits },
+            false => limits,
+        }
     }
 
     fn of(process: &Process) -> Self {
-        let limits = &process.limits;
-        Self { stack_bytes: limits.current(RLIMIT_STACK), space_bytes: limits.current(RLIMIT_AS) }
+        let [stack_bytes, space_bytes, locked_bytes] =
+            [RLIMIT_STACK, RLIMIT_AS, RLIMIT_MEMLOCK].map(|it| process.limits.current(it));
+        Self { stack_bytes, space_bytes, locked_bytes }
     }
 }
 
@@ -48,7 +54,12 @@ fn room_below(space: &AddressSpace, limits: Limits, start: u64) -> Option<(Range
     let gap = space.gap_at(start - 1)?;
     let keeps_distance =
         space.at(gap.start - 1).is_some_and(|(_, it)| !it.protection.is_empty() && !is_stack(it));
-    let spare_bytes = limits.space_bytes.saturating_sub(space.mapped_bytes());
+    let mut spare_bytes = limits.space_bytes.saturating_sub(space.mapped_bytes());
+    let is_locked = |mapping: &Mapping| mapping.vm_flags.contains(VmFlags::LOCKED);
+    if is_locked(mapping) {
+        let locked_bytes = space.bytes_where(0..USER_END, is_locked);
+        spare_bytes = spare_bytes.min(limits.locked_bytes.saturating_sub(locked_bytes));
+    }
     let lowest = (stack.end.saturating_sub(limits.stack_bytes.min(MAX_STACK_BYTES)))
         .max(start.saturating_sub(spare_bytes))
         .max(gap.start + if keeps_distance { STACK_GAP_BYTES } else { 0 });

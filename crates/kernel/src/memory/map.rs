@@ -103,7 +103,7 @@ pub(super) fn place(
         }
     };
     let wanted = page_down(hint).max(LOWEST_ADDRESS);
-    if hint >= PAGE_BYTES && space.is_free(&pages_at(wanted)) {
+    if hint >= PAGE_BYTES && space.has_room_at(&pages_at(wanted)) {
         return Ok(wanted);
     }
     space.highest_room(bounds, room_below, bytes, PAGE_BYTES).ok_or(Errno::ENOMEM)

@@ -7,6 +7,7 @@ use core::ops::Range;
 use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
+use super::growth::STACK_GAP_BYTES;
 use super::mapping::{Mapping, VmFlags};
 use super::watch::Watch;
 use crate::lent_page::Loans;
@@ -191,6 +192,16 @@ impl AddressSpace {
         self.gap_at(pages.start).is_some_and(|gap| pages.end <= gap.end)
     }
 
+    /// Whether a mapping that needn't be at `pages` may be put there.
+    pub(super) fn has_room_at(&self, pages: &Range<u64>) -> bool {
+        self.gap_at(pages.start).is_some_and(|gap| pages.end <= self.usable_end(gap))
+    }
+
+    /// Only a mapping with a fixed address may come right below a stack.
+    fn usable_end(&self, gap: &Range<u64>) -> u64 {
+        gap.end.saturating_sub(if self.stacks.contains(&gap.end) { STACK_GAP_BYTES } else { 0 })
+    }
+
     /// The highest multiple of `alignment` in `bounds` with `above` free bytes from it on and
     /// `below` before it.
     pub(super) fn highest_room(
@@ -201,7 +212,8 @@ impl AddressSpace {
         alignment: u64,
     ) -> Option<u64> {
         self.gaps.overlapping(&bounds).rev().find_map(|gap| {
-            let address = gap.end.min(bounds.end).checked_sub(above)? & !(alignment - 1);
+            let address =
+                self.usable_end(gap).min(bounds.end).checked_sub(above)? & !(alignment - 1);
             (address.checked_sub(below)? >= gap.start.max(bounds.start)).then_some(address)
         })
     }

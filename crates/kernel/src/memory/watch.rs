@@ -88,7 +88,8 @@ fn settle_stores(kernel: &mut Kernel) {
 pub fn admit_store(kernel: &mut Kernel, exception: &Exception) -> bool {
     let &Exception { trap_number, error_code, address, .. } = exception;
     let is_store = trap_number == Exception::PAGE_FAULT && error_code & Exception::WRITE != 0;
-    let is_admitted = is_store && address < USER_END && kernel.user.admit_store(address..address + 1);
+    let is_admitted =
+        is_store && address < USER_END && kernel.user.admit_store(address..address + 1);
     kernel.settle_stores();
     is_admitted
 }

@@ -143,7 +143,8 @@ impl Kernel {
         let space = self.space_of(process).filter(|&space| space == here)?;
         let memory = self.spaces.memory(space);
         let (pages, mapping) = memory.at(page)?;
-        let is_writable = memory.freely_writable(pages, mapping).iter().any(|it| it.contains(&page));
+        let is_writable =
+            memory.freely_writable(pages, mapping).iter().any(|it| it.contains(&page));
         is_writable.then(|| mapping.real_protection(self.platform))
     }
 

@@ -58,6 +58,10 @@ fn operate(kernel: &mut Kernel, request: &Request) -> SyscallResult {
     let command = operation & linux::FUTEX_CMD_MASK as u32;
     let timeout = read_timeout(kernel, command, request)?;
     let is_private = operation & linux::FUTEX_PRIVATE_FLAG != 0;
+    if command == linux::FUTEX_UNLOCK_PI {
+        // Linux reads the word before it looks up the page.
+        kernel.user.peek(request.first)?;
+    }
     let word = Word::new(kernel, request.first, is_private)?;
     let other = |kernel: &mut Kernel| Word::new(kernel, request.second, is_private);
     match command {
@@ -144,7 +148,7 @@ fn wake_op(kernel: &mut Kernel, word: Word, other: Word, request: &Request) -> S
     if encoded >> 28 & linux::FUTEX_OP_OPARG_SHIFT != 0 {
         operand = 1 << (operand & 31);
     }
-    let old: i32 = kernel.user.read(other.pointer.cast())?;
+    let old = other.read_to_update(&kernel.user)? as i32;
     let new = match encoded >> 28 & 7 {
         linux::FUTEX_OP_SET => operand,
         linux::FUTEX_OP_ADD => old.wrapping_add(operand),

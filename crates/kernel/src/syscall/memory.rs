@@ -113,7 +113,7 @@ fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<VmFlags, Errno> {
     // Allocators pass `MAP_NORESERVE` for memory that they will fill, too. Size tells them from
     // a sanitizer's shadow.
     let is_reservation = flags & MAP_NORESERVE != 0 && bytes > HOST_BYTES / 4;
-    vm_flags.set(VmFlags::SPARSE, is_reservation || flags & MAP_STACK != 0);
+    vm_flags.set(VmFlags::SPARSE, is_reservation || flags & (MAP_STACK | MAP_GROWSDOWN) != 0);
     Ok(vm_flags)
 }
 
@@ -200,7 +200,9 @@ fn mprotect(kernel: &mut Kernel, address: u64, length: usize, protection: u32) -
     let access =
         Protection::from_bits(protection & !(PROT_SEM | PROT_GROWSDOWN)).ok_or(Errno::EINVAL)?;
     if protection & PROT_GROWSDOWN != 0 {
-        let (whole, mapping) = kernel.spaces.memory_here().at(address).ok_or(Errno::ENOMEM)?;
+        let space = kernel.spaces.memory_here();
+        let first = space.within(pages.clone()).next().and_then(|(part, _)| space.at(part.start));
+        let (whole, mapping) = first.ok_or(Errno::ENOMEM)?;
         if !mapping.vm_flags.contains(VmFlags::GROWS_DOWN) {
             return Err(Errno::EINVAL.into());
         }
@@ -365,6 +367,7 @@ fn copy_within(
     pid: i32,
     from: (UserPtr<IoVec>, usize),
     to: (UserPtr<IoVec>, usize),
+    is_source_remote: bool,
     flags: u32,
 ) -> SyscallResult {
     super::allow_only(flags, 0)?;
@@ -377,9 +380,16 @@ fn copy_within(
     let mut page = [0; PAGE_BYTES as usize];
     while from.remaining() > 0 && to.remaining() > 0 {
         let piece = &mut page[..from.left_in_page().min(to.left_in_page())];
-        if let Err(error) =
-            from.take(&kernel.user, piece).and_then(|()| to.put(&kernel.user, piece))
-        {
+        let user = &kernel.user;
+        let copied = match is_source_remote {
+            true => {
+                user.without_growth(|it| from.take(it, piece)).and_then(|()| to.put(user, piece))
+            }
+            false => {
+                from.take(user, piece).and_then(|()| user.without_growth(|it| to.put(it, piece)))
+            }
+        };
+        if let Err(error) = copied {
             return if to.done() > 0 { Ok(to.done() as u64) } else { Err(error.into()) };
         }
     }
@@ -395,7 +405,7 @@ fn process_vm_readv(
     remote_count: usize,
     flags: u32,
 ) -> SyscallResult {
-    copy_within(kernel, pid, (remote, remote_count), (local, local_count), flags)
+    copy_within(kernel, pid, (remote, remote_count), (local, local_count), true, flags)
 }
 
 fn process_vm_writev(
@@ -407,7 +417,7 @@ fn process_vm_writev(
     remote_count: usize,
     flags: u32,
 ) -> SyscallResult {
-    copy_within(kernel, pid, (local, local_count), (remote, remote_count), flags)
+    copy_within(kernel, pid, (local, local_count), (remote, remote_count), false, flags)
 }
 
 // The simulated processor has no protection keys. These are Linux's answers on such a one.

@@ -292,6 +292,14 @@ impl UserMemory {
         self.stack_rooms.borrow_mut().iter_mut().for_each(|it| it.cover(self.platform, address));
     }
 
+    /// Makes accesses for which Linux looks up the pages, and so takes no fault that would grow a stack.
+    pub fn without_growth<T>(&self, access: impl FnOnce(&Self) -> T) -> T {
+        let rooms = self.stack_rooms.take();
+        let result = access(self);
+        self.stack_rooms.replace(rooms);
+        result
+    }
+
     pub fn lend_stack_rooms(&mut self, rooms: &[StackRoom]) {
         self.stack_rooms.get_mut().extend_from_slice(rooms);
     }

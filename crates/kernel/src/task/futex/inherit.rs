@@ -10,7 +10,7 @@ use crate::time::Deadline;
 /// With no `deadline`, not even [`Deadline::NEVER`], it only tries.
 pub fn lock(kernel: &mut Kernel, word: Word, deadline: Option<Deadline>) -> SyscallResult {
     let (tid, has_blocked) = (kernel.tid(), kernel.call().has_blocked);
-    let value = kernel.user.read(word.pointer)?;
+    let value = word.read_to_update(&kernel.user)?;
     let owner = Tid(value & FUTEX_TID_MASK);
     if owner == tid {
         return Err(Errno::EDEADLK.into());

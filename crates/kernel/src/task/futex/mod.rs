@@ -59,12 +59,17 @@ impl Word {
         }
         let mut key = Key::Local { address, space: kernel.spaces.here(), is_private };
         if !is_private {
-            kernel.user.peek(pointer)?;
+            kernel.user.without_growth(|user| user.peek(pointer))?;
             if let Some((object, offset)) = kernel.shared_location(address) {
                 key = Key::Shared { object, offset };
             }
         }
         Ok(Self { pointer, key })
+    }
+
+    /// Its value, for an atomic update.
+    pub fn read_to_update(&self, user: &UserMemory) -> Result<u32> {
+        Ok(user.without_growth(|user| user.read(self.pointer))?)
     }
 
     pub fn expect(&self, user: &UserMemory, value: u32) -> Result<()> {

@@ -300,6 +300,16 @@ fn a_line_that_overwrites_a_spliced_page_does_not_make_a_hung_server_pass() {
 }
 
 #[test]
+fn nor_does_one_that_is_appended_to_such_a_page_after_a_truncation() {
+    let bench = Bench::default();
+    let keep = "python3 -Sc 'import os; os.splice(0, 1, 4)' < log | { sleep 2; gzip > kept; }";
+    let overwrite = "sleep 1; truncate -s 1 log; echo up >&3";
+    let first = format!("exec 3>> log; printf '\\n..\\n' >&3; {keep} & {overwrite}");
+    bench.write("script", format!("if [ -e kept ]; then zcat < kept; else {first}; fi; sleep 99"));
+    bench.run(RESTARTED, "run", "").expect(1).says("could not be decided");
+}
+
+#[test]
 fn a_command_that_has_differed_only_in_numbers_may_have_the_line() {
     let scenario = RESTARTED.replace("prints: up", "prints: '^80$'");
     let first = "/bin/echo; echo 80 >> log; grep -q 80 log || exit 3; gzip < log > kept";

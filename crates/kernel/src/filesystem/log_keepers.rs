@@ -5,13 +5,13 @@
 
 use core::ops::Range;
 
-use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::world::SCENARIO_FOLDER;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::dentry::Dentry;
 use super::inode::Body;
 use super::log_copies::Place;
+use crate::lent_page::LentPage;
 use crate::prelude::*;
 
 const MAX_COMMANDS: usize = 4096;
@@ -132,9 +132,11 @@ pub fn on_read(kernel: &mut Kernel, source: Place) {
     }
 }
 
-/// The caller has written this `range` of a log. A page of it that waits in a pipe or a socket shows that.
+/// The caller has written this `range` of a log. What it has lent to a pipe or a socket shows that.
 pub fn on_overwrite(kernel: &mut Kernel, log: &Dentry, range: Range<u64>) {
-    let is_hit = |(start, _)| start < range.end && range.start < start + PAGE_BYTES;
+    let is_hit = |(start, page): (u64, Rc<LentPage>)| {
+        start < range.end && range.start < start + page.copy.borrow().len() as u64
+    };
     let Some(regular) = log.regular() else { return };
     if regular.content.borrow_mut().image.with_loans(|loans| loans.iter().any(is_hit)) {
         let (keepers, place) = (kernel.filesystem.logs.keepers(), Place::File(log.number));

@@ -321,9 +321,7 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
         end_lines(kernel, |number, _| number == file.number);
     }
     add_new_parts(kernel, file, offset, bytes);
-    if is_chosen {
-        log_keepers::on_overwrite(kernel, file, offset..offset + bytes.len() as u64);
-    }
+    log_keepers::on_overwrite(kernel, file, offset..offset + bytes.len() as u64);
     if kernel.filesystem.logs.keepers.linked_to(place).next().is_some() {
         log_signs::on_exposure(kernel, file, offset..offset + bytes.len() as u64).ok();
     }
